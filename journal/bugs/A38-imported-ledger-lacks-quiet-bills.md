@@ -28,3 +28,6 @@ Each time the totals were exact, and each key was in that epoch once.
 | PostgreSQL, with three workers | 75 s |
 
 So the first epoch takes as long as the sink needs for all those rows. An import with `--history` writes no row, as `billing.md` demands.
+
+**The other jobs.** A tester later found that Nexmark's q4 did not call `restate`, so after an import its table lacked each category that had sold nothing since. Nor did `jobs/skew` or the template of `weir new`.
+All three now do. `after_a_savepoints_import_q4_lists_the_categories_that_sell_nothing_more` in `jobs/nexmark/tests/queries.rs` shows it for q4, and step 8 of the tutorial for the template.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::BigInt;
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
-use weir::{Current, Expiring, Interrupt, Operator, Output, State, Timed, Timers};
+use weir::{Current, Expiring, Interrupt, Operator, Output, Setup, State, Timed, Timers};
 
 use crate::events::Event;
 
@@ -22,7 +22,7 @@ pub fn average_prices(events: Timed<Event>, ledger: &Ledger) {
         })
         .into_stream()
         .combine_by(|(_, (category, price))| (category, Sales { auctions: 1, total: price.into() }), Sales::add)
-        .process("categories", |setup| Categories(setup.state("sales")))
+        .process("categories", Categories::new)
         .into_stream()
         .map(|(category, sales)| Average { category, sales })
         .write_to(ledger.table());
@@ -101,6 +101,15 @@ impl Sales {
 }
 
 struct Categories(State<i64, Sales>);
+
+impl Categories {
+    fn new(setup: &mut Setup<Self>) -> Categories {
+        let sales = setup.state::<Sales>("sales");
+        // In a cluster that starts from a savepoint, the table must also list the categories that sell nothing more.
+        sales.restate(setup, |category, sales, output| output.emit(category, *sales));
+        Categories(sales)
+    }
+}
 
 impl Operator for Categories {
     type Key = i64;

@@ -1,9 +1,15 @@
 //! Each query against the same query in SQLite.
 
+use std::cell::RefCell;
 use std::path::Path;
 use std::process::Command;
+use std::rc::Rc;
 use std::time::Duration;
 
+use weir::import::Import;
+use weir::{Job, Pipeline, Settings};
+use weir_engine::import::{build_share, publish};
+use weir_engine::stored::{Entry, Export};
 use weir_kafka::{Producer, ProducerSettings};
 use weir_nexmark::generator::Workload;
 use weir_nexmark::{Query, TOPIC};
@@ -145,4 +151,34 @@ fn the_highest_prices_have_an_average() {
         [auction, format!(r#"{{"kind":"bid","date_time":5,"auction":{id},"bidder":1,"price":{}}}"#, i64::MAX)]
     };
     check_odd_events("q4", [1, 2].map(sale).concat(), "q4", |rows| assert_eq!(rows, [format!("1 2 {}", i64::MAX)]));
+}
+
+#[test]
+fn after_a_savepoints_import_q4_lists_the_categories_that_sell_nothing_more() {
+    const STATE: &str = "categories/sales";
+    let job = |pipeline: &Pipeline| "q4".parse::<Query>().unwrap().lay_out(pipeline);
+    let exported = Rc::new(RefCell::new(Vec::new()));
+    let entries = exported.clone();
+    weir_testing::run(job, async move |cluster| {
+        let auction = r#"{"kind":"auction","date_time":5,"id":1,"seller":1,"category":11,"expires":5}"#;
+        let bid = r#"{"kind":"bid","date_time":5,"auction":1,"bidder":1,"price":200}"#;
+        cluster.send_all(TOPIC, [("", auction), ("", bid)]).await;
+        cluster.send_all(TOPIC, (0..50).map(|key| (key.to_string(), r#"{"kind":"tick","date_time":99000}"#))).await;
+        assert_eq!(cluster.rows("q4").await, ["11 1 200"]);
+        cluster.take_savepoint("moving").await.unwrap();
+        let export = Export::open(&cluster.tool(), &Job::new(job), "moving").await.unwrap();
+        let keep = |entry: Entry<'_>| {
+            entries.borrow_mut().push(postcard::to_stdvec(&entry)?);
+            Ok(())
+        };
+        export.for_each(STATE, keep).await.unwrap();
+    });
+    weir_testing::run_with(Settings { awaits_import: true, ..Settings::default() }, job, async move |cluster| {
+        let (tool, entries) = (cluster.tool(), exported.take());
+        let fill =
+            async |import: &Import| entries.iter().try_for_each(|it| import.load(STATE, postcard::from_bytes(it)?));
+        let (share, _holds) = build_share(&tool, &Job::new(job), (0, 1), |_| (), fill).await.unwrap();
+        publish(&tool, [share]).await.unwrap();
+        assert_eq!(cluster.rows("q4").await, ["11 1 200"]);
+    });
 }

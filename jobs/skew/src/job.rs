@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
-use weir::{Current, Interrupt, Job, Launch, Operator, Output, Pipeline, State};
+use weir::{Current, Interrupt, Job, Launch, Operator, Output, Pipeline, Setup, State};
 use weir_runtime::{Address, real};
 
 use crate::options::{Case, Design};
@@ -63,7 +63,7 @@ fn lay_out(pipeline: &Pipeline, plan: &Plan, is_victim: bool) {
         _ => charges.key_by_unordered(split),
     };
     charges
-        .process("accounts", |setup| Accounts { totals: setup.state("totals"), effort: operator_effort() })
+        .process("accounts", |setup| Accounts::new(setup, operator_effort()))
         .into_stream()
         .map(move |(account, total)| {
             writing.spend(total.oldest_ms.unwrap_or(0));
@@ -126,6 +126,15 @@ impl Operator for Meters {
 struct Accounts {
     totals: State<u64, Total>,
     effort: Effort,
+}
+
+impl Accounts {
+    fn new(setup: &mut Setup<Self>, effort: Effort) -> Accounts {
+        let totals = setup.state::<Total>("totals");
+        // In a cluster that starts from a savepoint, the table must also list the accounts that do not change again.
+        totals.restate(setup, |account, total, output| output.emit(account, *total));
+        Accounts { totals, effort }
+    }
 }
 
 impl Operator for Accounts {

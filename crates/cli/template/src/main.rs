@@ -10,7 +10,7 @@ use serde::Deserialize;
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
 use weir::log::Record;
-use weir::{Current, Interrupt, Operator, Output, Pipeline, State};
+use weir::{Current, Interrupt, Operator, Output, Pipeline, Setup, State};
 
 #[global_allocator]
 static ALLOCATOR: weir::Allocator = weir::Allocator;
@@ -30,7 +30,7 @@ fn job(pipeline: &Pipeline) {
         .divert_errors(&rejects)
         .key_by(|payment| (payment.account, payment.cents))
         .process("accounts", |setup| Accounts {
-            balances: setup.state("balances"),
+            balances: restated_balances(setup),
         })
         .into_stream()
         .map(|(account, cents)| Balance { account, cents })
@@ -58,6 +58,13 @@ fn decode(record: Record<'_>) -> Result<Payment, Reject> {
 /// Adds up each account's payments. What it keeps in a `State` survives crashes.
 struct Accounts {
     balances: State<String, i64>,
+}
+
+/// An import or a savepoint brings state, and no tables. This gives each balance that it brings a row.
+fn restated_balances(setup: &mut Setup<Accounts>) -> State<String, i64> {
+    let balances = setup.state("balances");
+    balances.restate(setup, |account, cents, output| output.emit(account, *cents));
+    balances
 }
 
 impl Operator for Accounts {
