@@ -46,6 +46,19 @@ The same goes for a key that constants decide, and for a cast that changes nothi
 **Test.** `nor_by_the_spelling_of_another_key_within_it`, ten lines of `traps.sql` that must be answered, and `dialect/tests/postgres/keys.rs`, which draws keys and values in many spellings. Both of the latter were seen to fail first.
 In 60,000 draws no subtotal differed. Over half of them are refused, as they are meant to be.
 
-**Cost.** Two values that differ only in rare rows may be taken for the same, and refused. The expressions' own constants are among the made-up values, to make that rare.
+**Attack on that.** Of about 21,000 drawn queries that PostgreSQL 15 answers, none was answered wrongly. 111 that had been wrong were refused, and so were 1,456 that had been right, though the draws favour odd spellings.
+By hand, the tester found plain reports among those refused, and two older wrong answers.
+
+| what | cause | now |
+| --- | --- | --- |
+| The year and the quarter of `to_date(month::text, 'YYYYMM')` were refused | The only large made-up number was a January | More numbers and dates. Answered |
+| So was `CASE WHEN grouping(…) = 3 THEN 0 ELSE month / 100 END` | The constant never met a large `month` | Shuffled rows as well. Answered |
+| `coalesce(month / 100, $1)` failed once it was prepared | A statement is described with `NULL` for each parameter | It is checked when it runs, with their values. Answered |
+| `coalesce(l.id, r.id)` was wrong beside the key `id` of `FULL JOIN … USING (id)` | PostgreSQL takes one for the other | Compared as PostgreSQL sees them. Refused |
+| `HAVING CASE WHEN true THEN key END` was wrong for a key with `BETWEEN` | PostgreSQL drops the `CASE`, and then takes the key apart | Such a choice counts as the key. Refused |
+
+**Test.** Nine more lines of `traps.sql`, eight more queries in `keys.rs`, and `a_rollup_is_judged_by_the_values_of_its_parameters` in `exactness.rs`.
+
+**Cost.** Two values that differ in none of the made-up rows are taken for the same, and refused, even if they differ in real ones. The expressions' own constants are among the made-up values, to make that rare.
 
 **Left.** As with a plain `GROUP BY`, the two may disagree on whether a column is covered by a key that is spelled otherwise. Then one of them gives `42803`, and the other the answer.

@@ -227,6 +227,22 @@ fn nor_by_the_spelling_of_another_key_within_it() {
     assert!(answer.error.is_some() || answer.rows == ["2", "NULL"], "neither PostgreSQL's answer nor an error");
 }
 
+/// It is described with `NULL` for the parameter, and then the first value is the key in other words.
+#[test]
+fn a_rollup_is_judged_by_the_values_of_its_parameters() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    let rollup = |value| format!("SELECT {value} FROM (VALUES (7)) v (id) GROUP BY ROLLUP (id / 3, id) ORDER BY 1");
+    for kind in [0u32, 23] {
+        let sql = rollup("coalesce(id / 3, $1)");
+        assert_eq!(client.query_with(&sql, kind, "0").rows, ["0", "2", "2"]);
+        client.send('P', &[format!("\0{sql}\0\0\x01").as_bytes(), &kind.to_be_bytes()].concat());
+        client.send('D', b"S\0");
+        assert!(client.pipeline(&[]).error.is_none());
+        assert!(client.query_with(&rollup("id / coalesce($1, 3)"), kind, "3").error.is_some());
+    }
+}
+
 #[test]
 fn current_role_is_no_column() {
     let fixture = Fixture::small();

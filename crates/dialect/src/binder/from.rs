@@ -86,7 +86,8 @@ impl Binder<'_> {
             columns.push((name.clone(), merged));
         }
         columns.extend([left.columns, right.columns].concat().into_iter().filter(|(name, _)| !shared.contains(name)));
-        let scope = Scope { columns, tables: [left.tables, right.tables].concat() };
+        let (tables, merged) = ([left.tables, right.tables].concat(), [left.merged, right.merged].concat());
+        let mut scope = Scope { columns, tables, merged };
         if let JoinConstraint::On(condition) = constraint {
             conditions.push(self.within(scope.clone(), |binder| binder.condition(condition))?);
         }
@@ -105,8 +106,12 @@ impl Binder<'_> {
             }
         };
         // A merged column must be NULL where a later outer join pads this one's rows, so it is computed now.
-        let mut scope = scope;
-        Ok((self.extend(plan, scope.columns.iter_mut().map(|(_, value)| value))?, scope))
+        let sources: Vec<_> =
+            scope.columns[..shared.len()].iter().map(|(_, value)| scope.unmerged(value).expr).collect();
+        let plan = self.extend(plan, scope.columns.iter_mut().map(|(_, value)| value))?;
+        let merged = scope.columns.iter().map(|(_, value)| value.expr.clone()).zip(sources);
+        scope.merged.extend(merged.filter(|(column, source)| column != source));
+        Ok((plan, scope))
     }
 
     fn source(&mut self, factor: &TableFactor) -> Result<Source> {

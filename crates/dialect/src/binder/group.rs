@@ -70,7 +70,7 @@ impl Binder<'_> {
         // PostgreSQL would tell the two apart, and blank only one of them.
         let is_shown_twice = |key: &Typed| values.iter().filter(|value| *value == key).count() > 1;
         refuse_if(
-            grouping.sets.len() > 1 && grouping.keys.iter().any(is_shown_twice),
+            grouping.sets.len() > 1 && !self.context.lacks_parameters && grouping.keys.iter().any(is_shown_twice),
             "selecting a key of ROLLUP twice",
         )?;
         Ok((!items.is_empty()).then_some(grouping))

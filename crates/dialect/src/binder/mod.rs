@@ -63,6 +63,8 @@ pub struct Context<'a> {
     pub now: TimestampTz,
     /// The functions that describe the server, such as `version` and `current_user`, and the text that each gives.
     pub facts: &'a [(&'a str, &'a str)],
+    /// Whether `NULL`s stand in for parameters. The plan then only tells types, and must not be run.
+    pub lacks_parameters: bool,
 }
 
 /// The schemas in which a server describes itself: `pg_catalog` and `information_schema`.

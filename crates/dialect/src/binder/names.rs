@@ -1,5 +1,7 @@
 //! What names refer to, and what a result's columns are called.
 
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::Expr as Planned;
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName, SelectItem, SetExpr, TrimWhereField};
 
 use super::constant::TypeName;
@@ -17,12 +19,23 @@ pub(super) struct Scope {
     pub columns: Vec<(String, Typed)>,
     /// What `table.*` and `table.name` stand for.
     pub tables: Vec<(String, Vec<(String, Typed)>)>,
+    /// The columns of `USING` that are computed, each with its expression on the tables' own columns.
+    pub merged: Vec<(Planned, Planned)>,
 }
 
 impl Scope {
     pub fn of(table: Option<String>, relation: &Relation) -> Self {
         let columns: Vec<_> = relation.names.iter().cloned().zip(relation.values.iter().cloned()).collect();
-        Self { tables: table.map(|table| (table, columns.clone())).into_iter().collect(), columns }
+        Self { tables: table.map(|table| (table, columns.clone())).into_iter().collect(), columns, merged: Vec::new() }
+    }
+
+    /// `value` as PostgreSQL sees it, which puts its expression in the place of each merged column.
+    pub fn unmerged(&self, value: &Typed) -> Typed {
+        let replace = |part: Planned| match self.merged.iter().find(|(column, _)| *column == part) {
+            Some((_, expression)) => Ok(Transformed::yes(expression.clone())),
+            None => Ok(Transformed::no(part)),
+        };
+        Typed { expr: value.expr.clone().transform_up(replace).expect("replacing does not fail").data, ..value.clone() }
     }
 
     pub fn table(&self, name: &str) -> Option<&[(String, Typed)]> {

@@ -1,6 +1,7 @@
 //! Works expressions out for made-up rows. That can prove that two differ, and never that they are the same.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use datafusion::arrow::array::{AsArray, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::{DataType, Schema};
@@ -12,8 +13,8 @@ use datafusion::physical_expr::create_physical_expr;
 use crate::typed::{Typed, to_text};
 use crate::types::Type;
 
-/// Each column takes those that its type can read.
-const TEXTS: [&str; 20] = [
+/// Each column takes those that its type can read. Numbers may stand for months, or for seconds or milliseconds since 1970.
+const TEXTS: [&str; 25] = [
     "0",
     "1",
     "-7",
@@ -34,9 +35,16 @@ const TEXTS: [&str; 20] = [
     "1 day",
     "14 months 45 days 13 hours 47 minutes 29.5 seconds",
     "-40 hours",
+    "2026-11-29",
+    "202611",
+    "20261129",
+    "1795873649",
+    "1795873649123",
 ];
 /// A column also takes so many of the expressions' own constants, at which their values are likely to change.
 const MOST_CONSTANTS: usize = 32;
+/// Two choices may differ only where one column has a certain value, and another is large.
+const SHUFFLED_ROWS: usize = 400;
 
 /// The types of the columns that expressions may read.
 pub(super) struct Samples(BTreeMap<Column, DataType>);
@@ -75,15 +83,18 @@ impl Samples {
         let choices = |kind| texts().map(Some).chain([None]).filter_map(|text| read(text, kind)).collect::<Vec<_>>();
         let columns: Vec<_> = columns.map(|(column, kind)| (column.clone(), choices(kind))).collect();
         let count = columns.iter().map(|(_, choices)| choices.len()).max().unwrap_or(0);
-        // First all columns go in step. Then each is ahead of the one before it.
-        (0..columns.len().min(3)).flat_map(move |lead| (0..count).map(move |row| (row, lead))).map(
-            move |(row, lead)| {
-                let pick = |(at, (column, choices)): (usize, &(Column, Vec<ScalarValue>))| {
-                    Some((column.clone(), choices.iter().cycle().nth(row + at * lead)?.clone()))
-                };
-                columns.iter().enumerate().filter_map(pick).collect()
-            },
-        )
+        // First all columns go in step. Then each is ahead of the one before it. Then they are shuffled, always alike.
+        let in_order = count * columns.len().min(3);
+        let place = move |row: usize, at: usize| match row < in_order {
+            true => row % count + at * (row / count),
+            false => BuildHasherDefault::<DefaultHasher>::new().hash_one((row, at)) as usize,
+        };
+        (0..in_order + if columns.len() > 1 { SHUFFLED_ROWS } else { 0 }).map(move |row| {
+            let pick = |(at, (column, choices)): (usize, &(Column, Vec<ScalarValue>))| {
+                Some((column.clone(), choices[place(row, at).checked_rem(choices.len())?].clone()))
+            };
+            columns.iter().enumerate().filter_map(pick).collect()
+        })
     }
 }
 

@@ -58,7 +58,8 @@ impl Binder<'_> {
         input: &LogicalPlan,
         having: Option<&Planned>,
     ) -> Result<()> {
-        if sets.len() <= 1 {
+        // The values of parameters decide what differs, so a statement that has some is checked each time that it runs.
+        if sets.len() <= 1 || self.context.lacks_parameters {
             return Ok(());
         }
         if *has_two_spellings {
@@ -73,6 +74,7 @@ impl Binder<'_> {
             one == other || one.kind() == other.kind() && self.overlap(one, other) && !samples.tell_apart(one, other)
         };
 
+        self.check_merged_columns(keys, &written, &samples)?;
         for key in keys {
             self.check_kept_whole(key, &values().collect::<Vec<_>>(), having, &samples)?;
             let others = || keys.iter().filter(|other| *other != key && self.overlap(other, key));
@@ -96,6 +98,31 @@ impl Binder<'_> {
             let mut uses = written.iter().filter(|(value, _)| value == key);
             if uses.any(|(value, depth)| value.spelling != key.spelling || *depth != self.scopes.len()) {
                 return Err(ambiguous("must be written the same way each time, and not in a subquery"));
+            }
+        }
+        Ok(())
+    }
+
+    /// To PostgreSQL, the column that `FULL JOIN … USING` merges is a `coalesce` of the two sides. Others may be a cast.
+    fn check_merged_columns(&self, keys: &[Typed], written: &[&(Typed, usize)], samples: &Samples) -> Result<()> {
+        let Some(scope) = self.scopes.last().filter(|scope| !scope.merged.is_empty()) else { return Ok(()) };
+        let reads_through = |one: &Typed, other: &Typed| {
+            let read = |expression| self.columns_read([expression]);
+            let meets = |one, other| !read(one).is_disjoint(&read(other));
+            scope.merged.iter().any(|(column, sides)| meets(&one.expr, column) && meets(&other.expr, sides))
+        };
+        let may_be = |value: &Typed, key: &Typed| {
+            value != key
+                && (reads_through(value, key) || reads_through(key, value))
+                && (value.kind() == key.kind() || keys.contains(value))
+                && !samples.tell_apart(&scope.unmerged(value), &scope.unmerged(key))
+        };
+        for key in keys {
+            let is_in_subquery =
+                |(value, depth): &&(Typed, usize)| *depth > self.scopes.len() && reads_through(value, key);
+            let mut values = written.iter().map(|(value, _)| value).chain(keys);
+            if written.iter().any(is_in_subquery) || values.any(|value| may_be(value, key)) {
+                return Err(ambiguous("cannot be written both with a column of USING and with those that it merges"));
             }
         }
         Ok(())
@@ -125,8 +152,17 @@ impl Binder<'_> {
                 && has_part(key, |it| *it == part.expr)
                 && !samples.tell_apart(part, key)
         };
-        let what = if is_having && is_chain(&key.expr) || values.iter().any(|it| has_part(it, |it| dissolves(key, it)))
-        {
+        // PostgreSQL first reduces a choice such as `CASE WHEN true THEN key END` to the key.
+        let is_reduced = |value: &&Typed| {
+            (key.kind() == Some(Type::Boolean) && value.kind() == key.kind() && matches!(value.expr, Planned::Case(_)))
+                && (has_key(value) && has_part(value, is_foregone))
+                && !samples.tell_apart(value, key)
+        };
+        let is_merged = |form: &Typed| {
+            having == Some(&form.expr) && is_chain(&key.expr)
+                || values.iter().any(|it| has_part(it, |it| dissolves(form, it)))
+        };
+        let what = if is_merged(key) || values.iter().copied().filter(is_reduced).any(is_merged) {
             "a condition"
         } else if has_part(key, is_foregone) && !samples.show_to_vary(key) {
             "decided by constants"

@@ -48,6 +48,14 @@ fn a_key_that_postgresql_would_find_elsewhere_or_lose_is_refused() {
         "SELECT coalesce(3, id) + 1 FROM a GROUP BY ROLLUP (coalesce(3, id))",
         "SELECT count(coalesce(3, id)) OVER () FROM a GROUP BY ROLLUP (coalesce(3, id))",
         "SELECT s::varchar || '' FROM a GROUP BY ROLLUP (s::varchar)",
+        "SELECT count(*) FROM a GROUP BY k, ROLLUP (id BETWEEN 1 AND 5) HAVING CASE WHEN true THEN id BETWEEN 1 AND 5 END",
+        "SELECT count(*) FROM a GROUP BY ROLLUP (id BETWEEN 1 AND 5) HAVING count(*) > 0 AND coalesce(NULL, id BETWEEN 1 AND 5)",
+        "SELECT NOT CASE WHEN true THEN id > 3 END FROM a GROUP BY ROLLUP (id > 3)",
+        "SELECT coalesce(a.id, c.id) FROM a FULL JOIN c USING (id) GROUP BY ROLLUP (id, a.id, c.id)",
+        "SELECT coalesce(a.id, c.id) / 3 FROM a FULL JOIN c USING (id) GROUP BY a.id, c.id, ROLLUP (id / 3)",
+        "SELECT id / 3 FROM a FULL JOIN c USING (id) GROUP BY id, ROLLUP (coalesce(a.id, c.id) / 3)",
+        "SELECT (SELECT id) FROM a FULL JOIN c USING (id) GROUP BY a.id, c.id, ROLLUP (id)",
+        "SELECT a.id + 0.5 FROM a LEFT JOIN (SELECT 1.0 id) c USING (id) GROUP BY a.id, ROLLUP (id)",
     ] {
         let verdict = pair.compare(sql);
         assert!(matches!(verdict, Verdict::Refused(_)), "{sql}: {verdict:?}");

@@ -129,7 +129,10 @@ impl Pair {
         let [Statement::Query(query)] = &weir_dialect::parse(sql)?[..] else {
             return Err(SqlState::NOT_SUPPORTED.error("not a query"));
         };
-        weir_dialect::bind(query, &Context { tables: &self.tables, catalog: None, now: TimestampTz(0), facts: &[] })
+        weir_dialect::bind(
+            query,
+            &Context { tables: &self.tables, catalog: None, now: TimestampTz(0), facts: &[], lacks_parameters: false },
+        )
     }
 
     fn run(&self, bound: Bound, session: &SessionState) -> Result<RecordBatch> {

@@ -50,7 +50,7 @@ impl Planner {
     pub fn describe(&self, text: &str, declared: &[u32], tables: Tables) -> Result<Description> {
         let parsed = Parsed::new(text, USER, tables)?;
         let types = parsed.parameter_types(declared)?;
-        let bound = parsed.plan(&types, &vec![Parameter::NULL; types.len()])?;
+        let bound = parsed.plan(&types, &vec![Parameter::NULL; types.len()], !types.is_empty())?;
         let columns = columns(&bound.names, &bound.declared, bound.plan.schema().as_arrow())?;
         Ok(Description { parameters: types.iter().map(Type::oid).collect(), columns })
     }
@@ -63,7 +63,7 @@ impl Planner {
             return Err(SqlState::UNKNOWN_PARAMETER.error(message));
         }
         let Bound { plan, names, declared, repeatable, zone_use, names_zone, .. } =
-            parsed.plan(&types, &request.parameters)?;
+            parsed.plan(&types, &request.parameters, false)?;
         let matters = |zone: &&String| !is_utc(zone) || names_zone && !is_written_as_utc(zone);
         if let (Some(what), Some(zone)) = (zone_use, request.zone.as_ref().filter(matters)) {
             return Err(SqlState::NOT_SUPPORTED.error(format!(
@@ -99,7 +99,7 @@ impl Parsed {
         let mut statement = self.statement.clone();
         syntax::bind(&mut statement, &nulls.collect::<Result<Vec<_>>>()?)?;
         let arrays = syntax::unwrap_array_parameters(&mut statement);
-        let inferred = self.bind(&statement)?.parameters;
+        let inferred = self.bind(&statement, true)?.parameters;
         let inferred = |index: usize| {
             let kind = inferred.get(index).copied().flatten().map_or(Type::TEXT, |it| postgres_type(&it.data_type()));
             if arrays.contains(&(index + 1)) { array_type(&kind) } else { kind }
@@ -107,14 +107,14 @@ impl Parsed {
         Ok((0..count).map(|index| declared(index).unwrap_or_else(|| inferred(index))).collect())
     }
 
-    fn plan(&self, types: &[Type], parameters: &[Parameter]) -> Result<Bound> {
+    fn plan(&self, types: &[Type], parameters: &[Parameter], lacks_parameters: bool) -> Result<Bound> {
         let constants = parameters.iter().zip(types).map(|(parameter, kind)| parameter.to_constant(kind).map(Some));
         let mut statement = self.statement.clone();
         syntax::bind(&mut statement, &constants.collect::<Result<Vec<_>>>()?)?;
-        self.bind(&statement)
+        self.bind(&statement, lacks_parameters)
     }
 
-    fn bind(&self, statement: &Statement) -> Result<Bound> {
+    fn bind(&self, statement: &Statement, lacks_parameters: bool) -> Result<Bound> {
         let Self { tables, catalog, .. } = self;
         match statement {
             Statement::Query(query) => {
@@ -130,11 +130,11 @@ impl Parsed {
                 let now = TimestampTz(tables.now.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64);
                 weir_dialect::bind(
                     query,
-                    &Context { tables: &*tables.schema, catalog: Some(catalog), now, facts: &facts },
+                    &Context { tables: &*tables.schema, catalog: Some(catalog), now, facts: &facts, lacks_parameters },
                 )
             }
             Statement::Explain { analyze, verbose, statement, options: None, format: None, .. } => {
-                let bound = self.bind(statement)?;
+                let bound = self.bind(statement, lacks_parameters)?;
                 let plan = LogicalPlanBuilder::from(bound.plan).explain(*verbose, *analyze)?.build()?;
                 Ok(Bound { plan, names: Vec::new(), declared: Vec::new(), repeatable: false, ..bound })
             }
