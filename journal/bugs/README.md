@@ -149,6 +149,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A limping worker on a sound machine was never left out](limping-worker.md) | the check of the promises | fixed |
 | [A new coordinator forgot the lag while a broker did not answer](successor-forgets-the-lag.md) | the check of the promises | fixed |
 | [The status showed a watermark that a recovery then took back](watermark-in-the-status.md) | the check of the promises | fixed |
+| [Voters that were suspects elected nobody beside a far one that was not](reluctant-voters-elect-nobody.md) | the simulator | fixed |
 | [Four late or false verdicts, which other seeds showed](late-and-false-verdicts.md) | the simulator | fixed |
 | [With all disks very slow, a write could fail for over a minute](write-never-gets-more-time.md) | the simulator | fixed |
 | [A leader with very slow links never convicted itself](slow-leader-questions-no-witness.md) | the simulator | fixed |

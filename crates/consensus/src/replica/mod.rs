@@ -49,6 +49,8 @@ pub struct Replica {
     patience: usize,
     read_rounds: u64,
     is_reluctant: bool,
+    /// Ticks since it last had a leader, or campaigned. Unlike the library's count, a vote for another does not end it.
+    leaderless_ticks: usize,
 }
 
 /// What the replicated state machine must do next.
@@ -107,6 +109,7 @@ impl Replica {
             patience: 1 + owner.slot,
             read_rounds: 0,
             is_reluctant: false,
+            leaderless_ticks: 0,
         })
     }
 

@@ -90,3 +90,20 @@ fn a_leader_first_asks_a_restarted_follower_whether_it_has_the_whole_log() {
     let [(1, Letter::Raft(append))] = &sent(&mut replica)[..] else { panic!("one append is due") };
     assert_eq!(append.clone().open(raft_id(0), raft_id(1), replica.node.store()).unwrap().index, replica.last().index);
 }
+
+/// That candidate may be so far away that it gives up each time before the votes arrive.
+#[test]
+fn a_reluctant_voter_campaigns_though_it_keeps_voting_for_one_that_never_wins() {
+    let mut replica = open();
+    replica.set_reluctant(true);
+    let campaigns = |tick: &u64| {
+        if tick.is_multiple_of(30) {
+            replica.receive(envelope(1, [1, 1, 1], raft_letter(1, MessageType::MsgRequestVote, 1 + tick)));
+        }
+        sent(&mut replica);
+        replica.tick(0);
+        replica.node.raft.state == StateRole::PreCandidate
+    };
+    let first = (0..600).find(campaigns);
+    assert!(first.is_some_and(|tick| (39..55).contains(&tick)), "it campaigned at {first:?}");
+}

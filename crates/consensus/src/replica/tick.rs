@@ -30,6 +30,11 @@ impl Replica {
             return self.probe();
         }
         self.node.tick();
+        self.leaderless_ticks = match self.node.raft.state {
+            StateRole::Leader => 0,
+            _ if self.leader().is_some() => self.node.raft.election_elapsed,
+            _ => self.leaderless_ticks + 1,
+        };
         if self.node.raft.state == StateRole::Leader {
             return self.tick_as_leader();
         }
@@ -38,7 +43,7 @@ impl Replica {
             self.probe();
         } else if self.should_campaign() {
             self.redraw_patience(random);
-            self.node.raft.election_elapsed = 0;
+            (self.node.raft.election_elapsed, self.leaderless_ticks) = (0, 0);
             self.node.campaign().expect("a voter may always campaign");
         } else if self.leader().is_some() {
             self.redraw_patience(random);
@@ -94,8 +99,8 @@ impl Replica {
     fn should_campaign(&self) -> bool {
         // The library insists that a new leader's log is already durable.
         let is_settled = self.writes.is_idle() && !self.node.has_ready();
-        let patience = self.patience.max(if self.is_reluctant { RETIREMENT_TICKS } else { 0 });
-        self.node.raft.election_elapsed >= patience && self.gate.is_caught_up() && is_settled
+        let is_willing = !self.is_reluctant || self.leaderless_ticks >= RETIREMENT_TICKS;
+        self.node.raft.election_elapsed >= self.patience && is_willing && self.gate.is_caught_up() && is_settled
     }
 
     fn redraw_patience(&mut self, random: u64) {
