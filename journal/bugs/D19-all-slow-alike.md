@@ -42,3 +42,7 @@ One quick answer lowers it again, and the search for another leader does not wai
 **The fourth attack.** After [A9](A9-three-old-disks.md#slow-stores), these tests passed only because Weir's own producer gave a slow broker up to four timeouts. Java's and librdkafka's give it one.
 So the documents now tell them to allow ten round trips between the machines, and `producers_with_a_fixed_timeout_of_ten_round_trips_keep_up_while_all_links_are_very_slow` checks that advice.
 Its seed 6 failed, as did that of the older test. That was [a bug in the broker](busy-producer-waits-for-two-flushes.md). With it mended they pass, also with the 3 s that they first had.
+
+**The fourth fix.** Later changes shifted the seeds of `nobody_is_dropped_if_all_are_slow_or_behind`, and its case with one quota for all failed. That case failed in 2 of 48 seeds.
+The leader's limit was doubled only if a witness had stalled for 50 ms during its one piece of trial traffic, and in those seeds none had, though their pieces took 0.4 s or more.
+Now it is also doubled while a piece usually takes over 0.2 s. The case then passed in all of 96 seeds.

@@ -115,7 +115,9 @@ impl Judge {
         }
         let is_of_leader = [id, peer].iter().any(|end| self.machines[end.0].name == self.own_machine);
         // Where others are short of processor time too, whoever leads has the least to spare.
-        let leaders = leaders_allowance(self.workers).max(if self.network.is_starved { 2 } else { 1 });
+        // Their reports may miss their stalls, but the time that their trial traffic takes does not.
+        let is_crowded = self.network.is_starved || self.network.usual_transfer > Some(HARMLESS_WAIT * 2);
+        let leaders = leaders_allowance(self.workers).max(if is_crowded { 2 } else { 1 });
         let allowance = if is_of_leader { leaders } else { 1 };
         let is_late = waited > self.late_after(Resource::Network) * allowance;
         let ordinary = self.ordinary_wait(Resource::Network) * allowance;
