@@ -130,4 +130,7 @@ On tmpfs no rename failed. On ext4, up to 6% did in large folders, where the nex
 `stores_that_are_full_to_the_last_byte_delete_once_their_bookmarks_move` guards the cost. No test shows the bucket's case.
 
 **Cost.** Each round of deletions may cost a round of bookmarks, in place of a query. Nothing is deleted while fewer stores can move their bookmarks than a write needs. If that is because something else has taken their disks' last block,
-a shorter retention frees nothing until the [runbook's first or second step](../../docs/runbook.md#a-full-disk) has. A voter on such a disk stops anyway. No format or protocol changed.
+a shorter retention frees nothing until [something is deleted, or the disks are grown](../../docs/runbook.md#a-full-disk). A voter on such a disk stops anyway. No format or protocol changed.
+
+**Attack.** Somebody else stuck all bookmarks of a real cluster, once with full disks and a shorter retention, and once during a repair. The old build deleted 7 and 22 files, and the new one none.
+With the voters' disks put back after the first, every bill was right. On full tmpfs and ext4 disks each of the runbook's ways out worked, but `weir add` and `weir set` wait while most bookmarks cannot move, as they did before.

@@ -142,6 +142,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [`weir set s3` accepted a copy with an object that was cut short](copy-with-a-cut-object.md) | a tester | fixed |
 | ["Accepting a loss" left a job that could not restore](accepting-a-loss-left-a-dead-job.md) | a tester | fixed |
 | [An import with another build of `weir` gave a usage error](import-with-another-weir.md) | a tester | fixed |
+| [`weir add` made a second zone that could never be left](second-zone-by-default.md) | a tester | fixed |
 | [Refused and repeated batches pushed records out of the log](refused-batches-push-records-out.md) | a tester, by reading | fixed |
 | [In PostgreSQL, stopped time counted towards `kept_changes`](postgres-counts-stopped-time.md) | a tester, by reading | fixed |
 | [A broker that limped on a sound machine kept its partitions](limping-process-on-a-sound-machine.md) | the check of the promises | fixed |

@@ -38,9 +38,12 @@ Callers and voters of another founding were turned away, as before. Both tests t
 In clusters of six and seven machines, an empty cluster then turned away the stores that knew better, and went on. It acknowledged a command, which was gone once the real disks were back, and nothing halted or told of that.
 Without the number, the first of those stores to call stops the cluster.
 
-**No fix is safe.** After that mistake, every disk and every message is as after a founding that was meant. So a cluster that goes on in the one case does so in the other. It does not help to turn away only one zone, since six machines are enough.
+**No fix that lets the cluster go on is safe.** After that mistake, every disk and every message is as after a founding that was meant. So a cluster that goes on in the one case does so in the other. It does not help to turn away only one zone, since six machines are enough.
 Nor does it help to wait until the new cluster has run for a while: the longer a false one runs, the more it acknowledges. The same holds for a voter's former folder, which may be the first of the real disks to come back.
 
 Only the operator knows which is meant, and must say so by something that formatting again does not repeat. That exists: `weir configure` draws a new id, and then a former folder is refused and stops nothing.
 
 **Test.** `voters_that_are_all_formatted_by_mistake_are_stopped_and_go_on_with_their_disks_back` in `histories.rs` failed with the number, and passes without it. The two tests above are still expected to fail.
+
+**Attack on that argument.** Somebody else agreed with it. A founding that waits for all its machines would halt sooner, and was not tried. With all voters formatted by mistake, real clusters of six and seven machines halted before acknowledging anything.
+With the sixth machine down, one acknowledged a record, and halted when that machine returned. In each run the real disks brought back all their records.

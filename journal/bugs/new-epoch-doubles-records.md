@@ -58,3 +58,6 @@ and a full table is emptied at most once a minute. So a lack of room only delays
 `CORRUPT_MESSAGE` counts as retriable, and so was not put off. librdkafka 2.16 does send the batch again, but 2.0.2 takes it as final. With the stores paused, and a proxy that changed one byte of the third batch, it stored `a b a b`.
 It is now put off like a refusal, and the same run stores each record once, the third too. When it is told, it still begins a time of doubt, since other clients retry.
 The test is `a_wrong_checksum_is_put_off_like_a_refusal_and_leaves_doubt_like_a_retry`.
+
+**Attack on the count of gaps, and on wrong checksums.** After a pause of the stores for 20 s, librdkafka producers with 1, 2 or 5 retries all wrote again within 15 s, also with a new connection for each record. So did Java with 2.
+Forty librdkafka and four Java producers wrote 378,479 records through 24 pauses and kills, with none lost or doubled. After a wrong checksum, librdkafka 2.0 had stored `a b a b`, and now stores each record once.

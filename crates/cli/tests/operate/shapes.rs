@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use weir_cluster::{Layout, LocalCluster, Role, Settings, Status};
+use weir_cluster::{Layout, LocalCluster, Role, Settings, Spread, Status};
 use weir_runtime::real::injected::{self, Faults, Link};
 
 use crate::command::{WEIR, fail, succeed};
@@ -48,6 +48,17 @@ fn a_savepoint_that_lacks_a_record_does_not_pass_for_complete() {
     load(cluster.dir(), RECORDS);
     fail(cluster.dir(), "savepoint export --dir . early exported --complete", "let the job catch up");
     assert!(!cluster.dir().join("exported").exists());
+}
+
+#[test]
+fn a_cluster_of_one_zone_gets_no_second_by_default() {
+    let (folder, layout) = (tempfile::tempdir().unwrap(), Layout { machines: 3, ..Layout::default() });
+    let spread = Spread { zones: Some(1.try_into().unwrap()), ..Spread::default() };
+    let cluster =
+        LocalCluster::create_spread(WEIR, folder.path(), &layout, spread).unwrap().stopping_on_drop().unwrap();
+    cluster.up().unwrap();
+    fail(cluster.dir(), "add m4 --dir .", "say with --zone");
+    succeed(cluster.dir(), "add m4 --dir . --zone z1 --timeout 120s");
 }
 
 #[test]
