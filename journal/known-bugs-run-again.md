@@ -96,3 +96,15 @@ The first four runs and the control had six cores to themselves, and the others 
 **The rule for P33 was wrong, and is replaced.** It took the checker for the only writer of the new partition. In `expiry --seed 19` the workload sends an overlapping price there after 8.6 s.
 This time the log was read, and had that price at offset 0 and the checker's record at 1. The rule now demands that the rejected offsets run from 0 with no gap or repeat, and that exactly one of them,
 `malformed`, is not a price in the log. Where the workload sends nothing there, that is the old rule and the reason too. It has not been seen to fail.
+
+## All first reproductions, on `fd97fd8`
+
+Of all 139 cases, with those that have to be compiled, 120 found their bug gone. D18 is among them. The other 19:
+
+| bug | cases | said | why | with a changed copy |
+| --- | --- | --- | --- | --- |
+| A24, C9, D11, D12, D13 | ten with Apache Kafka | three there, seven unsure | their broker has no groups, as above | not run again |
+| A3, E3, A33, C1 | five | unsure | as above | not run again |
+| E8 | one | there | its job [is refused](bugs/E8-order-after-key-by.md), which is the fix | |
+| A22, C10 | one each | there | their jobs have a second `key_by` too | gone, with `key_by_unordered` |
+| A17 | one | there | all its times are two weeks ahead of the simulated clocks, so [the watermark waits](bugs/A17-wrong-clock.md), and it finds none | gone, with times that start at those clocks' |
