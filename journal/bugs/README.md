@@ -139,6 +139,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A consumer that outlived a restore skipped records in silence](offsets-given-out-again.md) | a tester | open; a fix was tried and undone, since it broke sound clients |
 | [One machine of a former founding stopped the new cluster for good](former-founding-halts-the-new.md) | a tester | open; two fixes let an empty cluster serve, and none can be safe |
 | [Moving to a new cluster as documented left acknowledged records behind](savepoint-lacks-records.md) | a tester | fixed |
+| [A command that hung on a cut-off machine was carried out after later ones](late-command-undoes-a-later-one.md) | a tester | fixed |
 | [`weir set s3` accepted a copy with an object that was cut short](copy-with-a-cut-object.md) | a tester | fixed |
 | ["Accepting a loss" left a job that could not restore](accepting-a-loss-left-a-dead-job.md) | a tester | fixed |
 | [An import with another build of `weir` gave a usage error](import-with-another-weir.md) | a tester | fixed |

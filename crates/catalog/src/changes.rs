@@ -11,6 +11,7 @@ use weir_runtime::Address;
 use weir_runtime::faults::{planted, reached};
 
 use crate::health::Verdict;
+use crate::intents::Intent;
 use crate::sessions::{NodeId, Session, SessionId};
 use crate::timelines::{Timelines, VoterRuns};
 use crate::{AnyCommand, Catalog, Command, Context, Event};
@@ -39,6 +40,8 @@ pub enum Change {
     BeginTimeline(VoterRuns),
     /// Ends a halt, because the operator has accepted the loss.
     Resume,
+    /// Submits an operator's command, unless another has overtaken it.
+    SubmitFor(Intent, Submission),
 }
 
 /// A request for a session.
@@ -84,6 +87,8 @@ pub enum Outcome {
     SessionEnded,
     /// The catalog has stopped, and nothing was applied.
     Halted(Rewound),
+    /// Another operator's command has come since this one began. It was not applied, and never will be.
+    Overtaken,
 }
 
 /// The catalog has lost changes that it once committed.
@@ -131,6 +136,7 @@ pub struct History {
     /// The machine that last sent a [`Doubt`], and when.
     doubter: Option<(String, u64)>,
     senders: BTreeMap<SessionId, Sender>,
+    pub(crate) last_intent: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -169,7 +175,8 @@ impl Catalog {
             Context { session: SessionId::default(), index, now_ms: stamp_ms, running_ms: self.history.running_ms };
         match change {
             Change::Register(registration) => return self.register(registration, context),
-            Change::Submit(submission) => return self.submit(submission, context),
+            Change::Submit(submission) => return self.submit(submission, None, context),
+            Change::SubmitFor(intent, submission) => return self.submit(submission, Some(intent), context),
             Change::MarkDown(session) => self.mark(false, Context { session, ..context }),
             Change::MarkUp(session) => self.mark(true, Context { session, ..context }),
             Change::End(session) => self.end(Context { session, ..context }),
@@ -227,7 +234,7 @@ impl Catalog {
         hosts.first().filter(|_| hosts.iter().all(|(_, taken)| *taken != host)).map(|(id, _)| *id)
     }
 
-    fn submit(&mut self, submission: Submission, context: Context) -> Outcome {
+    fn submit(&mut self, submission: Submission, intent: Option<Intent>, context: Context) -> Outcome {
         let Submission { session, sequence, settled_below, command } = submission;
         let Some(sender) = self.history.senders.get_mut(&session) else { return Outcome::SessionEnded };
         sender.settled_below = sender.settled_below.max(settled_below);
@@ -239,6 +246,11 @@ impl Catalog {
         if let Some(reply) = sender.replies.get(&sequence).filter(|_| !planted("meta-applies-twice")) {
             reached("meta-command-repeated");
             return Outcome::Replied(reply.clone());
+        }
+        match intent {
+            Some(intent) if !intent.may_follow(self.history.last_intent) => return Outcome::Overtaken,
+            Some(intent) => self.history.last_intent = intent.id,
+            None => {}
         }
         let reply = Bytes::from(command.apply(self, &Context { session, ..context }));
         self.history.senders.entry(session).or_default().replies.insert(sequence, reply.clone());

@@ -11,6 +11,7 @@ pub mod extents;
 #[cfg(test)]
 mod fixture;
 pub mod health;
+pub mod intents;
 pub mod job;
 pub mod ledger;
 pub mod log;

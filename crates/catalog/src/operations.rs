@@ -2,7 +2,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::sessions::SessionId;
-use crate::{Catalog, changes, counter, extents, health, job, ledger, log, plan, references, sessions, settings};
+use crate::{
+    Catalog, changes, counter, extents, health, intents, job, ledger, log, plan, references, sessions, settings,
+};
 
 /// A change to the catalog.
 pub trait Command: Into<AnyCommand> {
@@ -232,4 +234,7 @@ queries! {
 
     // Tests.
     counter::Count,
+
+    // Operators.
+    intents::LastIntent,
 }

@@ -14,6 +14,7 @@ use weir::Launch;
 use weir::ask::{Changes, Question};
 pub use weir::ask::{Found, Lookup};
 use weir::program::Vouched;
+use weir_catalog::intents::Intent;
 use weir_catalog::job::{
     DeleteSavepoint, Epoch, Generation, ImportProgress, ImportState, JobRelease, LatestCheckpoint, ListSavepoints,
     ReleaseId,
@@ -67,7 +68,11 @@ pub struct Upgraded {
 }
 
 /// Checks a program, has it take over the job at the next checkpoint, and waits until it has completed one itself.
-pub async fn upgrade(site: &Site, Upgrade { path, drops, is_rehearsal }: Upgrade) -> Result<Upgraded> {
+pub async fn upgrade(
+    site: &Site,
+    intent: Option<Intent>,
+    Upgrade { path, drops, is_rehearsal }: Upgrade,
+) -> Result<Upgraded> {
     ensure!(
         Path::new(&path).is_absolute(),
         "give the program's absolute path, which must be the same on every machine"
@@ -76,7 +81,7 @@ pub async fn upgrade(site: &Site, Upgrade { path, drops, is_rehearsal }: Upgrade
     let image =
         site.programs.read(Path::new(&path)).await.with_context(|| format!("nothing was changed: on {here}"))?;
     let program = site.programs.hold(Program { digest: image.digest().to_owned(), path, drops });
-    let outcome = prepare_and_ask(site, &program, is_rehearsal).await;
+    let outcome = prepare_and_ask(site, intent, &program, is_rehearsal).await;
     let (release, mut upgraded) = match outcome {
         Ok((Some(release), upgraded)) => (release, upgraded),
         outcome => {
@@ -93,7 +98,12 @@ pub async fn upgrade(site: &Site, Upgrade { path, drops, is_rehearsal }: Upgrade
     Ok(upgraded)
 }
 
-async fn prepare_and_ask(site: &Site, program: &Program, is_rehearsal: bool) -> Result<(Option<ReleaseId>, Upgraded)> {
+async fn prepare_and_ask(
+    site: &Site,
+    intent: Option<Intent>,
+    program: &Program,
+    is_rehearsal: bool,
+) -> Result<(Option<ReleaseId>, Upgraded)> {
     let copy = site.keep_from_path(program).await?;
     let question = Question::Check { build: weir::BUILD.to_owned(), drops: program.drops.clone() };
     let check = async || ask::<stored::Fit>(site, &copy, &launch(site), &question).await;
@@ -104,7 +114,8 @@ async fn prepare_and_ask(site: &Site, program: &Program, is_rehearsal: bool) -> 
     if is_rehearsal {
         return Ok((None, upgraded));
     }
-    let (release, changes) = site.in_session(async |meta| stored::upgrade(meta, program, check).await).await?;
+    let (release, changes) =
+        site.for_operator(intent, async |meta| stored::upgrade(meta, program, check).await).await?;
     Ok((Some(release), Upgraded { changes, ..upgraded }))
 }
 
@@ -171,17 +182,17 @@ pub async fn savepoints(site: &Site) -> Result<BTreeMap<String, Option<Savepoint
 }
 
 /// Has a checkpoint taken now, and kept under `name`.
-pub async fn take_savepoint(site: &Site, name: &str) -> Result<Savepoint> {
+pub async fn take_savepoint(site: &Site, intent: Option<Intent>, name: &str) -> Result<Savepoint> {
     let take = async |meta: &Meta| match site.host.timeout(PATIENCE, stored::take_savepoint(meta, name)).await {
         Ok(outcome) => outcome,
         Err(_) => bail!("the job completes no checkpoint: see `weir status`. Its next will be kept as `{name}`"),
     };
-    site.in_session(take).await
+    site.for_operator(intent, take).await
 }
 
 /// Lets go of a savepoint.
-pub async fn delete_savepoint(site: &Site, name: &str) -> Result<()> {
-    site.in_session(async |meta| Ok(meta.execute(DeleteSavepoint(name.to_owned())).await?)).await
+pub async fn delete_savepoint(site: &Site, intent: Option<Intent>, name: &str) -> Result<()> {
+    site.for_operator(intent, async |meta| Ok(meta.execute(DeleteSavepoint(name.to_owned())).await?)).await
 }
 
 /// Has the job's program check that it could use `systems` under `settings`, on so many `workers`.
@@ -237,6 +248,19 @@ pub(crate) async fn query<Q: weir_catalog::Query>(site: &Site, query: Q) -> Resu
 }
 
 impl Site {
+    /// Does the `work` of an operator's command in a session, unless another command overtakes it.
+    pub(crate) async fn for_operator<T>(
+        &self,
+        intent: Option<Intent>,
+        work: impl AsyncFnOnce(&Meta) -> Result<T>,
+    ) -> Result<T> {
+        self.in_session(async |meta| meta.pursue(self.intent_or_new(intent), work).await?).await
+    }
+
+    pub(crate) fn intent_or_new(&self, intent: Option<Intent>) -> Intent {
+        intent.unwrap_or_else(|| Intent { id: self.host.random(), after: None })
+    }
+
     /// Does `work` as a tool that has joined the cluster. It must be safe to do twice.
     pub(crate) async fn in_session<T>(&self, work: impl AsyncFnOnce(&Meta) -> Result<T>) -> Result<T> {
         let meta = self.host.timeout(QUORUM_PATIENCE, Meta::join(&self.host, tool(self))).await.context(NO_QUORUM)?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use weir_catalog::intents::Intent;
 use weir_catalog::job::{Epoch, ImportProgress, ImportState};
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::settings;
@@ -61,7 +62,7 @@ pub async fn list(site: &Site) -> Result<BTreeMap<String, Value>> {
 }
 
 /// Checks a change, makes it, and waits until the job has completed a checkpoint if it had to be restarted.
-pub async fn set(site: &Site, Set { name, value, patience, checker }: Set) -> Result<Changed> {
+pub async fn set(site: &Site, intent: Option<Intent>, Set { name, value, patience, checker }: Set) -> Result<Changed> {
     let config = current(site).await?;
     let under = |shared: &settings::Settings| {
         let (settings, connections) = Settings::from_catalog(shared);
@@ -74,7 +75,7 @@ pub async fn set(site: &Site, Set { name, value, patience, checker }: Set) -> Re
     let check = async |shared: &settings::Settings, systems| {
         check_systems(site, checker.as_deref(), shared, systems, config.workers()).await
     };
-    let (from, to) = site.in_session(async |meta| stored::change_settings(meta, edit, check).await).await?;
+    let (from, to) = site.for_operator(intent, async |meta| stored::change_settings(meta, edit, check).await).await?;
 
     let (old, new) = (under(&from), under(&to));
     let is_waiting = new.settings.awaits_import && query(site, ImportState).await? != ImportProgress::Over;

@@ -1,7 +1,7 @@
 //! How commands reach a running cluster.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use futures::StreamExt;
@@ -10,9 +10,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 use tokio::time::error::Elapsed;
+use weir_catalog::intents::Intent;
 use weir_cluster::{Config, LocalCluster, Machine, console_client, send_with_proof};
 use weir_runtime::{Tls, TlsFiles};
 
+use crate::Access;
+use crate::intent::{BEGIN_PATH, HEADER};
 use crate::reply::Explanation;
 
 /// Longer than a machine takes to find that it has no quorum.
@@ -22,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(600);
 /// A machine that was ready may stop before it answers, as each does in a rolling restart.
 const TRIES: u32 = 5;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// Commands that are given together take turns. One that is older than this may have been given up for hung.
+const TOGETHER: Duration = Duration::from_secs(3);
 const UNKNOWN_OUTCOME: &str = "What you asked for may or may not have happened: see `weir status`";
 
 /// Calls a cluster's API, through any machine that answers. Its methods block, so call them outside any async runtime.
@@ -113,12 +118,37 @@ impl Client {
 
     /// Sends `request` to `path`, once. If the machine fails meanwhile, the error says that the outcome is unknown.
     pub fn post<Request: Serialize, T: DeserializeOwned>(&self, path: &str, request: &Request) -> Result<T> {
-        self.call(1, UNKNOWN_OUTCOME, |machine| self.request(machine, Method::POST, path).json(request))
+        self.send(1, path, request)
     }
 
     /// Like [`Client::post`], for a request that does no harm if it arrives twice, and so can outlast a machine.
     pub fn post_idempotent<Request: Serialize, T: DeserializeOwned>(&self, path: &str, request: &Request) -> Result<T> {
-        self.call(TRIES, UNKNOWN_OUTCOME, |machine| self.request(machine, Method::POST, path).json(request))
+        self.send(TRIES, path, request)
+    }
+
+    /// All tries of a change share one intent, so that they do not overtake each other.
+    fn send<T: DeserializeOwned>(&self, tries: u32, path: &str, request: &impl Serialize) -> Result<T> {
+        let post = |machine: &Machine| self.request(machine, Method::POST, path).json(request);
+        let is_change = crate::routes().iter().any(|route| route.path == path && route.access == Access::Administer);
+        let started = Instant::now();
+        loop {
+            let intent = if is_change { self.begin(tries)? } else { None };
+            let Some(intent) = intent else { return self.call(tries, UNKNOWN_OUTCOME, post) };
+            let intent = serde_json::to_string(&intent)?;
+            match self.call(tries, UNKNOWN_OUTCOME, |machine| post(machine).header(HEADER, &intent)) {
+                Err(error) if is_refusal(&error, StatusCode::CONFLICT) && started.elapsed() < TOGETHER => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// A cluster of an earlier version knows no intents.
+    fn begin(&self, tries: u32) -> Result<Option<Intent>> {
+        let advice = "Nothing was changed: try again";
+        match self.call(tries, advice, |machine| self.request(machine, Method::POST, BEGIN_PATH).json(&())) {
+            Err(error) if is_refusal(&error, StatusCode::NOT_FOUND) => Ok(None),
+            outcome => outcome,
+        }
     }
 
     fn call<T: DeserializeOwned>(
@@ -197,13 +227,30 @@ impl Client {
 
 type Reply = (StatusCode, Vec<u8>);
 
+/// What a machine answered, and why.
+#[derive(Debug)]
+struct Refusal(StatusCode, String);
+
+impl std::error::Error for Refusal {}
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(&self.1)
+    }
+}
+
+/// Whether that is all there is to `error`, which it is not if an earlier try went unanswered.
+fn is_refusal(error: &anyhow::Error, status: StatusCode) -> bool {
+    error.chain().all(|cause| cause.downcast_ref::<Refusal>().is_some_and(|refusal| refusal.0 == status))
+}
+
 fn understand<T: DeserializeOwned>(status: StatusCode, body: &[u8], machine: &Machine) -> Result<T> {
     if status.is_success() {
         let puzzle = || format!("cannot understand the answer of machine {}: does it run another Weir?", machine.name);
         return serde_json::from_slice(body).with_context(puzzle);
     }
     match serde_json::from_slice(body) {
-        Ok(Explanation { error }) => bail!("{error}"),
+        Ok(Explanation { error }) => bail!(Refusal(status, error)),
         Err(_) => bail!("machine {} answers {status}", machine.name),
     }
 }

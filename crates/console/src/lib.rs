@@ -12,6 +12,7 @@ mod client;
 mod connections;
 mod detached;
 mod guard;
+mod intent;
 mod recent;
 mod reply;
 mod routes;
@@ -24,6 +25,7 @@ pub use routes::{Access, Route};
 pub use server::serve;
 
 use bridge::Bridge;
+use intent::Intended;
 use reply::{Body, Failure, Reply};
 use routes::Routes;
 

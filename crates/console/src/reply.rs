@@ -6,6 +6,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use weir_cluster::changes::Overtaken;
 
 pub(crate) type Reply<T> = Result<Json<T>, Failure>;
 
@@ -41,7 +42,8 @@ impl Failure {
 
 impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Failure {
-        Failure::new(StatusCode::UNPROCESSABLE_ENTITY, format!("{error:#}"))
+        let status = if error.is::<Overtaken>() { StatusCode::CONFLICT } else { StatusCode::UNPROCESSABLE_ENTITY };
+        Failure::new(status, format!("{error:#}"))
     }
 }
 

@@ -1,12 +1,14 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
+use futures::future::{Either, OptionFuture, select};
 use tokio::sync::{Notify, Semaphore, watch};
 use weir_catalog::changes::{Change, Outcome, Registration, Rewound, Submission};
+use weir_catalog::intents::Intent;
 use weir_catalog::sessions::{ClusterId, Role, SessionId};
 use weir_catalog::{Command, Query, Tokenizer};
 use weir_consensus::TICK;
@@ -30,7 +32,16 @@ const MOST_COMMANDS: usize = 64;
 pub struct Meta {
     shared: Rc<Shared>,
     _beats: Rc<Task>,
+    /// What its commands are [for](Meta::pursue), and whom to tell if that is overtaken.
+    pursuit: Option<Rc<(Intent, Notify)>>,
 }
+
+/// An operator's command came too late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "another command has reached the cluster since this one began. Nothing was changed. Run it again if you still want it"
+)]
+pub struct Overtaken;
 
 /// Why a session is over. Its process must stop, and may start again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -94,7 +105,17 @@ impl Meta {
             orders: watch::Sender::default(),
             on_report: Notify::new(),
         });
-        Meta { _beats: Rc::new(host.spawn(shared.clone().keep_in_touch(bookmark))), shared }
+        Meta { _beats: Rc::new(host.spawn(shared.clone().keep_in_touch(bookmark))), shared, pursuit: None }
+    }
+
+    /// Does an operator's `work`, which ends at the first command that finds another intent to have come in between.
+    pub async fn pursue<T>(&self, intent: Intent, work: impl AsyncFnOnce(&Meta) -> T) -> Result<T, Overtaken> {
+        let pursuit = Rc::new((intent, Notify::new()));
+        let meta = Meta { pursuit: Some(pursuit.clone()), ..self.clone() };
+        match select(pin!(work(&meta)), pin!(pursuit.1.notified())).await {
+            Either::Left((outcome, _)) => Ok(outcome),
+            Either::Right(_) => Err(Overtaken),
+        }
     }
 
     /// Applies `command` exactly once.
@@ -117,7 +138,17 @@ impl Meta {
             settled_below: unsettled.oldest(),
             command: command.into(),
         };
-        decode(shared.ask(Ask::Change(urgency), encode(&Change::Submit(submission))).await)
+        let change = match self.pursuit.as_deref() {
+            Some((intent, _)) => Change::SubmitFor(*intent, submission),
+            None => Change::Submit(submission),
+        };
+        match (shared.ask(Ask::Change(urgency), encode(&change)).await, self.pursuit.as_deref()) {
+            (Outcome::Overtaken, Some((_, overtaken))) => {
+                overtaken.notify_one();
+                std::future::pending().await
+            }
+            (outcome, _) => decode(outcome),
+        }
     }
 
     /// Answers `query` from a catalog that holds every command which had been applied when the call began.

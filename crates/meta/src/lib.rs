@@ -17,7 +17,7 @@ mod vitals;
 mod voters;
 
 pub use bookmark::is_bookmark;
-pub use client::{Ended, Meta};
+pub use client::{Ended, Meta, Overtaken};
 pub use crowd::Crowd;
 pub use identity::Identity;
 pub use names::{CheckedNames, is_of_another_store, mark_of_store};

@@ -13,6 +13,7 @@ mod health;
 mod http;
 #[path = "../jars/mod.rs"]
 mod jars;
+mod late;
 mod lost_programs;
 mod moves;
 mod odd_input;

@@ -40,10 +40,12 @@ fn a_change_whose_answer_is_lost_is_not_said_to_have_failed() {
             connection.set_nonblocking(false).unwrap();
             let mut request = [0; 4096];
             let length = connection.read(&mut request).unwrap();
-            if request[..length].starts_with(b"POST") {
+            if request[..length].starts_with(b"POST /api/settings/set ") {
                 return;
             }
-            connection.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\nconnection: close\r\n\r\n").unwrap();
+            // It will do both for being ready and for beginning a change.
+            let answer = b"HTTP/1.1 200 OK\r\ncontent-length: 8\r\nconnection: close\r\n\r\n{\"id\":1}";
+            connection.write_all(answer).unwrap();
         }
     });
     fail(cluster.dir(), "set retention 3days --config cluster.toml", "may or may not have happened");

@@ -7,15 +7,17 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::LoadOf;
+use weir_catalog::intents::{Intent, LastIntent};
 use weir_catalog::job::{CurrentCoordinator, ImportProgress, ImportState};
 use weir_catalog::log::Survey;
 use weir_catalog::plan::{Change, ChangePlan, Duty, Plan, PlannedMachine, ReadPlan};
 use weir_catalog::sessions::{self, ListSessions, NodeId};
 use weir_engine::report::JobReport;
 use weir_engine::stored::Systems;
+pub use weir_meta::Overtaken;
 use weir_meta::{Identity, Meta};
 
-use crate::job::{UNANSWERED, check_systems};
+use crate::job::{UNANSWERED, check_systems, query};
 use crate::machine::{PROSPECTS_PATH, Prospects, Site};
 use crate::status::{PROBE_PATIENCE, QUORUM_PATIENCE, ask_coordinators};
 use crate::{Config, Machine, Role};
@@ -83,8 +85,13 @@ impl MachineProgress {
     }
 }
 
+/// What a command takes first, and sends with its change of any kind, so that this cannot undo a later one.
+pub async fn begin(site: &Site) -> Result<Intent> {
+    Ok(Intent { id: site.host.random(), after: Some(query(site, LastIntent).await?) })
+}
+
 /// Puts a change in the plan. The cluster then carries it out, whatever becomes of the caller.
-pub async fn submit(site: &Site, request: Request) -> Result<()> {
+pub async fn submit(site: &Site, intent: Option<Intent>, request: Request) -> Result<()> {
     let plan = site.host.timeout(SUBMIT_PATIENCE, site.voters.query(ReadPlan)).await;
     let plan = plan.ok().context("the voters do not answer, and nothing was changed: see `weir status`")??;
     let settings = plan.settings.as_ref().context("the cluster is only just being founded: try again")?;
@@ -104,9 +111,10 @@ pub async fn submit(site: &Site, request: Request) -> Result<()> {
     }
     let submit = async {
         let meta = Meta::join(&site.host, Identity::tool(site.config().id, site.config().addresses(Role::Meta))).await;
-        let outcome = meta.execute(ChangePlan(change)).await;
+        let outcome =
+            meta.pursue(site.intent_or_new(intent), async |meta| meta.execute(ChangePlan(change)).await).await;
         site.host.spawn(meta.leave()).detach();
-        outcome.map(drop).context("nothing was changed")
+        outcome?.map(drop).context("nothing was changed")
     };
     let outcome = site.host.timeout(SUBMIT_PATIENCE, submit).await;
     outcome.ok().context(UNANSWERED)?

@@ -9,7 +9,7 @@ use weir_cluster::job::{self, Found, KEEP_PATH, Lookup, Program, Release, Savepo
 use weir_cluster::machine::{PIECE_PATH, Piece};
 
 use crate::guard::{Turn, User};
-use crate::{Body, Bridge, Failure, Reply, Routes};
+use crate::{Body, Bridge, Failure, Intended, Reply, Routes};
 
 pub(super) fn routes(routes: Routes) -> Routes {
     routes
@@ -32,8 +32,12 @@ async fn release(State(bridge): State<Bridge>) -> Reply<Release> {
     Ok(Json(bridge.ask(async |site| job::release(&site).await).await??))
 }
 
-async fn upgrade(State(bridge): State<Bridge>, Body(upgrade): Body<Upgrade>) -> Reply<Upgraded> {
-    Ok(Json(bridge.ask(async move |site| job::upgrade(&site, upgrade).await).await??))
+async fn upgrade(
+    State(bridge): State<Bridge>,
+    Intended(intent): Intended,
+    Body(upgrade): Body<Upgrade>,
+) -> Reply<Upgraded> {
+    Ok(Json(bridge.ask(async move |site| job::upgrade(&site, intent, upgrade).await).await??))
 }
 
 async fn keep_program(State(bridge): State<Bridge>, Body(program): Body<Program>) -> Reply<Option<String>> {
@@ -48,12 +52,20 @@ async fn savepoints(State(bridge): State<Bridge>) -> Reply<BTreeMap<String, Opti
     Ok(Json(bridge.ask(async |site| job::savepoints(&site).await).await??))
 }
 
-async fn take_savepoint(State(bridge): State<Bridge>, Body(Named { name }): Body<Named>) -> Reply<Savepoint> {
-    Ok(Json(bridge.ask(async move |site| job::take_savepoint(&site, &name).await).await??))
+async fn take_savepoint(
+    State(bridge): State<Bridge>,
+    Intended(intent): Intended,
+    Body(Named { name }): Body<Named>,
+) -> Reply<Savepoint> {
+    Ok(Json(bridge.ask(async move |site| job::take_savepoint(&site, intent, &name).await).await??))
 }
 
-async fn delete_savepoint(State(bridge): State<Bridge>, Body(Named { name }): Body<Named>) -> Reply<()> {
-    bridge.ask(async move |site| job::delete_savepoint(&site, &name).await).await??;
+async fn delete_savepoint(
+    State(bridge): State<Bridge>,
+    Intended(intent): Intended,
+    Body(Named { name }): Body<Named>,
+) -> Reply<()> {
+    bridge.ask(async move |site| job::delete_savepoint(&site, intent, &name).await).await??;
     Ok(Json(()))
 }
 

@@ -19,7 +19,9 @@ pub(super) enum Stake {
 impl Stake {
     pub fn of_change(change: &Change) -> Stake {
         use AnyCommand::*;
-        let Change::Submit(submission) = change else { return Stake::Housekeeping };
+        let (Change::Submit(submission) | Change::SubmitFor(_, submission)) = change else {
+            return Stake::Housekeeping;
+        };
         // No wildcard, so that a new command must be given its place.
         match submission.command {
             AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) => Stake::Step,
