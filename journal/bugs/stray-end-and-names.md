@@ -61,4 +61,6 @@ By hand, the tester found plain reports among those refused, and two older wrong
 
 **Cost.** Two values that differ in none of the made-up rows are taken for the same, and refused, even if they differ in real ones. The expressions' own constants are among the made-up values, to make that rare.
 
+Another tester found that the large made-up numbers were taken for lengths by `lpad`, so that planning ran out of memory. The search now ends at the first proof (`a_key_of_rollup_is_not_worked_out_for_huge_lengths`).
+
 **Left.** As with a plain `GROUP BY`, the two may disagree on whether a column is covered by a key that is spelled otherwise. Then one of them gives `42803`, and the other the answer.

@@ -244,6 +244,14 @@ fn a_rollup_is_judged_by_the_values_of_its_parameters() {
 }
 
 #[test]
+fn a_key_of_rollup_is_not_worked_out_for_huge_lengths() {
+    let fixture = Fixture::small();
+    let key = "lpad(coalesce('*', s), k + a)";
+    let sql = format!("SELECT length({key}) FROM (VALUES ('ab', 3, 4)) v (s, k, a) GROUP BY ROLLUP ({key}) ORDER BY 1");
+    assert_eq!(fixture.client().query(&sql).rows, ["7", "NULL"]);
+}
+
+#[test]
 fn current_role_is_no_column() {
     let fixture = Fixture::small();
     fixture.client().fails(r#"SELECT current_role FROM (SELECT 1 AS "current_role") t"#, "0A000");

@@ -65,8 +65,9 @@ impl Samples {
 
     /// Whether `value` is surely no constant, unless that is `NULL`.
     pub fn show_to_vary(&self, value: &Typed) -> bool {
-        let results: Vec<_> = self.rows(&[&value.expr]).filter_map(|row| evaluate(value, &row)).collect();
-        results.iter().any(|result| result.is_none() || *result != results[0])
+        // It stops at the first proof, since later rows have large numbers, which may be taken for lengths.
+        let mut results = self.rows(&[&value.expr]).filter_map(|row| evaluate(value, &row));
+        results.next().is_some_and(|first| first.is_none() || results.any(|result| result != first))
     }
 
     fn rows(&self, expressions: &[&Planned]) -> impl Iterator<Item = Row> + use<> {
