@@ -114,3 +114,8 @@ The planted bug `waiting-record-loses-its-large-values` shows that. To let only 
 `a_record_that_needs_more_large_values_than_one_fetch_brings_gets_them_all` is new. This was run on the simulator only.
 
 **Cost.** Large values take more round trips. Billing's history has none. No format has changed.
+
+**Attack on the last two fixes.** With 16 MiB a worker, an independent model of billing found no wrong row in 3.9 million records, through late prices and contracts, kills and rescales.
+Late contracts made 11.4 million right bills with a budget of 64 MiB, and a peak of 494. A job with two archives and values of up to 400 KB was exact through kills and a rescale.
+With 3,000 keys of two 60 KB values each and 16 MiB, its peak fell from 345 to 91 MiB when reading, and from 542 to 185 when rewriting, in up to twice the time. So that can still pass eight budgets, as it did with values of 3.5 KB (148 MiB).
+The changed test was judged stricter.

@@ -46,3 +46,4 @@ Its seed 6 failed, as did that of the older test. That was [a bug in the broker]
 **The fourth fix.** Later changes shifted the seeds of `nobody_is_dropped_if_all_are_slow_or_behind`, and its case with one quota for all failed. That case failed in 2 of 48 seeds.
 The leader's limit was doubled only if a witness had stalled for 50 ms during its one piece of trial traffic, and in those seeds none had, though their pieces took 0.4 s or more.
 Now it is also doubled while a piece usually takes over 0.2 s. The case then passed in all of 96 seeds.
+Its cost, as a tester saw: with all links capped at 5 MB/s, a leader that is 75 ms away is now kept, and commits were up to 2.8 s apart. One that is 150 ms away is replaced as before.

@@ -11,3 +11,5 @@ Comparing the types of whole expressions would have missed those inside, as in `
 **Test.** The lines under "A timestamp is not taken for the equal timestamptz" in `dialect/tests/postgres/traps.sql`. Thirteen of them were seen to get a wrong answer first.
 
 **Cost.** None.
+
+**Attack.** About 2,250 drawn queries that mix such constants gave PostgreSQL's values and types. None was wrong, or newly refused.
