@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_catalog::extents::{Confirmed, ExtentId, ListCopies, Locate};
+use weir_catalog::plan::{Duty, Plan};
 use weir_catalog::sessions::ClusterId;
 use weir_runtime::faults::reached;
 use weir_simulator::{Machine, Simulation};
@@ -36,13 +37,18 @@ pub(crate) struct CopyCheck {
     checked_bytes: RefCell<BTreeMap<ExtentId, u64>>,
     /// From this time on, a third store is to be had.
     third_from: Cell<Option<Duration>>,
+    /// The newcomers that have never had a confirmed copy beside another machine's.
+    unused: RefCell<BTreeSet<String>>,
+    /// How many of those were drained. They never became part of the cluster.
+    dismissed: Cell<usize>,
 }
 
 impl CopyCheck {
     pub(crate) fn start(simulation: &Simulation, cluster: &Cluster) -> Rc<CopyCheck> {
         let zone = |number, machine| if cluster.shape.zones < 3 { number } else { cluster.zone_of(machine) };
         let machines = cluster.machines.iter().enumerate().map(|(number, it)| (it.clone(), zone(number, it))).collect();
-        let (checked_bytes, third_from) = Default::default();
+        let (checked_bytes, third_from, dismissed) = Default::default();
+        let newcomers = cluster.machines[cluster.shape.founders()..].iter().map(|machine| machine.name().to_owned());
         // An operator may remove one machine, and its zone with it.
         let has_four_zones = cluster.shape.zones - usize::from(cluster.shape.is_changeable) >= 4;
         let check = Rc::new(CopyCheck {
@@ -53,6 +59,8 @@ impl CopyCheck {
             has_four_zones,
             checked_bytes,
             third_from,
+            unused: RefCell::new(newcomers.collect()),
+            dismissed,
         });
         let weak = Rc::downgrade(&check);
         simulation.on_fact(move |confirmed| weak.upgrade().iter().for_each(|check| check.check(confirmed)));
@@ -62,6 +70,11 @@ impl CopyCheck {
     /// Says that from now on three zones work, or all of a smaller cluster.
     pub(crate) fn expect_all_copies(&self) {
         self.third_from.set(Some(self.simulation.elapsed() + WARINESS));
+    }
+
+    /// Says what the operator has left of the cluster.
+    pub(crate) fn note_plan(&self, plan: &Plan) {
+        self.dismissed.set(self.unused.borrow().iter().filter(|it| plan.wanted.duty_of(it) != Duty::Serving).count());
     }
 
     /// Says that some writer may reach no third store from now on.
@@ -84,8 +97,11 @@ impl CopyCheck {
             let mark = weir_meta::mark_of_store(self.cluster, machine.name());
             copies.iter().any(|copy| disk.most_ever_durable(&file_name(&mark, *copy)) >= length)
         };
-        let zones = self.machines.iter().filter(|(machine, _)| has_synced(machine)).map(|(_, zone)| zone);
-        let synced = zones.collect::<BTreeSet<_>>().len();
+        let holders = Vec::from_iter(self.machines.iter().filter(|(machine, _)| has_synced(machine)));
+        if holders.len() > 1 {
+            holders.iter().for_each(|(machine, _)| _ = self.unused.borrow_mut().remove(machine.name()));
+        }
+        let synced = BTreeSet::from_iter(holders.iter().map(|(_, zone)| zone)).len();
         assert!(
             synced >= copies.len(),
             "{span} count as durable with {} copies, but only {synced} are synced",
@@ -98,7 +114,7 @@ impl CopyCheck {
             reached("three-copies-are-demanded");
         }
         let due = if has_third {
-            self.machines.len().min(PROMISED_COPIES)
+            (self.machines.len() - self.dismissed.get()).min(PROMISED_COPIES)
         } else {
             self.founders.min(COPIES_WITHOUT_A_THIRD)
         };

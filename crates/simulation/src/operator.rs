@@ -92,10 +92,15 @@ impl Operator {
 
     /// Demands that the cluster comes to be just as its plan wants it. No fault may be in force.
     pub async fn expect_done(&self) -> JobReport {
+        self.expect_plan_done().await.1
+    }
+
+    /// Like [`Operator::expect_done`], and also gives that plan.
+    pub(crate) async fn expect_plan_done(&self) -> (Plan, JobReport) {
         let watch = async {
             loop {
                 match self.check_done().await {
-                    Ok(report) => return report,
+                    Ok(done) => return done,
                     Err(remaining) => tracing::debug!("the plan is not carried out: {remaining}"),
                 }
                 self.simulation.sleep(SECOND / 10).await;
@@ -104,7 +109,7 @@ impl Operator {
         self.simulation.within(EVENTUALLY, "the plan to be carried out", watch).await
     }
 
-    async fn check_done(&self) -> Result<JobReport, &'static str> {
+    async fn check_done(&self) -> Result<(Plan, JobReport), &'static str> {
         let check = |is_done: bool, remaining| if is_done { Ok(()) } else { Err(remaining) };
         let (cluster, plan) = (&self.cluster, self.cluster.query(ReadPlan).await);
         check(plan.is_enacted() && plan.restart.is_none(), "it is not in force")?;
@@ -121,7 +126,7 @@ impl Operator {
         });
         let running: BTreeSet<_> = report.workers.iter().map(|worker| worker.name.clone()).collect();
         check(running == wanted.map(|node| node.to_string()).collect(), "the job runs on other workers")?;
-        Ok(report)
+        Ok((plan, report))
     }
 
     /// Restarts `machine` as its supervisor would.

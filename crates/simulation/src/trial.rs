@@ -144,7 +144,7 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
         }
     }
     if let Some(operator) = &operator {
-        operator.expect_done().await;
+        copies.note_plan(&operator.expect_plan_done().await.0);
         copies.expect_all_copies();
     }
     if trial.cluster.shape.log_policy.retention != Retention::default() && simulation.chance(0.2) {
