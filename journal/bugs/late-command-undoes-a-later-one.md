@@ -17,3 +17,6 @@ Of two commands at once, the one that is overtaken starts over by itself in its 
 
 **Left.** A request to the HTTP API that does not come from `weir` has no intent. It overtakes others, but is itself never too late.
 A command that hangs before it has its intent, and is left running, makes its change when it gets through, and says so.
+
+**Attack.** A tester cut a machine off just as `weir set retention 5s` or `weir savepoint delete` reached it. The later command stood every time, where the build before lost the log. Stale requests were refused even after every process was killed.
+All kinds of change worked on open and secured clusters, and 184 commands of two operators under kills and pauses all succeeded. An upgrade was refused while savepoints were taken every second. The changed test was judged as strict.

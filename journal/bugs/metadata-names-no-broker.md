@@ -15,3 +15,5 @@ So an answer names the broker that gives it, unless that is a suspect and others
 The tester's case was run again on real processes: in six pauses no answer was empty, and all 30 clients went on.
 
 **Cost.** A client that asks in that moment must connect again.
+
+**Attack.** In 12 rounds of pausing all brokers, no answer named no broker, and all 30 clients went on within 10 s. When one broker woke alone and was then paused for good, librdkafka clients waited for 75 s in one run of four. They probably knew only that one.

@@ -18,3 +18,5 @@ would post again what that reader had from the lost epochs, so it would count th
 
 **Tests.** Both are expected to fail: `a_consumer_that_outlives_a_restore_skips_nothing` in `log/tests/simulated/restores.rs`, and `a_reader_that_keeps_only_an_epoch_misses_nothing_after_a_restore` in `ledger/tests/simulated/restores.rs`.
 A reader of the ledger can [check for itself](../../docs/ledger.md#which-epoch-you-see), by `committed_at`.
+
+**Attack on the undoing.** librdkafka 2.4 to 2.6 follow moves again, and consumers that are behind get all the records of the backup.

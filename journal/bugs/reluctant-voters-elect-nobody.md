@@ -9,3 +9,6 @@
 **Test.** `a_reluctant_voter_campaigns_though_it_keeps_voting_for_one_that_never_wins` in `consensus/src/replica/tests.rs`, seen to fail first.
 
 **Cost.** None.
+
+**Attack.** On real processes, with three suspects, one voter paused and the fifth a second away, the old build committed nothing for 30 s, twice. The new one had a leader after 4 and 6 s, and every bill was right.
+In 17 kills of the leader, with links of up to 0.3 s each way, a sound voter always won within 3 s. With *all* links at 0.4 s each way, neither build elected anybody in 30 s.

@@ -9,3 +9,5 @@
 **Test.** `a_cluster_of_one_zone_gets_no_second_by_default` in `cli/tests/operate/shapes.rs`.
 
 **Cost.** `--zone` is required there.
+
+**Attack.** With 2, 4 and 5 machines in one zone, the command was refused and changed nothing. With `--zone z1` a machine joined, and could be drained and removed. Other shapes still need no `--zone`.

@@ -242,6 +242,22 @@ impl Trial {
         tracing::info!("progress was made");
     }
 
+    /// The same for a job so far beyond its memory that it may be slower than its input. Then the record may wait behind a
+    /// backlog, but no minute may pass without an epoch.
+    pub async fn expect_commits_until_progress(&self) {
+        let (first, end) = (self.input.sent(), self.simulation.elapsed() + EVENTUALLY);
+        let mut due = self.simulation.elapsed() + PROMISED_RECOVERY;
+        let is_logged = || self.input.logged_from(first).next().is_some();
+        let is_billed = || self.input.logged_from(first).any(|position| self.output.covers(position));
+        let mut seen = self.output.newest();
+        self.simulation.until(PROMISED_RECOVERY, "the log to take a new record", is_logged).await;
+        while !is_billed() {
+            let left = due.min(end).saturating_sub(self.simulation.elapsed());
+            self.expect_epoch(left, "an epoch on the way to a new record", || self.output.newest() > seen).await;
+            (seen, due) = (self.output.newest(), self.simulation.elapsed() + PROMISED_RECOVERY);
+        }
+    }
+
     /// Demands that every record sent so far, in every partition, is in an epoch that a reader sees within a minute.
     pub async fn expect_to_catch_up(&self) {
         self.expect_billed(Vec::from_iter(0..self.input.sent())).await;

@@ -33,23 +33,40 @@ fn bugs_planted_in_the_use_of_a_bucket_are_caught() {
     }
 }
 
+/// Crashes a worker five times while the bucket is faulty, and after each demands `progress`.
+async fn restore_from_a_faulty_bucket(simulation: Simulation, trial: Trial, progress: impl AsyncFn(&Trial)) {
+    for _ in 0..5 {
+        simulation.sleep(SECOND * 3).await;
+        trial.cluster.bucket.set_mishaps(0.2);
+        trial.cluster.machines[0].process("worker0").crash();
+        simulation.sleep(SECOND * 20).await;
+        trial.cluster.bucket.set_mishaps(0.0);
+        progress(&trial).await;
+    }
+    trial.finish().await;
+}
+
 /// The seeds restore from a faulty bucket too seldom to be sure of catching this.
 #[test]
 fn bytes_that_the_bucket_damages_never_reach_the_state() {
     let story = async |simulation: Simulation| {
         let trial = running(&simulation, true).await;
-        for _ in 0..5 {
-            simulation.sleep(SECOND * 3).await;
-            trial.cluster.bucket.set_mishaps(0.2);
-            trial.cluster.machines[0].process("worker0").crash();
-            simulation.sleep(SECOND * 20).await;
-            trial.cluster.bucket.set_mishaps(0.0);
-            trial.expect_progress().await;
-        }
-        trial.finish().await;
+        // With 4 KiB of memory, most records wait for a read from the bucket.
+        restore_from_a_faulty_bucket(simulation, trial, Trial::expect_commits_until_progress).await;
     };
     check_seeds(0..4, story);
     PlantedBug::new("bucket-skips-checksum", "wrote wrong rows").assert_caught(0..250, story);
+}
+
+#[test]
+fn a_job_whose_tables_fit_in_memory_catches_up_within_a_minute_of_a_faulty_bucket() {
+    check_seeds(0..8, async |simulation| {
+        let mut shape = Shape { has_bucket: true, ..Shape::restless() };
+        shape.job.memory_budget = 256 << 10;
+        let trial = Trial::start(&simulation, shape).await;
+        trial.expect_progress().await;
+        restore_from_a_faulty_bucket(simulation, trial, Trial::expect_to_catch_up).await;
+    });
 }
 
 #[test]
