@@ -166,7 +166,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A rolling restart cut off the answer to an upgrade](restart-cuts-off-an-upgrade.md) | a test | fixed |
 | [After a pause, a broker named no brokers, and librdkafka never connected again](metadata-names-no-broker.md) | a tester | fixed |
 | [A `timestamp` constant was taken for the equal `timestamptz`](timestamp-taken-for-timestamptz.md) | a tester | fixed |
-| [The simulator demanded two copies of a cluster that had stayed at one machine](two-copies-of-one-machine.md) | the simulator | the check was wrong, and is replaced |
+| [The simulator demanded two copies of a cluster that had stayed at one machine](two-copies-of-one-machine.md) | the simulator | the check was wrong, and is replaced; a bug beside it is fixed |
 | [A test demanded that a job with 4 KiB of memory catch up within a minute](catching-up-with-4-kib.md) | a test | the test was wrong, and is replaced |
 | [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md) | a test | fixed |
 

@@ -37,7 +37,7 @@ pub(crate) struct CopyCheck {
     checked_bytes: RefCell<BTreeMap<ExtentId, u64>>,
     /// From this time on, a third store is to be had.
     third_from: Cell<Option<Duration>>,
-    /// The newcomers that have never had a confirmed copy beside another machine's.
+    /// The newcomers that have never had a confirmed copy.
     unused: RefCell<BTreeSet<String>>,
     /// How many of those were drained. They never became part of the cluster.
     dismissed: Cell<usize>,
@@ -98,9 +98,7 @@ impl CopyCheck {
             copies.iter().any(|copy| disk.most_ever_durable(&file_name(&mark, *copy)) >= length)
         };
         let holders = Vec::from_iter(self.machines.iter().filter(|(machine, _)| has_synced(machine)));
-        if holders.len() > 1 {
-            holders.iter().for_each(|(machine, _)| _ = self.unused.borrow_mut().remove(machine.name()));
-        }
+        holders.iter().for_each(|(machine, _)| _ = self.unused.borrow_mut().remove(machine.name()));
         let synced = BTreeSet::from_iter(holders.iter().map(|(_, zone)| zone)).len();
         assert!(
             synced >= copies.len(),

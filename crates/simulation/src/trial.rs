@@ -1,4 +1,5 @@
 use std::convert::Infallible;
+use std::mem::replace;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -243,19 +244,21 @@ impl Trial {
     }
 
     /// The same for a job so far beyond its memory that it may be slower than its input. Then the record may wait behind a
-    /// backlog, but no minute may pass without an epoch.
+    /// backlog, but each minute must bill more of that.
     pub async fn expect_commits_until_progress(&self) {
-        let (first, end) = (self.input.sent(), self.simulation.elapsed() + EVENTUALLY);
-        let mut due = self.simulation.elapsed() + PROMISED_RECOVERY;
+        let (first, mut due) = (self.input.sent(), self.simulation.elapsed() + PROMISED_RECOVERY);
+        let billed = |from| self.input.logged_from(from).filter(|position| self.output.covers(*position)).count();
+        let (mut epoch, mut count) = (self.output.newest(), billed(0));
         let is_logged = || self.input.logged_from(first).next().is_some();
-        let is_billed = || self.input.logged_from(first).any(|position| self.output.covers(position));
-        let mut seen = self.output.newest();
         self.simulation.until(PROMISED_RECOVERY, "the log to take a new record", is_logged).await;
-        while !is_billed() {
-            let left = due.min(end).saturating_sub(self.simulation.elapsed());
-            self.expect_epoch(left, "an epoch on the way to a new record", || self.output.newest() > seen).await;
-            (seen, due) = (self.output.newest(), self.simulation.elapsed() + PROMISED_RECOVERY);
-        }
+        let is_billed = || {
+            if replace(&mut epoch, self.output.newest()) < epoch && replace(&mut count, billed(0)) < count {
+                due = self.simulation.elapsed() + PROMISED_RECOVERY;
+            }
+            assert!(self.simulation.elapsed() <= due, "no record was billed for a minute");
+            billed(first) > 0
+        };
+        self.expect_epoch(EVENTUALLY, "an epoch that covers a new record", is_billed).await;
     }
 
     /// Demands that every record sent so far, in every partition, is in an epoch that a reader sees within a minute.

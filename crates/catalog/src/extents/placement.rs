@@ -49,6 +49,8 @@ impl Extents {
     ) -> Vec<StoreId> {
         let usable = self.each_store().filter(|(_, store)| store.is_ready(sessions) && store.duty != Duty::Removed);
         let usable = usable.filter(|(id, store)| !store.is_full && !request.avoid.contains(id));
+        // A drained machine may be switched off, so it must never have the only copy.
+        let usable = usable.filter(|(id, _)| self.stays(*id) || self.layout.copies() > 1);
         let is_away = |id: StoreId| Some(self.stores[id.index()].machine.as_str()) != home;
         let mut candidates: Vec<StoreId> = usable.map(|(id, _)| id).collect();
         candidates.sort_by_cached_key(|id| (is_away(*id), shuffle_key(*id, seed)));

@@ -181,3 +181,24 @@ fn a_machine_that_was_drained_before_it_joined_is_not_counted_on() {
         fixture.make(Change::Remove("9".into())).unwrap();
     }
 }
+
+#[test]
+fn nor_does_it_get_the_only_copy_while_a_cluster_of_one_has_no_room() {
+    let mut fixture = founded(1, 1, 1);
+    fixture.make(Change::Add(machine(9, 9))).unwrap();
+    fixture.make(Change::Drain("9".into())).unwrap();
+    let store = fixture.register(9, 9, Role::Store, 0);
+    fixture.execute(store, JoinAsStore { layout: Layout::default() });
+    fixture.execute(store, StoreReady { is_full: false });
+    fixture.set_full(&[0], true);
+    assert!(fixture.execute(store, AllocateExtent::default()).is_err());
+}
+
+#[test]
+fn a_second_machine_that_has_joined_cannot_be_drained_though_it_has_no_copy_yet() {
+    let mut fixture = founded(1, 1, 1);
+    fixture.make(Change::Add(machine(9, 9))).unwrap();
+    let store = fixture.register(9, 9, Role::Store, 0);
+    fixture.execute(store, JoinAsStore { layout: Layout::default() });
+    assert!(matches!(fixture.make(Change::Drain("9".into())), Err(Refusal::TooFewStores { left: 1, needed: 2 })));
+}
