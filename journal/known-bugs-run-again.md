@@ -108,3 +108,7 @@ Of all 139 cases, with those that have to be compiled, 120 found their bug gone.
 | E8 | one | there | its job [is refused](bugs/E8-order-after-key-by.md), which is the fix | |
 | A22, C10 | one each | there | their jobs have a second `key_by` too | gone, with `key_by_unordered` |
 | A17 | one | there | all its times are two weeks ahead of the simulated clocks, so [the watermark waits](bugs/A17-wrong-clock.md), and it finds none | gone, with times that start at those clocks' |
+
+## The last four seeds of `weir chaos --faults 60`
+
+7100001, 7100006, 7100007 and 7200004 were run once each after the last fix, two at a time on two cores of a busy computer. All passed. The longest waits were 5.1, 5.2, 5.3 and 11.9 s.
