@@ -15,6 +15,20 @@
 So the median is 18% lower. The computer was a virtual one, which waited for its processors more in the later commit's runs, so that figure is rough.
 Which fix costs what was not measured. The likely ones are [A34](A34-fetch-gives-old-end.md), which has every fetch ask the voters, and [C4](C4-made-up-keys.md).
 
+## After the last fix
+
+The same command, three runs of each in turn, on a quieter computer. Every bill was right in all six. The median is 12% lower. That does not show that the cost has fallen since the runs above.
+
+| | `3655775` | `f0ec25d` |
+| --- | --- | --- |
+| readings billed per CPU-second | 577,000, 574,000, 581,000 | 521,000, 503,000, 505,000 |
+| worst lag | 10.7 s | 10.8 s |
+| median cores: workers | 0.412 | 0.418 |
+| stores | 0.112 | 0.137 |
+| brokers | 0.097 | 0.110 |
+| voters | 0.057 | 0.080 |
+| all | 0.694 | 0.791 |
+
 ## The time to recover
 
 Three runs of each commit in turn, on a computer that ran nothing else. Every bill was right in all twelve.
