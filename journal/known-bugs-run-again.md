@@ -112,3 +112,8 @@ Of all 139 cases, with those that have to be compiled, 120 found their bug gone.
 ## The last four seeds of `weir chaos --faults 60`
 
 7100001, 7100006, 7100007 and 7200004 were run once each after the last fix, two at a time on two cores of a busy computer. All passed. The longest waits were 5.1, 5.2, 5.3 and 11.9 s.
+
+## New seeds of the simulator
+
+On `f0ec25d`, the last commit that changes code, 8,250 new seeds from 43,000,000 on passed, over all eight stories. The aim had been 100,000, and there was not the time.
+Of 20,875 on the commits shortly before, three failed: [one](bugs/reluctant-voters-elect-nobody.md) and [two](bugs/two-copies-of-one-machine.md). At that rate, more seeds would probably find more.
