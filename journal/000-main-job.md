@@ -38,7 +38,7 @@ After it come:
 
 ## The target
 
-The peer is Apache Flink with Apache Kafka, on the same job and machine ([flink/](../flink/README.md)). With its brokers
+The peer is Apache Flink with Apache Kafka, on the same job and machine ([flink/](../checks/flink/README.md)). With its brokers
 it bills 59,000 to 68,000 readings per CPU-second on RocksDB, and 86,000 to 92,000 with all state on the heap. It syncs
 nothing, and its output has no atomic epochs. At the other end, one thread that only parses, looks up and adds, with no
 sockets and no disk, does about 6 million a second.

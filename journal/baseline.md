@@ -99,7 +99,7 @@ The peer's benchmark does not count bytes on the disk or the network.
 - Those earlier runs gave Flink with RocksDB 59,000 to 68,000, somewhat more than here.
 - Flink's memory follows what it was granted, and no smaller setting was sought. Its total is the sum of its roles' peaks.
 - Weir syncs three copies; Flink and Kafka sync nothing. Neither run has imported history, so state is small.
-- [flink/README.md](../flink/README.md) lists the rest of what favours Flink and what handicaps it.
+- [flink/README.md](../checks/flink/README.md) lists the rest of what favours Flink and what handicaps it.
 
 ## The audit of the same commit
 

@@ -20,7 +20,7 @@ so I ran the unit's command by hand, as the user `weir`. The unit itself is not 
 
 The record has two parts.
 
-- **[The auditor](../audit/README.md),** unmodified. Without faults its limits were 60 s for a gap and 20 s for lag. With faults they
+- **[The auditor](../checks/audit/README.md),** unmodified. Without faults its limits were 60 s for a gap and 20 s for lag. With faults they
   were 60 s and 90 s, plus the time for which the schedule might leave too little alive, fixed beforehand. Its disk set the
   size of the runs. It speaks no TLS, so the secured runs used `weir load` and `weir verify`, logged in as users.
 - **Clients of my own,** which share no code with Weir, with one for each machine. They poll the newest epoch, read old ones,

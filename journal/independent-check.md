@@ -13,7 +13,7 @@ Five virtual machines of 2 cores, set up with `weir configure`, `format` and `ma
 a sixth for the clients. 10 workers, 16 partitions, checkpoints every 2 s. The load was `kelvane` with 200,000 meters:
 20,000 readings a second, **a twentieth of the full load, with no imported history**. Each schedule ran once.
 
-The record has two parts. [The auditor](../audit/README.md) ran in full, with `--max-gap 60 --max-lag 90` and
+The record has two parts. [The auditor](../checks/audit/README.md) ran in full, with `--max-gap 60 --max-lag 90` and
 `request.timeout.ms=3000`. The time for which the schedule leaves too little alive was added to both limits beforehand.
 Beside it ran clients of my own, which speak the two protocols directly, each pinned to one machine. They poll the
 newest epoch, hold transactions open for 45 s, read as of old epochs, send each numbered batch to several brokers at

@@ -1,6 +1,6 @@
 # The known bugs, run again on `6ce34e4`
 
-The first reproductions of [the bugs](bugs/README.md), `weir chaos` on the seeds that once failed, and the scenarios of [the checker](../promises/README.md) that judge time.
+The first reproductions of [the bugs](bugs/README.md), `weir chaos` on the seeds that once failed, and the scenarios of [the checker](../checks/promises/README.md) that judge time.
 Apart from one control, each run was made once, and none is left out. The computer had 32 cores, and a load average of 80 to 255 nearly throughout. Later commits were not checked.
 
 No run lost an acknowledged record or got a result wrong. Three things broke a promise of time.

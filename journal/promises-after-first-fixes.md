@@ -1,6 +1,6 @@
 # Results after the first fixes
 
-Of the 88 [promises](../promises/promises.md), **73 held, 2 were broken, and 13 were not checked.** One of the broken, P45, was the checker's mistake.
+Of the 88 [promises](../checks/promises/promises.md), **73 held, 2 were broken, and 13 were not checked.** One of the broken, P45, was the checker's mistake.
 30 runs had 635 faults, 42 million audited records, 898,191 other sends and 170,254 recorded reads.
 No run lost an acknowledged record, got a bill wrong, or showed a partial, old or rolled-back epoch.
 

@@ -1,6 +1,6 @@
 # Results after the last fixes
 
-38 runs of `243a7963` judged the 88 [promises](../promises/promises.md), with 512 faults and 37 million audited records: **86 held, the judge called 2 broken, and none was left unchecked.**
+38 runs of `243a7963` judged the 88 [promises](../checks/promises/promises.md), with 512 faults and 37 million audited records: **86 held, the judge called 2 broken, and none was left unchecked.**
 Both verdicts come from how the checker counts, as shown below. Two runs, `hostile` and `full`, did not finish.
 No run lost an acknowledged record, got a result wrong, or showed a partial, old or rolled-back epoch.
 "Held" means that no counter-example came up in the part of the promise that the checker tries. No rule of the judge was changed.

@@ -1,6 +1,6 @@
 # Results after the second fixes
 
-47 runs judged the 88 [promises](../promises/promises.md), with 965 faults and 54 million records. No run lost an acknowledged record, got a result wrong, or showed a partial, old or rolled-back epoch.
+47 runs judged the 88 [promises](../checks/promises/promises.md), with 965 faults and 54 million records. No run lost an acknowledged record, got a result wrong, or showed a partial, old or rolled-back epoch.
 
 | code | runs | held | broken | not checked |
 | --- | --- | --- | --- | --- |
@@ -29,7 +29,7 @@ P67 now held in `expiry --seed 34 --secured`. Two faults came close to the minut
 
 ## What is new in the checker
 
-`postgres`, `kafka`, `s3`, `poison`, `q4`, `q5`, `q8` and `q11` check P9 and P83 to P88 for the first time. [Its README](../promises/README.md) says how.
+`postgres`, `kafka`, `s3`, `poison`, `q4`, `q5`, `q8` and `q11` check P9 and P83 to P88 for the first time. [Its README](../checks/promises/README.md) says how.
 `./check doctor` put 11 or 12 lies into a history of each kind, and all were noticed. No existing rule was loosened.
 
 They were first tried on `cd1716a`, which is not in the counts. There P36 broke in `postgres --seed 1` and `s3 --seed 1`: nothing was committed while one machine could not reach the outside system (D1 and D2).

@@ -1,6 +1,6 @@
 # Results after the third fixes
 
-54 runs of `147e2a8` judged the 88 [promises](../promises/promises.md), with 700 faults and 71 million records: **82 held, 2 were broken, and 4 were not checked.**
+54 runs of `147e2a8` judged the 88 [promises](../checks/promises/promises.md), with 700 faults and 71 million records: **82 held, 2 were broken, and 4 were not checked.**
 No run lost an acknowledged record, got a result wrong, or showed a partial, old or rolled-back epoch.
 "Held" means that no counter-example came up in the part of the promise that the checker tries.
 
@@ -32,7 +32,7 @@ P6, P23, P32 and P43 were not checked, and rest on [the same tests as before](pr
 
 ## What is new in the checker
 
-Eleven scenarios, which [its README](../promises/README.md) lists, and the option `--interval`. No rule of the judge was changed.
+Eleven scenarios, which [its README](../checks/promises/README.md) lists, and the option `--interval`. No rule of the judge was changed.
 In the runs with seeds 436 and 437, `zone-stores` still cut both machines at once, at 2,000 readings a second.
 
 ## On later code

@@ -1,6 +1,6 @@
 # Results at commit 3655775
 
-Of the 88 [promises](../promises/promises.md), **69 held, 8 were broken, and 11 were not checked.** 35 runs, 12 of them secured, had 614 faults, 89 million audited records, 1.2 million other sends and 200,178 recorded reads.
+Of the 88 [promises](../checks/promises/promises.md), **69 held, 8 were broken, and 11 were not checked.** 35 runs, 12 of them secured, had 614 faults, 89 million audited records, 1.2 million other sends and 200,178 recorded reads.
 No run lost an acknowledged record, got a bill wrong, or showed a partial, old or rolled-back epoch.
 
 The [bugs that were known then](bugs/README.md) break many that held here: counted together, 53 of the 88.

@@ -1,6 +1,6 @@
 # Results before the last fixes
 
-49 runs of `fd97fd8a` judged the 88 [promises](../promises/promises.md), with 669 faults and 56 million records: **85 held, the judge called 3 broken, and none was left unchecked.**
+49 runs of `fd97fd8a` judged the 88 [promises](../checks/promises/promises.md), with 669 faults and 56 million records: **85 held, the judge called 3 broken, and none was left unchecked.**
 One of the three is a bug. The other two seem to come from how the runs were made.
 No run lost an acknowledged record, got a result wrong, or showed a partial, old or rolled-back epoch.
 "Held" means that no counter-example came up in the part of the promise that the checker tries. No rule of the judge was changed.

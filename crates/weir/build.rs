@@ -7,8 +7,18 @@ use std::{fs, io};
 use siphasher::sip::SipHasher13;
 
 /// The crates that define what the two say to each other. A change in any of them recompiles this one anyway.
-const CRATES: [&str; 10] =
-    ["catalog", "engine", "health", "kafka", "ledger", "meta", "runtime", "state", "store", "weir"];
+const CRATES: [&str; 10] = [
+    "foundation/catalog",
+    "processing/engine",
+    "foundation/health",
+    "services/kafka",
+    "services/ledger",
+    "foundation/meta",
+    "foundation/runtime",
+    "processing/state",
+    "foundation/store",
+    "weir",
+];
 
 fn main() -> io::Result<()> {
     let mut hasher = SipHasher13::new();

@@ -2,7 +2,7 @@
 //!
 //! Instrument: `weir-fuzz`, `weir-catalog`, `weir-meta`, `weir-store`, `weir-engine`.
 
-#[path = "../../crates/simulation/tests/recording/mod.rs"]
+#[path = "../../crates/verification/simulation/tests/recording/mod.rs"]
 mod recording;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,213 @@
+//! The billing job on real processes, fed and judged by `weir load`, `verify`, `bench` and `demo`.
+
+mod command;
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use weir_cluster::{Layout, LocalCluster, Role, Settings};
+
+use command::{WEIR, fail, succeed};
+
+const PROJECT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
+
+/// A short benchmark, which fails if a bill is wrong.
+fn bench(options: &str) -> Value {
+    let report = succeed(".", &format!("bench --meters 5000 --seconds 12 --interval 1s --partitions 4 {options}"));
+    let report: Value = serde_json::from_str(&report).unwrap();
+    for figure in ["/readings_per_cpu_second", "/verified/bills", "/worst_lag_seconds", "/checkpoints/count"] {
+        assert!(report.pointer(figure).and_then(Value::as_f64) > Some(0.0), "{figure} in {report:#}");
+    }
+    report
+}
+
+fn cluster(settings: Settings) -> LocalCluster {
+    let settings = Settings { interval: Duration::from_millis(500), partitions: 3, ..settings };
+    LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 2, settings, ..Layout::default() }).unwrap()
+}
+
+#[test]
+fn verify_accepts_a_right_ledger_and_names_the_accounts_of_a_wrong_one() {
+    let cluster = cluster(Settings::default());
+    let dir = cluster.dir().display();
+    let workload = format!("{PROJECT}/workloads/run backfill --meters 2000 --seconds 70 --seed 1");
+    let load = format!("load --dir {dir} --speed 30 --producers 2 --workload");
+    assert!(Command::new(WEIR).args(load.split(' ')).arg(&workload).status().unwrap().success());
+    assert!(succeed(".", &format!("verify --dir {dir}")).starts_with("Every bill is right"));
+
+    // Against a history that the job never had, readings that it billed should have been duplicates.
+    let lines = Command::new("sh").args(["-c", &workload]).output().unwrap().stdout;
+    let lines = String::from_utf8(lines).unwrap();
+    let meters = lines.lines().filter_map(|line| line.strip_prefix("-1\tcontracts\t")?.split('\t').next());
+    std::fs::write(cluster.dir().join("meters"), meters.collect::<Vec<_>>().join("\n")).unwrap();
+    fail(cluster.dir(), "verify --dir . --imported 1,1796082300,30 --history-meters meters", "bill of account");
+    for part in ["0/2", "1/2"] {
+        let check = format!("verify --dir . --part {part} --imported 1,1796082300,30 --history-meters meters");
+        fail(cluster.dir(), &check, "the ledger differs from the log");
+    }
+}
+
+#[test]
+fn one_meter_in_several_partitions_is_billed_by_some_interleaving() {
+    let cluster = cluster(Settings::default());
+    let dir = cluster.dir().display();
+    let script = r#"
+        printf -- '-1\tprices\t1\t0\t{"tariff":1,"from":0,"until":900000,"price":7}\n'
+        for key in a b c d e f; do
+            printf -- '-1\tcontracts\t%s\t0\t{"meter":1,"from":0,"until":900000,"account":%d,"tariff":1}\n' $key 0x$key
+        done
+        for key in a b c d e f; do for at in $(seq 0 10 3000); do
+            printf '0\treadings\t%s\t9000000\t{"meter":1,"at":%d,"milli_wh":%d}\n' $key $at 0x$key
+        done; done"#;
+    let load = Command::new(WEIR).args(["load", "--dir", &dir.to_string(), "--workload", script]).status();
+    assert!(load.unwrap().success());
+    let verdict = succeed(".", &format!("verify --dir {dir}"));
+    assert!(verdict.contains("1 bills and 1510 rejects"), "{verdict}");
+}
+
+#[test]
+fn the_parts_of_a_check_add_up_to_the_whole_whichever_node_is_silent() {
+    let cluster = cluster(Settings::default());
+    let dir = cluster.dir().display();
+    succeed(".", &format!("load --dir {dir} --meters 3000 --seconds 40 --speed 20"));
+    let count = |verdict: &str, noun: &str| {
+        let words: Vec<_> = verdict.split([' ', ',']).collect();
+        words.windows(2).find(|pair| pair[1] == noun).unwrap()[0].parse::<usize>().unwrap()
+    };
+    let whole = succeed(".", &format!("verify --dir {dir}"));
+    cluster.process("m1", Role::Ledger).unwrap().pause();
+    cluster.process("m2", Role::Log).unwrap().kill();
+    let parts = [0, 1, 2].map(|index| succeed(".", &format!("verify --dir {dir} --part {index}/3")));
+    for noun in ["bills", "rejects"] {
+        let counts = parts.each_ref().map(|part| count(part, noun));
+        assert!(!counts.contains(&0) && counts.iter().sum::<usize>() == count(&whole, noun), "{whole}{parts:?}");
+    }
+    cluster.process("m1", Role::Ledger).unwrap().resume();
+}
+
+#[test]
+fn verify_says_when_changes_have_expired() {
+    let cluster = cluster(Settings { kept_changes: Duration::from_secs(1), ..Settings::default() });
+    let dir = cluster.dir().display();
+    succeed(".", &format!("load --dir {dir} --meters 1000 --seconds 60 --speed 15"));
+    let verdict = succeed(".", &format!("verify --dir {dir}"));
+    assert!(verdict.contains("had expired"), "{verdict}");
+    let verdict = succeed(".", &format!("verify --dir {dir} --part 1/2"));
+    assert!(verdict.contains("had expired"), "{verdict}");
+}
+
+#[test]
+fn verify_follows_a_ledger_that_moves_on_while_its_changes_expire() {
+    let cluster = cluster(Settings { kept_changes: Duration::from_millis(500), ..Settings::default() });
+    let mut load = Command::new(WEIR);
+    load.args("load --dir . --meters 1000 --seconds 120 --speed 15".split(' ')).current_dir(cluster.dir());
+    let mut load = load.stdout(Stdio::null()).spawn().unwrap();
+    while load.try_wait().unwrap().is_none() {
+        assert!(succeed(cluster.dir(), "verify --dir .").starts_with("Every bill is right"));
+    }
+    assert!(load.wait().unwrap().success());
+}
+
+#[test]
+fn verify_accepts_a_topic_that_has_grown() {
+    let cluster = cluster(Settings::default());
+    succeed(cluster.dir(), "load --dir . --meters 100 --seconds 10 --speed 0");
+    succeed(cluster.dir(), "verify --dir .");
+    weir_clients::block_on(async |host| {
+        weir_kafka::Client::new(&host, cluster.kafka()).grow_topic("readings", 5).await
+    })
+    .unwrap();
+    succeed(cluster.dir(), "load --dir . --meters 100 --seconds 10 --speed 0 --seed 2");
+    assert!(succeed(cluster.dir(), "verify --dir .").starts_with("Every bill is right"));
+}
+
+#[test]
+fn verify_says_that_it_cannot_check_once_records_have_expired() {
+    let cluster = cluster(Settings { retention: Duration::from_secs(1), ..Settings::default() });
+    succeed(cluster.dir(), "load --dir . --meters 100 --seconds 10 --speed 0");
+    let began = Instant::now();
+    let refusal = loop {
+        let output = Command::new(WEIR).args(["verify", "--dir", "."]).current_dir(cluster.dir()).output().unwrap();
+        if !output.status.success() {
+            break String::from_utf8(output.stderr).unwrap();
+        }
+        assert!(began.elapsed() < Duration::from_secs(120), "nothing expires");
+    };
+    assert!(refusal.contains("cannot check the ledger") && !refusal.contains("start over"), "{refusal}");
+}
+
+#[test]
+fn a_job_may_be_a_program_of_its_own() {
+    let job = std::path::Path::new(WEIR).with_file_name("examples/billing-next");
+    let cluster = cluster(Settings { job: Some(job), ..Settings::default() });
+    for (machine, role) in [("m1", weir_cluster::Role::Coordinator), ("m2", weir_cluster::Role::Worker)] {
+        let file = std::fs::read_link(format!("/proc/{}/exe", cluster.process(machine, role).unwrap().pid)).unwrap();
+        assert!(file.ends_with("billing-next"), "{file:?}");
+    }
+}
+
+#[test]
+fn the_auditor_finds_every_promise_kept() {
+    let cluster = cluster(Settings::default());
+    let ledger: Vec<_> = cluster.ledger().iter().map(ToString::to_string).collect();
+    let mut audit = Command::new(format!("{PROJECT}/audit/audit"));
+    audit.args(["run", "--kafka", &cluster.kafka()[0].to_string(), "--ledger", &ledger.join(",")]);
+    audit.args(["--workload", &format!("{PROJECT}/workloads/run kelvane --meters 5000 --seconds 20 --seed 1")]);
+    let output = audit.arg("--history").arg(cluster.dir().join("history")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+}
+
+#[test]
+fn a_benchmark_measures_readers() {
+    let report = bench("--workload skew --lookups 5 --tail");
+    assert!(report["lookups"]["count"].as_u64() > Some(0) && report["tailed_rows"]["count"].as_u64() > Some(0));
+}
+
+#[test]
+fn a_benchmark_can_be_secured() {
+    assert_eq!(bench("--secure --history-days 1 --lookups 5")["options"]["secure"], true);
+}
+
+#[test]
+fn a_benchmark_catches_up_on_a_backlog() {
+    bench("--backlog --workload town");
+}
+
+#[test]
+fn a_benchmark_rides_out_the_loss_of_the_coordinator_with_its_disk() {
+    bench("--fault wipe --fault-at 5s");
+}
+
+#[test]
+fn a_benchmark_rides_out_a_paused_leader() {
+    bench("--fault pause --fault-machine leader --fault-at 4s --fault-for 5s");
+}
+
+#[test]
+fn the_demo_ends_with_every_bill_right() {
+    let story = succeed(".", "demo --meters 2000 --seconds 12");
+    for line in ["in the middle of checkpoint", "Commits resumed", "Every bill is right", "psql -h", "kcat -b"] {
+        assert!(story.contains(line), "{story}");
+    }
+}
+
+#[test]
+fn a_demo_that_is_killed_leaves_nothing_running() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut demo =
+        Command::new(WEIR).args(["demo", "--dir"]).arg(folder.path()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut story = BufReader::new(demo.stdout.take().unwrap()).lines();
+    assert!(story.any(|line| line.unwrap().contains("processes are up")));
+    let cluster = LocalCluster::open(WEIR, folder.path()).unwrap().stopping_on_drop().unwrap();
+    let processes = cluster.processes();
+    assert!(!processes.is_empty());
+
+    demo.kill().and_then(|()| demo.wait()).unwrap();
+    let killed = Instant::now();
+    while processes.iter().any(|process| process.is_running()) {
+        assert!(killed.elapsed() < Duration::from_secs(60), "{}", cluster.status());
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

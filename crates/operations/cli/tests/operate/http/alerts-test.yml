@@ -1,0 +1,42 @@
+# When the alerts of deploy/alerts.yml fire, for `promtool test rules`.
+rule_files: [../../../../../../deploy/alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: one recovery pages nobody
+    interval: 15s
+    input_series:
+      - { series: 'weir_lag_seconds{job="weir", instance="a"}', values: 5x10 19 34 5x30 }
+      - { series: 'weir_lag_promise_seconds{job="weir", instance="a"}', values: 20x42 }
+      - { series: 'weir_quorum{job="weir", instance="a"}', values: 1x42 }
+      - { series: 'weir_quorum{job="weir", instance="cut off"}', values: 0x42 }
+    promql_expr_test:
+      - { expr: 'max_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: [] }
+
+  - name: a cluster in trouble sets off each alert once
+    interval: 15s
+    input_series:
+      - { series: 'weir_lag_seconds{job="weir", instance="a"}', values: 5+15x80 }
+      - { series: 'weir_lag_seconds{job="weir", instance="b"}', values: 5+15x80 }
+      - { series: 'weir_lag_promise_seconds{job="weir", instance="a"}', values: 20x80 }
+      - { series: 'weir_precommitted_age_seconds{job="weir", instance="a"}', values: 0+15x80 }
+      - { series: 'weir_missing_copies{job="weir", instance="a"}', values: 3x80 }
+      - { series: 'weir_unavailable_files{job="weir", instance="a"}', values: 1x80 }
+      - { series: 'weir_full_stores{job="weir", instance="a"}', values: 1x80 }
+      - { series: 'weir_machine_healthy{job="weir", instance="a", machine="m2"}', values: 0x80 }
+      - { series: 'weir_disk_free_bytes{job="weir", instance="a"}', values: 1x80 }
+      - { series: 'weir_disk_used_bytes{job="weir", instance="a"}', values: 9x80 }
+      - { series: 'weir_certificate_expiry_timestamp_seconds{job="weir", instance="a"}', values: 86400x80 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WeirOutputIsLate"}', value: 1 }
+          - { labels: '{alertname="WeirTransactionIsStuck"}', value: 1 }
+          - { labels: '{alertname="WeirHasNoQuorum"}', value: 1 }
+          - { labels: '{alertname="WeirFilesAreUnavailable"}', value: 1 }
+          - { labels: '{alertname="WeirCopiesAreMissing"}', value: 1 }
+          - { labels: '{alertname="WeirMachineIsAiling"}', value: 1 }
+          - { labels: '{alertname="WeirDiskIsFilling"}', value: 1 }
+          - { labels: '{alertname="WeirStoresAreFull"}', value: 1 }
+          - { labels: '{alertname="WeirCertificateExpires"}', value: 1 }

@@ -1,0 +1,163 @@
+//! The billing job on real processes, with its snapshots on a real S3 server.
+
+mod command;
+
+use std::collections::BTreeSet;
+use std::process::Command;
+use std::time::Duration;
+
+use weir_catalog::job::{Job, JobState};
+use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, Status};
+use weir_meta::Voters;
+use weir_servers::s3::S3Server;
+
+use command::{WEIR, fail, succeed};
+
+const WORKLOAD: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../../checks/workloads/run backfill --meters 2000 --seconds 300 --seed 1");
+const HISTORY: &str = "7,1796082300,20";
+const PATIENCE: Duration = Duration::from_secs(90);
+
+#[test]
+fn every_bill_is_right_though_workers_the_coordinator_and_the_server_are_killed() {
+    let mut server = S3Server::start();
+    let cluster = cluster(&server.section(), true);
+    cluster.up().unwrap();
+    let dir = cluster.dir().display();
+    let meters = Command::new(WEIR).args(["meters", "--workload", WORKLOAD]).output().unwrap();
+    std::fs::write(cluster.dir().join("meters"), meters.stdout).unwrap();
+    let import = format!("import --dir {dir} --history {HISTORY} --history-meters {dir}/meters");
+    server.write_credentials("wrong");
+    fail(".", &import, "The credentials are wrong");
+    server.write_credentials(S3Server::SECRET);
+    let mut doomed = Command::new(WEIR);
+    doomed.args(import.split(' ')).env("WEIR_CRASH_AT", "import-before-publishing");
+    assert!(!doomed.output().unwrap().status.success() && !server.objects().is_empty());
+    succeed(".", &import);
+
+    let load = format!("load --dir {dir} --speed 15 --workload");
+    let mut load = Command::new(WEIR).args(load.split(' ')).arg(WORKLOAD).spawn().unwrap();
+    await_commits(&cluster);
+    cluster.process("m1", Role::Worker).unwrap().kill();
+    await_commits(&cluster).leader(Role::Coordinator).unwrap().kill();
+    await_commits(&cluster);
+    server.kill();
+    await_problem(&cluster, "s3://snapshots/some/job: Connection refused");
+    server.restart();
+    await_commits(&cluster);
+    // So the recovery has to wait for the server, too.
+    server.kill();
+    cluster.process("m2", Role::Worker).unwrap().kill();
+    await_problem(&cluster, "Connection refused");
+    server.restart();
+    await_commits(&cluster);
+    assert!(load.wait().unwrap().success());
+
+    cluster.down().unwrap();
+    server.restart();
+    cluster.up().unwrap();
+    // Sent again, each reading is a duplicate only if the state has survived.
+    let again = format!("load --dir {dir} --speed 150 --workload");
+    assert!(Command::new(WEIR).args(again.split(' ')).arg(WORKLOAD).status().unwrap().success());
+    let verdict = succeed(".", &format!("verify --dir {dir} --imported {HISTORY} --history-meters {dir}/meters"));
+    assert!(verdict.starts_with("Every bill is right"), "{verdict}");
+
+    let last = job(&cluster);
+    let in_stores = Vec::from_iter(last.references().filter(|extent| !extent.is_object()));
+    assert_eq!(in_stores, [last.latest.unwrap().manifest.extent], "the stores hold state");
+    let present = server.objects();
+    let is_swept = |_: &Status| {
+        let needed: BTreeSet<_> = job(&cluster).references().map(|object| format!("{:016x}", object.0)).collect();
+        present.iter().all(|file| !file.exists() || needed.iter().any(|name| file.ends_with(name)))
+    };
+    cluster.wait_until("the bucket to hold nothing old but what is needed", PATIENCE, is_swept).unwrap();
+}
+
+#[test]
+fn status_says_what_is_wrong_with_the_bucket_and_the_job_goes_on_once_it_is_mended() {
+    let server = S3Server::start();
+    let cluster = cluster(&server.section(), false);
+    cluster.up().unwrap();
+    let dir = cluster.dir().display();
+    succeed(".", &format!("load --dir {dir} --meters 1000 --seconds 30 --speed 30"));
+    server.write_credentials("a-wrong-secret");
+    await_problem(&cluster, "The credentials are wrong");
+    assert!(!format!("{}{}", cluster.status(), cluster.log_tails(1000)).contains("a-wrong-secret"));
+    server.write_credentials(S3Server::SECRET);
+    await_commits(&cluster);
+
+    let aside = server.bucket_folder().with_file_name("aside");
+    with_job_stopped(&cluster, "NoSuchBucket. Create the bucket", || {
+        std::fs::rename(server.bucket_folder(), &aside).unwrap();
+    });
+    std::fs::rename(&aside, server.bucket_folder()).unwrap();
+    await_commits(&cluster);
+
+    let flip_all = || {
+        for file in server.objects() {
+            let bytes = std::fs::read(&file).unwrap();
+            std::fs::write(file, [&[!bytes[0]], &bytes[1..]].concat()).unwrap();
+        }
+    };
+    with_job_stopped(&cluster, "is damaged", flip_all);
+    cluster.down().unwrap();
+    flip_all();
+    cluster.up().unwrap();
+    assert!(succeed(".", &format!("verify --dir {dir}")).starts_with("Every bill is right"));
+}
+
+#[test]
+fn a_stand_in_checks_new_keys_though_the_old_ones_no_longer_work() {
+    let server = S3Server::start();
+    let cluster = cluster(&server.section(), false);
+    cluster.up().unwrap();
+    await_commits(&cluster);
+    let keys = cluster.dir().join("moved-keys");
+    std::fs::rename(server.credentials_file(), &keys).unwrap();
+    succeed(cluster.dir(), &format!("set s3.credentials_file {} --job {WEIR} --dir .", keys.display()));
+    await_commits(&cluster);
+}
+
+fn cluster(section: &str, awaits_import: bool) -> LocalCluster {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, section).unwrap();
+    let settings =
+        Settings { interval: Duration::from_millis(500), partitions: 3, awaits_import, ..Settings::default() };
+    let layout = Layout {
+        machines: 3,
+        workers: 2,
+        connections: Config::load_connections(file.path()).unwrap(),
+        settings,
+        ..Layout::default()
+    };
+    LocalCluster::create_temporary(WEIR, &layout).unwrap()
+}
+
+/// Does `harm` while no coordinator runs, and expects the next to say `complaint`.
+fn with_job_stopped(cluster: &LocalCluster, complaint: &str, harm: impl FnOnce()) {
+    let of_job = |process: &weir_cluster::Process| matches!(process.role, Role::Coordinator | Role::Worker);
+    let processes: Vec<_> = cluster.processes().into_iter().filter(of_job).collect();
+    processes.iter().for_each(|process| process.pause());
+    // Requests that were on their way land meanwhile.
+    std::thread::sleep(Duration::from_secs(1));
+    harm();
+    processes.iter().for_each(|process| process.kill());
+    await_problem(cluster, complaint);
+}
+
+fn await_commits(cluster: &LocalCluster) -> Status {
+    let goal = cluster.status().epoch.unwrap_or(0) + 3;
+    let is_well = |status: &Status| status.epoch >= Some(goal) && status.problems.is_empty();
+    cluster.wait_until("three more commits", PATIENCE, is_well).unwrap()
+}
+
+fn await_problem(cluster: &LocalCluster, complaint: &str) {
+    let complains = |status: &Status| status.problems.iter().any(|problem| problem.contains(complaint));
+    cluster.wait_until(complaint, PATIENCE, complains).unwrap();
+}
+
+fn job(cluster: &LocalCluster) -> Job {
+    let identity = cluster.config().import_launch(None).identity;
+    let ask = async |host| Voters::new(&host, identity.cluster, &identity.voters).query(JobState).await.unwrap();
+    weir_runtime::real::run(cluster.dir(), ask)
+}
