@@ -1,7 +1,5 @@
 //! Barriers when the input, a link or a sink is slow.
 
-mod number;
-
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,7 +12,7 @@ use weir_engine::report::{Delay, Straggler};
 use weir_runtime::Host;
 use weir_testing::{TestCluster, run, run_with};
 
-use number::Number;
+use crate::number::Number;
 
 const SECOND: Duration = Duration::from_secs(1);
 

@@ -1,12 +1,10 @@
 //! A worker that is busy is not taken for dead, and one that is paused or cut off still is.
 
-mod counted;
-
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use counted::Counted;
+use crate::counted::Counted;
 use weir::ledger::Ledger;
 use weir::{Current, Interrupt, Operator, Output, Pipeline, State};
 use weir_simulator::{Process, Simulation, check_seeds};

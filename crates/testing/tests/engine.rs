@@ -1,12 +1,10 @@
 //! What the engine does when a job, a worker or a checkpoint misbehaves.
 
-mod counted;
-
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use counted::Counted;
+use crate::counted::Counted;
 use weir::ledger::Ledger;
 use weir::{Archive, Current, Interrupt, Operator, Output, Pipeline, Settings, State};
 use weir_catalog::sessions::Role;

@@ -1,10 +1,8 @@
 //! What the coordinator says of the lag.
 
-mod counted;
-
 use std::time::Duration;
 
-use counted::Counted;
+use crate::counted::Counted;
 use weir::ledger::Ledger;
 use weir_simulator::check_seeds;
 use weir_testing::TestCluster;

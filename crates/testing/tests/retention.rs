@@ -1,7 +1,5 @@
 //! The log's retention never passes what the job has yet to read.
 
-mod number;
-
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
@@ -14,7 +12,7 @@ use weir_log::SimulatedBrokers;
 use weir_simulator::Process;
 use weir_testing::{Retention, TestCluster, run_with_retention};
 
-use number::Number;
+use crate::number::Number;
 
 const SECOND: Duration = Duration::from_secs(1);
 const RETENTION: Retention = Retention { age_ms: 5000, bytes: u64::MAX };

@@ -1,10 +1,8 @@
 //! Voters and clients on real sockets and real disks.
 
-mod common;
-
 use std::time::Duration;
 
-use common::RealVoters;
+use crate::common::RealVoters;
 use weir_catalog::counter::{Count, Increment};
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_meta::{Ended, Identity, Meta};

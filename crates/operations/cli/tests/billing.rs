@@ -1,7 +1,5 @@
 //! The billing job on real processes, fed and judged by `weir load`, `verify`, `bench` and `demo`.
 
-mod command;
-
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -9,7 +7,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use weir_cluster::{Layout, LocalCluster, Role, Settings};
 
-use command::{WEIR, fail, succeed};
+use crate::command::{WEIR, fail, succeed};
 
 const PROJECT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
 

@@ -1,7 +1,5 @@
 //! `weir up`, `status`, `down`, `format` and `machine`, on real processes.
 
-mod command;
-
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -11,7 +9,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use weir_cluster::{Layout, LocalCluster, Process, Role, UsageMeter};
 
-use command::{WEIR, fail, succeed};
+use crate::command::{WEIR, fail, succeed};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 

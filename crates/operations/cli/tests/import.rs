@@ -1,7 +1,5 @@
 //! Starting the billing job from history, on real processes.
 
-mod command;
-
 use std::fmt::Write;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -9,7 +7,7 @@ use std::time::Duration;
 use weir_cluster::{Layout, LocalCluster, Settings};
 use weir_oracle::History;
 
-use command::{WEIR, fail, succeed};
+use crate::command::{WEIR, fail, succeed};
 
 const WORKLOAD: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../../checks/workloads/run backfill --meters 300 --seconds 300 --seed 1");

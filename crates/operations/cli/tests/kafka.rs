@@ -1,7 +1,5 @@
 //! A real cluster whose job reads Apache Kafka, over TLS and SCRAM.
 
-mod command;
-
 use std::collections::BTreeSet;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -9,7 +7,7 @@ use std::time::{Duration, Instant};
 use weir_cluster::{LocalCluster, Role};
 use weir_servers::kafka::{Broker, PASSWORD};
 
-use command::{WEIR, fail, succeed};
+use crate::command::{WEIR, fail, succeed};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 

@@ -1,7 +1,5 @@
 //! `weir measure`, on a cluster that it did not start.
 
-mod command;
-
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Output, Stdio};
 use std::thread;
@@ -10,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde_json::Value;
 use weir_cluster::{Layout, LocalCluster, Role, Settings};
 
-use command::{WEIR, fail, succeed};
+use crate::command::{WEIR, fail, succeed};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 

@@ -1,7 +1,5 @@
 //! The billing job on real processes, with its snapshots on a real S3 server.
 
-mod command;
-
 use std::collections::BTreeSet;
 use std::process::Command;
 use std::time::Duration;
@@ -11,7 +9,7 @@ use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, Status};
 use weir_meta::Voters;
 use weir_servers::s3::S3Server;
 
-use command::{WEIR, fail, succeed};
+use crate::command::{WEIR, fail, succeed};
 
 const WORKLOAD: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../../checks/workloads/run backfill --meters 2000 --seconds 300 --seed 1");

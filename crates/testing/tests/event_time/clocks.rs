@@ -5,8 +5,8 @@ use std::time::Duration;
 use weir::Watermarks;
 use weir_testing::{TestCluster, run_with};
 
-use crate::watermarks::{counting, counting_by, send_times};
-use crate::{SECOND, advance, rescale, settings};
+use crate::event_time::watermarks::{counting, counting_by, send_times};
+use crate::event_time::{SECOND, advance, rescale, settings};
 
 const HOUR_MS: i64 = 3_600_000;
 const YEAR_MS: i64 = 365 * 24 * HOUR_MS;

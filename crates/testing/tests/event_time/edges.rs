@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir::{Pipeline, Watermarks, Windows};
 use weir_testing::{TestCluster, run_with};
 
-use crate::{Event, advance, read, send, settings, write};
+use crate::event_time::{Event, advance, read, send, settings, write};
 
 /// The earliest time that is not late from the start.
 const EARLIEST: i64 = -(1 << 60);

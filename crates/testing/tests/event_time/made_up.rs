@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir::{Current, Interrupt, Operator, Output, Pipeline, Settings, State, Timers, Watermarks, Windows};
 use weir_testing::run_with;
 
-use crate::{Event, SECOND, advance, disturb_storm, read, send, settings, write};
+use crate::event_time::{Event, SECOND, advance, disturb_storm, read, send, settings, write};
 
 const KEYS: i64 = 3000;
 const TICKERS: i64 = 4;

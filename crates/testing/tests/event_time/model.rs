@@ -8,7 +8,7 @@ use weir::{
 };
 use weir_testing::{TestCluster, run_with};
 
-use crate::{Event, PARTITIONS, SECOND, advance, disturb_storm, read, rescale, send, settings, write};
+use crate::event_time::{Event, PARTITIONS, SECOND, advance, disturb_storm, read, rescale, send, settings, write};
 
 const LATENESS: i64 = 300;
 const GAP: i64 = 150;

@@ -14,7 +14,7 @@ use weir::{
 use weir_runtime::Host;
 use weir_testing::{TestCluster, run_with};
 
-use crate::{Event, SECOND, advance, read, rescale, send, settings, write};
+use crate::event_time::{Event, SECOND, advance, read, rescale, send, settings, write};
 
 const KEYS: i64 = 1000;
 const TIMERS_OF_A_KEY: i64 = 1000;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir::{Current, Interrupt, Operator, Output, Pipeline, Settings, Timed, Timers, Watermarks, Windows};
 use weir_testing::{TestCluster, run_with};
 
-use crate::{Event, SECOND, advance, read, send, settings, write};
+use crate::event_time::{Event, SECOND, advance, read, send, settings, write};
 
 const COUNTS: &str = "counts/windows of 1000 ms every 1000 ms";
 

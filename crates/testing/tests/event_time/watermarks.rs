@@ -6,7 +6,7 @@ use weir::{Current, Expiring, Interrupt, Operator, Output, Pipeline, Watermarks,
 use weir_catalog::sessions::Role;
 use weir_testing::{TestCluster, run_with};
 
-use crate::{Event, SECOND, advance, read, rescale, send, settings, write};
+use crate::event_time::{Event, SECOND, advance, read, rescale, send, settings, write};
 
 const NOTHING: [&str; 0] = [];
 

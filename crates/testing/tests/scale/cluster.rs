@@ -41,7 +41,7 @@ impl Cluster {
         let base = SimulatedCluster::start_with(simulation, weir_store::Settings::new(machines, ZONES)).await;
         base.found(settings.to_catalog(&Default::default())).await;
         let cluster = Cluster { simulation: simulation.clone(), base, coordinator: simulation.machine("coordinator") };
-        let job = Job::new(move |pipeline| crate::job::lay_out(pipeline, records_a_second));
+        let job = Job::new(move |pipeline| crate::scale::job::lay_out(pipeline, records_a_second));
         let launch = |machine: &Machine, role, index: usize, port| {
             let identity = cluster.base.voters.identity(machine, role, index as u32, Some(port));
             let launch = Launch {

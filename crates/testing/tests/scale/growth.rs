@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use weir_simulator::simulate;
 
-use crate::cluster::{Cluster, VOTERS};
+use crate::scale::cluster::{Cluster, VOTERS};
 
 /// The source's name, which an epoch's description has once for each partition.
 const SOURCE: &[u8] = b"clock";

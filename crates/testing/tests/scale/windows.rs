@@ -8,7 +8,7 @@ use weir::{QueueBound, Settings};
 use weir_engine::report::JobReport;
 use weir_simulator::simulate;
 
-use crate::cluster::Cluster;
+use crate::scale::cluster::Cluster;
 
 const WORKERS: usize = 256;
 /// For each worker.

@@ -14,7 +14,7 @@ use weir_kafka::{BatchBuilder, Client, Compression, Connection, ErrorCode, HEADE
 use weir_servers::kafka::{Broker, JavaClient};
 use weir_testing::conformance::source::{Host, Input, check, on_real_host};
 
-use crate::{Decode, decode, security};
+use crate::sources::{Decode, decode, security};
 
 /// No reader may yield it.
 const ABORTED: u64 = 999_999;

@@ -11,7 +11,7 @@ use weir_testing::TestCluster;
 use weir_testing::conformance::source::{Input, check};
 
 use crate::number::Number;
-use crate::{Decode, decode};
+use crate::sources::{Decode, decode};
 
 const OUTAGE: Duration = Duration::from_secs(10);
 

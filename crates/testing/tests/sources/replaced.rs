@@ -10,9 +10,9 @@ use weir::ledger::Ledger;
 use weir::{Partitions, Pipeline, Source};
 use weir_testing::TestCluster;
 
-use crate::decode;
-use crate::fingerprints::QuietReader;
 use crate::number::Number;
+use crate::sources::decode;
+use crate::sources::fingerprints::QuietReader;
 
 const SETTLING: Duration = Duration::from_secs(30);
 const PERMISSION: &str = "former input of orders";

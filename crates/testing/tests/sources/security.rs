@@ -4,7 +4,7 @@ use weir::connections::{Kafka, Mechanism, Sasl, TlsFiles};
 use weir_runtime::{Address, Host};
 use weir_servers::kafka::{Broker, JavaClient, PASSWORD};
 
-use crate::apache_kafka::read_all;
+use crate::sources::apache_kafka::read_all;
 
 pub fn logging_in(broker: &Broker) -> Kafka {
     let (user, password_file) = ("reader".to_owned(), broker.file("password"));

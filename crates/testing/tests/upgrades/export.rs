@@ -16,7 +16,7 @@ use weir_engine::stored::{Export, Origin, Systems, check_systems};
 use weir_kafka::Client;
 use weir_testing::{TestCluster, run, run_with};
 
-use crate::job::{Counted, NUMBERS, count, number, send_round, settle};
+use crate::upgrades::job::{Counted, NUMBERS, count, number, send_round, settle};
 
 type Numbers = Topic<fn(Record<'_>) -> u64>;
 /// Each entry comes with the name of its state.

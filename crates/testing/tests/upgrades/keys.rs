@@ -7,8 +7,8 @@ use weir::{Archive, Current, Interrupt, Key, Operator, Output, Pipeline, State};
 use weir_catalog::{Token, Tokenizer};
 use weir_testing::{TestCluster, run};
 
-use crate::job::{expect_rounds, send_round, settle, with};
-use crate::refusals::refuse;
+use crate::upgrades::job::{expect_rounds, send_round, settle, with};
+use crate::upgrades::refusals::refuse;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 struct Meter<const PLACEMENT: u8> {

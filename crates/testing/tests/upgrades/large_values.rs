@@ -11,7 +11,7 @@ use weir_runtime::{Host, Moment};
 use weir_simulator::Simulation;
 use weir_testing::{TestCluster, run_with};
 
-use crate::job::{Counted, number};
+use crate::upgrades::job::{Counted, number};
 
 const BUDGET: usize = 1 << 20;
 const SAVED_BYTES: usize = 32 << 10;

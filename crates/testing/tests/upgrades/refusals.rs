@@ -11,7 +11,7 @@ use weir::{Data, Pipeline, Watermarks, Windows};
 use weir_catalog::job::ReleaseId;
 use weir_testing::{TestCluster, run};
 
-use crate::job::{Counted, count, counts, expect_rounds, note, send_round, settle, version, with};
+use crate::upgrades::job::{Counted, count, counts, expect_rounds, note, send_round, settle, version, with};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Sums<Cents> {
@@ -282,7 +282,7 @@ fn a_source_does_not_stand_in_for_a_state_of_its_name_nor_a_state_for_a_source()
     let prices_in = |topic: &'static str, table: &'static str| {
         move |pipeline: &Pipeline| {
             version(0)(pipeline);
-            let prices = weir::log::read(pipeline, topic, crate::job::number).key_by(|price| (price, ()));
+            let prices = weir::log::read(pipeline, topic, crate::upgrades::job::number).key_by(|price| (price, ()));
             drop(prices.broadcast(table, |count: &mut u64, ()| *count += 1));
         }
     };

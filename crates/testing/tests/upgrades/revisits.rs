@@ -9,7 +9,7 @@ use weir::{Current, HeapSize, Interrupt, Operator, Output, Pipeline, Settings, S
 use weir_simulator::Simulation;
 use weir_testing::{TestCluster, run_with};
 
-use crate::job::{Counted, number};
+use crate::upgrades::job::{Counted, number};
 
 const BUDGET: usize = 1 << 20;
 const VALUE_BYTES: usize = 64 << 10;

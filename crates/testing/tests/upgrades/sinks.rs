@@ -14,8 +14,8 @@ use weir_catalog::ledger::ListPrepared;
 use weir_simulator::{Process, check_seeds};
 use weir_testing::{TestCluster, run};
 
-use crate::job::{Counted, NUMBERS, counts, expect_rounds, note, send_round, settle, version};
-use crate::refusals::{Narrow, refuse};
+use crate::upgrades::job::{Counted, NUMBERS, counts, expect_rounds, note, send_round, settle, version};
+use crate::upgrades::refusals::{Narrow, refuse};
 
 const SECOND: Duration = Duration::from_secs(1);
 const LEDGER: &[&str] = &["table counts", "sink ledger"];

@@ -14,7 +14,7 @@ use weir_engine::import::{build_share, publish};
 use weir_engine::stored::{Entry, Export};
 use weir_testing::{TestCluster, run_with};
 
-use crate::job::{Counted, number, settle};
+use crate::upgrades::job::{Counted, number, settle};
 
 const KEYS: u64 = 12_000;
 const VALUE_BYTES: usize = 8 << 10;

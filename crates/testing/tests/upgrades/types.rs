@@ -13,7 +13,7 @@ use weir_engine::import::build_share;
 use weir_engine::stored::{Entry, Export, Origin};
 use weir_testing::{TestCluster, run, run_with};
 
-use crate::job::{NUMBERS, expect_rounds, note, send_round, settle, version, with};
+use crate::upgrades::job::{NUMBERS, expect_rounds, note, send_round, settle, version, with};
 
 /// Serde writes `Active` as 1, and reads 1 as `Closed`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

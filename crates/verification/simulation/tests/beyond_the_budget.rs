@@ -6,9 +6,6 @@ use weir_ledger::Epoch;
 use weir_simulation::{Shape, Trial, mangle};
 use weir_simulator::{Machine, Simulation, check_seeds};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Does `harm` to two or more of five stopped machines, and checks all that is seen before and afterwards.

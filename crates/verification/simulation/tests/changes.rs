@@ -9,9 +9,6 @@ use weir_simulation::{
 };
 use weir_simulator::{Machine, PlantedBug, Process, check_seeds};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const SECOND: Duration = Duration::from_secs(1);
 
 #[test]

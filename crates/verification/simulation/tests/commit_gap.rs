@@ -8,9 +8,6 @@ use weir_catalog::ledger::{Head, ListPrepared, TransactionId};
 use weir_simulation::{Cluster, Shape, Trial};
 use weir_simulator::{DiskFaults, Machine, Process, Simulation, check_seeds};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const MINUTE: Duration = Duration::from_secs(60);
 const DAY_MS: i64 = 86_400_000;
 

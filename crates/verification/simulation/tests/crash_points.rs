@@ -10,9 +10,6 @@ use weir_catalog::plan::Change;
 use weir_simulation::{Operator, Shape, Trial};
 use weir_simulator::{Machine, Process, Simulation, check_seeds};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const SECOND: Duration = Duration::from_secs(1);
 const SEEDS_PER_POINT: u64 = 6;
 /// A drawn workload may be too thin ever to reach a point: it may close no interval. After this, a sure one joins it.

@@ -2,8 +2,6 @@
 //!
 //! What is read from disks is fuzzed by the storms of `seeds.rs`, which mangle files and record values the same way.
 
-mod recording;
-
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,7 +10,7 @@ use weir_runtime::Address;
 use weir_simulation::{Cluster, Trial, mangle};
 use weir_simulator::{Simulation, check_seeds};
 
-use self::recording::{GREETING_BYTES, apply, payload, record};
+use crate::recording::{GREETING_BYTES, apply, payload, record};
 
 const SECOND: Duration = Duration::from_secs(1);
 

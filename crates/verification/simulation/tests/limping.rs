@@ -5,9 +5,6 @@ use std::time::Duration;
 use weir_simulation::{Ailment, Case, Symptom, Victim};
 use weir_simulator::check_seeds;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const SECOND: Duration = Duration::from_secs(1);
 
 fn case(symptom: Symptom, severity: f64, victim: Victim) -> Case {

@@ -11,9 +11,6 @@ use weir_catalog::sessions::{ListSessions, Role};
 use weir_simulation::{Cluster, Hindrance, Port, Shape, Trial};
 use weir_simulator::{DiskFaults, Limp, Machine, Processor, Simulation, check_seeds};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
 

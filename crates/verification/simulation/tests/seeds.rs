@@ -3,9 +3,6 @@
 use weir_simulation::{PLANTED_BUGS, story, story_with_few_zones, story_with_import, story_with_import_in_parts};
 use weir_simulator::{check_seeds, simulate};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const SEEDS: u64 = 1000;
 
 #[test]

@@ -9,7 +9,7 @@ use weir_clients::block_on;
 use weir_cluster::LocalCluster;
 use weir_kafka::{BatchReader, Client, Consumer, ConsumerSettings, Position, Producer, Receipt, TopicPartition};
 
-use crate::start_cluster;
+use crate::log::start_cluster;
 
 const TOPIC: &str = "numbers";
 const PARTITIONS: usize = 20;

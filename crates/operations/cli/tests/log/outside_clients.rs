@@ -8,7 +8,7 @@ use weir_cluster::{LocalCluster, Role};
 use weir_log::LogPolicy;
 use weir_meta::{Identity, Meta};
 
-use crate::start_cluster;
+use crate::log::start_cluster;
 
 const CODECS: [&str; 5] = ["none", "gzip", "snappy", "lz4", "zstd"];
 

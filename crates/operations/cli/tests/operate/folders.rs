@@ -11,8 +11,8 @@ use weir_cluster::{Layout, LocalCluster, Role};
 use weir_kafka::{Client, Position, Producer, ProducerSettings, TopicPartition};
 
 use crate::command::{WEIR, fail, succeed};
-use crate::http::one_machine;
-use crate::strangers::everything_in;
+use crate::operate::http::one_machine;
+use crate::operate::strangers::everything_in;
 
 /// A cluster that has run, and is down.
 fn used_cluster() -> LocalCluster {
@@ -130,7 +130,7 @@ fn a_file_beside_the_folder_of_a_machine_that_was_started_by_hand_is_no_copy() {
     let mut machine = Command::new(WEIR);
     machine.args(["machine", "--config=cluster.toml", "--name=m1", "--dir=m1", "--until-input-ends"]);
     let mut machine = machine.current_dir(cluster.dir()).stdin(Stdio::piped()).spawn().unwrap();
-    crate::upgrade::wait_until(|| weir_cluster::Status::of(cluster.config()).problems.is_empty());
+    crate::operate::upgrade::wait_until(|| weir_cluster::Status::of(cluster.config()).problems.is_empty());
     succeed(cluster.dir(), "settings --config cluster.toml");
 
     // A copy that is made of hard links shares its lock.
@@ -161,14 +161,14 @@ fn a_cluster_is_found_in_its_folder_when_that_has_been_renamed() {
 fn a_renamed_cluster_keeps_its_credentials_and_its_program_through_a_restart() {
     let root = tempfile::tempdir().unwrap();
     let (old, new) = (root.path().join("old"), root.path().join("new"));
-    let job = crate::upgrade::layout_of(&Path::new(WEIR).with_file_name("weir-stock"));
-    let layout = Layout { machines: 1, workers: 1, is_secure: true, ..crate::upgrade::layout(job) };
+    let job = crate::operate::upgrade::layout_of(&Path::new(WEIR).with_file_name("weir-stock"));
+    let layout = Layout { machines: 1, workers: 1, is_secure: true, ..crate::operate::upgrade::layout(job) };
     let cluster = LocalCluster::create(WEIR, &old, &layout).unwrap().stopping_on_drop().unwrap();
     cluster.up().unwrap();
     fs::rename(&old, &new).unwrap();
     let renamed = LocalCluster::open(WEIR, &new).unwrap().stopping_on_drop().unwrap();
     [Role::Store, Role::Worker].into_iter().for_each(|role| renamed.process("m1", role).unwrap().kill());
-    crate::upgrade::goes_on(&renamed);
+    crate::operate::upgrade::goes_on(&renamed);
     succeed(&root, "restart --dir new --timeout 120s");
     assert!(!old.exists());
 }

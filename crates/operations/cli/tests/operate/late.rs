@@ -11,7 +11,7 @@ use weir_runtime::real::secret;
 use weir_runtime::rpc::Realm;
 
 use crate::command::{WEIR, succeed};
-use crate::http::one_machine;
+use crate::operate::http::one_machine;
 
 #[test]
 fn a_command_that_was_given_up_does_not_undo_a_later_one() {

@@ -10,7 +10,7 @@ use weir_runtime::real::injected::{self, Faults};
 
 use crate::command::{WEIR, fail, succeed};
 use crate::compiled::compile;
-use crate::upgrade::{builds, cluster, goes_on, install, kill_job, layout, layout_of, wait_until};
+use crate::operate::upgrade::{builds, cluster, goes_on, install, kill_job, layout, layout_of, wait_until};
 
 /// A small job's program, which the test may spoil.
 fn stock(dir: &Path) -> PathBuf {

@@ -11,7 +11,7 @@ use weir_cluster::{LocalCluster, Status};
 use weir_servers::postgres::Server;
 
 use crate::command::{fail, succeed};
-use crate::stale_files::{await_commits, postgres_section, three_machines};
+use crate::operate::stale_files::{await_commits, postgres_section, three_machines};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 

@@ -6,7 +6,7 @@ use weir_kafka::OutsideKafka;
 use weir_runtime::Address;
 
 use crate::command::{WEIR, fail, succeed};
-use crate::http::{one_machine, request, send};
+use crate::operate::http::{one_machine, request, send};
 
 #[test]
 fn a_machine_outlives_odd_hosts_and_names() {

@@ -13,7 +13,7 @@ use weir_postgres::PostgresSink;
 use weir_servers::postgres::Server;
 
 use crate::command::WEIR;
-use crate::http::one_machine;
+use crate::operate::http::one_machine;
 
 #[test]
 fn parked_rows_reach_postgres_once_and_in_order_with_or_without_room_to_prepare() {

@@ -8,7 +8,7 @@ use weir_cluster::machine::digest_of;
 
 use crate::command::{WEIR, fail, succeed};
 use crate::compiled::compile;
-use crate::upgrade::{cluster, goes_on, install, layout, layout_of, next_program, wait_until};
+use crate::operate::upgrade::{cluster, goes_on, install, layout, layout_of, next_program, wait_until};
 
 #[test]
 fn a_savepoint_is_exported_only_by_the_program_that_took_it_or_the_one_that_is_deployed() {
@@ -85,8 +85,8 @@ fn a_rolling_restart_says_that_it_waits_for_a_job_that_cannot_run() {
 #[test]
 fn a_stand_in_must_have_what_it_is_to_check() {
     let server = weir_servers::postgres::Server::start("max_prepared_transactions = 3");
-    let cluster = crate::stale_files::three_machines(&crate::stale_files::postgres_section(&server));
-    crate::stale_files::await_commits(&cluster);
+    let cluster = crate::operate::stale_files::three_machines(&crate::operate::stale_files::postgres_section(&server));
+    crate::operate::stale_files::await_commits(&cluster);
     next_program(cluster.dir());
     let stock = std::path::Path::new(WEIR).with_file_name("weir-stock");
     fail(cluster.dir(), &format!("set postgres.host localhost --job {} --dir .", stock.display()), "since it lacks");

@@ -13,8 +13,8 @@ use weir_console::Client;
 
 use crate::command::{WEIR, fail, succeed};
 use crate::compiled::compile;
-use crate::http::one_machine;
-use crate::upgrade::{goes_on, install, layout, wait_until};
+use crate::operate::http::one_machine;
+use crate::operate::upgrade::{goes_on, install, layout, wait_until};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -202,12 +202,12 @@ fn a_voter_of_three_moves_to_a_new_address_and_no_other_machine_restarts() {
     cluster.process("m2", Role::Store).unwrap().kill();
     let has_joined = |status: &Status| status.epoch.is_some() && !status.problems.iter().any(|it| it.contains("On m2"));
     moved.wait_until("serving without m3", PATIENCE, has_joined).unwrap();
-    crate::stale_files::await_commits(&moved);
+    crate::operate::stale_files::await_commits(&moved);
 }
 
 #[test]
 fn voters_that_swap_addresses_are_followed_only_at_a_restart() {
-    let cluster = crate::upgrade::cluster(Layout::default());
+    let cluster = crate::operate::upgrade::cluster(Layout::default());
     let path = LocalCluster::config_path(cluster.dir());
     ["m1", "m2"].into_iter().for_each(|machine| cluster.kill(machine).unwrap());
     let mut file: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();

@@ -10,7 +10,7 @@ use weir_servers::postgres::Server;
 use weir_servers::s3::S3Server;
 
 use crate::command::{WEIR, fail, succeed};
-use crate::stale_files::{await_commits, log_start, postgres_section, three_machines};
+use crate::operate::stale_files::{await_commits, log_start, postgres_section, three_machines};
 
 fn setting(cluster: &LocalCluster, name: &str) -> String {
     let settings = succeed(cluster.dir(), "settings --dir .");
@@ -176,7 +176,7 @@ fn a_copy_of_the_bucket_must_have_its_objects_to_their_ends() {
     succeed(dir, &format!("set s3 {} --dir .", inline(&server.section())));
     let readings =
         r#"seq 5000 | awk '{ printf "0\treadings\t%d\t0\t{\"meter\":%d,\"at\":20,\"milli_wh\":1}\n", $1, $1 }'"#;
-    crate::upgrade::load(dir, readings);
+    crate::operate::upgrade::load(dir, readings);
     succeed(dir, "set interval 1h --dir .");
     succeed(dir, "savepoint take --dir . last");
 

@@ -7,8 +7,8 @@ use weir_cluster::{Layout, LocalCluster, Role, Settings, Spread, Status};
 use weir_runtime::real::injected::{self, Faults, Link};
 
 use crate::command::{WEIR, fail, succeed};
-use crate::stale_files::await_commits;
-use crate::upgrade::{RECORDS, load, send, states, wait_until};
+use crate::operate::stale_files::await_commits;
+use crate::operate::upgrade::{RECORDS, load, send, states, wait_until};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 

@@ -14,7 +14,7 @@ use weir_cluster::{Layout, LocalCluster, Role};
 use weir_console::{Access, Client};
 
 use crate::command::{WEIR, fail};
-use crate::http::{one_machine, request, send};
+use crate::operate::http::{one_machine, request, send};
 
 #[test]
 fn a_stranger_cannot_change_an_open_cluster_or_have_it_run_a_program() {

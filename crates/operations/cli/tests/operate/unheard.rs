@@ -9,7 +9,7 @@ use weir_cluster::{Layout, LocalCluster, Role};
 use weir_runtime::real::injected::{self, Faults, Link};
 
 use crate::command::{WEIR, succeed};
-use crate::http::one_machine;
+use crate::operate::http::one_machine;
 
 #[test]
 fn a_leader_that_only_this_computer_cannot_reach_is_no_outage() {

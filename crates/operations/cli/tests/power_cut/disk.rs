@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use crate::trace::{Event, Thread};
+use crate::power_cut::trace::{Event, Thread};
 
 /// What lies under one folder, and how much of it is safe.
 pub struct Disk {

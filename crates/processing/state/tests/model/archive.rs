@@ -8,7 +8,7 @@ use weir_runtime::Task;
 use weir_simulator::{Simulation, check_seeds, simulate};
 use weir_state::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, BulkWriter, Fetched, Holds, Lookup};
 
-use crate::{World, assert_caught, assert_reached, round_trip, shares};
+use crate::model::{World, assert_caught, assert_reached, round_trip, shares};
 
 #[test]
 fn archives_agree_with_a_map() {

@@ -6,7 +6,7 @@ use weir_catalog::{Key, TokenRange};
 use weir_simulator::simulate;
 use weir_state::{Archive, ArchiveOptions, ArchiveSnapshot, BulkWriter, Lookup};
 
-use crate::{World, shares};
+use crate::model::{World, shares};
 
 const STEP: u64 = 900;
 const DAY: u64 = 96;

@@ -4,7 +4,7 @@ use weir_catalog::TokenRange;
 use weir_simulator::{Simulation, check_seeds, simulate};
 use weir_state::{FileWriter, Files, Holds, StateError, Table, TableManifest, TableSnapshot};
 
-use crate::{World, assert_caught, assert_reached, round_trip, shares};
+use crate::model::{World, assert_caught, assert_reached, round_trip, shares};
 
 #[test]
 fn tables_agree_with_a_map() {

@@ -4,7 +4,7 @@ use weir_catalog::TokenRange;
 use weir_simulator::simulate;
 use weir_state::{Files, Holds, Table, TableManifest};
 
-use crate::{World, shares};
+use crate::model::{World, shares};
 
 const KEYS: u64 = 100_000;
 /// Keys take three bytes, and values nine.

@@ -9,7 +9,7 @@ use weir_catalog::sessions::Role;
 use weir_ledger::{Epoch, EpochDescription, Generation};
 use weir_simulator::{NetworkFaults, Simulation, check_seeds};
 
-use crate::cluster::{Client, Cluster, SECOND, check_job};
+use crate::simulated::cluster::{Client, Cluster, SECOND, check_job};
 
 const EPOCHS: [u64; 5] = [1, 2, 5, 6, 9];
 const WRITERS: u32 = 100;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use weir_ledger::{ColumnType, Epoch, EpochFilter, Row, RowBuffer, Scan, Snapshot, TableSchema, Value};
 use weir_simulator::{Simulation, check_seeds};
 
-use crate::cluster::{Client, Cluster, SECOND, describe, id};
+use crate::simulated::cluster::{Client, Cluster, SECOND, describe, id};
 
 #[test]
 fn every_read_agrees_with_a_model() {

@@ -3,7 +3,7 @@
 use weir_catalog::ledger::CountRuns;
 use weir_ledger::{ColumnType, Epoch, EpochFilter, RowBuffer, Scan, Snapshot, TableSchema, Value};
 
-use crate::cluster::{Cluster, SECOND, describe, id};
+use crate::simulated::cluster::{Cluster, SECOND, describe, id};
 
 const WRITERS: u32 = 140;
 const EPOCHS: u64 = 8;

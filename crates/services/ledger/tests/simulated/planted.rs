@@ -2,7 +2,7 @@
 
 use weir_simulator::{Simulation, try_simulate};
 
-use crate::{commits, model, traps, upkeep};
+use crate::simulated::{commits, model, traps, upkeep};
 
 fn is_caught(bug: &'static str, symptom: &str, story: impl AsyncFn(Simulation) + Copy + 'static) {
     let run = |seed| {

@@ -3,7 +3,7 @@
 use weir_ledger::{Epoch, EpochFilter, Scan};
 use weir_simulator::{Machine, check_seeds};
 
-use crate::cluster::{Cluster, SECOND};
+use crate::simulated::cluster::{Cluster, SECOND};
 
 /// Expected to fail: a known issue. Its query is the same as that of a reader which has seen the new epoch.
 #[test]

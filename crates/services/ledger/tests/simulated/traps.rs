@@ -5,7 +5,7 @@ use weir_ledger::{
 };
 use weir_simulator::{Simulation, check_seeds};
 
-use crate::cluster::{Client, Cluster, SECOND, check_job, describe, id, integers, job_rows};
+use crate::simulated::cluster::{Client, Cluster, SECOND, check_job, describe, id, integers, job_rows};
 
 async fn start(simulation: &Simulation) -> (Cluster, Client) {
     let cluster = Cluster::start(simulation, 3, Some(3)).await;

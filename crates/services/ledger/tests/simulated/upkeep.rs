@@ -4,7 +4,7 @@ use weir_catalog::ledger::{Bounds, InstallMerge, ReadView, Refusal, RunId, Versi
 use weir_ledger::{ColumnType, Epoch, RowBuffer, Scan, TableSchema};
 use weir_simulator::{Simulation, check_seeds};
 
-use crate::cluster::{Client, Cluster, SECOND, check_job, describe, id, integers};
+use crate::simulated::cluster::{Client, Cluster, SECOND, check_job, describe, id, integers};
 
 const KEYS: i64 = 2000;
 
@@ -17,7 +17,7 @@ async fn rewrite(simulation: &Simulation, client: &Client, epoch: u64) {
     let mut buffers = vec![RowBuffer::new(totals())];
     (0..KEYS).for_each(|key| buffers[0].upsert().integer(key).integer(key * epoch as i64).finish().unwrap());
     let id = id(1, epoch, 0);
-    buffers.extend((epoch == 1).then(|| crate::cluster::job_rows(id)).into_iter().flatten());
+    buffers.extend((epoch == 1).then(|| crate::simulated::cluster::job_rows(id)).into_iter().flatten());
     client.ledger.prepare(id, &buffers).await.unwrap();
     client.commit(&describe(epoch, epoch - 1, &[id])).await;
     simulation.sleep(10 * SECOND).await;

@@ -17,8 +17,8 @@ use weir_catalog::sessions::{NodeId, Role, SessionId};
 use weir_catalog::{Catalog, Command, Context, Query};
 use weir_runtime::{Address, faults};
 
-use crate::Protocol;
-use crate::protocol::Flaw;
+use crate::commit_model::Protocol;
+use crate::commit_model::protocol::Flaw;
 
 /// Every command comes from one session, so that only generations keep the coordinators apart.
 const CONTEXT: Context = Context { session: SessionId(1), index: 0, now_ms: 0, running_ms: 0 };

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::ledger::{Abort, Fence, ListPrepared, TransactionId};
 
-use crate::Protocol;
-use crate::durable::{Durable, Manifest, plant};
+use crate::commit_model::Protocol;
+use crate::commit_model::durable::{Durable, Manifest, plant};
 
 /// A way to get the protocol wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -21,7 +21,7 @@ fn the_page_shows_a_cluster_runs_sql_and_names_the_worker_that_is_slowed() {
     let cluster = LocalCluster::temporary(WEIR, &layout).unwrap();
     let _load = Load::start(&cluster);
     let (browser, console) = (Browser::start(), cluster.config().machines[0].address(Role::Machine).to_string());
-    browser.open(&format!("https://reader:{}@{console}/", crate::password(&cluster, "reader")));
+    browser.open(&format!("https://reader:{}@{console}/", crate::operate::password(&cluster, "reader")));
 
     every_section_is_filled(&browser);
     sql_is_answered_exactly_and_escaped(&browser);

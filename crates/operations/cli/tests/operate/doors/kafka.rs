@@ -17,7 +17,7 @@ use weir_runtime::Host;
 use super::wire::{Wire, fetch, readings};
 use super::{PATIENCE, Secured};
 use crate::command::{WEIR, succeed};
-use crate::http::one_machine;
+use crate::operate::http::one_machine;
 
 #[test]
 fn the_kafka_port_lets_in_only_users_and_the_clusters_own_certificates() {

@@ -33,7 +33,7 @@ impl Secured {
     }
 
     fn password(&self, user: &str) -> String {
-        crate::password(&self.0, user)
+        crate::operate::password(&self.0, user)
     }
 
     fn as_user(&self, user: &str) -> Access {

@@ -10,7 +10,7 @@ use weir_runtime::{Credentials, TlsFiles};
 
 use super::{exchange, one_machine, request, request_with, send, try_send};
 use crate::command::WEIR;
-use crate::password;
+use crate::operate::password;
 
 #[test]
 fn a_secured_console_serves_only_those_with_the_right() {

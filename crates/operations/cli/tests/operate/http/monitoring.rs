@@ -12,8 +12,8 @@ use weir_servers::postgres::Server;
 
 use super::{PATIENCE, one_machine, request, send};
 use crate::command::WEIR;
-use crate::password;
-use crate::stale_files::postgres_section;
+use crate::operate::password;
+use crate::operate::stale_files::postgres_section;
 
 const JSON_LOGS: (&str, &str) = ("WEIR_LOG_FORMAT", "json");
 /// Each coordinator dies between the decision and the commit.

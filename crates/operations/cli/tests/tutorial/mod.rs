@@ -3,10 +3,6 @@
 //! Each fenced block of the page is a step. `sh` is run, `text` is how the last `sh` must have ended its output, `diff
 //! FILE` is applied, and `rust` must be a quotation from the job's source.
 
-#[path = "../command/mod.rs"]
-mod command;
-#[path = "../compiled/mod.rs"]
-mod compiled;
 mod new;
 mod shell;
 
@@ -14,7 +10,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
-use shell::Shell;
+use self::shell::Shell;
 
 const TUTORIAL: &str = include_str!("../../../../../docs/tutorial.md");
 const WEIRS_LOCK: &str = include_str!("../../../../../Cargo.lock");

@@ -1,18 +1,16 @@
 //! Hundreds of workers, on a network where each message costs 0.3 ms of a core. See `journal/scale.md`.
 //!
-//! `WEIR_WORKERS=1000 WEIR_RATE=100 cargo test --release -p weir-testing --test scale survey -- --nocapture`
+//! `WEIR_WORKERS=1000 WEIR_RATE=100 cargo test --release -p weir-testing --test testing survey -- --nocapture`
 //! prints the counts at any size.
 
 mod cluster;
-#[path = "../counted/mod.rs"]
-mod counted;
 mod growth;
 mod job;
 mod windows;
 
 use std::time::Duration;
 
-use cluster::Cluster;
+use self::cluster::Cluster;
 use weir::Settings;
 use weir_simulator::{Machine, Traffic, simulate};
 

@@ -10,8 +10,6 @@ mod drivers;
 mod epochs;
 mod exactness;
 mod fixture;
-#[path = "../jars/mod.rs"]
-mod jars;
 mod limits;
 mod sessions;
 mod transactions;

@@ -19,7 +19,7 @@ use weir::Epoch;
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 use weir_testing::TestCluster;
 
-use crate::job::{NUMBERS, expect_rounds, send_round, settle, version};
+use crate::upgrades::job::{NUMBERS, expect_rounds, send_round, settle, version};
 
 const SEEDS: Range<u64> = 0..200;
 const UPGRADES: i64 = 3;

@@ -3,9 +3,6 @@
 //! A killed process loses nothing, because the page cache outlives it, and the simulator has a disk of its own. So this
 //! records the system calls of a cluster, kills it, and takes from its folders all that those calls had not synced.
 
-#[path = "../command/mod.rs"]
-#[allow(dead_code, reason = "no command is meant to fail here")]
-mod command;
 mod disk;
 mod trace;
 
@@ -16,9 +13,9 @@ use std::time::Duration;
 
 use weir_cluster::{LocalCluster, Role};
 
-use command::{WEIR, succeed};
-use disk::Disk;
-use trace::Event;
+use self::disk::Disk;
+use self::trace::Event;
+use crate::command::{WEIR, succeed};
 
 /// A record that is large enough to bypass the page cache, however it is compressed.
 const LARGE_RECORD: &str = r"printf '0\treadings\t1\t0\t%s\n' $(head -c 150000 /dev/urandom | base64 -w 0)";

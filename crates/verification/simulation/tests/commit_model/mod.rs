@@ -9,7 +9,7 @@ mod protocol;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use protocol::{Action, Coordinator, Flaw, State};
+use self::protocol::{Action, Coordinator, Flaw, State};
 
 const EXACTLY_ONCE: &str = "readers see each record up to the head's offset exactly once, in whole epochs";
 const DECIDED_FIRST: &str = "only a complete checkpoint is visible, and it is never taken back";

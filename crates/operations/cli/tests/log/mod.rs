@@ -1,8 +1,6 @@
 //! The log as real processes, with real clients.
 
 mod faults;
-#[path = "../jars/mod.rs"]
-mod jars;
 mod outside_clients;
 
 use weir_cluster::{Layout, LocalCluster};

@@ -15,9 +15,6 @@ use std::time::Duration;
 use weir_simulation::{Shape, Trial};
 use weir_simulator::{Process, Simulation};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const SECOND: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);
 

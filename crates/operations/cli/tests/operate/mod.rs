@@ -1,18 +1,11 @@
 //! Watching, changing and securing a cluster of real processes.
 
 mod changes;
-#[path = "../command/mod.rs"]
-#[allow(dead_code)]
-mod command;
-#[path = "../compiled/mod.rs"]
-mod compiled;
 mod console;
 mod doors;
 mod folders;
 mod health;
 mod http;
-#[path = "../jars/mod.rs"]
-mod jars;
 mod late;
 mod lost_programs;
 mod moves;

@@ -4,8 +4,6 @@ mod apache_kafka;
 mod built_in;
 mod fingerprints;
 mod hung_reads;
-#[path = "../number/mod.rs"]
-mod number;
 mod owed;
 mod planted;
 mod replaced;

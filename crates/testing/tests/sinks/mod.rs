@@ -2,7 +2,5 @@
 
 mod flawed;
 mod ledger;
-#[path = "../number/mod.rs"]
-mod number;
 mod out_of_reach;
 mod postgres;

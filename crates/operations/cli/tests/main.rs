@@ -1,0 +1,18 @@
+//! The tests of this crate, as one program, because each program takes long to compile and link.
+
+mod billing;
+mod chaos;
+mod command;
+mod commands;
+mod compiled;
+mod import;
+mod jars;
+mod kafka;
+mod log;
+mod measure;
+mod operate;
+mod outside;
+mod power_cut;
+mod s3;
+mod sql;
+mod tutorial;

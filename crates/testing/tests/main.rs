@@ -1,0 +1,15 @@
+//! The tests of this crate, as one program, because each program takes long to compile and link.
+
+mod alignment;
+mod busy;
+mod counted;
+mod engine;
+mod event_time;
+mod failing;
+mod lag;
+mod number;
+mod retention;
+mod scale;
+mod sinks;
+mod sources;
+mod upgrades;
