@@ -30,7 +30,7 @@ fn cluster(settings: Settings) -> LocalCluster {
 fn verify_accepts_a_right_ledger_and_names_the_accounts_of_a_wrong_one() {
     let cluster = cluster(Settings::default());
     let dir = cluster.dir().display();
-    let workload = format!("{PROJECT}/workloads/run backfill --meters 2000 --seconds 70 --seed 1");
+    let workload = format!("{PROJECT}/checks/workloads/run backfill --meters 2000 --seconds 70 --seed 1");
     let load = format!("load --dir {dir} --speed 30 --producers 2 --workload");
     assert!(Command::new(WEIR).args(load.split(' ')).arg(&workload).status().unwrap().success());
     assert!(succeed(".", &format!("verify --dir {dir}")).starts_with("Every bill is right"));
@@ -150,9 +150,9 @@ fn a_job_may_be_a_program_of_its_own() {
 fn the_auditor_finds_every_promise_kept() {
     let cluster = cluster(Settings::default());
     let ledger: Vec<_> = cluster.ledger().iter().map(ToString::to_string).collect();
-    let mut audit = Command::new(format!("{PROJECT}/audit/audit"));
+    let mut audit = Command::new(format!("{PROJECT}/checks/audit/audit"));
     audit.args(["run", "--kafka", &cluster.kafka()[0].to_string(), "--ledger", &ledger.join(",")]);
-    audit.args(["--workload", &format!("{PROJECT}/workloads/run kelvane --meters 5000 --seconds 20 --seed 1")]);
+    audit.args(["--workload", &format!("{PROJECT}/checks/workloads/run kelvane --meters 5000 --seconds 20 --seed 1")]);
     let output = audit.arg("--history").arg(cluster.dir().join("history")).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
 }

@@ -131,7 +131,7 @@ fn the_outside_auditor_passes_while_a_worker_the_coordinator_and_a_machine_are_k
     assert!(Command::new("sh").args(["-c", &build]).current_dir(root).status().unwrap().success());
 
     let list = |addresses: Vec<_>| addresses.iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
-    let mut audit = Command::new(format!("{root}/audit/audit"));
+    let mut audit = Command::new(format!("{root}/checks/audit/audit"));
     audit.current_dir(root).args(["run", "--kafka", &list(cluster.kafka()), "--ledger", &list(cluster.ledger())]);
     audit.args("--max-gap 60 --max-lag 90 --producer-config request.timeout.ms=3000".split(' '));
     let mut audit = audit.args(["--workload", workload, "--history"]).arg(cluster.dir().join("audit")).spawn().unwrap();

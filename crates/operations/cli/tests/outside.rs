@@ -51,11 +51,11 @@ fn audit(meters: u32, seconds: u64, settings: Settings) {
     let layout = Layout { machines: 3, workers: 3, connections: parse(&sections), settings, ..Layout::default() };
     let cluster = LocalCluster::temporary(WEIR, &layout).unwrap();
 
-    let mut command = Command::new(format!("{PROJECT}/audit/audit"));
+    let mut command = Command::new(format!("{PROJECT}/checks/audit/audit"));
     command.args(["run", "--kafka", &kafka.address.to_string(), "--ledger", &format!("127.0.0.1:{}", postgres.port)]);
     command.args([
         "--workload",
-        &format!("{PROJECT}/workloads/run kelvane --meters {meters} --seconds {seconds} --seed 1"),
+        &format!("{PROJECT}/checks/workloads/run kelvane --meters {meters} --seconds {seconds} --seed 1"),
     ]);
     let mut auditor =
         Auditor(command.args(LIMITS.split(' ')).arg("--history").arg(cluster.dir().join("history")).spawn().unwrap());
