@@ -1,0 +1,27 @@
+//! What each release stored opens whole in this build. `checks/released/README.md` describes the cases.
+
+use std::path::Path;
+use std::process::Command;
+
+use crate::command::WEIR;
+
+const RELEASES: [&str; 1] = ["0.1.0"];
+
+fn open(case: &str) {
+    for release in RELEASES {
+        let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../checks/released/run"));
+        let output = command.args(["open", release]).arg(Path::new(WEIR).parent().unwrap()).arg(case).output().unwrap();
+        assert!(output.status.success(), "{case} of {release}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+}
+
+macro_rules! cases {
+    ($($case:ident),*) => {
+        $(#[test]
+        fn $case() {
+            open(stringify!($case));
+        })*
+    };
+}
+
+cases!(billing, spilled, export, secured, bucket, postgres, timers, windows, join, sessions);
