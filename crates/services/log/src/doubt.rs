@@ -12,9 +12,7 @@ use std::time::Duration;
 use kafka_protocol::messages::produce_response::PartitionProduceResponse;
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
 use weir_catalog::Tokenizer;
-use weir_kafka::ErrorCode::{
-    CorruptMessage, DuplicateSequenceNumber, NotEnoughReplicas, OutOfOrderSequenceNumber, UnknownProducerId,
-};
+use weir_kafka::ErrorCode::{CorruptMessage, NotEnoughReplicas, OutOfOrderSequenceNumber, UnknownProducerId};
 use weir_kafka::{Batch, ErrorCode, Sequence};
 use weir_runtime::{Moment, faults::reached};
 
@@ -77,8 +75,8 @@ fn answers(response: &mut ProduceResponse) -> impl Iterator<Item = &mut Partitio
 /// Whether a client may begin a new epoch on `code`, and can as well hear it later.
 fn is_refusal(code: ErrorCode) -> bool {
     match code {
-        // A duplicate is a success. A forgotten producer is in no doubt, and librdkafka stops if it hears so on a retry.
-        DuplicateSequenceNumber | UnknownProducerId => false,
+        // A forgotten producer is in no doubt, and librdkafka stops if it hears so on a retry.
+        UnknownProducerId => false,
         // Java sends such a batch again, but librdkafka gives it up.
         CorruptMessage => true,
         _ => !code.is_retriable(),

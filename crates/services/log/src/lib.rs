@@ -23,6 +23,7 @@ mod history;
 mod load;
 mod memory;
 mod pace;
+mod repeats;
 #[cfg(feature = "simulator")]
 mod simulated;
 mod staging;

@@ -64,7 +64,7 @@ pub enum Fate {
     Appended(i64),
     /// It already was, from this offset.
     Repeated(i64),
-    /// It already was, too long ago to say where.
+    /// Its number was used too long ago to say where. Only the log can tell whether it was for the same records.
     RepeatedLongAgo,
     /// Its sequence number is not the next.
     OutOfOrder,

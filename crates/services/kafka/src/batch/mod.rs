@@ -2,6 +2,7 @@
 
 mod builder;
 mod compression;
+mod content;
 mod expander;
 mod lz4;
 mod reader;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 
 pub use builder::BatchBuilder;
 pub use compression::Compression;
+pub use content::Content;
 pub use reader::{BatchReader, Progress};
 pub use records::{Record, Records};
 pub use salvage::{Salvager, UNREADABLE};

@@ -1,8 +1,9 @@
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::future::{FutureExt, ready};
+use futures::{StreamExt, stream};
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse};
 use tokio::sync::oneshot;
@@ -12,14 +13,17 @@ use weir_runtime::faults::reached;
 use weir_security::{Right, Rights};
 
 use super::{Answer, Call, Failure, rights, rights::check_producer};
+use crate::repeats::Resent;
 use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
 
 /// After a flush has taken this long, the stores are full or away, and further writes are refused.
 const STUCK: Duration = Duration::from_secs(5);
+/// So many of a request's batches are compared with the log at a time.
+const PARALLEL_JUDGEMENTS: usize = 16;
 
 /// Validates and stages a request's batches. The answer waits for their flush.
 pub(super) async fn begin<'a>(
-    broker: &'a Broker,
+    broker: &'a Rc<Broker>,
     guest: &'a Guest,
     pace: &'a RefCell<Pace>,
     rights: Rights,
@@ -55,7 +59,8 @@ pub(super) async fn begin<'a>(
             None => None,
         };
         pace.borrow_mut().on_answer(host.now());
-        let mut response = response(broker, request, checks, fates.unwrap_or_default());
+        let fates = judge_repeats(broker, guest, &request, &checks, fates.unwrap_or_default()).await;
+        let mut response = response(broker, request, checks, fates);
         if streams.iter().any(Option::is_some) {
             let mut gaps = broker.gaps.borrow_mut();
             let (doubt, gaps) = (&mut guest.doubt.borrow_mut(), gaps.entry(guest.allowance.user).or_default());
@@ -118,7 +123,7 @@ async fn check_all<'a>(
             let check = async {
                 admission.clone()?;
                 let partition = broker.view.borrow().find_led(&topic.name, data.index)?;
-                validate(broker, guest, partition, data.records.take().unwrap_or_default(), &mut valid).await?;
+                validate(broker, guest, partition, data.records.clone().unwrap_or_default(), &mut valid).await?;
                 Ok(partition)
             };
             checks.push(check.await);
@@ -201,12 +206,33 @@ fn largest_record(broker: &Broker, batch: &Batch) -> usize {
     layout.limits.max_record_bytes.max(batch.sequence().map_or(0, |_| layout.former_max_record_bytes))
 }
 
+/// Compares each batch that has an old sequence number with the log.
+async fn judge_repeats(
+    broker: &Rc<Broker>,
+    guest: &Guest,
+    request: &ProduceRequest,
+    checks: &[Result<PartitionId, Failure>],
+    fates: Vec<Fate>,
+) -> Vec<Option<Fate>> {
+    let mut judged = Vec::from_iter(fates.iter().copied().map(Some));
+    if fates.iter().any(|fate| matches!(fate, Fate::Repeated(_) | Fate::RepeatedLongAgo)) {
+        let sent = request.topic_data.iter().flat_map(|topic| &topic.partition_data).zip(checks);
+        let valid = sent.filter_map(|(data, check)| Some((data.records.clone()?, *check.as_ref().ok()?)));
+        let judging = valid.zip(fates).map(async |((mut bytes, partition), fate)| {
+            let batch = Batch::split_from(&mut bytes).ok()??;
+            Box::pin(Resent { broker, guest, partition, batch }.judge(fate)).await
+        });
+        judged = Box::pin(stream::iter(judging).buffered(PARALLEL_JUDGEMENTS).collect()).await;
+    }
+    judged
+}
+
 /// `fates` has one for each check that passed, or none if the flush is taking too long.
 fn response(
     broker: &Broker,
     request: ProduceRequest,
     checks: Vec<Result<PartitionId, Failure>>,
-    fates: Vec<Fate>,
+    fates: Vec<Option<Fate>>,
 ) -> ProduceResponse {
     let (mut checks, mut fates) = (checks.into_iter(), fates.into_iter());
     let mut answer = |index| {
@@ -214,7 +240,7 @@ fn response(
         // Without this, Java takes "unknown producer" for a passing doubt, and retries until its record fails.
         let start = check.as_ref().map_or(-1, |&partition| broker.view.borrow().bounds(partition).start);
         let answer = PartitionProduceResponse::default().with_index(index).with_log_start_offset(start);
-        match check.and_then(|_| offset_of(fates.next())) {
+        match check.and_then(|_| offset_of(fates.next().flatten())) {
             Ok(offset) => answer.with_base_offset(offset),
             Err(failure) => {
                 answer.with_base_offset(-1).with_error_code(failure.code.code()).with_error_message(failure.message)
@@ -231,7 +257,6 @@ fn response(
 fn offset_of(fate: Option<Fate>) -> Result<i64, Failure> {
     let code = match fate {
         Some(Fate::Appended(offset) | Fate::Repeated(offset)) => return Ok(offset),
-        Some(Fate::RepeatedLongAgo) => ErrorCode::DuplicateSequenceNumber,
         Some(Fate::OutOfOrder) => ErrorCode::OutOfOrderSequenceNumber,
         Some(Fate::StaleEpoch) => ErrorCode::InvalidProducerEpoch,
         Some(Fate::UnknownProducer) => ErrorCode::UnknownProducerId,
@@ -247,7 +272,7 @@ fn offset_of(fate: Option<Fate>) -> Result<i64, Failure> {
             return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
         }
         // The batch may yet be committed, so this must be neither a success nor a final failure.
-        None => {
+        None | Some(Fate::RepeatedLongAgo) => {
             reached("log-outcome-unknown");
             ErrorCode::RequestTimedOut
         }

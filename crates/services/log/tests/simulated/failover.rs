@@ -34,7 +34,7 @@ fn batches_resent_to_a_new_leader_get_their_first_offsets() {
         for number in 1..=5 {
             assert_eq!(fate(&mut connection).await, Ok(number));
         }
-        assert_eq!(write(&mut connection, numbered(producer, 0)).await, Err(ErrorCode::DuplicateSequenceNumber));
+        assert_eq!(write(&mut connection, numbered(producer, 0)).await, Ok(0));
         world.expect_gap(&mut connection, numbered(producer, 7)).await;
         assert_eq!(world.values().await, ["0", "1", "2", "3", "4", "5"]);
     });

@@ -11,6 +11,7 @@ mod new_epochs;
 mod prices;
 mod reading;
 mod recompression;
+mod repeats;
 mod restores;
 mod slow_links;
 mod world;

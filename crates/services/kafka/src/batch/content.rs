@@ -1,0 +1,43 @@
+//! Tells whether two runs of records are the same, however each was batched and compressed.
+
+use std::ops::Range;
+
+use crc_fast::{CrcAlgorithm, Digest};
+
+use super::{BatchError, BatchReader, Progress};
+
+/// A checksum of the keys, values and headers of some records of a batch, made in steps like its reading.
+///
+/// It leaves timestamps out, because kafkajs and sarama stamp a record anew each time that they send it.
+pub struct Content {
+    places: Range<u32>,
+    next_place: u32,
+    digest: Box<Digest>,
+}
+
+impl Content {
+    /// For the records at `places` in the batch that a reader has open. The first record's place is 0.
+    pub fn of(places: Range<u32>) -> Content {
+        Content { places, next_place: 0, digest: Box::new(Digest::new(CrcAlgorithm::Crc64Nvme)) }
+    }
+
+    /// Takes in the next records.
+    pub fn step(&mut self, reader: &mut BatchReader) -> Result<Progress, BatchError> {
+        let progress = reader.step_with_extras(|record, extras| {
+            if self.places.contains(&self.next_place) {
+                for field in [record.key, record.value, Some(extras.headers)] {
+                    self.digest.update(&field.map_or(-1, |bytes| bytes.len() as i32).to_le_bytes());
+                    self.digest.update(field.unwrap_or_default());
+                }
+            }
+            self.next_place += 1;
+            Ok(())
+        })?;
+        Ok(if self.next_place >= self.places.end { Progress::Finished } else { progress })
+    }
+
+    /// The checksum, once the steps have finished.
+    pub fn finish(self) -> u64 {
+        self.digest.finalize()
+    }
+}
