@@ -7,7 +7,7 @@ use siphasher::sip::SipHasher13;
 use weir_runtime::faults::planted;
 
 use super::{AllocateExtent, Extents, StoreId};
-use crate::plan::Duty;
+use crate::plan::{Blueprint, Duty};
 use crate::sessions::Sessions;
 
 const COPIES: usize = 3;
@@ -49,8 +49,6 @@ impl Extents {
     ) -> Vec<StoreId> {
         let usable = self.each_store().filter(|(_, store)| store.is_ready(sessions) && store.duty != Duty::Removed);
         let usable = usable.filter(|(id, store)| !store.is_full && !request.avoid.contains(id));
-        // A drained machine may be switched off, so it must never have the only copy.
-        let usable = usable.filter(|(id, _)| self.stays(*id) || self.layout.copies() > 1);
         let is_away = |id: StoreId| Some(self.stores[id.index()].machine.as_str()) != home;
         let mut candidates: Vec<StoreId> = usable.map(|(id, _)| id).collect();
         candidates.sort_by_cached_key(|id| (is_away(*id), shuffle_key(*id, seed)));
@@ -60,7 +58,8 @@ impl Extents {
             let drawbacks = |id: StoreId| {
                 let shares_zone = chosen.iter().any(|other| self.share_zone(id, *other));
                 let counts = self.adds_to(id, chosen.iter().copied());
-                (!counts, !self.is_fit(id), !self.stays(id), request.dislike.contains(&id), shares_zone)
+                let is_unsafe = !self.stays(id) && chosen.len() < self.layout.fewest_copies();
+                (is_unsafe, !counts, !self.is_fit(id), !self.stays(id), request.dislike.contains(&id), shares_zone)
             };
             let fitting =
                 candidates.iter().copied().filter(|id| chosen.iter().all(|other| self.fail_apart(*id, *other)));
@@ -71,6 +70,21 @@ impl Extents {
             chosen.push(next);
         }
         chosen
+    }
+
+    /// How many copies are needed and how many `stores` give, if that is too few to write on.
+    ///
+    /// A drained machine may be switched off or wiped. So the serving stores must also be enough by themselves, for a
+    /// cluster of their own size.
+    pub(super) fn shortage(&self, stores: &[StoreId], wanted: &Blueprint) -> Option<(usize, usize)> {
+        let (needed, serving) = (self.layout.fewest_copies(), stores.iter().filter(|id| self.stays(**id)).count());
+        if serving >= needed {
+            return None;
+        } else if stores.len() < needed {
+            return Some((needed, serving));
+        }
+        let needed = wanted.layout(|machine| machine.duty == Duty::Serving && self.counts(machine)).fewest_copies();
+        (serving < needed).then_some((needed, serving))
     }
 
     /// Whether an extent may have copies on both. With too few zones, different machines must do.

@@ -17,13 +17,13 @@ pub struct AllocateExtent {
 /// Nothing can be written for now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error(
-    "a write needs stores in {needed} zones, but only {found} are reachable and have room ({full} stores are full); \
-     nothing is lost, and writes resume when a machine returns or space is freed"
+    "a write needs serving stores in {needed} zones, but only {found} are reachable and have room ({full} stores are \
+     full); nothing is lost, and writes resume when a machine returns or space is freed"
 )]
 pub struct TooFewStores {
     /// The fewest copies allowed.
     pub needed: usize,
-    /// How many could be placed.
+    /// How many could be placed on machines that are not drained.
     pub found: usize,
     /// How many stores have a full disk.
     pub full: usize,
@@ -33,13 +33,12 @@ impl Command for AllocateExtent {
     type Reply = Result<Location, TooFewStores>;
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        let Catalog { extents, sessions, .. } = catalog;
+        let Catalog { extents, sessions, plan, .. } = catalog;
         let home = sessions.get(context.session).map(|session| session.node.machine.as_str());
         let stores = extents.place(sessions, home, &self, context.index);
-        let needed = extents.layout.fewest_copies();
-        if stores.len() < needed {
+        if let Some((needed, found)) = extents.shortage(&stores, &plan.wanted) {
             let full = extents.stores.iter().filter(|store| store.is_full).count();
-            return Err(TooFewStores { needed, found: stores.len(), full });
+            return Err(TooFewStores { needed, found, full });
         }
         extents.last_extent.0 += 1;
         let id = extents.last_extent;

@@ -202,3 +202,41 @@ fn a_second_machine_that_has_joined_cannot_be_drained_though_it_has_no_copy_yet(
     fixture.execute(store, JoinAsStore { layout: Layout::default() });
     assert!(matches!(fixture.make(Change::Drain("9".into())), Err(Refusal::TooFewStores { left: 1, needed: 2 })));
 }
+
+/// Whichever serving stores are full, down or suspected by the writer, and whether or not the drained ones have voters.
+#[test]
+fn serving_stores_alone_have_the_fewest_copies_of_every_write() {
+    for (machines, zones, voters, drained, fewest) in [
+        (5, 3, 3, &[3, 4][..], 2),
+        (5, 3, 3, &[0, 1], 2),
+        (4, 4, 3, &[0], 2),
+        (6, 5, 5, &[4], 3),
+        (5, 1, 5, &[3, 4], 2),
+    ] {
+        for hindered in 0..1u32 << machines {
+            let hindered = Vec::from_iter((0..machines).filter(|store| hindered >> store & 1 == 1));
+            let ids = || Vec::from_iter(hindered.iter().map(|&store| StoreId(store as u32)));
+            let serving = |store: &usize| !drained.contains(store);
+            let sound = (0..machines).filter(serving).filter(|store| !hindered.contains(store));
+            let places = std::collections::BTreeSet::from_iter(sound.map(|it| if zones > 1 { it % zones } else { it }));
+            for way in ["full", "avoided", "disliked"] {
+                let mut fixture = founded(machines, zones, voters);
+                drained.iter().for_each(|it: &usize| _ = fixture.make(Change::Drain(it.to_string())).unwrap());
+                let mut request = AllocateExtent::default();
+                match way {
+                    "full" => fixture.set_full(&hindered, true),
+                    "avoided" => request.avoid = ids(),
+                    _ => request.dislike = ids(),
+                }
+                let case = format!("{machines} machines, {zones} zones, {drained:?} drained, {hindered:?} {way}");
+                match fixture.execute(fixture.stores[drained[0]], request) {
+                    Ok(Location { extent, .. }) => {
+                        let holders = fixture.holders(Span { extent, offset: 0, length: 0 });
+                        assert!(holders.iter().copied().filter(serving).count() >= fewest, "{case}: {holders:?}");
+                    }
+                    Err(_) => assert!(way != "disliked" && places.len() < 3, "{case}: refused"),
+                }
+            }
+        }
+    }
+}
