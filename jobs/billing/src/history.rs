@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use weir::import::{Import, read_lines};
+use weir::import::{Import, read_rows};
 use weir::{Error, Result};
 
 use crate::aggregate::{Open, Tally};
@@ -10,7 +10,6 @@ use crate::units::{Interval, Meter};
 
 const OPEN: &str = "aggregate/open";
 const CLOSED: &str = "aggregate/closed";
-const HEADER: &str = "meter,start,seen,milli_wh";
 const LARGEST_READING: u64 = 100_000_000;
 
 /// One interval of one meter.
@@ -29,15 +28,12 @@ pub struct PastInterval {
 /// Meters may be mixed in any way, but each one's rows must come oldest first, through the files in their order.
 pub async fn import_files(import: &Import, files: &[PathBuf]) -> Result<()> {
     let (mut open, mut closed) = (import.state::<Meter, Open>(OPEN)?, import.archive::<Meter, Tally>(CLOSED)?);
-    let take_row = |row: &str| {
-        if row.is_empty() || row.trim_start_matches('\u{feff}') == HEADER {
-            return Ok(());
-        }
-        let (meter, rest) = parse_meter(row)?;
+    let take_row = |[meter, start, seen, milli_wh]: [&str; 4]| {
+        let meter = parse_meter(meter)?;
         if !import.owns(&meter) {
             return Ok(());
         }
-        let (interval, tally) = parse_interval(rest)?.checked()?;
+        let (interval, tally) = parse_interval(start, seen, milli_wh)?.checked()?;
         let Some(before) = open.insert(meter, Open::imported(interval, tally)) else { return Ok(()) };
         require(
             before.interval < interval,
@@ -46,7 +42,7 @@ pub async fn import_files(import: &Import, files: &[PathBuf]) -> Result<()> {
         closed.put(&meter, before.interval.0.into(), &before.tally);
         Ok(())
     };
-    read_lines(import, files, take_row).await
+    read_rows(import, files, ["meter", "start", "seen", "milli_wh"], take_row).await
 }
 
 /// Imports the `history` of each of `meters`, oldest first. It is asked only about the meters of this share.
@@ -83,19 +79,12 @@ impl PastInterval {
     }
 }
 
-const WRONG_COLUMNS: &str = "a row has four columns: meter,start,seen,milli_wh";
-
-fn parse_meter(row: &str) -> Result<(Meter, &str)> {
-    let (meter, rest) = row.split_once(',').ok_or_else(|| Error::msg(WRONG_COLUMNS))?;
+fn parse_meter(meter: &str) -> Result<Meter> {
     let id = meter.parse().ok().filter(|&id| id >= 0);
-    Ok((Meter(id.ok_or_else(|| Error::msg("`meter` is not an integer from 0 to 2^63 - 1"))?), rest))
+    id.map(Meter).ok_or_else(|| Error::msg("`meter` is not an integer from 0 to 2^63 - 1"))
 }
 
-fn parse_interval(columns: &str) -> Result<PastInterval> {
-    let mut columns = columns.split(',');
-    let [Some(start), Some(seen), Some(milli_wh), None] = std::array::from_fn(|_| columns.next()) else {
-        return Err(Error::msg(WRONG_COLUMNS));
-    };
+fn parse_interval(start: &str, seen: &str, milli_wh: &str) -> Result<PastInterval> {
     Ok(PastInterval {
         start: start.parse().map_err(|_| Error::msg("`start` is not a Unix time from 0 to 2^32 - 1"))?,
         seen: u128::from_str_radix(seen, 16).map_err(|_| Error::msg("`seen` is not a hexadecimal number"))?,

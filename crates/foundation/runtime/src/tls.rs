@@ -1,13 +1,19 @@
 //! Whom a connection trusts, and who it says that it is.
 
+mod lacks;
+
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustls::client::WebPkiServerVerifier;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore};
 use serde::{Deserialize, Serialize};
+
+use self::lacks::{Explaining, Lack};
+use crate::text;
 
 /// The calling side of TLS, for [`Host::connect_securely`](crate::Host::connect_securely). Clones are cheap.
 ///
@@ -31,16 +37,22 @@ impl Tls {
     /// Reads `files`.
     pub fn load(files: &TlsFiles) -> io::Result<Tls> {
         #[allow(deprecated, reason = "it lacks post-quantum key exchange, but the other provider needs more to build")]
-        let provider = rustls::crypto::ring::default_provider();
-        let config = ClientConfig::builder_with_provider(Arc::new(provider))
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let roots = Arc::new(roots(files.ca_file.as_deref())?);
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build();
+        let config = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("ring supports the default versions")
-            .with_root_certificates(roots(files.ca_file.as_deref())?);
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(Explaining(verifier.map_err(io::Error::other)?)));
         let config = match (&files.certificate_file, &files.key_file) {
             (None, None) => config.with_no_client_auth(),
             (Some(chain), Some(key_file)) => {
-                let key = PrivateKeyDer::from_pem_file(key_file).map_err(|cause| unusable(key_file, cause))?;
-                config.with_client_auth_cert(certificates(chain)?, key).map_err(|cause| unusable(key_file, cause))?
+                let config = config.with_client_auth_cert(certificates(chain)?, private_key(key_file)?);
+                config.map_err(|cause| match Lack::behind(&cause) {
+                    Some(lack) => unusable(chain, lack),
+                    None => unusable(key_file, cause),
+                })?
             }
             _ => return Err(io::Error::other("give both `certificate_file` and `key_file`, or neither")),
         };
@@ -61,6 +73,7 @@ impl Tls {
                 false
             }
             Some(AlertReceived(_) | InvalidCertificate(_) | PeerIncompatible(_)) => true,
+            Some(rustls::Error::Other(cause)) => cause.0.is::<Lack>(),
             _ => false,
         }
     }
@@ -81,9 +94,15 @@ pub(crate) fn roots(ca_file: Option<&Path>) -> io::Result<RootCertStore> {
 }
 
 pub(crate) fn certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
-    let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let all = CertificateDer::pem_slice_iter(&text::read_bytes(path)?).collect::<Result<Vec<_>, _>>();
     let all = all.map_err(|cause| unusable(path, cause))?;
     if all.is_empty() { Err(unusable(path, "it holds no certificate in PEM format")) } else { Ok(all) }
+}
+
+pub(crate) fn private_key(path: &Path) -> io::Result<PrivateKeyDer<'static>> {
+    // The parser's complaints may quote the file.
+    let key = PrivateKeyDer::from_pem_slice(&text::read_bytes(path)?);
+    key.map_err(|_| unusable(path, "it holds no key in PEM format, or one that is locked with a passphrase"))
 }
 
 pub(crate) fn unusable(path: &Path, cause: impl std::fmt::Display) -> io::Error {

@@ -176,12 +176,14 @@ impl Verify {
 }
 
 pub fn read_meters(file: &Path) -> Result<Vec<i64>> {
-    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let parse = |word: &str| word.parse().ok().filter(|&meter| meter >= 0);
-    let words =
-        (1..).zip(text.lines()).flat_map(|(number, line)| line.split_whitespace().map(move |word| (number, word)));
-    let complaint = |number, word| format!("{}, line {number}: `{word}` is not a meter's id", file.display());
-    words.map(|(number, word)| parse(word).with_context(|| complaint(number, word))).collect()
+    let parse = |[word]: [&str; 1]| {
+        word.parse::<i64>().ok().filter(|&meter| meter >= 0).with_context(|| format!("`{word}` is not a meter's id"))
+    };
+    let (mut csv, mut meters) = (weir::import::Csv::new(["meter"]), Vec::new());
+    for (number, line) in (1..).zip(weir_runtime::text::read(file)?.lines()) {
+        meters.extend(csv.read(line, parse).with_context(|| format!("{}, line {number}", file.display()))?);
+    }
+    weir::import::require_rows(file, !meters.is_empty()).map(|()| meters)
 }
 
 /// Rewrites the terminal's last line.

@@ -59,7 +59,7 @@ impl Add {
     fn run(self) -> Result<()> {
         let (name, rights) = (&self.name, self.rights.iter().copied().collect());
         let password = match &self.password_file {
-            Some(path) => std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?,
+            Some(path) => weir_runtime::text::read_password(path)?,
             None => new_password(),
         };
         edit(&self.place, |users| {
@@ -68,7 +68,7 @@ impl Add {
                 is_new || self.replace,
                 "the user `{name}` exists. To change its password and rights, add --replace"
             );
-            users.set(name, password.trim_end_matches(['\r', '\n']), rights)
+            users.set(name, &password, rights)
         })?;
         if self.password_file.is_none() {
             say!("{password}")?;

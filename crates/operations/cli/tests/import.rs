@@ -24,7 +24,7 @@ fn files_with_a_malformed_row_start_nothing_and_mended_ones_are_billed_from() {
         ("5,901,1,0\n", "`start` is not a multiple of 900"),
         ("5,900,40000000000000000000000,0\n", "`seen` has more than 90 bits"),
         ("-5,900,1,0\n", "`meter` is not"),
-        ("5,900,1\n", "a row has four columns"),
+        ("5,900,1\n", "a row has 4 columns, and this has 3"),
         ("5,900,1,12", "it has no line ending"),
         (&format!("{last_row}\n"), "its meter has had this `start`"),
     ] {
@@ -40,6 +40,41 @@ fn files_with_a_malformed_row_start_nothing_and_mended_ones_are_billed_from() {
     load_and_verify(&cluster);
     succeed(cluster.dir(), "set --dir . awaits_import false");
     fail(cluster.dir(), "verify --dir .", "only if the job started from no import");
+}
+
+#[test]
+fn a_file_without_rows_is_refused_alone_or_beside_others() {
+    let cluster = waiting_cluster();
+    std::fs::write(cluster.dir().join("sound.csv"), "17,900,1,5\n").unwrap();
+    for text in ["", "\n", "\u{feff}", " \r\n\r\n", "meter,start,seen,milli_wh\n"] {
+        std::fs::write(cluster.dir().join("failed.csv"), text).unwrap();
+        for input in ["failed.csv", "sound.csv failed.csv", "--history 1,900,1 --history-meters failed.csv"] {
+            fail(cluster.dir(), &format!("import --dir . {input}"), "failed.csv is empty");
+        }
+    }
+    assert!(cluster.status().awaits_import);
+}
+
+#[test]
+fn files_are_imported_as_spreadsheets_and_windows_save_them() {
+    let (cluster, mut names) = (waiting_cluster(), String::new());
+    let in_utf16 = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    let files = [
+        "\u{feff}1,900,a,5\r\n".into(),
+        "METER,START,SEEN,MILLI_WH\r\n2,900,A,5\r\n,,,\r\n".into(),
+        "\"meter\",\"start\",\"seen\",\"milli_wh\"\n\"3\",\"900\",\"a\",\"5\"\n".into(),
+        "milli_wh;Note;Seen;Meter;Start\n5;\"a;b,c\";a;4;900\n".into(),
+        in_utf16("\u{feff}meter\tstart\tseen\tmilli_wh\r\n5\t900\t a\t5\r\n"),
+    ];
+    for (number, bytes) in files.iter().enumerate() {
+        std::fs::write(cluster.dir().join(number.to_string()), bytes).unwrap();
+        write!(names, " {number}").unwrap();
+    }
+    succeed(cluster.dir(), &format!("import --dir . {names}"));
+    let open = |meter| crate::operate::upgrade::states(cluster.dir(), &format!("aggregate/open {meter}"));
+    let values = [1, 2, 3, 4, 5].map(|meter| open(meter)[0]["entries"][0]["value"].to_string());
+    assert!(values[0].contains(r#""seen_first":10"#) && values[0].contains(r#""milli_wh":5"#), "{values:?}");
+    assert!(values.iter().all(|value| *value == values[0]), "{values:?}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tokio::task::AbortHandle;
 use tokio_postgres::NoTls;
 use tokio_postgres::config::SslMode;
@@ -61,9 +61,7 @@ impl Access {
             return Ok(LedgerConnection { client, task: tokio::spawn(connection).abort_handle() });
         };
         if let Access::Password { user, password_file, .. } = self {
-            let text = std::fs::read_to_string(password_file);
-            let text = text.with_context(|| format!("cannot read {}", password_file.display()))?;
-            settings.user(user).password(text.trim_end_matches(['\r', '\n']));
+            settings.user(user).password(weir_runtime::text::read_password(password_file)?);
         }
         let tls = MakeRustlsConnect::new(Tls::load(&files)?.config());
         let (client, connection) = settings.ssl_mode(SslMode::Require).connect(tls).await?;

@@ -93,8 +93,7 @@ impl Target {
 
     fn login(&self) -> Result<Option<Login>> {
         let (Some(user), Some(path)) = (&self.user, &self.password_file) else { return Ok(None) };
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Some(Login { user: user.clone(), password: text.trim_end_matches(['\r', '\n']).to_owned() }))
+        Ok(Some(Login { user: user.clone(), password: weir_runtime::text::read_password(path)? }))
     }
 }
 

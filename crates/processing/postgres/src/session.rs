@@ -27,8 +27,11 @@ const SILENT_PERIODS: u32 = 2;
 const OPTIONS: &str = "-c default_transaction_isolation=read\\ committed -c statement_timeout=0 -c lock_timeout=30s \
                        -c idle_in_transaction_session_timeout=0 -c jit=off";
 /// Anything less than `on` lets a power cut, or a failover to a synchronous standby, lose what was acknowledged.
+/// The two timeouts cannot be among the options: a server that is too old to know one would refuse the login.
 const GREETING: &str = "SELECT pg_backend_pid(), set_config('synchronous_commit',
-    CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false)";
+    CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false),
+    (SELECT count(set_config(name, '0', false)) FROM pg_catalog.pg_settings
+     WHERE name IN ('transaction_timeout', 'idle_session_timeout'))";
 
 type Rows = Vec<Vec<String>>;
 /// A session, the answer to its first question, and where its breaking is told. Dropping the last ends the connection.
@@ -164,8 +167,7 @@ fn configure(connection: &Postgres) -> Result<(Config, Option<Tls>)> {
     config.options(format!("{OPTIONS} -c search_path={}", private_schema(schema)));
     config.ssl_mode(if tls.is_some() { SslMode::Require } else { SslMode::Disable });
     if let Some(path) = password_file {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        config.password(text.trim_end_matches(['\r', '\n']));
+        config.password(weir_runtime::text::read_password(path)?);
     }
     Ok((config, tls.as_ref().map(Tls::load).transpose()?))
 }

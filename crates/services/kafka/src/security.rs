@@ -83,11 +83,7 @@ impl Security {
 
 impl Sasl {
     async fn log_in(&self, host: &Host, connection: &mut Connection) -> Result<(), Error> {
-        let path = &self.password_file;
-        let password = std::fs::read_to_string(path);
-        let password =
-            password.map_err(|cause| self.failure(format_args!("cannot read {}: {cause}", path.display())))?;
-        let password = password.trim_end_matches(['\r', '\n']);
+        let password = weir_runtime::text::read_password(&self.password_file).map_err(|cause| self.failure(cause))?;
         let (name, hash) = match self.mechanism {
             Mechanism::Plain => ("PLAIN", None),
             Mechanism::ScramSha256 => ("SCRAM-SHA-256", Some(Hash::Sha256)),
@@ -100,7 +96,7 @@ impl Sasl {
         let (opening, message) =
             Opening::new(hash, &self.user, format!("{:016x}{:016x}", host.random(), host.random()));
         let challenge = self.exchange(connection, message).await?;
-        let (proof, message) = opening.answer(&challenge, password).map_err(|cause| self.failure(cause))?;
+        let (proof, message) = opening.answer(&challenge, &password).map_err(|cause| self.failure(cause))?;
         proof.verify(&self.exchange(connection, message).await?).map_err(|cause| self.failure(cause))
     }
 

@@ -156,6 +156,9 @@ fn as_owner(folder: &Path, program: PathBuf) -> Command {
 
 /// Debian keeps the server's programs off the path. The ledger's SQL follows version 15, so that one comes first.
 fn program(name: &str) -> PathBuf {
+    if let Some(folder) = std::env::var_os("WEIR_TEST_PGBIN") {
+        return Path::new(&folder).join(name);
+    }
     let versions = fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
     let folders = versions.map(|version| version.path().join("bin")).filter(|it| it.join("postgres").exists());
     folders.max_by_key(|folder| (folder.ends_with("15/bin"), folder.clone())).unwrap_or_default().join(name)

@@ -25,9 +25,12 @@
 //! }
 //! ```
 //!
+//! For CSV, use [`read_rows`].
+//!
 //! The job starts only once all of it has succeeded. An import that fails or is interrupted can be run again.
 //! With `weir import --part I/N`, several computers share the work, and the function needs no change.
 
+mod csv;
 mod lines;
 mod progress;
 
@@ -47,7 +50,8 @@ use weir_engine::{Environment, Job, Pipeline};
 use weir_meta::Meta;
 use weir_runtime::Host;
 
-pub use self::lines::read_lines;
+pub use self::csv::Csv;
+pub use self::lines::{read_lines, read_rows, require_rows};
 use self::progress::Progress;
 use crate::Launch;
 use crate::program::{Image, OWN_IMAGE};

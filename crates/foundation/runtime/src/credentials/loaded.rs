@@ -9,8 +9,7 @@ use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -18,7 +17,7 @@ use rustls::version::TLS13;
 use rustls::{CertificateError, CipherSuite, ClientConfig, ServerConfig, SupportedProtocolVersion};
 
 use super::{Credentials, explain};
-use crate::tls::{certificates, roots, unusable};
+use crate::tls::{certificates, private_key, roots, unusable};
 
 pub(super) struct Loaded {
     pub client: Arc<ClientConfig>,
@@ -90,10 +89,7 @@ fn provider() -> Arc<CryptoProvider> {
 fn read_own(folder: &Path, provider: &CryptoProvider) -> io::Result<CertifiedKey> {
     let chain = certificates(&folder.join(Credentials::CERTIFICATE_FILE))?;
     let key_file = folder.join(Credentials::KEY_FILE);
-    // The parser's complaints may quote the file.
-    let text = std::fs::read(&key_file).map_err(|cause| unusable(&key_file, cause))?;
-    let key = PrivateKeyDer::from_pem_slice(&text).map_err(|_| unusable(&key_file, "it holds no key in PEM format"))?;
-    CertifiedKey::from_der(chain, key, provider)
+    CertifiedKey::from_der(chain, private_key(&key_file)?, provider)
         .map_err(|cause| unusable(&key_file, format_args!("it is not the key of the certificate beside it ({cause})")))
 }
 

@@ -45,7 +45,7 @@ pub fn new_password() -> String {
 impl UsersFile {
     /// Reads the file at `path`.
     pub fn read(path: &Path) -> Result<UsersFile> {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = weir_runtime::text::read(path)?;
         UsersFile::parse(&text).map_err(|cause| anyhow!("cannot use {}: {cause}", path.display()))
     }
 

@@ -90,7 +90,7 @@ impl Users {
 impl Known {
     fn reread(&mut self) {
         self.read_at = Instant::now();
-        let text = std::fs::read_to_string(&self.path).map_err(|cause| cause.to_string());
+        let text = weir_runtime::text::read(&self.path).map_err(|cause| cause.to_string());
         if self.text.as_ref() == Some(&text) {
             return;
         }

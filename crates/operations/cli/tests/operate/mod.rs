@@ -19,7 +19,7 @@ mod stale_files;
 mod strangers;
 mod transport;
 mod unheard;
-mod upgrade;
+pub mod upgrade;
 
 use weir_cluster::LocalCluster;
 

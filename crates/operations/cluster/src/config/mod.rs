@@ -75,7 +75,7 @@ impl Config {
 
     /// Reads and checks a file. It may be out of date: see [`Config::as_the_cluster_has_it`].
     pub fn load(path: &Path) -> Result<Config> {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = weir_runtime::text::read(path)?;
         let mut config: Config =
             text.parse().with_context(|| format!("{} is not a valid description of a cluster", path.display()))?;
         if let Some(security) = &mut config.security {
@@ -92,7 +92,7 @@ impl Config {
 
     /// Reads a file that has only the sections for outside systems.
     pub fn load_connections(path: &Path) -> Result<Connections> {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = weir_runtime::text::read(path)?;
         parse(&text).with_context(|| format!("{} is not a valid description of connections", path.display()))
     }
 

@@ -13,7 +13,7 @@ impl Config {
     /// Where the file at `path` is at odds with `plan`, in words.
     pub(crate) fn stale_parts(path: &Path, plan: &Plan) -> Vec<String> {
         let read = || -> anyhow::Result<_> {
-            let text = std::fs::read_to_string(path)?;
+            let text = weir_runtime::text::read(path)?;
             Ok((text.parse::<Config>()?, super::parse::<Map<String, Value>>(&text)?))
         };
         match read() {

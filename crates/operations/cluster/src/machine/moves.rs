@@ -21,7 +21,7 @@ impl Site {
         let (mut text, mut file) = (String::new(), None);
         loop {
             self.host.sleep(CHECK_PAUSE).await;
-            let Ok(newest) = tokio::fs::read_to_string(&self.config_path).await else { continue };
+            let Ok(newest) = weir_runtime::text::read(&self.config_path) else { continue };
             if newest != text {
                 (file, text) = (newest.parse::<Config>().ok(), newest);
             }

@@ -189,3 +189,75 @@ fn a_login_may_take_longer_than_its_first_limit() {
         panic!("no login ever gets enough time");
     });
 }
+
+/// Only PostgreSQL 17 and later have `transaction_timeout`. `WEIR_TEST_PGBIN` chooses the server.
+#[test]
+fn no_timeout_of_the_server_ends_the_publishing_of_an_epoch() {
+    const TIMEOUTS: &str = "pg_settings WHERE name ~ '^(statement|transaction|idle.*session)_timeout$'";
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        for name in server.query(&format!("SELECT name FROM {TIMEOUTS}")).lines() {
+            server.query(&format!("ALTER ROLE weir SET {name} = '1s'"));
+        }
+        server.query(&format!(
+            "CREATE FUNCTION slowly() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(1.5);
+                 ASSERT NOT EXISTS (SELECT FROM {TIMEOUTS} AND setting <> '0'), 'a timeout is on'; RETURN NEW; END $$;
+             CREATE TRIGGER slow BEFORE INSERT ON public_weir.epochs FOR EACH ROW EXECUTE FUNCTION slowly()"
+        ));
+        job.write_epoch(1, one_row).await;
+        assert_eq!(server.query("SELECT * FROM numbers"), "1|1");
+    });
+}
+
+/// The first two are made as in PostgreSQL's manual, and the last as docs/postgres.md says.
+#[test]
+fn a_certificate_that_only_openssl_accepts_is_refused_with_what_it_lacks() {
+    const REQUEST: &str = "openssl req -new -nodes -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -subj /CN=localhost \
+                           -keyout server.key";
+    const SIGN: &str = "openssl x509 -req -CA authority.crt -CAkey authority.key -CAcreateserial -out server.crt";
+    let (mut server, folder) = (Server::start(SETTINGS), tempfile::tempdir().unwrap());
+    let (authority, password) = (server.demand_tls_and("sesame"), folder.path().join("password"));
+    std::fs::write(&password, "sesame").unwrap();
+    let end_entity = "-x509 -out server.crt -addext basicConstraints=CA:FALSE";
+    for (recipe, root, cause) in [
+        (format!("{REQUEST} -x509 -out server.crt"), "server.crt", Some("CA:FALSE")),
+        (format!("{REQUEST} | {SIGN}"), "authority.crt", Some("subjectAltName")),
+        (format!("{REQUEST} {end_entity}"), "server.crt", Some("subjectAltName")),
+        (format!("{REQUEST} {end_entity} -addext subjectAltName=DNS:localhost"), "server.crt", None),
+    ] {
+        let mut shell = std::process::Command::new("sh");
+        assert!(
+            shell.args(["-c", &recipe]).current_dir(authority.parent().unwrap()).output().unwrap().status.success()
+        );
+        server.kill();
+        server.restart();
+        let tls = Some(TlsFiles { ca_file: Some(authority.with_file_name(root)), ..TlsFiles::default() });
+        let connection =
+            Postgres { host: "localhost".into(), password_file: Some(password.clone()), tls, ..connection(&server) };
+        on_real_host(async |host| {
+            let outcome = Process::new(&host, &connection, numbers()).fence(1).await;
+            match cause {
+                Some(cause) => assert_fails(outcome, cause),
+                None => outcome.unwrap(),
+            }
+        });
+    }
+}
+
+#[test]
+fn a_password_and_certificates_may_be_saved_as_windows_saves_them() {
+    let (mut server, folder) = (Server::start(SETTINGS), tempfile::tempdir().unwrap());
+    let root = std::fs::read_to_string(server.demand_tls_and("s\u{e9}same")).unwrap();
+    let (password, authority) = (folder.path().join("password"), folder.path().join("authority.pem"));
+    let in_utf16 = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    for encode in [(|text| text.into()) as fn(&str) -> Vec<u8>, in_utf16] {
+        std::fs::write(&password, encode("\u{feff}s\u{e9}same\r\n")).unwrap();
+        std::fs::write(&authority, encode(&format!("\u{feff}{}", root.replace('\n', "\r\n")))).unwrap();
+        let tls = Some(TlsFiles { ca_file: Some(authority.clone()), ..TlsFiles::default() });
+        let connection =
+            Postgres { host: "localhost".into(), password_file: Some(password.clone()), tls, ..connection(&server) };
+        on_real_host(async |host| Process::new(&host, &connection, numbers()).fence(1).await.unwrap());
+    }
+}
