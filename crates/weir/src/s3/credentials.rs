@@ -1,9 +1,15 @@
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use async_trait::async_trait;
+use configparser::ini::Ini;
 use object_store::CredentialProvider;
-use object_store::aws::AwsCredential;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+
+/// No heading can be called this.
+const NO_HEADING: &str = "\n";
 
 /// Keys in a file. It is read for each request, so that keys can be changed while the job runs.
 #[derive(Debug)]
@@ -14,26 +20,56 @@ impl CredentialProvider for CredentialsFile {
     type Credential = AwsCredential;
 
     async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
-        let text = std::fs::read_to_string(&self.0).map_err(|error| format!("cannot be read: {error}"));
-        text.and_then(|text| parse(&text)).map(Arc::new).map_err(|flaw| object_store::Error::Generic {
+        let keys = weir_runtime::text::read(&self.0).map_err(Into::into).and_then(parse);
+        keys.map(Arc::new).map_err(|flaw| object_store::Error::Generic {
             store: "S3",
-            source: format!("the credentials file {} {flaw}", self.0.display()).into(),
+            source: format!("the credentials file {} is of no use: {flaw}", self.0.display()).into(),
         })
     }
 }
 
-/// Takes the lines that are under `[default]`, or under no heading.
-fn parse(text: &str) -> Result<AwsCredential, String> {
-    let mut is_under_default = true;
-    let is_default = |line: &&str| {
-        if line.starts_with('[') {
-            is_under_default = *line == "[default]";
-        }
-        is_under_default
+/// Takes the profile `default`, or else the lines under no heading. The dialect is that of Python's `configparser`, with
+/// which Amazon's command line reads the file: headings are case-sensitive, and only a whole line can be a comment.
+fn parse(text: String) -> Result<AwsCredential> {
+    let mut file = Ini::new_cs();
+    file.set_default_section(NO_HEADING);
+    file.set_inline_comment_symbols(Some(&[]));
+    file.set_multiline(true);
+    let profiles = file.read(text).map_err(|flaw| anyhow!(flaw))?;
+    let lines = match (profiles.get("default"), profiles.get(NO_HEADING)) {
+        (Some(lines), None) | (None, Some(lines)) => lines,
+        (Some(_), Some(_)) => bail!("it has both `[default]` and lines before its first heading: remove one of them"),
+        (None, None) => bail!("it has no profile `[default]`"),
     };
-    let settings: Vec<_> = text.lines().map(str::trim).filter(is_default).filter_map(|it| it.split_once('=')).collect();
-    let get = |name| settings.iter().find(|(key, _)| key.trim() == name).map(|(_, value)| value.trim().to_owned());
-    let need = |name| get(name).ok_or(format!("has no line `{name} = …`"));
+    let mut profile = BTreeMap::new();
+    for (name, value) in lines {
+        let earlier = profile.insert(name.to_lowercase(), value.as_deref().unwrap_or_default());
+        ensure!(earlier.is_none(), "its profile has one name twice, in different cases");
+    }
+    // Amazon's tools would sign as that role, and not with the keys beside it.
+    ensure!(!profile.contains_key("role_arn"), "its profile has a `role_arn`, and Weir takes only keys from a file");
+    let get = |name: &str| match profile.get(name).filter(|value| !value.is_empty()) {
+        Some(value) if value.contains('\n') => bail!("the line after `{name}` is indented, which continues its value"),
+        Some(value) if value.contains(char::is_whitespace) => bail!("`{name}` has a space, or a comment after it"),
+        value => Ok(value.map(|value| (*value).to_owned())),
+    };
+    let need = |name| get(name)?.with_context(|| format!("its profile `[default]` has no line `{name} = …`"));
     let (key_id, secret_key) = (need("aws_access_key_id")?, need("aws_secret_access_key")?);
-    Ok(AwsCredential { key_id, secret_key, token: get("aws_session_token") })
+    Ok(AwsCredential { key_id, secret_key, token: get("aws_security_token")?.or(get("aws_session_token")?) })
+}
+
+/// Whether the environment gives keys, or says where to ask for them. Otherwise the library would try the address of
+/// Amazon's instance metadata, and sign as whichever role the machine happens to have.
+pub fn are_in(environment: &AmazonS3Builder) -> bool {
+    use AmazonS3ConfigKey::*;
+    let sources: [&[_]; 6] = [
+        &[AccessKeyId],
+        &[SecretAccessKey],
+        &[WebIdentityTokenFile, RoleArn],
+        &[ContainerCredentialsRelativeUri],
+        &[ContainerCredentialsFullUri, ContainerAuthorizationTokenFile],
+        &[MetadataEndpoint],
+    ];
+    sources.iter().any(|keys| keys.iter().all(|key| environment.get_config_value(key).is_some()))
+        || environment.get_config_value(&SkipSignature).is_some_and(|skips| skips == "true")
 }

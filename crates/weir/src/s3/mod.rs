@@ -1,5 +1,6 @@
 //! Snapshots in S3, through the `object_store` crate. Retries, checksums and deletion are the engine's.
 
+mod answers;
 mod credentials;
 #[cfg(test)]
 mod tests;
@@ -105,6 +106,7 @@ impl Objects for S3Objects {
 fn client(defaults: AmazonS3Builder, settings: &S3) -> Result<Arc<dyn ObjectStore>, ObjectError> {
     let mut builder = defaults
         .with_bucket_name(&settings.bucket)
+        .with_http_connector(answers::Checking)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), format!("{}s", LONGEST_REQUEST.as_secs()));
     if !is_made_of(&settings.bucket, "-._") {
@@ -124,6 +126,12 @@ fn client(defaults: AmazonS3Builder, settings: &S3) -> Result<Arc<dyn ObjectStor
     }
     if let Some(path) = &settings.credentials_file {
         builder = builder.with_credentials(Arc::new(CredentialsFile(path.clone())));
+    } else if !credentials::are_in(&builder) {
+        return Err(ObjectError(
+            "there are no credentials. Give `credentials_file` in `[s3]`, or set AWS_ACCESS_KEY_ID and \
+             AWS_SECRET_ACCESS_KEY. For the machine's own role, set AWS_METADATA_ENDPOINT, as docs/s3.md says"
+                .to_owned(),
+        ));
     }
     let bucket = builder.build().map_err(|error| explain(&error))?;
     Ok(Arc::new(PrefixStore::new(bucket, settings.prefix.as_str())))

@@ -1,5 +1,6 @@
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
+use std::thread::JoinHandle;
 
 use futures::executor::block_on;
 
@@ -15,7 +16,7 @@ fn a_refusal_that_quotes_the_request_is_not_passed_on() {
         (502, "cannot forward REQUEST", "502 Bad Gateway"),
         (400, "<Code>REQUEST</Code>", "400 Bad Request"),
     ] {
-        let error = refusal(AmazonS3Builder::new(), serve_once(status, body));
+        let error = refusal(AmazonS3Builder::new(), serve_once(status, body).0);
         assert!(!error.contains(TOKEN) && error.contains(expected), "{error}");
     }
 }
@@ -23,28 +24,118 @@ fn a_refusal_that_quotes_the_request_is_not_passed_on() {
 #[test]
 fn the_configured_endpoint_overrides_that_of_the_environment() {
     let defaults =
-        AmazonS3Builder::new().with_config(AmazonS3ConfigKey::S3Endpoint, serve_once(403, "<Code>Other</Code>"));
-    assert_eq!(refusal(defaults, serve_once(403, "<Code>Ours</Code>")), "the server says Ours");
+        AmazonS3Builder::new().with_config(AmazonS3ConfigKey::S3Endpoint, serve_once(403, "<Code>Other</Code>").0);
+    assert_eq!(refusal(defaults, serve_once(403, "<Code>Ours</Code>").0), "the server says Ours");
+}
+
+#[test]
+fn only_a_whole_listing_is_a_listing() {
+    const ENTRY: &str =
+        "<Contents><Key>f/a</Key><Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>";
+    let list = |body: &str| {
+        let (endpoint, _) = serve_once(200, &body.replace("ENTRY", ENTRY));
+        block_on(objects(keys(), endpoint, "").list("f", None, 10)).map_err(|error| error.0)
+    };
+    let whole = "<?xml version=\"1.0\"?>\n<ListBucketResult xmlns=\"x\"><IsTruncated>false</IsTruncated>ENTRY</ListBucketResult>";
+    assert_eq!(list(whole).unwrap(), ["f/a"]);
+    assert_eq!(list("<ListBucketResult/>"), Ok(Vec::new()));
+    assert_eq!(list("<Error><Code>InternalError</Code></Error>"), Err("the server says InternalError".to_owned()));
+    for body in [
+        "",
+        "  \n",
+        "<html><body>Please log in</body></html>",
+        "<ListAllMyBucketsResult><Buckets/></ListAllMyBucketsResult>",
+        "<ListBucketResult>ENTRY",
+        "<ListBucketResult>ENTRY<Error><Code>InternalError</Code></Error></ListBucketResult>",
+        "<ListBucketResult></ListBucketResult><Error><Code>InternalError</Code></Error>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated>ENTRY</ListBucketResult>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken/></ListBucketResult>",
+    ] {
+        assert!(list(body).is_err(), "{body}");
+    }
+}
+
+#[test]
+fn an_upload_or_a_deletion_that_fails_under_the_status_200_has_failed() {
+    let failing = || objects(keys(), serve_once(200, "<Error><Code>SlowDown</Code></Error>").0, "");
+    assert_eq!(block_on(failing().put("f/a", vec!["a".into()])).unwrap_err().0, "the server says SlowDown");
+    assert_eq!(block_on(failing().delete(&["f/a".to_owned()])).unwrap_err().0, "the server says SlowDown");
+}
+
+/// No client that is made here sends anything.
+#[test]
+fn the_machines_role_is_used_only_if_the_environment_says_where_to_ask_for_it() {
+    let client = |defaults| objects(defaults, "http://127.0.0.1:1".to_owned(), "").client.map(drop);
+    let refusal = client(AmazonS3Builder::new()).unwrap_err().0;
+    assert!(refusal.contains("`credentials_file`") && refusal.contains("AWS_METADATA_ENDPOINT"), "{refusal}");
+    client(AmazonS3Builder::new().with_config(AmazonS3ConfigKey::RoleArn, "without a token")).unwrap_err();
+    client(AmazonS3Builder::new().with_metadata_endpoint("http://127.0.0.1:1")).unwrap();
+}
+
+#[test]
+fn a_credentials_file_gives_the_keys_of_its_default_profile_and_no_others() {
+    use object_store::CredentialProvider;
+    const OURS: &str = "aws_access_key_id = ours\naws_secret_access_key = s=e;c#:t\n";
+    const OTHERS: &str = "aws_access_key_id = other\naws_secret_access_key = other\naws_session_token = other\n";
+    let read = |text: &str| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text.replace("OURS", OURS).replace("OTHERS", OTHERS)).unwrap();
+        let keys = block_on(CredentialsFile(file.path().into()).get_credential()).map_err(|it| it.to_string())?;
+        Ok::<_, String>(format!("{} {} {:?}", keys.key_id, keys.secret_key, keys.token))
+    };
+    for text in [
+        "OURS",
+        "OURS[other]\nOTHERS",
+        "\u{feff}[other]\nOTHERS[default]\nOURS",
+        "[default] ; ours\nOURS[other] # theirs\nOTHERS",
+        "[Default]\nOTHERS[default]\nOURS[profile default]\nOTHERS",
+        "[default]\r\nAWS_ACCESS_KEY_ID: ours\r\nAws_Secret_Access_Key=s=e;c#:t\r\n",
+        "[default]\ns3 =\n  aws_access_key_id = other\n# aws_session_token = other\nOURS",
+        "[default]\nOURSaws_session_token =\n",
+    ] {
+        assert_eq!(read(text).as_deref(), Ok("ours s=e;c#:t None"), "{text}");
+    }
+    assert!(read("[default]\nOURSaws_security_token = old\n").unwrap().ends_with("Some(\"old\")"));
+    for (text, cause) in [
+        ("\u{feff}[other]\nOTHERS", "`[default]`"),
+        ("OTHERS[default]\nOURS", "before its first heading"),
+        ("[default]\nOURSrole_arn = other\nsource_profile = default\n", "`role_arn`"),
+        ("[default]\naws_access_key_id = ours\n  aws_secret_access_key = other\n", "indented"),
+        ("[default\nOURS", "line 1"),
+    ] {
+        let refusal = read(text).unwrap_err();
+        assert!(refusal.contains(cause) && !refusal.contains("s=e") && !refusal.contains("= other"), "{refusal}");
+    }
 }
 
 fn refusal(defaults: AmazonS3Builder, endpoint: String) -> String {
     let defaults = defaults.with_access_key_id("key").with_secret_access_key("secret").with_token(TOKEN);
-    let (bucket, prefix) = ("bucket".to_owned(), String::new());
-    let settings = S3 { bucket, prefix, endpoint: Some(endpoint), region: None, credentials_file: None };
-    let objects = S3Objects { location: String::new(), client: client(defaults, &settings) };
-    block_on(objects.get("object", 0..1)).unwrap_err().0
+    block_on(objects(defaults, endpoint, "").get("object", 0..1)).unwrap_err().0
 }
 
-/// The URL of a server that answers with `body`, in which it puts the request for `REQUEST`.
-fn serve_once(status: u16, body: &'static str) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+fn keys() -> AmazonS3Builder {
+    AmazonS3Builder::new().with_access_key_id("key").with_secret_access_key("secret")
+}
+
+fn objects(defaults: AmazonS3Builder, endpoint: String, prefix: &str) -> S3Objects {
+    let (bucket, prefix) = ("bucket".to_owned(), prefix.to_owned());
+    let settings = S3 { bucket, prefix, endpoint: Some(endpoint), region: None, credentials_file: None };
+    S3Objects { location: String::new(), client: client(defaults, &settings) }
+}
+
+/// The URL of a server that answers with `body`, in which it puts the request for `REQUEST`, and that request.
+fn serve_once(status: u16, body: &str) -> (String, JoinHandle<String>) {
+    let (listener, body) = (TcpListener::bind("127.0.0.1:0").unwrap(), body.to_owned());
     let url = format!("http://{}", listener.local_addr().unwrap());
-    std::thread::spawn(move || {
-        let (mut stream, _) = listener.accept().unwrap();
-        let lines = BufReader::new(&stream).lines().map(Result::unwrap);
-        let request: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-        let body = body.replace("REQUEST", &request.join(" "));
-        write!(stream, "HTTP/1.1 {status} No\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    let request = std::thread::spawn(move || {
+        let mut stream = BufReader::new(listener.accept().unwrap().0);
+        let head = Vec::from_iter(stream.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()));
+        let length = head.iter().find_map(|line| line.strip_prefix("content-length: "));
+        stream.read_exact(&mut vec![0; length.map_or(0, |it| it.parse().unwrap())]).unwrap();
+        let body = body.replace("REQUEST", &head.join(" "));
+        let headers = format!("etag: \"1\"\r\ncontent-length: {}", body.len());
+        write!(stream.get_mut(), "HTTP/1.1 {status} No\r\n{headers}\r\n\r\n{body}").unwrap();
+        head.join(" ")
     });
-    url
+    (url, request)
 }
