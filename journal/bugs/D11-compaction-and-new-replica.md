@@ -23,3 +23,10 @@ With those deleted, the replica answers the same in both runs, and in one of the
 It also stops if more than 64 epochs in a row are compacted away.
 
 **Attack on that.** Only read, and the argument holds. The first reproduction finds nothing once its broker [has groups](A35-restore-of-kafka.md).
+
+## A command to go on
+
+Only an operator can know that there was no unclean election. `weir upgrade --drop 'fingerprint of TOPIC, partition P, offset N'` says so, and the refusal prints that command. The coordinator leaves that one fingerprint out as it resumes.
+It is the mechanism by which expired records are already given up, so the catalog records it and needs no new command. A release keeps its drops, so a name without the offset would have excused every later loss too.
+
+`an_operator_can_drop_one_fingerprint_and_that_only_at_the_offset_that_was_named` and `a_replica_that_never_heard_of_a_compacted_epoch_whose_beginning_has_expired_is_read_without_the_fingerprint` failed before. The second replaces the expected failure.

@@ -123,6 +123,13 @@ pub(crate) fn former_part(name: &str) -> String {
     format!("former input of {name}")
 }
 
+/// What an upgrade calls the proof that a partition of the source `name` still has what was read before `offset`.
+///
+/// It names the offset, so that giving it up excuses nothing that happens once the job has read on.
+pub(crate) fn fingerprint_part(name: &str, partition: u32, offset: i64) -> String {
+    format!("fingerprint of {name}, partition {partition}, offset {offset}")
+}
+
 impl StateLayout {
     pub fn of<K: Key, V: Serialize + DeserializeOwned>(kind: &str) -> StateLayout {
         let (key, value) = (Shape::of::<K>(), Shape::of::<V>());

@@ -24,7 +24,11 @@ pub enum Error {
         "Kafka has lost records of {partition} before offset {offset} that were already read, and may have given \
          their offsets to others. An unclean leader election does that, and so does a restore from a backup. Nothing \
          was read from the rewritten log. Bring back the replica that has the records, or start over in a new \
-         cluster. To prevent it, set unclean.leader.election.enable=false"
+         cluster. To prevent it, set unclean.leader.election.enable=false. Compaction can look the same to a new \
+         replica. If you know that there was no such election or restore, go on with `weir upgrade --job PROGRAM --drop \
+         'fingerprint of {}, partition {}, offset {offset}'`",
+        .partition.topic,
+        .partition.partition
     )]
     Diverged {
         /// The partition being read.

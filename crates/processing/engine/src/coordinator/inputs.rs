@@ -12,7 +12,7 @@ use weir_runtime::Host;
 use super::machine::Event;
 use crate::Partitions;
 use crate::checkpoint::{Manifest, Offsets, check_none_expired};
-use crate::layout::{expired_part, former_part};
+use crate::layout::{expired_part, fingerprint_part, former_part};
 use crate::pipeline::held_topics;
 
 /// The sources are asked for new partitions twice in an interval, within these limits.
@@ -49,6 +49,15 @@ impl Inputs {
             if let Some(offsets) = checkpoint.offsets.get_mut(name) {
                 for (&partition, &beginning) in self.added.borrow().get(name).into_iter().flatten() {
                     offsets.entry(partition).or_insert(beginning);
+                }
+                if let Some(fingerprints) = checkpoint.fingerprints.get_mut(name).filter(|all| !all.is_empty()) {
+                    let drops = drops().await;
+                    for (&partition, &offset) in offsets.iter() {
+                        if drops.contains(&fingerprint_part(name, partition, offset)) {
+                            tracing::warn!("partition {partition} of `{name}` is read from {offset} without proof");
+                            fingerprints.remove(&partition);
+                        }
+                    }
                 }
             } else {
                 if let Err(other) = checkpoint.check_former_source(name, &identity)

@@ -33,7 +33,7 @@ impl Compression {
         Self::ALL.get(code as usize).copied().ok_or(BatchError::UnknownCodec(code))
     }
 
-    pub(super) fn compress(self, input: &[u8], output: &mut Vec<u8>) {
+    pub(crate) fn compress(self, input: &[u8], output: &mut Vec<u8>) {
         match self {
             Self::None => output.extend_from_slice(input),
             Self::Gzip => {

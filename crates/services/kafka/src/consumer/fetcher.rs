@@ -18,6 +18,7 @@ use super::fingerprints::{Fingerprint, Fingerprints};
 use super::witness::{Seen, Witness};
 use super::{ConsumerSettings, Fetched, READ_COMMITTED};
 use crate::acquaintance::LONGEST_ANSWER;
+use crate::batch::OldMessage;
 use crate::client::{RETRY_PAUSE, by_topic};
 use crate::routing::{DueAt, Lanes, route};
 use crate::{
@@ -29,6 +30,8 @@ const FETCH_BY_ID: i16 = 13;
 /// As a leader's epoch, this asks the broker to check nothing.
 const ANY_EPOCH: LeaderEpoch = -1;
 const LONGEST_THROTTLE: Duration = Duration::from_secs(600);
+/// Messages of the old formats are kept expanded, so only about this much of each partition is taken from one answer.
+const MOST_CONVERTED_BYTES: usize = 8 << 20;
 
 type Output = mpsc::Sender<Result<Vec<Fetched>, Error>>;
 
@@ -446,7 +449,20 @@ pub(super) fn committed_batches(data: PartitionData, mut next_offset: i64) -> Re
     let mut bytes = data.records.unwrap_or_default();
     let mut aborting = BTreeSet::new();
     let mut batches = Vec::new();
-    while let Some(batch) = Batch::split_from(&mut bytes)? {
+    let mut converted_bytes = 0;
+    // The next fetch asks for whatever is left.
+    while converted_bytes < MOST_CONVERTED_BYTES {
+        if OldMessage::begins(&bytes) {
+            let Some(message) = OldMessage::split_from(&mut bytes) else { break };
+            for batch in message.into_batches()? {
+                if batch.next_offset() > next_offset {
+                    (next_offset, converted_bytes) = (batch.next_offset(), converted_bytes + batch.bytes().len());
+                    batches.push(batch);
+                }
+            }
+            continue;
+        }
+        let Some(batch) = Batch::split_from(&mut bytes)? else { break };
         batch.verify_checksum()?;
         let begun = aborted.extract_if(.., |transaction| transaction.first_offset < batch.next_offset());
         aborting.extend(begun.map(|transaction| transaction.producer_id.0));

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::batch::OldMessage;
 use crate::{Batch, LeaderEpoch};
 
 /// Of so many earlier epochs, a fingerprint knows where they ended.
@@ -97,7 +98,13 @@ impl Fingerprints {
 
     /// Those of the whole batches in `records`, markers and aborted ones included.
     pub fn of(mut records: Bytes) -> Fingerprints {
-        let batches = std::iter::from_fn(|| Batch::split_from(&mut records).ok().flatten());
+        let batches = std::iter::from_fn(|| {
+            // These name no leader, and so have none.
+            while OldMessage::begins(&records) {
+                OldMessage::split_from(&mut records)?;
+            }
+            Batch::split_from(&mut records).ok().flatten()
+        });
         let fingerprint = |batch: Batch| {
             let (base_offset, next_offset) = (batch.base_offset(), batch.next_offset());
             Some(Fingerprint {

@@ -183,15 +183,18 @@ fn a_replica_that_never_heard_of_two_compacted_epochs_is_read() {
     }
 }
 
-// Expected to fail: known issue D11. An older leader's records may have been deleted there, which were never read.
+/// An older leader's records may have been deleted there, which were never read. So only an operator can say to go on.
 #[test]
-#[should_panic(expected = "Diverged")]
-fn a_replica_that_never_heard_of_a_compacted_epoch_is_read_though_retention_has_passed_its_beginning() {
+fn a_replica_that_never_heard_of_a_compacted_epoch_whose_beginning_has_expired_is_read_without_the_fingerprint() {
     simulated(async |host, cluster| {
         cluster.epoch.set(2);
         cluster.epoch_after_gap.set(Some(2));
         cluster.start.set(3);
-        cluster.resumed(host, 3, "1 2 3 777/0 2").next().await.unwrap();
+        let refusal = cluster.resumed(host, 3, "1 2 3 777/0 2").next().await.unwrap_err();
+        assert_eq!(refusal, diverged(3));
+        assert!(refusal.to_string().contains("--drop 'fingerprint of topic, partition 0, offset 3'"), "{refusal}");
+        let stretch = cluster.consumer(host, 3).next().await.unwrap();
+        assert_eq!((stretch.from_offset, stretch.next_offset), (3, 6));
     });
 }
 

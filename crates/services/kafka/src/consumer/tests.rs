@@ -1,5 +1,7 @@
 //! Which records of an answer count, wherever the answer starts and ends.
 
+mod old_formats;
+
 use bytes::Bytes;
 use kafka_protocol::messages::ProducerId;
 use kafka_protocol::messages::fetch_response::{AbortedTransaction, PartitionData};
