@@ -27,7 +27,7 @@ pub use archive::{
 pub use bucket::{Bucket, ObjectError, Objects};
 pub use depot::{Depot, DepotWriter};
 pub use encoding::{
-    Assurance, EncodingError, Unfit, check_noted, check_type, decode, encode, encode_checked, encode_noted, try_decode,
+    Assurance, EncodingError, Unfit, check_noted, check_type, decode, encode, encode_checked, try_decode,
 };
 pub use index::Hash32;
 pub use memory::{MemoryFiles, Traffic};

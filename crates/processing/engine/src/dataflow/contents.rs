@@ -6,15 +6,15 @@ use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange, Tokenizer};
 use weir_state::{
-    ArchiveManifest, Shape, Table, TableManifest, Unfit, check_archive, check_noted, check_type, decode, encode_noted,
-    scan_archive,
+    ArchiveManifest, Shape, Table, TableManifest, Unfit, check_archive, check_noted, check_type, decode,
+    encode_checked, scan_archive,
 };
 
 use super::{Cold, Context, Hot, decode_all};
 use crate::Data;
 use crate::layout::StateLayout;
 
-/// One encoded value of some state. Its key and its value may each end in a [note](encode_noted).
+/// One encoded value of some state. Its key and its value may each end in a [note](check_noted).
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Entry<'a> {
     pub(crate) key: &'a [u8],
@@ -149,9 +149,9 @@ pub(super) async fn visit_table<K: Key, V: Data>(
     let mut bytes = Vec::new();
     for (number, (key, value)) in table.iter().enumerate() {
         bytes.clear();
-        encode_noted(key, &mut bytes)?;
+        encode_checked(key, &mut bytes);
         let key_bytes = bytes.len();
-        encode_noted(value, &mut bytes)?;
+        encode_checked(value, &mut bytes);
         let (key, value) = bytes.split_at(key_bytes);
         visit(Entry { key, slot: None, value })?;
         if number % ENTRIES_BETWEEN_YIELDS == 0 {

@@ -23,7 +23,7 @@ use weir_runtime::Moment;
 use weir_runtime::faults::{planted, reached};
 use weir_state::{
     Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, Lookup, Table, TableManifest, check_archive, decode,
-    encode_noted, scan_archive,
+    encode_checked, scan_archive,
 };
 
 use super::contents::{ENTRIES_BETWEEN_YIELDS, visit_table};
@@ -403,7 +403,7 @@ impl<K: Key, V: Data + HeapSize> Contents for Spill<K, V> {
                 return Ok(());
             }
             bytes.clear();
-            encode_noted(&value, &mut bytes)?;
+            encode_checked(&value, &mut bytes);
             visit(Entry { key, slot: None, value: &bytes })
         };
         scan_archive(&self.hot.context.storage, range, &archives, visit_spilled).await

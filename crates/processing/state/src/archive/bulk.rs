@@ -11,7 +11,7 @@ use super::position::Position;
 use super::writer::RunWriter;
 use super::{ArchiveOptions, ArchiveSnapshot};
 use crate::Storage;
-use crate::encoding::{encoder_for_archived_keys, encoder_for_values};
+use crate::encoding::{encoder_for_keys, encoder_for_values};
 
 const ENTRIES_BETWEEN_YIELDS: usize = 32_768;
 
@@ -48,7 +48,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> BulkWriter<K, V> {
             entries: Vec::new(),
             bytes: Vec::new(),
             entries_since_yield: 0,
-            encode_key: encoder_for_archived_keys(),
+            encode_key: encoder_for_keys(),
             encode_value: encoder_for_values(),
         }
     }

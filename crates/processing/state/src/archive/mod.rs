@@ -38,8 +38,7 @@ pub use self::scan::{check_archive, scan_archive, scan_archive_in_steps};
 use self::tree::Tree;
 use crate::Storage;
 use crate::encoding::{
-    decode, encode, encoder_for_archived_keys, encoder_for_values, expect_end, expect_end_or_note,
-    is_checked_when_saved,
+    decode, encode, encoder_for_keys, encoder_for_values, expect_end, expect_end_or_note, is_checked_when_saved,
 };
 
 /// What is fetched is decoded in one go, which must not hold the worker up for long.
@@ -132,7 +131,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         let tree = Rc::new(Tree::new(storage.clone(), range, options, manifest::inherit(manifests, range)));
         let mut background = vec![storage.host.spawn(flush::run(tree.clone()))];
         background.extend((0..compaction::LANES).map(|_| storage.host.spawn(compaction::run(tree.clone()))));
-        let checks = is_checked_when_saved::<(K, V)>().then(|| (encoder_for_archived_keys(), encoder_for_values()));
+        let checks = is_checked_when_saved::<(K, V)>().then(|| (encoder_for_keys(), encoder_for_values()));
         Archive { tree, scratch: Vec::new(), checks, _background: background }
     }
 

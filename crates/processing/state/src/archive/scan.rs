@@ -17,7 +17,7 @@ use crate::{Holds, StateError, Storage};
 const ENTRIES_BETWEEN_YIELDS: usize = 8192;
 
 /// Gives `visit` the encoded key, the slot and the encoded value of all that `manifests` have in `range`. A key's
-/// highest slot comes first, and a value may end in a [note](crate::encode_noted).
+/// highest slot comes first, and a value may end in a [note](crate::check_noted).
 /// This writes nothing, and keeps little in memory.
 pub async fn scan_archive<E: From<StateError>>(
     storage: &Storage,
@@ -59,7 +59,7 @@ pub async fn check_archive<K: Key, V: Serialize + DeserializeOwned>(
             check_noted::<K>(position.key)?;
             last = Some((position.token, position.key.to_vec()));
         }
-        // A plain type makes nothing else of a value, but the one that saved it may have left a note that it did.
+        // A plain type makes nothing else of a value.
         let mut rest = value;
         if is_plain && try_decode::<V>(&mut rest).is_some() && rest.is_empty() {
             Ok(())

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::Key;
 
-use super::drift::{Drift, encode_noted, encode_with_drift};
+use super::drift::Drift;
 use super::{EncodingError, encode, take, try_encode};
 use crate::Shape;
 use crate::shape::try_out;
@@ -20,12 +20,10 @@ use crate::shape::try_out;
 /// How much made-up values have shown of a type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Assurance {
-    /// Its own code refused some, so there may be parts that were not tried. Or it has unnamed fields to skip.
+    /// Real values may fare otherwise: its own code reads them, or refused some, or it has unnamed fields to skip.
     Partial,
     /// Nothing is misread. But it has an enum, whose last variants may be ones that can only be written.
     NeverMisread,
-    /// Made-up values come back. But the type's own code reads them, and may tidy real ones.
-    Converted,
     /// Every value comes back.
     Full,
 }
@@ -35,7 +33,8 @@ pub enum Assurance {
 #[error(
     "`{0}` does not come back as it was encoded, so a job cannot keep it or send it. Weir stores no names: do without \
      serde's `tag`, `untagged`, `flatten`, `skip_serializing`, `skip_serializing_if` and `skip_deserializing`, put \
-     variants with `skip` last, and keep JSON as text"
+     variants with `skip` last, and keep JSON as text. Round and tidy values when they are made, and not as they are \
+     written or read"
 )]
 pub struct Unfit(&'static str);
 
@@ -64,9 +63,8 @@ fn try_type<T: Serialize + DeserializeOwned>() -> Result<Assurance, Unfit> {
     tracing::debug!(name = type_name::<T>(), trial.has_gaps, trial.has_enum, "a type was tried on made-up values");
     match trial {
         _ if trial.is_unsupported => Err(Unfit(type_name::<T>())),
-        _ if trial.has_gaps => Ok(Assurance::Partial),
+        _ if trial.has_gaps || !is_plain::<T>() => Ok(Assurance::Partial),
         _ if trial.has_enum => Ok(Assurance::NeverMisread),
-        _ if !is_plain::<T>() => Ok(Assurance::Converted),
         _ => Ok(Assurance::Full),
     }
 }
@@ -87,65 +85,36 @@ pub(crate) fn is_checked_when_saved<T: Serialize + DeserializeOwned + 'static>()
     !matches!(check_type::<T>(), Ok(Assurance::Full))
 }
 
-/// For an archive, where a value may be followed by a [note](encode_noted).
+/// A value that is read as another would make results depend on whether there was a recovery. So none is saved.
 pub(crate) fn encoder_for_values<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
-    if !is_converted::<T>() {
-        return encoder_without_drift();
-    }
-    |value, out| assert!(encode_noted(value, out).is_ok(), "{}", Unfit(type_name::<T>()))
+    if is_checked_when_saved::<T>() { encode_checked } else { encode }
 }
 
-/// For a table, which restores its keys by reading them. So each must be read as itself.
+/// A table restores its keys by reading them, and an archive looks for one by its bytes. So both must come back.
 pub(crate) fn encoder_for_keys<K: Key>() -> fn(&K, &mut Vec<u8>) {
-    if is_converted::<K>() { encode_key } else { encoder_without_drift() }
+    if is_checked_when_saved::<K>() { encode_key } else { encode }
 }
 
-/// An archive also looks for a key by its bytes, so those must come back too.
-pub(crate) fn encoder_for_archived_keys<K: Key>() -> fn(&K, &mut Vec<u8>) {
-    if !is_converted::<K>() {
-        return encoder_without_drift();
-    }
-    |key, out| {
-        let start = out.len();
-        encode_key(key, out);
-        assert!(comes_back::<K>(&out[start..]), "{}", UnfitKey(type_name::<K>()));
-    }
-}
-
-/// For a table's keys with their values. It keeps only the sum of their drifts.
+/// For a table's keys with their values.
 pub(crate) fn encoder_for_entries<K: Key, V: Serialize + DeserializeOwned + 'static>() -> EntryEncoder<K, V> {
-    match check_type::<(K, V)>() {
-        Ok(Assurance::Full) => |entry, out, _| encode(entry, out),
-        Ok(Assurance::Converted) if is_converted::<K>() => |entry, out, drift| {
-            let start = out.len();
-            encode_key(&entry.0, out);
-            out.truncate(start);
-            encode_and_add(entry, out, drift);
-        },
-        Ok(Assurance::Converted) => encode_and_add,
-        _ => |entry, out, _| encode_checked(entry, out),
+    if !is_checked_when_saved::<K>() {
+        return encoder_for_values();
+    }
+    |entry, out| {
+        let start = out.len();
+        encode_key(&entry.0, out);
+        out.truncate(start);
+        encode_checked(entry, out);
     }
 }
 
-pub(crate) type EntryEncoder<K, V> = fn(&(K, V), &mut Vec<u8>, &mut Drift);
-
-fn encode_and_add<T: Serialize + DeserializeOwned>(value: &T, out: &mut Vec<u8>, sum: &mut Drift) {
-    sum.add(encode_with_drift(value, out).unwrap_or_else(|_| panic!("{}", Unfit(type_name::<T>()))));
-}
+pub(crate) type EntryEncoder<K, V> = fn(&(K, V), &mut Vec<u8>);
 
 fn encode_key<K: Key>(key: &K, out: &mut Vec<u8>) {
     let start = out.len();
     encode(key, out);
-    let mut rest = &out[start..];
-    assert!(take::<K>(&mut rest).is_ok_and(|read| read == *key) && rest.is_empty(), "{}", UnfitKey(type_name::<K>()));
-}
-
-fn encoder_without_drift<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
-    if is_checked_when_saved::<T>() { encode_checked } else { encode }
-}
-
-fn is_converted<T: Serialize + DeserializeOwned + 'static>() -> bool {
-    matches!(check_type::<T>(), Ok(Assurance::Converted))
+    let is_same = take::<K>(&mut &out[start..]).is_ok_and(|read| read == *key);
+    assert!(is_same && comes_back::<K>(&out[start..]), "{}", UnfitKey(type_name::<K>()));
 }
 
 pub(crate) fn is_plain<T: DeserializeOwned>() -> bool {
@@ -154,7 +123,7 @@ pub(crate) fn is_plain<T: DeserializeOwned>() -> bool {
 
 /// Whether all of `bytes` decode, to a value that is encoded as them.
 fn comes_back<T: Serialize + DeserializeOwned>(mut bytes: &[u8]) -> bool {
-    Drift::of::<T>(&mut bytes).is_ok_and(|drift| drift == Drift::default()) && bytes.is_empty()
+    Drift::of::<T>(&mut bytes).is_ok_and(|drift| drift.is_none()) && bytes.is_empty()
 }
 
 /// A hash map has its entries in another order each time.

@@ -1,7 +1,8 @@
-//! Telling a type that has always changed what it reads from one that has begun to.
+//! Whether a program reads saved values as they were written.
 //!
-//! A value is saved just as its type writes it. If the type's own code reads those bytes as something that it would
-//! write otherwise, a checksum of that is saved too. So the next program can compare its reading with this one's.
+//! Nothing is saved unless it comes back. But the first release did save such values, beside a checksum of what their
+//! type made of them: summed for each section of a table, and as a *note* after a value in an archive or an export. Those
+//! may be read just as they were written, or just as that program read them.
 
 use std::any::type_name;
 
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::Tokenizer;
 
 use super::check::are_alike;
-use super::{decode, encode, expect_end, try_encode};
+use super::{decode, expect_end, try_encode};
 use crate::StateError;
 
 /// A checksum of what a program makes of the values that do not come back as they were saved. Zero if all do.
@@ -40,38 +41,48 @@ impl Drift {
         self.0 = self.0.wrapping_add(other.0);
     }
 
-    /// What follows a value whose length is known. Nearly always, that is nothing.
-    pub fn note(self) -> impl Iterator<Item = u8> {
-        self.0.to_le_bytes().into_iter().filter(move |_| self.0 != 0)
+    pub fn is_none(self) -> bool {
+        self.0 == 0
     }
 }
 
-/// Like [`encode`], and adds a note if the value does not come back, for [`check_noted`]. [`decode`] leaves that unread.
-pub fn encode_noted<T: Serialize + DeserializeOwned>(value: &T, out: &mut Vec<u8>) -> Result<(), StateError> {
-    let drift = encode_with_drift(value, out)?;
-    out.extend(drift.note());
-    Ok(())
-}
-
-/// Like [`encode`], and reads the value back.
-pub(super) fn encode_with_drift<T: Serialize + DeserializeOwned>(
-    value: &T,
-    out: &mut Vec<u8>,
-) -> Result<Drift, StateError> {
-    let start = out.len();
-    encode(value, out);
-    let mut rest = &out[start..];
-    let drift = Drift::of::<T>(&mut rest)?;
-    expect_end::<T>(rest).map(|()| drift)
-}
-
-/// Fails unless this program makes the same of a value as the one that saved it, and any note, as `bytes`.
+/// Fails if this program would misread the value that was saved as `bytes`, perhaps with a note.
 pub fn check_noted<T: Serialize + DeserializeOwned>(mut bytes: &[u8]) -> Result<(), StateError> {
-    let is_same = Drift::of::<T>(&mut bytes).is_ok_and(|drift| drift.note().eq(bytes.iter().copied()));
-    if is_same { Ok(()) } else { Err(StateError::TypeChanged(type_name::<T>())) }
+    let is_right = Drift::of::<T>(&mut bytes).is_ok_and(|drift| {
+        if drift.is_none() { expect_end_or_note::<T>(bytes).is_ok() } else { bytes == drift.0.to_le_bytes() }
+    });
+    if is_right { Ok(()) } else { Err(StateError::TypeChanged(type_name::<T>())) }
 }
 
 /// Like [`expect_end`], but a note may be left.
 pub(crate) fn expect_end_or_note<T>(rest: &[u8]) -> Result<(), StateError> {
     if rest.len() == size_of::<Drift>() { Ok(()) } else { expect_end::<T>(rest) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encode;
+
+    /// Text that is read without the `LETTER` at its beginning.
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "String")]
+    struct Without<const LETTER: char>(String);
+
+    impl<const LETTER: char> From<String> for Without<LETTER> {
+        fn from(saved: String) -> Self {
+            Without(saved.trim_start_matches([' ', LETTER]).to_owned())
+        }
+    }
+
+    #[test]
+    fn a_value_with_a_note_is_read_as_it_was_written_or_as_it_was_read_then_and_in_no_third_way() {
+        let mut saved = Vec::new();
+        encode(" a1", &mut saved);
+        assert!(check_noted::<Without<'a'>>(&saved).is_err());
+        let note = Drift::of::<Without<'a'>>(&mut &saved[..]).unwrap().0.to_le_bytes();
+        saved.extend(note);
+        check_noted::<Without<'a'>>(&saved).and(check_noted::<String>(&saved)).unwrap();
+        assert!(check_noted::<Without<'b'>>(&saved).is_err());
+    }
 }

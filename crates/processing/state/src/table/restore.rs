@@ -62,12 +62,11 @@ impl<K: Key, V: DeserializeOwned> Table<K, V> {
     where
         V: Serialize,
     {
-        let is_plain = is_plain::<(K, V)>();
+        if is_plain::<(K, V)>() {
+            return Ok(());
+        }
         for delta in manifests.iter().flat_map(|manifest| &manifest.deltas).filter_map(|delta| delta.clip(range)) {
             for (section, span) in delta.located_sections() {
-                if is_plain && section.drift == Drift::default() {
-                    continue;
-                }
                 let read = storage.files.read_many(&[span]).await?;
                 let (mut bytes, mut drift) = (&read[0][..], Drift::default());
                 (0..section.tombstones).try_for_each(|_| decode::<K>(&mut bytes).map(drop))?;
@@ -77,7 +76,7 @@ impl<K: Key, V: DeserializeOwned> Table<K, V> {
                     }
                     drift.add(Drift::of::<(K, V)>(&mut bytes)?);
                 }
-                if drift != section.drift {
+                if !drift.is_none() && drift != section.drift {
                     return Err(StateError::TypeChanged(std::any::type_name::<(K, V)>()));
                 }
             }

@@ -63,7 +63,7 @@ pub(super) struct Section {
     pub bytes: u64,
     /// Shows whether the program that reads these keys places them as the one that wrote them did.
     pub tokens: TokenSum,
-    /// Shows whether it makes the same of the entries.
+    /// What the program that wrote the entries made of them. Only the first release wrote any that had one.
     pub drift: Drift,
 }
 
@@ -304,7 +304,7 @@ impl SectionWriter {
     fn add_entry<K, V>(&mut self, token: Token, entry: &(K, V), encode: EntryEncoder<K, V>) {
         let (section, bytes) = self.section_of(token);
         section.entries += 1;
-        encode(entry, bytes, &mut section.drift);
+        encode(entry, bytes);
     }
 
     fn finish(self) -> (Vec<Section>, Vec<Bytes>) {
