@@ -225,15 +225,6 @@ impl Add {
             Machine { name: name.clone(), zone, host, roles, workers, most_workers, has_spare_worker, ports };
         let local = watch.target.dir().map(|dir| LocalCluster::open(own_command()?, dir)).transpose()?;
         let progress: Progress = watch.target.client()?.get(PLAN_PATH)?;
-        if let [first, others @ ..] = &progress.machines[..] {
-            let is_shared = !others.is_empty() && others.iter().all(|it| it.planned.zone == first.planned.zone);
-            ensure!(
-                machine.zone.is_some() || !is_shared,
-                "nothing was changed. All machines are in the zone `{}`, so say with --zone where this one is. A second \
-                 zone gets a copy of every file, and cannot be drained away again",
-                first.planned.zone
-            );
-        }
         if let Some(cluster) = &local {
             // A second try must ask for the same ports as the first.
             match find(&progress, &name).ok().and_then(|known| known.description()) {

@@ -96,6 +96,9 @@ pub async fn submit(site: &Site, intent: Option<Intent>, request: Request) -> Re
     let plan = plan.ok().context("the voters do not answer, and nothing was changed: see `weir status`")??;
     let settings = plan.settings.as_ref().context("the cluster is only just being founded: try again")?;
     let config = site.config().following(&plan);
+    if let Request::Add(machine) = &request {
+        check_zone(machine, &plan).context("nothing was changed")?;
+    }
     let change = change_of(request, config.clone())?;
     let workers = match &change {
         Change::Rescale(workers) => *workers,
@@ -118,6 +121,18 @@ pub async fn submit(site: &Site, intent: Option<Intent>, request: Request) -> Re
     };
     let outcome = site.host.timeout(SUBMIT_PATIENCE, submit).await;
     outcome.ok().context(UNANSWERED)?
+}
+
+/// A machine that names no zone is its own. That must not give a cluster of one zone a second by oversight.
+fn check_zone(new: &Machine, plan: &Plan) -> Result<()> {
+    let zones = Vec::from_iter(plan.wanted.machines.iter().filter(|it| it.duty != Duty::Removed).map(|it| &it.zone));
+    let [first, _, ..] = zones[..] else { return Ok(()) };
+    ensure!(
+        new.zone.is_some() || zones.iter().any(|zone| *zone != first),
+        "All machines are in the zone `{first}`, so say with --zone where this one is, or with `zone` in the API. A \
+         second zone gets a copy of every file, and cannot be drained away again"
+    );
+    Ok(())
 }
 
 fn change_of(request: Request, mut config: Config) -> Result<Change> {
