@@ -189,7 +189,7 @@ def prepare_export(site: Site) -> None:
 
 def resume_export(site: Site) -> None:
     site.found("--machines 1 --workers 3 --interval 500ms --awaits-import")
-    site.weir("import --savepoint exported --new-input")
+    site.weir("import --savepoint exported --new-input --allow-incomplete")
     send(site, BILLING_TOPICS, "later.tsv")
     look(site, "later", BILLING_TOPICS, BILLING_TABLES)
 

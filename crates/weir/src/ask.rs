@@ -16,7 +16,7 @@ pub use weir_engine::stored::{Changes, Fit, Found, Lookup, Origin};
 use weir_engine::stored::{Export, Systems, check_fit, check_stand_in, check_systems, look_up};
 use weir_engine::{Job, Pipeline};
 
-use crate::import::{self, Import, in_session};
+use crate::import::{self, Consent, Import, in_session};
 use crate::program::Vouched;
 use crate::{BUILD, Launch, export};
 
@@ -54,8 +54,8 @@ pub enum Question {
     Import {
         /// Where it is.
         folder: PathBuf,
-        /// See [`Import::carry_on_from`].
-        is_new_input: bool,
+        /// What the operator has agreed to.
+        consent: Consent,
         /// How to import.
         options: import::Options,
     },
@@ -117,8 +117,8 @@ impl Question {
             Question::Export { savepoint, folder } => {
                 print(in_session(launch, async |it| export::write(it, &job, &savepoint, &folder).await));
             }
-            Question::Import { folder, is_new_input, options } => print(export::Folder::open(&folder).and_then(|it| {
-                let fill = async |import: &Import| it.read_into(import, is_new_input).await;
+            Question::Import { folder, consent, options } => print(export::Folder::open(&folder).and_then(|it| {
+                let fill = async |import: &Import| it.read_into(import, consent).await;
                 import::run(launch, options, lay_out, fill).map(|()| it.origin().clone())
             })),
         }

@@ -1,7 +1,7 @@
 //! A savepoint as a folder of files.
 //!
 //! Each state has a file of chunks: a length, a checksum, and that many bytes of entries. `savepoint.json` says what
-//! they are. It is written last, so a folder that has it is complete. It has a checksum of its own and a digest of each
+//! they are. It is written last, so a folder that has it is whole. It has a checksum of its own and a digest of each
 //! file, so a file of another export is noticed.
 
 use std::fs::{self, File};
@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use crc_fast::crc32_iscsi;
 use ring::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
-use weir_engine::import::Import;
+use weir_engine::import::{Consent, Import};
 use weir_engine::stored::{Export, Origin};
 use weir_engine::{Environment, Job};
 use weir_runtime::Format;
@@ -20,9 +20,9 @@ use weir_runtime::Format;
 use crate::program::hexadecimal;
 
 /// It covers the encoding of the entries too, so it must rise with that of saved state.
-const FORMAT: Format = Format { name: "the exported savepoint", version: 7 };
-/// It differs only in that no entry has a note.
-const FORMER_VERSION: u32 = 6;
+const FORMAT: Format = Format { name: "the exported savepoint", version: 8 };
+/// They differ only in that they do not say whether they are [complete](Origin::incomplete).
+const FORMER_VERSIONS: [u32; 2] = [6, 7];
 const INDEX: &str = "savepoint.json";
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -53,6 +53,8 @@ pub(crate) async fn write(environment: &Environment, job: &Job, name: &str, fold
             written.with_context(|| format!("cannot export `{state}`, so {} is of no use", folder.display()))?;
         index.states.push((state.to_owned(), bytes, digest));
     }
+    // As late as can be, since the sources may have got more meanwhile.
+    index.origin.incomplete = Some(export.shortfalls().await);
     index.checksum = index.due_checksum()?;
     File::open(folder)?.sync_all()?;
     let mut file = File::create_new(folder.join(INDEX))?;
@@ -83,7 +85,7 @@ async fn write_state(export: &Export, state: &str, path: &Path) -> Result<(u64, 
     Ok((file.metadata()?.len(), hexadecimal(headers.finish())))
 }
 
-/// A complete export.
+/// An export that was written to its end.
 pub(crate) struct Folder {
     path: PathBuf,
     index: Index,
@@ -94,7 +96,7 @@ impl Folder {
         let incomplete = || format!("{} is not a complete export of a savepoint", path.display());
         let text = fs::read(path.join(INDEX)).with_context(incomplete)?;
         let version = &serde_json::from_slice::<serde_json::Value>(&text).with_context(incomplete)?["format"];
-        if *version != FORMER_VERSION {
+        if FORMER_VERSIONS.iter().all(|former| version != former) {
             FORMAT.check(version)?;
         }
         let index: Index = serde_json::from_slice(&text).with_context(incomplete)?;
@@ -110,8 +112,8 @@ impl Folder {
         &self.index.origin
     }
 
-    pub async fn read_into(&self, import: &Import, is_new_input: bool) -> Result<()> {
-        import.carry_on_from(self.origin(), is_new_input).await?;
+    pub async fn read_into(&self, import: &Import, consent: Consent) -> Result<()> {
+        import.carry_on_from(self.origin(), consent).await?;
         let (all_bytes, mut read_bytes) = (self.index.states.iter().map(|(_, bytes, _)| bytes).sum::<u64>(), 0);
         for (number, (state, bytes, digest)) in self.index.states.iter().enumerate() {
             let path = state_path(&self.path, number);

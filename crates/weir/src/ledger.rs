@@ -152,6 +152,10 @@ impl<T: Row> Destination<T> for Table<T> {
         Some(described.chain(deletes.then(|| "deletes".to_owned())).collect::<Vec<_>>().join(", "))
     }
 
+    fn has_key(&self) -> bool {
+        T::schema().key_columns > 0
+    }
+
     fn write(&mut self, rows: &[T]) -> anyhow::Result<()> {
         let buffer = &mut self.buffers.borrow_mut()[self.index];
         for row in rows {

@@ -57,7 +57,7 @@ pub fn billing_with(pipeline: &Pipeline, last_stage: fn(Bills) -> Bills) {
 
     let ledger = Ledger::new(pipeline);
     last_stage(bills).into_stream().map(|(_key, bill)| bill).write_to(ledger.table());
-    intervals.into_stream().write_to(ledger.table());
+    intervals.into_stream().write_history_to(ledger.table());
     held.into_stream().write_to(ledger.table());
     rejects.into_stream().count_by("rejects", |reject| reject.reason.name()).write_to(ledger.table());
 }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use siphasher::sip::SipHasher13;
 use weir::ask::Question;
-use weir::import::{ImportPart, ImportPlan, Options};
+use weir::import::{Consent, ImportPart, ImportPlan, Options};
 use weir_catalog::job::ImportProgress;
 use weir_clients::load::{Town, Workload};
 use weir_cluster::{Config, LocalCluster};
@@ -48,6 +48,12 @@ pub struct Import {
     /// Say that this cluster's input will get no record that the savepoint has counted
     #[arg(long, requires = "savepoint")]
     new_input: bool,
+    /// Go on though the savepoint may lack records of the old input. They are never counted, unless they are sent again
+    #[arg(long, requires = "new_input")]
+    allow_incomplete: bool,
+    /// Go on though tables with a key will lack the rows that they have in the old cluster
+    #[arg(long, requires = "savepoint")]
+    allow_empty_tables: bool,
 }
 
 /// What `--part` says.
@@ -83,7 +89,12 @@ impl Import {
         }
         if let Some(folder) = &self.savepoint {
             let options = Options { threads: self.origin.import_threads, part: None };
-            let question = Question::Import { folder: folder.clone(), is_new_input: self.new_input, options };
+            let consent = Consent {
+                is_new_input: self.new_input,
+                allows_incomplete: self.allow_incomplete,
+                allows_empty_tables: self.allow_empty_tables,
+            };
+            let question = Question::Import { folder: folder.clone(), consent, options };
             return Ok(say!("Imported the state of {}.", ask_here(&config, &deployed(&config)?, &question)?.epoch)?);
         }
         let is_awaited = config.settings.awaits_import;
@@ -123,6 +134,8 @@ impl Origin {
     pub fn input(&self, files: &[PathBuf], job: Option<&Path>) -> Result<Option<Input>> {
         for file in files {
             ensure!(file.is_file(), "cannot import {}: it is not a file", file.display());
+            // A job may read its files by itself.
+            weir::import::require_rows(file, file.metadata()?.len() > 0)?;
         }
         let source = match self.history.zip(self.history_meters.as_ref()) {
             Some((history, meters)) => {

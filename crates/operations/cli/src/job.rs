@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf, absolute};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use weir::ask::{Origin, Question};
@@ -110,7 +110,10 @@ impl Savepoint {
                 let question = Question::Export { savepoint: name, folder: absolute(&folder)? };
                 let origin = ask_here(&config, &program, &question)?;
                 say!("Exported {} to {}.", origin.epoch, folder.display())?;
-                Ok(say!("Its offsets, and so the records that it has counted, are in savepoint.json.")?)
+                say!("Its offsets, and so the records that it has counted, are in savepoint.json.")?;
+                let Some(shortfall) = origin.incomplete.iter().flat_map(BTreeMap::values).next() else { return Ok(()) };
+                ensure!(!complete, "records came during the export, so it is not complete: {shortfall}");
+                Ok(say!("It is not complete, so `weir import --new-input` will refuse it: {shortfall}.")?)
             }
         }
     }

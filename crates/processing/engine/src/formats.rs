@@ -21,11 +21,11 @@ fn a_format_that_changes_gets_a_new_version() {
         ("the voter's journal 7, the machine's folder 7, WME8", vec![mark::<Catalog>(), mark::<AnyCommand>()]),
         ("WME8", vec![mark::<AnyQuery>()]),
         ("the checkpoint 10", vec![mark::<Manifest>()]),
-        ("the exported savepoint 7", vec![mark::<Origin>()]),
+        ("the exported savepoint 8", vec![mark::<Origin>()]),
         ("WEN8", vec![mark::<Hello>(), mark::<Order>(), mark::<Notice>(), mark::<PeerMessage>()]),
         ("WJR6", vec![mark::<JobReport>()]),
     ];
-    let known: [&[u16]; 6] = [&[29955, 17594], &[26434], &[12661], &[7898], &[46447, 6487, 35659, 33853], &[36215]];
+    let known: [&[u16]; 6] = [&[29955, 17594], &[26434], &[12661], &[9519], &[46447, 6487, 35659, 33853], &[36215]];
     let changed = Vec::from_iter(formats.iter().zip(known).filter(|((_, marks), known)| marks != known).map(|it| it.0));
     assert!(changed.is_empty(), "raise these versions, and then note the new marks here: {changed:?}");
 }

@@ -64,6 +64,18 @@ fn a_source_that_is_dropped_and_brought_back_keeps_its_fingerprints() {
 }
 
 #[test]
+fn an_operator_can_drop_one_fingerprint_and_that_only_at_the_offset_that_was_named() {
+    weir_testing::run(reading("quiet", &Resumed::default()), async move |cluster| {
+        cluster.commit().await;
+        let resumed = Resumed::default();
+        let drops = ["fingerprint of quiet, partition 1, offset 20", "fingerprint of quiet, partition 2, offset 29"];
+        cluster.upgrade(reading("quiet", &resumed), &drops).await.unwrap();
+        cluster.simulation().sleep(UPGRADE_TIME).await;
+        assert_eq!(distinct(&resumed), [(0, 110), (1, -1), (2, 130)]);
+    });
+}
+
+#[test]
 fn an_exported_savepoint_keeps_its_fingerprints() {
     let (origin, resumed) = (Rc::new(RefCell::new(None)), Resumed::default());
     let (slot, job) = (origin.clone(), Job::new(reading("quiet", &resumed)));
@@ -75,7 +87,7 @@ fn an_exported_savepoint_keeps_its_fingerprints() {
     let settings = Settings { awaits_import: true, ..Settings::default() };
     weir_testing::run_with(settings, reading("quiet", &resumed), async move |cluster| {
         let (origin, job) = (origin.take().unwrap(), Job::new(reading("quiet", &resumed)));
-        let fill = async |import: &Import| import.carry_on_from(&origin, false).await;
+        let fill = async |import: &Import| import.carry_on_from(&origin, Default::default()).await;
         let (share, _holds) = build_share(&cluster.tool(), &job, (0, 1), |_| (), fill).await.unwrap();
         publish(&cluster.tool(), [share]).await.unwrap();
         cluster.commit().await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use async_trait::async_trait;
-use weir::import::Import;
+use weir::import::{Consent, Import};
 use weir::ledger::Ledger;
 use weir::log::{Record, Topic};
 use weir::{Job, Partitions, Pipeline, Settings, Source};
@@ -16,7 +16,7 @@ use weir_engine::stored::{Export, Origin, Systems, check_systems};
 use weir_kafka::Client;
 use weir_testing::{TestCluster, run, run_with};
 
-use crate::upgrades::job::{Counted, NUMBERS, count, number, send_round, settle};
+use crate::upgrades::job::{Counted, NUMBERS, consent, count, number, send_round, settle};
 
 type Numbers = Topic<fn(Record<'_>) -> u64>;
 /// Each entry comes with the name of its state.
@@ -74,7 +74,7 @@ async fn export(cluster: &TestCluster) -> Result<Exported> {
 
 async fn import(cluster: &TestCluster, (origin, entries): &Exported, identity: &'static str) -> Result<()> {
     let fill = async |import: &Import| {
-        import.carry_on_from(origin, false).await?;
+        import.carry_on_from(origin, consent(false)).await?;
         entries.iter().try_for_each(|(state, entry)| import.load(state, postcard::from_bytes(entry)?))
     };
     let (share, _holds) = build_share(&cluster.tool(), &Job::new(reading(identity)), (0, 1), |_| (), fill).await?;
@@ -127,7 +127,7 @@ fn a_source_that_was_dropped_before_the_export_is_not_read_twice_when_it_comes_b
     run_with(settings, idle, async move |cluster| {
         let (origin, entries) = exported.take().unwrap();
         let fill = async |import: &Import| {
-            import.carry_on_from(&origin, true).await?;
+            import.carry_on_from(&origin, consent(true)).await?;
             entries.iter().try_for_each(|(state, entry)| import.load(state, postcard::from_bytes(entry)?))
         };
         let (share, _holds) = build_share(&cluster.tool(), &Job::new(idle), (0, 1), |_| (), fill).await.unwrap();
@@ -161,7 +161,7 @@ fn an_import_refuses_another_input_under_the_name_of_a_dropped_source() {
         let (origin, _) = export(cluster).await.unwrap();
         for (identity, is_new_input, is_taken) in [("old", false, true), ("other", false, false), ("other", true, true)]
         {
-            let fill = async |import: &Import| import.carry_on_from(&origin, is_new_input).await;
+            let fill = async |import: &Import| import.carry_on_from(&origin, consent(is_new_input)).await;
             let built = build_share(&cluster.tool(), &Job::new(job(Some(identity))), (0, 1), |_| (), fill).await;
             assert_eq!(built.is_ok(), is_taken, "{identity} {is_new_input}");
         }
@@ -182,7 +182,7 @@ fn an_input_that_was_said_to_be_new_cannot_give_way_to_the_old_one() {
         reading("new"),
         async move |cluster| {
             let (tool, origin) = (cluster.tool(), exported.take().unwrap());
-            let fill = async |import: &Import| import.carry_on_from(&origin, true).await;
+            let fill = async |import: &Import| import.carry_on_from(&origin, consent(true)).await;
             let (share, _holds) = build_share(&tool, &Job::new(reading("new")), (0, 1), |_| (), fill).await.unwrap();
             publish(&tool, [share]).await.unwrap();
             for (identity, is_taken) in [("new", true), ("old", false)] {
@@ -217,7 +217,7 @@ fn a_cluster_that_is_founded_again_with_the_same_id_reads_its_new_log_from_the_b
         assert_eq!(tool.meta.cluster(), id, "one seed draws one id");
         let build = async |is_new_input| {
             let fill = async |import: &Import| {
-                import.carry_on_from(&origin, is_new_input).await?;
+                import.carry_on_from(&origin, consent(is_new_input)).await?;
                 entries.iter().try_for_each(|(state, entry)| import.load(state, postcard::from_bytes(entry)?))
             };
             build_share(&tool, &Job::new(job), (0, 1), |_| (), fill).await
@@ -230,5 +230,47 @@ fn a_cluster_that_is_founded_again_with_the_same_id_reads_its_new_log_from_the_b
         let mut expected: Vec<_> = (0..NUMBERS).map(|number| format!("{number} 2 0 0")).collect();
         expected.sort();
         assert_eq!(cluster.rows("counts").await, expected);
+    });
+}
+
+#[test]
+fn an_import_is_refused_if_a_table_with_a_key_would_lose_its_rows() {
+    run(reading("old"), async |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        let (origin, _) = export(cluster).await.unwrap();
+        let fill = async |import: &Import| import.carry_on_from(&origin, Consent::default()).await;
+        let refusal = build_share(&cluster.tool(), &Job::new(reading("old")), (0, 1), |_| (), fill).await.err();
+        let refusal = refusal.expect("the table began empty unasked").to_string();
+        assert!(
+            ["`table counts`", "`restate`", "--allow-empty-tables"].iter().all(|it| refusal.contains(it)),
+            "{refusal}"
+        );
+    });
+}
+
+#[test]
+fn only_an_export_that_is_known_to_be_complete_gives_way_to_a_new_input_unasked() {
+    run(reading("old"), async |cluster| {
+        cluster.commit().await;
+        let (origin, _) = export(cluster).await.unwrap();
+        let lacking = Some(BTreeMap::from([("numbers".to_owned(), "it ends later".to_owned())]));
+        for (incomplete, identity, allows_incomplete, refusal) in [
+            (Some(BTreeMap::new()), "new", false, None),
+            (lacking.clone(), "new", false, Some("it ends later")),
+            (lacking.clone(), "new", true, None),
+            (lacking, "old", false, None),
+            (None, "new", false, Some("an earlier release")),
+            (None, "new", true, None),
+            (None, "old", false, None),
+        ] {
+            let (mut origin, consent) = (origin.clone(), Consent { allows_incomplete, ..consent(true) });
+            origin.incomplete = incomplete;
+            let fill = async |import: &Import| import.carry_on_from(&origin, consent).await;
+            let built = build_share(&cluster.tool(), &Job::new(reading(identity)), (0, 1), |_| (), fill).await;
+            let said = built.err().map(|error| error.to_string());
+            assert_eq!(said.is_some(), refusal.is_some(), "{said:?}");
+            assert!(said.unwrap_or_default().contains(refusal.unwrap_or_default()));
+        }
     });
 }

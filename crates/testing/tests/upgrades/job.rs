@@ -111,6 +111,11 @@ pub async fn expect_rounds(cluster: &TestCluster, rounds: i64) -> Vec<Vec<i64>> 
     rows.chunks(rounds as usize).map(|rows| rows.iter().map(|row| row[2]).collect()).collect()
 }
 
+/// For tests of something else than what an import leaves behind.
+pub fn consent(is_new_input: bool) -> weir::import::Consent {
+    weir::import::Consent { is_new_input, allows_incomplete: true, allows_empty_tables: true }
+}
+
 pub async fn settle(cluster: &TestCluster) {
     cluster.simulation().sleep(Duration::from_secs(15)).await;
 }

@@ -14,7 +14,7 @@ use weir_engine::import::{build_share, publish};
 use weir_engine::stored::{Entry, Export};
 use weir_testing::{TestCluster, run_with};
 
-use crate::upgrades::job::{Counted, number, settle};
+use crate::upgrades::job::{Counted, consent, number, settle};
 
 const KEYS: u64 = 12_000;
 const VALUE_BYTES: usize = 8 << 10;
@@ -161,7 +161,7 @@ fn after_copying(new: fn(&Pipeline), copies: &'static [&str], test: impl AsyncFn
     run_with(Settings { awaits_import: true, ..settings(2) }, new, async move |cluster| {
         let (tool, (origin, entries)) = (cluster.tool(), exported.take().unwrap());
         let fill = async |import: &Import| {
-            import.carry_on_from(&origin, true).await?;
+            import.carry_on_from(&origin, consent(true)).await?;
             entries.iter().try_for_each(|(state, entry)| import.load(state, postcard::from_bytes(entry)?))
         };
         let (mut shares, mut holds) = (Vec::new(), Vec::new());

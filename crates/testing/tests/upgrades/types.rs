@@ -13,7 +13,7 @@ use weir_engine::import::build_share;
 use weir_engine::stored::{Entry, Export, Origin};
 use weir_testing::{TestCluster, run, run_with};
 
-use crate::upgrades::job::{NUMBERS, expect_rounds, note, send_round, settle, version, with};
+use crate::upgrades::job::{NUMBERS, consent, expect_rounds, note, send_round, settle, version, with};
 
 /// Serde writes `Active` as 1, and reads 1 as `Closed`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -447,7 +447,7 @@ fn nor_does_it_import_that() {
             let (mut tool, (origin, entries)) = (cluster.tool(), exported.take().unwrap());
             tool.settings.program.digest = Some("new".into());
             let fill = async |import: &Import| {
-                import.carry_on_from(&origin, true).await?;
+                import.carry_on_from(&origin, consent(true)).await?;
                 entries.iter().try_for_each(|entry| import.load("keep/notes", postcard::from_bytes(entry)?))
             };
             let refusal = build_share(&tool, &Job::new(new), (0, 1), |_| (), fill).await.err();
@@ -518,12 +518,6 @@ fn a_type_that_has_never_kept_an_order_can_be_upgraded() {
     check_upgrade_goes_on(vouching::<Unordered>(), vouching::<Unordered>());
 }
 
-#[test]
-fn a_type_that_has_always_tidied_what_it_reads_can_be_upgraded() {
-    check_upgrade_goes_on(vouching::<Serial<true>>(), vouching::<Serial<true>>());
-    check_upgrade_goes_on(archiving::<Serial<true>>(), archiving::<Serial<true>>());
-}
-
 /// A name that loses one `acme/` each time that it is read.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
@@ -545,105 +539,6 @@ impl From<Peeled> for String {
     fn from(name: Peeled) -> String {
         name.0
     }
-}
-
-#[test]
-fn nor_does_one_that_is_never_done_with_tidying_stop_the_job() {
-    check_upgrade_goes_on(archiving::<Peeled>(), archiving::<Peeled>());
-    check_upgrade_goes_on(vouching::<Peeled>(), vouching::<Peeled>());
-}
-
-#[test]
-fn nor_its_import_by_another_program() {
-    fn check<Program: Fn(&Pipeline) + 'static>(job: fn() -> Program) {
-        let exported = Rc::new(RefCell::new(None));
-        let slot = exported.clone();
-        run(job(), async move |cluster| {
-            send_round(cluster).await;
-            cluster.commit().await;
-            cluster.take_savepoint("kept").await.unwrap();
-            slot.replace(Some(export_notes(cluster, Job::new(job()), Some("next")).await.unwrap()));
-        });
-        run_with(Settings { awaits_import: true, ..Settings::default() }, job(), async move |cluster| {
-            let (mut tool, (origin, entries)) = (cluster.tool(), exported.take().unwrap());
-            tool.settings.program.digest = Some("new".into());
-            let fill = async |import: &Import| {
-                import.carry_on_from(&origin, true).await?;
-                entries.iter().try_for_each(|entry| import.load("keep/notes", postcard::from_bytes(entry)?))
-            };
-            build_share(&tool, &Job::new(job()), (0, 1), |_| (), fill).await.unwrap();
-        });
-    }
-    check(vouching::<Peeled>);
-    check(archiving::<Peeled>);
-}
-
-#[test]
-fn one_that_stops_tidying_does_not_read_what_the_old_program_would_not_have() {
-    fn check(old: impl Fn(&Pipeline) + 'static, new: impl Fn(&Pipeline) + 'static) {
-        run(old, async move |cluster| {
-            send_round(cluster).await;
-            cluster.commit().await;
-            cluster.take_savepoint("kept").await.unwrap();
-            let refusal = export_notes(cluster, Job::new(new), Some("new")).await.err();
-            let refusal = format!("{:#}", refusal.expect("saved values were misread unnoticed"));
-            assert!(refusal.contains("has changed inside"), "{refusal}");
-        });
-    }
-    check(vouching::<Serial<true>>(), vouching::<Serial<false>>());
-    check(archiving::<Serial<true>>(), archiving::<Serial<false>>());
-    check(vouching::<Serial<true>>(), vouching::<String>());
-    check(archiving::<Serial<true>>(), archiving::<String>());
-    // Both change what they read, but not alike.
-    check(vouching::<Peeled>(), vouching::<Serial<true>>());
-    check(archiving::<Peeled>(), archiving::<Serial<true>>());
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Serials(Vec<Serial<true>>);
-
-impl HeapSize for Serials {
-    fn heap_bytes(&self) -> usize {
-        // So much that it spills at the first barrier.
-        self.0.len() << 21
-    }
-}
-
-/// Holds a serial for each count, until something is broadcast.
-struct Holding(Spilling<u64, Serials>);
-
-impl Operator for Holding {
-    type Key = u64;
-    type Input = i64;
-    type Output = i64;
-
-    fn process(&mut self, key: Current<u64>, _: &i64, _: &mut Output<Self>) -> Result<(), Interrupt> {
-        self.0.get_mut(key)?.0.push(Serial::default());
-        Ok(())
-    }
-}
-
-#[test]
-fn values_that_are_tidied_as_they_are_read_can_spill_and_be_revisited() {
-    let job = with(|pipeline, counts| {
-        let signals = weir::log::read(pipeline, "signals", |_| 0u64).key_by(|key| (key, ()));
-        let signals = signals.spilling_broadcast("released", |_: &mut Serials, ()| ());
-        counts.process("keep", |setup| {
-            let (held, signals) = (setup.spilling_state::<Serials>("notes"), setup.read_spilling(&signals));
-            let end = |key: Current<u64>, serials: Serials, _: &_, output: &mut Output<Holding>| {
-                output.emit(key, serials.0.len() as i64);
-                None
-            };
-            setup.revisit(&held, &signals, |_, _| true, end);
-            Holding(held)
-        })
-    });
-    run_with(Settings { memory_budget: 1 << 20, ..Settings::default() }, job, async |cluster| {
-        send_round(cluster).await;
-        cluster.commit().await;
-        cluster.send("signals", "0", "0").await;
-        expect_rounds(cluster, 1).await;
-    });
 }
 
 impl<const IS_SHORTENED: bool> Key for Serial<IS_SHORTENED> {
@@ -754,30 +649,77 @@ impl Default for Euros {
     }
 }
 
-/// It is saved as 29 cents and read as 0.29, which would be saved as 28.
-fn check_cut_once<Program: Fn(&Pipeline) + 'static>(job: fn() -> Program) {
-    run(job(), async move |cluster| {
-        send_round(cluster).await;
+/// The job must commit nothing that has such a value. The program `mended` then carries on, and loses no record.
+fn check_is_never_saved(job: impl Fn(&Pipeline) + 'static, name: &'static str, mended: impl Fn(&Pipeline) + 'static) {
+    run(job, async move |cluster| {
+        cluster.expect_failures();
         cluster.commit().await;
-        cluster.take_savepoint("kept").await.unwrap();
-        let (_, entries) = export_notes(cluster, Job::new(job()), None).await.unwrap();
-        let (_key, _slot, value): (&[u8], Option<u64>, &[u8]) = postcard::from_bytes(&entries[0]).unwrap();
-        // The lowest bit gives the number's length.
-        let cents = value[0] >> 1;
-        assert_eq!(cents, 29, "a value was cut twice, to {cents}");
+        send_round(cluster).await;
+        settle(cluster).await;
+        let recoveries = cluster.report().await.unwrap().recoveries;
+        let cause = recoveries.back().map_or("the job went on", |recovery| &recovery.cause);
+        assert!(cause.contains(name) && cause.contains("when they are made"), "{cause}");
+        cluster.upgrade(mended, &["keep/notes"]).await.unwrap();
+        expect_rounds(cluster, 1).await;
     });
 }
 
+/// It would be saved as 29 cents and read as 0.29, which would be saved as 28.
 #[test]
-fn a_type_that_loses_something_as_it_is_written_loses_it_only_once() {
-    check_cut_once(archiving::<Euros>);
-    check_upgrade_goes_on(archiving::<Euros>(), archiving::<Euros>());
-    check_upgrade_goes_on(vouching::<Euros>(), vouching::<Euros>());
+fn a_value_that_would_be_read_as_another_is_kept_out_of_every_checkpoint() {
+    check_is_never_saved(vouching::<Euros>(), "Euros", version(0));
+    check_is_never_saved(archiving::<Euros>(), "Euros", version(0));
 }
 
-// Expected to fail: known issue A38. A restored table holds what the type has read, and writes that anew.
 #[test]
-#[should_panic(expected = "a value was cut twice, to 28")]
-fn nor_does_it_lose_more_when_it_is_read_and_written_again() {
-    check_cut_once(vouching::<Euros>);
+fn so_is_one_that_would_be_tidied_once_or_at_each_reading() {
+    check_is_never_saved(vouching::<Serial<true>>(), "Serial", version(0));
+    check_is_never_saved(archiving::<Serial<true>>(), "Serial", version(0));
+    check_is_never_saved(vouching::<Peeled>(), "Peeled", version(0));
+    check_is_never_saved(archiving::<Peeled>(), "Peeled", version(0));
+}
+
+#[derive(Serialize, Deserialize)]
+struct Serials(Vec<Serial<true>>);
+
+impl Default for Serials {
+    fn default() -> Self {
+        Serials(vec![Serial::default()])
+    }
+}
+
+impl HeapSize for Serials {
+    fn heap_bytes(&self) -> usize {
+        0
+    }
+}
+
+struct Holding(Spilling<u64, Serials>);
+
+impl Operator for Holding {
+    type Key = u64;
+    type Input = i64;
+    type Output = i64;
+
+    fn process(&mut self, key: Current<u64>, &count: &i64, output: &mut Output<Self>) -> Result<(), Interrupt> {
+        self.0.get_mut(key)?;
+        output.emit(key, count);
+        Ok(())
+    }
+}
+
+#[test]
+fn so_is_one_in_a_table_that_spills() {
+    let job = with(|_, counts| counts.process("keep", |setup| Holding(setup.spilling_state("notes"))));
+    check_is_never_saved(job, "Serials", version(0));
+}
+
+/// Only the records that change workers would be tidied, and a crash changes which those are.
+#[test]
+fn so_is_such_a_record_on_its_way_to_another_worker() {
+    let job = with(|_, counts| {
+        let keyed = counts.into_stream().key_by_unordered(|counted| (0u64, (Serial::<true>::default(), counted)));
+        note::<u8, _>(keyed, "keep").into_stream().key_by_unordered(|(_, (_, counted))| counted)
+    });
+    check_is_never_saved(job, "Serial", version(0));
 }

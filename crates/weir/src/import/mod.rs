@@ -45,7 +45,7 @@ use weir_catalog::TokenRange;
 use weir_catalog::job::{DiscardParts, ImportProgress, JobRelease};
 pub use weir_catalog::job::{ImportPart, ImportPlan};
 use weir_engine::import::{BuiltShare, announce, build_share, join_parts, publish, shares_of, stage};
-pub use weir_engine::import::{Import, ImportedArchive, ImportedState};
+pub use weir_engine::import::{Consent, Import, ImportedArchive, ImportedState};
 use weir_engine::{Environment, Job, Pipeline};
 use weir_meta::Meta;
 use weir_runtime::Host;

@@ -51,6 +51,29 @@ fn a_savepoint_that_lacks_a_record_does_not_pass_for_complete() {
 }
 
 #[test]
+fn nor_does_it_start_a_cluster_that_will_never_get_that_record() {
+    let (old, new) = (cluster(1, 1, false), cluster(1, 1, true));
+    succeed(old.dir(), "savepoint take --dir . early");
+    load(old.dir(), RECORDS);
+    let said = succeed(old.dir(), "savepoint export --dir . early exported");
+    let import = format!("import --dir . --new-input --savepoint {}", old.dir().join("exported").display());
+    for advice in ["up to offset 0, and it ends at", "let the job catch up", "--allow-incomplete"] {
+        fail(new.dir(), &import, advice);
+    }
+    assert!(said.contains("It is not complete"), "{said}");
+
+    let (index, sound) = (old.dir().join("exported/savepoint.json"), old.dir().join("sound.json"));
+    fs::copy(&index, &sound).unwrap();
+    let mut edited: serde_json::Value = serde_json::from_slice(&fs::read(&index).unwrap()).unwrap();
+    edited["origin"]["incomplete"] = serde_json::json!({});
+    fs::write(&index, edited.to_string()).unwrap();
+    fail(new.dir(), &import, "is damaged, or was edited");
+    fs::copy(&sound, &index).unwrap();
+    assert!(new.status().awaits_import);
+    succeed(new.dir(), &format!("{import} --allow-incomplete"));
+}
+
+#[test]
 fn a_cluster_of_one_zone_gets_no_second_by_default() {
     let (folder, layout) = (tempfile::tempdir().unwrap(), Layout { machines: 3, ..Layout::default() });
     let spread = Spread { zones: Some(1.try_into().unwrap()), ..Spread::default() };
@@ -58,6 +81,13 @@ fn a_cluster_of_one_zone_gets_no_second_by_default() {
         LocalCluster::create_spread(WEIR, folder.path(), &layout, spread).unwrap().stopping_on_drop().unwrap();
     cluster.up().unwrap();
     fail(cluster.dir(), "add m4 --dir .", "say with --zone");
+    let ports = serde_json::json!({"kafka": 1, "ledger": 2, "console": 3, "internal": 4});
+    let machine =
+        serde_json::json!({"name": "m5", "host": "127.0.0.1", "roles": ["store"], "workers": 0, "ports": ports});
+    let client = weir_console::Client::new(cluster.config(), None).unwrap();
+    let outcome = client.post::<_, serde_json::Value>("/api/changes", &serde_json::json!({"add": machine}));
+    let refusal = format!("{:#}", outcome.expect_err("the API gave the machine a zone of its own"));
+    assert!(refusal.contains("All machines are in the zone `z1`"), "{refusal}");
     succeed(cluster.dir(), "add m4 --dir . --zone z1 --timeout 120s");
 }
 

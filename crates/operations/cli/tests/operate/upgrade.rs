@@ -309,7 +309,8 @@ fn a_savepoint_can_be_looked_into_and_starts_another_cluster() {
         cluster(Layout { settings: Settings { awaits_import: true, ..Settings::default() }, ..Layout::default() });
     let import = format!("import --dir . --savepoint {}", dir.join("exported").display());
     fail(new.dir(), &import, "say so with --new-input");
-    let import = format!("{import} --new-input");
+    fail(new.dir(), &format!("{import} --new-input"), "the export is not complete");
+    let import = format!("{import} --new-input --allow-incomplete");
     let spoil = |file: &str, change: &dyn Fn(Vec<u8>) -> Vec<u8>, complaint: &str| {
         let (path, sound) = (dir.join(file), fs::read(dir.join(file)).unwrap());
         fs::write(&path, change(sound.clone())).unwrap();

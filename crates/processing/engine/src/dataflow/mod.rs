@@ -55,6 +55,8 @@ pub(crate) struct Dataflow {
     pub outline: Outline,
     /// The columns of each destination that has any.
     pub tables: BTreeMap<String, String>,
+    /// The destinations with a key that an import would leave empty.
+    pub unrestated_tables: BTreeSet<String>,
     /// The declared versions of states.
     pub versions: BTreeMap<String, u32>,
     /// See [`Layout::upstream`].

@@ -2,19 +2,31 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
 
 use super::Import;
 use crate::stored::{Entry, Origin};
 use crate::time::Past;
 
+/// What an operator has said of an import, which Weir cannot see for itself. By default, nothing.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Consent {
+    /// A source that is not the savepoint's own will get no record that the savepoint has counted.
+    pub is_new_input: bool,
+    /// Whatever the old input has beyond the savepoint may be left behind.
+    pub allows_incomplete: bool,
+    /// Tables with a key may begin without their old rows.
+    pub allows_empty_tables: bool,
+}
+
 impl Import {
     /// Refuses an export that the job would misread, and decides where each source carries on.
     ///
     /// A source that is the very one which the savepoint has read carries on at the savepoint's offsets. Any other is
-    /// read from its beginning. That counts twice whatever it has in common with the old one, so it is refused unless
-    /// somebody has said that it `is_new_input`.
-    pub async fn carry_on_from(&self, origin: &Origin, is_new_input: bool) -> Result<()> {
+    /// read from its beginning. That counts twice whatever it has in common with the old one, and never counts what
+    /// the old one has beyond the savepoint. So each needs the operator's `consent`, as does a table that loses its rows.
+    pub async fn carry_on_from(&self, origin: &Origin, consent: Consent) -> Result<()> {
         let origin = &origin.apart_from(&self.context.environment.meta.cluster().log_id());
         let layout = self.dataflow.layout(&self.context.environment);
         let past = Past { clock: &origin.clock, former_sources: &origin.former_sources };
@@ -41,12 +53,23 @@ impl Import {
             } else {
                 start.former_sources.remove(name);
                 ensure!(
-                    is_new_input,
+                    consent.is_new_input,
                     "the source `{name}` is not the one that the savepoint has read, so the job would read it from its \
                      beginning. If it will get no record that the savepoint has counted, say so with --new-input"
                 );
+                if !consent.allows_incomplete {
+                    origin.check_complete(name)?;
+                }
             }
         }
+        let emptied = self.dataflow.unrestated_tables.iter().filter(|table| origin.layout.tables.contains_key(*table));
+        let emptied = Vec::from_iter(emptied.map(|table| format!("`{table}`"))).join(" and ");
+        ensure!(
+            emptied.is_empty() || consent.allows_empty_tables,
+            "{emptied} would begin empty, and lack every key that does not change again. Have the job call `restate` on \
+             the state that stands for those rows, or write them with `write_history_to` if none does. To leave them in \
+             the old cluster, say so with --allow-empty-tables"
+        );
         Ok(())
     }
 
@@ -62,6 +85,21 @@ impl Import {
 }
 
 impl Origin {
+    /// Refuses to leave the input of the source `name` behind, unless the savepoint is known to have counted all of it.
+    fn check_complete(&self, name: &str) -> Result<()> {
+        match self.incomplete.as_ref().map(|shortfalls| shortfalls.get(name)) {
+            Some(None) => Ok(()),
+            Some(Some(shortfall)) => bail!(
+                "the export is not complete, so acknowledged records could be left behind: {shortfall}. If they will be \
+                 sent again, or do not matter, say so with --allow-incomplete"
+            ),
+            None => bail!(
+                "an earlier release made this export, so it does not say whether it has counted all of `{name}`. If it \
+                 was made with --complete, add --allow-incomplete. If not, export it again"
+            ),
+        }
+    }
+
     /// A cluster that can still import has a new log, even if it was founded from the description of the one that took
     /// the savepoint, and so has its id. No offset of the savepoint points into that log.
     fn apart_from(&self, own_log: &str) -> Origin {

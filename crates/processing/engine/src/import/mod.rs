@@ -22,6 +22,7 @@ use weir_catalog::job::ImportPart;
 use weir_state::{ArchiveOptions, BulkWriter, Holds};
 use weir_store::AppenderOptions;
 
+pub use self::exported::Consent;
 pub(crate) use self::publishing::await_import;
 pub use self::publishing::{announce, join_parts, publish, stage};
 use crate::checkpoint::Manifest;

@@ -234,6 +234,11 @@ pub trait Destination<T>: 'static {
         None
     }
 
+    /// Whether a record replaces the one that has its key, so that the destination shows each key's latest.
+    fn has_key(&self) -> bool {
+        false
+    }
+
     /// Adds `records` to the open transaction.
     fn write(&mut self, records: &[T]) -> anyhow::Result<()>;
 }

@@ -165,7 +165,22 @@ impl<T: 'static> Stream<T> {
     }
 
     /// Writes each record to `destination`, where readers see it once its epoch commits.
-    pub fn write_to(self, mut destination: impl Destination<T>) {
+    ///
+    /// If that has a key, a savepoint starts another cluster only if an operator on the way here
+    /// [restates](super::State::restate) its state. Otherwise the rows of keys that do not change again would be missing.
+    pub fn write_to(self, destination: impl Destination<T>) {
+        let (pipeline, name, has_key) = (self.pipeline.clone(), destination.name(), destination.has_key());
+        self.write_history_to(destination);
+        let mut dataflow = pipeline.dataflow();
+        let upstream = dataflow.outline.chart.upstream(dataflow.outline.chart.newest());
+        if has_key && !dataflow.restatements.iter().any(|it| upstream.contains(&*it.operator)) {
+            dataflow.unrestated_tables.insert(name);
+        }
+    }
+
+    /// Like [`Stream::write_to`], for rows that no state stands for, such as those of windows that have closed. When the
+    /// job moves to another cluster, they stay in the old one.
+    pub fn write_history_to(self, mut destination: impl Destination<T>) {
         if let Some(columns) = destination.columns() {
             let (name, tables) = (destination.name(), &mut self.pipeline.dataflow().tables);
             let is_alike = *tables.entry(name.clone()).or_insert_with(|| columns.clone()) == columns;

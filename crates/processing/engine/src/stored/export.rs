@@ -3,9 +3,14 @@
 //! Saved state is ordered by tokens, which differ in every cluster. So it leaves as plain entries, and an import
 //! deals them out again.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use weir_catalog::job::Epoch;
+use weir_runtime::Host;
 
 use super::{Entry, Program, read_savepoint};
 use crate::checkpoint::{Fingerprints, FormerSources, Identities, Manifest};
@@ -13,8 +18,12 @@ use crate::layout::Layout;
 use crate::time::Position;
 use crate::{Environment, Job, Offsets};
 
+/// For how long a source may leave open where it ends. State can be exported while its input is down.
+const SOURCE_PATIENCE: Duration = Duration::from_secs(30);
+
 /// A savepoint that is being read whole.
 pub struct Export {
+    host: Host,
     program: Program,
     manifest: Manifest,
 }
@@ -31,6 +40,10 @@ pub struct Origin {
     pub(crate) former_sources: FormerSources,
     pub(crate) layout: Layout,
     pub(crate) clock: Position,
+    /// The [shortfalls](Export::shortfalls) at the end of the export. `None` if nobody looked, as before format 8.
+    // An export's checksum covers this as JSON.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub incomplete: Option<BTreeMap<String, String>>,
 }
 
 impl Export {
@@ -38,34 +51,46 @@ impl Export {
     pub async fn open(environment: &Environment, job: &Job, name: &str) -> Result<Export> {
         let (program, manifest) = (Program::new(environment, job)?, read_savepoint(environment, name).await?);
         manifest.layout.states.keys().try_for_each(|name| program.check_reads(&manifest, name))?;
-        Ok(Export { program, manifest })
+        Ok(Export { host: environment.host.clone(), program, manifest })
     }
 
     /// What an import must know beside the entries.
     pub fn origin(&self) -> Origin {
         let Manifest { epoch, offsets, fingerprints, identities, former_sources, layout, clock, .. } =
             self.manifest.clone();
-        Origin { epoch, offsets, fingerprints, identities, former_sources, layout, clock }
+        Origin { epoch, offsets, fingerprints, identities, former_sources, layout, clock, incomplete: None }
     }
 
     /// Fails unless it has counted every record that its sources have now.
     pub async fn check_complete(&self) -> Result<()> {
-        for (name, counted) in &self.manifest.offsets {
-            let unknown = || format!("cannot tell where the source `{name}` ends");
-            let source = self.program.dataflow.outline.sources.get(name).with_context(unknown)?;
-            let identity = source.identity().await.with_context(unknown)?;
-            self.manifest.check_source(name, identity.as_ref())?;
-            let mut counted = counted.clone();
-            counted.extend(source.surely_added(&counted).await.with_context(unknown)?);
-            let ends = source.ends(&counted).await.with_context(unknown)?;
-            for (partition, &offset) in &counted {
-                let end = *ends.get(partition).with_context(unknown)?;
-                ensure!(
-                    offset == end,
-                    "the savepoint has counted partition {partition} of `{name}` up to offset {offset}, and it ends at \
-                     {end}. Stop the producers, let the job catch up, and take another"
-                );
-            }
+        self.shortfalls().await.into_values().next().map_or(Ok(()), |shortfall| Err(anyhow::Error::msg(shortfall)))
+    }
+
+    /// The sources that have records which it has not counted, or that cannot tell. Each comes with the reason.
+    pub async fn shortfalls(&self) -> BTreeMap<String, String> {
+        let judged = self.manifest.offsets.iter().map(async |(name, counted)| {
+            let outcome = self.host.timeout(SOURCE_PATIENCE, self.check_end(name, counted)).await;
+            let outcome = outcome.with_context(|| format!("the source `{name}` does not say where it ends"));
+            outcome.flatten().err().map(|shortfall| (name.clone(), format!("{shortfall:#}")))
+        });
+        join_all(judged).await.into_iter().flatten().collect()
+    }
+
+    async fn check_end(&self, name: &str, counted: &BTreeMap<u32, i64>) -> Result<()> {
+        let unknown = || format!("cannot tell where the source `{name}` ends");
+        let source = self.program.dataflow.outline.sources.get(name).with_context(unknown)?;
+        let identity = source.identity().await.with_context(unknown)?;
+        self.manifest.check_source(name, identity.as_ref())?;
+        let mut counted = counted.clone();
+        counted.extend(source.surely_added(&counted).await.with_context(unknown)?);
+        let ends = source.ends(&counted).await.with_context(unknown)?;
+        for (partition, &offset) in &counted {
+            let end = *ends.get(partition).with_context(unknown)?;
+            ensure!(
+                offset == end,
+                "the savepoint has counted partition {partition} of `{name}` up to offset {offset}, and it ends at {end}. \
+                 Stop the producers, let the job catch up, and take another"
+            );
         }
         Ok(())
     }
