@@ -23,6 +23,12 @@ pub enum Command {
     Backend {
         #[arg(long)]
         threads: usize,
+        #[arg(long)]
+        memory_bytes: usize,
+        #[arg(long)]
+        disk_bytes: u64,
+        #[arg(long)]
+        folder: std::path::PathBuf,
     },
     #[command(hide = true)]
     Coordinator,
@@ -66,7 +72,9 @@ impl Command {
             Command::Store(place) => place.serve(Role::Store, store),
             Command::Log(place) => place.serve(Role::Log, log),
             Command::Ledger(place) => place.serve(Role::Ledger, ledger),
-            Command::Backend { threads } => Ok(weir_sql::run_backend(threads)?),
+            Command::Backend { threads, memory_bytes, disk_bytes, folder } => {
+                Ok(weir_sql::run_backend(weir_sql::Limits { threads, memory_bytes, disk_bytes, folder })?)
+            }
             Command::Coordinator | Command::Worker => billing(),
             Command::Ask { question } => {
                 let question: weir::ask::Question = serde_json::from_str(&question)?;

@@ -8,6 +8,7 @@ mod aggregate;
 mod binder;
 mod call;
 mod error;
+mod execution;
 mod float;
 mod integer;
 mod kernel;
@@ -26,6 +27,7 @@ mod types;
 
 pub use self::binder::{Bound, Catalog, CatalogTable, Context, bind, own_name, split_array};
 pub use self::error::{Result, SqlError, SqlState};
+pub use self::execution::{Limits, MOST_KEYS, Part, Room, Source, scan};
 pub use self::kernel::{Argument, Input, IntoKernel, Kernel, MAX_TEXT_BYTES, Output};
 pub use self::numeric::Numeric;
 pub use self::optimizer::{prepare, session};

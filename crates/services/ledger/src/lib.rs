@@ -20,7 +20,7 @@ mod write;
 pub use column::{Batch, Column, Strings, Value, Values};
 pub use error::{ReadError, RowError};
 pub use maintenance::{Offload, Settings, maintain};
-pub use read::{Decoder, EpochFilter, Piece, Reader, Relation, Scan, Snapshot};
+pub use read::{Decoder, EpochFilter, Piece, Reader, Relation, Scan, Slices, Snapshot};
 pub use weir_catalog::job::{Epoch, Generation};
 pub use weir_catalog::ledger::{
     ColumnSchema, ColumnType, EpochDescription, Offset, Progress, Refusal, Retention, TableSchema, TransactionId,

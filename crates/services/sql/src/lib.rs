@@ -33,6 +33,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use weir_dialect::Limits;
 use weir_ledger::{Offload, Reader};
 use weir_meta::Meta;
 use weir_runtime::Host;
@@ -62,7 +63,7 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// Further clients are refused, unless the cluster is secured and their user has only a few.
     pub max_connections: usize,
-    /// A program that calls [`run_backend`] when it is started with `backend --threads N`.
+    /// A program that calls [`run_backend`] when it is started with `backend`, and an option for each of the [`Limits`].
     pub backend_program: PathBuf,
     /// How many threads one query may use.
     pub query_threads: usize,
@@ -70,6 +71,10 @@ pub struct Settings {
     pub memory_bytes: usize,
     /// The part of that which one query may take.
     pub memory_bytes_per_query: usize,
+    /// The most that one query's temporary files may hold. It never gets more than a quarter of the free space.
+    pub disk_bytes_per_query: u64,
+    /// A folder on the disk that takes those files.
+    pub folder: PathBuf,
     /// The CPU time in which a statement must be parsed and planned.
     pub planning_limit: Duration,
     /// A statement or transaction keeps its epoch's files from being deleted. Its client is disconnected after this long.
@@ -87,6 +92,8 @@ impl Settings {
             query_threads: std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8),
             memory_bytes: 2 << 30,
             memory_bytes_per_query: 1 << 30,
+            disk_bytes_per_query: u64::MAX,
+            folder: ".".into(),
             planning_limit: Duration::from_secs(5),
             hold_limit: Duration::from_secs(3600),
         }

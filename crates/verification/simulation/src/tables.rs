@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_ledger::{Epoch, EpochFilter, ReadError, Scan, Snapshot, Value};
+use weir_ledger::{Epoch, EpochFilter, ReadError, Scan, Slices, Snapshot, Value};
 use weir_oracle::{BillRow, HeldRow, IntervalRow, Money, Position, RejectRow, Rows, Topic};
 
 use crate::upgrades::TOPICS;
@@ -103,8 +103,8 @@ async fn scan<T: Ord>(
     convert: impl Fn(&Row) -> T,
 ) -> Result<Vec<T>, ReadError> {
     let names: Vec<&str> = snapshot.relation(relation)?.columns.iter().map(|column| column.name.as_str()).collect();
-    let pieces = 1 + snapshot.version() as usize % 3;
-    let rows = snapshot.rows(&Scan { epochs, pieces, ..Scan::of(relation) }).await?;
+    let slices = Slices::all(1 + (snapshot.version() % 3) as u32);
+    let rows = snapshot.rows(&Scan { epochs, slices, ..Scan::of(relation) }).await?;
     let mut rows: Vec<T> = rows.iter().map(|values| convert(&Row { names: &names, values })).collect();
     rows.sort_unstable();
     Ok(rows)

@@ -120,7 +120,7 @@ fn a_greedy_query_fails_alone_and_commits_go_on() {
     let mut fixture = Fixture::small();
     let (mut greedy, mut modest) = (fixture.client(), fixture.client());
     for sql in [
-        "SELECT * FROM range(9000000000) ORDER BY value % 7",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY value % 7) FROM range(9000000000)",
         "SELECT count(DISTINCT value * 7919 % 9000000001) FROM range(9000000000)",
     ] {
         greedy.send('Q', format!("{sql}\0").as_bytes());

@@ -1,5 +1,6 @@
 //! A cluster without a job, into which the test writes the billing job's tables.
 
+use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use weir_cluster::{Layout, LocalCluster, Role, Settings};
@@ -78,6 +79,31 @@ impl Fixture {
 
     pub fn client(&self) -> Client {
         Client::connect(&self.address(0))
+    }
+
+    /// Runs one more node in this process, and gives its address. It stops when the second value is dropped.
+    pub fn another_node(
+        &self,
+        adjust: impl FnOnce(weir_sql::Settings) -> weir_sql::Settings,
+    ) -> (String, tokio::sync::oneshot::Sender<()>) {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let (stop, stopped) = tokio::sync::oneshot::channel();
+        let (config, folder) = (self.cluster.config().clone(), self.cluster.dir().to_owned());
+        let backend_program = env!("CARGO_BIN_EXE_weir").into();
+        let settings = adjust(weir_sql::Settings { backend_program, ..weir_sql::Settings::new(address) });
+        std::thread::spawn(move || {
+            weir_runtime::real::run(&folder, async |host| {
+                let meta = Meta::join(&host, Identity::tool(config.id, config.addresses(Role::Meta))).await;
+                let serving = weir_sql::serve(host.clone(), meta.clone(), Store::new(host, meta), settings);
+                tokio::select! { outcome = serving => drop(outcome.unwrap()), _ = stopped => {} }
+            });
+        });
+        let started = Instant::now();
+        while TcpStream::connect(address).is_err() {
+            assert!(started.elapsed() < Duration::from_secs(60), "the node does not listen");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        (address.to_string(), stop)
     }
 
     /// The id of the process that [`Fixture::client`] talks to.

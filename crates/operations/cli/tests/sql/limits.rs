@@ -1,13 +1,11 @@
 //! Whatever a statement or a message costs, the node and its other clients do not pay for it.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, getpriority_process, kill_process};
 use weir_cluster::Role;
-use weir_meta::{Identity, Meta};
-use weir_store::Store;
 
 use super::client::Client;
 use super::fixture::Fixture;
@@ -132,43 +130,20 @@ fn text_that_is_not_utf8_is_refused_and_never_repaired() {
 #[test]
 fn no_client_holds_an_epoch_for_ever_by_keeping_busy() {
     let fixture = Fixture::small();
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let (_stop, stopped) = tokio::sync::oneshot::channel();
-    serve_with_short_hold_limit(&fixture, address, stopped);
+    let (address, _node) =
+        fixture.another_node(|settings| weir_sql::Settings { hold_limit: Duration::from_secs(1), ..settings });
 
-    let mut idle = Client::connect(&address.to_string());
-    let mut talker = Client::connect(&address.to_string());
+    let mut idle = Client::connect(&address);
+    let mut talker = Client::connect(&address);
     let started = Instant::now();
     let mut answer = talker.query("BEGIN; SELECT 1");
     while !answer.closed {
         assert!(started.elapsed() < Duration::from_secs(30), "the transaction is still open");
         answer = talker.query("SELECT 1");
     }
-    let mut computer = Client::connect(&address.to_string());
+    let mut computer = Client::connect(&address);
     assert_eq!(computer.query("SELECT max(value) FROM generate_series(1, 9000000000000) value").state(), "25P04");
     assert_eq!(idle.row("SHOW timezone"), "UTC", "it held nothing");
-}
-
-/// Runs one more node in this process, until the sender of `stopped` is dropped.
-fn serve_with_short_hold_limit(fixture: &Fixture, address: SocketAddr, stopped: tokio::sync::oneshot::Receiver<()>) {
-    let (config, folder) = (fixture.cluster.config().clone(), fixture.cluster.dir().to_owned());
-    let settings = weir_sql::Settings {
-        hold_limit: Duration::from_secs(1),
-        backend_program: env!("CARGO_BIN_EXE_weir").into(),
-        ..weir_sql::Settings::new(address)
-    };
-    std::thread::spawn(move || {
-        weir_runtime::real::run(&folder, async |host| {
-            let meta = Meta::join(&host, Identity::tool(config.id, config.addresses(Role::Meta))).await;
-            let serving = weir_sql::serve(host.clone(), meta.clone(), Store::new(host, meta), settings);
-            tokio::select! { outcome = serving => drop(outcome.unwrap()), _ = stopped => {} }
-        });
-    });
-    let started = Instant::now();
-    while TcpStream::connect(address).is_err() {
-        assert!(started.elapsed() < Duration::from_secs(60), "the node does not listen");
-        std::thread::sleep(Duration::from_millis(20));
-    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod drivers;
 mod epochs;
 mod exactness;
 mod fixture;
+mod large;
 mod limits;
 mod sessions;
 mod transactions;

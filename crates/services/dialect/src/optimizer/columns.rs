@@ -7,8 +7,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, Result};
-use datafusion::logical_expr::logical_plan::{Aggregate, Projection, Union, Window};
+use datafusion::common::{Column, JoinType, Result};
+use datafusion::logical_expr::logical_plan::{Aggregate, Join, Projection, Union, Window};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableScanBuilder};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 
@@ -87,7 +87,26 @@ fn pruned(plan: LogicalPlan, wanted: &Columns) -> Result<LogicalPlan> {
         }
         _ => plan.map_children(whole)?.data,
     };
-    Ok(plan.map_subqueries(whole)?.data)
+    Ok(without_unused_total(plan).map_subqueries(whole)?.data)
+}
+
+/// A total that nothing reads is one row without columns, and pairing other rows with that changes nothing.
+fn without_unused_total(plan: LogicalPlan) -> LogicalPlan {
+    fn is_one_bare_row(plan: &LogicalPlan) -> bool {
+        match plan {
+            LogicalPlan::Projection(node) => node.expr.is_empty() && is_one_bare_row(&node.input),
+            LogicalPlan::EmptyRelation(node) => node.produce_one_row && node.schema.fields().is_empty(),
+            _ => false,
+        }
+    }
+    match plan {
+        LogicalPlan::Join(Join { left, right, join_type: JoinType::Inner, filter: None, on, .. })
+            if on.is_empty() && is_one_bare_row(&right) =>
+        {
+            Arc::unwrap_or_clone(left)
+        }
+        other => other,
+    }
 }
 
 fn read_by(expressions: &[Expr]) -> impl Iterator<Item = Column> {

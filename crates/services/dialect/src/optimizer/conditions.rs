@@ -1,4 +1,4 @@
-//! Moves each condition as near to the scans as it can go, and never changes it.
+//! Moves each condition as near to the scans as it can go, and never changes which rows meet it.
 //!
 //! DataFusion's rule for this also simplifies and infers conditions, wrongly: it drops `1 < x` beside `x >= 1`, and moves
 //! `HAVING false` below a total, which has a row even so. This one is short because a column has one name throughout a
@@ -16,6 +16,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use super::has_call;
+use super::padding::{narrowest_kind, padded_count, without_unknown};
 
 #[derive(Debug)]
 pub(super) struct PushConditions;
@@ -33,7 +34,7 @@ impl OptimizerRule for PushConditions {
     fn rewrite(&self, mut plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         let mut conditions = Vec::new();
         while let LogicalPlan::Filter(filter) = plan {
-            conditions.splice(0..0, split_conjunction_owned(filter.predicate));
+            conditions.splice(0..0, split_conjunction_owned(filter.predicate).into_iter().map(without_unknown));
             plan = Arc::unwrap_or_clone(filter.input);
         }
         let mut drawn: Vec<_> = conditions.extract_if(.., |condition| condition.is_volatile()).collect();
@@ -49,7 +50,8 @@ fn push(conditions: &mut Vec<Expr>, plan: &mut LogicalPlan) -> Result<()> {
         LogicalPlan::Projection(projection) => {
             let sources = projection.expr.iter().map(|value| value.clone().unalias());
             let pairs = projection.schema.columns().into_iter().zip(sources);
-            let sources: HashMap<_, _> = pairs.filter(|(_, source)| source.try_as_col().is_some()).collect();
+            let is_plain = |source: &Expr| source.try_as_col().or(padded_count(source)).is_some();
+            let sources: HashMap<_, _> = pairs.filter(|(_, source)| is_plain(source)).collect();
             let moved = take_reading(conditions, |column| sources.contains_key(column));
             add_filter(&mut projection.input, moved.into_iter().map(|it| renamed(it, &sources)).collect())
         }
@@ -73,6 +75,7 @@ fn push(conditions: &mut Vec<Expr>, plan: &mut LogicalPlan) -> Result<()> {
 }
 
 fn push_into_join(conditions: &mut Vec<Expr>, join: &mut Join) -> Result<()> {
+    join.join_type = narrowest_kind(join, conditions);
     let mut on = join.filter.take().map(split_conjunction_owned).unwrap_or_default();
     let in_left = |column: &Column| join.left.schema().has_column(column);
     let in_right = |column: &Column| join.right.schema().has_column(column);

@@ -5,7 +5,9 @@
 
 mod columns;
 mod conditions;
+mod keys;
 mod opaque;
+mod padding;
 mod subqueries;
 
 use std::sync::Arc;
@@ -25,7 +27,6 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFinalAggregate;
 use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
 use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
-use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::output_requirements::OutputRequirements;
 use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
 use datafusion::physical_plan::ExecutionPlan;
@@ -34,13 +35,18 @@ use datafusion::prelude::SessionConfig;
 
 use self::columns::PruneColumns;
 use self::conditions::PushConditions;
+use self::keys::{DivideByKeys, SortOnDisk};
 use self::opaque::HideFacts;
 pub use self::subqueries::prepare;
 use crate::call::guard_long_constants;
+use crate::execution::Room;
 
-/// A session that runs the plans of [`bind`](crate::bind) as they are meant.
-pub fn session(mut config: SessionConfig) -> SessionStateBuilder {
+/// A session that runs the plans of [`bind`](crate::bind) as they are meant, within `room`.
+pub fn session(config: SessionConfig, room: Arc<Room>) -> SessionStateBuilder {
+    let mut config = config.with_target_partitions(room.threads()).with_extension(room.clone());
     let options = config.options_mut();
+    // Scans come in as many partitions as they are worth, and a partition may be a slice, which must stay whole.
+    options.optimizer.enable_round_robin_repartition = false;
     options.optimizer.max_passes = 1;
     // The plan and its operators may differ on whether a column can be NULL.
     options.execution.skip_physical_aggregate_schema_check = true;
@@ -49,7 +55,7 @@ pub fn session(mut config: SessionConfig) -> SessionStateBuilder {
         .with_config(config)
         .with_analyzer_rules(Vec::new())
         .with_optimizer_rules(logical_rules())
-        .with_physical_optimizer_rules(physical_rules())
+        .with_physical_optimizer_rules(physical_rules(&room))
 }
 
 fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
@@ -68,10 +74,10 @@ fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 
 /// Without the shortcuts: one answers `count(DISTINCT x)` of no rows from an estimate, another drops a `LIMIT` by
 /// one, and a third takes memory for as many rows as a `LIMIT` allows.
-fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+fn physical_rules(room: &Arc<Room>) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     vec![
         Arc::new(OutputRequirements::new_add_mode()),
-        Arc::new(JoinSelection::new()),
+        Arc::new(DivideByKeys(room.clone())),
         Arc::new(HideFacts),
         Arc::new(EnsureRequirements::new()),
         Arc::new(CombinePartialFinalAggregate::new()),
@@ -79,6 +85,7 @@ fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
         Arc::new(PassRowsAtOnce),
         Arc::new(EnsureCooperative::new()),
         Arc::new(SanityCheckPlan::new()),
+        Arc::new(SortOnDisk(room.clone())),
     ]
 }
 

@@ -8,4 +8,5 @@ mod grammar;
 mod keys;
 mod pair;
 mod queries;
+mod sliced;
 mod values;

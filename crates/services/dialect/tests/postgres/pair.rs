@@ -10,15 +10,17 @@ use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use datafusion::datasource::MemTable;
 use datafusion::execution::SessionState;
-use datafusion::physical_plan::collect;
+use datafusion::physical_plan::{collect, displayable};
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::Statement;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::runtime::Runtime;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
-use weir_dialect::{Bound, Context, Result, SqlError, SqlState, TimestampTz, Type};
+use weir_dialect::{Bound, Context, Limits, Result, Room, SqlError, SqlState, TimestampTz, Type};
 use weir_servers::postgres::Server;
+
+use crate::sliced::Sliced;
 
 /// `OutputRequirements` runs twice.
 const NEEDED_RULES: [&str; 7] = [
@@ -37,7 +39,11 @@ pub struct Pair {
     session: SessionState,
     /// With only those of the optimizer's rules that a plan cannot run without.
     bare_session: SessionState,
+    /// With so little memory that a few rows go to disk.
+    cramped_session: SessionState,
+    pub cramped_room: Arc<Room>,
     tables: MemorySchemaProvider,
+    sliced_tables: MemorySchemaProvider,
     _server: Server,
 }
 
@@ -68,23 +74,35 @@ impl Pair {
         let (client, connection) = runtime.block_on(tokio_postgres::connect(&address, NoTls)).unwrap();
         runtime.spawn(connection);
         // Small batches on several partitions, so that small tables take the paths of large ones.
-        let config =
-            SessionConfig::new().with_target_partitions(3).with_batch_size(4).with_round_robin_repartition(false);
-        // Joins and partial groups, too, change their method above a size.
-        let config = config
-            .set_usize("datafusion.optimizer.hash_join_single_partition_threshold", 300)
-            .set_usize("datafusion.optimizer.hash_join_single_partition_threshold_rows", 3)
-            .set_usize("datafusion.execution.skip_partial_aggregation_probe_rows_threshold", 3);
-        let session = weir_dialect::session(config.clone()).build();
+        let config = SessionConfig::new().with_batch_size(4);
+        // Partial groups, too, change their method above a size.
+        let config = config.set_usize("datafusion.execution.skip_partial_aggregation_probe_rows_threshold", 3);
+        let room = |memory_bytes| {
+            Room::new(Limits { threads: 3, memory_bytes, disk_bytes: u64::MAX, folder: std::env::temp_dir() })
+        };
+        let session = weir_dialect::session(config.clone(), room(1 << 30)).build();
+        let cramped_room = room(1536);
+        let cramped_session = weir_dialect::session(config.clone(), cramped_room.clone()).build();
         let logical = session.optimizers().iter().filter(|rule| NEEDED_RULES.contains(&rule.name()));
         let physical = session.physical_optimizers().iter().filter(|rule| NEEDED_RULES.contains(&rule.name()));
         // Otherwise a rule would have to choose each join's method.
-        let bare_session = weir_dialect::session(config.with_repartition_joins(false))
+        let bare_session = weir_dialect::session(config.with_repartition_joins(false), room(1 << 30))
             .with_optimizer_rules(logical.cloned().collect())
             .with_physical_optimizer_rules(physical.cloned().collect())
             .build();
         assert_eq!(bare_session.optimizers().len() + bare_session.physical_optimizers().len(), NEEDED_RULES.len());
-        Pair { runtime, client, session, bare_session, tables: MemorySchemaProvider::new(), _server: server }
+        let (tables, sliced_tables) = Default::default();
+        Pair {
+            runtime,
+            client,
+            session,
+            bare_session,
+            cramped_session,
+            cramped_room,
+            tables,
+            sliced_tables,
+            _server: server,
+        }
     }
 
     /// Makes a table of the rows of `query` in both. Weir reads it in two partitions.
@@ -97,6 +115,8 @@ impl Pair {
     pub fn add_rows(&self, name: &str, query: &str, batch: RecordBatch) {
         let create = format!("DROP TABLE IF EXISTS {name}; CREATE TABLE {name} AS {query}");
         self.runtime.block_on(self.client.batch_execute(&create)).unwrap();
+        self.sliced_tables.deregister_table(name).unwrap();
+        self.sliced_tables.register_table(name.into(), Arc::new(Sliced::new(batch.clone(), "k"))).unwrap();
         let half = batch.num_rows() / 2;
         let halves = vec![vec![batch.slice(0, half)], vec![batch.slice(half, batch.num_rows() - half)]];
         self.tables.deregister_table(name).unwrap();
@@ -105,15 +125,27 @@ impl Pair {
 
     /// The order of the rows counts if `sql` ends with `-- ordered`. Floats may differ in their last digits if it has `/* inexact */`.
     pub fn compare(&self, sql: &str) -> Verdict {
-        self.compare_in(sql, &self.session)
+        self.compare_in(sql, &self.session, &self.tables)
     }
 
     pub fn compare_without_optional_rules(&self, sql: &str) -> Verdict {
-        self.compare_in(sql, &self.bare_session)
+        self.compare_in(sql, &self.bare_session, &self.tables)
     }
 
-    fn compare_in(&self, sql: &str, session: &SessionState) -> Verdict {
-        let ours = catch_unwind(AssertUnwindSafe(|| self.ours(sql, session)))
+    /// The tables can be read in slices by `k`, and looked up by it, as the ledger's can by their keys.
+    pub fn compare_sliced(&self, sql: &str, is_cramped: bool) -> Verdict {
+        self.compare_in(sql, if is_cramped { &self.cramped_session } else { &self.session }, &self.sliced_tables)
+    }
+
+    /// The operators that would run it in the cramped session.
+    pub fn explain_sliced(&self, sql: &str) -> String {
+        let (plan, session) = (bind(sql, &self.sliced_tables).unwrap().plan, &self.cramped_session);
+        let plan = self.runtime.block_on(weir_dialect::prepare(plan, session, &session.task_ctx())).unwrap();
+        displayable(&*plan).indent(false).to_string()
+    }
+
+    fn compare_in(&self, sql: &str, session: &SessionState, tables: &MemorySchemaProvider) -> Verdict {
+        let ours = catch_unwind(AssertUnwindSafe(|| self.ours(sql, session, tables)))
             .unwrap_or_else(|_| Err(SqlState::INTERNAL.error("a panic")));
         match (ours, self.theirs(sql)) {
             (Err(error), _) if error.state == SqlState::INTERNAL => Verdict::Wrong(error.message),
@@ -126,13 +158,7 @@ impl Pair {
     }
 
     pub fn bind(&self, sql: &str) -> Result<Bound> {
-        let [Statement::Query(query)] = &weir_dialect::parse(sql)?[..] else {
-            return Err(SqlState::NOT_SUPPORTED.error("not a query"));
-        };
-        weir_dialect::bind(
-            query,
-            &Context { tables: &self.tables, catalog: None, now: TimestampTz(0), facts: &[], lacks_parameters: false },
-        )
+        bind(sql, &self.tables)
     }
 
     fn run(&self, bound: Bound, session: &SessionState) -> Result<RecordBatch> {
@@ -144,8 +170,8 @@ impl Pair {
         Ok(concat_batches(&Schema::new(fields).into(), &batches)?)
     }
 
-    fn ours(&self, sql: &str, session: &SessionState) -> Result<Answer> {
-        let batch = self.run(self.bind(sql)?, session)?;
+    fn ours(&self, sql: &str, session: &SessionState, tables: &MemorySchemaProvider) -> Result<Answer> {
+        let batch = self.run(bind(sql, tables)?, session)?;
         let texts = batch.columns().iter().map(weir_dialect::to_text).collect::<Result<Vec<_>>>()?;
         let texts: Vec<Vec<_>> = texts.iter().map(|column| column.as_string::<i32>().iter().collect()).collect();
         let column =
@@ -173,6 +199,16 @@ impl Pair {
         });
         Ok(Answer { columns: columns.collect(), rows: rows.collect() })
     }
+}
+
+fn bind(sql: &str, tables: &MemorySchemaProvider) -> Result<Bound> {
+    let [Statement::Query(query)] = &weir_dialect::parse(sql)?[..] else {
+        return Err(SqlState::NOT_SUPPORTED.error("not a query"));
+    };
+    weir_dialect::bind(
+        query,
+        &Context { tables, catalog: None, now: TimestampTz(0), facts: &[], lacks_parameters: false },
+    )
 }
 
 fn is_refusal(error: &SqlError) -> bool {

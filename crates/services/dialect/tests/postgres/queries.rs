@@ -83,7 +83,7 @@ fn compare_drawn(pair: &Pair, grammar: &'static str, count: usize, most_depth: u
     judge_drawn(grammar, count, most_depth, |sql| pair.compare(sql));
 }
 
-fn judge_drawn(grammar: &'static str, count: usize, most_depth: usize, compare: impl Fn(&str) -> Verdict) {
+pub fn judge_drawn(grammar: &'static str, count: usize, most_depth: usize, compare: impl Fn(&str) -> Verdict) {
     let (grammar, mut random, mut tally) = (Grammar::parse(grammar), random(), Tally::default());
     for round in 0..rounds(count) {
         let sql = grammar.expand("query", most_depth - round % 3, &mut random);

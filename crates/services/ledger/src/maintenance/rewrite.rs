@@ -13,7 +13,7 @@ use super::policy::Work;
 use crate::column::Batch;
 use crate::error::ReadError;
 use crate::file::{FileSink, stored_columns};
-use crate::read::{ALL_TOKENS, Piece, Selection, Snapshot, Stream, plan_piece, record_columns};
+use crate::read::{Piece, Selection, Slices, Snapshot, Stream, plan_piece, record_columns};
 
 /// A run with more files than this lists them in indexes, to keep the catalog small.
 const MOST_UNINDEXED_FILES: usize = 2;
@@ -38,14 +38,14 @@ impl Maintainer {
             tokenizer: self.meta.tokenizer(),
             columns: (0..stored_columns(&table.schema).count()).collect(),
             epochs: None,
-            key: None,
+            keys: None,
             // A delete must stay for as long as an older run may have its key.
             hides_deleted: inputs[0].id == table.current[0].id || planted("ledger-forgets-deletes"),
         };
         let stream = Stream { files: snapshot.files(&inputs, |_| true).await?.concat(), merges: true };
         let appender = self.appender(&work.claim.table);
         let mut sink = FileSink::new(&appender);
-        self.rewrite(snapshot, plan_piece(Arc::new(selection), &[stream], ALL_TOKENS), &table.schema, &mut sink)
+        self.rewrite(snapshot, plan_piece(selection, &[stream], None, &Slices::all(1)), &table.schema, &mut sink)
             .await?;
 
         let mut files = sink.finish().await;

@@ -25,7 +25,6 @@ use crate::order::{latest_in_order, rank, tokens};
 #[derive(Serialize, Deserialize)]
 pub struct Decoder {
     selection: Arc<Selection>,
-    tokens: Bounds<u32>,
     steps: VecDeque<Step>,
     #[serde(skip)]
     sources: Vec<Source>,
@@ -47,8 +46,13 @@ struct Source {
 }
 
 impl Decoder {
-    pub(super) fn new(selection: Arc<Selection>, tokens: Bounds<u32>, steps: VecDeque<Step>) -> Self {
-        Self { selection, tokens, steps, sources: Vec::new(), thinned_bytes: 0 }
+    pub(super) fn new(selection: Arc<Selection>, steps: VecDeque<Step>) -> Self {
+        Self { selection, steps, sources: Vec::new(), thinned_bytes: 0 }
+    }
+
+    /// The slice that the rows of the next read belong to.
+    pub fn next_slice(&self) -> Option<u32> {
+        self.steps.front().map(|step| step.slice)
     }
 
     /// Takes the result of the next read, and gives the rows that are now known. There may be none.
@@ -59,7 +63,7 @@ impl Decoder {
         let step = self.steps.pop_front().expect("every read was decoded already");
         assert_eq!(files.len(), step.files.len(), "reads must be decoded in order");
         for ((recency, file), bytes) in step.files.iter().zip(files) {
-            let source = self.open(*recency, file, bytes, step.merges)?;
+            let source = self.open(*recency, file, bytes, &step)?;
             self.sources.extend(source.share(step.pass, &self.selection)?);
         }
         if let Some(file) = step.recorded.map(OpenFile::of_columns) {
@@ -71,7 +75,7 @@ impl Decoder {
                 let ranges = self.advance(step.next_start)?;
                 self.pick_latest(&ranges)?
             }
-            false => pick_all(&self.advance(None)?),
+            false => pick_all(&self.advance(step.next_start)?),
         };
         self.filter(&mut picks)?;
         let batch = self.gather(&picks)?;
@@ -105,15 +109,22 @@ impl Decoder {
         self.steps.len() == 1 || self.steps.front().is_some_and(|step| step.merges && step.next_start.is_none())
     }
 
-    fn open(&self, recency: usize, entry: &File, bytes: Bytes, merges: bool) -> Result<Source, ReadError> {
-        let Selection { schema, tokenizer, .. } = &*self.selection;
+    fn open(&self, recency: usize, entry: &File, bytes: Bytes, step: &Step) -> Result<Source, ReadError> {
+        let Selection { schema, tokenizer, keys, .. } = &*self.selection;
         let (mut file, bytes) = (OpenFile::new(schema, entry, bytes)?, entry.span.length + entry.string_bytes);
-        if !merges && self.tokens.contains(entry.tokens) {
+        let is_whole =
+            step.tokens.contains(entry.tokens) && step.next_start.is_none_or(|next| entry.tokens.last < next.0);
+        if !step.merges && keys.is_none() && is_whole {
             return Ok(Source { recency, remaining: 0..file.rows(), file, tokens: Vec::new(), bytes });
         }
+        let (first, last) = (entry.tokens.first.max(step.tokens.first), entry.tokens.last.min(step.tokens.last));
+        let wanted = match self.selection.keys_in(Bounds { first, last }) {
+            Some(keys @ [(first, _), ..]) => Bounds { first: *first, last: keys[keys.len() - 1].0 },
+            _ => step.tokens,
+        };
         let tokens = tokens(file.load(schema, 0)?, tokenizer);
-        let start = tokens.partition_point(|&token| token < self.tokens.first);
-        let end = tokens.partition_point(|&token| token <= self.tokens.last);
+        let start = tokens.partition_point(|&token| token < wanted.first);
+        let end = tokens.partition_point(|&token| token <= wanted.last);
         Ok(Source { recency, file, tokens, remaining: start..end, bytes })
     }
 
@@ -121,6 +132,7 @@ impl Decoder {
     fn advance(&mut self, next_start: Option<(u32, u64)>) -> Result<Vec<Range<usize>>, ReadError> {
         let advance = |source: &mut Source| {
             let Range { start, end } = source.remaining;
+            let next_start = next_start.filter(|_| !source.tokens.is_empty());
             source.remaining.start = next_start.map_or(Ok(end), |next| source.find(next, &self.selection))?;
             Ok(start..source.remaining.start)
         };
@@ -149,8 +161,12 @@ impl Decoder {
 
     fn filter(&mut self, picks: &mut Vec<Pick>) -> Result<(), ReadError> {
         let selection = Arc::clone(&self.selection);
-        if let Some(key) = &selection.key {
-            self.retain(picks, 0, |column, row| column.value(row) == *key)?;
+        if selection.keys.is_some() {
+            picks.retain(|pick| {
+                let (source, row) = (&self.sources[pick.source as usize], pick.row as usize);
+                let key = || source.file.loaded(0).expect("its tokens come from it").value(row);
+                selection.keys_in(Bounds::only(source.tokens[row])).into_iter().flatten().any(|(_, it)| *it == key())
+            });
         }
         if let Some(epochs) = selection.epochs {
             let is_wanted = |column: &Column, row: usize| {

@@ -9,8 +9,8 @@ mod snapshot;
 mod view;
 
 pub use decoder::Decoder;
-pub use plan::Piece;
-pub(crate) use plan::{ALL_TOKENS, Selection, Stream, plan_piece};
+pub use plan::{Piece, Slices};
+pub(crate) use plan::{Selection, Stream, plan_piece};
 pub use reader::Reader;
 pub use relation::Relation;
 pub use snapshot::{EpochFilter, Scan, Snapshot};

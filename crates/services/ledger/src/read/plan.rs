@@ -1,10 +1,11 @@
-//! Cutting a scan into pieces, and a piece into steps of bounded size.
+//! Cutting a scan into slices, and those into steps of bounded size.
 //!
 //! A merge holds one file of each run, or of each writer if those overlap. If that is too much, it goes over the files
 //! in several *passes*, and each keeps only its own share of the keys.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -17,9 +18,7 @@ use super::Decoder;
 use crate::column::{Column, Value};
 use crate::file::{deleted_position, epoch_position, stored_columns};
 
-pub(crate) const ALL_TOKENS: Bounds<u32> = Bounds { first: 0, last: u32::MAX };
-/// Neighbouring pieces both read the files on their border, so a piece should have many files in each run.
-const FEWEST_PIECE_ROWS: u64 = 256 * 1024;
+const ALL_TOKENS: Bounds<u32> = Bounds { first: 0, last: u32::MAX };
 /// A step ends when it reaches any of these.
 const STEP_ROWS: u64 = 64 * 1024;
 const STEP_BYTES: u64 = 4 << 20;
@@ -28,7 +27,45 @@ const STEP_FILES: usize = 128;
 /// About how much memory the open files of one pass may take.
 pub(super) const PASS_BYTES: u64 = 256 << 20;
 
-/// A part of a scan. It does no I/O, and can be sent to another thread or process.
+/// Some of the equal parts into which a scan divides its rows.
+///
+/// In a keyed table, the first column of the key alone decides a row's slice, in the same way for all tables.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slices {
+    /// Those to read.
+    pub wanted: Range<u32>,
+    /// How many there are in all.
+    pub count: u32,
+}
+
+impl Slices {
+    /// All of `count` slices.
+    pub fn all(count: u32) -> Self {
+        Self { wanted: 0..count, count }
+    }
+
+    pub(super) fn is_valid(&self) -> bool {
+        !self.wanted.is_empty() && self.wanted.end <= self.count
+    }
+
+    /// The tokens of the wanted slices.
+    pub(super) fn tokens(&self) -> Bounds<u32> {
+        let start = |slice: u32| (u64::from(slice) << 32) / u64::from(self.count);
+        Bounds { first: start(self.wanted.start) as u32, last: (start(self.wanted.end) - 1) as u32 }
+    }
+
+    fn each(&self) -> impl Iterator<Item = Self> {
+        self.wanted.clone().map(|slice| Self { wanted: slice..slice + 1, count: self.count })
+    }
+}
+
+impl Default for Slices {
+    fn default() -> Self {
+        Self::all(1)
+    }
+}
+
+/// The work of a scan. It does no I/O, and can be sent to another thread or process.
 ///
 /// Fetch each of `reads` with [`Snapshot::read`](crate::Snapshot::read), as far ahead as you like, and give the
 /// results to `decoder` in order.
@@ -48,11 +85,19 @@ pub(crate) struct Selection {
     /// Stored columns.
     pub columns: Vec<usize>,
     pub epochs: Option<Bounds<Epoch>>,
-    pub key: Option<Value>,
+    /// The values that the first column may have, with their tokens, in the order of those.
+    pub keys: Option<Vec<(u32, Value)>>,
     pub hides_deleted: bool,
 }
 
 impl Selection {
+    /// The keys that are looked up and whose tokens lie in `tokens`, unless all keys are wanted.
+    pub(super) fn keys_in(&self, tokens: Bounds<u32>) -> Option<&[(u32, Value)]> {
+        let keys = self.keys.as_ref()?;
+        let keys = &keys[keys.partition_point(|(token, _)| *token < tokens.first)..];
+        Some(&keys[..keys.partition_point(|(token, _)| *token <= tokens.last)])
+    }
+
     /// The stored columns that are given, merged by or filtered by.
     pub(super) fn needed_columns(&self) -> Vec<usize> {
         let filters = deleted_position(&self.schema).into_iter().chain([epoch_position(&self.schema)]);
@@ -92,54 +137,88 @@ pub(crate) struct Stream {
 pub(super) struct Step {
     /// Each with its place in its stream.
     pub files: Vec<(usize, File)>,
-    /// The token and rank at which the stream's next file starts, if there is one.
+    /// The token and rank at which the next file or the next slice starts, if there is one.
     pub next_start: Option<(u32, u64)>,
+    /// The rows of its files that this step or a later one gives.
+    pub tokens: Bounds<u32>,
+    pub slice: u32,
     pub merges: bool,
     pub pass: Pass,
     /// Stored columns that are in no file.
     pub recorded: Option<Vec<Column>>,
 }
 
-pub(super) fn plan_pieces(
+/// Plans to read `slices` of `streams`, slice by slice. Within a pass over a stream that merges, rows come in order.
+pub(crate) fn plan_piece(
     selection: Selection,
     streams: &[Stream],
-    mut recorded: Option<Vec<Column>>,
-    tokens: Bounds<u32>,
-    most_pieces: usize,
-) -> Vec<Piece> {
-    let rows: u64 = streams.iter().flat_map(|stream| &stream.files).map(|file| file.rows).sum();
-    let pieces = if tokens == ALL_TOKENS { (rows / FEWEST_PIECE_ROWS).clamp(1, most_pieces.max(1) as u64) } else { 1 };
-    let selection = Arc::new(selection);
-    let piece = |index: u64| {
-        if selection.schema.is_keyed() {
-            let start = |index: u64| (index << 32) / pieces;
-            let share = Bounds { first: start(index) as u32, last: (start(index + 1) - 1) as u32 };
-            return plan_piece(Arc::clone(&selection), streams, if pieces == 1 { tokens } else { share });
+    recorded: Option<Vec<Column>>,
+    slices: &Slices,
+) -> Piece {
+    let mut steps = Vec::new();
+    match streams {
+        _ if !selection.schema.is_keyed() => {
+            let files = Vec::from_iter(streams.iter().flat_map(|stream| &stream.files).copied().enumerate());
+            for slice in slices.wanted.clone() {
+                let share = files.iter().skip(slice as usize).step_by(slices.count as usize).copied();
+                steps.extend(plan_files(&Vec::from_iter(share), None, &Step::empty(slice)));
+            }
         }
-        let files = streams.iter().flat_map(|stream| &stream.files).skip(index as usize).step_by(pieces as usize);
-        let mut steps = plan_steps(&selection, &Stream { files: files.copied().collect(), merges: false }, tokens);
-        if let Some(recorded) = recorded.take() {
-            let recorded = Some(recorded);
-            steps.push(Step { files: Vec::new(), next_start: None, merges: false, pass: Pass::ONLY, recorded });
+        [only] if passes(&selection, only, slices) == 1 => steps = plan_pass(only, slices, Pass::ONLY),
+        // The order of the rows begins again with each stream and each pass, so one slice is finished at a time.
+        _ => {
+            for (slice, stream) in slices.each().flat_map(|slice| streams.iter().map(move |it| (slice.clone(), it))) {
+                let count = passes(&selection, stream, &slice);
+                steps.extend((0..count).flat_map(|index| plan_pass(stream, &slice, Pass { index, count })));
+            }
         }
-        Piece::new(Arc::clone(&selection), tokens, steps.into())
-    };
-    (0..pieces).map(piece).collect()
+    }
+    if recorded.is_some() && slices.wanted.start == 0 {
+        steps.insert(0, Step { recorded, ..Step::empty(0) });
+    }
+    let reads = steps.iter().map(|step| step.files.iter().map(|(_, file)| file.span).collect()).collect();
+    Piece { reads, decoder: Decoder::new(Arc::new(selection), steps.into()) }
 }
 
-/// Plans to read `tokens` of each stream in turn. Within a pass over a stream that merges, rows come in order.
-pub(crate) fn plan_piece(selection: Arc<Selection>, streams: &[Stream], tokens: Bounds<u32>) -> Piece {
-    let steps = streams.iter().flat_map(|stream| plan_steps(&selection, stream, tokens)).collect();
-    Piece::new(selection, tokens, steps)
+impl Step {
+    fn empty(slice: u32) -> Self {
+        let (files, tokens, pass) = (Vec::new(), ALL_TOKENS, Pass::ONLY);
+        Self { files, next_start: None, tokens, slice, merges: false, pass, recorded: None }
+    }
 }
 
-fn plan_steps(selection: &Selection, stream: &Stream, tokens: Bounds<u32>) -> Vec<Step> {
-    let files = stream.files.iter().copied().enumerate().filter(|(_, file)| file.tokens.overlaps(tokens));
-    let mut files: Vec<_> = files.collect();
-    files.sort_by_key(start);
-    let merges = stream.merges && selection.schema.is_keyed();
-    let count = if merges { most_open_bytes(selection, &files).div_ceil(PASS_BYTES) } else { 1 };
-    (0..count).flat_map(|index| plan_pass(&files, merges, Pass { index, count })).collect()
+impl Stream {
+    /// The files that may have rows of `slices`, in the order of their first rows.
+    fn files_in(&self, slices: &Slices) -> Vec<(usize, File)> {
+        let tokens = slices.tokens();
+        let mut files =
+            Vec::from_iter(self.files.iter().copied().enumerate().filter(|(_, it)| it.tokens.overlaps(tokens)));
+        files.sort_by_key(start);
+        files
+    }
+}
+
+fn passes(selection: &Selection, stream: &Stream, slices: &Slices) -> u64 {
+    if stream.merges { most_open_bytes(selection, &stream.files_in(slices)).div_ceil(PASS_BYTES) } else { 1 }
+}
+
+/// A file is opened in the first slice that it has rows of, and stays open for the later ones.
+fn plan_pass(stream: &Stream, slices: &Slices, pass: Pass) -> Vec<Step> {
+    let (files, all) = (stream.files_in(slices), slices.tokens());
+    let (mut rest, mut steps, mut last_open_token) = (&files[..], Vec::new(), None);
+    for slice in slices.each() {
+        let tokens = slice.tokens();
+        let opened;
+        (opened, rest) = rest.split_at(rest.partition_point(|(_, file)| file.tokens.first <= tokens.last));
+        last_open_token = opened.iter().map(|(_, file)| file.tokens.last).max().max(last_open_token);
+        if last_open_token >= Some(tokens.first) {
+            let end = (tokens.last < all.last).then(|| (tokens.last + 1, 0));
+            let pattern = Step { tokens: all, merges: stream.merges, pass, ..Step::empty(slice.wanted.start) };
+            let own = plan_files(opened, end, &pattern);
+            steps.extend(if own.is_empty() { vec![Step { next_start: end, ..pattern }] } else { own });
+        }
+    }
+    steps
 }
 
 fn start((_, file): &(usize, File)) -> (u32, u64) {
@@ -167,7 +246,8 @@ fn most_open_bytes(selection: &Selection, files: &[(usize, File)]) -> u64 {
     most_bytes
 }
 
-fn plan_pass(mut rest: &[(usize, File)], merges: bool, pass: Pass) -> Vec<Step> {
+/// Steps like `pattern` that open all of `rest`, and give the rows before `end`.
+fn plan_files(mut rest: &[(usize, File)], end: Option<(u32, u64)>, pattern: &Step) -> Vec<Step> {
     let mut steps = Vec::new();
     while !rest.is_empty() {
         let (mut rows, mut bytes, mut string_bytes) = (0, 0, 0);
@@ -179,15 +259,8 @@ fn plan_pass(mut rest: &[(usize, File)], merges: bool, pass: Pass) -> Vec<Step> 
         };
         let files: Vec<_> = rest.iter().take(STEP_FILES).take_while(has_room).copied().collect();
         rest = &rest[files.len()..];
-        let next_start = rest.first().filter(|_| merges).map(start);
-        steps.push(Step { files, next_start, merges, pass, recorded: None });
+        let next_start = rest.first().filter(|_| pattern.merges).map(start).or(end);
+        steps.push(Step { files, next_start, recorded: None, ..*pattern });
     }
     steps
-}
-
-impl Piece {
-    fn new(selection: Arc<Selection>, tokens: Bounds<u32>, steps: VecDeque<Step>) -> Self {
-        let reads = steps.iter().map(|step| step.files.iter().map(|(_, file)| file.span).collect()).collect();
-        Self { reads, decoder: Decoder::new(selection, tokens, steps) }
-    }
 }

@@ -16,7 +16,7 @@ pub struct Relation {
     pub key: Vec<usize>,
     /// Which column is `epoch`.
     pub epoch_column: usize,
-    /// The column on which [`Scan::key`](crate::Scan::key) filters, if there is one.
+    /// The column on which [`Scan::keys`](crate::Scan::keys) filters, if there is one.
     pub lookup_column: Option<usize>,
     pub(crate) table: String,
     pub(crate) is_changes: bool,

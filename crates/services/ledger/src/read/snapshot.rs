@@ -9,8 +9,7 @@ use weir_catalog::extents::Span;
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, Run, cover};
 
-use super::plan::{ALL_TOKENS, plan_pieces};
-use super::{Piece, Reader, Relation, Selection, Stream, TableView, View, record_columns};
+use super::{Piece, Reader, Relation, Selection, Slices, Stream, TableView, View, plan_piece, record_columns};
 use crate::column::Value;
 use crate::error::ReadError;
 use crate::order::token;
@@ -23,7 +22,7 @@ pub struct Snapshot {
     epoch: Epoch,
 }
 
-/// Which rows and columns to read. Both filters are exact.
+/// Which rows and columns to read. The filters are exact.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Scan {
     /// The name of a [`Relation`].
@@ -32,10 +31,10 @@ pub struct Scan {
     pub projection: Option<Vec<usize>>,
     /// A condition on the column `epoch`.
     pub epochs: EpochFilter,
-    /// The value that [`Relation::lookup_column`] must have.
-    pub key: Option<Value>,
-    /// The most pieces to split the work into. A small scan gets fewer, and every scan at least one.
-    pub pieces: usize,
+    /// The values that [`Relation::lookup_column`] may have.
+    pub keys: Option<Vec<Value>>,
+    /// Which share of the rows.
+    pub slices: Slices,
 }
 
 /// A range of epochs, ends included. In a `_changes`, one that starts at or before an expired epoch is an error.
@@ -50,7 +49,7 @@ pub struct EpochFilter {
 }
 
 impl Scan {
-    /// A scan of everything in `relation`, in one piece.
+    /// A scan of everything in `relation`, in one slice.
     pub fn of(relation: impl Into<String>) -> Self {
         Self { relation: relation.into(), ..Self::default() }
     }
@@ -110,7 +109,7 @@ impl Snapshot {
             .ok_or_else(|| ReadError::NoSuchTable(name.into()))
     }
 
-    /// How many rows a scan gives, as far as the metadata tells. If the ends are equal, the count is exact.
+    /// How many rows a scan gives in all slices, as far as the metadata tells. If the ends are equal, the count is exact.
     pub fn count(&self, scan: &Scan) -> Result<Bounds<u64>, ReadError> {
         let Target { relation, table, epochs, runs, records } = self.target(scan)?;
         let recorded: usize = match relation.name.as_str() {
@@ -121,19 +120,35 @@ impl Snapshot {
         let most = runs.iter().map(|run| run.rows).sum::<u64>() + recorded as u64;
         let hides_rows = table.schema.is_keyed() && !relation.is_changes && (runs.len() > 1 || table.schema.deletes);
         let whole_runs = runs.iter().all(|run| !run.overlapping && epochs.contains(run.id.epochs));
-        let exact = whole_runs && !hides_rows && scan.key.is_none();
+        let exact = whole_runs && !hides_rows && scan.keys.is_none();
         Ok(Bounds { first: if exact { most } else { 0 }, last: most })
     }
 
-    /// Plans a scan as pieces that share no row, and can be read side by side. Rows come in no promised order.
-    pub async fn plan(&self, scan: &Scan) -> Result<Vec<Piece>, ReadError> {
+    /// Plans a scan. Its rows come slice by slice, and otherwise in no promised order.
+    pub async fn plan(&self, scan: &Scan) -> Result<Piece, ReadError> {
         let Target { relation, table, epochs, runs, records } = self.target(scan)?;
         let shadows = table.schema.is_keyed() && !relation.is_changes;
         let tokenizer = self.reader.0.meta.tokenizer();
-        let tokens = scan.key.as_ref().map_or(ALL_TOKENS, |key| Bounds::only(token(key, &tokenizer)));
+        let tokens = if table.schema.is_keyed() { scan.slices.tokens() } else { Slices::all(1).tokens() };
+        let keys = scan.keys.as_ref().map(|keys| {
+            let mut keys = Vec::from_iter(keys.iter().map(|key| (token(key, &tokenizer), key.clone())));
+            keys.retain(|(token, _)| tokens.contains(Bounds::only(*token)));
+            keys.sort_by_key(|(token, _)| *token);
+            keys
+        });
+        let selection = Selection {
+            schema: Arc::clone(&table.schema),
+            tokenizer,
+            columns: project(relation, scan)?,
+            epochs: (!runs.iter().all(|run| epochs.contains(run.id.epochs))).then_some(epochs),
+            keys,
+            hides_deleted: shadows,
+        };
         // A row from after the range still hides the older versions of its key.
         let needed = Bounds { last: if shadows { self.epoch } else { epochs.last }, ..epochs };
-        let files = self.files(&runs, |file| file.tokens.overlaps(tokens) && file.epochs.overlaps(needed)).await?;
+        let has_keys = |file: &File| selection.keys_in(file.tokens).is_none_or(|keys| !keys.is_empty());
+        let is_wanted = |file: &File| file.tokens.overlaps(tokens) && file.epochs.overlaps(needed) && has_keys(file);
+        let files = self.files(&runs, is_wanted).await?;
 
         let mut streams: Vec<Stream> = Vec::new();
         for (run, files) in runs.iter().zip(files).filter(|(_, files)| !files.is_empty()) {
@@ -142,15 +157,7 @@ impl Snapshot {
                 None => streams.push(Stream { files, merges: run.overlapping }),
             }
         }
-        let selection = Selection {
-            schema: Arc::clone(&table.schema),
-            tokenizer,
-            columns: project(relation, scan)?,
-            epochs: (!runs.iter().all(|run| epochs.contains(run.id.epochs))).then_some(epochs),
-            key: scan.key.clone(),
-            hides_deleted: shadows,
-        };
-        Ok(plan_pieces(selection, &streams, record_columns(&relation.table, records), tokens, scan.pieces))
+        Ok(plan_piece(selection, &streams, record_columns(&relation.table, records), &scan.slices))
     }
 
     /// Fetches one of a piece's [reads](Piece::reads).
@@ -163,11 +170,9 @@ impl Snapshot {
 
     /// Runs a whole scan on this thread, and returns its rows. For tests and small tables.
     pub async fn rows(&self, scan: &Scan) -> Result<Vec<Vec<Value>>, ReadError> {
-        let mut rows = Vec::new();
-        for Piece { reads, mut decoder } in self.plan(scan).await? {
-            for spans in reads {
-                rows.extend(decoder.decode(self.read(&spans).await?)?.to_rows());
-            }
+        let (Piece { reads, mut decoder }, mut rows) = (self.plan(scan).await?, Vec::new());
+        for spans in reads {
+            rows.extend(decoder.decode(self.read(&spans).await?)?.to_rows());
         }
         Ok(rows)
     }
@@ -187,7 +192,10 @@ impl Snapshot {
 
     fn target(&self, scan: &Scan) -> Result<Target<'_>, ReadError> {
         let relation = self.relation(&scan.relation)?;
-        if scan.key.is_some() && relation.lookup_column.is_none() {
+        if !scan.slices.is_valid() {
+            return Err(ReadError::InvalidScan("there are no such slices"));
+        }
+        if scan.keys.is_some() && relation.lookup_column.is_none() {
             return Err(ReadError::InvalidScan("only a keyed table can be looked up by key"));
         }
         let table = &self.view.tables[&relation.table];

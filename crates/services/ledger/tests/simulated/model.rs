@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_ledger::{ColumnType, Epoch, EpochFilter, Row, RowBuffer, Scan, Snapshot, TableSchema, Value};
+use weir_ledger::{ColumnType, Epoch, EpochFilter, Row, RowBuffer, Scan, Slices, Snapshot, TableSchema, Value};
 use weir_simulator::{Simulation, check_seeds};
 
 use crate::simulated::cluster::{Client, Cluster, SECOND, describe, id};
@@ -83,7 +83,9 @@ async fn compare(simulation: Simulation, schemas: Vec<TableSchema>, size: Size) 
         }
     }
     for model in &models {
-        model.check(&client.reader.snapshot().await, Scan { pieces: 3, ..Scan::of(&model.schema.name) }).await;
+        model
+            .check(&client.reader.snapshot().await, Scan { slices: Slices::all(3), ..Scan::of(&model.schema.name) })
+            .await;
     }
     assert!(simulation.times_reached("ledger-before-install-merge") > 0);
 }
@@ -149,18 +151,19 @@ impl Model {
         simulation.shuffle(&mut columns);
         columns.truncate(simulation.number(0..=columns.len() as u64) as usize);
         let key = || cell(self.schema.columns[0].kind, simulation.number(0..=size.keys));
+        let keys = || (0..simulation.number(1..=4)).map(|_| key()).collect();
         let scan = Scan {
             relation: name,
             projection: simulation.chance(0.5).then_some(columns),
             epochs: EpochFilter { from: end().or((lowest > 1).then_some(Epoch(lowest))), through: end() },
-            key: (self.schema.is_keyed() && simulation.chance(0.3)).then(key),
-            pieces: simulation.number(1..=5) as usize,
+            keys: (self.schema.is_keyed() && simulation.chance(0.3)).then(keys),
+            slices: Slices::all(simulation.number(1..=9) as u32),
         };
         self.check(snapshot, scan).await;
     }
 
     async fn check(&self, snapshot: &Snapshot, scan: Scan) {
-        let (mut expected, mut found) = (self.answer(snapshot, &scan), snapshot.rows(&scan).await.unwrap());
+        let (mut expected, mut found) = (self.answer(snapshot, &scan), read_in_halves(snapshot, &scan).await);
         for rows in [&mut expected, &mut found] {
             rows.sort_by(|left, right| left.partial_cmp(right).unwrap());
         }
@@ -194,7 +197,7 @@ impl Model {
             (if is_changes { epoch >= snapshot.oldest_kept() } else { !change.deleted })
                 && scan.epochs.from.is_none_or(|from| from <= epoch)
                 && scan.epochs.through.is_none_or(|through| epoch <= through)
-                && scan.key.as_ref().is_none_or(|key| *key == change.cells[0])
+                && scan.keys.as_ref().is_none_or(|keys| keys.contains(&change.cells[0]))
         };
         let row = |change: &Change| {
             let mut cells = change.cells.clone();
@@ -229,4 +232,22 @@ fn push(row: &mut Row<'_>, kind: ColumnType, value: &Value) {
         (Value::String(value), ColumnType::Text) => row.text(std::str::from_utf8(value).unwrap()),
         (Value::String(value), _) => row.bytes(value),
     };
+}
+
+/// Reads the slices in two pieces, and checks that each slice has the rows that it has when it is read alone.
+async fn read_in_halves(snapshot: &Snapshot, scan: &Scan) -> Vec<Vec<Value>> {
+    let count = scan.slices.count;
+    let part = |wanted| Scan { slices: Slices { wanted, count }, ..scan.clone() };
+    let mut slices = vec![Vec::new(); count as usize];
+    for wanted in [0..count / 2, count / 2..count].into_iter().filter(|wanted| !wanted.is_empty()) {
+        let mut piece = snapshot.plan(&part(wanted)).await.unwrap();
+        for spans in &piece.reads {
+            let slice = piece.decoder.next_slice().unwrap() as usize;
+            assert!(slices[slice + 1..].iter().all(Vec::is_empty), "slices come out of order");
+            slices[slice].extend(piece.decoder.decode(snapshot.read(spans).await.unwrap()).unwrap().to_rows());
+        }
+    }
+    let alone = snapshot.rows(&part(count / 3..count / 3 + 1)).await.unwrap();
+    assert_eq!(alone.len(), slices[count as usize / 3].len(), "{scan:?}");
+    slices.concat()
 }

@@ -12,16 +12,15 @@ const ROWS: i64 = 16;
 /// Each document's number, and the epoch that wrote it last.
 async fn scan(snapshot: &Snapshot) -> Vec<(i64, i64)> {
     let mut rows = Vec::new();
-    for mut piece in snapshot.plan(&Scan::of("documents")).await.unwrap() {
-        for spans in &piece.reads {
-            let batch = piece.decoder.decode(snapshot.read(spans).await.unwrap()).unwrap();
-            rows.extend((0..batch.rows).map(|row| match [1, 2, 3].map(|column| batch.columns[column].value(row)) {
-                [Value::Integer(number), Value::String(body), Value::Integer(epoch)] if body[0] == epoch as u8 => {
-                    (number, epoch)
-                }
-                _ => panic!("a row has another's text"),
-            }));
-        }
+    let mut piece = snapshot.plan(&Scan::of("documents")).await.unwrap();
+    for spans in &piece.reads {
+        let batch = piece.decoder.decode(snapshot.read(spans).await.unwrap()).unwrap();
+        rows.extend((0..batch.rows).map(|row| match [1, 2, 3].map(|column| batch.columns[column].value(row)) {
+            [Value::Integer(number), Value::String(body), Value::Integer(epoch)] if body[0] == epoch as u8 => {
+                (number, epoch)
+            }
+            _ => panic!("a row has another's text"),
+        }));
     }
     rows.sort();
     rows
@@ -57,7 +56,7 @@ fn over_a_gigabyte_of_overlapping_files_is_scanned_and_merged() {
         assert_eq!(client.meta.query(CountRuns).await["documents"], 1);
         let merged = client.reader.snapshot().await;
         assert!(scan(&merged).await == expected);
-        let lookup = Scan { key: Some(Value::Integer(7)), projection: Some(vec![1]), ..Scan::of("documents") };
+        let lookup = Scan { keys: Some(vec![Value::Integer(7)]), projection: Some(vec![1]), ..Scan::of("documents") };
         assert_eq!(merged.rows(&lookup).await.unwrap().len(), expected.len());
     });
 }

@@ -39,8 +39,8 @@ fn disk_use_reads_and_metadata_level_off() {
         let mut peaks = [[0; 3]; 3];
         for epoch in 1..=720 {
             rewrite(&simulation, &client, epoch).await;
-            let lookup = Scan { key: Some(weir_ledger::Value::Integer(7)), ..Scan::of("totals") };
-            let files = client.reader.snapshot().await.plan(&lookup).await.unwrap()[0].reads.concat().len();
+            let lookup = Scan { keys: Some(vec![weir_ledger::Value::Integer(7)]), ..Scan::of("totals") };
+            let files = client.reader.snapshot().await.plan(&lookup).await.unwrap().reads.concat().len();
             let view = client.meta.query(ReadView { version: Version(0), head: Epoch(0) }).await;
             let now = [cluster.stored_bytes(), files as u64, postcard::to_stdvec(&view).unwrap().len() as u64];
             let peak = &mut peaks[(epoch as usize - 1) / 240];
@@ -125,7 +125,7 @@ fn rows_that_share_their_first_key_column_are_merged_in_bounded_memory() {
         }
         for epoch in [7, 10] {
             let snapshot = client.reader.snapshot().await.as_of(Epoch(epoch)).unwrap();
-            let mut piece = snapshot.plan(&Scan::of("users")).await.unwrap().remove(0);
+            let mut piece = snapshot.plan(&Scan::of("users")).await.unwrap();
             for spans in &piece.reads {
                 let batch = piece.decoder.decode(snapshot.read(spans).await.unwrap()).unwrap();
                 assert!(batch.rows < USERS as usize / 3, "{} rows were merged at once", batch.rows);

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use futures::executor::block_on;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::sync::oneshot;
+use weir_dialect::Limits;
 
 use super::message::{self, ErrandId, Order, Report, Work};
 use crate::engine::{Engine, Event, Tables};
@@ -22,8 +23,8 @@ const MOST_PANIC_CHARACTERS: usize = 1000;
 
 static FIRST_PANIC: OnceLock<String> = OnceLock::new();
 
-/// Runs the queries of the ledger node that started this process, on `threads` threads, and exits when that node does.
-pub fn run_backend(threads: usize) -> io::Result<()> {
+/// Runs the queries of the ledger node that started this process, each within `limits`, and exits when that node does.
+pub fn run_backend(limits: Limits) -> io::Result<()> {
     // Its socket tells it too, but not while it is paused.
     set_parent_process_death_signal(Some(Signal::KILL))?;
     std::panic::set_hook(Box::new(|panic| {
@@ -37,7 +38,7 @@ pub fn run_backend(threads: usize) -> io::Result<()> {
         let _ = listener.listen(socket, &sender);
         std::process::exit(0);
     });
-    let engine = Engine::new(threads);
+    let engine = Engine::within(limits);
     for (work, contents) in starts {
         let tables = Tables { now: contents.now, schema: Arc::new(LedgerTables::new(contents, node.clone())) };
         let outcome = block_on(perform(&engine, work, tables, &node)).map_err(explain_long_texts);

@@ -36,6 +36,9 @@ impl Backend {
         socket.set_nonblocking(true)?;
         let mut command = Command::new(&settings.backend_program);
         command.arg0("weir").args(["backend", "--threads", &settings.query_threads.to_string()]);
+        command.args(["--memory-bytes", &settings.memory_bytes_per_query.to_string()]);
+        command.args(["--disk-bytes", &settings.disk_bytes_per_query.to_string()]);
+        command.arg("--folder").arg(&settings.folder);
         // Nothing that a query does may fill the node's log.
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
         // Only as a group can all of its threads be given a priority at once.

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+use weir_dialect::Limits;
 
 use self::planner::{Planner, Query};
 use crate::error::{Result, SqlError, SqlState};
@@ -98,8 +99,14 @@ pub(crate) struct Running {
 }
 
 impl Engine {
-    pub fn new(thread_count: usize) -> Self {
-        let planner = Arc::new(LazyPlanner::new(Box::new(move || Planner::new(thread_count))));
+    #[cfg(test)]
+    pub fn new(threads: usize) -> Self {
+        Self::within(Limits { threads, memory_bytes: 1 << 30, disk_bytes: 0, folder: ".".into() })
+    }
+
+    pub fn within(limits: Limits) -> Self {
+        let thread_count = limits.threads;
+        let planner = Arc::new(LazyPlanner::new(Box::new(move || Planner::new(limits))));
         Self { threads: OnceCell::new(), thread_count, planner }
     }
 

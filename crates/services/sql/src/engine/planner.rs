@@ -12,7 +12,7 @@ use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::Statement;
 use pgwire::api::Type;
-use weir_dialect::{Bound, Context, Declared, TimestampTz};
+use weir_dialect::{Bound, Context, Declared, Limits, Room, TimestampTz};
 
 use super::catalog::{self, Catalog};
 use super::{Description, Request, Tables, syntax};
@@ -42,8 +42,9 @@ struct Parsed {
 }
 
 impl Planner {
-    pub fn new(threads: usize) -> Self {
-        let session = weir_dialect::session(configuration(threads)).with_runtime_env(runtime()).build();
+    pub fn new(limits: Limits) -> Self {
+        let configuration = SessionConfig::new().with_default_catalog_and_schema(DATABASE, "public");
+        let session = weir_dialect::session(configuration, Room::new(limits)).with_runtime_env(runtime()).build();
         Self { session }
     }
 
@@ -156,17 +157,7 @@ fn columns(names: &[String], declared: &[Option<Declared>], schema: &Schema) -> 
     Ok(columns.collect())
 }
 
-fn configuration(partitions: usize) -> SessionConfig {
-    SessionConfig::new()
-        .with_default_catalog_and_schema(DATABASE, "public")
-        .with_target_partitions(partitions)
-        // Scans come in as many partitions as they are worth. Spreading a small one out would only wake threads.
-        .with_round_robin_repartition(false)
-        // The scans cannot use these.
-        .set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false)
-}
-
-/// It never spills to disk.
+/// DataFusion's own operators never spill to disk. Ours do, within their [`Room`].
 fn runtime() -> Arc<RuntimeEnv> {
     RuntimeEnvBuilder::new()
         .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled))

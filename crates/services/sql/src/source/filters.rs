@@ -4,12 +4,10 @@
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use weir_dialect::MOST_KEYS;
 use weir_ledger::{ColumnSchema, Epoch, EpochFilter, Value};
 
 use super::columns::key_value;
-
-/// Each key costs a file from each run, so beyond this a whole scan is about as quick.
-const MOST_KEYS: usize = 1000;
 
 /// The range of `epoch` outside which `condition` is never true.
 pub(super) fn epochs(condition: &Expr) -> EpochFilter {

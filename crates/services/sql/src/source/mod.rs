@@ -6,6 +6,7 @@ mod columns;
 mod expiry;
 mod filters;
 mod patience;
+mod rows;
 mod table;
 
 use std::cell::RefCell;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use weir_catalog::extents::Span;
+use weir_catalog::ledger::Bounds;
 use weir_ledger::{Epoch, Piece, ReadError, Reader, Relation, Scan, Snapshot};
 use weir_runtime::{Host, Moment};
 
@@ -111,7 +113,8 @@ impl View {
 
     async fn run(&self, errand: Errand) -> Result<Fetched> {
         let outcome = match errand {
-            Errand::Plan(scan) => self.snapshot.plan(&scan).await.map(Fetched::Pieces),
+            Errand::Count(scan) => self.snapshot.count(&scan).map(Fetched::Count),
+            Errand::Plan(scan) => self.snapshot.plan(&scan).await.map(Fetched::Piece),
             Errand::Read(spans) => self.snapshot.read(&spans).await.map(Fetched::Files),
         };
         outcome.map_err(|error| match error {
@@ -149,13 +152,15 @@ pub(crate) struct Contents {
 /// What a query asks of its [`View`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Errand {
+    Count(Scan),
     Plan(Scan),
     Read(Vec<Span>),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Fetched {
-    Pieces(Vec<Piece>),
+    Count(Bounds<u64>),
+    Piece(Piece),
     Files(Vec<Bytes>),
 }
 
@@ -175,9 +180,14 @@ impl fmt::Debug for Loan {
 }
 
 impl Loan {
-    async fn plan(&self, scan: Scan) -> Result<Vec<Piece>> {
-        let Fetched::Pieces(pieces) = self.ask(Errand::Plan(scan)).await? else { unreachable!("a plan has pieces") };
-        Ok(pieces)
+    async fn count(&self, scan: Scan) -> Result<Bounds<u64>> {
+        let Fetched::Count(count) = self.ask(Errand::Count(scan)).await? else { unreachable!("it was asked to count") };
+        Ok(count)
+    }
+
+    async fn plan(self, scan: Scan) -> Result<Piece> {
+        let Fetched::Piece(piece) = self.ask(Errand::Plan(scan)).await? else { unreachable!("a plan is a piece") };
+        Ok(piece)
     }
 
     async fn read(self, spans: Vec<Span>) -> Result<Vec<Bytes>> {
