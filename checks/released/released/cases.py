@@ -265,7 +265,7 @@ def prepare_postgres(site: Site) -> None:
 def resume_postgres(site: Site) -> None:
     site.start_postgres()
     site.run("psql -XU postgres -v ON_ERROR_STOP=1 -f database.sql")
-    site.weir(f"up {job(site, 'weir-stock')}")
+    start_rebuilt(site, "weir-stock")
     site.weir("set interval 500ms")
     go_on(
         site,
@@ -277,6 +277,13 @@ def resume_postgres(site: Site) -> None:
 
 def job(site: Site, program: str) -> str:
     return f"--job {site.programs / program}"
+
+
+def start_rebuilt(site: Site, program: str) -> None:
+    """The rebuilt program is not at the path that the stored cluster knows, so `up` asks for it to be deployed."""
+    site.run("weir up --dir cluster || true")
+    site.weir(f"upgrade {job(site, program)}")
+    site.weir("up")
 
 
 def prepare_event_time(query: str, site: Site) -> None:
@@ -308,7 +315,7 @@ def prepare_event_time(query: str, site: Site) -> None:
 
 def resume_event_time(query: str, columns: str, site: Site) -> None:
     site.environment["NEXMARK_QUERY"] = query
-    site.weir(f"up {job(site, 'weir-nexmark')}")
+    start_rebuilt(site, "weir-nexmark")
     go_on(site, ["nexmark"], [f"{columns} FROM {query}", "reason, record FROM rejected"])
 
 

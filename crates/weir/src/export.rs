@@ -20,9 +20,8 @@ use weir_runtime::Format;
 use crate::program::hexadecimal;
 
 /// It covers the encoding of the entries too, so it must rise with that of saved state.
-const FORMAT: Format = Format { name: "the exported savepoint", version: 8 };
-/// They differ only in that they do not say whether they are [complete](Origin::incomplete).
-const FORMER_VERSIONS: [u32; 2] = [6, 7];
+/// Versions 6 and 7 differ only in that they do not say whether they are [complete](Origin::incomplete).
+const FORMAT: Format = Format { name: "the exported savepoint", oldest: 6, version: 8 };
 const INDEX: &str = "savepoint.json";
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -96,9 +95,7 @@ impl Folder {
         let incomplete = || format!("{} is not a complete export of a savepoint", path.display());
         let text = fs::read(path.join(INDEX)).with_context(incomplete)?;
         let version = &serde_json::from_slice::<serde_json::Value>(&text).with_context(incomplete)?["format"];
-        if FORMER_VERSIONS.iter().all(|former| version != former) {
-            FORMAT.check(version)?;
-        }
+        FORMAT.check(version)?;
         let index: Index = serde_json::from_slice(&text).with_context(incomplete)?;
         ensure!(
             index.checksum == index.due_checksum()?,

@@ -1,5 +1,8 @@
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use std::fmt;
+
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use weir_runtime::tagged::encode;
 
 use crate::sessions::SessionId;
 use crate::{
@@ -39,12 +42,45 @@ pub struct Context {
 }
 
 macro_rules! one_of {
-    ($(#[$doc:meta])* $any:ident { $($module:ident::$name:ident,)* }) => {
+    ($(#[$doc:meta])* $any:ident { $($module:ident::$name:ident = $number:literal,)* }) => {
         $(#[$doc])*
-        #[derive(Clone, Debug, Serialize, Deserialize)]
+        #[derive(Clone, Debug)]
         #[allow(missing_docs, clippy::large_enum_variant)]
+        #[repr(u16)]
         pub enum $any {
-            $($name($module::$name),)*
+            $($name($module::$name) = $number,)*
+        }
+
+        impl Serialize for $any {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                match self {
+                    $($any::$name(operation) => <(u16, _)>::serialize(&($number, operation), serializer),)*
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $any {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<$any, D::Error> {
+                struct Numbered;
+
+                impl<'de> Visitor<'de> for Numbered {
+                    type Value = $any;
+
+                    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+                        formatter.write_str("a number and its operation")
+                    }
+
+                    fn visit_seq<Parts: SeqAccess<'de>>(self, mut parts: Parts) -> Result<$any, Parts::Error> {
+                        let operation = match parts.next_element::<u16>()? {
+                            $(Some($number) => parts.next_element()?.map($any::$name),)*
+                            _ => None,
+                        };
+                        operation.ok_or_else(|| Parts::Error::custom("this build has no such operation"))
+                    }
+                }
+
+                deserializer.deserialize_tuple(2, Numbered)
+            }
         }
 
         $(impl From<$module::$name> for $any {
@@ -56,10 +92,10 @@ macro_rules! one_of {
 }
 
 macro_rules! commands {
-    ($($module:ident::$name:ident,)*) => {
+    ($($module:ident::$name:ident = $number:literal,)*) => {
         one_of! {
             /// Any [`Command`], as it is sent and logged.
-            AnyCommand { $($module::$name,)* }
+            AnyCommand { $($module::$name = $number,)* }
         }
 
         impl AnyCommand {
@@ -74,10 +110,10 @@ macro_rules! commands {
 }
 
 macro_rules! queries {
-    ($($module:ident::$name:ident,)*) => {
+    ($($module:ident::$name:ident = $number:literal,)*) => {
         one_of! {
             /// Any [`Query`], as it is sent.
-            AnyQuery { $($module::$name,)* }
+            AnyQuery { $($module::$name = $number,)* }
         }
 
         impl AnyQuery {
@@ -91,150 +127,147 @@ macro_rules! queries {
     };
 }
 
-fn encode(reply: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(reply).expect("a reply can always be encoded")
-}
-
+// A number that has been released is never given to another.
 commands! {
-    changes::Doubt,
+    changes::Doubt = 0,
     // Extents.
-    extents::AllocateExtent,
-    extents::ConfirmSpan,
-    extents::DropHold,
-    extents::JoinAsStore,
-    extents::StoreReady,
-    extents::GiveUpOnStore,
-    extents::ReportDamage,
-    extents::ClaimRepairs,
-    extents::FinishRepair,
-    extents::AbandonRepair,
-    extents::ClaimMoves,
+    extents::AllocateExtent = 1,
+    extents::ConfirmSpan = 2,
+    extents::DropHold = 3,
+    extents::JoinAsStore = 4,
+    extents::StoreReady = 5,
+    extents::GiveUpOnStore = 6,
+    extents::ReportDamage = 7,
+    extents::ClaimRepairs = 8,
+    extents::FinishRepair = 9,
+    extents::AbandonRepair = 10,
+    extents::ClaimMoves = 11,
 
     // The log.
-    log::AddPartitions,
-    log::Append,
-    log::CommitOffsets,
-    log::CreateTopic,
-    log::DeleteGroup,
-    log::NarrowJobHold,
-    log::NewProducer,
-    log::SpreadLeaders,
+    log::AddPartitions = 12,
+    log::Append = 13,
+    log::CommitOffsets = 14,
+    log::CreateTopic = 15,
+    log::DeleteGroup = 16,
+    log::NarrowJobHold = 17,
+    log::NewProducer = 18,
+    log::SpreadLeaders = 19,
 
     // The ledger.
-    ledger::Declare,
-    ledger::Prepare,
-    ledger::Fence,
-    ledger::Abort,
-    ledger::Commit,
-    ledger::CommitMore,
-    ledger::SkipEpochs,
-    ledger::Pin,
-    ledger::Unpin,
-    ledger::Claim,
-    ledger::Abandon,
-    ledger::InstallMerge,
-    ledger::InstallArchive,
+    ledger::Declare = 20,
+    ledger::Prepare = 21,
+    ledger::Fence = 22,
+    ledger::Abort = 23,
+    ledger::Commit = 24,
+    ledger::CommitMore = 25,
+    ledger::SkipEpochs = 26,
+    ledger::Pin = 27,
+    ledger::Unpin = 28,
+    ledger::Claim = 29,
+    ledger::Abandon = 30,
+    ledger::InstallMerge = 31,
+    ledger::InstallArchive = 32,
 
     // The job.
-    job::ClaimJob,
-    job::BeginGeneration,
-    job::CompleteCheckpoint,
-    job::BeginImport,
-    job::ImportCheckpoint,
-    job::StagePart,
-    job::DiscardParts,
-    job::OfferFirstProgram,
-    job::Upgrade,
-    job::OpenSinks,
-    job::CloseSinks,
-    job::TakeSavepoint,
-    job::DeleteSavepoint,
-    job::WriteDiary,
+    job::ClaimJob = 33,
+    job::BeginGeneration = 34,
+    job::CompleteCheckpoint = 35,
+    job::BeginImport = 36,
+    job::ImportCheckpoint = 37,
+    job::StagePart = 38,
+    job::DiscardParts = 39,
+    job::OfferFirstProgram = 40,
+    job::Upgrade = 41,
+    job::OpenSinks = 42,
+    job::CloseSinks = 43,
+    job::TakeSavepoint = 44,
+    job::DeleteSavepoint = 45,
+    job::WriteDiary = 46,
 
     // Objects.
-    extents::AllocateObject,
-    extents::ClaimObjects,
+    extents::AllocateObject = 47,
+    extents::ClaimObjects = 48,
 
     // The plan.
-    plan::ChangePlan,
-    plan::Enact,
-    plan::Restarted,
-    settings::Found,
-    settings::ChangeSettings,
+    plan::ChangePlan = 49,
+    plan::Enact = 50,
+    plan::Restarted = 51,
+    settings::Found = 52,
+    settings::ChangeSettings = 53,
 
     // Progress.
-    health::LeaveOut,
-    health::TakeAllBack,
-    job::GiveWay,
+    health::LeaveOut = 54,
+    health::TakeAllBack = 55,
+    job::GiveWay = 56,
 
     // Tests.
-    counter::Increment,
+    counter::Increment = 57,
 }
 
 queries! {
     // Sessions.
-    sessions::ListSessions,
-    health::ListSuspects,
-    health::ListProbers,
+    sessions::ListSessions = 0,
+    health::ListSuspects = 1,
+    health::ListProbers = 2,
 
     // Extents.
-    extents::Locate,
-    extents::Census,
-    extents::UnfitStores,
-    extents::ListCopies,
-    extents::NewsFor,
-    extents::DutiesSince,
-    extents::CanRepair,
-    extents::CanMove,
-    references::Miscounted,
+    extents::Locate = 3,
+    extents::Census = 4,
+    extents::UnfitStores = 5,
+    extents::ListCopies = 6,
+    extents::NewsFor = 7,
+    extents::DutiesSince = 8,
+    extents::CanRepair = 9,
+    extents::CanMove = 10,
+    references::Miscounted = 11,
 
     // The log.
-    log::CommittedOffsets,
-    log::FindRecords,
-    log::Glance,
-    log::LayoutVersion,
-    log::Survey,
+    log::CommittedOffsets = 12,
+    log::FindRecords = 13,
+    log::Glance = 14,
+    log::LayoutVersion = 15,
+    log::Survey = 16,
 
     // The ledger.
-    ledger::Head,
-    ledger::ListPrepared,
-    ledger::SurveyWaiting,
-    ledger::ReadView,
-    ledger::CountRuns,
-    ledger::Claims,
-    ledger::CanDeclare,
+    ledger::Head = 17,
+    ledger::ListPrepared = 18,
+    ledger::SurveyWaiting = 19,
+    ledger::ReadView = 20,
+    ledger::CountRuns = 21,
+    ledger::Claims = 22,
+    ledger::CanDeclare = 23,
 
     // The job.
-    job::CurrentCoordinator,
-    job::JobState,
-    job::ImportState,
-    job::JobRelease,
-    job::SinksToClose,
-    job::LastOpened,
-    job::LatestCheckpoint,
-    job::ListSavepoints,
-    job::CheckpointWanted,
-    job::ReadDiary,
-    job::FoundedAt,
-    job::RunningTime,
+    job::CurrentCoordinator = 24,
+    job::JobState = 25,
+    job::ImportState = 26,
+    job::JobRelease = 27,
+    job::SinksToClose = 28,
+    job::LastOpened = 29,
+    job::LatestCheckpoint = 30,
+    job::ListSavepoints = 31,
+    job::CheckpointWanted = 32,
+    job::ReadDiary = 33,
+    job::FoundedAt = 34,
+    job::RunningTime = 35,
 
     // Objects.
-    extents::DeadObjects,
-    extents::LastObject,
-    extents::ClaimedObjects,
-    extents::ForeignObjects,
+    extents::DeadObjects = 36,
+    extents::LastObject = 37,
+    extents::ClaimedObjects = 38,
+    extents::ForeignObjects = 39,
 
     // The plan.
-    plan::ReadPlan,
-    plan::PlanRevision,
-    plan::AssignmentOf,
-    plan::PlanNews,
-    settings::ReadSettings,
-    extents::LoadOf,
+    plan::ReadPlan = 40,
+    plan::PlanRevision = 41,
+    plan::AssignmentOf = 42,
+    plan::PlanNews = 43,
+    settings::ReadSettings = 44,
+    extents::LoadOf = 45,
 
     // Tests.
-    counter::Count,
+    counter::Count = 46,
 
     // Operators.
-    intents::LastIntent,
+    intents::LastIntent = 47,
 }

@@ -26,9 +26,9 @@ pub struct Owner {
     pub slot: usize,
 }
 
-/// It covers what the entries and the snapshot hold too: the catalog's commands and state, and so also how the extents
-/// that the catalog names are laid out.
-const FORMAT: Format = Format { name: "the voter's journal", version: 7 };
+/// Version 8 differs only in that its entries and its snapshot may be tagged. A voter writes its journal anew as it starts,
+/// before it says anything, so from then on the release that wrote version 7 refuses it.
+const FORMAT: Format = Format { name: "the voter's journal", oldest: 7, version: 8 };
 
 /// The journal is not for this voter to read.
 #[derive(Debug, thiserror::Error)]
@@ -95,6 +95,20 @@ pub fn founding_journal(owner: Owner) -> Bytes {
     whole(owner, &Ballot { term: 0, vote: 0, gate: Memory::founding(owner.voters) }, &Log::new(owner.voters)).into()
 }
 
+/// Whether `journal` is still the [`founding_journal`], of this version or an earlier one.
+pub fn is_founding(owner: Owner, journal: &[u8]) -> bool {
+    after_format(journal) == after_format(&founding_journal(owner))
+}
+
+/// What follows the first record, if that names a version which this build reads.
+fn after_format(journal: &[u8]) -> Option<&[u8]> {
+    (FORMAT.oldest..=FORMAT.version).find_map(|version| {
+        let mut record = Vec::new();
+        Record::Format(version).add_to(&mut record);
+        journal.strip_prefix(&record[..])
+    })
+}
+
 /// A journal that holds just this state.
 pub(crate) fn whole(owner: Owner, ballot: &Ballot, log: &Log) -> Vec<u8> {
     let mut journal = Vec::new();
@@ -127,10 +141,9 @@ pub fn sound_length(journal: &[u8]) -> usize {
 impl Condition {
     /// That of `owner`'s `journal`. An empty one is sound.
     pub fn of(owner: Owner, journal: &[u8]) -> Condition {
-        let (seal, mut rest, mut format) = (seal(owner), journal, Vec::new());
-        Record::Format(FORMAT.version).add_to(&mut format);
+        let (seal, mut rest, has_format) = (seal(owner), journal, after_format(journal).is_some());
         let mut has_first_write = false;
-        while let Some(body) = take_body(&mut rest).filter(|_| journal.starts_with(&format)) {
+        while let Some(body) = take_body(&mut rest).filter(|_| has_format) {
             has_first_write |= *body == seal[HEADER_BYTES..];
         }
         match rest {
@@ -147,7 +160,7 @@ pub(crate) fn read(expected: Owner, mut journal: &[u8]) -> Result<(Ballot, Log),
     let mut ballot = Ballot { term: 0, vote: 0, gate: Memory::blank(expected.voters) };
     let mut log = Log::new(expected.voters);
     match Record::take_from(&mut journal) {
-        Some(Record::Format(version)) => FORMAT.check(version)?,
+        Some(Record::Format(version)) => _ = FORMAT.check(version)?,
         // A folder from before there were versions is refused by its machine, so this is damage.
         Some(_) => {
             tracing::warn!("dropping the journal, which has lost its beginning");

@@ -13,7 +13,7 @@ use weir_runtime::rpc::Service;
 pub(crate) struct MetaService;
 
 impl Service for MetaService {
-    const TAG: [u8; 4] = *b"WME8";
+    const TAG: [u8; 4] = *b"WME9";
     // A snapshot of the catalog travels as one message.
     const LARGEST_MESSAGE: usize = 1 << 30;
     type Request = Request;
@@ -40,7 +40,7 @@ pub struct Roster(u64);
 impl Roster {
     /// That of the voters with these names.
     pub fn of<'a>(names: impl IntoIterator<Item = &'a str>) -> Roster {
-        Roster(digest(&encode(&Vec::from_iter(names))) as u64)
+        Roster(digest(&postcard::to_stdvec(&Vec::from_iter(names)).expect("names can be encoded")) as u64)
     }
 }
 
@@ -136,5 +136,5 @@ pub(crate) fn digest(answer: &[u8]) -> u128 {
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("a message can always be encoded").into()
+    weir_runtime::tagged::encode(value).into()
 }

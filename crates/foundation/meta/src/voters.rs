@@ -260,5 +260,6 @@ impl Voters {
 
 pub(crate) fn decode<Reply: DeserializeOwned>(outcome: Outcome) -> Reply {
     let Outcome::Replied(bytes) = outcome else { panic!("the voters answered {outcome:?} where a reply was due") };
-    postcard::from_bytes(&bytes).expect("the voters' reply cannot be read: run the same build of Weir everywhere")
+    weir_runtime::tagged::decode(&bytes)
+        .expect("the voters' reply cannot be read: run the same build of Weir everywhere")
 }

@@ -2,22 +2,24 @@
 
 use std::fmt::Display;
 
-/// One kind of file or message, and the version of it that this build reads and writes.
+/// One kind of file or message, and the versions of it that this build reads.
 #[derive(Clone, Copy, Debug)]
 pub struct Format {
     /// What it is, as the subject of a sentence.
     pub name: &'static str,
-    /// Raise it with every change that an older build would misread.
+    /// The oldest that it reads. Whatever a release has written must stay readable.
+    pub oldest: u32,
+    /// The newest. Raise it with every change that an older build would misread.
     pub version: u32,
 }
 
 /// Something is intact, but in a format that this build does not know. It must never be taken for damage.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
-    "{name} has format {found}, and this build of Weir knows only format {known}. Nothing was changed or deleted. \
+    "{name} has format {found}, and this build of Weir knows only {known}. Nothing was changed or deleted. \
      Run the version of Weir that wrote it",
     name = format.name,
-    known = format.version
+    known = format.known()
 )]
 pub struct UnknownFormat {
     format: Format,
@@ -25,9 +27,15 @@ pub struct UnknownFormat {
 }
 
 impl Format {
-    /// Fails unless `found` is this build's version.
-    pub fn check(self, found: impl Display) -> Result<(), UnknownFormat> {
+    /// The version that was `found`, if this build reads it.
+    pub fn check(self, found: impl Display) -> Result<u32, UnknownFormat> {
         let found = found.to_string();
-        if found == self.version.to_string() { Ok(()) } else { Err(UnknownFormat { format: self, found }) }
+        let known = (self.oldest..=self.version).find(|version| version.to_string() == found);
+        known.ok_or(UnknownFormat { format: self, found })
+    }
+
+    fn known(self) -> String {
+        let Format { oldest, version, .. } = self;
+        if oldest == version { format!("format {version}") } else { format!("formats {oldest} to {version}") }
     }
 }

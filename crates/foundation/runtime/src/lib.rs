@@ -13,6 +13,7 @@ mod network;
 pub mod real;
 mod realm;
 pub mod rpc;
+pub mod tagged;
 pub mod text;
 mod time;
 mod tls;

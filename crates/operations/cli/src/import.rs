@@ -15,13 +15,14 @@ use weir::ask::Question;
 use weir::import::{Consent, ImportPart, ImportPlan, Options};
 use weir_catalog::job::ImportProgress;
 use weir_clients::load::{Town, Workload};
+use weir_cluster::machine::is_weir;
 use weir_cluster::{Config, LocalCluster};
 use weir_oracle::History;
 
 use crate::clients::read_meters;
 use crate::job::ask_here;
 use crate::output::{say, unless_reader_left};
-use crate::program::{deployed, is_weir};
+use crate::program::deployed;
 
 #[derive(Args)]
 pub struct Import {

@@ -1,13 +1,12 @@
 //! What can be known of a job's program without the cluster running it.
 
 use std::path::Path;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use weir::program::{Image, OWN_IMAGE, Vouched};
 use weir_catalog::job::Program;
-use weir_cluster::machine::{copy_of, digest_of};
+use weir_cluster::machine::{check_source, copy_of, digest_of, source_of};
 use weir_cluster::{Config, LocalCluster, Status};
 
 /// For a new cluster's machines to start, and to agree on the job's program.
@@ -37,35 +36,6 @@ pub fn check_deployed_build(cluster: &LocalCluster, program: &Program) -> Result
         program.path
     );
     Ok(true)
-}
-
-fn check_source(job: &Path) -> Result<()> {
-    let theirs = source_of(job)?;
-    ensure!(
-        theirs == weir::BUILD,
-        "{} was built with Weir {theirs}, and this command with Weir {}. Nothing was started. Build both again from \
-         the same source",
-        job.display(),
-        weir::BUILD
-    );
-    Ok(())
-}
-
-fn source_of(job: &Path) -> Result<String> {
-    // A program that does without `weir::main` does not say.
-    Ok(version_of(job)?.strip_prefix("weir-job ").unwrap_or(weir::BUILD).to_owned())
-}
-
-/// Whether `job` is a build of this command, and so runs billing.
-pub fn is_weir(job: &Path) -> Result<bool> {
-    Ok(version_of(job)?.starts_with("weir "))
-}
-
-fn version_of(job: &Path) -> Result<String> {
-    let answer = Command::new(job).arg("--version").output();
-    let answer =
-        answer.with_context(|| format!("cannot run {}: build the job, and give its program's path", job.display()))?;
-    Ok(String::from_utf8_lossy(&answer.stdout).trim().to_owned())
 }
 
 /// What to tell somebody who has rebuilt the job's `program`, and may think that the cluster runs the new build.

@@ -13,6 +13,7 @@ mod measure;
 mod operate;
 mod outside;
 mod power_cut;
+mod released;
 mod s3;
 mod sql;
 mod tutorial;

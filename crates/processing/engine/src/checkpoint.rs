@@ -100,7 +100,7 @@ pub(crate) struct WorkerSnapshot {
     pub sample: Option<ExtentId>,
 }
 
-const FORMAT: Format = Format { name: "the checkpoint", version: 10 };
+const FORMAT: Format = Format { name: "the checkpoint", oldest: 10, version: 10 };
 /// An encoded manifest begins with a line of this, its own version, and that of the state which it lists.
 const HEADING: &str = "weir checkpoint ";
 

@@ -10,8 +10,6 @@ pub mod connections;
 mod coordinator;
 mod dataflow;
 mod exchange;
-#[cfg(test)]
-mod formats;
 pub mod import;
 mod layout;
 mod link;

@@ -37,4 +37,4 @@ pub use table::{Entry, Table, TableManifest, TableSnapshot, Turn};
 
 /// The encoding of keys and values, of tables' deltas, of archives' runs and of their manifests. A checkpoint builds on
 /// files of those before it, so its own manifest names this version for all of them.
-pub const FORMAT: weir_runtime::Format = weir_runtime::Format { name: "the job's saved state", version: 3 };
+pub const FORMAT: weir_runtime::Format = weir_runtime::Format { name: "the job's saved state", oldest: 3, version: 3 };

@@ -11,7 +11,7 @@ use weir_store::ReadError;
 use crate::allowance::{Allowance, Slot};
 use crate::{broker::Broker, door::Guest, errand::Errand, memory::Held, stretch::Stretch};
 
-const PAGE_FORMAT: Format = Format { name: "a page of the log's index", version: 1 };
+const PAGE_FORMAT: Format = Format { name: "a page of the log's index", oldest: 1, version: 1 };
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A limit that has grown holds for so many times its own length.
 const LIMITS_REMEMBERED: u32 = 4;

@@ -46,6 +46,9 @@ pub struct Release {
     pub program: Option<Program>,
     /// Takes over at the next checkpoint.
     pub next: Option<Program>,
+    /// What ran the job under a release of Weir whose programs cannot join this one, until the machines have agreed on
+    /// its rebuilt file.
+    pub outdated: Option<Program>,
 }
 
 /// Says which file the sender's machine has as the job's first program.
@@ -102,7 +105,7 @@ impl Command for Upgrade {
         if !job.sinks_to_close().is_empty() {
             // Whichever coordinator of the old program comes next closes them, and runs no further.
             catalog.depose_coordinator(reason);
-        } else if is_led && job.is_established() {
+        } else if is_led && job.is_established() && job.release.outdated.is_none() {
             job.checkpoints_asked_for += 1;
         } else {
             reached("upgrade-takes-over-at-once");
@@ -139,6 +142,7 @@ impl Catalog {
         let votes = |program: &Program| offers.iter().flatten().filter(|it| it.digest == program.digest).count();
         if let Some(&program) = offers.iter().flatten().find(|program| 2 * votes(program) > offers.len()) {
             (job.release.id.0, job.release.program) = (job.release.id.0 + 1, Some(program.clone()));
+            job.release.outdated = None;
             job.offers.clear();
         }
     }
@@ -149,7 +153,7 @@ impl Catalog {
         let is_free = job.sinks_to_close().is_empty();
         let Some(program) = job.release.next.take_if(|_| is_free) else { return };
         let reason = program.as_reason();
-        job.release = Release { id: ReleaseId(job.release.id.0 + 1), program: Some(program), next: None };
+        job.release = Release { id: ReleaseId(job.release.id.0 + 1), program: Some(program), ..Release::default() };
         job.sinks.is_inherited = true;
         self.depose_coordinator(reason);
     }

@@ -142,6 +142,7 @@ fn extents_of<'a>(files: impl IntoIterator<Item = &'a File>) -> BTreeSet<ExtentI
 }
 
 /// A digest by which to tell whether two parties mean the same value.
+/// These are stored, so the encoding and the types that are digested must not change.
 fn digest(value: &impl Serialize) -> u64 {
     siphasher::sip::SipHasher13::new().hash(&postcard::to_stdvec(value).expect("ledger values can be encoded"))
 }

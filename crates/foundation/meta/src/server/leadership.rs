@@ -9,12 +9,13 @@ use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{LogId, TICK};
 use weir_health::{ConnectionId, Judge, timeouts};
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::tagged;
 
-use super::Settings;
 use super::stakes::Stake;
 use super::voter::{Call, Responder, State, respond};
 use super::vouching::Vouching;
 use super::witnesses::Witnesses;
+use super::{Settings, replay};
 use crate::protocol::{Ask, LONGEST_WATCH, Reply, Urgency, digest, encode};
 
 /// How often the catalog is told that time passes.
@@ -145,7 +146,7 @@ impl Leadership {
         }
         match ask {
             Ask::Beat => {
-                let report = postcard::from_bytes(&payload).unwrap_or_default();
+                let report = tagged::decode(&payload).unwrap_or_default();
                 let orders = self.judge.take_report(&state.catalog, caller.session.unwrap_or_default(), &report);
                 respond(responder, state.position(), Outcome::Replied(encode(&orders)));
             }
@@ -156,7 +157,7 @@ impl Leadership {
             }
             Ask::Witnessed { index } => self.witnesses.hold_until(index, responder, state.position()),
             // An entry that cannot be read would stop every voter.
-            Ask::Change(_) if postcard::from_bytes::<Change>(&payload).is_err() => {}
+            Ask::Change(_) if replay::change(&payload).is_none() => {}
             Ask::Change(urgency) => {
                 self.gathered.push((payload, responder));
                 let is_due = match urgency {
@@ -169,12 +170,12 @@ impl Leadership {
                 }
             }
             Ask::Query => {
-                let Ok(query) = postcard::from_bytes::<Box<AnyQuery>>(&payload) else { return };
+                let Ok(query) = tagged::decode::<Box<AnyQuery>>(&payload) else { return };
                 let stake = Stake::of_query(&query, caller.session.is_some());
                 self.next_reads.push(Read::Query(query, stake, responder));
             }
             Ask::Watch { unlike } => {
-                let Ok(query) = postcard::from_bytes(&payload) else { return };
+                let Ok(query) = tagged::decode(&payload) else { return };
                 let stake = Stake::of_query(&query, caller.session.is_some());
                 let expires_at_tick = self.ticks + WATCH_TICKS;
                 let watch =

@@ -3,6 +3,7 @@
 mod founding;
 mod journal;
 mod leadership;
+mod replay;
 mod stakes;
 mod voter;
 mod vouching;
@@ -17,14 +18,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 use weir_catalog::sessions::ClusterId;
-use weir_consensus::{Owner, Replica, TICK, founding_journal, sound_length};
+use weir_consensus::{Owner, Replica, TICK, founding_journal, is_founding, sound_length};
 use weir_health::ConnectionId;
 use weir_runtime::{Address, Host, rpc};
 
 use self::founding::check_founding;
 use self::journal::Journal;
 use self::voter::{Call, Voter};
-use crate::protocol::{GATHERING, MetaService, Reply, Request, Roster, encode};
+use crate::protocol::{GATHERING, MetaService, Reply, Request, Roster};
 
 /// How often a link that is in use is tried, and how long that may take besides the bytes that are ahead of it.
 const LINK_CHECK: Duration = Duration::from_secs(2);
@@ -159,7 +160,7 @@ struct Link {
 impl Server {
     async fn boot(host: &Host, settings: &Settings, journal: &Journal) -> io::Result<Server> {
         let bytes = journal.read().await?;
-        let is_held_back = Cell::new(bytes == founding_journal(settings.owner()));
+        let is_held_back = Cell::new(is_founding(settings.owner(), &bytes));
         let is_loss_accepted = journal.take_consent().await?;
         let used = if is_loss_accepted { &bytes[..sound_length(&bytes)] } else { &bytes };
         let replica = Replica::boot(settings.owner(), used, host.random()).map_err(io::Error::other)?;
@@ -246,9 +247,9 @@ impl Server {
             let (envelopes, write) = self.voter.borrow_mut().settle(self.host.wall_clock_ms());
             let seen = self.voter.borrow().position();
             for (to, envelope) in envelopes {
-                let (link, bytes) = (&self.links[to], encode(&envelope));
+                let (link, bytes) = (&self.links[to], postcard::to_stdvec(&envelope).expect("it can be encoded"));
                 link.unchecked_bytes.update(|unchecked| unchecked + bytes.len() as u64);
-                link.client.tell(&Request::Peer { roster: self.roster, to, seen }, vec![bytes]);
+                link.client.tell(&Request::Peer { roster: self.roster, to, seen }, vec![bytes.into()]);
                 link.is_used.notify_one();
             }
             let is_gathering = self.voter.borrow().is_gathering();

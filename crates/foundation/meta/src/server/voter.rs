@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use tokio::sync::oneshot;
 use weir_catalog::Catalog;
 use weir_catalog::changes::{Change, Outcome};
@@ -10,6 +10,7 @@ use weir_health::ConnectionId;
 
 use super::Settings;
 use super::leadership::Leadership;
+use super::replay::{self, Entry, Replay};
 use super::stakes::Stake;
 use crate::VoterStatus;
 use crate::protocol::{Ask, Caller, Reply, encode};
@@ -17,6 +18,7 @@ use crate::protocol::{Ask, Caller, Reply, encode};
 /// A replica of the catalog, and its service to clients while it leads. It does no I/O.
 pub(super) struct Voter {
     state: State,
+    replay: Replay,
     leadership: Option<Leadership>,
     settings: Settings,
     /// Whether it knew of a verdict on its own machine when it last did not lead, and that still stands.
@@ -55,6 +57,7 @@ impl Voter {
     pub fn new(replica: Replica, settings: Settings) -> Voter {
         Voter {
             state: State { replica, catalog: Catalog::default(), applied: 0, running_ms: 0 },
+            replay: Replay::default(),
             leadership: None,
             settings,
             was_suspect: false,
@@ -161,8 +164,9 @@ impl Voter {
             leadership.answer(&mut self.state);
         }
         let State { replica, catalog, .. } = &mut self.state;
-        if replica.is_worth_compacting(self.settings.compact_after_bytes) {
-            replica.compact(encode(catalog));
+        let is_due = replica.is_worth_compacting(self.settings.compact_after_bytes);
+        if let Some(snapshot) = self.replay.snapshot(catalog, is_due) {
+            replica.compact(snapshot);
         }
         (replica.take_envelopes(), replica.take_write())
     }
@@ -192,8 +196,8 @@ impl Voter {
         while let Some(event) = self.state.replica.take_event() {
             match event {
                 Event::Restore(id, snapshot) => {
-                    (self.state.catalog, self.state.applied) =
-                        (postcard::from_bytes(&snapshot).expect(FOREIGN), id.index);
+                    self.replay.restore(&mut self.state.catalog, &snapshot);
+                    self.state.applied = id.index;
                 }
                 Event::Apply(id, entry) => self.apply(id, &entry),
                 Event::ReadConfirmed { round, index } => {
@@ -201,14 +205,17 @@ impl Voter {
                 }
             }
         }
+        self.replay.refresh(&mut self.state.catalog);
     }
 
-    fn apply(&mut self, id: LogId, mut entry: &[u8]) {
+    fn apply(&mut self, id: LogId, entry: &[u8]) {
         assert_eq!(id.index, self.state.applied + 1, "entries are applied in order");
         self.state.applied = id.index;
-        let (Ok(stamp_ms), Ok(running_ms)) = (entry.try_get_i64_le(), entry.try_get_u64_le()) else { return };
+        let Some(Entry { stamp_ms, running_ms, change }) = self.replay.read(&mut self.state.catalog, id.index, entry)
+        else {
+            return;
+        };
         self.state.catalog.pass_time_to(running_ms);
-        let change = postcard::from_bytes(entry).expect(FOREIGN);
         let stake = Stake::of_change(&change);
         let outcome = self.state.catalog.apply(id.index, stamp_ms, change);
         if let Some(leadership) = &mut self.leadership {
@@ -216,8 +223,6 @@ impl Voter {
         }
     }
 }
-
-const FOREIGN: &str = "the catalog was written by another version of Weir: run that one";
 
 impl State {
     pub fn position(&self) -> Position {
@@ -237,6 +242,6 @@ impl State {
 
     /// Proposes an encoded change, stamped with the leader's wall clock and with the time that the cluster has run.
     pub fn propose(&mut self, change: &[u8], now_ms: i64) -> Option<LogId> {
-        self.replica.propose([&now_ms.to_le_bytes(), &self.running_ms.to_le_bytes(), change].concat())
+        self.replica.propose(replay::entry(now_ms, self.running_ms, change))
     }
 }

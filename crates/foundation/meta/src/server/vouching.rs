@@ -45,7 +45,10 @@ impl Vouching {
             None | Some(NodeId { role: Role::Tool, .. }) if !catalog.extents.has_stores() => true,
             _ => {
                 matches!(ask, Ask::Query | Ask::Watch { .. })
-                    && matches!(postcard::from_bytes(payload), Ok(AnyQuery::ReadPlan(_) | AnyQuery::PlanRevision(_)))
+                    && matches!(
+                        weir_runtime::tagged::decode(payload),
+                        Ok(AnyQuery::ReadPlan(_) | AnyQuery::PlanRevision(_))
+                    )
             }
         }
     }
@@ -72,7 +75,7 @@ impl Vouching {
 fn sender(catalog: &Catalog, session: Option<SessionId>, ask: Ask, payload: &[u8]) -> Option<NodeId> {
     match (session, ask) {
         (Some(session), _) => Some(catalog.sessions.get(session)?.node.clone()),
-        (None, Ask::Change(_)) => match postcard::from_bytes(payload) {
+        (None, Ask::Change(_)) => match weir_runtime::tagged::decode(payload) {
             Ok(Change::Register(registration)) => Some(registration.node),
             _ => None,
         },

@@ -24,7 +24,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(60);
 
 /// A copy is nothing but blocks, and any other kind of block would look like damage. So its format is in its name: a
 /// later one ends in `.extent2`.
-const FORMAT: Format = Format { name: "a copy in the store's folder", version: 1 };
+const FORMAT: Format = Format { name: "a copy in the store's folder", oldest: 1, version: 1 };
 pub(super) const NAMES: CheckedNames = CheckedNames::COPIES;
 /// An operator makes a file of this name, to give up the copies that voters with old disks know nothing of.
 const CONSENT_NAME: &str = "accept-loss";
@@ -66,7 +66,7 @@ impl Files {
         let disk = host.disk();
         let listing = NAMES.list(&*disk).await?;
         let mut versions = listing.iter().filter_map(|(name, _)| name.rsplit_once(".extent")?.1.parse::<u32>().ok());
-        versions.try_for_each(|version| FORMAT.check(version)).map_err(io::Error::other)?;
+        versions.try_for_each(|version| FORMAT.check(version).map(drop)).map_err(io::Error::other)?;
         let entries = listing.iter().filter_map(|(name, _)| Some((copy_of_file(name)?, Rc::default()))).collect();
         let mark = mark_of_store(identity.cluster, &identity.machine);
         let is_loss_accepted = listing.iter().any(|(name, _)| name == CONSENT_NAME);

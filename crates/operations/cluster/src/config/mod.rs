@@ -34,7 +34,7 @@ pub use security::Security;
 pub use settings::Settings;
 pub use spread::Spread;
 
-const FORMAT: Format = Format { name: "cluster.toml", version: 1 };
+const FORMAT: Format = Format { name: "cluster.toml", oldest: 1, version: 1 };
 
 /// A launch travels in one environment variable, which Linux allows 128 KiB. The catalog tells of the other brokers.
 const MOST_FIRST_BROKERS: usize = 256;
@@ -215,7 +215,7 @@ impl std::str::FromStr for Config {
 
     fn from_str(text: &str) -> Result<Config> {
         // It comes first, since another format has other fields.
-        parse::<toml::Table>(text)?.get("format").map_or(Ok(()), |format| FORMAT.check(format))?;
+        parse::<toml::Table>(text)?.get("format").map_or(Ok(()), |format| FORMAT.check(format).map(drop))?;
         let config: Config = parse(text)?;
         config.check()?;
         Ok(config)

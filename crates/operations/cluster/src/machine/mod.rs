@@ -33,7 +33,7 @@ pub use gauge::Reading;
 use ownership::Owner;
 pub(crate) use ownership::is_folder;
 use programs::Programs;
-pub use programs::{PIECE_PATH, Piece, ProgramReport, copy_of, digest_of};
+pub use programs::{PIECE_PATH, Piece, ProgramReport, check_source, copy_of, digest_of, is_weir, source_of};
 pub use requests::{Requests, Unanswered};
 pub use restart::own_command;
 pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Site, USAGE_PATH};

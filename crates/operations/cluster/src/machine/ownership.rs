@@ -15,7 +15,7 @@ use weir_runtime::Format;
 use crate::Role;
 
 /// Which files and folders it has, and the form of those that have no version of their own.
-const FORMAT: Format = Format { name: "the machine's folder", version: 7 };
+const FORMAT: Format = Format { name: "the machine's folder", oldest: 7, version: 8 };
 const FORMAT_NOTE: &str = "format";
 const OWNER_NOTE: &str = "owner";
 /// The store's folder may be a disk of its own, so it names its owner too. It holds only copies, any of which may be
@@ -61,7 +61,8 @@ impl Owner {
         self.check(dir)?;
         for (name, note) in [(OWNER_NOTE, self.describe()), (FORMAT_NOTE, FORMAT.version.to_string())] {
             let path = dir.join(name);
-            if read_note(&path)?.is_none() {
+            // A folder of an earlier version becomes one of this, before anything in it does.
+            if read_note(&path)?.as_ref() != Some(&note) {
                 write_durably(&path, &format!("{note}\n"))?;
             }
         }
@@ -133,8 +134,10 @@ fn empty_if_missing<T>(path: &Path, outcome: io::Result<Vec<T>>) -> Result<Vec<T
 
 fn write_durably(path: &Path, text: &str) -> Result<()> {
     let write = || {
-        fs::write(path, text)?;
-        File::open(path)?.sync_all()?;
+        let draft = path.with_extension("new");
+        fs::write(&draft, text)?;
+        File::open(&draft)?.sync_all()?;
+        fs::rename(&draft, path)?;
         crate::sync_parent(path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))

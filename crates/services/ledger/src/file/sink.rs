@@ -95,7 +95,7 @@ impl<'a> FileSink<'a> {
     }
 }
 
-const INDEX_FORMAT: Format = Format { name: "an index of the ledger's files", version: 2 };
+const INDEX_FORMAT: Format = Format { name: "an index of the ledger's files", oldest: 2, version: 2 };
 
 /// The files that an index lists. None of them is an index.
 pub(crate) fn decode_index(bytes: &[u8]) -> Result<Vec<File>, ReadError> {

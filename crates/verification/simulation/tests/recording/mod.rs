@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::changes::Change;
 use weir_catalog::{AnyQuery, Catalog};
-use weir_runtime::Address;
+use weir_runtime::{Address, tagged};
 use weir_simulation::{Shape, Trial};
 use weir_simulator::Simulation;
 
@@ -39,10 +39,10 @@ pub fn payload(frame: &[u8]) -> &[u8] {
 pub fn apply(catalog: &mut Catalog, index: u64, bytes: &[u8]) {
     let now_ms = index as i64 * 10;
     catalog.pass_time_to(now_ms as u64);
-    if let Ok(query) = postcard::from_bytes::<AnyQuery>(bytes) {
+    if let Ok(query) = tagged::decode::<AnyQuery>(bytes) {
         query.answer(catalog);
     }
-    if let Ok((change @ (Change::Register(_) | Change::Submit(_)), [])) = postcard::take_from_bytes(bytes) {
+    if let Ok(change @ (Change::Register(_) | Change::Submit(_))) = tagged::decode(bytes) {
         catalog.apply(index, now_ms, change);
     } else if index.is_multiple_of(100) {
         catalog.apply(index, now_ms, Change::Tick);

@@ -7,6 +7,7 @@
 //!
 //! The program that took a savepoint may be the only one that can read it, so its copy stays for as long as the savepoint.
 
+mod build;
 mod copies;
 mod upkeep;
 
@@ -18,14 +19,16 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, OnceCell, watch};
+use tokio::task::spawn_blocking;
 use weir::program::{Image, OWN_IMAGE, Vouched};
 use weir_catalog::job::{JobRelease, ListSavepoints, OfferFirstProgram, Program, Release, ReleaseId, Savepoint};
 use weir_meta::Voters;
 
+pub use self::build::{check_source, is_weir, source_of};
 pub use self::copies::{PIECE_PATH, Piece, copy_of};
 use super::Site;
 
@@ -193,8 +196,15 @@ impl Site {
     /// Offers the catalog this machine's file as the job's first program, and again whenever the file changes.
     pub(super) async fn offer_first_program(&self) -> Infallible {
         let mut offered = None;
-        while !self.voters.query(JobRelease).await.is_ok_and(|release| release.program.is_some()) {
-            let found = self.first_program().await.context("put it there, or run `weir upgrade`");
+        loop {
+            let found = match self.voters.query(JobRelease).await.unwrap_or_default() {
+                Release { program: Some(_), .. } => return std::future::pending().await,
+                Release { outdated: Some(outdated), .. } => self.rebuilt_program(&outdated).await,
+                _ => self
+                    .program_at(self.config().settings.job.as_deref())
+                    .await
+                    .context("put it there, or run `weir upgrade`"),
+            };
             if let Ok(program) = self.programs.reporting(found) {
                 self.programs.report.replace(ProgramReport::Offered(program.digest.clone()));
                 let offer = OfferFirstProgram { machine: self.machine().name, program: program.clone() };
@@ -206,16 +216,42 @@ impl Site {
             }
             self.host.sleep(ASKING_PAUSE).await;
         }
-        std::future::pending().await
     }
 
-    async fn first_program(&self) -> Result<Program> {
+    /// This `weir` if the job's program was `weir`, and otherwise the file at the same path, once it has been rebuilt.
+    async fn rebuilt_program(&self, outdated: &Program) -> Result<Program> {
+        // Machines always keep a copy of a job's own program, but not of `weir`.
+        let was_weir = match self.sound_copy(outdated).await? {
+            Some(copy) => spawn_blocking(move || is_weir(copy.path())).await??,
+            None => self.config().settings.job.is_none(),
+        };
+        let rebuilt = async {
+            if was_weir {
+                return self.program_at(None).await;
+            }
+            let image = self.programs.read(outdated.path.as_ref()).await?;
+            ensure!(image.digest() != outdated.digest, "it was built with an earlier release of Weir");
+            let file = image.on_trial()?;
+            spawn_blocking(move || check_source(file.path())).await??;
+            self.program_at(Some(outdated.path.as_ref())).await
+        };
+        let advice = || {
+            format!(
+                "build the job again with this release of Weir, and put it at {}, or deploy it with `weir upgrade`",
+                outdated.path
+            )
+        };
+        Ok(Program { drops: outdated.drops.clone(), ..rebuilt.await.with_context(advice)? })
+    }
+
+    /// The program at `path`, or else this `weir`.
+    async fn program_at(&self, path: Option<&Path>) -> Result<Program> {
         let program = |path: &Path, image: &Image| Program {
             path: path.to_string_lossy().into(),
             digest: image.digest().to_owned(),
             drops: BTreeSet::new(),
         };
-        let Some(path) = &self.config().settings.job else {
+        let Some(path) = path else {
             return Ok(program(&self.weir, self.programs.own_image().await?));
         };
         let program = program(path, &self.programs.read(path).await?);
@@ -228,7 +264,7 @@ fn programs_of(savepoints: &BTreeMap<String, Option<Savepoint>>) -> impl Iterato
 }
 
 async fn hash(path: PathBuf) -> Result<Image> {
-    tokio::task::spawn_blocking(move || Image::read(&path)).await?
+    spawn_blocking(move || Image::read(&path)).await?
 }
 
 /// The SHA-256 of a program's file, as `sha256sum` prints it.

@@ -87,11 +87,15 @@ impl Site {
         let (voters, mut needed) = (&self.voters, self.programs.held());
         // In this order: a program that is no longer the job's can take no more savepoints.
         let ask = async { anyhow::Ok((voters.query(JobRelease).await?, voters.query(ListSavepoints).await?)) };
-        let Ok(Ok((Release { program, next, .. }, savepoints))) = self.host.timeout(QUORUM_PATIENCE, ask).await else {
+        let Ok(Ok((Release { program, next, outdated, .. }, savepoints))) =
+            self.host.timeout(QUORUM_PATIENCE, ask).await
+        else {
             return;
         };
         let _turn = self.programs.writing.lock().await;
-        needed.extend(program.iter().chain(&next).chain(candidate).chain(programs_of(&savepoints)).cloned());
+        needed.extend(
+            program.iter().chain(&next).chain(&outdated).chain(candidate).chain(programs_of(&savepoints)).cloned(),
+        );
         needed.extend(self.programs.held());
         for copy in fs::read_dir(self.dir().join(FOLDER)).into_iter().flatten().flatten() {
             if !needed.iter().any(|needed| copy.file_name() == needed.digest.as_str()) {

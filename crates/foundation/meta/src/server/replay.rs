@@ -1,0 +1,88 @@
+//! The catalog that a voter's snapshot and entries add up to, whichever release wrote them.
+//!
+//! All entries of the release `b3f16ceb` come before all later ones, since its voters and today's ignore each other, and a
+//! journal that today's has opened is one that it refuses. So the old catalog runs until the first later entry, and every
+//! voter converts it at that same place, whatever uncommitted entries each had when it was stopped.
+
+use bytes::{Buf, Bytes};
+use weir_catalog::Catalog;
+use weir_catalog::changes::Change;
+use weir_released::ReleasedCatalog;
+use weir_runtime::faults::reached;
+use weir_runtime::tagged;
+
+/// No snapshot of `b3f16ceb` begins so: it would be a number with a needless second byte.
+const SNAPSHOT_MARK: &[u8] = &[0x80, 0];
+const FOREIGN: &str = "the catalog was written by another version of Weir: run that one";
+
+/// Reads snapshots and entries, and keeps to itself those of `b3f16ceb`.
+#[derive(Default)]
+pub(super) struct Replay {
+    /// The true state, if the last snapshot or entry was of that release. The voter's catalog is then only a view of it.
+    released: Option<ReleasedCatalog>,
+    is_view_stale: bool,
+    /// The journal still holds something of that release, which a snapshot would replace.
+    has_leftovers: bool,
+}
+
+/// An entry of the log, in today's format.
+pub(super) struct Entry {
+    pub stamp_ms: i64,
+    pub running_ms: u64,
+    pub change: Change,
+}
+
+/// An entry for an encoded change.
+pub(super) fn entry(stamp_ms: i64, running_ms: u64, change: &[u8]) -> Vec<u8> {
+    [&stamp_ms.to_le_bytes(), &running_ms.to_le_bytes(), change].concat()
+}
+
+/// The change that `bytes` hold, if every voter would read them so.
+pub(super) fn change(bytes: &[u8]) -> Option<Change> {
+    tagged::decode(bytes).ok().filter(|_| !ReleasedCatalog::is_its_change(bytes))
+}
+
+impl Replay {
+    pub fn restore(&mut self, catalog: &mut Catalog, snapshot: &[u8]) {
+        *self = Replay::default();
+        match snapshot.strip_prefix(SNAPSHOT_MARK) {
+            Some(snapshot) => *catalog = tagged::decode(snapshot).expect(FOREIGN),
+            None => *self.released() = ReleasedCatalog::restore(snapshot).expect(FOREIGN),
+        }
+    }
+
+    /// What to apply to `catalog` for the entry at `index`, if anything.
+    pub fn read(&mut self, catalog: &mut Catalog, index: u64, mut entry: &[u8]) -> Option<Entry> {
+        // A leader's first entry is empty.
+        let (stamp_ms, running_ms) = (entry.try_get_i64_le().ok()?, entry.try_get_u64_le().ok()?);
+        if ReleasedCatalog::is_its_change(entry) {
+            assert!(self.released.is_some() || catalog.history.timelines.latest().index == 0, "{FOREIGN}");
+            self.released().apply(index, stamp_ms, running_ms, entry).expect(FOREIGN);
+            return None;
+        }
+        self.refresh(catalog);
+        if self.released.take().is_some() {
+            reached("meta-converts-catalog");
+            tracing::info!(index, "converted the catalog of an earlier release");
+        }
+        Some(Entry { stamp_ms, running_ms, change: tagged::decode(entry).expect(FOREIGN) })
+    }
+
+    /// Brings `catalog` up to date with the old entries that were read. Converting after each would take too long.
+    pub fn refresh(&mut self, catalog: &mut Catalog) {
+        if let Some(released) = self.released.as_ref().filter(|_| self.is_view_stale) {
+            (*catalog, self.is_view_stale) = (released.convert(), false);
+        }
+    }
+
+    /// A snapshot of `catalog`, if one `is_due` or would finish a conversion. None is taken while old entries may follow.
+    pub fn snapshot(&mut self, catalog: &Catalog, is_due: bool) -> Option<Bytes> {
+        let is_wanted = self.released.is_none() && (std::mem::take(&mut self.has_leftovers) || is_due);
+        is_wanted.then(|| [SNAPSHOT_MARK, &tagged::encode(catalog)].concat().into())
+    }
+
+    fn released(&mut self) -> &mut ReleasedCatalog {
+        (self.is_view_stale, self.has_leftovers) = (true, true);
+        self.released.get_or_insert_default()
+    }
+}

@@ -1,0 +1,225 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Bounds, File, Ledger, Refusal, Run, RunId, TransactionId, digest, release_retired};
+use crate::catalog::extents::Extents;
+use crate::catalog::job::{Epoch, Generation};
+use crate::catalog::{Catalog, Command, Context};
+
+const FEWEST_REMEMBERED: usize = 256;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub description: EpochDescription,
+    pub transactions: Vec<TransactionId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitMore {
+    pub epoch: Epoch,
+    pub transactions: Vec<TransactionId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkipEpochs {
+    pub generation: Generation,
+    pub after: Epoch,
+    pub through: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochDescription {
+    pub epoch: Epoch,
+    pub previous: Epoch,
+    pub transactions: Vec<TransactionId>,
+    pub offsets: Vec<Offset>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Offset {
+    pub topic: String,
+    pub partition: i32,
+    pub next_offset: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    Pending,
+    Visible,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EpochRecord {
+    pub epoch: Epoch,
+    pub committed_at_ms: i64,
+    pub offsets: Vec<Offset>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VisibleEpoch {
+    pub epoch: Epoch,
+    pub shown_at_ms: u64,
+    pub description_digest: u64,
+}
+
+impl Command for Commit {
+    type Reply = Result<Progress, Refusal>;
+
+    fn apply(mut self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        self.description.transactions.sort_unstable();
+        self.description.transactions.dedup();
+        self.description.offsets.sort_unstable();
+        let (epoch, ledger) = (self.description.epoch, &mut catalog.ledger);
+        if self.description.previous == ledger.skipped.1 {
+            self.description.previous = ledger.skipped.0;
+        }
+        if ledger.check_commit(&self)? == Progress::Visible {
+            return Ok(Progress::Visible);
+        }
+        ledger.committing.insert(epoch, self.description);
+        Ok(commit(catalog, epoch, &self.transactions, context))
+    }
+}
+
+impl Command for CommitMore {
+    type Reply = Result<Progress, Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let (CommitMore { epoch, transactions }, ledger) = (self, &catalog.ledger);
+        let conflict = |problem: &str| Err(Refusal::Conflict { epoch, problem: problem.into() });
+        match ledger.committing.get(&epoch) {
+            Some(begun) if begun.has_all(&transactions) => Ok(commit(catalog, epoch, &transactions, context)),
+            Some(_) => conflict("a transaction to commit is not in its description"),
+            None if ledger.visible.iter().rev().any(|visible| visible.epoch == epoch) => Ok(Progress::Visible),
+            None => conflict("its commit has not begun, or it is too old to tell"),
+        }
+    }
+}
+
+impl Command for SkipEpochs {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, Catalog { ledger, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+        let (SkipEpochs { generation, after, through }, head) = (self, ledger.head());
+        if generation < ledger.fence {
+            return Err(Refusal::Fenced { generation, fence: ledger.fence });
+        }
+        if !(after..=through).contains(&head) || !ledger.committing.is_empty() {
+            let problem = format!("the job left the ledger at {after}, and it is at {head}; is it another job's?");
+            return Err(Refusal::Conflict { epoch: through.next(), problem });
+        }
+        ledger.skipped = (head, through);
+        Ok(())
+    }
+}
+
+fn commit(catalog: &mut Catalog, epoch: Epoch, transactions: &[TransactionId], context: &Context) -> Progress {
+    let ledger = &mut catalog.ledger;
+    for id in transactions {
+        ledger.transactions.entry(*id).and_modify(|transaction| transaction.committed = true);
+    }
+    while let Some(description) = ledger.take_ready_epoch() {
+        ledger.show(description, context, &mut catalog.extents);
+    }
+    let progress = if ledger.head() >= epoch { Progress::Visible } else { Progress::Pending };
+    release_retired(catalog);
+    progress
+}
+
+impl EpochDescription {
+    fn has_all(&self, transactions: &[TransactionId]) -> bool {
+        transactions.iter().all(|id| self.transactions.binary_search(id).is_ok())
+    }
+}
+
+impl Ledger {
+    pub fn is_decided(&self, id: &TransactionId) -> bool {
+        self.committing.range(id.epoch..).any(|(_, epoch)| epoch.transactions.binary_search(id).is_ok())
+    }
+
+    fn check_commit(&self, Commit { description, transactions }: &Commit) -> Result<Progress, Refusal> {
+        let conflict = |problem: &str| Err(Refusal::Conflict { epoch: description.epoch, problem: problem.into() });
+        if !description.has_all(transactions) {
+            return conflict("a transaction to commit is not in its description");
+        }
+        if description.epoch <= self.head() {
+            return match self.visible.iter().rfind(|visible| visible.epoch == description.epoch) {
+                Some(visible) if visible.description_digest == digest(description) => Ok(Progress::Visible),
+                Some(_) => conflict("it is visible with other contents"),
+                None => conflict("it was skipped, or is too old to compare; later epochs are visible"),
+            };
+        }
+        match self.committing.get(&description.epoch) {
+            Some(begun) if begun == description => return Ok(Progress::Pending),
+            Some(_) => return conflict("its commit began with other contents"),
+            None => {}
+        }
+        // All are checked at the start, and cannot be aborted afterwards. So a commit that begins can finish.
+        if let Some(&id) = description.transactions.iter().find(|id| !self.transactions.contains_key(id)) {
+            return Err(Refusal::NotPrepared(id));
+        }
+        if description.transactions.iter().any(|id| id.epoch > description.epoch || self.is_decided(id)) {
+            return conflict("one of its transactions belongs to another epoch");
+        }
+        let forks = |other: &EpochDescription| other.previous < description.epoch && description.previous < other.epoch;
+        if !(self.head()..description.epoch).contains(&description.previous) || self.committing.values().any(forks) {
+            return conflict("it does not follow the epochs committed so far");
+        }
+        Ok(Progress::Pending)
+    }
+
+    fn take_ready_epoch(&mut self) -> Option<EpochDescription> {
+        let (&epoch, next) = self.committing.first_key_value()?;
+        // They are committed in order as a rule, so from the back the search ends at once.
+        let whole = next.transactions.iter().rev().all(|id| self.transactions[id].committed);
+        let in_order = next.previous == self.head();
+        (in_order && (whole)).then(|| self.committing.remove(&epoch))?
+    }
+
+    fn show(&mut self, description: EpochDescription, context: &Context, extents: &mut Extents) {
+        let (epoch, changed) = (description.epoch, self.next_version());
+        let transactions = description.transactions.iter().filter_map(|id| self.transactions.remove(id));
+        let transactions: Vec<_> = transactions.filter(|transaction| transaction.committed).collect();
+        let mut written = BTreeMap::<&str, Vec<&[File]>>::new();
+        for table in transactions.iter().flat_map(|transaction| &transaction.tables) {
+            if !table.files.is_empty() {
+                written.entry(table.table()).or_default().push(&table.files);
+            }
+        }
+        for (name, writes) in written {
+            let table = self.tables.get_mut(name).expect("tables are checked on prepare, and never dropped");
+            let epochs = Bounds::only(epoch);
+            let files: Vec<_> = writes.iter().copied().flatten().map(|file| File { epochs, ..*file }).collect();
+            let rows = files.iter().fold(0, |rows, file| file.rows.saturating_add(rows));
+            let overlapping = table.schema.is_keyed() && tokens_overlap(&writes);
+            table.put_epoch(Run { id: RunId { epochs, merged: false }, rows, overlapping, files, changed }, extents);
+        }
+        transactions.iter().flat_map(|transaction| transaction.extents()).for_each(|extent| extents.release(extent));
+
+        let (committed_at_ms, shown_at_ms) = (context.now_ms, context.running_ms);
+        self.visible.push_back(VisibleEpoch { epoch, shown_at_ms, description_digest: digest(&description) });
+        self.unarchived.push_back(Arc::new(EpochRecord { epoch, committed_at_ms, offsets: description.offsets }));
+        self.expire(shown_at_ms);
+    }
+
+    fn expire(&mut self, running_ms: u64) {
+        let oldest_ms = running_ms.saturating_sub(self.retention.duration.as_millis().try_into().unwrap_or(u64::MAX));
+        let too_old = self.visible.partition_point(|visible| visible.shown_at_ms < oldest_ms);
+        let too_many = self.retention.epochs.map_or(0, |kept| self.visible.len().saturating_sub(kept.max(1) as usize));
+        let gone = too_old.max(too_many);
+        if let Some(latest_gone) = gone.checked_sub(1) {
+            self.expired = self.expired.max(self.visible[latest_gone].epoch);
+        }
+        self.visible.drain(..gone.min(self.visible.len().saturating_sub(FEWEST_REMEMBERED)));
+        self.retire_runs();
+    }
+}
+
+fn tokens_overlap(writes: &[&[File]]) -> bool {
+    let ranges = writes.iter().filter_map(|files| Bounds::around(files.iter().map(|file| file.tokens)));
+    let mut ranges: Vec<_> = ranges.collect();
+    ranges.sort_unstable_by_key(|range| range.first);
+    ranges.windows(2).any(|pair| pair[0].overlaps(pair[1]))
+}

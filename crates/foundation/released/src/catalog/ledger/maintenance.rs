@@ -1,0 +1,144 @@
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Bounds, EPOCH_OFFSETS, EPOCHS, File, Refusal, Run, RunId, check_files, cover, extents_of, release_retired,
+};
+use crate::catalog::extents::{ExtentId, Extents, Span};
+use crate::catalog::job::Epoch;
+use crate::catalog::{Catalog, Command, Context};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    pub duration: Duration,
+    pub epochs: Option<u32>,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self { duration: Duration::from_secs(2 * 60 * 60), epochs: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub table: String,
+    pub epochs: Bounds<Epoch>,
+}
+
+impl Command for Claim {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let table = catalog.ledger.tables.get(&self.table).ok_or_else(|| Refusal::NoSuchTable(self.table.clone()))?;
+        let is_done = |run: &Run| run.id.merged && run.id.epochs.contains(Bounds::only(self.epochs.last));
+        let outdated = table.runs.iter().any(|run| is_done(run) && run.id.epochs.first <= self.epochs.first);
+        let rival = |claim: &Claim| claim.table == self.table && claim.epochs.overlaps(self.epochs);
+        let mut claims = catalog.ledger.claims.iter();
+        if outdated || claims.any(|(session, claim)| catalog.sessions.is_up(*session) && rival(claim)) {
+            return Err(Refusal::Overtaken);
+        }
+        catalog.ledger.claims.retain(|(session, claim)| !catalog.sessions.has_ended(*session) && !rival(claim));
+        catalog.ledger.claims.push((context.session, self));
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Abandon(pub Claim);
+
+impl Command for Abandon {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) {
+        catalog.ledger.claims.retain(|(session, claim)| (*session, claim) != (context.session, &self.0));
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InstallMerge {
+    pub table: String,
+    pub inputs: Vec<RunId>,
+    pub files: Vec<File>,
+    pub indexes: Vec<(RunId, File)>,
+    pub written: Vec<Span>,
+}
+
+impl Command for InstallMerge {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let Catalog { ledger, extents, .. } = catalog;
+        let table = ledger.tables.get(&self.table).ok_or_else(|| Refusal::NoSuchTable(self.table.clone()))?;
+        let epochs = Bounds::around(self.inputs.iter().map(|input| input.epochs)).ok_or(Refusal::Overtaken)?;
+        let id = RunId { epochs, merged: true };
+        let current = cover(&table.runs, ledger.head()).into_iter().map(|run| run.id);
+        let unchanged = current.filter(|run| run.epochs.overlaps(epochs)).eq(self.inputs.iter().copied());
+        if table.position(id).is_ok() || !(unchanged) {
+            return Err(Refusal::Overtaken);
+        }
+        check_files(extents, self.indexes.iter().map(|(_, index)| index))?;
+        let used = check_written(extents, &self.files, &self.written)?;
+
+        let changed = ledger.next_version();
+        let table = ledger.tables.get_mut(&self.table).expect("it was found above");
+        for (input, index) in self.indexes.into_iter().filter(|(input, _)| !input.merged) {
+            if let Ok(position) = table.position(input) {
+                table.put_epoch(Run { files: vec![index], changed, ..*table.runs[position] }, extents);
+            }
+        }
+        table.add_merged(Run::merged(epochs, self.files, changed), used, extents);
+        finish(catalog, context, Claim { table: self.table, epochs });
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InstallArchive {
+    pub epochs: Bounds<Epoch>,
+    pub tables: [(Vec<File>, Vec<Span>); 2],
+}
+
+impl Command for InstallArchive {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let Catalog { ledger, extents, .. } = catalog;
+        let starts_right = ledger.unarchived.front().is_some_and(|oldest| oldest.epoch == self.epochs.first);
+        if !starts_right || !(self.epochs.first..=ledger.head()).contains(&self.epochs.last) {
+            return Err(Refusal::Overtaken);
+        }
+        let used = self.tables.iter().map(|(files, written)| check_written(extents, files, written));
+        let used = used.collect::<Result<Vec<_>, _>>()?;
+
+        let changed = ledger.next_version();
+        for ((name, (files, _)), used) in [EPOCHS, EPOCH_OFFSETS].into_iter().zip(self.tables).zip(used) {
+            let table = ledger.tables.get_mut(name).expect("the ledger's own tables always exist");
+            table.add_merged(Run::merged(self.epochs, files, changed), used, extents);
+        }
+        ledger.unarchived.retain(|record| record.epoch > self.epochs.last);
+        finish(catalog, context, Claim { table: EPOCHS.into(), epochs: self.epochs });
+        Ok(())
+    }
+}
+
+impl Run {
+    fn merged(epochs: Bounds<Epoch>, files: Vec<File>, changed: super::Version) -> Self {
+        let rows = files.iter().fold(0, |rows, file| file.rows.saturating_add(rows));
+        Self { id: RunId { epochs, merged: true }, rows, overlapping: false, files, changed }
+    }
+}
+
+fn check_written(extents: &Extents, files: &[File], written: &[Span]) -> Result<BTreeSet<ExtentId>, Refusal> {
+    check_files(extents, files)?;
+    written.iter().try_for_each(|span| extents.check(*span)).map_err(|cause| Refusal::Files(cause.to_string()))?;
+    Ok(extents_of(files).into_iter().chain(written.iter().map(|span| span.extent)).collect())
+}
+
+fn finish(catalog: &mut Catalog, context: &Context, claim: Claim) {
+    Abandon(claim).apply(catalog, context);
+    catalog.ledger.retire_runs();
+    release_retired(catalog);
+}

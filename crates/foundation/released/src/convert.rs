@@ -1,0 +1,51 @@
+//! Turns the catalog of `b3f16ceb` into today's. Whoever changes the catalog's types keeps this right.
+//!
+//! The old state is written out as a [`Tree`] of named fields, edited, and read as today's types. So a new field with
+//! `#[serde(default)]` needs nothing here, and nor does a new variant. Anything else gets a step in [`STEPS`]. A field
+//! that today's types do not read stops the conversion, so none is lost by an oversight.
+
+use weir_catalog::Catalog;
+
+use crate::catalog as old;
+use crate::tree::Tree;
+
+/// Each is given the old state, and the tree as the steps before it have left it.
+const STEPS: &[fn(&old::Catalog, &mut Tree)] = &[
+    // One a line.
+    forget_replies,
+    await_rebuilt_program,
+];
+
+pub(crate) fn catalog(old: &old::Catalog) -> Catalog {
+    let mut tree = Tree::of(old);
+    STEPS.iter().for_each(|step| step(old, &mut tree));
+    tree.read()
+}
+
+/// They are kept encoded, for processes of the old release. None of those can reach today's voters.
+fn forget_replies(_: &old::Catalog, tree: &mut Tree) {
+    tree.each("history.senders.*", |sender| sender.set("replies", Tree::empty_map()));
+}
+
+/// No program of the old release can join the cluster. So the machines agree on its rebuilt file, as they did on the first.
+///
+/// An upgrade that had yet to take over is called off.
+fn await_rebuilt_program(old: &old::Catalog, tree: &mut Tree) {
+    tree.each("job", |job| job.set("offers", Tree::empty_map()));
+    tree.each("job.release", |release| {
+        release.set("outdated", &old.job.release.program);
+        release.set("program", None::<()>);
+        release.set("next", None::<()>);
+    });
+    tree.each("job.savepoints.*.0", |savepoint| savepoint.set("program", None::<()>));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_catalog_converts() {
+        assert_eq!(catalog(&old::Catalog::default()).sessions.iter().count(), 0);
+    }
+}
