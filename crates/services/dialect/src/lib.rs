@@ -25,6 +25,8 @@ mod time;
 mod typed;
 mod types;
 
+pub use self::aggregate::is_distinct;
+pub use self::binder::kept_plan;
 pub use self::binder::{Bound, Catalog, CatalogTable, Context, bind, own_name, split_array};
 pub use self::error::{Result, SqlError, SqlState};
 pub use self::execution::{Limits, MOST_KEYS, Part, Room, Source, scan};

@@ -166,6 +166,11 @@ impl Reducer {
     }
 }
 
+/// Whether an aggregate other than `count` was called with `DISTINCT`, which the plan's call does not show.
+pub fn is_distinct(function: &AggregateUDF) -> bool {
+    function.inner().downcast_ref::<Function>().is_some_and(|function| function.arrangement.distinct)
+}
+
 /// A reducer, as one of DataFusion's aggregates. Partial results travel as bytes.
 #[derive(Debug)]
 struct Function {

@@ -44,6 +44,7 @@ use self::names::Scope;
 pub use self::names::own_name;
 pub(crate) use self::precedence::takes_too_much;
 use self::query::CommonTable;
+pub use self::shared::kept_plan;
 use self::spelling::Written;
 use self::window::WindowCall;
 use crate::call::check_constants;

@@ -45,6 +45,11 @@ pub(super) fn keep(plan: LogicalPlan) -> Result<LogicalPlan> {
     projection(scan.clone(), columns.collect())
 }
 
+/// The plan that `table` stands for, if the binder made that table so that several places get the same rows.
+pub fn kept_plan(table: &dyn TableProvider) -> Option<&LogicalPlan> {
+    table.downcast_ref::<Kept>().map(|kept| &kept.plan)
+}
+
 fn may_vary_over(call: &Expr, input: &DFSchema) -> bool {
     let Expr::AggregateFunction(call) = call.clone().unalias() else { return true };
     let types: Result<Vec<_>, _> = call.params.args.iter().map(|it| it.get_type(input)).collect();

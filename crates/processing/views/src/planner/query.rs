@@ -1,0 +1,268 @@
+//! Turns the binder's plan of a query into nodes.
+
+use std::slice::from_ref;
+use std::sync::Arc;
+
+use datafusion::arrow::array::new_null_array;
+use datafusion::arrow::compute::SortOptions;
+use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, JoinType, NullEquality};
+use datafusion::datasource::empty::EmptyTable;
+use datafusion::datasource::{MemTable, source_as_provider};
+use datafusion::logical_expr::{
+    self as logical, Expr, FetchType, Limit, LogicalPlan, SkipType, SortExpr, TableScan, Window,
+};
+use weir_dialect::Result;
+
+use super::{Planner, calls, refuse, tested};
+use crate::changes::Changes;
+use crate::expressions::Expressions;
+use crate::operators::{Aggregate, Call, Function, Join, Numbering, Operator, Rank};
+
+/// A node, with the names by which the plan knows its columns.
+#[derive(Clone)]
+struct Rows {
+    node: usize,
+    schema: DFSchema,
+}
+
+/// Which rows the operators above would drop anyway.
+#[derive(Clone, Default)]
+struct Wanted {
+    /// Only those whose column is at most this.
+    ceilings: Vec<(Column, u64)>,
+    /// Only so many of the first, by the order of a `Sort`.
+    first: Option<u64>,
+}
+
+impl Planner {
+    pub(super) fn query(&mut self, plan: &LogicalPlan) -> Result<usize> {
+        let plan = self.session.optimize(plan)?;
+        let outer = std::mem::replace(&mut self.read_exactly, tested::read_exactly(&plan)?);
+        let rows = self.rows(&plan, Wanted::default());
+        self.read_exactly = outer;
+        Ok(rows?.node)
+    }
+
+    fn rows(&mut self, plan: &LogicalPlan, wanted: Wanted) -> Result<Rows> {
+        let schema = nullable(plan.schema())?;
+        let node = match plan {
+            LogicalPlan::TableScan(scan) => return self.scan(scan).and_then(|rows| self.select(rows, &schema)),
+            LogicalPlan::EmptyRelation(empty) if empty.produce_one_row => {
+                let columns = types_of(&schema).iter().map(|it| new_null_array(it, 1)).collect();
+                self.constant(Changes { columns, weights: vec![1] })?
+            }
+            LogicalPlan::EmptyRelation(_) => self.constant(Changes::none(&types_of(&schema)))?,
+            LogicalPlan::Projection(projection) => {
+                let renamed = wanted.ceilings.iter().filter_map(|(column, most)| {
+                    let value = &projection.expr[projection.schema.maybe_index_of_column(column)?];
+                    Some((calls::copied_column(value)?.clone(), *most))
+                });
+                let mut input = self.rows(&projection.input, Wanted { ceilings: renamed.collect(), ..wanted })?;
+                let values = self.compile(&projection.expr, &mut input)?;
+                self.add(Operator::Project(values), &[input.node], types_of(&schema))?
+            }
+            LogicalPlan::Filter(filter) => {
+                let ceilings = [wanted.ceilings, calls::ceilings(&filter.predicate)].concat();
+                let mut input = self.rows(&filter.input, Wanted { ceilings, first: None })?;
+                let condition = self.compile(from_ref(&filter.predicate), &mut input)?;
+                let node = self.add(Operator::Filter(condition), &[input.node], types_of(&input.schema))?;
+                return self.select(Rows { node, ..input }, &schema);
+            }
+            LogicalPlan::Union(union) => {
+                let inputs = union.inputs.iter().map(|input| Ok(self.rows(input, Wanted::default())?.node));
+                let inputs = inputs.collect::<Result<Vec<_>>>()?;
+                self.add(Operator::Union, &inputs, types_of(&schema))?
+            }
+            LogicalPlan::Join(join) => return self.join(join).and_then(|rows| self.select(rows, &schema)),
+            LogicalPlan::Aggregate(aggregate) => {
+                let mut input = self.rows(&aggregate.input, Wanted::default())?;
+                let calls = aggregate.aggr_expr.iter().map(|call| calls::aggregate(call, aggregate.input.schema()));
+                let (mut calls, arguments): (Vec<Call>, Vec<_>) = calls.collect::<Result<_>>()?;
+                for (call, result) in calls.iter_mut().zip(&schema.columns()[aggregate.group_expr.len()..]) {
+                    if call.function == Function::Count && !self.read_exactly.contains(result) {
+                        call.function = Function::CountToOne;
+                    }
+                }
+                let values = self.compile(&[aggregate.group_expr.clone(), arguments].concat(), &mut input)?;
+                self.aggregate(input.node, values, calls, types_of(&schema))?
+            }
+            LogicalPlan::Window(window) => return self.window(window, &wanted, &schema),
+            LogicalPlan::Sort(sort) => {
+                let input = self.rows(&sort.input, Wanted::default())?;
+                // A relation has no order, so a sort matters only for a limit.
+                return match [wanted.first, sort.fetch.map(|rows| rows as u64)].into_iter().flatten().min() {
+                    Some(most) => self.first(input, &sort.expr, most),
+                    None => Ok(input),
+                };
+            }
+            LogicalPlan::Limit(limit) => return self.limit(limit),
+            _ => return Err(refuse(&format!("{}", plan.display()), "Compute it in the query that reads the view")),
+        };
+        Ok(Rows { node, schema })
+    }
+
+    fn scan(&mut self, scan: &TableScan) -> Result<Rows> {
+        let table = source_as_provider(&scan.source)?;
+        let schema = nullable(&DFSchema::try_from_qualified_schema(scan.table_name.clone(), &table.schema())?)?;
+        let relation = self.plan.relations.iter().find(|relation| relation.name == scan.table_name.table());
+        let node = if let (Some(relation), true) = (relation, table.is::<EmptyTable>()) {
+            relation.node
+        } else if let Some((_, node)) = self.kept.iter().find(|(known, _)| Arc::ptr_eq(known, &table)) {
+            *node
+        } else if let Some(plan) = weir_dialect::kept_plan(&*table) {
+            let node = self.query(plan)?;
+            self.kept.push((table, node));
+            node
+        } else if let Some(constants) = table.downcast_ref::<MemTable>() {
+            let batch = constants.batches[0].try_read().expect("nobody writes to it")[0].clone();
+            self.constant(Changes { columns: batch.columns().into(), weights: vec![1; batch.num_rows()] })?
+        } else {
+            return Err(refuse(scan.table_name.table(), "List the rows with VALUES, or put them in a source"));
+        };
+        Ok(Rows { node, schema })
+    }
+
+    fn constant(&mut self, rows: Changes) -> Result<usize> {
+        let types = rows.types();
+        self.add(Operator::Constant(rows), &[], types)
+    }
+
+    fn aggregate(
+        &mut self,
+        input: usize,
+        values: Expressions,
+        calls: Vec<Call>,
+        types: Vec<DataType>,
+    ) -> Result<usize> {
+        let input_only_adds = self.plan.nodes[input].only_adds;
+        self.add(Operator::Aggregate(Aggregate { values, calls, input_only_adds }), &[input], types)
+    }
+
+    fn join(&mut self, join: &logical::Join) -> Result<Rows> {
+        let pads = match join.join_type {
+            JoinType::Inner => [false, false],
+            JoinType::Left => [true, false],
+            JoinType::Right => [false, true],
+            JoinType::Full => [true, true],
+            other => return Err(refuse(&format!("a {other} join"), "Use an inner or an outer join")),
+        };
+        let (mut left, mut right) =
+            (self.rows(&join.left, Wanted::default())?, self.rows(&join.right, Wanted::default())?);
+        let (left_keys, right_keys): (Vec<_>, Vec<_>) = join.on.iter().cloned().unzip();
+        let condition = self.provide_subqueries(join.filter.as_slice(), &mut left)?;
+        let keys = [self.compile(&left_keys, &mut left)?, self.compile(&right_keys, &mut right)?];
+        let schema = left.schema.join(&right.schema)?;
+        let condition =
+            join.filter.as_ref().map(|_| Expressions::compile(&condition, &schema, &self.session)).transpose()?;
+        let join = Join { keys, condition, pads, nulls_match: join.null_equality == NullEquality::NullEqualsNull };
+        Ok(Rows { node: self.add(Operator::Join(join), &[left.node, right.node], types_of(&schema))?, schema })
+    }
+
+    fn window(&mut self, window: &Window, wanted: &Wanted, schema: &DFSchema) -> Result<Rows> {
+        let (numbering, call) = calls::numbering(&window.window_expr)?;
+        let number = schema.columns().pop().expect("a window adds a column");
+        let most = wanted.ceilings.iter().filter(|(column, _)| *column == number).map(|(_, most)| *most).min();
+        // One new row could renumber all the others.
+        let most =
+            most.ok_or_else(|| refuse("numbers for all rows", "Keep the first few, as with WHERE number <= 10"))?;
+        let input = self.rows(&window.input, Wanted::default())?;
+        let ranked =
+            self.rank(input, &call.params.partition_by, &call.params.order_by, numbering, most, &number.name)?;
+        self.select(ranked, schema)
+    }
+
+    fn limit(&mut self, limit: &Limit) -> Result<Rows> {
+        let (SkipType::Literal(0), FetchType::Literal(Some(most))) = (limit.get_skip_type()?, limit.get_fetch_type()?)
+        else {
+            return Err(refuse("OFFSET", "Use row_number, and WHERE number BETWEEN 11 AND 20"));
+        };
+        let mut below = &*limit.input;
+        while let LogicalPlan::Projection(projection) = below {
+            below = &projection.input;
+        }
+        if matches!(below, LogicalPlan::Sort(_)) {
+            return self.rows(&limit.input, Wanted { ceilings: Vec::new(), first: Some(most as u64) });
+        }
+        if below.exists(|part| Ok(matches!(part, LogicalPlan::Sort(_))))? {
+            return Err(refuse("LIMIT on a sorted subquery, without an ORDER BY of its own", "Repeat the ORDER BY"));
+        }
+        let input = self.rows(&limit.input, Wanted::default())?;
+        self.first(input, &[], most as u64)
+    }
+
+    fn first(&mut self, input: Rows, order: &[SortExpr], most: u64) -> Result<Rows> {
+        let schema = input.schema.clone();
+        let ranked = self.rank(input, &[], order, Numbering::RowNumber, most, "number")?;
+        self.select(ranked, &schema)
+    }
+
+    fn rank(
+        &mut self,
+        mut input: Rows,
+        partition: &[Expr],
+        order: &[SortExpr],
+        numbering: Numbering,
+        most: u64,
+        name: &str,
+    ) -> Result<Rows> {
+        let keys = Vec::from_iter(partition.iter().chain(order.iter().map(|item| &item.expr)).cloned());
+        let keys = self.compile(&keys, &mut input)?;
+        let order = order.iter().map(|item| SortOptions::new(!item.asc, item.nulls_first)).collect();
+        let rank = Rank { keys, order, numbering, most, input_only_adds: self.plan.nodes[input.node].only_adds };
+        let schema = with_column(&input.schema, name, DataType::UInt64)?;
+        Ok(Rows { node: self.add(Operator::Rank(rank), &[input.node], types_of(&schema))?, schema })
+    }
+
+    /// Just the columns of `schema`.
+    fn select(&mut self, rows: Rows, schema: &DFSchema) -> Result<Rows> {
+        if rows.schema.columns() == schema.columns() {
+            return Ok(rows);
+        }
+        let columns = Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
+        let values = Expressions::compile(&columns, &rows.schema, &self.session)?;
+        Ok(Rows { node: self.add(Operator::Project(values), &[rows.node], types_of(schema))?, schema: schema.clone() })
+    }
+
+    /// It may add columns to the end of `input`.
+    fn compile(&mut self, expressions: &[Expr], input: &mut Rows) -> Result<Expressions> {
+        let expressions = self.provide_subqueries(expressions, input)?;
+        Expressions::compile(&expressions, &input.schema, &self.session)
+    }
+
+    /// Joins the value of each subquery that stands alone to all rows of `input`, and puts that column in its place.
+    fn provide_subqueries(&mut self, expressions: &[Expr], input: &mut Rows) -> Result<Vec<Expr>> {
+        let mut provide = |part: Expr| {
+            let Expr::ScalarSubquery(subquery) = &part else { return Ok(Transformed::no(part)) };
+            let (rows, schema) = (self.query(&subquery.subquery)?, nullable(subquery.subquery.schema())?);
+            let value = Expressions::compile(&[Expr::Column(schema.columns().remove(0))], &schema, &self.session)?;
+            let only = vec![Call { function: Function::Only, distinct: false }];
+            let value = self.aggregate(rows, value, only, types_of(&schema))?;
+
+            let no_keys = |schema| Expressions::compile(&[], schema, &self.session);
+            let keys = [no_keys(&input.schema)?, no_keys(&schema)?];
+            let join = Operator::Join(Join { keys, condition: None, pads: [false; 2], nulls_match: false });
+            let name = format!("subquery {value}");
+            input.schema = with_column(&input.schema, &name, schema.field(0).data_type().clone())?;
+            input.node = self.add(join, &[input.node, value], types_of(&input.schema))?;
+            Ok(Transformed::yes(Expr::Column(Column::new_unqualified(name))))
+        };
+        expressions.iter().map(|it| Ok(it.clone().transform_down(&mut provide)?.data)).collect()
+    }
+}
+
+fn types_of(schema: &DFSchema) -> Vec<DataType> {
+    schema.fields().iter().map(|field| field.data_type().clone()).collect()
+}
+
+fn nullable(schema: &DFSchema) -> Result<DFSchema> {
+    let fields =
+        schema.iter().map(|(table, it)| (table.cloned(), Field::new(it.name(), it.data_type().clone(), true).into()));
+    Ok(DFSchema::new_with_metadata(fields.collect(), Default::default())?)
+}
+
+fn with_column(schema: &DFSchema, name: &str, kind: DataType) -> Result<DFSchema> {
+    let column = vec![(None, Arc::new(Field::new(name, kind, true)))];
+    Ok(schema.join(&DFSchema::new_with_metadata(column, Default::default())?)?)
+}

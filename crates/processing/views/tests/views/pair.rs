@@ -1,0 +1,166 @@
+//! The same sources, views and changes in a `Runner` and in PostgreSQL.
+
+use std::collections::BTreeMap;
+
+use datafusion::arrow::array::AsArray;
+use datafusion::catalog::MemorySchemaProvider;
+use datafusion::physical_plan::collect;
+use datafusion::prelude::SessionConfig;
+use datafusion::sql::sqlparser::ast::Statement;
+use tokio::runtime::Runtime;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+use weir_dialect::{Context, Limits, Room, TimestampTz};
+use weir_servers::postgres::Server;
+use weir_views::{Changes, Plan, Runner};
+
+type Row = Vec<Option<String>>;
+
+/// Their columns and types. `log` only grows, and the others have the primary key `id`.
+const SOURCES: [&str; 3] = ["log", "a", "b"];
+const COLUMNS: [(&str, &str); 6] =
+    [("id", "bigint"), ("k", "integer"), ("n", "numeric(10, 2)"), ("m", "numeric"), ("t", "text"), ("f", "float8")];
+
+pub struct Postgres {
+    runtime: Runtime,
+    client: Client,
+    _server: Server,
+}
+
+pub struct Pair<'a> {
+    postgres: &'a Postgres,
+    pub runner: Runner,
+    queries: Vec<String>,
+    /// What each view's changes add up to.
+    views: Vec<BTreeMap<Row, i64>>,
+    records: BTreeMap<String, Vec<(String, i64)>>,
+    /// Of equal values such as `1.0` and `1.00`, either system may pick either.
+    pub ignores_scales: bool,
+}
+
+pub fn job(queries: &[String]) -> String {
+    let sources = SOURCES.map(|name| format!("CREATE SOURCE {name} ({}) WITH (topic = '{name}');\n", columns(name)));
+    let views = queries.iter().enumerate().map(|(at, query)| format!("CREATE MATERIALIZED VIEW v{at} AS {query};\n"));
+    sources.into_iter().chain(views).collect()
+}
+
+fn columns(source: &str) -> String {
+    let key = if source == "log" { "" } else { ", PRIMARY KEY (id)" };
+    COLUMNS.map(|(name, kind)| format!("{name} {kind}")).join(", ") + key
+}
+
+impl Postgres {
+    pub fn start() -> Self {
+        let server = Server::start("fsync = off\njit = off");
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let address = format!("host=127.0.0.1 port={} user=weir", server.port);
+        let (client, connection) = runtime.block_on(tokio_postgres::connect(&address, NoTls)).unwrap();
+        runtime.spawn(connection);
+        Self { runtime, client, _server: server }
+    }
+
+    /// With empty sources, and a view for each query.
+    pub fn pair(&self, queries: &[impl ToString]) -> Pair<'_> {
+        for name in SOURCES {
+            self.run(&format!("DROP TABLE IF EXISTS {name}; CREATE TABLE {name} ({})", columns(name))).unwrap();
+        }
+        let queries = Vec::from_iter(queries.iter().map(ToString::to_string));
+        let runner = Runner::new(Plan::new(&job(&queries)).unwrap_or_else(|error| panic!("{error}: {queries:?}")));
+        let views = vec![BTreeMap::new(); queries.len()];
+        Pair { postgres: self, runner, queries, views, records: BTreeMap::new(), ignores_scales: false }
+    }
+
+    /// The rows, or the error's code.
+    fn run(&self, sql: &str) -> Result<Vec<Row>, String> {
+        let messages = self.runtime.block_on(self.client.simple_query(sql));
+        let rows = messages.map_err(|error| error.code().unwrap().code().to_owned())?.into_iter();
+        let rows = rows.filter_map(|message| if let SimpleQueryMessage::Row(row) = message { Some(row) } else { None });
+        Ok(rows.map(|row| (0..row.len()).map(|at| row.get(at).map(str::to_owned)).collect()).collect())
+    }
+}
+
+impl Pair<'_> {
+    /// Adds a row, or replaces the one with its `id`. Columns that `values` leaves out are `NULL`.
+    pub fn put(&mut self, source: &str, values: &str) -> &mut Self {
+        if source != "log" {
+            let id = values.split(',').next().unwrap();
+            self.postgres.run(&format!("DELETE FROM {source} WHERE id = {id}")).unwrap();
+        }
+        let row = self.record(source, values, 1);
+        self.postgres.run(&format!("INSERT INTO {source} VALUES {row}")).unwrap();
+        self
+    }
+
+    pub fn delete(&mut self, source: &str, id: i64) -> &mut Self {
+        self.postgres.run(&format!("DELETE FROM {source} WHERE id = {id}")).unwrap();
+        self.record(source, &id.to_string(), -1);
+        self
+    }
+
+    fn record(&mut self, source: &str, values: &str, weight: i64) -> String {
+        let values = values.split(',').chain(std::iter::repeat("NULL"));
+        let values = Vec::from_iter(values.zip(COLUMNS).map(|(value, (_, kind))| format!("({value})::{kind}")));
+        let row = format!("({})", values.join(", "));
+        self.records.entry(source.into()).or_default().push((row.clone(), weight));
+        row
+    }
+
+    pub fn run_epoch(&mut self) {
+        let records = std::mem::take(&mut self.records).into_iter().map(|(name, rows)| (name, self.batch(&rows)));
+        let changes = self.runner.run_epoch(&records.collect());
+        for (at, view) in self.views.iter_mut().enumerate() {
+            let Changes { columns, weights } = &changes[&format!("v{at}")];
+            let texts = Vec::from_iter(columns.iter().map(|column| weir_dialect::to_text(column).unwrap()));
+            let texts = Vec::from_iter(texts.iter().map(|column| Vec::from_iter(column.as_string::<i32>())));
+            for (row, weight) in weights.iter().enumerate() {
+                *view.entry(texts.iter().map(|column| column[row].map(str::to_owned)).collect()).or_default() += weight;
+            }
+            view.retain(|_, copies| *copies != 0);
+            assert!(view.values().all(|copies| *copies > 0), "{}: {view:?}", self.queries[at]);
+        }
+    }
+
+    /// Ends the epoch, and compares every view. Gives how many rows they have in all.
+    pub fn check(&mut self) -> usize {
+        self.run_epoch();
+        let mut compared = 0;
+        for (at, (query, view)) in self.queries.iter().zip(&self.views).enumerate() {
+            let (name, normal) =
+                (format!("v{at}"), |row: Row| if self.ignores_scales { without_scales(row) } else { row });
+            let rows = view.iter().flat_map(|(row, copies)| vec![row.clone(); *copies as usize]).collect();
+            let ours = self.runner.failure(&name).map_or(Ok(rows), |failure| Err(failure.error.state.code().into()));
+            let [ours, theirs] = [ours, self.postgres.run(query)].map(|answer| {
+                let mut rows = Vec::from_iter(answer?.into_iter().map(normal));
+                rows.sort();
+                Ok::<_, String>(rows)
+            });
+            assert_eq!(ours, theirs, "{query}");
+            compared += ours.map_or(0, |rows| rows.len());
+        }
+        compared
+    }
+
+    fn batch(&self, rows: &[(String, i64)]) -> Changes {
+        let sql = format!("VALUES {}", Vec::from_iter(rows.iter().map(|(row, _)| &**row)).join(", "));
+        let casts = COLUMNS.map(|(name, kind)| format!("({name}::text)::{kind}")).join(", ");
+        let sql = format!("SELECT {casts} FROM ({sql}) AS v ({})", COLUMNS.map(|(name, _)| name).join(", "));
+        let [Statement::Query(query)] = &weir_dialect::parse(&sql).unwrap()[..] else { unreachable!() };
+        let tables = &MemorySchemaProvider::new();
+        let context = Context { tables, catalog: None, now: TimestampTz(0), facts: &[], lacks_parameters: false };
+        let limits = Limits { threads: 1, memory_bytes: 1 << 30, disk_bytes: 0, folder: Default::default() };
+        let session = weir_dialect::session(SessionConfig::new(), Room::new(limits)).build();
+        let batches = self.postgres.runtime.block_on(async {
+            let plan = weir_dialect::bind(query, &context).unwrap().plan;
+            collect(weir_dialect::prepare(plan, &session, &session.task_ctx()).await?, session.task_ctx()).await
+        });
+        Changes {
+            columns: batches.unwrap()[0].columns().into(),
+            weights: rows.iter().map(|(_, weight)| *weight).collect(),
+        }
+    }
+}
+
+fn without_scales(row: Row) -> Row {
+    let trim =
+        |text: String| if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.').into() } else { text };
+    row.into_iter().map(|value| value.map(trim)).collect()
+}
