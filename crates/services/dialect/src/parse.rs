@@ -1,18 +1,43 @@
 //! Parses statements, and corrects the parser where it reads them otherwise than PostgreSQL does.
 
+use std::fmt::Display;
 use std::mem::replace;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{Expr, Statement, visit_expressions_mut};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use crate::binder::takes_too_much;
 use crate::error::{Result, SqlError, SqlState, unsupported};
 
-/// The statements in `text`.
+/// The statements in `text`. It is a syntax error only if it is one in PostgreSQL.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    let mut statements = parse_tokens(text)?;
+    let outcome = visit_expressions_mut(&mut statements, |expression| match expression {
+        // The parser takes it for a plain call, whose arguments would be the other way round.
+        Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("position") => {
+            ControlFlow::Break(syntax_error("write position(part IN text)"))
+        }
+        _ => {
+            regroup(expression);
+            ControlFlow::Continue(())
+        }
+    });
+    outcome.break_value().map_or(Ok(statements), Err)
+}
+
+/// The error for `text`, of which `what` cannot be run: a syntax error, unless PostgreSQL's grammar has it.
+pub fn refusal(text: &str, what: impl Display) -> SqlError {
+    match weir_parser::syntax_error(text) {
+        Some(reason) => syntax_error(&reason),
+        None => unsupported(what),
+    }
+}
+
+fn parse_tokens(text: &str) -> Result<Vec<Statement>> {
     let mut tokens: Vec<TokenWithSpan> = Vec::new();
     for next in tokenize(text)? {
         match (tokens.last().map(|last| &last.token), &next.token) {
@@ -32,18 +57,13 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
         }
     }
     refuse_misread(&tokens)?;
-    let mut statements = weir_parser::parse_tokens(tokens)?;
-    let outcome = visit_expressions_mut(&mut statements, |expression| match expression {
-        // The parser takes it for a plain call, whose arguments would be the other way round.
-        Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("position") => {
-            ControlFlow::Break(syntax_error("write position(part IN text)"))
-        }
-        _ => {
-            regroup(expression);
-            ControlFlow::Continue(())
-        }
-    });
-    outcome.break_value().map_or(Ok(statements), Err)
+    weir_parser::parse_tokens(tokens).map_err(|error| match error {
+        ParserError::ParserError(reason) => match refusal(text, format_args!("this syntax ({reason})")) {
+            refused if refused.state == SqlState::NOT_SUPPORTED => refused,
+            _ => syntax_error(&reason),
+        },
+        other => other.into(),
+    })
 }
 
 /// The parser drops a part of these forms without a trace.

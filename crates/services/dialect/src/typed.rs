@@ -300,6 +300,14 @@ pub fn to_text(values: &ArrayRef) -> Result<ArrayRef> {
     kernel(std::slice::from_ref(values), values.len(), &DataType::Utf8)
 }
 
+/// The values of type `kind` that `texts` stand for. A time without a zone is taken to be in UTC.
+pub fn from_text(texts: &ArrayRef, kind: Type) -> Result<ArrayRef> {
+    match Signatures::admitted().find_cast(Type::Text, kind).map(|cast| &cast.implementation) {
+        Some(Implementation::Kernel(kernel)) => kernel(std::slice::from_ref(texts), texts.len(), &kind.data_type()),
+        _ => Ok(texts.clone()),
+    }
+}
+
 fn boolean_output(value: bool) -> Result<String> {
     Ok(String::from(if value { "t" } else { "f" }))
 }

@@ -12,6 +12,7 @@ use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use squawk_parser::{EntryPoint, LexedStr, StrStep};
 
 const FREE_STEPS: usize = 2000;
 const STEPS_PER_TOKEN: usize = 100;
@@ -45,6 +46,23 @@ pub fn parse_tokens(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, Pa
         Err(cause) if cause.is::<OutOfSteps>() => Err(ParserError::RecursionLimitExceeded),
         Err(panic) => resume_unwind(panic),
     }
+}
+
+/// What is wrong with `text` by PostgreSQL's whole grammar, of which [`parse`] knows only a part.
+///
+/// ```
+/// assert_eq!(weir_parser::syntax_error("SELECT 1 BETWEEN SYMMETRIC 2 AND 0"), None);
+/// assert!(weir_parser::syntax_error("SELECT 1 FROM").is_some());
+/// ```
+pub fn syntax_error(text: &str) -> Option<String> {
+    let lexed = LexedStr::new(text);
+    let mut first = lexed.errors().next().map(|(_, reason)| reason.to_owned());
+    lexed.intersperse_trivia(&EntryPoint::SourceFile.parse(&lexed.to_input()), &mut |step| {
+        if let StrStep::Error { msg, .. } = step {
+            first.get_or_insert_with(|| msg.into());
+        }
+    });
+    first
 }
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};

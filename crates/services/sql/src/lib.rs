@@ -17,6 +17,7 @@ mod error;
 #[doc(hidden)]
 pub mod fuzzing;
 mod node;
+mod objects;
 mod protocol;
 mod quota;
 mod session;

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use weir_runtime::{Host, Task};
 
@@ -45,14 +44,8 @@ impl Node {
     }
 
     /// The types that a statement takes and gives.
-    pub async fn describe(
-        &self,
-        text: Arc<str>,
-        declared: Vec<u32>,
-        view: View,
-        quota: Rc<Quota>,
-    ) -> Result<Description> {
-        let work = Work::Describe(text, declared);
+    pub async fn describe(&self, request: Request, view: View, quota: Rc<Quota>) -> Result<Description> {
+        let work = Work::Describe(request);
         match Running::start(&self.host, self.backends.clone(), work, view, quota).next().await? {
             Event::Described(description) => Ok(description),
             _ => unreachable!("a statement that is described is not run"),

@@ -4,12 +4,14 @@
 //! end of the message, or until `Sync`. If it fails, its `SET`s are undone. It holds no epoch: each query takes its own.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use pgwire::messages::response::TransactionStatus;
 use weir_ledger::Snapshot;
 
 use crate::error::{Result, SqlError, SqlState};
+use crate::objects::Objects;
 use crate::source::{Source, View};
 use crate::statement::Statement;
 use crate::variables::{EPOCH, Variables};
@@ -21,7 +23,7 @@ pub(crate) struct Session {
     initial: Variables,
     scope: Scope,
     /// What a rollback returns to.
-    committed: Variables,
+    committed: Scope,
     /// What `now()` gives. Set by the transaction's first query.
     now: Option<SystemTime>,
     /// `None` while the transaction is implicit.
@@ -38,11 +40,12 @@ struct Scope {
     current: Variables,
     /// The same, without what `SET LOCAL` did.
     lasting: Variables,
+    objects: Arc<Objects>,
 }
 
 impl Scope {
-    fn of(variables: Variables) -> Self {
-        Self { current: variables.clone(), lasting: variables }
+    fn of(variables: Variables, objects: Arc<Objects>) -> Self {
+        Self { current: variables.clone(), lasting: variables, objects }
     }
 }
 
@@ -70,12 +73,16 @@ struct Savepoint {
 
 impl Session {
     pub fn new(initial: Variables) -> Self {
-        let (scope, committed) = (Scope::of(initial.clone()), initial.clone());
-        Self { initial, scope, committed, now: None, block: None, savepoints_made: Mark::default() }
+        let scope = Scope::of(initial.clone(), Arc::default());
+        Self { initial, committed: scope.clone(), scope, now: None, block: None, savepoints_made: Mark::default() }
     }
 
     pub fn variables(&self) -> &Variables {
         &self.scope.current
+    }
+
+    pub fn objects_mut(&mut self) -> &mut Objects {
+        Arc::make_mut(&mut self.scope.objects)
     }
 
     pub fn status(&self) -> TransactionStatus {
@@ -149,9 +156,9 @@ impl Session {
         let has_failed = self.block.take().is_some_and(|block| block.failed);
         let commit = commit && !has_failed;
         if commit {
-            self.committed = self.scope.lasting.clone();
+            self.committed = Scope::of(self.scope.lasting.clone(), self.scope.objects.clone());
         }
-        (self.scope, self.now) = (Scope::of(self.committed.clone()), None);
+        (self.scope, self.now) = (self.committed.clone(), None);
         commit
     }
 
@@ -215,7 +222,7 @@ impl Session {
     }
 
     pub fn reset_all(&mut self) -> Result<()> {
-        self.replace(Scope::of(self.initial.clone()))
+        self.replace(Scope::of(self.initial.clone(), self.scope.objects.clone()))
     }
 
     /// Resets all for good, so no later failure brings the old settings back.
@@ -224,6 +231,7 @@ impl Session {
             return Err(SqlState::IN_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block"));
         }
         self.reset_all()?;
+        self.scope.objects = Arc::default();
         self.end(true);
         Ok(())
     }

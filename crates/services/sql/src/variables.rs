@@ -165,7 +165,7 @@ fn is_equivalent(name: &str, fixed: &str, value: &str) -> bool {
     let mut items = value.split(',').map(|item| item.trim().trim_matches('"'));
     match (name, fixed) {
         (TIME_ZONE, _) => is_utc(&value),
-        ("client_encoding", _) => matches!(letters(&value).as_str(), "utf8" | "unicode"),
+        ("client_encoding", _) => is_utf8(&value),
         // Only dates that begin with their year are read, so the order makes no difference.
         ("DateStyle", _) => items.all(|item| matches!(item, "iso" | "mdy" | "dmy" | "ymd" | "us" | "european")),
         // All of these ask for the shortest text that is exact.
@@ -196,6 +196,10 @@ fn shown(name: &str, before: &str, value: &str) -> Option<String> {
         }
         _ => None,
     }
+}
+
+pub(crate) fn is_utf8(encoding: &str) -> bool {
+    matches!(letters(encoding).as_str(), "utf8" | "unicode")
 }
 
 /// Without case and punctuation, as PostgreSQL compares the names of encodings.

@@ -45,7 +45,7 @@ fn bad_statements_get_their_states() {
         ("SELECT nothing(1)", "42883"),
         ("SELECT $1", "42P02"),
         ("SELECT 'x'::bigint", "22P02"),
-        ("SET datafusion.execution.batch_size = 1", "42601"),
+        ("SET datafusion.execution.batch_size = 1", "42704"),
         ("SET TIME ZONE 'Asia/Tokyo'", "0A000"),
         ("SELECT repeat('x', 2000000000)", "54000"),
         ("SELECT lpad('x', 2000000000)", "54000"),

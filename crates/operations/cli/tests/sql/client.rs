@@ -17,6 +17,8 @@ pub struct Client {
 pub struct Answer {
     /// The type of each message.
     pub messages: String,
+    /// The bodies of the messages that `COPY` sends, and of those that end commands.
+    pub others: Vec<Vec<u8>>,
     /// The name, type and modifier of each column of the last result.
     pub columns: Vec<String>,
     /// Cells are separated by `|`, and a null is `NULL`.
@@ -124,6 +126,7 @@ impl Client {
         let mut answer = Answer::default();
         while let Some((kind, body)) = self.receive() {
             answer.messages.push(kind);
+            answer.others.extend("HdC".contains(kind).then(|| body.clone()));
             match kind {
                 'T' => answer.columns = columns(&body[2..]),
                 'D' => answer.rows.push(cells(&body[2..])),

@@ -154,7 +154,7 @@ fn a_stray_end_cuts_no_query_short() {
     let fixture = Fixture::small();
     let mut client = fixture.client();
     assert_eq!(client.row("SELECT count(*) AS end FROM generate_series(1, 100) g"), "100");
-    client.fails("SELECT count(*) end FROM generate_series(1, 100) g", "42601");
+    client.fails("SELECT count(*) end FROM generate_series(1, 100) g", "0A000");
     client.fails("SELECT count(*) FROM bills WHERE CASE WHEN readings > 0 THEN true END END AND false", "42601");
 }
 

@@ -13,5 +13,6 @@ mod fixture;
 mod large;
 mod limits;
 mod sessions;
+mod statements;
 mod transactions;
 mod wire_values;

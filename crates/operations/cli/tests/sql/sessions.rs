@@ -48,18 +48,18 @@ const BY_THE_ZONE: [&str; 18] = [
     "current_date - current_date",
 ];
 
-struct Pair {
-    ledger: Fixture,
+pub struct Pair {
+    pub ledger: Fixture,
     postgres: Server,
 }
 
 impl Pair {
-    fn start() -> Pair {
+    pub fn start() -> Pair {
         Pair { ledger: Fixture::start(1, 0, Duration::from_secs(3600)), postgres: Server::start("timezone = 'UTC'") }
     }
 
     /// The ledger's client, and PostgreSQL's.
-    fn connect(&self, settings: &str) -> [Client; 2] {
+    pub fn connect(&self, settings: &str) -> [Client; 2] {
         [self.ledger.address(0), format!("127.0.0.1:{}", self.postgres.port)].map(|address| {
             let (client, answer) = Client::start(&address, &startup(settings));
             assert_eq!(answer.error, None, "{settings:?}");

@@ -3,6 +3,7 @@
 mod bytes;
 mod like;
 mod number_template;
+mod quote;
 mod regex;
 mod regex_syntax;
 mod samples;
@@ -10,6 +11,7 @@ mod strings;
 #[cfg(test)]
 mod tests;
 
+pub use self::quote::quote_identifier;
 use self::regex::Pattern;
 use self::strings::{Side, join};
 use crate::numeric::Numeric;
@@ -24,6 +26,7 @@ pub(crate) fn register(table: &mut Signatures) {
     register_regex(table);
     register_numbers(table);
     bytes::register(table);
+    quote::register(table);
 }
 
 fn register_parts(table: &mut Signatures) {

@@ -1,5 +1,6 @@
 //! Cutting, padding, searching and joining text. Positions count characters, from 1.
 
+use super::quote::{quote_identifier, quote_literal};
 use crate::error::{Result, SqlState, unsupported};
 use crate::kernel::check_text_length;
 
@@ -146,17 +147,16 @@ pub(super) fn format(template: &str, values: &[Option<&str>]) -> Result<String> 
         let value = values.next().ok_or_else(|| SqlState::INVALID_ARGUMENT.error("too few arguments for format()"));
         let text = match after.bytes().next() {
             Some(b's') => value?.unwrap_or("").to_owned(),
-            Some(b'L') => value?.map_or_else(|| "NULL".to_owned(), quote),
-            _ => return Err(unsupported("in format(), anything but %s, %L, %% and a width")),
+            Some(b'L') => value?.map_or_else(|| "NULL".to_owned(), quote_literal),
+            Some(b'I') => {
+                quote_identifier(value?.ok_or_else(|| SqlState::NULL_NOT_ALLOWED.error("a name cannot be null"))?)
+            }
+            _ => return Err(unsupported("in format(), anything but %s, %I, %L, %% and a width")),
         };
         append(&mut output, &pad(&text, width.parse().unwrap_or(0).max(length(&text)), " ", side)?)?;
         rest = &after[1..];
     }
     append(&mut output, rest).map(|()| output)
-}
-
-fn quote(text: &str) -> String {
-    format!("{}'{}'", if text.contains('\\') { "E" } else { "" }, text.replace('\'', "''").replace('\\', r"\\"))
 }
 
 pub(super) fn character(code: i32) -> Result<String> {

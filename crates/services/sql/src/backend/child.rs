@@ -67,7 +67,7 @@ fn explain_long_texts(error: SqlError) -> SqlError {
 async fn perform(engine: &Engine, work: Work, tables: Tables, node: &Node) -> Result<Event> {
     let mut running = match work {
         Work::Run(request) => engine.run(request, tables),
-        Work::Describe(text, declared) => return engine.describe(text, declared, tables).await.map(Event::Described),
+        Work::Describe(request) => return engine.describe(request, tables).await.map(Event::Described),
     };
     loop {
         match running.next().await? {

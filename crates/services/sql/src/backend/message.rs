@@ -1,7 +1,5 @@
 //! What a node and a backend say to each other. Each message is a length in four bytes, and then postcard.
 
-use std::sync::Arc;
-
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +18,8 @@ pub(super) enum Order {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Work {
     Run(Request),
-    /// A statement, and those types of its parameters that the client gave.
-    Describe(Arc<str>, Vec<u32>),
+    /// Its parameters have no values yet.
+    Describe(Request),
 }
 
 /// From the backend.

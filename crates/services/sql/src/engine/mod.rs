@@ -4,6 +4,7 @@
 //! the client gets an error: silence is never taken for the end of the rows.
 
 mod catalog;
+mod parsed;
 mod planner;
 mod syntax;
 #[cfg(test)]
@@ -24,7 +25,7 @@ use weir_dialect::Limits;
 
 use self::planner::{Planner, Query};
 use crate::error::{Result, SqlError, SqlState};
-use crate::values::{Column, Format, Parameter, RowEncoder};
+use crate::values::{Column, Copy, CopyWriter, Format, Parameter, RowEncoder};
 
 /// Rows go to the connection in pieces of about this size, and the query runs at most [`PIECES_AHEAD`] ahead.
 const PIECE_BYTES: usize = 256 << 10;
@@ -56,6 +57,8 @@ pub(crate) struct Request {
     pub parameters: Vec<Parameter>,
     /// The formats of the result's columns.
     pub formats: Vec<Format>,
+    /// Whether the rows are for `COPY`, and in which form.
+    pub copy: Option<Copy>,
     /// The session's time zone, unless that is `UTC` by this very name.
     pub zone: Option<String>,
     /// Who has logged in, if anybody had to.
@@ -69,7 +72,7 @@ pub(crate) struct Description {
     pub columns: Vec<Column>,
 }
 
-/// Rows, as whole `DataRow` messages.
+/// Rows, as whole `DataRow` or `CopyData` messages.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Rows {
     pub messages: Bytes,
@@ -123,9 +126,9 @@ impl Engine {
         Running { events, task: task.abort_handle() }
     }
 
-    pub async fn describe(&self, text: Arc<str>, declared: Vec<u32>, tables: Tables) -> Result<Description> {
+    pub async fn describe(&self, request: Request, tables: Tables) -> Result<Description> {
         let planner = self.planner.clone();
-        let task = self.threads().spawn(async move { planner.describe(&text, &declared, tables) });
+        let task = self.threads().spawn(async move { planner.describe(&request, tables) });
         task.await.map_err(|_| panicked())?
     }
 
@@ -159,19 +162,26 @@ async fn answer(mut query: Query, request: &Request, events: &mpsc::Sender<Resul
     let formats = &request.formats;
     let send = async |event| events.send(Ok(event)).await.map_err(|_| SqlState::CANCELLED.error("the client has gone"));
     Format::check_count(formats, query.columns.len())?;
+    let (mut piece, mut count) = (Vec::new(), 0);
+    let mut copy = request.copy.as_ref().map(|form| CopyWriter::start(form, &query.columns, &mut piece)).transpose()?;
     send(Event::Planned { columns: query.columns.into(), repeatable: query.repeatable }).await?;
 
-    let (mut piece, mut count) = (Vec::new(), 0);
     while let Some(batch) = query.batches.next().await.transpose()? {
         let encoder = RowEncoder::new(&batch, formats, request.zone.as_deref())?;
         for row in 0..batch.num_rows() {
-            encoder.put(&mut piece, row);
+            match &mut copy {
+                Some(copy) => copy.put(&encoder, &mut piece, row),
+                None => encoder.put(&mut piece, row),
+            }
             count += 1;
             if piece.len() >= PIECE_BYTES {
                 let messages = std::mem::replace(&mut piece, Vec::with_capacity(PIECE_BYTES + 4096)).into();
                 send(Event::Rows { rows: Rows { messages, count: std::mem::take(&mut count) }, last: false }).await?;
             }
         }
+    }
+    if let Some(copy) = copy {
+        copy.finish(&mut piece);
     }
     send(Event::Rows { rows: Rows { messages: piece.into(), count }, last: true }).await
 }

@@ -18,16 +18,22 @@ const MAX_BOUND_BYTES: usize = 4 << 20;
 /// Planning cannot be cancelled, and takes time that grows with the cube of an expression's depth.
 const MAX_DEPTH: usize = 100;
 
-/// Parses one statement, whatever it does.
-pub(super) fn parse(text: &str) -> Result<Statement> {
-    let statements = weir_dialect::parse(text)?;
-    let [statement] = statements.try_into().map_err(|_| SqlState::SYNTAX.error("expected one statement"))?;
-    Ok(statement)
-}
+/// The first words of the statements that write.
+const WRITING: &str = "alter analyze cluster comment copy create delete drop grant import insert lock merge notify \
+    reassign refresh reindex revoke security truncate update vacuum";
 
-/// Refuses what writes, at any depth, and what could take more than a query's share of the node.
-pub(super) fn check(statement: &Statement) -> Result<()> {
-    statement.visit(&mut Checker { depth: 0 }).break_value().map_or(Ok(()), Err)
+/// Parses one query. Refuses what writes, at any depth, and what could take more than a query's share of the node.
+pub(super) fn parse(text: &str) -> Result<Statement> {
+    let verb = text.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or_default().to_ascii_lowercase();
+    let writes = WRITING.split(' ').any(|it| it == verb) && !text.to_ascii_lowercase().contains("to stdout");
+    let statement = match weir_dialect::parse(text).map(<[Statement; 1]>::try_from) {
+        Ok(_) if writes => return Err(read_only()),
+        Err(error) if writes && error.state == SqlState::NOT_SUPPORTED => return Err(read_only()),
+        Ok(Ok([statement @ (Statement::Query(_) | Statement::Explain { .. })])) => statement,
+        Ok(_) => return Err(weir_dialect::refusal(text, format_args!("this form of {}", verb.to_uppercase()))),
+        Err(error) => return Err(error),
+    };
+    Visit::visit(&statement, &mut Checker { depth: 0 }).break_value().map_or(Ok(statement), Err)
 }
 
 struct Checker {
@@ -38,16 +44,8 @@ impl Visitor for Checker {
     type Break = SqlError;
 
     fn pre_visit_statement(&mut self, statement: &Statement) -> ControlFlow<SqlError> {
-        use Statement::*;
         match statement {
-            Query(_) | Explain { .. } => ControlFlow::Continue(()),
-            Declare { .. } | Fetch { .. } | Close { .. } | Prepare { .. } | Execute { .. } | LISTEN { .. } => {
-                let message = "this statement is not supported; prepare and fetch through the driver instead";
-                ControlFlow::Break(SqlState::NOT_SUPPORTED.error(message))
-            }
-            Copy { to: true, target: ast::CopyTarget::Stdout, .. } => {
-                ControlFlow::Break(SqlState::NOT_SUPPORTED.error("COPY is not supported; use SELECT, or psql --csv"))
-            }
+            Statement::Query(_) | Statement::Explain { .. } => ControlFlow::Continue(()),
             _ => ControlFlow::Break(read_only()),
         }
     }

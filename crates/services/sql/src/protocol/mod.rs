@@ -5,7 +5,9 @@ mod connection;
 mod extended;
 mod login;
 mod message;
+mod named;
 mod startup;
+mod statements;
 mod wire;
 
 use std::collections::VecDeque;

@@ -2,6 +2,8 @@
 //!
 //! This is not left to `arrow-pg`, whose decimals have 28 digits where the ledger's have 38.
 
+mod copy;
+mod decode;
 mod numeric;
 mod parameters;
 mod rows;
@@ -11,6 +13,8 @@ use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
 use weir_dialect::Declared;
 
+pub(crate) use self::copy::{Copy, CopyWriter, Delimited};
+pub(crate) use self::decode::{reformat, texts};
 pub(crate) use self::parameters::{Parameter, array_type};
 pub(crate) use self::rows::RowEncoder;
 use crate::error::{Result, SqlState};
@@ -120,4 +124,11 @@ pub(crate) fn postgres_type(data_type: &DataType) -> Type {
         DataType::Dictionary(_, values) => postgres_type(values),
         _ => Type::TEXT,
     }
+}
+
+/// The dialect's type that holds the values of `kind`.
+fn dialect_type(kind: &Type) -> Result<weir_dialect::Type> {
+    let kind = if matches!(*kind, Type::VARCHAR | Type::NAME | Type::CHAR) { &Type::TEXT } else { kind };
+    let found = weir_dialect::Type::ALL.into_iter().find(|it| it.short_name() == kind.name());
+    found.ok_or_else(|| SqlState::NOT_SUPPORTED.error(format!("type {kind} is not supported here")))
 }

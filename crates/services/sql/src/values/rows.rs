@@ -47,15 +47,25 @@ impl RowEncoder {
     pub fn put(&self, output: &mut Vec<u8>, row: usize) {
         output.push(b'D');
         let message = reserve_length(output);
+        self.put_values(output, row);
+        set_length(output, message, message);
+    }
+
+    /// Appends the number of the row's values, and each with its length.
+    pub(super) fn put_values(&self, output: &mut Vec<u8>, row: usize) {
         output.extend_from_slice(&(self.columns.len() as u16).to_be_bytes());
-        for (nulls, write) in &self.columns {
+        for column in 0..self.columns.len() {
             let value = reserve_length(output);
-            if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
-                write(output, row);
+            if self.put_value(output, row, column) {
                 set_length(output, value, value + 4);
             }
         }
-        set_length(output, message, message);
+    }
+
+    /// Appends one value. Returns false if it is null.
+    pub(super) fn put_value(&self, output: &mut Vec<u8>, row: usize, column: usize) -> bool {
+        let (nulls, write) = &self.columns[column];
+        nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)).then(|| write(output, row)).is_some()
     }
 }
 
@@ -69,12 +79,12 @@ fn refuse_zero_bytes(array: &ArrayRef) -> Result<()> {
 }
 
 /// Until it is set, the length says that the value is null.
-fn reserve_length(output: &mut Vec<u8>) -> usize {
+pub(super) fn reserve_length(output: &mut Vec<u8>) -> usize {
     output.extend_from_slice(&(-1i32).to_be_bytes());
     output.len() - 4
 }
 
-fn set_length(output: &mut [u8], position: usize, counted_from: usize) {
+pub(super) fn set_length(output: &mut [u8], position: usize, counted_from: usize) {
     let length = i32::try_from(output.len() - counted_from).expect("a row is under 2 GiB");
     output[position..position + 4].copy_from_slice(&length.to_be_bytes());
 }
