@@ -13,6 +13,8 @@
 **Fix.** Headings are case-sensitive and names are not, indented lines continue a value, and only whole lines are comments. What would make Amazon's tools sign as somebody else, or is ambiguous, is refused: a `role_arn`, or keys both under `[default]` and under no heading.
 `AWS_PROFILE` is not followed, since an operator's shell and the machines would then sign differently.
 
-Without a file or keys, `object_store` asks the address of EC2's instance metadata, and so signed as the machine's role whenever keys were forgotten. That now takes `AWS_METADATA_ENDPOINT`.
+Compared with `botocore`'s parser on eleven files, the library differed where it matters in one way: it joins a second `[default]`, or a `[ default ]`, to the first. That is now refused too.
 
-**Tests.** `a_credentials_file_gives_the_keys_of_its_default_profile_and_no_others` and `the_machines_role_is_used_only_if_the_environment_says_where_to_ask_for_it` failed before. The second only builds clients, and sends nothing.
+**Undone.** For one commit, a cluster with neither a file nor keys was refused, where it had asked for the machine's role. The guide promises that role, so it is back. No test takes that path.
+
+**Test.** `a_credentials_file_gives_the_keys_of_its_default_profile_and_no_others` failed before.

@@ -11,4 +11,9 @@ The `csv` crate would allow fields that span lines. But it cannot say whether th
 
 **Tests.** `files_are_imported_as_spreadsheets_and_windows_save_them` and `a_password_and_certificates_may_be_saved_as_windows_saves_them` failed before. `csv.rs` has the cases that are refused.
 
+**Variants.** Of 62 machine-made variants of a history and 43 of lists of meters, 45 gave the same state, and none was misread. One list lost the id that had been blanked on purpose. The others were refused with their line and cause:
+fields that are no numbers, titles above the header, and empty files. Three ordinary forms are among those: `1.7E+01`, lines that end in a carriage return alone, and a history whose last line has no ending.
+
+**Cost.** Each thread now splits every row, where it read only the meter of a row that was not its own. That was not measured.
+
 **A trap.** `encoding_rs` after 0.8.35 turns on features of `simdutf8`, which Parquet uses too, so changing its version rebuilds DataFusion.

@@ -4,6 +4,8 @@
 //! `#[serde(default)]` needs nothing here, and nor does a new variant. Anything else gets a step in [`STEPS`]. A field
 //! that today's types do not read stops the conversion, so none is lost by an oversight.
 
+mod s3_prefix;
+
 use weir_catalog::Catalog;
 
 use crate::catalog as old;
@@ -14,6 +16,7 @@ const STEPS: &[fn(&old::Catalog, &mut Tree)] = &[
     // One a line.
     forget_replies,
     await_rebuilt_program,
+    s3_prefix::spell_as_stored,
 ];
 
 pub(crate) fn catalog(old: &old::Catalog) -> Catalog {

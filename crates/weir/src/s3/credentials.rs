@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use async_trait::async_trait;
 use configparser::ini::Ini;
 use object_store::CredentialProvider;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+use object_store::aws::AwsCredential;
 
 /// No heading can be called this.
 const NO_HEADING: &str = "\n";
@@ -31,6 +31,9 @@ impl CredentialProvider for CredentialsFile {
 /// Takes the profile `default`, or else the lines under no heading. The dialect is that of Python's `configparser`, with
 /// which Amazon's command line reads the file: headings are case-sensitive, and only a whole line can be a comment.
 fn parse(text: String) -> Result<AwsCredential> {
+    // The library would join them, and Amazon's tools would not.
+    let headings = text.lines().filter_map(|line| Some(line.trim().strip_prefix('[')?.rsplit_once(']')?.0.trim()));
+    ensure!(headings.filter(|name| *name == "default").count() <= 1, "it has the heading `[default]` twice");
     let mut file = Ini::new_cs();
     file.set_default_section(NO_HEADING);
     file.set_inline_comment_symbols(Some(&[]));
@@ -56,20 +59,4 @@ fn parse(text: String) -> Result<AwsCredential> {
     let need = |name| get(name)?.with_context(|| format!("its profile `[default]` has no line `{name} = …`"));
     let (key_id, secret_key) = (need("aws_access_key_id")?, need("aws_secret_access_key")?);
     Ok(AwsCredential { key_id, secret_key, token: get("aws_security_token")?.or(get("aws_session_token")?) })
-}
-
-/// Whether the environment gives keys, or says where to ask for them. Otherwise the library would try the address of
-/// Amazon's instance metadata, and sign as whichever role the machine happens to have.
-pub fn are_in(environment: &AmazonS3Builder) -> bool {
-    use AmazonS3ConfigKey::*;
-    let sources: [&[_]; 6] = [
-        &[AccessKeyId],
-        &[SecretAccessKey],
-        &[WebIdentityTokenFile, RoleArn],
-        &[ContainerCredentialsRelativeUri],
-        &[ContainerCredentialsFullUri, ContainerAuthorizationTokenFile],
-        &[MetadataEndpoint],
-    ];
-    sources.iter().any(|keys| keys.iter().all(|key| environment.get_config_value(key).is_some()))
-        || environment.get_config_value(&SkipSignature).is_some_and(|skips| skips == "true")
 }

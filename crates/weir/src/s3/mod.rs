@@ -126,15 +126,14 @@ fn client(defaults: AmazonS3Builder, settings: &S3) -> Result<Arc<dyn ObjectStor
     }
     if let Some(path) = &settings.credentials_file {
         builder = builder.with_credentials(Arc::new(CredentialsFile(path.clone())));
-    } else if !credentials::are_in(&builder) {
-        return Err(ObjectError(
-            "there are no credentials. Give `credentials_file` in `[s3]`, or set AWS_ACCESS_KEY_ID and \
-             AWS_SECRET_ACCESS_KEY. For the machine's own role, set AWS_METADATA_ENDPOINT, as docs/s3.md says"
-                .to_owned(),
-        ));
     }
+    let prefix = Path::parse(&settings.prefix).map_err(|_| {
+        ObjectError(
+            "`prefix` in `[s3]` must have no control character, and no part that is empty, `.` or `..`".to_owned(),
+        )
+    })?;
     let bucket = builder.build().map_err(|error| explain(&error))?;
-    Ok(Arc::new(PrefixStore::new(bucket, settings.prefix.as_str())))
+    Ok(Arc::new(PrefixStore::new(bucket, prefix)))
 }
 
 fn is_made_of(text: &str, marks: &str) -> bool {

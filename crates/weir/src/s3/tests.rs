@@ -62,14 +62,18 @@ fn an_upload_or_a_deletion_that_fails_under_the_status_200_has_failed() {
     assert_eq!(block_on(failing().delete(&["f/a".to_owned()])).unwrap_err().0, "the server says SlowDown");
 }
 
-/// No client that is made here sends anything.
 #[test]
-fn the_machines_role_is_used_only_if_the_environment_says_where_to_ask_for_it() {
-    let client = |defaults| objects(defaults, "http://127.0.0.1:1".to_owned(), "").client.map(drop);
-    let refusal = client(AmazonS3Builder::new()).unwrap_err().0;
-    assert!(refusal.contains("`credentials_file`") && refusal.contains("AWS_METADATA_ENDPOINT"), "{refusal}");
-    client(AmazonS3Builder::new().with_config(AmazonS3ConfigKey::RoleArn, "without a token")).unwrap_err();
-    client(AmazonS3Builder::new().with_metadata_endpoint("http://127.0.0.1:1")).unwrap();
+fn a_prefix_is_used_as_it_is_given() {
+    for (prefix, in_url) in [("z\u{e4}hler/~billing/", "z%C3%A4hler/~billing"), ("/a b/100%", "a%20b/100%25")] {
+        let (endpoint, request) = serve_once(200, "");
+        block_on(objects(keys(), endpoint, prefix).put("f/a", vec!["a".into()])).unwrap();
+        let request = request.join().unwrap();
+        assert!(request.starts_with(&format!("PUT /bucket/{in_url}/f/a ")), "{request}");
+    }
+    for prefix in ["a//b", "a/../b", "a\nb"] {
+        let refusal = objects(keys(), "http://127.0.0.1:1".to_owned(), prefix).client.unwrap_err().0;
+        assert!(refusal.contains("`prefix`"), "{refusal}");
+    }
 }
 
 #[test]
@@ -102,6 +106,7 @@ fn a_credentials_file_gives_the_keys_of_its_default_profile_and_no_others() {
         ("[default]\nOURSrole_arn = other\nsource_profile = default\n", "`role_arn`"),
         ("[default]\naws_access_key_id = ours\n  aws_secret_access_key = other\n", "indented"),
         ("[default\nOURS", "line 1"),
+        ("[default]\nOURS[ default ]\nOTHERS", "twice"),
     ] {
         let refusal = read(text).unwrap_err();
         assert!(refusal.contains(cause) && !refusal.contains("s=e") && !refusal.contains("= other"), "{refusal}");
