@@ -167,6 +167,8 @@ commands! {
     ledger::Abandon = 30,
     ledger::InstallMerge = 31,
     ledger::InstallArchive = 32,
+    ledger::KeepEpoch = 110,
+    ledger::DropEpoch = 111,
 
     // The job.
     job::ClaimJob = 33,
@@ -236,6 +238,7 @@ queries! {
     ledger::CountRuns = 21,
     ledger::Claims = 22,
     ledger::CanDeclare = 23,
+    ledger::ListNamedEpochs = 110,
 
     // The job.
     job::CurrentCoordinator = 24,

@@ -4,6 +4,7 @@ mod change;
 mod clients;
 mod cluster;
 mod credentials;
+mod epoch;
 mod import;
 mod job;
 mod measure;
@@ -49,6 +50,9 @@ enum Command {
     /// Keep checkpoints under a name, to look into or to export.
     #[command(subcommand)]
     Savepoint(job::Savepoint),
+    /// Keep the ledger's epochs under a name, for example to close a month. See docs/ledger.md.
+    #[command(subcommand)]
+    Epoch(epoch::Command),
     /// Show one key's state, as of the latest complete checkpoint.
     Lookup(job::Lookup),
     /// Stop a cluster on this computer, and keep its data.
@@ -120,6 +124,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Settings(settings) => settings.run(),
         Command::Upgrade(upgrade) => upgrade.run(),
         Command::Savepoint(savepoint) => savepoint.run(),
+        Command::Epoch(epoch) => epoch.run(),
         Command::Lookup(lookup) => lookup.run(),
         Command::Down(down) => down.run(),
         Command::Load(load) => load.run(),

@@ -18,6 +18,7 @@
 
 pub mod changes;
 mod config;
+pub mod epochs;
 mod http;
 pub mod job;
 mod local;

@@ -26,6 +26,9 @@ pub enum ReadError {
     /// The epoch was skipped, or is yet to come.
     #[error("{0} has not been committed; the table `epochs` lists those that have")]
     NoSuchEpoch(Epoch),
+    /// No epoch has this name.
+    #[error("no epoch is called `{0}`; `weir epoch list` shows the names")]
+    NoSuchName(String),
     /// No table has this name.
     #[error("there is no table `{0}`")]
     NoSuchTable(String),

@@ -12,7 +12,7 @@ use weir_ledger::Snapshot;
 
 use crate::error::{Result, SqlError, SqlState};
 use crate::objects::Objects;
-use crate::source::{Source, View};
+use crate::source::{EpochChoice, Source, View};
 use crate::statement::Statement;
 use crate::variables::{EPOCH, Variables};
 
@@ -61,7 +61,7 @@ struct Block {
 struct Held {
     snapshot: Rc<Snapshot>,
     /// The setting by which it was chosen.
-    epoch: Option<u64>,
+    epoch: Option<EpochChoice>,
 }
 
 #[derive(Clone)]

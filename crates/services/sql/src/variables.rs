@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use weir_catalog::ledger::is_epoch_name;
+
 use crate::error::{Result, SqlState};
+use crate::source::EpochChoice;
 
 pub(crate) const DATABASE: &str = "weir";
 pub(crate) const USER: &str = "weir";
@@ -88,8 +91,8 @@ impl Variables {
             EXPIRED_CHANGES if value != "skip" => {
                 Err(SqlState::INVALID_SETTING.error(format!("{EXPIRED_CHANGES} must be 'error' or 'skip'")))
             }
-            EPOCH if value.parse::<u64>().is_err() => {
-                Err(SqlState::INVALID_SETTING.error(format!("{EPOCH} must be an epoch's number, or DEFAULT")))
+            EPOCH if value.parse::<u64>().is_err() && !is_epoch_name(value) => {
+                Err(SqlState::INVALID_SETTING.error(format!("{EPOCH} must be an epoch's number or name, or DEFAULT")))
             }
             "statement_timeout" if parse_duration(value).is_none() => {
                 Err(SqlState::INVALID_SETTING.error("statement_timeout must be like 500, '500ms', '5s' or '2min'"))
@@ -146,8 +149,9 @@ impl Variables {
     }
 
     /// The epoch to read, if not the newest.
-    pub fn epoch(&self) -> Option<u64> {
-        self.0.get(EPOCH).and_then(|epoch| epoch.parse().ok())
+    pub fn epoch(&self) -> Option<EpochChoice> {
+        let choice = |text: &str| text.parse().map_or_else(|_| EpochChoice::Name(text.into()), EpochChoice::Number);
+        self.0.get(EPOCH).map(|text| choice(text))
     }
 
     pub fn skips_expired(&self) -> bool {

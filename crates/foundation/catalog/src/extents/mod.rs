@@ -127,6 +127,11 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, _context: &Conte
 }
 
 impl Extents {
+    /// How long an extent is, or 0 if it does not live.
+    pub fn confirmed_bytes(&self, extent: ExtentId) -> u64 {
+        self.extents.get(&extent).map_or(0, |extent| extent.confirmed_bytes)
+    }
+
     /// Whether `span` is alive and confirmed, so that a command may reference it.
     pub fn check(&self, span: Span) -> Result<(), Refusal> {
         let extent = self.extents.get(&span.extent).ok_or(Refusal::Gone(span.extent))?;

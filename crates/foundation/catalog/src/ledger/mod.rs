@@ -7,6 +7,7 @@
 
 mod commit;
 mod maintenance;
+mod names;
 mod prepare;
 mod reading;
 mod refusal;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use commit::{Commit, CommitMore, EpochDescription, EpochRecord, Head, Offset, Progress, SkipEpochs};
 pub use maintenance::{Abandon, Claim, Claims, InstallArchive, InstallMerge, Retention};
+pub use names::{DropEpoch, EpochRoom, KeepEpoch, ListNamedEpochs, NamedEpoch, is_epoch_name};
 pub use prepare::{
     Abort, CanDeclare, Declare, Fence, ListPrepared, Prepare, SurveyWaiting, TableFiles, TransactionId, Waiting,
 };
@@ -68,6 +70,10 @@ pub struct Ledger {
     /// Extents to release, each with the first version that does not need it.
     retired: VecDeque<(Version, ExtentId)>,
     last_retirement: Version,
+
+    /// The epochs that can be read as of, however old they are.
+    #[serde(default)]
+    names: BTreeMap<String, NamedEpoch>,
 }
 
 impl Default for Ledger {
@@ -88,6 +94,7 @@ impl Default for Ledger {
             pins: BTreeMap::new(),
             retired: VecDeque::new(),
             last_retirement: Version::default(),
+            names: BTreeMap::new(),
         }
     }
 }
@@ -110,11 +117,12 @@ impl Ledger {
         self.version
     }
 
-    /// Takes out of the current version the runs that no kept epoch needs.
+    /// Takes out of the current version the runs that no kept or named epoch needs.
     fn retire_runs(&mut self) {
         let first_kept = self.visible.partition_point(|visible| visible.epoch <= self.expired);
         let oldest_kept = self.visible.get(first_kept).map_or(Epoch(0), |oldest| oldest.epoch);
-        for extent in self.tables.values_mut().flat_map(|table| table.retire(oldest_kept)) {
+        let named = self.names.values().map(|named| named.epoch).collect();
+        for extent in self.tables.values_mut().flat_map(|table| table.retire(oldest_kept, &named)) {
             self.retired.push_back((self.version, extent));
             self.last_retirement = self.version;
         }

@@ -9,7 +9,7 @@ use super::{EpochRecord, Run, RunId, Table, TableSchema, cover, release_retired}
 use crate::job::Epoch;
 use crate::{Catalog, Command, Context, Query};
 
-/// Counts the changes to the ledger that a reader can see: new tables, epochs and merges.
+/// Counts the changes to the ledger that a reader can see: new tables, epochs, names and merges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u64);
 
@@ -41,6 +41,8 @@ pub struct ViewUpdate {
     pub tables: Vec<TableUpdate>,
     /// A pin below this version holds some extent back.
     pub last_retirement: Version,
+    /// Every epoch that has a name.
+    pub names: BTreeMap<String, Epoch>,
 }
 
 /// One table in a [`ViewUpdate`].
@@ -69,6 +71,7 @@ impl Query for ReadView {
             new_records: ledger.unarchived.iter().filter(|record| record.epoch > self.head).cloned().collect(),
             tables: ledger.tables.values().map(|table| self.update(table)).collect(),
             last_retirement: ledger.last_retirement,
+            names: ledger.names.iter().map(|(name, named)| (name.clone(), named.epoch)).collect(),
         })
     }
 }

@@ -31,4 +31,17 @@ pub enum Refusal {
     Files(String),
     #[error("another node has done this maintenance, or is doing it")]
     Overtaken,
+    #[error(
+        "an epoch's name has up to 63 letters, digits, `-`, `_` and `.`, and starts with a letter or a digit, \
+         as in 2027-01. It is not a number, `newest` or `default`"
+    )]
+    InvalidEpochName,
+    #[error("`{0}` is the name of {1}, and stays so; choose another name, or drop that one first")]
+    EpochNameTaken(String, Epoch),
+    #[error("no epoch is called `{0}`: see `weir epoch list`")]
+    NoSuchEpochName(String),
+    #[error("the ledger has no epoch to keep: the job has committed none, or writes elsewhere")]
+    NoEpochYet,
+    #[error("{} epochs have names, which is the most; drop one first", super::names::MOST_NAMES)]
+    TooManyEpochNames,
 }

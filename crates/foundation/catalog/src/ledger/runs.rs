@@ -163,19 +163,32 @@ impl Table {
         }
     }
 
-    /// Drops the runs that no read as of `oldest_kept` or later uses, and returns the extents to release.
-    pub fn retire(&mut self, oldest_kept: Epoch) -> Vec<ExtentId> {
+    /// The extents of the merged runs that make up the table as of `epoch`.
+    pub fn merged_extents_at(&self, epoch: Epoch) -> impl Iterator<Item = ExtentId> {
+        let merged = cover(&self.runs, epoch).into_iter().filter(|run| run.id.merged);
+        merged.filter_map(|run| self.merged_extents.get(&(run.id.epochs.first, run.id.epochs.last))).flatten().copied()
+    }
+
+    /// Drops the runs that no read as of a `named` epoch, or of `oldest_kept` or later, uses. Returns the extents to release.
+    pub fn retire(&mut self, oldest_kept: Epoch, named: &BTreeSet<Epoch>) -> Vec<ExtentId> {
         // An append-only table loses nothing in a merge, so its past is a filter on its present.
-        let oldest_kept = if self.schema.is_keyed() { oldest_kept } else { Epoch(u64::MAX) };
+        let is_keyed = self.schema.is_keyed();
+        let oldest_kept = if is_keyed { oldest_kept } else { Epoch(u64::MAX) };
         let mut unused = Vec::new();
-        let mut covered = Epoch(0);
+        // The last epochs of the merged runs that stay, and that contain the run at hand. The smallest is last.
+        let mut around: Vec<Epoch> = Vec::new();
         self.runs.retain(|run| {
             let RunId { epochs, merged } = run.id;
-            let needed = epochs.last > covered || (!merged && epochs.last >= oldest_kept);
-            if merged && !needed {
+            around.retain(|&last| last >= epochs.last);
+            // It serves the epochs from its own last one until that of the run around it.
+            let needed = around.last().is_none_or(|&until| {
+                let is_named = is_keyed && named.range(epochs.last..until).next().is_some();
+                is_named || until > oldest_kept || (!merged && epochs.last >= oldest_kept)
+            });
+            if merged && needed {
+                around.push(epochs.last);
+            } else if merged {
                 unused.extend(self.merged_extents.remove(&(epochs.first, epochs.last)).into_iter().flatten());
-            } else if merged && epochs.last <= oldest_kept {
-                covered = epochs.last;
             }
             needed
         });

@@ -50,6 +50,8 @@ impl Stake {
             | Upgrade(_)
             | TakeSavepoint(_)
             | DeleteSavepoint(_)
+            | KeepEpoch(_)
+            | DropEpoch(_)
             | ChangePlan(_)
             | Found(_)
             | ChangeSettings(_)
@@ -63,7 +65,7 @@ impl Stake {
             // It only asks whether the layout has changed.
             Glance(glance) if glance.0.is_empty() => Stake::Housekeeping,
             CommittedOffsets(_) | FindRecords(_) | Glance(_) | ReadView(_) | LatestCheckpoint(_)
-            | ListSavepoints(_) | DeadObjects(_) | Count(_) => Stake::Telling,
+            | ListSavepoints(_) | ListNamedEpochs(_) | DeadObjects(_) | Count(_) => Stake::Telling,
             // Those who only look on, as the status does, ask these without a session.
             Survey(_) | Head(_) | JobState(_) if has_session => Stake::Telling,
             _ => Stake::Housekeeping,

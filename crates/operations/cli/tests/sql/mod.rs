@@ -6,6 +6,7 @@ mod analyst;
 mod audit;
 mod bad_input;
 mod client;
+mod closing;
 mod drivers;
 mod epochs;
 mod exactness;

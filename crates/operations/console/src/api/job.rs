@@ -24,8 +24,8 @@ pub(super) fn routes(routes: Routes) -> Routes {
 }
 
 #[derive(Deserialize)]
-struct Named {
-    name: String,
+pub(super) struct Named {
+    pub name: String,
 }
 
 async fn release(State(bridge): State<Bridge>) -> Reply<Release> {

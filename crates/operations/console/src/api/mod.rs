@@ -1,5 +1,6 @@
 //! The routes, one file for each area.
 
+mod epochs;
 mod health;
 mod job;
 mod metrics;
@@ -13,6 +14,7 @@ use crate::Routes;
 
 const AREAS: &[fn(Routes) -> Routes] = &[
     // One a line, in alphabetical order.
+    epochs::routes,
     health::routes,
     job::routes,
     metrics::routes,

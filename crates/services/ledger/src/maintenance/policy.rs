@@ -39,7 +39,18 @@ pub(super) fn due(view: &View, claims: &[Claim]) -> Vec<Work> {
     let mut work = Vec::new();
     for (name, table) in &view.tables {
         let free = &table.current[table.current.partition_point(|run| run.id.epochs.first <= claimed(name))..];
-        let inputs = oldest_that_fit(&free[choose_runs(free, view.expired)]).to_vec();
+        let named = view.names.values().copied().filter(|_| table.schema.is_keyed());
+        let chosen = match before_a_name(&table.current, named) {
+            Some(runs) if runs.start >= table.current.len() - free.len() => &table.current[runs],
+            // Another merge is in the way. None may reach across the name before this one has been done.
+            Some(runs) => {
+                let later = &table.current[runs.end.max(table.current.len() - free.len())..];
+                let named = view.names.values().copied();
+                &later[before_a_name(later, named).unwrap_or_else(|| choose_runs(later, view.expired))]
+            }
+            None => &free[choose_runs(free, view.expired)],
+        };
+        let inputs = oldest_that_fit(chosen).to_vec();
         if let Some(epochs) = Bounds::around(inputs.iter().map(|run| run.id.epochs)) {
             work.push(Work { claim: Claim { table: name.clone(), epochs }, inputs });
         }
@@ -51,6 +62,16 @@ pub(super) fn due(view: &View, claims: &[Claim]) -> Vec<Work> {
         work.push(Work { claim: Claim { table: EPOCHS.into(), epochs }, inputs: Vec::new() });
     }
     work
+}
+
+/// The runs that were never merged and that the oldest such `named` epoch needs, with those between them.
+///
+/// They are merged before any merge reaches across that epoch. Otherwise its name would keep them, and with them all that
+/// writers have written since.
+fn before_a_name(runs: &[Arc<Run>], named: impl Iterator<Item = Epoch>) -> Option<Range<usize>> {
+    let start = runs.iter().position(|run| !run.id.merged)?;
+    let epoch = named.filter(|&epoch| epoch >= runs[start].id.epochs.last).min()?;
+    Some(start..runs.partition_point(|run| run.id.epochs.last <= epoch))
 }
 
 /// As many of `runs` as one merge takes, which is at least two.

@@ -89,11 +89,18 @@ impl Snapshot {
         self.view.expired
     }
 
-    /// The tables as of another epoch that was kept when this snapshot was taken.
+    /// The tables as of another epoch that was kept, or had a name, when this snapshot was taken.
     pub fn as_of(&self, epoch: Epoch) -> Result<Snapshot, ReadError> {
-        self.check_not_expired(epoch)?;
-        self.view.kept.binary_search(&epoch).map_err(|_| ReadError::NoSuchEpoch(epoch))?;
+        if !self.view.names.values().any(|&named| named == epoch) {
+            self.check_not_expired(epoch)?;
+            self.view.kept.binary_search(&epoch).map_err(|_| ReadError::NoSuchEpoch(epoch))?;
+        }
         Ok(Self { epoch, ..self.clone() })
+    }
+
+    /// The tables as of the epoch that had this name when this snapshot was taken.
+    pub fn named(&self, name: &str) -> Result<Snapshot, ReadError> {
+        self.as_of(*self.view.names.get(name).ok_or_else(|| ReadError::NoSuchName(name.into()))?)
     }
 
     /// Everything that can be scanned. Relations are only ever added, so their count tells whether they changed.

@@ -23,6 +23,8 @@ pub(crate) struct View {
     pub tables: BTreeMap<String, TableView>,
     pub relations: Arc<[Relation]>,
     pub last_retirement: Version,
+    /// These can be read as of too.
+    pub names: BTreeMap<String, Epoch>,
 }
 
 pub(crate) struct TableView {
@@ -52,6 +54,7 @@ impl View {
             tables,
             relations,
             last_retirement: update.last_retirement,
+            names: update.names,
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use weir_catalog::ledger::{DropEpoch, KeepEpoch};
 use weir_ledger::{ColumnType, Epoch, EpochFilter, Row, RowBuffer, Scan, Slices, Snapshot, TableSchema, Value};
 use weir_simulator::{Simulation, check_seeds};
 
@@ -65,10 +66,18 @@ async fn compare(simulation: Simulation, schemas: Vec<TableSchema>, size: Size) 
         models.push(Model { schema, changes: Vec::new() });
     }
     let (mut epochs, mut held) = (Vec::new(), client.reader.snapshot().await);
+    let mut names = BTreeMap::new();
     for _ in 0..size.epochs {
         let previous = epochs.last().copied().unwrap_or(0);
         epochs.push(previous + simulation.number(1..=2));
         write_epoch(&simulation, &client, &mut models, (epochs[epochs.len() - 1], previous), size).await;
+        if simulation.chance(0.1) {
+            let name = simulation.pick(&["a", "b", "c"]);
+            match names.remove(name) {
+                Some(_) => client.meta.execute(DropEpoch(name.into())).await.unwrap(),
+                None => drop(names.insert(name, client.meta.execute(KeepEpoch(name.into())).await.unwrap().epoch)),
+            }
+        }
         simulation.sleep(simulation.pick(&[SECOND / 100, SECOND, 20 * SECOND])).await;
 
         let (head, kept) = (client.reader.snapshot().await, &epochs[epochs.len().saturating_sub(kept as usize)..]);
@@ -77,6 +86,11 @@ async fn compare(simulation: Simulation, schemas: Vec<TableSchema>, size: Size) 
         for _ in 0..size.reads {
             let model = &models[simulation.number(0..=models.len() as u64 - 1) as usize];
             model.check_random_scan(&simulation, simulation.pick(&[&head, &past, &held]), size).await;
+        }
+        for (name, epoch) in &names {
+            let (named, model) = (head.named(name).unwrap(), simulation.pick(&Vec::from_iter(&models)));
+            assert_eq!(named.epoch(), *epoch);
+            model.check_random_scan(&simulation, &named, size).await;
         }
         if simulation.chance(0.05) {
             held = head;
@@ -146,7 +160,8 @@ impl Model {
         let is_changes = self.schema.is_keyed() && simulation.chance(0.4);
         let name = format!("{}{}", self.schema.name, if is_changes { "_changes" } else { "" });
         let lowest = if is_changes { snapshot.oldest_kept().0 } else { 0 };
-        let end = || simulation.chance(0.3).then(|| Epoch(simulation.number(lowest..=snapshot.epoch().0 + 1)));
+        let end =
+            || simulation.chance(0.3).then(|| Epoch(simulation.number(lowest..=lowest.max(snapshot.epoch().0 + 1))));
         let mut columns: Vec<_> = (0..snapshot.relation(&name).unwrap().columns.len()).collect();
         simulation.shuffle(&mut columns);
         columns.truncate(simulation.number(0..=columns.len() as u64) as usize);

@@ -1,6 +1,8 @@
 //! Compaction and expiry: the ledger levels off, and readers do not notice.
 
-use weir_catalog::ledger::{Bounds, InstallMerge, ReadView, Refusal, RunId, Version};
+use weir_catalog::ledger::{
+    Bounds, DropEpoch, InstallMerge, KeepEpoch, ListNamedEpochs, ReadView, Refusal, RunId, Version,
+};
 use weir_ledger::{ColumnType, Epoch, RowBuffer, Scan, TableSchema};
 use weir_simulator::{Simulation, check_seeds};
 
@@ -52,6 +54,32 @@ fn disk_use_reads_and_metadata_level_off() {
         assert_eq!(integers(&snapshot, "epochs", &[0]).await.concat(), Vec::from_iter(1..=720));
         assert_eq!(integers(&snapshot, "epoch_offsets", &[3]).await.concat(), Vec::from_iter(1..=720));
         assert_eq!(integers(&snapshot, "history", &[2]).await, [[1]]);
+    });
+}
+
+#[test]
+fn a_named_epoch_holds_the_room_that_it_says_and_no_more_as_time_passes() {
+    check_seeds(0..3, async |simulation| {
+        let (cluster, client) = start(&simulation).await;
+        let (mut peaks, mut closed) = ([0; 4], Vec::new());
+        for epoch in 1..=960 {
+            rewrite(&simulation, &client, epoch).await;
+            if epoch == 235 + simulation.seed() {
+                client.meta.execute(KeepEpoch("closed".into())).await.unwrap();
+                closed = integers(&client.reader.snapshot().await, "totals", &[0, 1, 2]).await;
+            } else if epoch == 650 {
+                let named = client.reader.snapshot().await.named("closed").unwrap();
+                assert!(integers(&named, "totals", &[0, 1, 2]).await == closed);
+                let room = client.meta.query(ListNamedEpochs).await["closed"];
+                assert!(room.own_bytes > 0 && room.own_bytes == room.extra_bytes, "{room:?}");
+                assert!(peaks[1].max(peaks[2]) <= peaks[0] * 5 / 4 + 3 * room.own_bytes, "{peaks:?} {room:?}");
+                client.meta.execute(DropEpoch("closed".into())).await.unwrap();
+                assert!(client.reader.snapshot().await.as_of(named.epoch()).is_err());
+            }
+            let peak = &mut peaks[(epoch as usize - 1) / 240];
+            *peak = cluster.stored_bytes().max(*peak);
+        }
+        assert!(peaks[3] <= peaks[0] * 5 / 4, "{peaks:?}");
     });
 }
 

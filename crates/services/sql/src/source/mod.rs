@@ -37,6 +37,13 @@ pub(crate) struct Source {
     reader: Reader,
 }
 
+/// What `weir.epoch` says.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) enum EpochChoice {
+    Number(u64),
+    Name(String),
+}
+
 /// What one statement reads: all tables at one epoch, by the settings of that moment.
 pub(crate) struct View {
     host: Host,
@@ -61,11 +68,12 @@ impl Source {
     }
 
     /// The tables as of `epoch`, or else as of the newest epoch that anybody has seen.
-    pub async fn snapshot(&self, epoch: Option<u64>) -> Result<Snapshot> {
+    pub async fn snapshot(&self, epoch: Option<EpochChoice>) -> Result<Snapshot> {
         let newest = self.host.timeout(HEAD_PATIENCE, self.reader.snapshot()).await;
         let newest = newest.map_err(|_| unavailable("confirm the newest epoch"))?;
         match epoch {
-            Some(epoch) => newest.as_of(Epoch(epoch)).map_err(read_failed),
+            Some(EpochChoice::Number(epoch)) => newest.as_of(Epoch(epoch)).map_err(read_failed),
+            Some(EpochChoice::Name(name)) => newest.named(&name).map_err(read_failed),
             None => Ok(newest),
         }
     }
@@ -210,7 +218,7 @@ fn unavailable(action: &str) -> SqlError {
 fn read_failed(error: ReadError) -> SqlError {
     let state = match error {
         ReadError::Expired { .. } => SqlState::EXPIRED,
-        ReadError::NoSuchEpoch(_) => SqlState::INVALID_SETTING,
+        ReadError::NoSuchEpoch(_) | ReadError::NoSuchName(_) => SqlState::INVALID_SETTING,
         ReadError::NoSuchTable(_) => SqlState::UNKNOWN_TABLE,
         ReadError::InvalidScan(_) => SqlState::LIMIT_EXCEEDED,
         ReadError::Store(_) | ReadError::Undecodable(_) => SqlState::UNREADABLE,

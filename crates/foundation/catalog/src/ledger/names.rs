@@ -1,0 +1,114 @@
+//! Epochs that are kept under a name, for example to close a month.
+//!
+//! A name keeps the runs that make up each keyed table as of its epoch. An append-only table needs nothing kept, since
+//! its past is a filter on its present.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Refusal, release_retired};
+use crate::job::Epoch;
+use crate::{Catalog, Command, Context, Query};
+
+/// Every reader is told all of them.
+pub(super) const MOST_NAMES: usize = 1000;
+const LONGEST_NAME: usize = 63;
+
+/// An epoch that has a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedEpoch {
+    /// Which.
+    pub epoch: Epoch,
+    /// When it was given the name, in milliseconds since 1970.
+    pub named_at_ms: i64,
+}
+
+/// Whether an epoch may be called `name`. Nobody can take such a name for a number, or for the newest epoch.
+pub fn is_epoch_name(name: &str) -> bool {
+    (1..=LONGEST_NAME).contains(&name.len())
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+        && !name.bytes().all(|byte| byte.is_ascii_digit())
+        && !["newest", "default"].iter().any(|word| word.eq_ignore_ascii_case(name))
+}
+
+/// Keeps the newest epoch readable under this name, until it is [dropped](DropEpoch).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepEpoch(pub String);
+
+impl Command for KeepEpoch {
+    type Reply = Result<NamedEpoch, Refusal>;
+
+    fn apply(self, Catalog { ledger, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+        let (KeepEpoch(name), epoch) = (self, ledger.head());
+        match ledger.names.get(&name) {
+            _ if !is_epoch_name(&name) => return Err(Refusal::InvalidEpochName),
+            Some(named) => return Err(Refusal::EpochNameTaken(name, named.epoch)),
+            None if epoch == Epoch(0) => return Err(Refusal::NoEpochYet),
+            None if ledger.names.len() >= MOST_NAMES => return Err(Refusal::TooManyEpochNames),
+            None => {}
+        }
+        let named = NamedEpoch { epoch, named_at_ms: context.now_ms };
+        ledger.names.insert(name, named);
+        ledger.next_version();
+        Ok(named)
+    }
+}
+
+/// Takes a name away, and lets go of what only it needed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DropEpoch(pub String);
+
+impl Command for DropEpoch {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
+        catalog.ledger.names.remove(&self.0).ok_or(Refusal::NoSuchEpochName(self.0))?;
+        catalog.ledger.next_version();
+        catalog.ledger.retire_runs();
+        release_retired(catalog);
+        Ok(())
+    }
+}
+
+/// Asks for the named epochs, and what room they hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListNamedEpochs;
+
+/// A named epoch, and the room that it holds. That is counted for one copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochRoom {
+    /// Which.
+    pub epoch: Epoch,
+    /// When it was given the name, in milliseconds since 1970.
+    pub named_at_ms: i64,
+    /// The bytes that it needs and the newest epoch does not.
+    pub extra_bytes: u64,
+    /// Those of them that no other name needs.
+    pub own_bytes: u64,
+}
+
+impl Query for ListNamedEpochs {
+    type Reply = BTreeMap<String, EpochRoom>;
+
+    fn answer(&self, Catalog { ledger, extents, .. }: &Catalog) -> Self::Reply {
+        let needed_by = |epoch| -> BTreeSet<_> {
+            let keyed = ledger.tables.values().filter(|table| table.schema.is_keyed());
+            keyed.flat_map(|table| table.merged_extents_at(epoch)).collect()
+        };
+        let current = needed_by(ledger.head());
+        let extra = Vec::from_iter(ledger.names.values().map(|named| &needed_by(named.epoch) - &current));
+        let mut users = BTreeMap::<_, usize>::new();
+        extra.iter().flatten().for_each(|&extent| *users.entry(extent).or_default() += 1);
+        let room = |((name, named), extra): ((&String, &NamedEpoch), &BTreeSet<_>)| {
+            let bytes = |most_users| {
+                let counted = extra.iter().filter(|&extent| users[extent] <= most_users);
+                counted.map(|&extent| extents.confirmed_bytes(extent)).fold(0, u64::saturating_add)
+            };
+            let NamedEpoch { epoch, named_at_ms } = *named;
+            (name.clone(), EpochRoom { epoch, named_at_ms, extra_bytes: bytes(usize::MAX), own_bytes: bytes(1) })
+        };
+        ledger.names.iter().zip(&extra).map(room).collect()
+    }
+}
