@@ -23,3 +23,7 @@ same id answers nobody until it is restarted. The test above demands that too, a
 stops, if others are founded by mistake from an edited copy of its file.
 
 [Waiting for all voters](A38-format-of-a-wiped-voter.md) at a founding does not help, since this one knows of no other. The argument under **Left** holds, and both first reproductions still say `gone`.
+
+## Since then
+
+The file now says how many voters are meant, and `weir format` refuses one that lists fewer: see [incarnations](../incarnations.md#a14).

@@ -63,3 +63,7 @@ Only read, and nothing found: a trigger that is added between a worker's two adm
 and `skip` beside an epoch that was set aside. The tests that those mends changed are as strict as before.
 
 Those two mends were then read by somebody else, who found nothing and ran nothing.
+
+## Since then
+
+A copy of the folders now touches the database only after `weir reincarnate`. An image of whole disks stays a limit: see [incarnations](../incarnations.md#telling-a-copy).

@@ -48,3 +48,7 @@ Two objects with the same count get the same name once in 16 million, which can 
 **Left, and why no fix is possible.** A copy that sweeps before the original has written anything takes the folder over. The original then stops and says so, and its last checkpoint may be gone.
 Take a cluster that is stopped and started again, and a copy of its disks that is started in its place. Both have the same disks and meet the same bucket, and the first must delete what is dead (P86). So the copy does too.
 `a_cluster_that_stood_still_goes_on_after_its_copy_has_swept` is expected to fail.
+
+## Since then
+
+A copy of the folders now touches the bucket only after `weir reincarnate`. An image of whole disks stays a limit: see [incarnations](../incarnations.md#telling-a-copy).

@@ -47,3 +47,7 @@ Only the operator knows which is meant, and must say so by something that format
 
 **Attack on that argument.** Somebody else agreed with it. A founding that waits for all its machines would halt sooner, and was not tried. With all voters formatted by mistake, real clusters of six and seven machines halted before acknowledging anything.
 With the sixth machine down, one acknowledged a record, and halted when that machine returned. In each run the real disks brought back all their records.
+
+## Since then
+
+`weir reincarnate` is that word of the operator. After it, a former folder is turned away, and both tests pass: see [incarnations](../incarnations.md).

@@ -20,3 +20,7 @@ would post again what that reader had from the lost epochs, so it would count th
 A reader of the ledger can [check for itself](../../docs/ledger.md#which-epoch-you-see), by `committed_at`.
 
 **Attack on the undoing.** librdkafka 2.4 to 2.6 follow moves again, and consumers that are behind get all the records of the backup.
+
+## Since then
+
+Epochs and offsets now jump when the operator begins an [incarnation](../incarnations.md), and only then. So a power cut leaves no gap, and a query that names a lost epoch can be refused.

@@ -11,6 +11,7 @@ use weir_runtime::Address;
 use weir_runtime::faults::{planted, reached};
 
 use crate::health::Verdict;
+use crate::incarnations::{Folders, Reincarnation, Succession};
 use crate::intents::Intent;
 use crate::sessions::{NodeId, Session, SessionId};
 use crate::timelines::{Timelines, VoterRuns};
@@ -38,10 +39,12 @@ pub enum Change {
     Halt(Rewound),
     /// Begins a timeline, because voters have started again.
     BeginTimeline(VoterRuns),
-    /// Ends a halt, because the operator has accepted the loss.
-    Resume,
+    /// Begins an incarnation, because the operator has said so. One that follows a loss ends a halt.
+    Reincarnate(Reincarnation),
     /// Submits an operator's command, unless another has overtaken it.
     SubmitFor(Intent, Submission),
+    /// Notes which folders the voters run from.
+    NoteFolders(Folders),
 }
 
 /// A request for a session.
@@ -93,16 +96,34 @@ pub enum Outcome {
 
 /// The catalog has lost changes that it once committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error(
-    "the cluster's metadata has gone backwards: a process knew of change or copy {seen}, and the voters later had only {found}. \
-     Several voters must have returned with old disks at once. The cluster has stopped rather than give wrong \
-     answers. Stop it, and put back the voters' newest folders"
-)]
 pub struct Rewound {
     /// The index that a client had seen, or the copy that a store holds.
     pub seen: u64,
     /// How far the voters had got.
     pub found: u64,
+    /// The operator has given those changes up since. So only whoever knows of them is stopped.
+    #[serde(default)]
+    pub is_given_up: bool,
+}
+
+impl std::fmt::Display for Rewound {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Rewound { seen, found, is_given_up } = *self;
+        if is_given_up {
+            return write!(
+                out,
+                "this machine knows of change {seen} of a former incarnation of the cluster, which was given up. The \
+                 cluster goes on without it. Stop this machine, move its folder away, and start it with an empty one"
+            );
+        }
+        write!(
+            out,
+            "the cluster's metadata has gone backwards: a process knew of change or copy {seen}, and the voters later \
+             had only {found}. Several voters must have returned with old disks at once. The cluster has stopped rather \
+             than give wrong answers. Stop it, and put back the voters' newest folders. If it was restored or founded \
+             again on purpose, see `weir reincarnate --help`"
+        )
+    }
 }
 
 /// Says that the sender's disk shows more than the catalog knows. Two machines that say so stop the cluster.
@@ -166,7 +187,10 @@ impl Catalog {
 
     /// Applies the change at `index` of the log, which the leader stamped with its wall clock.
     pub fn apply(&mut self, index: u64, stamp_ms: i64, change: Change) -> Outcome {
-        if let Some(rewound) = self.history.halted.filter(|_| !matches!(change, Change::Resume)) {
+        if matches!(change, Change::Reincarnate(Reincarnation { succession: Succession::AfterLoss, .. })) {
+            (self.history.halted, self.history.doubter) = (None, None);
+        }
+        if let Some(rewound) = self.history.halted {
             return Outcome::Halted(rewound);
         }
         self.history.timelines.advance(index);
@@ -183,7 +207,11 @@ impl Catalog {
             Change::Judge(verdicts) => self.enter_verdicts(verdicts, context),
             Change::Tick => self.announce(Event::Tick, &context),
             Change::BeginTimeline(runs) => self.begin_timeline(runs),
-            Change::Resume => (self.history.halted, self.history.doubter) = (None, None),
+            Change::Reincarnate(Reincarnation { succession, runs, folders }) => {
+                self.begin_timeline(runs);
+                self.begin_incarnation(succession, folders, context);
+            }
+            Change::NoteFolders(folders) => self.incarnations.note_folders(folders),
             Change::Halt(rewound) => {
                 self.history.halted = Some(rewound);
                 return Outcome::Halted(rewound);
@@ -264,7 +292,7 @@ impl Catalog {
         self.announce(if is_up { Event::SessionUp(id) } else { Event::SessionDown(id) }, &context);
     }
 
-    fn end(&mut self, context: Context) {
+    pub(crate) fn end(&mut self, context: Context) {
         let id = context.session;
         let Some(session) = self.sessions.open.get_mut(&id) else { return };
         session.is_up = false;

@@ -11,6 +11,7 @@ pub mod extents;
 #[cfg(test)]
 mod fixture;
 pub mod health;
+pub mod incarnations;
 pub mod intents;
 pub mod job;
 pub mod ledger;
@@ -50,4 +51,7 @@ pub struct Catalog {
     pub plan: plan::Plan,
     /// How many times it has been incremented.
     counter: u64,
+    /// Which numbers were passed over after losses, and whether the voters run from copies of their folders.
+    #[serde(default)]
+    pub incarnations: incarnations::Incarnations,
 }

@@ -6,7 +6,8 @@ use weir_runtime::tagged::encode;
 
 use crate::sessions::SessionId;
 use crate::{
-    Catalog, changes, counter, extents, health, intents, job, ledger, log, plan, references, sessions, settings,
+    Catalog, changes, counter, extents, health, incarnations, intents, job, ledger, log, plan, references, sessions,
+    settings,
 };
 
 /// A change to the catalog.
@@ -273,4 +274,8 @@ queries! {
 
     // Operators.
     intents::LastIntent = 47,
+
+    // Incarnations.
+    incarnations::IsCopy = 80,
+    incarnations::ListGaps = 81,
 }

@@ -3,6 +3,7 @@
 //! Voters can forget only by starting again, so a new *timeline* begins whenever one has. If too many came back with
 //! old disks, the changes that follow reuse the indexes of those that were lost, but on another timeline.
 
+use std::cmp::Ordering;
 use std::hash::Hasher;
 
 use serde::{Deserialize, Serialize};
@@ -11,12 +12,27 @@ use siphasher::sip::SipHasher13;
 use crate::changes::Rewound;
 
 /// Names one change in one history. Of two in the same history, the later is the greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
     /// Its place in the voters' log.
     pub index: u64,
     /// The timeline that it was on.
     pub timeline: u64,
+    /// The number of the latest [incarnation](crate::incarnations) that had followed a loss by then, or 0.
+    #[serde(default)]
+    pub incarnation: u64,
+}
+
+impl Ord for Position {
+    fn cmp(&self, other: &Position) -> Ordering {
+        (self.incarnation, self.index, self.timeline).cmp(&(other.incarnation, other.index, other.timeline))
+    }
+}
+
+impl PartialOrd for Position {
+    fn partial_cmp(&self, other: &Position) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// For each voter, a number that is new whenever it starts.
@@ -53,10 +69,10 @@ impl Timelines {
     pub fn check(&self, seen: Position) -> Result<(), Rewound> {
         let found = match self.starts.iter().rfind(|start| start.index <= seen.index) {
             _ if seen.index > self.latest.index => self.latest.index,
-            Some(start) if start.timeline != seen.timeline => start.index.saturating_sub(1),
+            Some(start) if *start != (Position { index: start.index, ..seen }) => start.index.saturating_sub(1),
             _ => return Ok(()),
         };
-        Err(Rewound { seen: seen.index, found })
+        Err(Rewound { seen: seen.index, found, is_given_up: seen.incarnation < self.latest.incarnation })
     }
 
     pub(crate) fn advance(&mut self, index: u64) {
@@ -69,6 +85,12 @@ impl Timelines {
         runs.0.iter().for_each(|run| hasher.write(&run.to_le_bytes()));
         (self.latest.timeline, self.runs) = (hasher.finish(), runs);
         self.starts.push(self.latest);
+    }
+
+    /// Makes the timeline that has just begun the first of `incarnation`.
+    pub(crate) fn leave_behind(&mut self, incarnation: u64) {
+        self.latest.incarnation = incarnation;
+        self.starts.last_mut().into_iter().for_each(|start| *start = self.latest);
     }
 }
 

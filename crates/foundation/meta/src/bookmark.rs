@@ -121,12 +121,15 @@ impl Bookmark {
         Ok(())
     }
 
-    fn name(&self, Position { index, timeline }: Position) -> String {
-        NAMES.name(&format!("{}-{timeline:016x}-{index}", self.mark))
+    fn name(&self, Position { index, timeline, incarnation }: Position) -> String {
+        let incarnation = if incarnation == 0 { String::new() } else { format!("-{incarnation}") };
+        NAMES.name(&format!("{}-{timeline:016x}-{index}{incarnation}", self.mark))
     }
 
     fn parse(&self, name: &str) -> Option<Position> {
         let (timeline, index) = NAMES.stem(name)?.strip_prefix(&self.mark)?.strip_prefix('-')?.split_once('-')?;
-        Some(Position { index: index.parse().ok()?, timeline: u64::from_str_radix(timeline, 16).ok()? })
+        let (index, incarnation) = index.split_once('-').unwrap_or((index, "0"));
+        let timeline = u64::from_str_radix(timeline, 16).ok()?;
+        Some(Position { index: index.parse().ok()?, timeline, incarnation: incarnation.parse().ok()? })
     }
 }

@@ -10,6 +10,8 @@ use weir_catalog::sessions::SessionId;
 use weir_catalog::timelines::Position;
 use weir_runtime::rpc::Service;
 
+use crate::server::FolderReport;
+
 pub(crate) struct MetaService;
 
 impl Service for MetaService {
@@ -24,7 +26,7 @@ impl Service for MetaService {
 pub(crate) enum Request {
     /// The payload is an envelope from another voter, for the slot `to` of this roster. There is no reply.
     /// `seen` is the latest change in the sender's catalog.
-    Peer { roster: Roster, to: usize, seen: Position },
+    Peer { roster: Roster, from: usize, to: usize, seen: Position, folder: FolderReport },
     /// Any voter answers this at once.
     Status,
     /// Only the leader answers this.

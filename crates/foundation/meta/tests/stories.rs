@@ -361,27 +361,6 @@ fn a_voter_that_takes_itself_for_the_only_one_is_not_followed() {
     });
 }
 
-// Expected to fail: known issue A14.
-#[test]
-#[should_panic(expected = "an acknowledged command is gone")]
-fn a_voter_that_was_formatted_alone_acknowledges_nothing_before_it_hears_of_the_others() {
-    check_seeds(0..1, async |simulation| {
-        let (machines, voters, meta) = start(&simulation, 5).await;
-        voters.processes()[0].stop();
-        machines[1..].iter().for_each(|other| simulation.cut_one_way(other, &machines[0]));
-        let alone = weir_meta::Identity::tool(meta.cluster(), voters.tool().voters[..1].into());
-        let settings = weir_meta::Settings::new(alone.cluster, alone.voters.clone(), 0);
-        machines[0].run("loner", async move |host| {
-            weir_meta::format(&host, &settings).await.unwrap();
-            weir_meta::serve(&host, settings.clone()).await
-        });
-        let host = simulation.host();
-        let command = async { Meta::join(&host, alone).await.execute(Increment).await };
-        let is_acknowledged = host.timeout(seconds(60), command).await.is_ok();
-        assert!(!is_acknowledged || meta.query(Count).await == 1, "an acknowledged command is gone");
-    });
-}
-
 #[test]
 fn a_second_machine_of_the_same_name_waits_until_the_first_is_gone() {
     check_seeds(0..10, async |simulation| {

@@ -79,6 +79,12 @@ enum Command {
     ///
     /// Never do this for a machine that has lost its disk. Just run it: it catches up from the others.
     Format(cluster::Format),
+    /// Make a stopped cluster's folders the cluster from now on: after a restore, a loss of disks, or a move.
+    ///
+    /// Whatever happened after these folders' time is given up. Epochs and offsets then jump past all that readers can
+    /// have seen, and machines that still have the former history are turned away. On real machines, stop all of them,
+    /// run this on each, and then start them. See docs/runbook.md.
+    Reincarnate(cluster::Reincarnate),
     /// Run one real machine's processes in the foreground, and restart those that die.
     Machine(cluster::Machine),
     /// Say whether `weir machine` would start and join its cluster. A machine asks this before a rolling restart.
@@ -139,6 +145,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Credentials(credentials) => credentials.run(),
         Command::User(user) => user.run(),
         Command::Format(format) => format.run(),
+        Command::Reincarnate(reincarnate) => reincarnate.run(),
         Command::Machine(machine) => machine.run(),
         Command::CheckMachine(machine) => machine.check(),
         Command::Role(role) => role.run(),

@@ -73,6 +73,9 @@ pub(crate) struct Manifest {
     pub brokers: KnownBrokers,
     /// The workers' [samples](WorkerSnapshot::sample). With them, no older copy of a bucket has all that this needs.
     pub samples: BTreeSet<ExtentId>,
+    /// Where epochs go on, if the cluster has been restored since. A recovery learns that from the catalog.
+    #[serde(skip)]
+    pub jumps_to: Option<Epoch>,
 }
 
 /// One worker's share of one piece of state.
@@ -105,6 +108,11 @@ const FORMAT: Format = Format { name: "the checkpoint", oldest: 10, version: 10 
 const HEADING: &str = "weir checkpoint ";
 
 impl Manifest {
+    /// The epoch that follows it.
+    pub fn next_epoch(&self) -> Epoch {
+        self.jumps_to.unwrap_or(self.epoch.next())
+    }
+
     pub fn assemble(epoch: Epoch, snapshots: impl IntoIterator<Item = WorkerSnapshot>) -> Manifest {
         let mut manifest = Manifest { epoch, ..Manifest::default() };
         for snapshot in snapshots {

@@ -72,6 +72,8 @@ pub(crate) struct Deployment {
     pub peers: BTreeMap<WorkerIndex, Address>,
     /// The checkpoint to restore.
     pub epoch: Epoch,
+    /// The epoch to begin.
+    pub next_epoch: Epoch,
     /// The digest of the program that took it.
     pub saved_by: Option<String>,
     /// The partitions to read, and from where.

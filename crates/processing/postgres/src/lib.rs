@@ -27,6 +27,7 @@ use std::time::Duration;
 use anyhow::Result;
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
+use weir_catalog::incarnations::Gaps;
 use weir_engine::connections::Postgres;
 use weir_engine::{Commit, Recovery, Settings, Sink, Skip, Transaction};
 use weir_ledger::{Epoch, Generation, RowBuffer, Store, TableSchema};
@@ -49,6 +50,8 @@ pub struct PostgresSink {
     decided: Cell<Option<Transaction>>,
     /// Tells the last recovery from one with the same generation in a copy of the cluster.
     recovery: Cell<u64>,
+    /// As the last recovery found them.
+    gaps: RefCell<Gaps>,
     running_time: Box<dyn Fn() -> LocalBoxFuture<'static, Duration>>,
     /// The running time at which this coordinator last published an epoch, unless the job has recovered since.
     published_at: Cell<Option<Duration>>,
@@ -72,7 +75,7 @@ impl PostgresSink {
     ) -> PostgresSink {
         let server = Rc::new(Server { host: host.clone(), connection: connection.clone() });
         let (owner, workers) = (Owner::new(realm, &connection.schema), Cell::new(settings.workers));
-        let (decided, recovery, published_at, scrub) = Default::default();
+        let (decided, recovery, gaps, published_at, scrub) = Default::default();
         PostgresSink {
             server,
             owner,
@@ -80,6 +83,7 @@ impl PostgresSink {
             workers,
             decided,
             recovery,
+            gaps,
             running_time: Box::new(running_time),
             published_at,
             scrub,
@@ -171,6 +175,7 @@ impl Sink for PostgresSink {
     async fn settle(&self, recovery: Recovery<'_>) -> Result<()> {
         self.workers.set(recovery.workers);
         self.published_at.set(None);
+        self.gaps.replace(recovery.gaps.clone());
         self.decided.set(recovery.transactions.first().copied());
         let schema = &self.server.connection.schema;
         let settle = async |session: &Session| {
@@ -182,7 +187,7 @@ impl Sink for PostgresSink {
     }
 
     async fn fence(&self, generation: Generation) -> Result<()> {
-        let (schema, schemas) = (&self.server.connection.schema, self.schemas());
+        let (schema, schemas, gaps) = (&self.server.connection.schema, self.schemas(), self.gaps.borrow().clone());
         let fence = async |session: &Session| {
             setup::check_server(session, self.workers.get()).await?;
             setup::claim_schema(session, schema, &self.owner).await?;
@@ -191,6 +196,7 @@ impl Sink for PostgresSink {
             if let Some(decided) = self.decided.get() {
                 recovery::take_back(session, &self.owner, generation, decided).await?;
             }
+            setup::note_gaps(session, schema, &gaps, &schemas).await?;
             setup::restore_views(session, schema, &schemas).await?;
             setup::declare(session, schema, &schemas).await
         };

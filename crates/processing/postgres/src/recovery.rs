@@ -29,9 +29,13 @@ const NEWER: &str = "so it is newer than this cluster, which has old disks or is
 ///
 /// The tables are read last: `VACUUM FULL` may wait for a prepared transaction, and every reader then waits behind it.
 pub(crate) async fn settle(session: &Session, schema: &str, owner: &Owner, recovery: Recovery<'_>) -> Result<()> {
-    let Recovery { generation, last_opened, epoch, transactions, .. } = recovery;
+    let Recovery { generation, last_opened, epoch, transactions, gaps, .. } = recovery;
+    // Each incarnation since the checkpoint may have begun an epoch.
+    let jumps = gaps.epochs.iter().map(|gap| gap.next).filter(|&next| next > epoch);
+    let nexts = Vec::from_iter([epoch.next()].into_iter().chain(jumps));
     let prepared = list_prepared(session, owner).await?;
-    if let Some(later) = prepared.iter().find(|it| it.generation > last_opened || it.epoch > epoch.next()) {
+    let is_later = |it: &&Transaction| it.generation > last_opened || it.epoch > epoch && !nexts.contains(&it.epoch);
+    if let Some(later) = prepared.iter().find(is_later) {
         bail!("it has a prepared transaction of {} by {}, {NEWER}", later.epoch, later.generation);
     }
     for transaction in prepared {
@@ -50,7 +54,10 @@ pub(crate) async fn settle(session: &Session, schema: &str, owner: &Owner, recov
     let reached = format!("SELECT head + is_decided::int, coalesce(offered, 0) FROM job WHERE owner = '{owner}'");
     if let Some(row) = session.run(&reached).await?.pop() {
         let (decided, offered) = (Epoch(row[0].parse()?), Generation(row[1].parse()?));
-        ensure!(decided <= epoch, "it is at {decided} and the job only at {epoch}, {NEWER}");
+        ensure!(
+            decided <= epoch || nexts.contains(&decided.next()),
+            "it is at {decided} and the job only at {epoch}, {NEWER}"
+        );
         ensure!(offered <= last_opened, "it has an epoch that {offered} has written, {NEWER}");
     }
     Ok(())

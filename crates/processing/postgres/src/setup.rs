@@ -3,12 +3,16 @@
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
+use weir_catalog::incarnations::Gaps;
 use weir_ledger::TableSchema;
 
-use crate::names::{Owner, private_schema, quote};
+use crate::names::{Owner, array, list, private_schema, quote};
 use crate::readiness;
 use crate::session::Session;
 use crate::tables::{self, View};
+
+/// Schemas that were made by 0.1.0 lack these tables.
+const GAPS: &str = include_str!("gaps.sql");
 
 /// Refuses a server on which the promises could not be kept.
 pub(crate) async fn check_server(session: &Session, workers: usize) -> Result<()> {
@@ -48,7 +52,8 @@ async fn missing_claim(session: &Session, schema: &str, owner: &Owner) -> Result
         include_str!("setup.sql"),
         include_str!("undecided.sql"),
         include_str!("counts.sql"),
-        include_str!("grants.sql")
+        include_str!("grants.sql"),
+        include_str!("gaps.sql")
     );
     let setup = setup.replace("{schema}", schema).replace("{owner}", &owner.to_string());
     let views: String = View::of_epochs().iter().map(|view| view.create(schema)).collect();
@@ -70,13 +75,42 @@ pub(crate) async fn check_schema(
         readiness::rehearse(session).await?;
         known = session.run(KNOWN_TABLES).await?;
     }
-    let trial: String = claim.into_iter().chain(declarations(schema, tables, known)?).collect();
+    let trial: String =
+        claim.into_iter().chain([GAPS.to_owned()]).chain(declarations(schema, tables, known)?).collect();
     session.run(&format!("BEGIN; {trial} ROLLBACK")).await.map(drop)
 }
 
 /// Whether the sink's own tables exist.
 pub(crate) async fn is_claimed(session: &Session, schema: &str) -> Result<bool> {
     Ok(!session.run(&format!("SELECT to_regclass('{}.job')", private_schema(schema))).await?[0][0].is_empty())
+}
+
+/// Copies `gaps`, after the fence.
+pub(crate) async fn note_gaps(session: &Session, schema: &str, gaps: &Gaps, tables: &[Arc<TableSchema>]) -> Result<()> {
+    session.run(GAPS).await?;
+    let noted: usize = session.run("SELECT count(*) FROM lost_epochs").await?[0][0].parse()?;
+    if noted < gaps.epochs.len() {
+        // The views of 0.1.0 do not look at that table.
+        let known = session.run(KNOWN_TABLES).await?;
+        let made = tables.iter().filter(|table| table.is_keyed() && matches!(is_new(table, &known), Ok(false)));
+        let views: String = made.flat_map(|table| View::of(table)).map(|view| view.replace(schema)).collect();
+        let lasts = array("bigint", gaps.epochs.iter().map(|gap| gap.next.0 - 1));
+        session.run(&format!("{views} INSERT INTO lost_epochs SELECT unnest({lasts}) ON CONFLICT DO NOTHING")).await?;
+    }
+    if gaps.offsets.is_empty() {
+        return Ok(());
+    }
+    let rows = list(gaps.offsets.iter().map(|gap| {
+        format!(
+            "({}, {}, {}, {}, {})",
+            quote(&gap.topic),
+            gap.partition,
+            gap.first_offset,
+            gap.next_offset,
+            gap.epoch.0
+        )
+    }));
+    session.run(&format!("INSERT INTO log_gaps VALUES {rows} ON CONFLICT DO NOTHING")).await.map(drop)
 }
 
 /// Makes again the views that somebody has dropped, their schema and their grants. The tables behind them have lost nothing.

@@ -25,8 +25,8 @@ pub(crate) struct View {
 
 impl View {
     /// Those of the sink's own tables.
-    pub fn of_epochs() -> [View; 2] {
-        [("epochs", "epoch, committed_at"), ("epoch_offsets", "*")].map(|(name, columns)| View {
+    pub fn of_epochs() -> [View; 3] {
+        [("epochs", "epoch, committed_at"), ("epoch_offsets", "*"), ("log_gaps", "*")].map(|(name, columns)| View {
             name: name.to_owned(),
             query: format!("SELECT {columns} FROM {name}, {READ_ONLY}"),
         })
@@ -54,6 +54,11 @@ impl View {
     pub fn create(&self, schema: &str) -> String {
         format!(r#"CREATE VIEW "{schema}"."{}" AS {};"#, self.name, self.query)
     }
+
+    /// Its grants stay.
+    pub fn replace(&self, schema: &str) -> String {
+        format!(r#"CREATE OR REPLACE VIEW "{schema}"."{}" AS {};"#, self.name, self.query)
+    }
 }
 
 pub(crate) fn create(schema: &str, table: &TableSchema) -> String {
@@ -73,18 +78,19 @@ pub(crate) fn create(schema: &str, table: &TableSchema) -> String {
     statements
 }
 
-/// A row for each expired epoch, of which only `epoch` can be looked at without an error, and which cannot be returned.
+/// A row for each expired epoch and each gap, of which only `epoch` can be looked at without an error, and which cannot be returned.
 ///
 /// A view cannot see its reader's condition. But the server applies that first, as the cheaper one, wherever it can.
 fn expired_rows(table: &TableSchema) -> String {
     let cell = |column: &ColumnSchema| format!("expired(epoch)::{} AS {}", type_name(column), name(column));
     let deleted = if table.deletes { ", expired(epoch)::boolean AS deleted" } else { "" };
+    let cells = list(table.columns.iter().map(cell));
+    let is_strict = "current_setting('weir.expired_changes', true) IS DISTINCT FROM 'skip'";
     format!(
-        "SELECT {}, epoch{deleted} FROM epochs
-        WHERE current_setting('weir.expired_changes', true) IS DISTINCT FROM 'skip'
-            AND epoch <= (SELECT trimmed FROM job) AND expired(epoch) IS NULL
-        UNION ALL",
-        list(table.columns.iter().map(cell))
+        "SELECT {cells}, epoch{deleted} FROM epochs
+        WHERE {is_strict} AND epoch <= (SELECT trimmed FROM job) AND expired(epoch) IS NULL
+        UNION ALL SELECT {cells}, epoch{deleted} FROM lost_epochs WHERE {is_strict} AND expired(epoch) IS NULL
+        UNION ALL"
     )
 }
 

@@ -1,5 +1,6 @@
 //! What can go wrong outside the catalog.
 
+use weir_catalog::incarnations::EpochGap;
 use weir_catalog::job::Epoch;
 
 /// A row that does not suit its table. The row was dropped, and the buffer is as it was before.
@@ -23,6 +24,13 @@ pub enum ReadError {
         /// The oldest that can be read.
         oldest_kept: Epoch,
     },
+    /// The reader names an epoch that only a former incarnation of the cluster can have shown.
+    #[error(
+        "the query names an epoch that was lost when the cluster was restored. The last that was kept is {}, and the \
+         next is {}. Undo what you have taken from epochs in between, and go on with WHERE epoch > {}",
+        .0.after, .0.next, .0.after.0
+    )]
+    Lost(EpochGap),
     /// The epoch was skipped, or is yet to come.
     #[error("{0} has not been committed; the table `epochs` lists those that have")]
     NoSuchEpoch(Epoch),

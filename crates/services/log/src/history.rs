@@ -33,7 +33,7 @@ impl Patience {
 }
 
 /// For each want, neighbouring batches from the first that can satisfy it. None, if there is none or if its offset
-/// is below the partition's start, which the broker's view then shows.
+/// is below the partition's start, which the broker's view then shows. An offset in a gap gets what follows the gap.
 ///
 /// The reading stops with the entry that passes `most_bytes`, so later wants may get fewer batches or none.
 ///
@@ -84,9 +84,11 @@ async fn read_once(
     most_bytes: u64,
 ) -> Result<Vec<Stretch>, ReadError> {
     reached("log-reads-history");
-    let mut selections = Vec::new();
+    let (mut selections, mut gap_ends) = (Vec::new(), Vec::new());
     for (want, (bounds, entries)) in wants.iter().zip(broker.meta.query(FindRecords(wants.to_vec())).await) {
         broker.view.borrow_mut().advance(want.partition, bounds);
+        let is_fetch_in_log = want.timestamp == i64::MIN && (bounds.start..bounds.end).contains(&want.offset);
+        gap_ends.push((is_fetch_in_log && entries.is_empty()).then_some(bounds.end));
         selections.push(if want.offset < bounds.start { Vec::new() } else { entries });
     }
     while selections.iter().flatten().any(|entry| entry.level > 0) {
@@ -102,8 +104,8 @@ async fn read_once(
     let mut buffers = broker.store.read_many(&spans).await?.into_iter();
     allowance.take_turn().await;
     allowance.charge(bytes as usize);
-    let stretches = wants.iter().zip(&selections).map(|(want, entries)| {
-        let mut stretch = Stretch::default();
+    let stretches = wants.iter().zip(&selections).zip(gap_ends).map(|((want, entries), gap_end)| {
+        let mut stretch = gap_end.map_or_else(Stretch::default, Stretch::over_gap);
         entries.iter().zip(buffers.by_ref()).for_each(|(entry, bytes)| stretch.push(entry, bytes));
         stretch.skip_to(want.offset);
         stretch

@@ -36,6 +36,14 @@ impl Stretch {
         self.buffers.push_back(Buffer { whole_bytes: bytes.capacity(), rest: bytes.freeze() });
     }
 
+    /// What takes a consumer over a gap that ends at `end`, and that no record follows yet.
+    pub fn over_gap(end: i64) -> Stretch {
+        let mut bytes = Batch::empty().bytes().to_vec();
+        Batch::place(&mut bytes, end - 1);
+        Batch::note_footprint(&mut bytes, 0);
+        Stretch { buffers: [Buffer { whole_bytes: bytes.capacity(), rest: bytes.into() }].into() }
+    }
+
     /// Passes over the batches that end before `offset`.
     pub fn skip_to(&mut self, offset: i64) {
         while let Some(first) = self.first().filter(|first| first.next_offset() <= offset) {

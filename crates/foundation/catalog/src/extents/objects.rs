@@ -31,6 +31,19 @@ impl Extents {
         ExtentId(OBJECT_MARK | self.last_object << RANDOM_BITS | random & RANDOM_PART)
     }
 
+    /// How far the counter in objects' ids has got.
+    pub(crate) fn objects_named(&self) -> u64 {
+        self.last_object
+    }
+
+    /// Counts on from `count`, and takes all objects below that for the cluster's own. A former incarnation then finds the
+    /// bucket newer than itself, and what it has written since this catalog's time is swept.
+    pub(crate) fn take_over_objects(&mut self, count: u64) {
+        self.last_object = count;
+        self.claimed_objects = self.newest_object(RANDOM_PART);
+        self.unclaimed_objects.clear();
+    }
+
     fn owns(&self, object: ExtentId) -> bool {
         object <= self.claimed_objects || self.unclaimed_objects.contains(&object)
     }

@@ -253,13 +253,14 @@ impl Command for CompleteCheckpoint {
     type Reply = Result<(), Refusal>;
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let next_epoch = catalog.next_epoch();
         let Catalog { job, extents, .. } = catalog;
         let CompleteCheckpoint { generation, checkpoint, extents: needed } = self;
         if generation != job.generation && !planted("decision-skips-fence") {
             reached("stale-decision-is-refused");
             return Err(Refusal::Fenced(generation));
         }
-        if checkpoint.epoch != job.latest.map_or(Epoch(0), |latest| latest.epoch).next() {
+        if checkpoint.epoch != next_epoch {
             return Err(Refusal::OutOfTurn(checkpoint.epoch));
         }
         job.adopt(checkpoint, needed, extents)?;

@@ -109,6 +109,9 @@ impl Command for Commit {
         let (epoch, ledger) = (self.description.epoch, &mut catalog.ledger);
         if self.description.previous == ledger.skipped.1 {
             self.description.previous = ledger.skipped.0;
+        } else if epoch == ledger.skipped.0 && epoch == ledger.head() && self.description.previous.next() == epoch {
+            // It is committed again, and may have followed an earlier skip.
+            self.description.previous = ledger.visible.iter().nth_back(1).map_or(Epoch(0), |before| before.epoch);
         }
         if ledger.check_commit(&self)? == Progress::Visible {
             reached("ledger-commit-repeated");

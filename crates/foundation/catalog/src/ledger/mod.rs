@@ -30,7 +30,7 @@ pub use prepare::{
 pub use reading::{CountRuns, Pin, ReadView, TableUpdate, Unpin, Version, ViewUpdate};
 pub use refusal::Refusal;
 pub use runs::{Bounds, File, Run, RunId, cover};
-pub use schema::{ColumnSchema, ColumnType, EPOCH_OFFSETS, EPOCHS, TableSchema};
+pub use schema::{ColumnSchema, ColumnType, EPOCH_OFFSETS, EPOCHS, LOG_GAPS, TableSchema};
 
 use crate::Catalog;
 use crate::extents::{ExtentId, Extents};
@@ -112,7 +112,7 @@ impl Ledger {
         self.tables.values().flat_map(Table::references).chain(prepared).chain(retired)
     }
 
-    fn next_version(&mut self) -> Version {
+    pub(crate) fn next_version(&mut self) -> Version {
         self.version.0 += 1;
         self.version
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{EpochRecord, Run, RunId, Table, TableSchema, cover, release_retired};
+use crate::incarnations::Gaps;
 use crate::job::Epoch;
 use crate::{Catalog, Command, Context, Query};
 
@@ -43,6 +44,8 @@ pub struct ViewUpdate {
     pub last_retirement: Version,
     /// Every epoch that has a name.
     pub names: BTreeMap<String, Epoch>,
+    /// All of them.
+    pub gaps: Gaps,
 }
 
 /// One table in a [`ViewUpdate`].
@@ -72,6 +75,7 @@ impl Query for ReadView {
             tables: ledger.tables.values().map(|table| self.update(table)).collect(),
             last_retirement: ledger.last_retirement,
             names: ledger.names.iter().map(|(name, named)| (name.clone(), named.epoch)).collect(),
+            gaps: catalog.gaps(),
         })
     }
 }

@@ -108,7 +108,7 @@ impl TableSchema {
     /// Checks that a job may declare this table.
     pub fn validate(&self) -> Result<(), String> {
         check_name(&self.name)?;
-        if self.name.ends_with("_changes") || [EPOCHS, EPOCH_OFFSETS].contains(&self.name.as_str()) {
+        if self.name.ends_with("_changes") || [EPOCHS, EPOCH_OFFSETS, LOG_GAPS].contains(&self.name.as_str()) {
             return Err("the ledger uses that name itself; choose another".into());
         }
         if self.columns.is_empty() || self.key_columns > self.columns.len() {
@@ -137,6 +137,15 @@ impl TableSchema {
         Err(format!("column `{name}` {problem}"))
     }
 
+    /// That of [`LOG_GAPS`], which has no files: the catalog gives all its rows.
+    pub fn of_log_gaps() -> Self {
+        Self::new(LOG_GAPS)
+            .column("topic", ColumnType::Text)
+            .column("log_partition", ColumnType::BigInt)
+            .column("first_offset", ColumnType::BigInt)
+            .column("next_offset", ColumnType::BigInt)
+    }
+
     /// The ledger's own tables.
     pub(super) fn built_in() -> [Self; 2] {
         let offsets = Self::new(EPOCH_OFFSETS)
@@ -151,6 +160,8 @@ impl TableSchema {
 pub const EPOCHS: &str = "epochs";
 /// The table of the log offsets that each epoch covers.
 pub const EPOCH_OFFSETS: &str = "epoch_offsets";
+/// The table of the log offsets that were passed over after a loss.
+pub const LOG_GAPS: &str = "log_gaps";
 
 /// PostgreSQL's clients expect names of at most 63 bytes, and `_changes` takes 8.
 const LONGEST_NAME: usize = 55;

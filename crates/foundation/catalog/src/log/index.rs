@@ -19,7 +19,7 @@ const ENCODED_ENTRY_BYTES: u64 = 72;
 pub(super) struct Partition {
     pub leader: Option<BrokerId>,
     pub bounds: Bounds,
-    /// In order of offset, without gaps. Levels never rise from one to the next.
+    /// In order of offset, with gaps only where offsets have [jumped](super::gaps). Levels never rise from one to the next.
     entries: Vec<Entry>,
 }
 
@@ -59,13 +59,18 @@ pub struct Page {
 }
 
 impl Partition {
+    /// An empty one, whose first record will get `offset`.
+    pub fn beginning_at(offset: i64) -> Partition {
+        Partition { bounds: Bounds { start: 0, end: offset }, ..Partition::default() }
+    }
+
     /// Adds a batch at the end, and gives its offset.
     pub fn push(&mut self, span: Span, records: u32, max_timestamp: i64) -> i64 {
         let base_offset = self.bounds.end;
         let next_offset = base_offset + i64::from(records);
         self.bounds.end = next_offset;
         match self.entries.last_mut() {
-            Some(last) if last.can_grow_by(span) => {
+            Some(last) if last.next_offset == base_offset && last.can_grow_by(span) => {
                 last.span.length += span.length;
                 last.bytes += span.length;
                 last.next_offset = next_offset;

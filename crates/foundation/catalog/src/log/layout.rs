@@ -160,7 +160,7 @@ impl Log {
     /// Gives the topic `count` partitions in all.
     fn grow_topic(&mut self, name: String, count: u32) {
         let (topic, first) = (self.layout.topics.entry(name).or_default(), self.partitions.len());
-        self.partitions.resize_with(first + (count - topic.partitions) as usize, Partition::default);
+        self.partitions.resize(first + (count - topic.partitions) as usize, Partition::beginning_at(self.first_offset));
         topic.runs.push((topic.partitions, PartitionId(first as u32)));
         topic.partitions = count;
         self.layout_changed();

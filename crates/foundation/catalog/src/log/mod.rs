@@ -5,6 +5,7 @@
 //! leadership ([`Layout`]) only says where clients should go.
 
 mod append;
+mod gaps;
 mod groups;
 mod index;
 mod job_hold;
@@ -53,6 +54,9 @@ pub struct Log {
     spreading: spread::Spreading,
     /// How long the cluster has run. Things expire by this, so that a wall clock that leaps ahead deletes nothing.
     clock_ms: u64,
+    /// Where a new partition's records begin. Readers may remember one of its name from before a loss.
+    #[serde(default)]
+    first_offset: i64,
 }
 
 /// The settings by which the catalog keeps the log.

@@ -104,7 +104,7 @@ impl Log {
             // Marks pile up behind a hold. With fewer, records only stay longer.
             history.marks = history.marks.drain(..).skip(1).step_by(2).collect();
         }
-        let ends = self.partitions.iter().map(|partition| partition.bounds.end).collect();
+        let (ends, history) = (self.ends(), &mut self.history);
         history.marks.push_back(Mark {
             command_index,
             clock_ms: self.clock_ms,

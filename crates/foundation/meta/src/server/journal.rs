@@ -3,15 +3,18 @@ use std::io;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use weir_catalog::incarnations::Succession;
 use weir_consensus::{Condition, Owner, Write, seal};
 use weir_runtime::faults::{crash_point, planted};
 use weir_runtime::{Disk, Durability, File};
 
+use super::file_of;
+
 const NAME: &str = "voter.journal";
 const DRAFT_NAME: &str = "voter.journal.new";
 const DAMAGED_NAME: &str = "voter.journal.damaged";
-/// An operator makes a file of this name in each voter's folder, to go on from disks that have gone back.
-const CONSENT_NAME: &str = "accept-loss";
+/// A loss that was accepted stays so, whatever the operator says afterwards.
+const SUCCESSIONS: [Succession; 2] = [Succession::AfterLoss, Succession::NothingLost];
 
 /// The file that holds all of a voter's state.
 pub(super) struct Journal {
@@ -55,13 +58,17 @@ impl Journal {
         Ok(())
     }
 
-    /// Whether the operator has accepted a loss. That holds for one start.
-    pub async fn take_consent(&self) -> io::Result<bool> {
-        let is_given = self.exists(CONSENT_NAME).await?;
-        if is_given {
-            self.disk.remove(CONSENT_NAME).await?;
+    /// What the operator has said of this folder.
+    pub async fn succession(&self) -> io::Result<Option<Succession>> {
+        let listing = self.disk.list().await?;
+        Ok(SUCCESSIONS.into_iter().find(|&it| listing.iter().any(|(name, _)| name == file_of(it))))
+    }
+
+    pub async fn forget_succession(&self) -> io::Result<()> {
+        while let Some(succession) = self.succession().await? {
+            self.disk.remove(file_of(succession)).await?;
         }
-        Ok(is_given)
+        self.disk.sync_names().await
     }
 
     pub fn length(&self) -> u64 {

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use weir_catalog::AnyQuery;
 use weir_catalog::changes::{Change, Outcome, Rewound};
 use weir_catalog::health::Verdict;
+use weir_catalog::incarnations::{Folders, Reincarnation, Succession};
 use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{LogId, TICK};
 use weir_health::{ConnectionId, Judge, timeouts};
@@ -51,6 +52,8 @@ pub(super) struct Leadership {
     witnesses: Witnesses,
     /// Those of the timeline that was last begun.
     runs: VoterRuns,
+    /// Those that were last noted.
+    folders: Folders,
     /// It has proposed a halt, and answers nobody until that is committed.
     is_halting: bool,
 }
@@ -96,6 +99,7 @@ impl Leadership {
             vouching: Vouching::begin(catalog, &state.runs(), settings.founding_stores),
             witnesses: Witnesses::new(state.position()),
             runs: catalog.history.timelines.runs().clone(),
+            folders: Folders::default(),
             is_halting: false,
         };
         leadership.keep_timeline(state);
@@ -108,27 +112,46 @@ impl Leadership {
 
     /// Begins a timeline if a voter has started again, but not before the stores have vouched for the old one.
     fn keep_timeline(&mut self, state: &mut State) {
-        self.vouching.take_if(|vouching| vouching.is_done(&state.catalog));
-        let runs = state.runs();
-        if self.vouching.is_none()
-            && runs != self.runs
-            && state.propose(&encode(&Change::BeginTimeline(runs.clone())), self.now_ms).is_some()
+        let succession = state.succession();
+        self.vouching.take_if(|vouching| succession == Some(Succession::AfterLoss) || vouching.is_done(&state.catalog));
+        if self.vouching.is_some() {
+            return;
+        }
+        let (runs, folders) = (state.runs(), state.folders.folders());
+        if folders != self.folders
+            && state.catalog.incarnations.is_news(&folders)
+            && state.propose(&encode(&Change::NoteFolders(folders.clone())), self.now_ms).is_some()
         {
-            self.runs = runs;
+            self.folders = folders.clone();
+        }
+        if runs != self.runs {
+            let change = match succession {
+                Some(succession) => Change::Reincarnate(Reincarnation { succession, runs: runs.clone(), folders }),
+                None => Change::BeginTimeline(runs.clone()),
+            };
+            if state.propose(&encode(&change), self.now_ms).is_some() {
+                self.runs = runs;
+            }
         }
     }
 
     pub fn handle(&mut self, state: &mut State, call: Call, now_ms: i64) {
         let Call { connection, caller, ask, payload, responder } = call;
         self.now_ms = now_ms;
+        // Until the jump, an answer would call a reader's offset out of range.
+        if state.succession() == Some(Succession::AfterLoss) {
+            return;
+        }
         if let Some(rewound) = state.catalog.history.halted() {
             return respond(responder, state.position(), Outcome::Halted(rewound));
         }
         if self.is_halting {
             return;
         }
-        if state.catalog.history.timelines.check(caller.seen).is_err() {
-            return self.next_reads.push(Read::Doubt(caller.seen, responder));
+        match state.catalog.history.timelines.check(caller.seen) {
+            Err(rewound) if rewound.is_given_up => return respond(responder, caller.seen, Outcome::Halted(rewound)),
+            Err(_) => return self.next_reads.push(Read::Doubt(caller.seen, responder)),
+            Ok(()) => {}
         }
         // Even while stores are awaited, since one whose session has ended can vouch only with a new one. It is told of
         // no later position, which it might bookmark before the catalog has been vouched for.
@@ -191,7 +214,8 @@ impl Leadership {
 
     /// Stops the catalog, because somebody knows of a change that it has lost.
     pub fn halt(&mut self, state: &mut State, rewound: Rewound) {
-        if !self.is_halting && state.catalog.history.halted().is_none() {
+        let is_accepted = rewound.is_given_up || state.succession() == Some(Succession::AfterLoss);
+        if !is_accepted && !self.is_halting && state.catalog.history.halted().is_none() {
             reached("meta-finds-itself-rewound");
             tracing::error!("{rewound}");
             self.is_halting = state.propose(&encode(&Change::Halt(rewound)), self.now_ms).is_some();

@@ -5,6 +5,7 @@ mod journal;
 mod leadership;
 mod replay;
 mod stakes;
+mod succession;
 mod voter;
 mod vouching;
 mod witnesses;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
+use weir_catalog::incarnations::Succession;
 use weir_catalog::sessions::ClusterId;
 use weir_consensus::{Owner, Replica, TICK, founding_journal, is_founding, sound_length};
 use weir_health::ConnectionId;
@@ -24,6 +26,8 @@ use weir_runtime::{Address, Host, rpc};
 
 use self::founding::check_founding;
 use self::journal::Journal;
+pub(crate) use self::succession::FolderReport;
+pub use self::succession::file_of;
 use self::voter::{Call, Voter};
 use crate::protocol::{GATHERING, MetaService, Reply, Request, Roster};
 
@@ -53,6 +57,8 @@ pub struct Settings {
     pub compact_after_bytes: u64,
     /// How many stores the cluster has had from its first day, and always will.
     pub founding_stores: usize,
+    /// Tells its folder from every copy of it, if anything does.
+    pub folder: Option<u64>,
 }
 
 impl Settings {
@@ -67,6 +73,7 @@ impl Settings {
             machine,
             compact_after_bytes: 4 << 20,
             founding_stores: 0,
+            folder: None,
         }
     }
 
@@ -138,6 +145,7 @@ struct Server {
     roster: Roster,
     slot: usize,
     has_heard_stranger: Cell<bool>,
+    has_heard_former: Cell<bool>,
     /// It is alone, yet other voters keep a catalog under its cluster's id. What it took would be missing from theirs.
     has_rival: Cell<bool>,
     /// It was formatted, and tells only its status until it has made sure that the cluster is new.
@@ -161,8 +169,8 @@ impl Server {
     async fn boot(host: &Host, settings: &Settings, journal: &Journal) -> io::Result<Server> {
         let bytes = journal.read().await?;
         let is_held_back = Cell::new(is_founding(settings.owner(), &bytes));
-        let is_loss_accepted = journal.take_consent().await?;
-        let used = if is_loss_accepted { &bytes[..sound_length(&bytes)] } else { &bytes };
+        let succession = journal.succession().await?;
+        let used = if succession == Some(Succession::AfterLoss) { &bytes[..sound_length(&bytes)] } else { &bytes };
         let replica = Replica::boot(settings.owner(), used, host.random()).map_err(io::Error::other)?;
         journal.keep_if_damaged(bytes).await?;
         let link = |address: &Address| Link {
@@ -172,15 +180,13 @@ impl Server {
         };
         // Taking a snapshot holds a voter up, so they do not all take theirs at the same entry.
         let compact_after_bytes = settings.compact_after_bytes / 8 * (8 + settings.slot as u64);
-        let mut voter = Voter::new(replica, Settings { compact_after_bytes, ..settings.clone() });
-        if is_loss_accepted {
-            voter.accept_loss();
-        }
+        let voter = Voter::new(replica, Settings { compact_after_bytes, ..settings.clone() }, succession);
         Ok(Server {
             host: host.clone(),
             roster: settings.roster,
             slot: settings.slot,
             has_heard_stranger: Cell::new(false),
+            has_heard_former: Cell::new(false),
             has_rival: Cell::new(false),
             is_held_back,
             voter: RefCell::new(voter),
@@ -202,6 +208,15 @@ impl Server {
             tracing::warn!(
                 "ignoring a process that takes this voter for another: their copies of cluster.toml differ in the \
                  voters' order, roles or addresses"
+            );
+        }
+    }
+
+    fn warn_of_former(&self, slot: usize) {
+        if !self.has_heard_former.replace(true) {
+            tracing::warn!(
+                "ignoring voter {slot}, whose folder is of a former incarnation of the cluster. Stop its machine, move \
+                 the folder away, and start it with an empty one"
             );
         }
     }
@@ -245,11 +260,12 @@ impl Server {
         loop {
             self.has_input.notified().await;
             let (envelopes, write) = self.voter.borrow_mut().settle(self.host.wall_clock_ms());
-            let seen = self.voter.borrow().position();
+            let (seen, folder) = (self.voter.borrow().position(), self.voter.borrow().folder());
             for (to, envelope) in envelopes {
                 let (link, bytes) = (&self.links[to], postcard::to_stdvec(&envelope).expect("it can be encoded"));
                 link.unchecked_bytes.update(|unchecked| unchecked + bytes.len() as u64);
-                link.client.tell(&Request::Peer { roster: self.roster, to, seen }, vec![bytes.into()]);
+                let request = Request::Peer { roster: self.roster, from: self.slot, to, seen, folder };
+                link.client.tell(&request, vec![bytes.into()]);
                 link.is_used.notify_one();
             }
             let is_gathering = self.voter.borrow().is_gathering();
@@ -264,9 +280,15 @@ impl Server {
     }
 
     async fn keep_writing(self: Rc<Self>, journal: Rc<Journal>) -> io::Error {
-        let mut checked_at = self.host.now();
+        let (mut checked_at, mut has_succession) = (self.host.now(), self.voter.borrow().folder().succession.is_some());
         loop {
             self.has_write.notified().await;
+            if has_succession && self.voter.borrow().folder().succession.is_none() {
+                has_succession = false;
+                if let Err(error) = journal.forget_succession().await {
+                    return error;
+                }
+            }
             if self.host.now() - checked_at >= JOURNAL_CHECK {
                 checked_at = self.host.now();
                 if let Err(error) = journal.restore_if_deleted().await {
@@ -317,7 +339,11 @@ impl Visitor {
         self.server.feed(|voter| match request {
             Request::Peer { .. } if self.server.is_held_back.get() => {}
             Request::Peer { seen, .. } if seen.index > 0 && voter.status().is_alone => self.server.note_rival(),
-            Request::Peer { roster, to, seen } if (roster, to) == (self.server.roster, self.server.slot) => {
+            Request::Peer { from, seen, .. } if voter.has_given_up(seen) => self.server.warn_of_former(from),
+            Request::Peer { roster, from, to, seen, folder }
+                if (roster, to) == (self.server.roster, self.server.slot) =>
+            {
+                voter.note_folder(from, folder);
                 voter.receive(seen, &payload)
             }
             Request::Peer { .. } => self.server.warn_of_stranger(),

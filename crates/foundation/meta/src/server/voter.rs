@@ -3,7 +3,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::oneshot;
 use weir_catalog::Catalog;
-use weir_catalog::changes::{Change, Outcome};
+use weir_catalog::changes::Outcome;
+use weir_catalog::incarnations::Succession;
 use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{Envelope, Event, LogId, Replica, Write};
 use weir_health::ConnectionId;
@@ -12,8 +13,9 @@ use super::Settings;
 use super::leadership::Leadership;
 use super::replay::{self, Entry, Replay};
 use super::stakes::Stake;
+use super::succession::{FolderReport, FolderReports};
 use crate::VoterStatus;
-use crate::protocol::{Ask, Caller, Reply, encode};
+use crate::protocol::{Ask, Caller, Reply};
 
 /// A replica of the catalog, and its service to clients while it leads. It does no I/O.
 pub(super) struct Voter {
@@ -23,8 +25,6 @@ pub(super) struct Voter {
     settings: Settings,
     /// Whether it knew of a verdict on its own machine when it last did not lead, and that still stands.
     was_suspect: bool,
-    /// The operator has accepted the loss behind any halt up to this index.
-    accepted_up_to: u64,
 }
 
 pub(super) struct State {
@@ -34,6 +34,7 @@ pub(super) struct State {
     pub applied: u64,
     /// For how long the cluster has run, by this voter's count while it leads.
     pub running_ms: u64,
+    pub folders: FolderReports,
 }
 
 /// A request for the leader.
@@ -54,22 +55,33 @@ pub(super) fn respond(responder: Responder, position: Position, outcome: Outcome
 }
 
 impl Voter {
-    pub fn new(replica: Replica, settings: Settings) -> Voter {
+    pub fn new(mut replica: Replica, settings: Settings, succession: Option<Succession>) -> Voter {
+        if succession == Some(Succession::AfterLoss) {
+            tracing::warn!("the operator has accepted that the voters' disks may have gone back");
+            replica.accept_loss();
+        }
+        let mut folders = FolderReports(vec![FolderReport::default(); settings.voters.len()]);
+        folders.0[settings.slot] = FolderReport { id: settings.folder, succession };
         Voter {
-            state: State { replica, catalog: Catalog::default(), applied: 0, running_ms: 0 },
+            state: State { replica, catalog: Catalog::default(), applied: 0, running_ms: 0, folders },
             replay: Replay::default(),
             leadership: None,
             settings,
             was_suspect: false,
-            accepted_up_to: 0,
         }
     }
 
-    /// Goes on from the disks as they are, whatever has been found lost so far.
-    pub fn accept_loss(&mut self) {
-        tracing::warn!("the operator has accepted that the voters' disks may have gone back");
-        self.state.replica.accept_loss();
-        self.accepted_up_to = self.state.replica.last().index;
+    pub fn folder(&self) -> FolderReport {
+        self.state.folders.0[self.settings.slot]
+    }
+
+    pub fn note_folder(&mut self, slot: usize, report: FolderReport) {
+        self.state.folders.0.get_mut(slot).into_iter().for_each(|known| *known = report);
+    }
+
+    /// Whether `seen` is of a history that the operator has given up.
+    pub fn has_given_up(&self, seen: Position) -> bool {
+        self.state.catalog.history.timelines.check(seen).is_err_and(|rewound| rewound.is_given_up)
     }
 
     /// Takes an envelope from a voter whose catalog is at `seen`.
@@ -153,15 +165,14 @@ impl Voter {
             }
         } else if let Some(term) = self.state.replica.leading() {
             tracing::info!(term, "leading the voters");
-            // A catalog that has halted stays at the index of its halt.
-            if self.state.catalog.history.halted().is_some() && self.position().index <= self.accepted_up_to {
-                self.state.propose(&encode(&Change::Resume), now_ms);
-            }
             self.leadership = Some(Leadership::new(term, &mut self.state, &self.settings, now_ms));
             self.apply_events();
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.answer(&mut self.state);
+        }
+        if self.folder().succession.is_some() && self.state.has_timeline_with(self.settings.slot) {
+            self.state.folders.0[self.settings.slot].succession = None;
         }
         let State { replica, catalog, .. } = &mut self.state;
         let is_due = replica.is_worth_compacting(self.settings.compact_after_bytes);
@@ -238,6 +249,16 @@ impl State {
     pub fn runs(&self) -> VoterRuns {
         let incarnations = &self.replica.gate().memory().incarnations;
         VoterRuns(incarnations.iter().map(|incarnation| incarnation.nonce.wrapping_add(incarnation.count)).collect())
+    }
+
+    /// Whether the present timeline began with the newest run of that voter.
+    fn has_timeline_with(&self, slot: usize) -> bool {
+        self.replica.gate().is_open() && self.catalog.history.timelines.runs().0.get(slot) == self.runs().0.get(slot)
+    }
+
+    /// The incarnation that the operator has asked for, until it has begun.
+    pub fn succession(&self) -> Option<Succession> {
+        self.folders.succession(|| self.runs(), self.catalog.history.timelines.runs())
     }
 
     /// Proposes an encoded change, stamped with the leader's wall clock and with the time that the cluster has run.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::extents::CopyId;
+use weir_catalog::incarnations::Succession;
 use weir_meta::{CheckedNames, Identity, mark_of_store};
 use weir_runtime::faults::{crash_point, planted, reached};
 use weir_runtime::{Disk, Durability, File, Format, Host};
@@ -26,8 +27,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(60);
 /// later one ends in `.extent2`.
 const FORMAT: Format = Format { name: "a copy in the store's folder", oldest: 1, version: 1 };
 pub(super) const NAMES: CheckedNames = CheckedNames::COPIES;
-/// An operator makes a file of this name, to give up the copies that voters with old disks know nothing of.
-const CONSENT_NAME: &str = "accept-loss";
+/// `weir reincarnate` makes a file of this name, to give up the copies that voters with old disks know nothing of.
+const CONSENT_NAME: &str = weir_meta::file_of(Succession::AfterLoss);
 
 /// The name of a copy's file in the folder of the store that has this [mark](mark_of_store).
 pub fn file_name(mark: &str, copy: CopyId) -> String {

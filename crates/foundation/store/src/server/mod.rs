@@ -76,8 +76,7 @@ pub enum ServeError {
     /// The metadata is older than this disk.
     #[error(
         "this store has {held}, but the catalog has allocated only up to {allocated}: the voters have lost committed \
-         metadata. Nothing was deleted. Put back the voters' newest disks, or see \"Accepting a loss\" in \
-         docs/guarantees.md"
+         metadata. Nothing was deleted. Put back the voters' newest disks, or see `weir reincarnate --help`"
     )]
     MetadataWentBackwards {
         /// The newest copy on the disk.

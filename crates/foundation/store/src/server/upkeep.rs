@@ -50,7 +50,7 @@ impl Server {
         let allocated = answer.as_ref().map(|duties| duties.last_copy).unwrap_or_default();
         let Some(duties) = answer.filter(|_| held <= allocated) else {
             if held > allocated {
-                self.meta.execute(Doubt(Rewound { seen: held.0, found: allocated.0 })).await;
+                self.meta.execute(Doubt(Rewound { seen: held.0, found: allocated.0, is_given_up: false })).await;
             }
             return Err(ServeError::MetadataWentBackwards { held, allocated });
         };

@@ -2,6 +2,7 @@
 
 use weir_catalog::counter::{Count, Increment};
 use weir_catalog::extents::{Census, Span};
+use weir_catalog::incarnations::ListGaps;
 use weir_meta::{Identity, Meta, Voters};
 use weir_simulator::{Machine, MachineImage, Simulation, check_seeds};
 use weir_store::{SimulatedCluster, Store};
@@ -43,8 +44,8 @@ impl Site {
         writing.await
     }
 
-    /// Wipes the five machines that have voters, and founds the cluster again with the same id.
-    async fn found_again(&self) {
+    /// Wipes the five machines that have voters, and formats them with the same id. If that `is_meant`, the operator says so.
+    async fn found_again(&self, is_meant: bool) {
         for (slot, machine) in self.machines[..5].iter().enumerate() {
             machine.cut_power();
             machine.process("store").disk().wipe();
@@ -52,6 +53,9 @@ impl Site {
             let founder = self.simulation.machine("elsewhere").client(machine.name());
             weir_meta::format(&founder.host(), &weir_meta::Settings::new(cluster, voters, slot)).await.unwrap();
             machine.process("meta").disk().restore(&founder.disk().image());
+            if is_meant {
+                machine.process("meta").disk().plant("accept-loss");
+            }
         }
         self.machines[..5].iter().for_each(Machine::start);
     }
@@ -94,8 +98,8 @@ fn a_store_that_has_only_the_history_that_was_given_up_serves_none_of_it() {
     });
 }
 
-/// As when their disks are not mounted, and a script formats the folders that it finds empty. Every disk is as in the
-/// next story, which wants the opposite.
+/// As when their disks are not mounted, and a script formats the folders that it finds empty. Only the operator's word
+/// tells this from the next story.
 #[test]
 fn voters_that_are_all_formatted_by_mistake_are_stopped_and_go_on_with_their_disks_back() {
     check_seeds(0..20, async |simulation| {
@@ -105,7 +109,7 @@ fn voters_that_are_all_formatted_by_mistake_are_stopped_and_go_on_with_their_dis
         meta.leave().await;
         simulation.sleep(2 * SECOND).await;
         let real = site.back_up();
-        site.found_again().await;
+        site.found_again(false).await;
         site.machines[5..].iter().for_each(Machine::start);
         simulation.sleep(10 * SECOND).await;
         let count = simulation.within(MINUTE, "an answer", site.client().query(Count)).await;
@@ -118,9 +122,7 @@ fn voters_that_are_all_formatted_by_mistake_are_stopped_and_go_on_with_their_dis
     });
 }
 
-// Expected to fail: a known issue. To the new cluster this looks like voters whose disks have gone back.
 #[test]
-#[should_panic(expected = "Err(Rewound")]
 fn a_machine_of_a_former_founding_is_refused_and_stops_nothing() {
     check_seeds(0..20, async |simulation| {
         let site = Site::of(&simulation, 6).await;
@@ -129,7 +131,7 @@ fn a_machine_of_a_former_founding_is_refused_and_stops_nothing() {
         if was_off {
             late.cut_power();
         }
-        site.found_again().await;
+        site.found_again(true).await;
         site.join().await;
         let files = late.process("store").disk().files();
         late.start();
@@ -145,9 +147,7 @@ fn a_machine_of_a_former_founding_is_refused_and_stops_nothing() {
     });
 }
 
-// Expected to fail: a known issue. To the new cluster this looks like voters whose disks have gone back.
 #[test]
-#[should_panic(expected = "Err(Rewound")]
 fn a_voter_of_a_former_founding_is_ignored_whichever_log_is_longer() {
     check_seeds(0..20, async |simulation| {
         let site = Site::of(&simulation, 5).await;
@@ -160,7 +160,7 @@ fn a_voter_of_a_former_founding_is_ignored_whichever_log_is_longer() {
         };
         count(simulation.pick(&[0, 300])).await;
         let former = site.back_up();
-        site.found_again().await;
+        site.found_again(true).await;
         count(100).await;
 
         let stray = simulation.pick(&[0, 1, 2, 3, 4]);
@@ -170,5 +170,53 @@ fn a_voter_of_a_former_founding_is_ignored_whichever_log_is_longer() {
         simulation.sleep(30 * SECOND).await;
         assert_eq!(simulation.within(MINUTE, "the count", site.client().query(Count)).await, Ok(100));
         count(1).await;
+    });
+}
+
+/// Every start but the last is cut short, at any moment before or after the incarnation has begun.
+#[test]
+fn no_power_cut_loses_the_operators_word_and_a_late_voter_begins_no_second_incarnation() {
+    check_seeds(0..30, async |simulation| {
+        let site = Site::of(&simulation, 5).await;
+        site.back_up();
+        for machine in &site.machines {
+            delete_bookmark(machine);
+            ["meta", "store"].into_iter().for_each(|role| machine.process(role).disk().plant("accept-loss"));
+        }
+        for _ in 0..simulation.pick(&[0, 1, 3]) {
+            site.machines[1..].iter().for_each(Machine::start);
+            simulation.sleep(SECOND * simulation.pick(&[1, 5, 20, 50, 100, 150, 200]) / 100).await;
+            site.machines.iter().for_each(Machine::cut_power);
+        }
+        site.machines[1..].iter().for_each(Machine::start);
+        let gaps = async || simulation.within(MINUTE, "the gaps", site.client().query(ListGaps)).await.unwrap();
+        let first = gaps().await;
+        assert!(!first.epochs.is_empty(), "the cluster serves without a jump");
+
+        simulation.sleep(10 * SECOND).await;
+        site.machines.iter().for_each(Machine::cut_power);
+        site.machines.iter().for_each(Machine::start);
+        simulation.sleep(20 * SECOND).await;
+        assert_eq!(gaps().await, first);
+        assert!(site.machines.iter().all(|machine| machine.process("meta").disk().contents("accept-loss").is_none()));
+    });
+}
+
+#[test]
+fn disks_that_go_back_within_an_incarnation_or_to_before_it_still_stop_the_cluster() {
+    check_seeds(0..10, async |simulation| {
+        let site = Site::of(&simulation, 3).await;
+        let before = site.back_up();
+        site.machines.iter().for_each(|machine| machine.process("meta").disk().plant("accept-loss"));
+        site.start_and_write(1).await;
+        let within = site.back_up();
+        site.start_and_write(2).await;
+        site.back_up();
+        let stores = Vec::from_iter(site.machines.iter().map(|machine| machine.process("store").disk().image()));
+        site.restore(if simulation.chance(0.5) { &before } else { &within });
+        site.machines.iter().zip(&stores).for_each(|(machine, image)| machine.process("store").disk().restore(image));
+        site.machines.iter().for_each(Machine::start);
+        let count = simulation.within(MINUTE, "an answer", site.client().query(Count)).await;
+        assert!(count.is_err_and(|rewound| !rewound.is_given_up));
     });
 }

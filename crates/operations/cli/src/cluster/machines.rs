@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
+use weir_cluster::machine::Succession;
 use weir_cluster::{Config, Role, Settings, machine};
 
 use super::options::{Options, zones_of};
@@ -69,6 +70,30 @@ impl Format {
     pub fn run(self) -> Result<()> {
         let Place { config, name, dir } = self.place;
         machine::format(&Config::load(&config)?, &name, &dir)
+    }
+}
+
+#[derive(Args)]
+pub struct Reincarnate {
+    /// The folder of a cluster on this computer, or of one real machine
+    #[arg(long)]
+    dir: PathBuf,
+    /// The cluster was stopped, copied, and has not run since. Nothing jumps, and the copy takes over its database and bucket
+    #[arg(long)]
+    nothing_lost: bool,
+}
+
+impl Reincarnate {
+    pub fn run(self) -> Result<()> {
+        let (succession, outcome) = match self.nothing_lost {
+            true => (Succession::NothingLost, "takes over its database and its bucket, and no epoch or offset jumps"),
+            false => (Succession::AfterLoss, "gives up all that came later, and its epochs and offsets jump"),
+        };
+        for folder in machine::reincarnate(&self.dir, succession)? {
+            say!("Marked {}.", folder.display())?;
+        }
+        say!("Once every machine is marked, start them. The cluster then {outcome}.")?;
+        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@ mod doors;
 mod folders;
 mod health;
 mod http;
+mod incarnations;
 mod late;
 mod lost_programs;
 mod moves;

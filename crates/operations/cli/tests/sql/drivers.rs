@@ -10,7 +10,7 @@ fn psql_describes_and_reads_the_tables() {
     let fixture = Fixture::small();
     let psql = |command: &str| run(Command::new("psql").args([&url(&fixture), "-XAt", "-c", command]));
     let tables = "bills bills_changes epoch_offsets epochs held held_changes intervals intervals_changes kinds \
-                  kinds_changes rejects";
+                  kinds_changes log_gaps rejects";
     assert_eq!(psql("\\dt"), tables.split(' ').map(|name| format!("public|{name}|table|weir\n")).collect::<String>());
     assert_eq!(
         psql("\\d kinds"),

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -11,6 +12,7 @@ use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings, Error, 
 use weir_oracle::{LogSlice, Part, Position, Share, Topic};
 use weir_runtime::Host;
 
+use super::Gaps;
 use crate::{Offsets, Target};
 
 /// How much all partitions together ask for at once. More would only queue in the network, and look like silence.
@@ -41,14 +43,14 @@ struct Source {
 
 impl Reader {
     /// `ends` says how far each partition of the log will be read in all.
-    pub fn new(host: &Host, target: &Target, partitions: Vec<(Topic, i32)>, ends: &Offsets) -> Reader {
+    pub fn new(host: &Host, target: &Target, partitions: Vec<(Topic, i32)>, ends: &Offsets, gaps: &Gaps) -> Reader {
         let usual = ConsumerSettings::default();
         let max_partition_bytes = usual.max_partition_bytes.min(ALL_FETCHES_BYTES / ends.len());
         let settings = ConsumerSettings { max_partition_bytes, max_wait: SLOW_ANSWER, ..usual };
         let client = target.log(host);
         Reader {
             source: Source { host: host.clone(), client, settings, patience: target.patience },
-            cursors: partitions.into_iter().map(|partition| Cursor::new(partition, ends[&partition])).collect(),
+            cursors: partitions.into_iter().map(|partition| Cursor::new(partition, ends[&partition], gaps)).collect(),
         }
     }
 
@@ -98,18 +100,32 @@ struct Cursor {
     fetched: VecDeque<Batch>,
     next_offset: i64,
     last_end: i64,
+    /// Only these offsets may lack a record, and they must.
+    gaps: BTreeMap<i64, i64>,
+    passed_gap: Range<i64>,
     reader: BatchReader,
 }
 
 impl Cursor {
-    fn new(partition: (Topic, i32), last_end: i64) -> Cursor {
+    fn new(partition: (Topic, i32), last_end: i64, gaps: &Gaps) -> Cursor {
         let (fetched, reader) = Default::default();
-        Cursor { partition, consumer: None, fetched, next_offset: 0, last_end, reader }
+        Cursor {
+            partition,
+            consumer: None,
+            fetched,
+            next_offset: 0,
+            last_end,
+            gaps: gaps.of(partition),
+            passed_gap: 0..0,
+            reader,
+        }
     }
 
     async fn read_until(&mut self, end: i64, source: &Source, sink: &RefCell<impl Sink>) -> Result<()> {
         while self.next_offset < end {
-            if self.fetched.is_empty() {
+            if let Some(next) = self.gaps.remove(&self.next_offset) {
+                (self.passed_gap, self.next_offset) = (self.next_offset..next, next);
+            } else if self.fetched.is_empty() {
                 let (topic, partition) = self.partition;
                 self.fetch(source).await.with_context(|| {
                     format!("cannot read offset {} in partition {partition} of {}", self.next_offset, topic.name())
@@ -137,7 +153,10 @@ impl Cursor {
     /// Leaves the batch where it is if it reaches beyond `end`.
     fn take_from_batch(&mut self, end: i64, sink: &mut impl Sink) -> Result<()> {
         let (topic, partition) = self.partition;
-        for record in self.reader.records(&self.fetched[0], self.next_offset)? {
+        let batch = &self.fetched[0];
+        let is_in_gap = batch.record_count() > 0 && self.passed_gap.contains(&batch.base_offset());
+        ensure!(!is_in_gap, "the log has a record at offset {}, which log_gaps lists", batch.base_offset());
+        for record in self.reader.records(batch, self.next_offset)? {
             let record = record?;
             let position = Position { topic, partition, offset: self.next_offset };
             ensure!(record.offset == self.next_offset, "the log has no record at {position:?}");

@@ -8,6 +8,7 @@
 //!
 //! Several computers can each check a [`Part`]. All read the whole log and all rejects, but only their own other rows.
 
+mod gaps;
 mod log;
 mod tables;
 
@@ -24,6 +25,7 @@ use weir_oracle::{Differences, LogSlice, Oracle, Part, Share, Topic};
 use weir_runtime::Host;
 
 use crate::{Ledger, Offsets, Target, block_on, offsets_by_epoch};
+use gaps::Gaps;
 use log::Reader;
 use tables::{Fetched, Piece};
 
@@ -86,19 +88,21 @@ pub fn verify_part(
     ensure!(pieces.iter().all(|piece| piece.epoch >= drained), "the ledger has gone back from epoch {drained}");
     let last = pieces.iter().fold(drained, |last, piece| last.max(piece.epoch));
     let (epochs, all_rejects) = block_on(async |host| survey(&host, target, last).await)?;
+    let gaps = &block_on(async |_| Gaps::fetch(&mut Ledger::new(target, 0)).await)?;
     let covered = epochs.values().last().context("no epoch has committed")?;
+    let records = || covered.iter().map(|(&partition, &end)| (partition.0, gaps.records_before(partition, end)));
     let mut verdict = Verdict {
         epochs: epochs.len(),
-        records: covered.values().sum(),
-        readings: covered.iter().filter(|((topic, _), _)| *topic == Topic::Readings).map(|(_, end)| end).sum(),
+        records: records().map(|(_, records)| records).sum(),
+        readings: records().filter(|(topic, _)| *topic == Topic::Readings).map(|(_, records)| records).sum(),
         part,
         ..Verdict::default()
     };
-    let share = find_share(target, part, covered, log_readers)?;
+    let share = find_share(target, part, covered, gaps, log_readers)?;
     let mut oracle = oracle.for_share(&share);
     let (numbers, mut rejects) = (Vec::from_iter(epochs.keys().copied()), 0);
     thread::scope(|scope| {
-        let mut next_slice = read_log(scope, target, &share, &epochs, log_readers);
+        let mut next_slice = read_log(scope, target, &share, &epochs, gaps, log_readers);
         let fetch = async move |ledger: &mut Ledger, epoch| tables::fetch_epoch(ledger, epoch, part).await;
         let fetched = read_ledger(scope, target, part, &numbers, ledger_readers as usize, fetch);
         for (done, (&epoch, fetched)) in numbers.iter().zip(fetched).enumerate() {
@@ -192,7 +196,7 @@ async fn survey(host: &Host, target: &Target, last: u64) -> Result<(BTreeMap<u64
 }
 
 /// Reads all contracts ahead of the check, because one may tie a meter to an account long after its readings.
-fn find_share(target: &Target, part: Part, ends: &Offsets, threads: usize) -> Result<Share> {
+fn find_share(target: &Target, part: Part, ends: &Offsets, gaps: &Gaps, threads: usize) -> Result<Share> {
     if part == Part::WHOLE {
         return Ok(Share::default());
     }
@@ -201,7 +205,7 @@ fn find_share(target: &Target, part: Part, ends: &Offsets, threads: usize) -> Re
             let contracts = ends.keys().copied().filter(|(topic, _)| *topic == Topic::Contracts);
             let partitions = contracts.skip(index).step_by(threads).collect();
             scope.spawn(move || {
-                block_on(async |host| Reader::new(&host, target, partitions, ends).billed_meters(part).await)
+                block_on(async |host| Reader::new(&host, target, partitions, ends, gaps).billed_meters(part).await)
             })
         };
         let readers: Vec<_> = (0..threads).map(start_reader).collect();
@@ -219,6 +223,7 @@ fn read_log<'scope>(
     target: &'scope Target,
     share: &'scope Share,
     epochs: &'scope BTreeMap<u64, Offsets>,
+    gaps: &'scope Gaps,
     threads: usize,
 ) -> impl FnMut() -> Result<LogSlice> {
     let ends = epochs.values().last().expect("there is an epoch");
@@ -226,8 +231,9 @@ fn read_log<'scope>(
         let (output, slices) = mpsc::channel(1);
         let partitions = ends.keys().copied().skip(index).step_by(threads).collect();
         scope.spawn(move || {
-            let read =
-                async |host| Reader::new(&host, target, partitions, ends).send_epochs(share, epochs, &output).await;
+            let read = async |host| {
+                Reader::new(&host, target, partitions, ends, gaps).send_epochs(share, epochs, &output).await
+            };
             if let Err(error) = block_on(read) {
                 // If nobody listens, the check has failed already.
                 let _ = output.blocking_send(Err(error));

@@ -33,6 +33,19 @@ impl Config {
         self.check_ports()
     }
 
+    /// Refuses a file that may lack some of the founding voters. A lone voter asks nobody, so it would found a cluster of
+    /// its own beside the real one, and acknowledge records that the real one never gets.
+    pub(crate) fn check_founding_voters(&self) -> Result<()> {
+        let listed = self.machines_with(Role::Meta).count();
+        let meant = self.voters.map_or("does not say how many are meant".into(), |it| format!("says `voters = {it}`"));
+        ensure!(
+            self.voters.map_or(listed > 1, |meant| meant == listed),
+            "the file gives the role \"meta\" to {listed} of its machines, but {meant}. Nothing was changed. Give every \
+             machine the same file, with all machines in it. If it has them all, put `voters = {listed}` below its `id`"
+        );
+        Ok(())
+    }
+
     pub(super) fn check_settings(&self) -> Result<()> {
         self.settings.check()?;
         self.connections.postgres.iter().try_for_each(|postgres| postgres.check())

@@ -52,6 +52,8 @@ pub struct Config {
     pub format: u32,
     /// 128 random bits that tell this cluster from all others. They also key its hashes, so they are a secret.
     pub id: ClusterId,
+    /// How many voters the cluster is to be founded with. It shows if a copy of the file has lost some of its machines.
+    pub voters: Option<usize>,
     /// What applies to all machines.
     #[serde(default)]
     pub settings: Settings,

@@ -80,6 +80,7 @@ impl Config {
         Ok(Config {
             format: super::FORMAT.version,
             id: ClusterId(rand::random()),
+            voters: Some(voters),
             settings,
             security: None,
             connections: Default::default(),

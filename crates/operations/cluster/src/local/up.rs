@@ -143,11 +143,10 @@ impl LocalCluster {
     }
 }
 
-/// What a source or a sink has answered three times in a row. Waiting would only hide it.
+/// What a source, a sink or a bucket has answered three times in a row. Waiting would only hide it.
 fn lasting_refusal(status: &Status) -> Option<&str> {
     let job = status.job.as_ref()?;
-    let is_refusal =
-        |problem: &&str| ["cannot open the source", "cannot open the sink"].iter().any(|it| problem.starts_with(it));
+    let is_refusal = |problem: &&str| problem.starts_with("cannot open the ");
     let problem = job.problem.as_deref().filter(is_refusal)?;
     let repeats =
         job.recoveries.iter().rev().take_while(|recovery| recovery.cause == problem && recovery.took.is_none());

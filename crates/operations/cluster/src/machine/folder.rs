@@ -33,14 +33,7 @@ impl Folder {
         owner.check(dir)?;
         private::adopt_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let path = dir.canonicalize()?;
-        let lock = File::options().read(true).append(true).create(true).open(path.join(LOCK_FILE))?;
-        let is_locked = crate::wait_for(LOCK_PATIENCE, || match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => None,
-            outcome => Some(outcome),
-        });
-        is_locked.with_context(|| {
-            format!("{} is in use by a running machine: stop that one, or choose another folder", dir.display())
-        })??;
+        let lock = lock_stopped(dir)?;
 
         // A synced file is lost in a power cut all the same, unless the names of the folders above it are synced.
         crate::sync_parent(&path)?;
@@ -71,6 +64,19 @@ impl Folder {
         }
         Ok(home)
     }
+}
+
+/// Locks the folder of a machine, which must not be running.
+pub(super) fn lock_stopped(dir: &Path) -> Result<File> {
+    let lock = File::options().read(true).append(true).create(true).open(dir.join(LOCK_FILE))?;
+    let is_locked = crate::wait_for(LOCK_PATIENCE, || match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => None,
+        outcome => Some(outcome),
+    });
+    is_locked.with_context(|| {
+        format!("{} is in use by a running machine: stop that one, or choose another folder", dir.display())
+    })??;
+    Ok(lock)
 }
 
 /// Whether a machine surely runs in `dir`, however it was started. A copy that is made of hard links shares its lock.

@@ -6,6 +6,7 @@ mod converge;
 mod disk;
 mod folder;
 mod gauge;
+mod incarnation;
 mod moves;
 mod ownership;
 mod programs;
@@ -30,6 +31,7 @@ pub use disk::DiskReading;
 use folder::Folder;
 pub(crate) use folder::{is_in_use, log_path, open_log};
 pub use gauge::Reading;
+pub use incarnation::{Succession, id_of_folder, reincarnate};
 use ownership::Owner;
 pub(crate) use ownership::is_folder;
 use programs::Programs;
@@ -162,6 +164,7 @@ fn removed(name: &str) -> anyhow::Error {
 /// that lacks committed changes.
 pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
     config.check_survival()?;
+    config.check_founding_voters()?;
     let machine = config.machine(name)?;
     let folder = Folder::take(dir, config, machine)?;
     ensure!(

@@ -8,8 +8,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use weir_catalog::extents::ExtentId;
+use weir_catalog::incarnations::{IsCopy, ListGaps};
 use weir_catalog::job::{
     BeginGeneration, Checkpoint, CloseSinks, CompleteCheckpoint, Epoch, Generation, JobRelease, JobState, LastOpened,
     OpenSinks, SinksToClose,
@@ -56,11 +57,20 @@ impl Committer {
         // One command fences and reads, so a decision that is still on its way is either seen here or refused.
         let (generation, latest) = self.environment.meta.execute(BeginGeneration).await?;
         faults::crash_point("coordinator-after-new-generation");
+        self.refuse_copy().await?;
         self.environment.check_bucket().await?;
         let mut manifest = match latest {
             Some(checkpoint) => self.read(checkpoint).await?,
             None => Manifest::default(),
         };
+        let gap = self.environment.meta.query(ListGaps).await.epochs.pop();
+        manifest.jumps_to = gap.map(|gap| gap.next).filter(|&next| next > manifest.epoch);
+        if manifest.jumps_to.is_some() {
+            // The next sweep deletes what the former incarnation has written, which may be all that is still whole.
+            self.environment.check_objects(manifest.ends()).await.with_context(|| {
+                format!("the bucket lacks state of {}: restore it to the same time as the cluster", manifest.epoch)
+            })?;
+        }
         self.known_extents.replace(manifest.extents());
         self.environment.recall_brokers(&manifest.brokers);
         let dropped = self.check_fit(&manifest).await?;
@@ -97,6 +107,20 @@ impl Committer {
         Ok(Event::Recovered(generation, Box::new(manifest)))
     }
 
+    /// The original may still run, or be started again. It would find its database or its bucket taken over.
+    async fn refuse_copy(&self) -> anyhow::Result<()> {
+        let Environment { meta, connections, bucket, .. } = &self.environment;
+        let shared = connections.postgres.as_ref().map(|_| "database").or(bucket.as_ref().map(|_| "bucket"));
+        let Some(shared) = shared else { return Ok(()) };
+        ensure!(
+            !meta.query(IsCopy).await,
+            "cannot open the {shared}: the cluster runs from a copy of its folders, and the original may still need it. \
+             Nothing was changed there. If this copy is to replace the original, stop both, and run `weir reincarnate` \
+             on the copy. Add --nothing-lost if the original has not run since it was copied"
+        );
+        Ok(())
+    }
+
     /// Takes `sink` over, unless it shows that `manifest` is not the job's newest checkpoint.
     async fn fence(
         &self,
@@ -106,19 +130,24 @@ impl Committer {
         manifest: &Manifest,
     ) -> anyhow::Result<()> {
         let Environment { meta, settings, .. } = &self.environment;
-        let (last_opened, assignment) =
-            futures::join!(meta.query(LastOpened), meta.query(AssignmentOf(meta.session())));
+        let (last_opened, assignment, gaps) =
+            futures::join!(meta.query(LastOpened), meta.query(AssignmentOf(meta.session())), meta.query(ListGaps));
         let planned: usize = assignment.places.values().copied().map(usize::from).sum();
         let workers = if planned == 0 { settings.workers } else { planned };
         let transactions = manifest.transactions.get(name).map_or(&[][..], Vec::as_slice);
-        sink.settle(Recovery { generation, last_opened, epoch: manifest.epoch, transactions, workers }).await?;
+        sink.settle(Recovery { generation, last_opened, epoch: manifest.epoch, transactions, workers, gaps: &gaps })
+            .await?;
         sink.fence(generation).await
     }
 
-    /// Tells the sinks that `manifest` lacks what they have missed, and the catalog which sinks will be written to.
+    /// Tells the sinks which epochs they will never get, and the catalog which sinks will be written to.
     async fn open_sinks(&self, generation: Generation, manifest: &mut Manifest) -> anyhow::Result<()> {
-        for (name, sink) in self.job.sinks.iter().filter(|(name, _)| !manifest.transactions.contains_key(*name)) {
-            let (after, through) = (manifest.former_sinks.remove(name).unwrap_or_default(), manifest.epoch);
+        let through = Epoch(manifest.next_epoch().0 - 1);
+        for (name, sink) in &self.job.sinks {
+            let after = match manifest.transactions.contains_key(name) {
+                true => manifest.epoch,
+                false => manifest.former_sinks.remove(name).unwrap_or_default(),
+            };
             if after < through && !faults::planted("added-sink-hears-of-no-gap") {
                 let skipping = sink.skip(Skip { generation, after, through });
                 skipping.await.with_context(|| format!("cannot add the sink `{name}`"))?;

@@ -5,6 +5,7 @@ use std::task::{Context, Poll};
 
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
+use weir_catalog::incarnations::Gaps;
 use weir_catalog::job::{Epoch, Generation};
 
 use crate::{Offsets, Transaction};
@@ -178,7 +179,7 @@ pub trait Sink: 'static {
     /// On the coordinator: finds and aborts what is still pre-committed by generations before `generation`.
     async fn abort_before(&self, generation: Generation) -> anyhow::Result<()>;
 
-    /// On the coordinator, after an upgrade has added this sink: says which epochs it will never get. A store that
+    /// On the coordinator, after an upgrade has added this sink, or the cluster was restored: says which epochs it will never get. A store that
     /// insists on epochs without gaps must note that durably, or fail. It must ignore a generation that is fenced.
     ///
     /// If the upgrade is undone before its first checkpoint, a later one may skip further.
@@ -200,6 +201,8 @@ pub struct Recovery<'a> {
     pub transactions: &'a [Transaction],
     /// How many workers the cluster is meant to have.
     pub workers: usize,
+    /// The epochs and offsets that were passed over, if the cluster has ever been restored.
+    pub gaps: &'a Gaps,
 }
 
 /// The epochs that the job completed without a [`Sink`].

@@ -48,6 +48,10 @@ impl BatchBuilder {
     /// Makes a batch, with base offset 0, of the records so far, and starts afresh. Panics if there are none.
     pub fn finish(&mut self, compression: Compression, sequence: Option<Sequence>) -> Batch {
         assert!(!self.is_empty(), "a batch needs a record");
+        self.encode(compression, sequence)
+    }
+
+    fn encode(&mut self, compression: Compression, sequence: Option<Sequence>) -> Batch {
         let sequence = sequence.unwrap_or(Sequence { producer: -1, epoch: -1, first: -1 });
         let mut bytes = Vec::with_capacity(HEADER_BYTES);
         bytes.put_i64(0); // The base offset.
@@ -56,7 +60,7 @@ impl BatchBuilder {
         bytes.put_u8(2); // The format.
         bytes.put_u32(0); // The checksum, set below.
         bytes.put_i16(compression as i16);
-        bytes.put_i32(self.count - 1);
+        bytes.put_i32((self.count - 1).max(0));
         bytes.put_i64(self.base_timestamp);
         bytes.put_i64(self.max_timestamp);
         bytes.put_i64(sequence.producer);
@@ -69,6 +73,14 @@ impl BatchBuilder {
         self.records.clear();
         self.count = 0;
         Batch(bytes.into())
+    }
+}
+
+impl Batch {
+    /// One with no record, like those that compaction leaves. It takes one offset, and a consumer goes on after that.
+    pub fn empty() -> Batch {
+        BatchBuilder { base_timestamp: -1, max_timestamp: -1, ..BatchBuilder::default() }
+            .encode(Compression::None, None)
     }
 }
 

@@ -5,7 +5,7 @@ use weir_catalog::ledger::{ColumnSchema, ColumnType, EPOCH_OFFSETS, EPOCHS, Tabl
 
 use crate::file::{deleted_position, epoch_position};
 
-/// Something that can be scanned: a table, the `_changes` of a keyed table, `epochs` or `epoch_offsets`.
+/// Something that can be scanned: a table, the `_changes` of a keyed table, `epochs`, `epoch_offsets` or `log_gaps`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Relation {
     /// Its name in SQL.

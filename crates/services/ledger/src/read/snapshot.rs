@@ -6,13 +6,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
+use weir_catalog::incarnations::{EpochGap, LogGap};
 use weir_catalog::job::Epoch;
-use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, Run, cover};
+use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, LOG_GAPS, Run, cover};
 
+use super::view::gap_columns;
 use super::{Piece, Reader, Relation, Selection, Slices, Stream, TableView, View, plan_piece, record_columns};
 use crate::column::Value;
 use crate::error::ReadError;
 use crate::order::token;
+
+/// After a loss, a reader that is this far ahead has its epoch from another incarnation, and is not just waiting for it.
+const FURTHEST_AHEAD: u64 = 1000;
 
 /// All tables as of one epoch. Its files stay for as long as it is held, whatever maintenance does. Clones are cheap.
 #[derive(Clone)]
@@ -39,7 +44,7 @@ pub struct Scan {
 
 /// A range of epochs, ends included. In a `_changes`, one that starts at or before an expired epoch is an error.
 ///
-/// So is one with no start, once any epoch has expired.
+/// So is one with no start, once any epoch has expired, and one that names an epoch which was lost in a restore.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochFilter {
     /// The lowest epoch, if there is one.
@@ -89,9 +94,15 @@ impl Snapshot {
         self.view.expired
     }
 
+    /// The epochs that were passed over after losses, oldest first.
+    pub fn epoch_gaps(&self) -> &[EpochGap] {
+        &self.view.gaps.epochs
+    }
+
     /// The tables as of another epoch that was kept, or had a name, when this snapshot was taken.
     pub fn as_of(&self, epoch: Epoch) -> Result<Snapshot, ReadError> {
         if !self.view.names.values().any(|&named| named == epoch) {
+            self.check_not_lost(EpochFilter { from: Some(epoch), through: Some(epoch) })?;
             self.check_not_expired(epoch)?;
             self.view.kept.binary_search(&epoch).map_err(|_| ReadError::NoSuchEpoch(epoch))?;
         }
@@ -122,6 +133,7 @@ impl Snapshot {
         let recorded: usize = match relation.name.as_str() {
             EPOCHS => records.len(),
             EPOCH_OFFSETS => records.iter().map(|record| record.offsets.len()).sum(),
+            LOG_GAPS => self.log_gaps(scan).len(),
             _ => 0,
         };
         let most = runs.iter().map(|run| run.rows).sum::<u64>() + recorded as u64;
@@ -164,7 +176,11 @@ impl Snapshot {
                 None => streams.push(Stream { files, merges: run.overlapping }),
             }
         }
-        Ok(plan_piece(selection, &streams, record_columns(&relation.table, records), &scan.slices))
+        let recorded = match relation.table.as_str() {
+            LOG_GAPS => Some(gap_columns(&self.log_gaps(scan))),
+            table => record_columns(table, records),
+        };
+        Ok(plan_piece(selection, &streams, recorded, &scan.slices))
     }
 
     /// Fetches one of a piece's [reads](Piece::reads).
@@ -210,6 +226,7 @@ impl Snapshot {
         let mut epochs =
             Bounds { first: from.unwrap_or_default(), last: through.unwrap_or(self.epoch).min(self.epoch) };
         let runs: Vec<&Arc<Run>> = if relation.is_changes {
+            self.check_not_lost(scan.epochs)?;
             self.check_not_expired(epochs.first)?;
             epochs.first = epochs.first.max(self.oldest_kept());
             table.runs.iter().filter(|run| !run.id.merged && epochs.contains(run.id.epochs)).collect()
@@ -222,6 +239,20 @@ impl Snapshot {
             &self.view.unarchived[..self.view.unarchived.partition_point(|record| record.epoch <= epochs.last)];
         let records = &records[records.partition_point(|record| record.epoch < epochs.first)..];
         Ok(Target { relation, table, epochs, runs: runs.into_iter().map(Arc::as_ref).collect(), records })
+    }
+
+    /// They are facts about the log, so they show before their epoch does, and in a cluster that runs no job.
+    fn log_gaps(&self, scan: &Scan) -> Vec<&LogGap> {
+        let wanted = scan.epochs.from.unwrap_or_default()..=scan.epochs.through.unwrap_or(Epoch(u64::MAX));
+        self.view.gaps.offsets.iter().filter(|gap| wanted.contains(&gap.epoch)).collect()
+    }
+
+    fn check_not_lost(&self, EpochFilter { from, through }: EpochFilter) -> Result<(), ReadError> {
+        let (Some(from), Some(&latest)) = (from, self.epoch_gaps().last()) else { return Ok(()) };
+        let lies_in = |gap: &EpochGap| gap.contains(from) && through.is_some_and(|through| gap.contains(through));
+        let named = self.epoch_gaps().iter().rfind(|gap| gap.has_misled(from) || lies_in(gap)).copied();
+        let is_far_ahead = from.0 > self.view.head.max(latest.next).0 + FURTHEST_AHEAD;
+        named.or(is_far_ahead.then_some(latest)).map_or(Ok(()), |gap| Err(ReadError::Lost(gap)))
     }
 
     fn check_not_expired(&self, epoch: Epoch) -> Result<(), ReadError> {

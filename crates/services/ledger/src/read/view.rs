@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use weir_catalog::incarnations::{Gaps, LogGap};
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{
     EPOCH_OFFSETS, EPOCHS, EpochRecord, Run, TableSchema, TableUpdate, Version, ViewUpdate, cover,
@@ -25,6 +26,7 @@ pub(crate) struct View {
     pub last_retirement: Version,
     /// These can be read as of too.
     pub names: BTreeMap<String, Epoch>,
+    pub gaps: Gaps,
 }
 
 pub(crate) struct TableView {
@@ -38,7 +40,8 @@ impl View {
     /// The view that follows from the catalog's answer about this one.
     pub(super) fn updated(&self, update: ViewUpdate) -> View {
         let table = |table: TableUpdate| (table.schema.name.clone(), self.updated_table(table, update.head));
-        let tables: BTreeMap<_, _> = update.tables.into_iter().map(table).collect();
+        let log_gaps = TableUpdate { schema: TableSchema::of_log_gaps(), unchanged: Vec::new(), changed: Vec::new() };
+        let tables: BTreeMap<_, _> = [log_gaps].into_iter().chain(update.tables).map(table).collect();
         // Tables are never altered or dropped.
         let relations = match tables.len() == self.tables.len() {
             true => Arc::clone(&self.relations),
@@ -55,6 +58,7 @@ impl View {
             relations,
             last_retirement: update.last_retirement,
             names: update.names,
+            gaps: update.gaps,
         }
     }
 
@@ -69,9 +73,6 @@ impl View {
 
 /// The stored columns that `records` give to `table`, if it is one of the ledger's own.
 pub(crate) fn record_columns(table: &str, records: &[Arc<EpochRecord>]) -> Option<Vec<Column>> {
-    fn integers(values: impl Iterator<Item = i64>) -> Column {
-        Values::Integers(values.collect()).into()
-    }
     let offsets = || records.iter().flat_map(|record| &record.offsets);
     match table {
         EPOCHS => Some(vec![
@@ -90,4 +91,21 @@ pub(crate) fn record_columns(table: &str, records: &[Arc<EpochRecord>]) -> Optio
         }
         _ => None,
     }
+}
+
+/// The stored columns of `log_gaps`.
+pub(super) fn gap_columns(gaps: &[&LogGap]) -> Vec<Column> {
+    let mut topics = Strings::default();
+    gaps.iter().for_each(|gap| topics.push(gap.topic.as_bytes()));
+    vec![
+        Values::Strings(topics).into(),
+        integers(gaps.iter().map(|gap| gap.partition.into())),
+        integers(gaps.iter().map(|gap| gap.first_offset)),
+        integers(gaps.iter().map(|gap| gap.next_offset)),
+        integers(gaps.iter().map(|gap| gap.epoch.0 as i64)),
+    ]
+}
+
+fn integers(values: impl Iterator<Item = i64>) -> Column {
+    Values::Integers(values.collect()).into()
 }

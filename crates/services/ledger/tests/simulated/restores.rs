@@ -1,13 +1,11 @@
 //! A reader that keeps its last epoch while the whole cluster is put back from a backup.
 
-use weir_ledger::{Epoch, EpochFilter, Scan};
+use weir_ledger::{Epoch, EpochFilter, ReadError, Scan};
 use weir_simulator::{Machine, check_seeds};
 
 use crate::simulated::cluster::{Cluster, SECOND};
 
-/// Expected to fail: a known issue. Its query is the same as that of a reader which has seen the new epoch.
 #[test]
-#[should_panic(expected = "a change was missed in silence")]
 fn a_reader_that_keeps_only_an_epoch_misses_nothing_after_a_restore() {
     check_seeds(0..1, async |simulation| {
         let cluster = Cluster::start(&simulation, 3, None).await;
@@ -23,13 +21,19 @@ fn a_reader_that_keeps_only_an_epoch_misses_nothing_after_a_restore() {
         cluster.base.meta.clone().leave().await;
         machines.iter().for_each(Machine::cut_power);
         machines.iter().zip(&backup).for_each(|(machine, image)| machine.restore(image));
+        machines.iter().for_each(|machine| machine.process("meta").disk().plant("accept-loss"));
         machines.iter().for_each(Machine::start);
         simulation.sleep(20 * SECOND).await;
         let client = cluster.client(&simulation).await;
-        client.commit(&client.prepare(2, 2, 1, 2).await).await;
+        let changes_after = async |epoch: Epoch| {
+            let epochs = EpochFilter { from: Some(epoch.next()), through: None };
+            client.reader.snapshot().await.rows(&Scan { epochs, ..Scan::of("latest_changes") }).await
+        };
+        let Err(ReadError::Lost(gap)) = changes_after(handled).await else { panic!("a change may be missed") };
+        client.commit(&client.prepare(2, gap.next.0, 1, 2).await).await;
 
-        let epochs = EpochFilter { from: Some(Epoch(handled.0 + 1)), through: None };
-        let changes = client.reader.snapshot().await.rows(&Scan { epochs, ..Scan::of("latest_changes") }).await;
-        assert!(!changes.is_ok_and(|rows| rows.is_empty()), "a change was missed in silence");
+        assert!(matches!(changes_after(handled).await, Err(ReadError::Lost(_))), "a change was missed in silence");
+        assert!(!changes_after(gap.after).await.unwrap().is_empty());
+        assert!(client.reader.snapshot().await.as_of(Epoch(1)).is_ok());
     });
 }

@@ -1,6 +1,6 @@
 //! Clients that keep running while the whole cluster is put back from a backup.
 
-use weir_kafka::{ErrorCode, Sequence};
+use weir_kafka::{Batch, ErrorCode, Sequence};
 use weir_simulator::{Machine, check_seeds};
 
 use crate::world::*;
@@ -32,11 +32,9 @@ fn a_producer_that_outlives_a_restore_shares_its_id_with_no_other_and_carries_on
     });
 }
 
-// Expected to fail: a known issue. Its fetch is the same as that of a consumer which has read the new records.
 #[test]
-#[should_panic(expected = "new records are skipped")]
 fn a_consumer_that_outlives_a_restore_skips_nothing() {
-    check_seeds(0..1, async |simulation| {
+    check_seeds(0..5, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
         let machines = &world.cluster.machines;
         world.cluster.meta.clone().leave().await;
@@ -46,11 +44,53 @@ fn a_consumer_that_outlives_a_restore_skips_nothing() {
 
         machines.iter().for_each(Machine::cut_power);
         machines.iter().zip(&backup).for_each(|(machine, image)| machine.restore(image));
-        machines.iter().for_each(Machine::start);
+        accept_loss(machines);
         simulation.sleep(seconds(20)).await;
+        let first_batch = async || {
+            let answer = world.connect().await.call(&fetch(read_to)).await.unwrap();
+            let mut records = answer.responses[0].partitions[0].records.clone().unwrap();
+            Batch::split_from(&mut records).unwrap().expect("a fetch in a gap gets a batch")
+        };
+        let over_gap = first_batch().await;
         let first_new = append("new").await;
         append("newer").await;
-        let answer = world.connect().await.call(&fetch(read_to)).await.unwrap();
-        assert!(first_new >= read_to || answer.responses[0].partitions[0].error_code != 0, "new records are skipped");
+        assert!(first_new >= read_to, "new records are skipped");
+        assert_eq!((over_gap.record_count(), over_gap.next_offset()), (0, first_new));
+        assert_eq!(first_batch().await.base_offset(), first_new);
     });
+}
+
+#[test]
+fn a_producer_that_outlives_an_incarnation_is_not_doubled_and_hears_of_what_was_lost() {
+    check_seeds(0..5, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        world.cluster.meta.clone().leave().await;
+        let machines = &world.cluster.machines;
+        let send =
+            async |value, sequence| write(&mut world.connect().await, produce(batch(value, 0, Some(sequence)))).await;
+        let producer = world.new_producer().await;
+        assert_eq!(send("kept", producer).await, Ok(0));
+        let backup = Vec::from_iter(machines.iter().map(Machine::image));
+        assert_eq!(send("lost", producer.after(1)).await, Ok(1));
+        machines.iter().for_each(Machine::cut_power);
+        machines.iter().zip(&backup).for_each(|(machine, image)| machine.restore(image));
+        accept_loss(machines);
+        simulation.sleep(seconds(20)).await;
+
+        assert_eq!(send("kept", producer).await, Ok(0));
+        // A broker may first ask for the batches that came before it.
+        let next = send("next", producer.after(2)).await;
+        assert!(matches!(next, Err(ErrorCode::OutOfOrderSequenceNumber | ErrorCode::NotEnoughReplicas)), "{next:?}");
+        let again = send("lost", producer.after(1)).await;
+        assert!(again.is_ok_and(|offset| offset > 1), "{again:?}");
+        assert_eq!(send("lost", producer.after(1)).await, again);
+    });
+}
+
+/// Starts machines whose stores are no newer than their voters, as after `weir reincarnate`.
+fn accept_loss(machines: &[Machine]) {
+    for machine in machines {
+        ["meta", "store"].into_iter().for_each(|role| machine.process(role).disk().plant("accept-loss"));
+        machine.start();
+    }
 }

@@ -3,6 +3,7 @@
 //! A scan of changes fails unless it begins after the last expired epoch. So a condition that is not understood costs
 //! its reader an error, and never a row.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{AsArray, Int64Array, RecordBatch};
@@ -10,18 +11,17 @@ use datafusion::catalog::Session;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, col};
-use weir_ledger::Epoch;
 
-const EPOCHS_AT_ONCE: i64 = 1 << 16;
+const EPOCHS_AT_ONCE: u64 = 1 << 16;
 
-/// Whether `condition` is sure to be true of no row of the epochs up to `expired`.
-pub(super) fn rules_out(condition: &Expr, expired: Epoch, session: &dyn Session) -> bool {
-    let side = |side: &Expr| rules_out(side, expired, session);
+/// Whether `condition` is sure to be true of no row of `epochs`.
+pub(super) fn rules_out(condition: &Expr, epochs: &[RangeInclusive<u64>], session: &dyn Session) -> bool {
+    let side = |side: &Expr| rules_out(side, epochs, session);
     let depends_only_on_epoch = condition.column_refs().iter().all(|column| column.name == "epoch");
     match condition {
         _ if depends_only_on_epoch
             && !condition.is_volatile()
-            && is_never_true(condition, expired, session).unwrap_or(false) =>
+            && is_never_true(condition, epochs, session).unwrap_or(false) =>
         {
             true
         }
@@ -32,18 +32,22 @@ pub(super) fn rules_out(condition: &Expr, expired: Epoch, session: &dyn Session)
 }
 
 /// Tries every epoch, so it needs to know nothing of casts or functions. A year has three million.
-fn is_never_true(condition: &Expr, expired: Epoch, session: &dyn Session) -> Result<bool> {
+fn is_never_true(condition: &Expr, epochs: &[RangeInclusive<u64>], session: &dyn Session) -> Result<bool> {
     let unqualified = condition.clone().transform(|part| match part {
         Expr::Column(_) => Ok(Transformed::yes(col("epoch"))),
         other => Ok(Transformed::no(other)),
     })?;
-    let batch = |first: i64| {
-        let epochs = Int64Array::from_iter_values(first..=(expired.0 as i64).min(first + EPOCHS_AT_ONCE - 1));
+    let batch = |first: u64, last: u64| {
+        let epochs = Int64Array::from_iter_values(first as i64..=last.min(first + EPOCHS_AT_ONCE - 1) as i64);
         RecordBatch::try_from_iter([("epoch", Arc::new(epochs) as _)])
     };
-    let condition = session.create_physical_expr(unqualified.data, &DFSchema::try_from(batch(1)?.schema())?)?;
-    for first in (1..=expired.0 as i64).step_by(EPOCHS_AT_ONCE as usize) {
-        let batch = batch(first)?;
+    let condition = session.create_physical_expr(unqualified.data, &DFSchema::try_from(batch(1, 1)?.schema())?)?;
+    let batches = |range: &RangeInclusive<u64>| {
+        let last = *range.end();
+        range.clone().step_by(EPOCHS_AT_ONCE as usize).map(move |first| batch(first, last))
+    };
+    for batch in epochs.iter().flat_map(batches) {
+        let batch = batch?;
         let outcomes = condition.evaluate(&batch)?.into_array(batch.num_rows())?;
         if outcomes.as_boolean_opt().is_none_or(|outcomes| outcomes.true_count() > 0) {
             return Ok(false);

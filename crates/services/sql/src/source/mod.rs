@@ -19,6 +19,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use weir_catalog::extents::Span;
+use weir_catalog::incarnations::EpochGap;
 use weir_catalog::ledger::Bounds;
 use weir_ledger::{Epoch, Piece, ReadError, Reader, Relation, Scan, Snapshot};
 use weir_runtime::{Host, Moment};
@@ -94,6 +95,7 @@ impl View {
         Contents {
             relations,
             expired: self.snapshot.latest_expired(),
+            gaps: self.snapshot.epoch_gaps().to_vec(),
             skips_expired: self.skips_expired,
             now: self.now,
         }
@@ -152,6 +154,7 @@ pub(crate) struct Contents {
     relations: Arc<[Relation]>,
     /// The latest epoch whose changes are gone.
     expired: Epoch,
+    gaps: Vec<EpochGap>,
     skips_expired: bool,
     /// What `now()` gives. It stands still for a transaction.
     pub now: SystemTime,
@@ -217,7 +220,7 @@ fn unavailable(action: &str) -> SqlError {
 
 fn read_failed(error: ReadError) -> SqlError {
     let state = match error {
-        ReadError::Expired { .. } => SqlState::EXPIRED,
+        ReadError::Expired { .. } | ReadError::Lost(_) => SqlState::EXPIRED,
         ReadError::NoSuchEpoch(_) | ReadError::NoSuchName(_) => SqlState::INVALID_SETTING,
         ReadError::NoSuchTable(_) => SqlState::UNKNOWN_TABLE,
         ReadError::InvalidScan(_) => SqlState::LIMIT_EXCEEDED,

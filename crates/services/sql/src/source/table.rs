@@ -10,6 +10,7 @@ use datafusion::datasource::TableType;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, lit};
 use datafusion::physical_plan::ExecutionPlan;
+use weir_catalog::incarnations::EpochGap;
 use weir_ledger::{Epoch, EpochFilter, Relation, Scan};
 
 use super::rows::Rows;
@@ -65,19 +66,38 @@ impl Table {
     fn narrowest_scan(&self, projection: Option<&Vec<usize>>, conditions: &[Expr], session: &dyn Session) -> Scan {
         let relation = &self.relation;
         let condition = conjunction(conditions.iter().cloned()).unwrap_or_else(|| lit(true));
-        let epochs = self.epochs(&condition, session);
+        let epochs = self.around_gaps(self.epochs(&condition, session), &condition, session);
         let keys = relation.lookup_column.and_then(|column| filters::keys(&condition, &relation.columns[column]));
         Scan { projection: projection.cloned(), epochs, keys, ..Scan::of(&relation.name) }
     }
 
     /// The ledger refuses a range of changes that includes an expired epoch. This leaves them out only where it may.
     fn epochs(&self, condition: &Expr, session: &dyn Session) -> EpochFilter {
-        let (bounds, Contents { expired, skips_expired, .. }) = (filters::epochs(condition), &*self.contents);
+        let (bounds, Contents { expired, gaps, skips_expired, .. }) = (filters::epochs(condition), &*self.contents);
         let includes_expired = self.relation.expires() && *expired > Epoch(0) && bounds.from <= Some(*expired);
-        match includes_expired && (*skips_expired || expiry::rules_out(condition, *expired, session)) {
+        let is_ruled_out = || expiry::rules_out(condition, &EpochGap::outside(gaps, *expired), session);
+        match includes_expired && (*skips_expired || is_ruled_out()) {
             true => EpochFilter { from: Some(Epoch(expired.0 + 1)), ..bounds },
             false => bounds,
         }
+    }
+
+    /// The ledger refuses a range of changes that begins among lost epochs. This makes it begin there if `condition` does.
+    fn around_gaps(&self, mut bounds: EpochFilter, condition: &Expr, session: &dyn Session) -> EpochFilter {
+        let Contents { gaps, skips_expired, .. } = &*self.contents;
+        for (index, gap) in gaps.iter().enumerate().filter(|_| self.relation.expires()) {
+            let (first_lost, last_lost) = (gap.after.next(), gap.next.0 - 1);
+            if *skips_expired {
+                bounds.from = bounds.from.map(|from| if gap.contains(from) { gap.next } else { from });
+            } else if bounds.from <= Some(first_lost)
+                && !expiry::rules_out(condition, &[last_lost..=last_lost], session)
+                && expiry::rules_out(condition, &[first_lost.0..=first_lost.0], session)
+                && expiry::rules_out(condition, &EpochGap::outside(&gaps[..index], gap.after), session)
+            {
+                bounds.from = Some(first_lost.next());
+            }
+        }
+        bounds
     }
 }
 

@@ -78,8 +78,14 @@ impl Process {
     /// Does what a coordinator does whose latest checkpoint is `epoch`, which one worker wrote in generation 1.
     async fn recover(&self, generation: u64, last_opened: u64, epoch: u64) -> Result<()> {
         let (last_opened, transactions) = (Generation(last_opened), &[transaction(epoch, 0)]);
-        let recovery =
-            Recovery { generation: Generation(generation), last_opened, epoch: Epoch(epoch), transactions, workers: 1 };
+        let recovery = Recovery {
+            generation: Generation(generation),
+            last_opened,
+            epoch: Epoch(epoch),
+            transactions,
+            workers: 1,
+            gaps: &Default::default(),
+        };
         self.sink.settle(recovery).await?;
         self.fence(generation).await?;
         self.commit(epoch, 1).await?;

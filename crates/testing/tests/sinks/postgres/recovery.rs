@@ -100,7 +100,8 @@ fn an_epoch_that_was_never_decided_is_never_shown_and_takes_no_room_for_long() {
     assert_eq!(server.query("SELECT * FROM numbers ORDER BY epoch; TABLE public_weir.aside"), "1|1\n7|2");
 }
 
-// Expected to fail: known issue A25. The test above has the very same calls, from a cluster that must go on.
+// Expected to fail: a limit in docs/guarantees.md. A copy of the folders never gets this far, but an image of the disks
+// does, and makes the very same calls as the cluster in the test above, which must go on.
 #[test]
 #[should_panic(expected = "with other contents than its checkpoint has")]
 fn the_right_disks_go_on_after_a_snapshot_has_published_an_epoch_of_its_own() {
@@ -288,7 +289,14 @@ fn the_server_needs_room_for_the_workers_of_the_plan_and_not_for_those_of_the_la
         let begin = async |workers| {
             let (last_opened, epoch) = Default::default();
             job.sink
-                .settle(Recovery { generation: Generation(1), last_opened, epoch, transactions: &[], workers })
+                .settle(Recovery {
+                    generation: Generation(1),
+                    last_opened,
+                    epoch,
+                    transactions: &[],
+                    workers,
+                    gaps: &Default::default(),
+                })
                 .await?;
             job.fence(1).await
         };

@@ -14,7 +14,7 @@ fn nothing_can_be_written_through_a_view() {
     });
     let views = "SELECT count(*), max(pg_relation_is_updatable(oid, false)) FROM pg_class
         WHERE relnamespace = 'public'::regnamespace";
-    assert_eq!(server.query(views), "5|0");
+    assert_eq!(server.query(views), "6|0");
     assert!(server.query("EXPLAIN SELECT * FROM keyed WHERE id = 1").contains("Index"));
 }
 

@@ -72,7 +72,8 @@ fn a_cluster_that_is_behind_its_copy_stops_and_harms_nothing() {
     }
 }
 
-// Expected to fail: known issue A26. To the copy, this is a cluster that runs alone, and must delete what is dead.
+// Expected to fail: a limit in docs/guarantees.md. A copy of the folders never sweeps, but an image of the disks takes
+// itself for a cluster that runs alone, and must delete what is dead.
 #[test]
 #[should_panic(expected = "an object that the bucket lacks")]
 fn a_cluster_that_stood_still_goes_on_after_its_copy_has_swept() {

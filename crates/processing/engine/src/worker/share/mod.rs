@@ -66,7 +66,7 @@ impl Share {
         reporter: Reporter,
         watchdog: &Arc<Watchdog>,
     ) -> Result<Rc<Share>, Failure> {
-        let Deployment { index, routes, epoch, .. } = *deployment;
+        let Deployment { index, routes, epoch, next_epoch, .. } = *deployment;
         let context = Context::new(environment, index, routes.workers());
         context.show_operators_to(watchdog);
         let mut dataflow = job.instantiate(&context)?;
@@ -88,7 +88,7 @@ impl Share {
             reporter,
             dataflow: RefCell::new(dataflow),
             exchange: Rc::new(RefCell::new(exchange)),
-            epoch: Cell::new(epoch.next()),
+            epoch: Cell::new(next_epoch),
             closing: Cell::new(None),
             is_crowded: Cell::new(false),
             effects_at_early_spill: Cell::new(0),

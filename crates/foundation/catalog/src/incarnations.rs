@@ -1,0 +1,269 @@
+//! The cluster's lives. A founding begins the first *incarnation*, and an operator begins another after a restore, a loss
+//! or a move.
+//!
+//! A former incarnation may have gone on beyond this catalog, and readers remember what it showed them. So after a loss
+//! one number, which is above all that it can have reached, says where epochs, offsets and objects go on.
+//!
+//! No catalog can know of its lost future. So the number exceeds every counter by [`STRIDE`], and that needs no clock.
+//! Two incarnations that are made from one copy know nothing of each other either. The time of day puts those in order.
+//! If it is wrong they may be out of order, but are still far apart, so a reader of the one gets errors from the other.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::job::{Epoch, Generation};
+use crate::sessions::Role;
+use crate::timelines::VoterRuns;
+use crate::{Catalog, Context, Query};
+
+/// Epochs jump by at least this: 30 years of one a second.
+const STRIDE: u64 = 1_000_000_000;
+/// So offsets jump by at least 10^12, and yet stay below 2^53, which JavaScript's clients need.
+const OFFSETS_PER_EPOCH: u64 = 1000;
+/// The counter of objects has only 39 bits.
+const EPOCHS_PER_OBJECT: u64 = 16;
+/// A clock that is past the year 2096 is not believed, since it would use up those bits.
+const LATEST_TIME_MS: u64 = 4_000_000_000_000;
+
+/// What the catalog knows of the cluster's incarnations.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Incarnations {
+    /// How many have begun since the founding.
+    count: u64,
+    losses: Vec<Loss>,
+    folders: Folders,
+    is_copy: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Loss {
+    epochs: EpochGap,
+    /// Where each partition ended.
+    ends: Vec<i64>,
+}
+
+/// For each voter that was heard from, a number that its folder keeps when it is renamed, and that no copy of it has.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Folders(pub Vec<Option<u64>>);
+
+/// What the operator has said of the folders from which the voters start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Succession {
+    /// They are the cluster now, and have all that it ever had.
+    NothingLost,
+    /// They are the cluster now, and whatever came after them is given up.
+    AfterLoss,
+}
+
+/// Begins an incarnation, and with it a timeline.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reincarnation {
+    /// Whether anything may have been lost.
+    pub succession: Succession,
+    /// The voters' runs.
+    pub runs: VoterRuns,
+    /// Their folders, which count as the originals from now on.
+    pub folders: Folders,
+}
+
+impl Catalog {
+    /// The timeline has begun already, and gives the random number.
+    pub(crate) fn begin_incarnation(&mut self, succession: Succession, folders: Folders, context: Context) {
+        let incarnations = &mut self.incarnations;
+        (incarnations.count, incarnations.folders, incarnations.is_copy) = (incarnations.count + 1, folders, false);
+        let kept = self.job.latest.map_or(Epoch(0), |latest| latest.epoch).max(self.ledger.head());
+        let ends = self.log.ends();
+        let number = self.next_number(kept, &ends, context.now_ms);
+        // A sink's fence is a generation, so this is what shuts a former incarnation out of PostgreSQL.
+        self.job.generation = Generation(number);
+        if succession == Succession::NothingLost {
+            return;
+        }
+        self.history.timelines.leave_behind(number);
+        self.incarnations.losses.push(Loss { epochs: EpochGap { after: kept, next: Epoch(number) }, ends });
+        self.log.jump_to(first_offset(Epoch(number)));
+        self.extents.take_over_objects(number / EPOCHS_PER_OBJECT);
+        self.ledger.next_version();
+        // A broker that has kept running would go on telling of the old ends.
+        let brokers = Vec::from_iter(self.sessions.iter().filter(|it| it.node.role == Role::Log).map(|it| it.id));
+        brokers.into_iter().for_each(|session| self.end(Context { session, ..context }));
+    }
+
+    fn next_number(&self, kept: Epoch, ends: &[i64], now_ms: i64) -> u64 {
+        let by_offsets = ends.iter().max().map_or(0, |&end| end as u64 / OFFSETS_PER_EPOCH);
+        let by_objects = self.extents.objects_named() * EPOCHS_PER_OBJECT;
+        let least = kept.0.max(self.job.generation.0).max(by_offsets).max(by_objects) + STRIDE;
+        let now_ms = u64::try_from(now_ms).ok().filter(|&now_ms| now_ms < LATEST_TIME_MS).unwrap_or(0);
+        let by_clock = now_ms + self.incarnations.count * STRIDE;
+        if now_ms > STRIDE && by_clock >= least {
+            by_clock
+        } else {
+            least + self.history.timelines.latest().timeline % STRIDE
+        }
+    }
+
+    /// The number of the next checkpoint.
+    pub(crate) fn next_epoch(&self) -> Epoch {
+        let following = self.job.latest.map_or(Epoch(0), |latest| latest.epoch).next();
+        self.incarnations.losses.last().map_or(following, |loss| loss.epochs.next.max(following))
+    }
+
+    pub(crate) fn gaps(&self) -> Gaps {
+        let (losses, mut offsets) = (&self.incarnations.losses, Vec::new());
+        for (index, Loss { epochs, ends }) in losses.iter().enumerate() {
+            let existed = losses.get(index + 1).map_or(usize::MAX, |later| later.ends.len());
+            let partitions = self.log.partition_names().filter(|(id, ..)| (id.0 as usize) < existed);
+            offsets.extend(partitions.map(|(id, topic, partition)| LogGap {
+                topic: topic.to_owned(),
+                partition,
+                first_offset: ends.get(id.0 as usize).copied().unwrap_or(0),
+                next_offset: first_offset(epochs.next),
+                epoch: epochs.next,
+            }));
+        }
+        Gaps { epochs: losses.iter().map(|loss| loss.epochs).collect(), offsets }
+    }
+}
+
+fn first_offset(first_epoch: Epoch) -> i64 {
+    (first_epoch.0 * OFFSETS_PER_EPOCH) as i64
+}
+
+impl Incarnations {
+    /// Whether `heard` names a folder that is not on record.
+    pub fn is_news(&self, heard: &Folders) -> bool {
+        heard.0.iter().enumerate().any(|(slot, folder)| folder.is_some() && self.folders.0.get(slot) != Some(folder))
+    }
+
+    /// One voter at a time may get another folder. If none has the one on record, all of them were copied.
+    pub(crate) fn note_folders(&mut self, Folders(mut heard): Folders) {
+        let known = &self.folders.0;
+        let is_original = heard.iter().zip(known).any(|(heard, known)| heard.is_some() && heard == known);
+        self.is_copy |= !is_original && known.iter().any(Option::is_some);
+        heard.iter_mut().zip(known).for_each(|(heard, known)| *heard = heard.or(*known));
+        self.folders = Folders(heard);
+    }
+}
+
+/// Asks whether the voters run from copies of their folders, and no operator has said that those replace the originals.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsCopy;
+
+impl Query for IsCopy {
+    type Reply = bool;
+
+    fn answer(&self, catalog: &Catalog) -> bool {
+        catalog.incarnations.is_copy
+    }
+}
+
+/// Asks for the [`Gaps`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListGaps;
+
+impl Query for ListGaps {
+    type Reply = Gaps;
+
+    fn answer(&self, catalog: &Catalog) -> Gaps {
+        catalog.gaps()
+    }
+}
+
+/// The numbers that were passed over because a former incarnation may have used them, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gaps {
+    /// One for each loss. If no checkpoint came between two, the later includes the earlier.
+    pub epochs: Vec<EpochGap>,
+    /// The rows of `log_gaps`.
+    pub offsets: Vec<LogGap>,
+}
+
+/// The epochs between these two were lost, or never existed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochGap {
+    /// The last that was kept.
+    pub after: Epoch,
+    /// The first of the new incarnation.
+    pub next: Epoch,
+}
+
+/// Offsets of one partition that hold no record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogGap {
+    /// The topic.
+    pub topic: String,
+    /// The partition.
+    pub partition: i32,
+    /// The first of them.
+    pub first_offset: i64,
+    /// The offset after the last.
+    pub next_offset: i64,
+    /// The first epoch of the incarnation that passed over them.
+    pub epoch: Epoch,
+}
+
+impl EpochGap {
+    /// Whether `epoch` lies in it.
+    pub fn contains(self, epoch: Epoch) -> bool {
+        self.after < epoch && epoch < self.next
+    }
+
+    /// Whether a reader that goes on `from` there has seen a lost epoch.
+    pub fn has_misled(self, from: Epoch) -> bool {
+        self.contains(from) && from > self.after.next()
+    }
+
+    /// The epochs from 1 to `last` that lie in none of `gaps`.
+    pub fn outside(gaps: &[EpochGap], last: Epoch) -> Vec<RangeInclusive<u64>> {
+        let firsts = std::iter::once(1).chain(gaps.iter().map(|gap| gap.next.0));
+        let lasts = gaps.iter().map(|gap| gap.after.min(last).0).chain([last.0]);
+        firsts.zip(lasts).map(|(first, last)| first..=last).filter(|range| !range.is_empty()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::changes::Change;
+
+    const TODAY_MS: i64 = 1_800_000_000_000;
+
+    fn after_loss(mut catalog: Catalog, now_ms: i64, run: u64) -> (Catalog, u64) {
+        let (succession, runs, folders) = (Succession::AfterLoss, VoterRuns(vec![run]), Folders::default());
+        let index = catalog.history.timelines.latest().index + 1;
+        catalog.apply(index, now_ms, Change::Reincarnate(Reincarnation { succession, runs, folders }));
+        let first = catalog.next_epoch().0;
+        (catalog, first)
+    }
+
+    #[test]
+    fn epochs_jump_by_the_stride_whatever_the_clock_says() {
+        let (copy, first) = after_loss(Catalog::default(), TODAY_MS, 1);
+        for now_ms in [i64::MIN, -1, 0, TODAY_MS - 1, TODAY_MS, TODAY_MS + 1, i64::MAX] {
+            let (_, next) = after_loss(copy.clone(), now_ms, 2);
+            assert!((first + STRIDE..first + 3 * STRIDE).contains(&next), "{next} follows {first} at {now_ms}");
+        }
+    }
+
+    #[test]
+    fn two_incarnations_from_one_copy_are_in_order_by_the_clock_and_far_apart_without_one() {
+        for copy in [Catalog::default(), after_loss(Catalog::default(), TODAY_MS - 1000, 1).0] {
+            let [earlier, later] = [0, 5000].map(|ms| after_loss(copy.clone(), TODAY_MS + ms, 2).1);
+            assert_eq!(later - earlier, 5000);
+            let [one, other] = [2, 3].map(|run| after_loss(copy.clone(), 0, run).1);
+            assert!(one.abs_diff(other) > 1_000_000);
+        }
+    }
+
+    #[test]
+    fn only_voters_that_all_have_other_folders_are_a_copy() {
+        let mut incarnations = Incarnations::default();
+        let mut note = |folders: [u64; 3]| {
+            incarnations.note_folders(Folders(folders.map(|folder| (folder > 0).then_some(folder)).into()));
+            incarnations.is_copy
+        };
+        let seen = [[1, 2, 0], [1, 0, 3], [4, 2, 0], [0, 5, 3], [6, 7, 0], [6, 7, 8]].map(&mut note);
+        assert_eq!(seen, [false, false, false, false, true, true]);
+    }
+}

@@ -1,0 +1,340 @@
+//! Restores, copies and new foundings, as docs/runbook.md has them, with kcat and psql as the clients that live through them.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use weir_servers::postgres::Server;
+use weir_servers::s3::S3Server;
+
+use crate::command::{WEIR, fail, succeed};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const SHAPE: &str = "--machines 3 --workers 2 --partitions 1 --interval 300ms";
+
+/// A folder with clusters in it, which are stopped at the end.
+struct Site(tempfile::TempDir);
+
+impl Site {
+    fn new() -> Site {
+        Site(tempfile::tempdir().unwrap())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn weir(&self, arguments: &str) -> String {
+        succeed(&self.0, arguments)
+    }
+
+    fn status(&self, dir: &str) -> serde_json::Value {
+        let output = Command::new(WEIR).args(["status", "--json", "--dir"]).arg(self.path(dir)).output().unwrap();
+        serde_json::from_slice(&output.stdout).unwrap_or_default()
+    }
+
+    /// Starts a cluster, whether or not its job can run.
+    fn start(&self, dir: &str) {
+        Command::new(WEIR).args(["up", "--dir"]).arg(self.path(dir)).output().unwrap();
+    }
+
+    fn await_problem(&self, dir: &str, words: &str) {
+        until(words, || self.status(dir).to_string().contains(words));
+    }
+
+    /// Sends more input, and checks all output.
+    fn bill(&self, dir: &str) {
+        if fs::read_to_string(self.path("connections.toml")).is_ok_and(|text| text.contains("[postgres]")) {
+            // `weir verify` reads only the built-in ledger.
+            self.send(dir, "bad", 5);
+            let offsets = self.kcat(dir, "-C -e -o beginning -f %o\\n").output().unwrap().stdout;
+            let offsets = String::from_utf8(offsets).unwrap().trim().to_owned();
+            let rejected = || self.ask(dir, "SELECT log_offset FROM rejects ORDER BY 1");
+            return until("each record to be rejected once", || rejected().as_ref() == Ok(&offsets));
+        }
+        self.weir(&format!("load --dir {dir} --meters 20 --seconds 20 --speed 100"));
+        let verdict = self.weir(&format!("verify --dir {dir}"));
+        assert!(verdict.starts_with("Every bill is right"), "{verdict}");
+    }
+
+    fn copy(&self, from: &str, to: &str) {
+        copy(&self.path(from), &self.path(to));
+    }
+
+    fn ask(&self, dir: &str, sql: &str) -> Result<String, String> {
+        let address = self.status(dir)["ledger"][0].as_str().unwrap().to_owned();
+        let mut psql = Command::new("psql");
+        psql.arg(format!("postgresql://weir@{address}/weir")).args(["-XqAt", "-v", "VERBOSITY=verbose", "-c", sql]);
+        let output = psql.output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap().trim().to_owned();
+        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    }
+
+    fn head(&self, dir: &str) -> u64 {
+        self.ask(dir, "SELECT max(epoch) FROM epochs").unwrap().parse().unwrap()
+    }
+
+    fn assert_expired(&self, dir: &str, condition: &str) {
+        let answer = self.ask(dir, &format!("SELECT count(*) FROM bills_changes WHERE {condition}"));
+        assert!(answer.as_ref().is_err_and(|error| error.contains("72000")), "{condition} gives {answer:?}");
+    }
+
+    fn kcat(&self, dir: &str, arguments: &str) -> Command {
+        let mut kcat = Command::new("kcat");
+        kcat.args(["-b", self.status(dir)["kafka"].as_str().unwrap(), "-t", "readings", "-p", "0"]);
+        kcat.args(["-X", "reconnect.backoff.max.ms=200"]).args(arguments.split(' ')).stderr(Stdio::null());
+        kcat
+    }
+
+    /// The job rejects these records.
+    fn send(&self, dir: &str, word: &str, count: usize) {
+        let mut kcat = self.kcat(dir, "-P -X enable.idempotence=true").stdin(Stdio::piped()).spawn().unwrap();
+        kcat.stdin.take().unwrap().write_all(format!("{word}\n").repeat(count).as_bytes()).unwrap();
+        assert!(kcat.wait().unwrap().success());
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        for entry in fs::read_dir(&self.0).unwrap().flatten() {
+            Command::new(WEIR).args(["down", "--dir"]).arg(entry.path()).output().unwrap();
+        }
+    }
+}
+
+struct Consumer(Child);
+
+impl Drop for Consumer {
+    fn drop(&mut self) {
+        _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+fn copy(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+fn until(goal: &str, condition: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < PATIENCE, "waited in vain for: {goal}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn readers_that_outlive_two_restores_from_one_copy_skip_nothing_in_silence() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {SHAPE}"));
+    site.bill("live");
+    fail(&site.0, "reincarnate --dir live", "in use by a running machine");
+    site.weir("down --dir live");
+    site.copy("live", "backup");
+    site.weir("up --dir live");
+    let output = File::create(site.path("read")).unwrap();
+    let _consumer = Consumer(site.kcat("live", "-C -u -E -o beginning").stdout(output).spawn().unwrap());
+    let read = |word| fs::read_to_string(site.path("read")).unwrap().lines().filter(|line| *line == word).count();
+    site.send("live", "lost", 50);
+    site.bill("live");
+    until("the records that will be lost", || read("lost") == 50);
+
+    for word in ["new", "newer"] {
+        let seen = site.head("live");
+        site.weir("down --dir live");
+        site.copy("backup", "live");
+        site.weir("reincarnate --dir live");
+        site.weir("up --dir live");
+        // A consumer gets to the end though no record follows the gap.
+        let mut to_the_end = Consumer(site.kcat("live", "-C -e -o beginning").stdout(Stdio::null()).spawn().unwrap());
+        assert!(to_the_end.0.wait().unwrap().success());
+        site.send("live", word, 80);
+        until("all new records", || read(word) == 80);
+        site.bill("live");
+
+        site.assert_expired("live", &format!("epoch > {seen}"));
+        site.assert_expired("live", &format!("epoch - {seen} > 0"));
+        site.assert_expired("live", &format!("epoch > {}", site.head("live") + 1_000_000));
+        let kept = "SELECT max(epoch) FROM epochs WHERE epoch < (SELECT min(epoch) FROM log_gaps)";
+        let kept = site.ask("live", kept).unwrap();
+        assert!(site.ask("live", &format!("SET weir.epoch = {kept}; SELECT count(*) FROM bills")).is_ok());
+        let changes = |condition: &str| site.ask("live", &format!("SELECT count(*) FROM bills_changes {condition}"));
+        assert_eq!(changes(&format!("WHERE epoch > {kept} OR epoch <= {kept}")), changes(""));
+        assert!(changes(&format!("WHERE epoch > {kept}")).is_ok() && changes("").is_ok());
+    }
+
+    // The gaps of a restore from a restored cluster follow its own. A plain restart adds none.
+    for command in ["reincarnate --dir live", "reincarnate --dir live --nothing-lost"] {
+        site.weir("down --dir live");
+        site.weir(command);
+        site.weir("up --dir live");
+        site.bill("live");
+        assert_eq!(site.ask("live", "SELECT count(*) FROM log_gaps WHERE topic = 'readings'").unwrap(), "2");
+    }
+}
+
+#[test]
+fn a_copy_without_a_database_or_a_bucket_starts_and_nothing_jumps() {
+    let site = Site::new();
+    site.weir(&format!("up --dir original {SHAPE}"));
+    site.weir("down --dir original");
+    site.copy("original", "copy");
+    site.weir("up --dir copy");
+    site.bill("copy");
+    let is_dense = "SELECT count(*) = max(epoch), (SELECT count(*) FROM log_gaps) FROM epochs";
+    assert_eq!(site.ask("copy", is_dense).unwrap(), "t|0");
+}
+
+fn with_connections(sections: &str) -> Site {
+    let site = Site::new();
+    fs::write(site.path("connections.toml"), sections).unwrap();
+    site.weir(&format!("up --dir first {SHAPE} --connections connections.toml"));
+    site.bill("first");
+    site.weir("down --dir first");
+    // A folder that is only renamed is no copy.
+    fs::rename(site.path("first"), site.path("original")).unwrap();
+    site.weir("up --dir original");
+    site.bill("original");
+    site.weir("down --dir original");
+    site
+}
+
+fn with_database() -> (Server, Site) {
+    let server = Server::start("max_prepared_transactions = 4");
+    let section = format!("[postgres]\nhost = '127.0.0.1'\nport = {}\ndatabase = 'weir'\nuser = 'weir'\n", server.port);
+    (server, with_connections(&section))
+}
+
+/// `contents` shows all that a cluster could change. `refusal` is what the original says once the copy has taken over.
+fn take_over_only_by_command(site: &Site, contents: impl Fn() -> String, refusal: &str) {
+    let before = contents();
+    site.copy("original", "copy");
+    site.start("copy");
+    site.await_problem("copy", "runs from a copy of its folders");
+    site.weir("down --dir copy");
+    assert_eq!(contents(), before);
+    site.weir("up --dir original");
+    site.bill("original");
+    site.weir("down --dir original");
+
+    site.copy("original", "copy");
+    site.weir("reincarnate --dir copy --nothing-lost");
+    site.weir("up --dir copy");
+    site.bill("copy");
+    assert_eq!(site.ask("copy", "SELECT count(*) = max(epoch) FROM epochs").unwrap(), "t");
+    site.weir("down --dir copy");
+    let before = contents();
+    site.start("original");
+    site.await_problem("original", refusal);
+    assert_eq!(contents(), before);
+}
+
+#[test]
+fn a_copy_takes_over_a_database_only_by_the_command() {
+    let (server, site) = with_database();
+    let contents = || server.query("TABLE public_weir.job; SELECT gid FROM pg_prepared_xacts ORDER BY 1");
+    take_over_only_by_command(&site, contents, "is newer than this cluster");
+}
+
+#[test]
+fn a_copy_takes_over_a_bucket_only_by_the_command() {
+    let server = S3Server::start();
+    let site = with_connections(&server.section());
+    let contents = || format!("{:?}", std::collections::BTreeSet::from_iter(server.objects()));
+    take_over_only_by_command(&site, contents, "is newer than the catalog");
+}
+
+#[test]
+fn a_restored_cluster_is_refused_by_a_newer_database_and_goes_on_with_one_of_its_own_time() {
+    let (server, site) = with_database();
+    server.query_in("postgres", "CREATE DATABASE backup TEMPLATE weir OWNER weir");
+    site.copy("original", "backup");
+    site.weir("up --dir original");
+    site.bill("original");
+    let seen = site.head("original");
+    site.weir("down --dir original");
+
+    site.weir("reincarnate --dir backup");
+    site.start("backup");
+    site.await_problem("backup", "is newer than this cluster");
+    site.weir("down --dir backup");
+    for prepared in server.query("SELECT gid FROM pg_prepared_xacts").lines() {
+        server.query(&format!("ROLLBACK PREPARED '{prepared}'"));
+    }
+    server.query_in("postgres", "DROP DATABASE weir WITH (FORCE)");
+    server.query_in("postgres", "ALTER DATABASE backup RENAME TO weir");
+    site.weir("up --dir backup");
+    site.bill("backup");
+    site.assert_expired("backup", &format!("epoch > {seen}"));
+    let after_gap = "SELECT count(*) FROM bills_changes WHERE epoch >= (SELECT max(epoch) FROM log_gaps)";
+    assert!(site.ask("backup", after_gap).is_ok());
+}
+
+#[test]
+fn a_restored_cluster_deletes_nothing_from_a_bucket_that_lacks_its_state_and_takes_over_one_that_has_it() {
+    let server = S3Server::start();
+    let site = with_connections(&server.section());
+    copy(&server.bucket_folder(), &site.path("bucket"));
+    let needed = server.objects();
+    site.copy("original", "backup");
+    site.weir("up --dir original");
+    site.bill("original");
+    site.weir("down --dir original");
+    needed.iter().for_each(|object| _ = fs::remove_file(object));
+    let newer = server.objects();
+
+    site.weir("reincarnate --dir backup");
+    site.start("backup");
+    site.await_problem("backup", "cannot read the checkpoint");
+    assert!(!newer.is_empty() && newer.iter().all(|object| object.exists()));
+    for object in &needed {
+        fs::copy(site.path("bucket").join(object.strip_prefix(server.bucket_folder()).unwrap()), object).unwrap();
+    }
+    site.bill("backup");
+    until("the lost objects to be swept", || !newer.iter().any(|object| object.exists()));
+    site.weir("down --dir backup");
+    site.start("original");
+    site.await_problem("original", "is newer than the catalog");
+}
+
+#[test]
+fn a_machine_of_a_former_founding_is_turned_away() {
+    let site = Site::new();
+    site.weir("up --dir live --machines 5 --workers 2 --partitions 1 --interval 300ms");
+    site.bill("live");
+    site.weir("down --dir live");
+    site.copy("live/m5", "former");
+    for name in ["m1", "m2", "m3", "m4", "m5"] {
+        fs::remove_dir_all(site.path("live").join(name)).unwrap();
+        site.weir(&format!("format --config live/cluster.toml --name {name} --dir live/{name}"));
+    }
+    site.weir("reincarnate --dir live");
+    site.weir("up --dir live");
+    site.bill("live");
+    site.weir("down --dir live");
+
+    site.copy("former", "live/m5");
+    let mut up = Command::new(WEIR);
+    // It waits for all machines.
+    let _up = Consumer(up.args(["up", "--dir"]).arg(site.path("live")).stderr(Stdio::null()).spawn().unwrap());
+    let log = || fs::read_to_string(site.path("live/m5/logs/store.log")).unwrap();
+    until("the store to be turned away", || log().contains("of a former incarnation"));
+    site.bill("live");
+}
+
+#[test]
+fn a_file_that_lists_fewer_voters_than_were_configured_founds_nothing() {
+    let site = Site::new();
+    site.weir("configure --hosts 127.0.0.1,127.0.0.2,127.0.0.3");
+    let whole = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    let only_first = &whole[..whole.match_indices("[[machine]]").nth(1).unwrap().0];
+    for text in [only_first, &only_first.replace("voters = 3", "")] {
+        fs::write(site.path("short.toml"), text).unwrap();
+        fail(&site.0, "format --config short.toml --name m1 --dir m1", "Give every machine the same file");
+        assert!(!site.path("m1").exists());
+    }
+    site.weir("configure --config one.toml --hosts 127.0.0.1");
+    site.weir("format --config one.toml --name m1 --dir m1");
+}

@@ -1,0 +1,66 @@
+//! Telling a machine's folder that it is the cluster's from now on, and telling a folder from its copies.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result, ensure};
+pub use weir_catalog::incarnations::Succession;
+
+use super::folder::lock_stopped;
+use super::is_folder;
+use crate::Role;
+
+/// Marks the folder of a stopped machine, or those of all machines in `dir`, so that the cluster's next start begins an
+/// incarnation. Returns them. It can be interrupted, and run again.
+pub fn reincarnate(dir: &Path, succession: Succession) -> Result<Vec<PathBuf>> {
+    let mut folders = if is_folder(dir) { vec![dir.to_owned()] } else { paths_in(dir)? };
+    folders.retain(|folder| is_folder(folder));
+    folders.sort();
+    ensure!(
+        !folders.is_empty(),
+        "{} is neither a machine's folder nor a cluster's. Nothing was changed. A machine whose folder is empty needs \
+         no command: just start it",
+        dir.display()
+    );
+    let _locks = folders.iter().map(|folder| lock_stopped(folder)).collect::<Result<Vec<_>>>()?;
+    // No store gives anything up before every voter here has been told.
+    for folder in &folders {
+        mark(&folder.join(Role::Meta.name()), succession)?;
+    }
+    for folder in folders.iter().filter(|_| succession == Succession::AfterLoss) {
+        let store = folder.join(Role::Store.name());
+        if mark(&store, succession)? {
+            let is_bookmark = |path: &PathBuf| path.to_str().is_some_and(weir_meta::is_bookmark);
+            paths_in(&store)?.into_iter().filter(is_bookmark).try_for_each(fs::remove_file)?;
+            File::open(&store)?.sync_all()?;
+        }
+    }
+    Ok(folders)
+}
+
+/// Returns whether the machine has such a `home`.
+fn mark(home: &Path, succession: Succession) -> Result<bool> {
+    let (exists, path) = (home.is_dir(), home.join(weir_meta::file_of(succession)));
+    if exists {
+        File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        crate::sync_parent(&path)?;
+    }
+    Ok(exists)
+}
+
+fn paths_in(dir: &Path) -> Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(dir).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    paths.with_context(|| format!("cannot read {}", dir.display()))
+}
+
+/// A number that `folder` keeps when it is renamed or mounted elsewhere, and that no copy of its files has.
+///
+/// It is the time of its birth, which no program can set. Inodes are the second choice, since some file systems number
+/// them afresh at each mount, and a new disk gives out the same ones as the old.
+pub fn id_of_folder(folder: &Path) -> Result<u64> {
+    let metadata = fs::metadata(folder).with_context(|| format!("cannot read {}", folder.display()))?;
+    let birth = metadata.created().ok().and_then(|birth| birth.duration_since(UNIX_EPOCH).ok());
+    Ok(birth.filter(|birth| !birth.is_zero()).map_or(metadata.ino(), |birth| birth.as_nanos() as u64))
+}
