@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use weir::ask::{Changes, Found, Lookup};
 use weir::{Environment, Epoch, Job, Launch, Pipeline, ProgramId};
-use weir_catalog::job::{DeleteSavepoint, JobRelease, Program};
+use weir_catalog::job::{DeleteSavepoint, JobRelease, MarkIdle, Program};
 use weir_catalog::references::Miscounted;
 use weir_engine::stored::{self, check_fit, look_up};
 use weir_runtime::Host;
@@ -67,6 +67,13 @@ impl TestCluster {
         self.base.meta.execute(DeleteSavepoint(name.to_owned())).await?;
         assert_eq!(self.base.query(Miscounted).await, BTreeMap::new());
         Ok(())
+    }
+
+    /// Does what `weir idle` does for all partitions of `source` that have stood still for a minute, and gives their numbers.
+    pub async fn mark_idle(&self, source: &str) -> Vec<u32> {
+        let marks = self.report().await.expect("a coordinator leads the job").idle_marks(source);
+        self.base.meta.execute(MarkIdle { source: source.to_owned(), marks: marks.clone() }).await;
+        marks.into_keys().collect()
     }
 
     /// Does what `weir lookup` does, in a `savepoint` or else in the latest complete checkpoint.

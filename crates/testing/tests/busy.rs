@@ -173,6 +173,7 @@ async fn start(simulation: &Simulation) -> (TestCluster, Rc<Work>) {
 }
 
 fn counting(pipeline: &Pipeline, work: &Rc<Work>) {
+    pipeline.tolerate("numbers", weir::Hazard::Reordering);
     let decoding = work.clone();
     work.reach(Place::Restore);
     weir::log::read(pipeline, "numbers", move |record| {

@@ -3,6 +3,7 @@
 mod alignment;
 mod busy;
 mod counted;
+mod dedup;
 mod engine;
 mod event_time;
 mod failing;

@@ -25,6 +25,7 @@ fn copying(pipeline: &Pipeline) {
     weir::log::read(pipeline, "numbers", |record| str::from_utf8(record.value.unwrap()).unwrap().parse().unwrap())
         .map(Number)
         .write_to(Ledger::new(pipeline).table());
+    pipeline.tolerate("numbers", weir::Hazard::Reordering);
 }
 
 fn settings() -> Settings {

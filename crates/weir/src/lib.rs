@@ -59,6 +59,8 @@
 //! | read records | [`log::read`], [`json::object`] |
 //! | change, filter and group them | [`Stream`], [`Keyed`] |
 //! | remember things for each key | [`Operator`], [`State`], [`Spilling`] for keys that may not fit in memory, and [`Archive`] for history |
+//! | drop records that were sent twice | [`Keyed::dedup_by`], [`Stream::dedup_by`] |
+//! | let the log take what it refuses by default | [`Pipeline::tolerate`] |
 //! | look things up in a small table | [`Broadcast`] |
 //! | set bad records aside | [`SideOutput`] |
 //! | write results | [`ledger::Ledger`], [`ledger::Row`] |
@@ -84,8 +86,8 @@ pub use weir_catalog::job::{Epoch, Generation};
 pub use weir_catalog::{Key, Token, Tokenizer};
 pub use weir_engine::connections::{self, Connections};
 pub use weir_engine::{
-    Archive, Arrival, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Environment, Expiring, HeapSize,
-    Interrupt, Job, Keyed, Offsets, Operator, Output, Partitions, Pipeline, ProgramId, QueueBound, Reader, Recovery,
-    Rejected, Replica, Settings, Setup, SideOutput, Sink, Skip, Source, Spilling, SpillingBroadcast, SpillingReplica,
-    State, Stream, Timed, Timers, Transaction, Watermarks, Window, Windows,
+    Appended, Archive, Arrival, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Environment, Expiring,
+    Hazard, HeapSize, Interrupt, Job, Keyed, Offsets, Operator, Output, Partitions, Pipeline, ProgramId, QueueBound,
+    Reader, Recovery, Rejected, Replica, Settings, Setup, SideOutput, Sink, Skip, Source, Spilling, SpillingBroadcast,
+    SpillingReplica, State, Stream, Timed, Timers, Transaction, Watermarks, Window, Windows,
 };

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use weir_catalog::sessions::{ListSessions, Role};
-use weir_engine::{Arrival, Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
+use weir_engine::{Appended, Arrival, Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
 use weir_kafka::{Batch, Client, Consumer, ConsumerSettings, Progress, Salvager, TopicPartition};
 
 pub use weir_kafka::UNREADABLE;
@@ -30,7 +30,7 @@ pub struct Record<'a> {
     pub offset: i64,
     /// Its producer's timestamp, in milliseconds since 1970.
     pub timestamp_ms: i64,
-    /// When Weir's own log appended it, if it has no timestamp, or one that was ahead of the broker's clock.
+    /// When the log appended it, by the log's own clock. Apache Kafka says so only if the topic has `LogAppendTime`.
     pub appended_ms: Option<i64>,
     /// The key, unless it is null.
     pub key: Option<&'a [u8]>,
@@ -41,7 +41,7 @@ pub struct Record<'a> {
 /// The records of `topic`, each as `decode` reads it. Partitions that are added later are read too.
 ///
 /// The topic is in Apache Kafka if the cluster has the setting `kafka`. Otherwise it is in Weir's own log, where it is
-/// created if it does not exist.
+/// created if it does not exist. There it takes only idempotent producers, and no more partitions: see [`Pipeline::tolerate`].
 ///
 /// A record of Apache Kafka that is malformed, or longer than 64 MiB, comes with no key and the value [`UNREADABLE`].
 ///
@@ -155,6 +155,7 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
             latest_read: (0, Vec::new()),
             latest_batches: Vec::new(),
             offsets: offsets.into_iter().collect(),
+            append_time: if self.is_built_in() { built_in_append_time } else { Batch::append_time },
             decode: self.decode.clone(),
         }
     }
@@ -171,7 +172,13 @@ pub struct TopicReader<Decode> {
     latest_batches: Vec<Batch>,
     /// Each partition and its next offset, in the consumer's order.
     offsets: Vec<(u32, i64)>,
+    append_time: fn(&Batch) -> Option<i64>,
     decode: Rc<Decode>,
+}
+
+/// Weir's log puts it in place of the batch's highest timestamp.
+fn built_in_append_time(batch: &Batch) -> Option<i64> {
+    Some(batch.max_timestamp())
 }
 
 /// What has been fetched of one partition, and not yet yielded.
@@ -213,15 +220,14 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
             if !stretch.is_begun {
                 self.batches.open(batch, *next_offset).with_context(unreadable)?;
             }
-            // Weir's log puts its own time of day here, if that is earlier. Apache Kafka sees to it that no record is later.
-            let credible = batch.max_timestamp();
+            let appended_ms = (self.append_time)(batch);
             let progress = self.batches.step(|weir_kafka::Record { offset, timestamp, key, value }| {
                 self.latest_read.1.push(offset);
                 records.push((self.decode)(Record {
                     partition: *partition,
                     offset,
                     timestamp_ms: timestamp,
-                    appended_ms: (credible > 0 && !(1..=credible).contains(&timestamp)).then_some(credible),
+                    appended_ms,
                     key,
                     value,
                 }));
@@ -264,6 +270,18 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
     fn fingerprint(&self, partition: u32, offset: i64) -> Option<String> {
         let index = self.index_of(partition)?;
         kept::write(self.consumer.fingerprint(index, offset), self.consumer.testimony(index, offset))
+    }
+
+    fn appended(&self, unused: usize) -> Option<Appended> {
+        let (index, read) = &self.latest_read;
+        let unused = &read[read.len() - unused..];
+        let first = *unused.first()?;
+        let batches = &self.latest_batches[self.latest_batches.partition_point(|it| it.next_offset() <= first)..];
+        let at_ms = (self.append_time)(batches.first()?)?;
+        let later = batches.iter().find(|batch| (self.append_time)(batch) != Some(at_ms));
+        let records =
+            later.map_or(unused.len(), |later| unused.partition_point(|&offset| offset < later.base_offset()));
+        Some(Appended { partition: self.offsets[*index].0, at_ms, records })
     }
 
     fn backlog(&self) -> Option<u64> {

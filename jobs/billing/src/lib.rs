@@ -10,7 +10,7 @@ mod units;
 mod validate;
 
 use weir::ledger::Ledger;
-use weir::{Keyed, Pipeline};
+use weir::{Hazard, Keyed, Pipeline};
 
 use crate::accumulate::{Accumulate, BillKey};
 use crate::aggregate::Aggregate;
@@ -33,6 +33,12 @@ pub fn billing_with(pipeline: &Pipeline, last_stage: fn(Bills) -> Bills) {
     let readings = weir::log::read(pipeline, "readings", validate::reading).divert_errors(&rejects);
     let contracts = weir::log::read(pipeline, "contracts", validate::contract).divert_errors(&rejects);
     let prices = weir::log::read(pipeline, "prices", validate::price).divert_errors(&rejects);
+    // A record that comes again is rejected as `duplicate` or `overlap`. And where a meter's records lie in several
+    // partitions, any interleaving of those is a right answer.
+    for topic in ["readings", "contracts", "prices"] {
+        pipeline.tolerate(topic, Hazard::Repeats);
+        pipeline.tolerate(topic, Hazard::Reordering);
+    }
 
     // There are few tariffs and every meter needs one, so prices go to the meters rather than the other way.
     let prices = prices

@@ -3,6 +3,10 @@
 //! The topic `movements` has deliveries and sales, such as `{"item": "fuse", "change": -2}`. The table `stock`
 //! lists every item of which there are any. A movement that would take an item below zero, or that cannot be
 //! read, goes to `refusals` instead. Unlike in billing, the order of an item's records decides the result.
+//!
+//! A movement may have an `id`, which is text or a whole number. If its item has had that id within a week, it is dropped.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::{BigInt, Text};
@@ -10,8 +14,10 @@ use weir::ledger::{Cells, Ledger, Row, TableSchema};
 use weir::log::Record;
 use weir::{Current, Emitter, Interrupt, Operator, Output, Pipeline, Setup, SideOutput, State};
 
-/// The longest name of an item, in bytes.
-const LONGEST_ITEM: usize = 200;
+/// The longest name of an item, and the longest id, in bytes.
+const LONGEST_TEXT: usize = 200;
+/// For how long a movement's id is remembered.
+const HORIZON: Duration = Duration::from_secs(7 * 86_400);
 
 /// Lays out the job.
 pub fn stock(pipeline: &Pipeline) {
@@ -19,6 +25,7 @@ pub fn stock(pipeline: &Pipeline) {
     weir::log::read(pipeline, "movements", decode)
         .divert_errors(&refusals)
         .key_by(|pair| pair)
+        .dedup_by(|movement| movement.id.clone(), HORIZON)
         .process("shelves", |setup| Shelves::new(setup, &refusals))
         .into_stream()
         .map(|(item, count)| Stock { item, count })
@@ -28,6 +35,7 @@ pub fn stock(pipeline: &Pipeline) {
 
 #[derive(Serialize, Deserialize)]
 struct Movement {
+    id: Option<String>,
     change: i32,
     partition: u32,
     offset: i64,
@@ -38,13 +46,22 @@ fn decode(Record { value, partition, offset, .. }: Record<'_>) -> Result<(String
     struct Fields {
         item: String,
         change: i32,
+        id: Option<Id>,
     }
-    match value.and_then(weir::json::object) {
-        Some(Fields { item, change }) if item.len() <= LONGEST_ITEM => {
-            Ok((item, Movement { change, partition, offset }))
-        }
-        _ => Err(Refusal { partition, offset, reason: "unreadable" }),
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Id {
+        Text(String),
+        Number(i64),
     }
+    let unreadable = Refusal { partition, offset, reason: "unreadable" };
+    let Some(Fields { item, change, id }) = value.and_then(weir::json::object) else { return Err(unreadable) };
+    let id = id.map(|id| match id {
+        Id::Text(text) => text,
+        Id::Number(number) => number.to_string(),
+    });
+    let fits = item.len() <= LONGEST_TEXT && id.as_ref().is_none_or(|id| id.len() <= LONGEST_TEXT);
+    if fits { Ok((item, Movement { id, change, partition, offset })) } else { Err(unreadable) }
 }
 
 struct Shelves {
@@ -72,7 +89,7 @@ impl Operator for Shelves {
         movement: &Movement,
         output: &mut Output<Self>,
     ) -> Result<(), Interrupt> {
-        let Movement { change, partition, offset } = *movement;
+        let Movement { change, partition, offset, .. } = *movement;
         let count = self.counts.get(item).map_or(0, |count| *count) + i64::from(change);
         if count < 0 {
             self.refusals.emit(Refusal { partition, offset, reason: "not in stock" });

@@ -26,3 +26,19 @@ fn stock_follows_movements_in_order_through_crashes() {
         );
     });
 }
+
+#[test]
+fn a_movement_that_is_stored_twice_counts_once_if_it_has_an_id() {
+    weir_testing::run(weir_stock::stock, async |cluster| {
+        let delivery = r#"{"item": "fuse", "change": 10, "id": "d1"}"#;
+        let sale = r#"{"item": "fuse", "change": -7, "id": 1}"#;
+        cluster.send_all("movements", [delivery, sale, delivery].map(|movement| ("fuse", movement))).await;
+        cluster.crash_a_machine();
+        cluster.send("movements", "fuse", sale).await;
+        move_stock(cluster, "fuse", 1).await;
+        move_stock(cluster, "fuse", 1).await;
+
+        assert_eq!(cluster.rows("stock").await, ["fuse 5"]);
+        assert!(cluster.rows("refusals").await.is_empty());
+    });
+}

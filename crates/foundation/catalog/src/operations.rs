@@ -153,6 +153,8 @@ commands! {
     log::NarrowJobHold = 17,
     log::NewProducer = 18,
     log::SpreadLeaders = 19,
+    log::DeclareInputs = 70,
+    log::CountRefusals = 71,
 
     // The ledger.
     ledger::Declare = 20,
@@ -186,6 +188,7 @@ commands! {
     job::TakeSavepoint = 44,
     job::DeleteSavepoint = 45,
     job::WriteDiary = 46,
+    job::MarkIdle = 72,
 
     // Objects.
     extents::AllocateObject = 47,
@@ -230,6 +233,7 @@ queries! {
     log::Glance = 14,
     log::LayoutVersion = 15,
     log::Survey = 16,
+    log::ListRefusals = 70,
 
     // The ledger.
     ledger::Head = 17,
@@ -253,6 +257,7 @@ queries! {
     job::CheckpointWanted = 32,
     job::ReadDiary = 33,
     job::FoundedAt = 34,
+    job::IdleMarksOf = 71,
     job::RunningTime = 35,
 
     // Objects.

@@ -31,6 +31,8 @@ pub(crate) enum Request {
     Status,
     /// Only the leader answers this.
     Leader(Caller, Ask),
+    /// Any voter answers this at once.
+    Clock,
 }
 
 /// Stands for the names of a cluster's voters, in the order of their slots.
@@ -107,6 +109,8 @@ pub(crate) enum Reply {
     /// The same, but it counts only once this index is [witnessed](Ask::Witnessed). Were the caller to lose patience
     /// and start again, it would need a later one each time.
     Unwitnessed(Position, Outcome, u64),
+    /// Milliseconds since 1970, by this voter's machine.
+    Clock(i64),
 }
 
 /// How one voter is doing, by its own account.

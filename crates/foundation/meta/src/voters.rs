@@ -3,7 +3,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::Query;
@@ -72,6 +72,16 @@ impl Voters {
     /// Each voter's status, in the order of their slots. `None` is a voter that did not answer within `limit`.
     pub async fn status(&self, limit: Duration) -> Vec<Option<VoterStatus>> {
         futures::future::join_all((0..self.clients.len()).map(|slot| self.status_of(slot, limit))).await
+    }
+
+    /// What each voter's clock says, in milliseconds since 1970, as soon as it answers. `None` for one that takes over `limit`.
+    pub fn clocks(&self, limit: Duration) -> impl Stream<Item = Option<i64>> + Unpin {
+        FuturesUnordered::from_iter(self.clients.iter().map(move |client| async move {
+            let (Reply::Clock(now_ms), _) = client.call(&Request::Clock, Vec::new(), limit).await.ok()? else {
+                return None;
+            };
+            Some(now_ms)
+        }))
     }
 
     /// Like [`Meta::query`](crate::Meta::query).

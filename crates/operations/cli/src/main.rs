@@ -5,6 +5,7 @@ mod clients;
 mod cluster;
 mod credentials;
 mod epoch;
+mod idle;
 mod import;
 mod job;
 mod measure;
@@ -55,6 +56,8 @@ enum Command {
     Epoch(epoch::Command),
     /// Show one key's state, as of the latest complete checkpoint.
     Lookup(job::Lookup),
+    /// Let the watermark go on without partitions that hold it back. See docs/event-time.md.
+    Idle(idle::Idle),
     /// Stop a cluster on this computer, and keep its data.
     Down(cluster::Down),
     /// Send the readings of simulated meters, or a workload program's records, to the log.
@@ -132,6 +135,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Savepoint(savepoint) => savepoint.run(),
         Command::Epoch(epoch) => epoch.run(),
         Command::Lookup(lookup) => lookup.run(),
+        Command::Idle(idle) => idle.run(),
         Command::Down(down) => down.run(),
         Command::Load(load) => load.run(),
         Command::Verify(verify) => verify.run(),

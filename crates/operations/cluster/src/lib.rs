@@ -20,6 +20,7 @@ pub mod changes;
 mod config;
 pub mod epochs;
 mod http;
+pub mod idle;
 pub mod job;
 mod local;
 pub mod machine;

@@ -12,7 +12,7 @@ use weir_runtime::Format;
 
 use crate::Sink;
 use crate::layout::{Changes, Layout, Misfit, expired_part, former_part, sink_part};
-use crate::report::Counts;
+use crate::report::{Counts, Holdup};
 use crate::time::{Past, Position};
 
 /// For each source by name, and each of its partitions, the first offset that has not been read.
@@ -76,6 +76,9 @@ pub(crate) struct Manifest {
     /// Where epochs go on, if the cluster has been restored since. A recovery learns that from the catalog.
     #[serde(skip)]
     pub jumps_to: Option<Epoch>,
+    /// These are only on their way to the status.
+    #[serde(skip)]
+    pub holdups: Vec<Holdup>,
 }
 
 /// One worker's share of one piece of state.
@@ -101,6 +104,7 @@ pub(crate) struct WorkerSnapshot {
     pub counts: Counts,
     /// An object that it has written only for the coordinator to find, which shows that both have the same bucket.
     pub sample: Option<ExtentId>,
+    pub holdups: Vec<Holdup>,
 }
 
 const FORMAT: Format = Format { name: "the checkpoint", oldest: 10, version: 10 };
@@ -129,6 +133,7 @@ impl Manifest {
             manifest.clock = manifest.clock.max(snapshot.clock);
             manifest.counts.add(&snapshot.counts);
             manifest.samples.extend(snapshot.sample);
+            manifest.holdups.extend(snapshot.holdups);
         }
         manifest
     }

@@ -26,12 +26,13 @@ pub use connections::Connections;
 pub use coordinator::coordinate;
 pub use exchange::QueueBound;
 pub use pipeline::{
-    Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, HeapSize, Interrupt, Job, Keyed, Operator,
-    Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink, Skip, Source, Spilling,
+    Appended, Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, HeapSize, Interrupt, Job, Keyed,
+    Operator, Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink, Skip, Source, Spilling,
     SpillingBroadcast, SpillingReplica, State, Stream,
 };
 pub use settings::{Environment, ProgramId, Settings};
 pub use time::{Arrival, Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};
+pub use weir_catalog::log::Hazard;
 pub use weir_state::{ObjectError, Objects};
 #[doc(hidden)]
 pub use worker::parse_as_every_message;

@@ -1,9 +1,9 @@
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::{
     CreatePartitionsRequest, CreateTopicsRequest, DeleteGroupsRequest, FetchRequest, FindCoordinatorRequest,
-    HeartbeatRequest, InitProducerIdRequest, JoinGroupRequest, ListOffsetsRequest, MetadataRequest,
+    HeartbeatRequest, InitProducerIdRequest, JoinGroupRequest, LeaveGroupRequest, ListOffsetsRequest, MetadataRequest,
     OffsetCommitRequest, OffsetFetchRequest, ProduceRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest,
-    SaslHandshakeRequest,
+    SaslHandshakeRequest, SyncGroupRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use weir_runtime::{Address, Host, Realm, Tls};
@@ -40,6 +40,7 @@ versions! {
     HeartbeatRequest => 2,
     InitProducerIdRequest => 1,
     JoinGroupRequest => 4,
+    LeaveGroupRequest => 2,
     ListOffsetsRequest => 4,
     MetadataRequest => 10,
     OffsetCommitRequest => 7,
@@ -47,6 +48,7 @@ versions! {
     ProduceRequest => 8,
     SaslAuthenticateRequest => 1,
     SaslHandshakeRequest => 1,
+    SyncGroupRequest => 2,
 }
 
 impl Connection {

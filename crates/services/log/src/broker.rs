@@ -15,7 +15,7 @@ use weir_runtime::{Host, TimedOut};
 use weir_store::Store;
 
 use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
-use crate::{door::Guest, doubt::Gaps, memory::CommonPool};
+use crate::{clock::Clock, door::Guest, doubt::Gaps, memory::CommonPool, refusals::Refusals};
 
 /// How many times the isolation limit a call to the catalog may take.
 const MOST_WAITS: u32 = 4;
@@ -25,6 +25,8 @@ pub(crate) struct Broker {
     pub meta: Meta,
     pub store: Store,
     pub settings: Settings,
+    pub clock: Clock,
+    pub refusals: Refusals,
     pub view: RefCell<View>,
     pub tail: RefCell<Tail>,
     pub surplus: RefCell<Surplus>,
@@ -61,6 +63,8 @@ impl Broker {
     pub fn new(host: Host, meta: Meta, store: Store, settings: Settings) -> Broker {
         Broker {
             view: RefCell::new(View::new(meta.session())),
+            clock: Clock::new(&host, &meta),
+            refusals: Refusals::default(),
             tail: RefCell::new(Tail::default()),
             surplus: RefCell::default(),
             staging: Staging::new(settings.flush_bytes),
@@ -192,6 +196,10 @@ impl Broker {
             let version = self.view.borrow().layout.version;
             self.catch_up(self.meta.watch(LayoutVersion, &version).await).await;
         }
+    }
+
+    pub async fn keep_time_and_refusals(self: Rc<Self>) {
+        futures::join!(self.clock.keep_set(), self.refusals.keep_reporting(&self.host, &self.meta));
     }
 
     /// A broker that cannot reach the catalog has probably lost its partitions, and cannot tell clients to whom.

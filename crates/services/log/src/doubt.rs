@@ -64,6 +64,7 @@ pub(crate) fn screen(
             reached("log-defers-refusal");
             let message = format!("nothing was stored ({code}). Send it again, after the batches that came before it");
             (answer.error_code, answer.error_message) = (NotEnoughReplicas.code(), Some(message.into()));
+            answer.record_errors.clear();
         }
     }
 }

@@ -21,8 +21,6 @@ const SLOW_FLUSH: Duration = Duration::from_millis(50);
 const VERY_SLOW_FLUSH: Duration = Duration::from_secs(1);
 /// It waits for this part of their time. A flush is four round trips, and a client needs at most one.
 const GATHERING_DIVISOR: u32 = 5;
-/// Clocks that are kept set differ by less, so their batches are stored as they came.
-const CLOCK_TOLERANCE_MS: i64 = 1000;
 
 pub(crate) async fn run(broker: Rc<Broker>) {
     let Broker { host, staging, settings, .. } = &*broker;
@@ -78,7 +76,7 @@ async fn flush(
     pages: &[Page],
     urgency: Urgency,
 ) -> Vec<Page> {
-    let chunk = Chunk::assemble(&requests, pages, broker.host.wall_clock_ms());
+    let chunk = Chunk::assemble(&requests, pages, broker.clock.now_ms());
     broker.load.add_bytes(chunk.bytes.len());
     // They came in once, and go out to two other machines.
     broker.meta.vitals().carry(3 * chunk.bytes.len());
@@ -102,7 +100,8 @@ impl Chunk {
         for (_, batch) in &batches {
             let bytes = &mut bytes[start..start + batch.bytes.len()];
             Batch::note_footprint(bytes, batch.footprint);
-            Batch::claim_max_timestamp(bytes, credible(batch.staged.max_timestamp, now_ms));
+            // Clients go by the records' own timestamps, so this field can tell a job when the batch was appended.
+            Batch::claim_max_timestamp(bytes, now_ms);
             start += batch.bytes.len();
         }
         Chunk {
@@ -112,13 +111,6 @@ impl Chunk {
             batches: batches.iter().map(|(_, batch)| batch.staged).collect(),
         }
     }
-}
-
-/// What a batch's header is to say of its highest `timestamp`: the time of day, if that is earlier or there is none.
-///
-/// Only so can a job that reads it much later tell that a record was ahead of its time.
-fn credible(timestamp: i64, now_ms: i64) -> i64 {
-    if timestamp > now_ms + CLOCK_TOLERANCE_MS || timestamp <= 0 { now_ms } else { timestamp }
 }
 
 async fn commit(broker: &Broker, appender: &Appender, chunk: &Chunk, urgency: Urgency) -> Appended {

@@ -79,6 +79,15 @@ impl Group {
         self.members.contains_key(id)
     }
 
+    pub fn session_timeout_of(&self, id: &str) -> Duration {
+        self.members.get(id).map_or(Duration::ZERO, |member| member.applicant.session_timeout)
+    }
+
+    /// Whether its members have yet to learn which partitions are theirs.
+    pub fn is_assigning(&self) -> bool {
+        self.phase == Phase::Assigning
+    }
+
     pub fn len(&self) -> usize {
         self.members.len()
     }

@@ -12,6 +12,7 @@
 mod allowance;
 mod api;
 mod broker;
+mod clock;
 mod connection;
 mod door;
 mod doubt;
@@ -23,6 +24,7 @@ mod history;
 mod load;
 mod memory;
 mod pace;
+mod refusals;
 mod repeats;
 #[cfg(feature = "simulator")]
 mod simulated;
@@ -110,6 +112,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _flushing = host.spawn(flusher::run(broker.clone()));
     let _minding = host.spawn(stall::watch(broker.clone()));
     let _measuring = host.spawn(load::watch(broker.clone()));
+    let _reporting = host.spawn(broker.clone().keep_time_and_refusals());
     let _dismissal = broker::Dismissal(broker.clone());
     Ok(door::keep(broker.clone(), listener).await)
 }

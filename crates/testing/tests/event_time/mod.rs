@@ -11,7 +11,7 @@ mod watermarks;
 use std::time::Duration;
 
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
-use weir::{Pipeline, Rejected, Settings, Stream, Timed, Watermarks};
+use weir::{Hazard, Pipeline, Rejected, Settings, Stream, Timed, Watermarks};
 use weir_testing::TestCluster;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -50,6 +50,9 @@ fn read(pipeline: &Pipeline, topic: &str, watermarks: Watermarks) -> (Timed<Even
             _ => Err(text.to_owned()),
         }
     });
+    // These tests are about what the job does with both.
+    pipeline.tolerate(topic, Hazard::FutureTimestamps);
+    pipeline.tolerate(topic, Hazard::Reordering);
     let lines = rejected.map(|rejected| match rejected {
         Rejected::Late(_, event) => format!("late {}", event.id),
         Rejected::Future(_, event) => format!("future {}", event.id),

@@ -288,3 +288,58 @@ fn the_status_shows_no_watermark_that_a_recovery_could_take_back() {
         assert_eq!(cluster.report().await.unwrap().watermark_ms, Some(2000));
     });
 }
+
+fn by_default() -> impl Fn(&Pipeline) {
+    counting_by(Watermarks::with_lateness(Duration::ZERO))
+}
+
+/// Has each of `partitions` go through the `seconds` as they pass.
+async fn tick(cluster: &TestCluster, partitions: &[u32], seconds: std::ops::Range<i64>) {
+    for second in seconds {
+        send_times(cluster, &Vec::from_iter(partitions.iter().map(|&partition| (partition, 1000 * second)))).await;
+        cluster.simulation().sleep(SECOND).await;
+    }
+}
+
+async fn holdups(cluster: &TestCluster) -> Vec<(u32, bool)> {
+    let holdups = cluster.report().await.unwrap().holdups;
+    holdups.iter().map(|holdup| (holdup.partition, holdup.behind > 60 * SECOND)).collect()
+}
+
+#[test]
+fn by_default_the_watermark_waits_for_a_producer_that_is_cut_off_but_not_for_a_partition_that_is_unused() {
+    run_with(settings(), by_default(), async |cluster| {
+        tick(cluster, &[0, 1], 0..2).await;
+        tick(cluster, &[0], 2..100).await;
+        assert_eq!(holdups(cluster).await, [(1, true)]);
+        cluster.crash_a_machine();
+        tick(cluster, &[0], 100..200).await;
+        send_times(cluster, &Vec::from_iter((2..200).map(|second| (1, 1000 * second)))).await;
+
+        let mut expected = Vec::from_iter((0..199).map(|second| format!("2 from {}", 1000 * second)));
+        expected.sort();
+        assert_eq!(cluster.rows("lines").await, expected);
+        assert_eq!(holdups(cluster).await, []);
+    });
+}
+
+#[test]
+fn a_partition_that_an_operator_has_marked_idle_holds_nothing_up_until_it_moves_again() {
+    run_with(settings(), by_default(), async |cluster| {
+        let watermark = async || cluster.report().await.unwrap().watermark_ms.unwrap();
+        tick(cluster, &[0, 1], 0..2).await;
+        tick(cluster, &[0], 2..70).await;
+        assert_eq!(watermark().await, 1000);
+        assert_eq!(cluster.mark_idle("events").await, [1]);
+        tick(cluster, &[0], 70..75).await;
+        assert!(watermark().await > 70_000 && holdups(cluster).await.is_empty());
+
+        cluster.crash_a_machine();
+        tick(cluster, &[0], 75..160).await;
+        assert!(watermark().await > 150_000, "the mark outlasts a recovery");
+
+        tick(cluster, &[0, 1], 160..161).await;
+        tick(cluster, &[0], 161..240).await;
+        assert_eq!((watermark().await, holdups(cluster).await), (160_000, vec![(1, true)]));
+    });
+}

@@ -83,6 +83,7 @@ fn a_batch_that_expands_far_is_read_in_short_steps_and_can_be_resumed_after_any(
 
 fn copying(pipeline: &Pipeline) {
     weir::log::read(pipeline, "numbers", decode).map(Number).write_to(Ledger::new(pipeline).table());
+    pipeline.tolerate("numbers", weir::Hazard::Reordering);
 }
 
 struct Log<'a>(&'a TestCluster, &'static str);

@@ -7,8 +7,8 @@ use weir_simulator::Simulation;
 
 const INTERVAL: i64 = 900;
 const DAY: i64 = 86_400;
-/// Half an hour before February 2027, so that bills fall in two months.
-pub(crate) const START: i64 = 1_801_440_000 - 2 * INTERVAL;
+/// Half an hour before February 2007, so that bills fall in two months. The log would refuse timestamps of its future.
+pub(crate) const START: i64 = 1_170_288_000 - 2 * INTERVAL;
 
 /// Enough to give every worker some. No drawn id is likely to be among them, and it does no harm if one is.
 const BRISK_METERS: Range<i64> = 2000..2040;

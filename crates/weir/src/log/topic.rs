@@ -74,6 +74,10 @@ impl<Decode> Topic<Decode> {
         by_number.iter().map(|(&number, &value)| (TopicPartition::new(&self.name, number as i32), value)).collect()
     }
 
+    pub(super) fn is_built_in(&self) -> bool {
+        matches!(self.home, Home::BuiltIn { .. })
+    }
+
     /// The id of Weir's own log, which never deletes a topic. A client that insists on none is a test's.
     fn built_in_identity(&self) -> Option<String> {
         self.client.cluster_id().map(str::to_owned)
@@ -179,7 +183,7 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
     }
 
     fn held_topic(&self) -> Option<String> {
-        matches!(self.home, Home::BuiltIn { .. }).then(|| self.name.clone())
+        self.is_built_in().then(|| self.name.clone())
     }
 
     async fn identity(&self) -> anyhow::Result<Option<String>> {

@@ -5,6 +5,7 @@
 //! the new generation completes another.
 
 mod diary;
+mod idle;
 mod import;
 mod program;
 mod savepoints;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
 pub use self::diary::{Diary, ReadDiary, Recovery, WriteDiary};
+pub use self::idle::{IdleMarks, IdleMarksOf, MarkIdle};
 pub use self::import::{
     BeginImport, DiscardParts, ImportCheckpoint, ImportPart, ImportPlan, ImportProgress, ImportState, StagePart,
     StagedParts,
@@ -54,6 +56,9 @@ pub struct Job {
     savepoints: savepoints::Savepoints,
     checkpoints_asked_for: u64,
     diary: Diary,
+    /// By source.
+    #[serde(default)]
+    idle_marks: BTreeMap<String, IdleMarks>,
 }
 
 impl Job {

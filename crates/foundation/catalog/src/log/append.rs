@@ -31,6 +31,8 @@ pub struct StagedBatch {
     pub max_timestamp: i64,
     /// Present if its producer is idempotent.
     pub sequence: Option<Sequence>,
+    /// Whether it breaks one of its topic's [rules](super::Rules). It is then only looked for among the stored ones.
+    pub breaks_rule: bool,
 }
 
 /// A [`Page`] that has been stored.
@@ -78,6 +80,8 @@ pub enum Fate {
     TooLarge,
     /// Another broker leads the partition. Taking the batch would be safe, but that broker's readers would not hear.
     NotLeader,
+    /// It is no repeat, and breaks a rule.
+    BreaksRule,
 }
 
 impl Command for Append {
@@ -118,6 +122,9 @@ impl Log {
             reached("log-append-by-former-leader");
             return Fate::NotLeader;
         };
+        if batch.breaks_rule {
+            return self.producers.recognise(batch).unwrap_or(Fate::BreaksRule);
+        }
         if batch.largest_record_bytes as usize > self.layout.limits.max_record_bytes {
             // The limit may have been lowered since the batch was stored.
             return self.producers.recognise(batch).unwrap_or(Fate::TooLarge);

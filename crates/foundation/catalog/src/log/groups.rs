@@ -3,12 +3,16 @@
 //! A request can be held up anywhere, and arrive after its client has given up on it and sent later ones another way.
 //! Nothing in it says so. But it came by an older connection, so a connection may change only what no other has changed
 //! since it began. See [`Origin`].
+//!
+//! While a group has members, only they may change it. The broker that coordinates the group knows who they are, and
+//! forgets them when it fails. So the catalog notes that there are some: see [`Presence`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::{JOB_HOLD, PartitionId, Sharers, UserId};
+use crate::sessions::SessionId;
 use crate::{Catalog, Command, Context, Query};
 
 /// A group whose id starts with this never expires, and retention never passes its offsets.
@@ -31,6 +35,9 @@ pub(super) struct Groups {
     used_bytes: BTreeMap<Payer, usize>,
     /// The latest removal of any offset from each user's groups. It stands for all that are gone, which take no room.
     removals: BTreeMap<UserId, Write>,
+    /// When a group may last have got another coordinator.
+    #[serde(default)]
+    brokers_changed_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +46,20 @@ struct Group {
     last_commit_ms: u64,
     /// Each takes the room of whoever committed it, so nobody can use up another's by adding to their group.
     offsets: BTreeMap<PartitionId, Offset>,
+    #[serde(default)]
+    presence: Option<Presence>,
+    /// The [`Context::index`] of the last command from a member.
+    #[serde(default)]
+    last_member_index: u64,
+}
+
+/// Says that a group had members, and that no broker has since found it empty.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Presence {
+    /// The broker that knew them.
+    coordinator: SessionId,
+    /// The longest of their session timeouts. That is how long they have to find another coordinator.
+    timeout_ms: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +93,28 @@ pub struct Origin {
     /// Whether it came before any answer on its connection. That may then have been held up whole, and be far older than
     /// `sent_after` says. So it sets no offset back: a client that is still there asks again.
     pub is_unanswered: bool,
+    /// What its client is to the group.
+    pub sender: Sender,
+}
+
+/// What a client is to the group that it wants to change, as far as its broker knows.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub enum Sender {
+    /// One of its members.
+    Member {
+        /// For how long it may be silent.
+        session_timeout_ms: u32,
+    },
+    /// No member, of a group that has some.
+    Intruder,
+    /// No member. The broker coordinates the group, and knows of none.
+    Alone {
+        /// It looked after the command with this [`Context::index`] had been applied.
+        as_of: u64,
+    },
+    /// No member, at a broker that does not coordinate the group.
+    #[default]
+    Elsewhere,
 }
 
 impl Origin {
@@ -114,6 +157,31 @@ impl Committed {
 }
 
 impl Groups {
+    pub fn note_brokers_changed(&mut self, clock_ms: u64) {
+        self.brokers_changed_ms = clock_ms;
+    }
+
+    /// Refuses another's group, and one whose members the sender is not among. Gives the origin to go on with.
+    fn admit(&self, origin: Origin, id: &str, broker: SessionId, clock_ms: u64) -> Result<Origin, GroupRefusal> {
+        let group = self.by_id.get(id);
+        origin.check_owns(group)?;
+        let (presence, last_member_index) = group.map_or((None, 0), |it| (it.presence, it.last_member_index));
+        match (origin.sender, presence) {
+            (Sender::Member { .. }, _) => return Ok(origin),
+            (Sender::Intruder, _) => return Err(GroupRefusal::HasMembers),
+            (_, None) => {}
+            (Sender::Elsewhere, Some(_)) => return Err(GroupRefusal::NotCoordinator),
+            (Sender::Alone { as_of }, Some(Presence { coordinator, timeout_ms })) => {
+                let may_come = coordinator != broker && clock_ms < self.brokers_changed_ms + u64::from(timeout_ms);
+                if may_come || last_member_index > as_of {
+                    return Err(GroupRefusal::HasMembers);
+                }
+            }
+        }
+        // A tool may have been connected since before the members stopped. What they wrote is no later request of its own.
+        Ok(Origin { sent_after: origin.sent_after.max(last_member_index), ..origin })
+    }
+
     /// Whether a hold is in the way of making `starts` the partitions' oldest offsets.
     pub fn hold_back(&self, starts: &[i64]) -> bool {
         let holds = self.by_id.range(HOLD_PREFIX.to_owned()..).take_while(|(id, _)| id.starts_with(HOLD_PREFIX));
@@ -186,14 +254,26 @@ impl Groups {
         payer: Payer,
         write: Write,
         CommitOffsets { origin, group, offsets }: CommitOffsets,
+        coordinator: SessionId,
         clock_ms: u64,
     ) {
-        let Groups { by_id, used_bytes, removals } = self;
+        let Groups { by_id, used_bytes, removals, .. } = self;
         let group = by_id.entry(group).or_insert_with(|| {
             *used_bytes.entry(payer).or_default() += GROUP_BYTES;
-            Group { founder: payer, last_commit_ms: clock_ms, offsets: BTreeMap::new() }
+            Group {
+                founder: payer,
+                last_commit_ms: clock_ms,
+                offsets: BTreeMap::new(),
+                presence: None,
+                last_member_index: 0,
+            }
         });
         group.last_commit_ms = clock_ms;
+        let longest = group.presence.take().map_or(0, |presence| presence.timeout_ms);
+        if let Sender::Member { session_timeout_ms } = origin.sender {
+            group.presence = Some(Presence { coordinator, timeout_ms: session_timeout_ms.max(longest) });
+            group.last_member_index = write.index;
+        }
         for (partition, committed) in offsets {
             let replaced = if committed.offset < 0 {
                 note_removal(removals, group.founder.user, origin, write.index);
@@ -233,7 +313,7 @@ fn refund(used_bytes: &mut BTreeMap<Payer, usize>, payer: Payer, bytes: usize) {
 
 /// Sets some of a group's offsets. A negative one is removed.
 ///
-/// Even without any, it makes a new group its user's own, and keeps an old one from expiring.
+/// Even without any, it makes a new group its user's own, keeps an old one from expiring, and notes whether it has members.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitOffsets {
     /// Who commits.
@@ -256,20 +336,24 @@ pub enum GroupRefusal {
     Overtaken,
     #[error("the request may have been held up along with its connection; send it again on that")]
     MayBeLate,
+    #[error("the group has members; stop them first")]
+    HasMembers,
+    #[error("the group may have members, which only its coordinator knows; ask that")]
+    NotCoordinator,
 }
 
 impl Command for CommitOffsets {
     type Reply = Result<(), GroupRefusal>;
 
-    fn apply(self, Catalog { log, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+    fn apply(mut self, Catalog { log, .. }: &mut Catalog, context: &Context) -> Self::Reply {
         let payer = Payer { user: self.origin.user, for_holds: self.group.starts_with(HOLD_PREFIX) };
         if !log.groups.has_room_for(payer, &self) {
             return Err(GroupRefusal::TooManyGroups);
         }
-        self.origin.check_owns(log.groups.by_id.get(&self.group))?;
+        self.origin = log.groups.admit(self.origin, &self.group, context.session, log.clock_ms)?;
         log.groups.check_order(&self)?;
         let write = Write { connection: self.origin.connection, index: context.index };
-        log.groups.commit(payer, write, self, log.clock_ms);
+        log.groups.commit(payer, write, self, context.session, log.clock_ms);
         Ok(())
     }
 }
@@ -288,8 +372,8 @@ impl Command for DeleteGroup {
 
     fn apply(self, Catalog { log, .. }: &mut Catalog, context: &Context) -> Self::Reply {
         let DeleteGroup { origin, group: id } = self;
+        let origin = log.groups.admit(origin, &id, context.session, log.clock_ms)?;
         let group = log.groups.by_id.get(&id);
-        origin.check_owns(group)?;
         let mut offsets = group.iter().flat_map(|group| group.offsets.values());
         offsets.try_for_each(|offset| origin.check_newer_than(Some(&offset.write)).and(origin.check_may_set_back()))?;
         let founder = group.map_or(origin.user, |group| group.founder.user);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 
 use super::index::Partition;
-use super::{Bounds, Log, LogLimits};
+use super::{Bounds, Hazard, Log, LogLimits, Rules, Ruling};
 use crate::plan::Blueprint;
 use crate::sessions::{Session, SessionId, Sessions};
 use crate::{Catalog, Command, Context, Event, Query};
@@ -33,6 +33,9 @@ pub struct Layout {
     pub limits: LogLimits,
     /// The highest [`LogLimits::max_record_bytes`] before the present one. A stored batch may have records that large.
     pub former_max_record_bytes: usize,
+    /// What each topic takes.
+    #[serde(default)]
+    pub rules: Rules,
 }
 
 /// One run of a broker.
@@ -199,6 +202,13 @@ pub enum TopicRefusal {
     Unknown,
     #[error("the topic already has {0} partitions; ask for more than that")]
     NoGrowth(u32),
+    #[error(
+        "the topic feeds a job, and more partitions would reorder a key's records. Stop its producers, let the job catch \
+         up, and upgrade to one that tolerates `Hazard::Reordering`: see \"Adding partitions\" in docs/log.md"
+    )]
+    FeedsJob,
+    #[error("the job has yet to start, and to say whether it tolerates more partitions; try again once it has")]
+    AwaitsJob,
 }
 
 impl Command for CreateTopic {
@@ -248,8 +258,15 @@ impl Command for AddPartitions {
         {
             return Err(TopicRefusal::BadPartitionCount);
         }
-        if !self.is_trial {
-            log.grow_topic(self.name, self.partitions);
+        match (log.layout.rules.on(&self.name, Hazard::Reordering), self.is_trial) {
+            (Ruling::Allowed, true) => {}
+            (Ruling::Allowed, false) => log.grow_topic(self.name, self.partitions),
+            (Ruling::Refused, true) => return Err(TopicRefusal::FeedsJob),
+            (Ruling::Refused, false) => {
+                log.count_refusals(self.name, Hazard::Reordering, 1);
+                return Err(TopicRefusal::FeedsJob);
+            }
+            (Ruling::Undecided, _) => return Err(TopicRefusal::AwaitsJob),
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ mod job_hold;
 mod layout;
 mod producers;
 mod retention;
+mod rules;
 mod spread;
 #[cfg(test)]
 mod tests;
@@ -25,7 +26,7 @@ use crate::sessions::{NodeId, Role};
 use crate::{Catalog, Context, Event};
 pub use append::{Append, Appended, Fate, StagedBatch, StagedPage};
 pub use groups::{
-    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, Origin,
+    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, Origin, Sender,
 };
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};
@@ -35,6 +36,7 @@ pub use layout::{
 };
 pub use producers::{NewProducer, ProducerId, Sequence};
 pub use retention::Retention;
+pub use rules::{CountRefusals, DeclareInputs, Hazard, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS};
 pub use spread::SpreadLeaders;
 pub use user::{Sharers, UserId};
 
@@ -57,6 +59,8 @@ pub struct Log {
     /// Where a new partition's records begin. Readers may remember one of its name from before a loss.
     #[serde(default)]
     first_offset: i64,
+    #[serde(default)]
+    refusals: rules::RefusalCounts,
 }
 
 /// The settings by which the catalog keeps the log.
@@ -114,6 +118,7 @@ impl Log {
 
 pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Context) {
     let Catalog { log, sessions, extents, job, plan, .. } = catalog;
+    log.expect_job(plan.wanted.workers() > 0);
     match event {
         Event::Tick => {
             log.clock_ms = context.running_ms;
@@ -129,7 +134,12 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
         | Event::SessionJudged(id)
         | Event::SessionEnded(id) => {
             if let Some(session) = sessions.get(id).filter(|session| session.node.role == Role::Log) {
+                let serving = |log: &Log| Vec::from_iter(log.layout.serving().map(|broker| broker.session));
+                let before = serving(log);
                 log.update_broker(session, event);
+                if serving(log) != before {
+                    log.groups.note_brokers_changed(log.clock_ms);
+                }
             }
         }
     }

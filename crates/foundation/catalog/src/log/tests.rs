@@ -126,6 +126,7 @@ fn batch(partition: u32) -> StagedBatch {
         largest_record_bytes: 10,
         max_timestamp: 0,
         sequence: None,
+        breaks_rule: false,
     }
 }
 

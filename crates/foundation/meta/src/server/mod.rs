@@ -348,6 +348,7 @@ impl Visitor {
             }
             Request::Peer { .. } => self.server.warn_of_stranger(),
             Request::Status => drop(responder.send(Reply::Status(voter.status()))),
+            Request::Clock => drop(responder.send(Reply::Clock(self.server.host.wall_clock_ms()))),
             Request::Leader(..) if self.server.has_rival.get() => {}
             Request::Leader(caller, _) if caller.knows_several && voter.status().is_alone => {
                 self.server.warn_of_stranger()

@@ -1,10 +1,13 @@
 //! Keeps the balance of each account.
 //!
-//! The topic `payments` has records such as `{"account": "ada", "cents": -250}`. The table `balances`
-//! has each account's sum. A record that cannot be read goes to the table `rejects`.
+//! The topic `payments` has records such as `{"account": "ada", "id": "p1", "cents": -250}`. The table
+//! `balances` has each account's sum. A record that cannot be read goes to the table `rejects`. The `id` may be
+//! left out, but only with one does a payment that is sent twice count once.
 
 #[cfg(test)]
 mod tests;
+
+use std::time::Duration;
 
 use serde::Deserialize;
 use weir::ledger::ColumnType::{BigInt, Text};
@@ -15,8 +18,10 @@ use weir::{Current, Interrupt, Operator, Output, Pipeline, Setup, State};
 #[global_allocator]
 static ALLOCATOR: weir::Allocator = weir::Allocator;
 
-/// The longest name of an account, in bytes.
-const LONGEST_ACCOUNT: usize = 200;
+/// The longest name of an account, and the longest id, in bytes.
+const LONGEST_TEXT: usize = 200;
+/// For how long a payment's id is remembered.
+const WEEK: Duration = Duration::from_secs(7 * 86_400);
 
 fn main() -> std::process::ExitCode {
     weir::main(job)
@@ -28,7 +33,9 @@ fn job(pipeline: &Pipeline) {
     let rejects = pipeline.side_output();
     weir::log::read(pipeline, "payments", decode)
         .divert_errors(&rejects)
-        .key_by(|payment| (payment.account, payment.cents))
+        .key_by(|payment| (payment.account, (payment.id, payment.cents)))
+        .dedup_by(|(id, _)| id.clone(), WEEK)
+        .map_values(|(_, cents)| cents)
         .process("accounts", |setup| Accounts {
             balances: restated_balances(setup),
         })
@@ -41,13 +48,15 @@ fn job(pipeline: &Pipeline) {
 #[derive(Deserialize)]
 struct Payment {
     account: String,
+    id: Option<String>,
     cents: i32,
 }
 
 /// A panic here would come back after every recovery, so a bad record must be an `Err`.
 fn decode(record: Record<'_>) -> Result<Payment, Reject> {
+    let fits = |text: &String| text.len() <= LONGEST_TEXT;
     match record.value.and_then(weir::json::object::<Payment>) {
-        Some(payment) if payment.account.len() <= LONGEST_ACCOUNT => Ok(payment),
+        Some(payment) if fits(&payment.account) && payment.id.iter().all(fits) => Ok(payment),
         _ => Err(Reject {
             partition: record.partition,
             offset: record.offset,

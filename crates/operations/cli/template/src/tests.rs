@@ -24,3 +24,14 @@ fn each_payment_counts_once_through_crashes() {
         assert_eq!(cluster.rows("rejects").await.len(), 1);
     });
 }
+
+#[test]
+fn a_payment_that_is_sent_twice_counts_once_if_it_has_an_id() {
+    weir_testing::run(crate::job, async |cluster| {
+        let payment = r#"{"account": "ada", "id": "p1", "cents": 1000}"#;
+        cluster.send("payments", "ada", payment).await;
+        cluster.crash_a_machine();
+        cluster.send("payments", "ada", payment).await;
+        assert_eq!(cluster.rows("balances").await, ["ada 1000"]);
+    });
+}

@@ -1,13 +1,16 @@
 //! The Java client and kcat, with their default settings.
 
 use std::io::Write;
+use std::path::Path;
 use std::process::{Command, Output, Stdio};
+use std::time::Duration;
 
 use weir_catalog::settings::{ChangeSettings, ReadSettings, Settings};
-use weir_cluster::{LocalCluster, Role};
+use weir_cluster::{Layout, LocalCluster, Role, Status};
 use weir_log::LogPolicy;
 use weir_meta::{Identity, Meta};
 
+use crate::command::{WEIR, fail};
 use crate::log::start_cluster;
 
 const CODECS: [&str; 5] = ["none", "gzip", "snappy", "lz4", "zstd"];
@@ -70,6 +73,22 @@ fn kcat_is_told_what_is_wrong() {
     assert!(complaint("-P -t readings -X message.max.bytes=9999999", &huge).contains("Broker: Message size too large"));
     assert!(complaint("-C -t absent -e", "").contains("Unknown topic"));
     assert_eq!(succeeded(kcat(&cluster, "-C -t readings -e -q", "")), "");
+}
+
+#[test]
+fn kcat_is_refused_by_a_jobs_topic_until_it_is_idempotent_and_the_status_says_so() {
+    let settings =
+        weir_cluster::Settings { job: Some(Path::new(WEIR).with_file_name("weir-stock")), ..Default::default() };
+    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 1, settings, ..Layout::default() }).unwrap();
+    let movement = r#"{"item": "fuse", "change": 1}"#;
+    assert!(!kcat(&cluster, "-P -t movements", movement).status.success());
+    let has_heard = |status: &Status| !status.refusals.is_empty();
+    let status = cluster.wait_until("the refusal is counted", Duration::from_secs(30), has_heard).unwrap().to_string();
+    assert!(status.contains("1 batch for `movements`") && status.contains("Set enable.idempotence=true"), "{status}");
+
+    succeeded(kcat(&cluster, "-P -t movements -X enable.idempotence=true", movement));
+    assert_eq!(succeeded(kcat(&cluster, "-C -t movements -e -q", "")).trim(), movement);
+    fail(cluster.dir(), "idle movements --dir .", "no partition of a source `movements` has held the watermark back");
 }
 
 fn run_java(cluster: &LocalCluster, class: &str) {

@@ -7,7 +7,7 @@ use weir_catalog::extents::{Census, Health};
 use weir_catalog::health::{ListSuspects, Suspect};
 use weir_catalog::job::{Diary, ImportProgress, ImportState, JobRelease, ReadDiary, Release};
 use weir_catalog::ledger::Head;
-use weir_catalog::log::{Layout, Survey};
+use weir_catalog::log::{Layout, ListRefusals, Refusals, Survey};
 use weir_catalog::plan::{Plan, ReadPlan};
 use weir_catalog::sessions::{ListSessions, Session};
 use weir_meta::Voters;
@@ -20,6 +20,7 @@ pub(super) struct Catalog {
     pub(super) sessions: Vec<Session>,
     pub(super) stores: Health,
     pub(super) log: Layout,
+    pub(super) refusals: Vec<Refusals>,
     pub(super) epoch: u64,
     pub(super) import: ImportProgress,
     pub(super) diary: Diary,
@@ -51,10 +52,11 @@ impl Catalog {
 }
 
 pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
-    let (sessions, stores, log, epoch, import, diary, plan, release, suspects) = tokio::join!(
+    let (sessions, stores, log, refusals, epoch, import, diary, plan, release, suspects) = tokio::join!(
         voters.query(ListSessions::default()),
         voters.query(Census),
         voters.query(Survey),
+        voters.query(ListRefusals),
         voters.query(Head),
         voters.query(ImportState),
         voters.query(ReadDiary),
@@ -66,6 +68,7 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         sessions: sessions?,
         stores: stores?,
         log: log?.0,
+        refusals: refusals?,
         epoch: epoch?.0,
         import: import?,
         diary: diary?,

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod files;
+mod input;
 mod problems;
 mod show;
 
@@ -15,6 +16,7 @@ use serde::de::DeserializeOwned;
 use weir_catalog::extents::Health;
 use weir_catalog::health::Verdict;
 use weir_catalog::job::{Diary, ImportProgress, Program};
+use weir_catalog::log::Refusals;
 use weir_catalog::plan::{Flaw, ReadPlan, Survival};
 use weir_engine::report::{JobReport, inspect};
 use weir_meta::{VoterStatus, Voters};
@@ -72,6 +74,8 @@ pub struct Status {
     pub program: Option<Program>,
     /// The machines that were found silent or slow, and have not yet passed their trials.
     pub suspects: BTreeMap<String, Verdict>,
+    /// What the topics' rules have refused since the cluster was founded. Empty without a quorum.
+    pub refusals: Vec<Refusals>,
     /// All that is amiss, in words.
     pub problems: Vec<String>,
     /// The processes that exist.
@@ -217,6 +221,8 @@ impl Status {
                 status.mark_leader(Role::Log, Some(machine));
             }
             status.examine_stores(&catalog.stores);
+            status.refusals = catalog.refusals.clone();
+            status.problems.extend(input::recent_refusals(&catalog.refusals));
         }
         status.problems.extend(unsound_programs(&prospects).chain(warnings(&prospects)));
         status.is_copying = status.program.is_some() && prospects.values().any(|it| it.is_copying);

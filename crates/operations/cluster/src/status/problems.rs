@@ -31,6 +31,7 @@ impl Status {
         self.problems.extend(report.problem.iter().map(|problem| format!("The job is not committing: {problem}")));
         self.problems.extend(report.bucket_problem.iter().map(|problem| format!("The bucket fails: {problem}")));
         self.problems.extend(report.straggler.iter().map(|straggler| format!("{SLOW_CHECKPOINT}: {straggler}")));
+        self.problems.extend(super::input::held_watermark(&report.holdups));
         self.job = Some(report);
     }
 

@@ -1,10 +1,11 @@
 //! Upgrades, savepoints and look-ups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::State;
 use axum::{Extension, Json};
 use serde::Deserialize;
+use weir_cluster::idle::{self, Idle};
 use weir_cluster::job::{self, Found, KEEP_PATH, Lookup, Program, Release, Savepoint, Upgrade, Upgraded};
 use weir_cluster::machine::{PIECE_PATH, Piece};
 
@@ -20,6 +21,7 @@ pub(super) fn routes(routes: Routes) -> Routes {
         .read("/api/savepoints", savepoints)
         .change("/api/savepoints/take", take_savepoint)
         .change("/api/savepoints/delete", delete_savepoint)
+        .change(idle::PATH, mark_idle)
         .query("/api/lookup", look_up)
 }
 
@@ -67,6 +69,14 @@ async fn delete_savepoint(
 ) -> Reply<()> {
     bridge.ask(async move |site| job::delete_savepoint(&site, intent, &name).await).await??;
     Ok(Json(()))
+}
+
+async fn mark_idle(
+    State(bridge): State<Bridge>,
+    Intended(intent): Intended,
+    Body(request): Body<Idle>,
+) -> Reply<BTreeSet<u32>> {
+    Ok(Json(bridge.ask(async move |site| idle::mark(&site, intent, request).await).await??))
 }
 
 async fn look_up(

@@ -47,7 +47,7 @@ pub(super) struct Committer {
 impl Committer {
     pub fn new(environment: &Environment, (layout, job): (Layout, Outline)) -> Committer {
         let manifests = environment.store.appender(AppenderOptions::default());
-        let inputs = Inputs::new(&environment.host, job.sources.clone());
+        let inputs = Inputs::new(environment, &job);
         let (target, known_extents) = Default::default();
         Committer { environment: environment.clone(), job, layout, inputs, manifests, target, known_extents }
     }
@@ -55,7 +55,9 @@ impl Committer {
     /// Begins a generation, and leaves the sinks with exactly the output of the checkpoint that it starts from.
     pub async fn recover(&self) -> anyhow::Result<Event> {
         // One command fences and reads, so a decision that is still on its way is either seen here or refused.
-        let (generation, latest) = self.environment.meta.execute(BeginGeneration).await?;
+        let (begun, ()) = futures::join!(self.environment.meta.execute(BeginGeneration), self.inputs.declare());
+        let (generation, latest) = begun?;
+        self.inputs.holdups.take();
         faults::crash_point("coordinator-after-new-generation");
         self.refuse_copy().await?;
         self.environment.check_bucket().await?;
@@ -220,6 +222,7 @@ impl Committer {
         faults::crash_point("coordinator-before-decision");
         meta.execute(CompleteCheckpoint { generation, checkpoint, extents: manifest.extents() }).await?;
         faults::crash_point("coordinator-after-decision");
+        self.inputs.holdups.replace(std::mem::take(&mut manifest.holdups));
 
         let decided = host.now();
         self.commit(&manifest).await?;

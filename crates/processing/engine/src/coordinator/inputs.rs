@@ -7,13 +7,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Context;
+use weir_catalog::log::DeclareInputs;
+use weir_meta::Meta;
 use weir_runtime::Host;
 
 use super::machine::Event;
-use crate::Partitions;
 use crate::checkpoint::{Manifest, Offsets, check_none_expired};
+use crate::dataflow::Outline;
 use crate::layout::{expired_part, fingerprint_part, former_part};
 use crate::pipeline::held_topics;
+use crate::report::Holdup;
+use crate::{Environment, Partitions};
 
 /// The sources are asked for new partitions twice in an interval, within these limits.
 const SHORTEST_WATCH_PERIOD: Duration = Duration::from_millis(50);
@@ -24,6 +28,11 @@ const GROWTH_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Inputs {
     host: Host,
+    meta: Meta,
+    /// Until the log has heard it.
+    declaration: RefCell<Option<DeclareInputs>>,
+    /// Those of the last checkpoint that this process has completed.
+    pub holdups: RefCell<Vec<Holdup>>,
     sources: BTreeMap<String, Rc<dyn Partitions>>,
     /// The partitions that were found while the job ran. Recovery takes them from here, and so waits for no source.
     added: RefCell<Offsets>,
@@ -31,8 +40,28 @@ pub(super) struct Inputs {
 }
 
 impl Inputs {
-    pub fn new(host: &Host, sources: BTreeMap<String, Rc<dyn Partitions>>) -> Inputs {
-        Inputs { host: host.clone(), sources, added: RefCell::default(), growth_patience: GROWTH_PATIENCE.into() }
+    pub fn new(Environment { host, meta, settings, .. }: &Environment, job: &Outline) -> Inputs {
+        let topics = job.sources.iter().flat_map(|(name, source)| {
+            held_topics(name, &**source).map(|topic| (topic, job.tolerated.get(name).cloned().unwrap_or_default()))
+        });
+        Inputs {
+            host: host.clone(),
+            meta: meta.clone(),
+            declaration: Some(DeclareInputs { release: settings.program.release, topics: topics.collect() }).into(),
+            holdups: RefCell::default(),
+            sources: job.sources.clone(),
+            added: RefCell::default(),
+            growth_patience: GROWTH_PATIENCE.into(),
+        }
+    }
+
+    /// Tells the log which topics the job reads and what it tolerates there. No source may be started before that.
+    pub async fn declare(&self) {
+        let declaration = self.declaration.borrow().clone();
+        if let Some(declaration) = declaration {
+            self.meta.execute(declaration).await;
+            self.declaration.take();
+        }
     }
 
     /// Adds to `checkpoint` the sources and partitions that it lacks. Refuses an input that is not the one it has read,
@@ -140,6 +169,7 @@ impl Inputs {
 
     /// Makes the sources keep all that they have, in new partitions too, for a job that cannot start yet.
     pub async fn keep_holding(&self) -> Infallible {
+        self.declare().await;
         loop {
             for (name, source) in &self.sources {
                 if let Err(error) = source.start().await {

@@ -96,6 +96,7 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
 fn report(environment: &Environment, machine: &Coordinator, committer: &Committer) -> JobReport {
     let mut report = machine.report(environment.host.now(), &committer.job.chart.parts);
     report.bucket_problem = report.bucket_problem.or_else(|| environment.bucket_problem());
+    report.holdups = committer.inputs.holdups.borrow().clone();
     report
 }
 

@@ -21,6 +21,8 @@ pub(crate) struct Context {
     pub here: WorkerIndex,
     pub workers: usize,
     pub clock: Clock,
+    /// The append time of the records that are on their way from a source to their first exchange, if it is wanted.
+    pub appended_ms: Cell<Option<i64>>,
     /// Wakes the worker when something outside its loop has made work for it.
     pub waker: AtomicWaker,
     /// The operator whose code is running. A panic leaves it set, and so names the culprit.
@@ -41,6 +43,7 @@ impl Context {
             here,
             workers,
             clock: Clock::default(),
+            appended_ms: Cell::new(None),
             waker: AtomicWaker::new(),
             running: RefCell::new(None),
             watchdog: OnceCell::new(),

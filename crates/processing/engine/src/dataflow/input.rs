@@ -6,6 +6,7 @@ use weir_runtime::faults;
 
 use super::Pipe;
 use crate::pipeline::{Reader, Source};
+use crate::time::AppendTimes;
 
 /// A source of any type, as a worker reads it.
 pub(crate) trait Input {
@@ -28,6 +29,14 @@ pub(crate) trait Input {
     fn unanswered(&self) -> Vec<(u32, i64)>;
 
     fn is_at_end(&self, partition: u32, offset: i64) -> bool;
+
+    /// From now on it hands on records of only one append time at once, and puts that time in `context`.
+    fn give_append_times(&mut self, context: &Rc<super::Context>);
+
+    fn gives_append_times(&self) -> bool;
+
+    /// How far it has come by those, if it gives them.
+    fn append_times(&self) -> AppendTimes;
 }
 
 pub(crate) struct SourceInput<S: Source> {
@@ -36,11 +45,22 @@ pub(crate) struct SourceInput<S: Source> {
     /// Read, but not handed on. A slow operator gets a large read in small helpings, so polls are answered.
     unfed: std::collections::VecDeque<S::Record>,
     output: Rc<Pipe<S::Record>>,
+    /// Where the append times go, if they are wanted.
+    context: Option<Rc<super::Context>>,
+    /// That of each partition's last record.
+    last_appended_ms: BTreeMap<u32, i64>,
 }
 
 impl<S: Source> SourceInput<S> {
     pub fn new(source: Rc<S>, output: Rc<Pipe<S::Record>>) -> SourceInput<S> {
-        SourceInput { source, reader: None, unfed: Default::default(), output }
+        SourceInput {
+            source,
+            reader: None,
+            unfed: Default::default(),
+            output,
+            context: None,
+            last_appended_ms: BTreeMap::new(),
+        }
     }
 }
 
@@ -59,7 +79,13 @@ impl<S: Source> Input for SourceInput<S> {
             self.unfed = records.into();
             std::task::ready!(outcome)?;
         }
-        let count = self.unfed.len().min(helping);
+        let mut count = self.unfed.len().min(helping);
+        if let (Some(context), Some(reader), 1..) = (&self.context, &self.reader, count) {
+            let appended = reader.appended(self.unfed.len());
+            context.appended_ms.set(appended.map(|it| it.at_ms));
+            self.last_appended_ms.extend(appended.map(|it| (it.partition, it.at_ms)));
+            count = appended.map_or(count, |it| it.records.clamp(1, count));
+        }
         self.output.extend(self.unfed.drain(..count));
         Poll::Ready(Ok(count))
     }
@@ -91,5 +117,21 @@ impl<S: Source> Input for SourceInput<S> {
 
     fn is_at_end(&self, partition: u32, offset: i64) -> bool {
         self.reader.as_ref().is_some_and(|reader| reader.is_at_end(partition, offset))
+    }
+
+    fn give_append_times(&mut self, context: &Rc<super::Context>) {
+        self.context = Some(context.clone());
+    }
+
+    fn gives_append_times(&self) -> bool {
+        self.context.is_some()
+    }
+
+    fn append_times(&self) -> AppendTimes {
+        let offsets = self.context.iter().flat_map(|_| self.offsets());
+        let partitions = offsets.map(|(partition, offset)| {
+            AppendTimes::of_partition(self.last_appended_ms.get(&partition).copied(), self.is_at_end(partition, offset))
+        });
+        partitions.fold(AppendTimes::default(), AppendTimes::merge)
     }
 }

@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use weir_catalog::job::Epoch;
+use weir_catalog::log::Hazard;
 
 pub(crate) use self::chart::{Chart, Trace};
 pub(crate) use self::combiner::Combiner;
@@ -67,6 +68,8 @@ pub(crate) struct Dataflow {
 #[derive(Default)]
 pub(crate) struct Outline {
     pub sources: BTreeMap<String, Rc<dyn Partitions>>,
+    /// What the job tolerates in each source.
+    pub tolerated: BTreeMap<String, BTreeSet<Hazard>>,
     pub sinks: BTreeMap<String, Rc<dyn Sink>>,
     pub states: BTreeSet<String>,
     pub chart: Chart,

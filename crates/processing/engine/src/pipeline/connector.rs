@@ -98,6 +98,12 @@ pub trait Reader<T>: 'static {
         None
     }
 
+    /// When the input appended the first of the last `unused` records of the latest read, if it knows. That must be the
+    /// same whenever the record is read, and come from no producer's clock. [`dedup_by`](crate::Keyed::dedup_by) goes by it.
+    fn appended(&self, _unused: usize) -> Option<Appended> {
+        None
+    }
+
     /// How many records are known to be waiting. `None` while it cannot tell.
     fn backlog(&self) -> Option<u64>;
 
@@ -113,6 +119,17 @@ pub trait Reader<T>: 'static {
     fn is_at_end(&self, partition: u32, offset: i64) -> bool {
         self.backlog() == Some(0) && self.offsets(0).get(&partition) == Some(&offset)
     }
+}
+
+/// Records in a row that were appended together. See [`Reader::appended`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Appended {
+    /// The partition that holds them.
+    pub partition: u32,
+    /// When, in milliseconds since 1970.
+    pub at_ms: i64,
+    /// How many they are.
+    pub records: usize,
 }
 
 /// An output store with two-phase commit.

@@ -5,11 +5,53 @@ use weir_catalog::Key;
 
 use super::{Broadcast, Data, Emitter, Operator, Output, Setup, Stream};
 use crate::dataflow::{Edge, Hot, KeyedNode, Shuffle};
+use crate::protocol::Stage;
 use crate::report::PartKind;
 
 /// Values with keys, each on the worker that owns its key.
 #[must_use = "a stream that leads nowhere is thrown away"]
-pub struct Keyed<K, V> {
+pub struct Keyed<K, V>(Route<K, V>);
+
+enum Route<K, V> {
+    /// The exchange is laid out by whatever comes next, which may want more than the values to cross it.
+    Planned(Box<dyn Exchange<K, V>>),
+    Laid(Placed<K, V>),
+}
+
+/// A value with its append time, if its source has those.
+type Stamped<V> = (Option<i64>, V);
+
+trait Exchange<K, V> {
+    fn lay(self: Box<Self>) -> Placed<K, V>;
+
+    /// Sends each value with its record's append time.
+    fn lay_with_append_times(self: Box<Self>) -> Placed<K, Stamped<V>>;
+}
+
+impl<T: 'static, K: Key, V: Data, Split: FnMut(T) -> (K, V) + 'static> Exchange<K, V> for (Stream<T>, Split) {
+    fn lay(self: Box<Self>) -> Placed<K, V> {
+        let (stream, mut split) = *self;
+        let (shuffle, keyed) = Keyed::shuffled(&stream);
+        stream.feed("key_by", move |batch| shuffle.route(batch.drain(..).map(&mut split)));
+        keyed.placed()
+    }
+
+    fn lay_with_append_times(self: Box<Self>) -> Placed<K, Stamped<V>> {
+        let (stream, mut split) = *self;
+        assert!(stream.stage == Stage::SOURCES, "after `{}`, {DEDUP_COMES_FIRST}", stream.origin);
+        let ((shuffle, keyed), context) = (Keyed::shuffled(&stream), stream.pipeline.context().clone());
+        stream.feed("key_by", move |batch| {
+            let appended_ms = context.appended_ms.get();
+            shuffle.route(batch.drain(..).map(&mut split).map(|(key, value)| (key, (appended_ms, value))));
+        });
+        keyed.placed()
+    }
+}
+
+const DEDUP_COMES_FIRST: &str = "`dedup_by` cannot tell when the records were appended. Put it before the first `key_by`, \
+                                 or straight after that";
+
+struct Placed<K, V> {
     stream: Stream<(K, V)>,
     /// The exchanges that lead here with no operator in between.
     edges: Vec<Rc<dyn Edge>>,
@@ -53,15 +95,38 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         pipeline.add_node(name.clone(), next.stage, node.clone());
         setup.sweepers.into_iter().for_each(|sweeper| pipeline.add_node(name.clone(), next.stage, sweeper));
         input.attach(name, move |batch| node.borrow_mut().consume(batch));
-        Keyed { stream: next, edges: Vec::new() }
+        Keyed::in_place(next)
+    }
+
+    /// The records of a `stream` that are on the workers which own their keys already.
+    pub(crate) fn in_place(stream: Stream<(K, V)>) -> Keyed<K, V> {
+        Keyed(Route::Laid(Placed { stream, edges: Vec::new() }))
+    }
+
+    fn placed(self) -> Placed<K, V> {
+        match self.0 {
+            Route::Planned(exchange) => exchange.lay(),
+            Route::Laid(placed) => placed,
+        }
+    }
+
+    /// Each value with the time at which its source appended it, and the name of that source.
+    pub(crate) fn with_append_times(self) -> (Keyed<K, Stamped<V>>, Rc<str>) {
+        let placed = match self.0 {
+            Route::Planned(exchange) => exchange.lay_with_append_times(),
+            Route::Laid(placed) => panic!("after `{}`, {DEDUP_COMES_FIRST}", placed.stream.origin),
+        };
+        let origin = placed.stream.origin.clone();
+        (Keyed(Route::Laid(placed)), origin)
     }
 
     /// Claims the name of the operator that comes next, and gives that operator's input.
     pub(crate) fn lead_to(self, operator: &str) -> (Rc<str>, Stream<(K, V)>) {
-        let name = self.stream.pipeline.claim(operator);
-        self.edges.iter().for_each(|edge| _ = edge.operator().replace(name.clone()));
-        self.stream.chart(&name, PartKind::Operator);
-        (name, self.stream)
+        let Placed { stream, edges } = self.placed();
+        let name = stream.pipeline.claim(operator);
+        edges.iter().for_each(|edge| _ = edge.operator().replace(name.clone()));
+        stream.chart(&name, PartKind::Operator);
+        (name, stream)
     }
 
     /// Both streams as one, for an operator with two inputs. There is no particular order between the two.
@@ -76,18 +141,22 @@ impl<K: Key, V: 'static> Keyed<K, V> {
     /// }
     /// ```
     pub fn connect<W: 'static>(self, other: Keyed<K, W>) -> Keyed<K, Either<V, W>> {
-        let (left, right) = (self.map_values(Either::Left), other.map_values(Either::Right));
-        Keyed { stream: left.stream.merge(right.stream), edges: [left.edges, right.edges].concat() }
+        let (left, right) = (self.map_values(Either::Left).placed(), other.map_values(Either::Right).placed());
+        Keyed(Route::Laid(Placed {
+            stream: left.stream.merge(right.stream),
+            edges: [left.edges, right.edges].concat(),
+        }))
     }
 
     /// Turns each value into another with the same key.
     pub fn map_values<W: 'static>(self, mut change: impl FnMut(V) -> W + 'static) -> Keyed<K, W> {
-        Keyed { stream: self.stream.map(move |(key, value)| (key, change(value))), edges: self.edges }
+        let Placed { stream, edges } = self.placed();
+        Keyed(Route::Laid(Placed { stream: stream.map(move |(key, value)| (key, change(value))), edges }))
     }
 
     /// The pairs of key and value, as a plain stream.
     pub fn into_stream(self) -> Stream<(K, V)> {
-        self.stream
+        self.placed().stream
     }
 
     /// A table of which every worker has a copy, made by folding each value into its key's entry.
@@ -112,11 +181,17 @@ impl<K: Key, V: 'static> Keyed<K, V> {
 }
 
 impl<K: Key, V: Data> Keyed<K, V> {
+    pub(super) fn by<T: 'static>(stream: Stream<T>, split: impl FnMut(T) -> (K, V) + 'static) -> Keyed<K, V> {
+        Keyed(Route::Planned(Box::new((stream, split))))
+    }
+
     /// What each worker gets for its copy of the table `name`, and that table's place in the job's graph.
     pub(super) fn send_to_all(self, name: &str) -> (Stream<(K, V)>, usize) {
-        let (shuffle, Keyed { stream: arrived, .. }) = Keyed::shuffled(&self.stream);
+        let stream = self.into_stream();
+        let (shuffle, arrived) = Keyed::shuffled(&stream);
+        let arrived = arrived.into_stream();
         shuffle.operator().replace(name.into());
-        self.stream.feed("broadcast", move |batch| shuffle.broadcast(batch.drain(..)));
+        stream.feed("broadcast", move |batch| shuffle.broadcast(batch.drain(..)));
         arrived.chart(name, PartKind::Operator);
         let part = arrived.pipeline.dataflow().outline.chart.newest();
         (arrived, part)
@@ -128,6 +203,6 @@ impl<K: Key, V: Data> Keyed<K, V> {
         let shuffle = Rc::new(Shuffle::new(from.pipeline.context(), stream.stage, stream.pipe.clone()));
         from.pipeline.dataflow().edges.push(shuffle.clone());
         stream.chart("an exchange", PartKind::Exchange);
-        (shuffle.clone(), Keyed { stream, edges: vec![shuffle] })
+        (shuffle.clone(), Keyed(Route::Laid(Placed { stream, edges: vec![shuffle] })))
     }
 }

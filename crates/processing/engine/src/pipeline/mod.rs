@@ -15,9 +15,10 @@ use std::rc::Rc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use weir_catalog::log::Hazard;
 
 pub(crate) use self::connector::held_topics;
-pub use self::connector::{Commit, Destination, Partitions, Reader, Recovery, Sink, Skip, Source};
+pub use self::connector::{Appended, Commit, Destination, Partitions, Reader, Recovery, Sink, Skip, Source};
 pub use self::keyed::{Either, Keyed};
 pub use self::operator::{Current, Interrupt, Operator, Output, Setup};
 pub use self::spilling::{HeapSize, Spilling, SpillingBroadcast, SpillingReplica};
@@ -135,6 +136,24 @@ impl Pipeline {
         self.require(complaint, move |dataflow| dataflow.states.contains_key(&name));
     }
 
+    /// Says that the job's results are right in spite of `hazard` in the topic that `source` reads. Weir's log refuses it
+    /// otherwise.
+    ///
+    /// ```
+    /// # use weir_engine::*;
+    /// /// For a job that rejects a reading which it has seen, and to which their order is nothing.
+    /// fn take_any_producer(pipeline: &Pipeline) {
+    ///     pipeline.tolerate("readings", Hazard::Repeats);
+    ///     pipeline.tolerate("readings", Hazard::Reordering);
+    /// }
+    /// ```
+    pub fn tolerate(&self, source: &str, hazard: Hazard) {
+        let name = source.to_owned();
+        self.dataflow().outline.tolerated.entry(name.clone()).or_default().insert(hazard);
+        let complaint = format!("the job tolerates {hazard:?} in `{source}`, but has no such source");
+        self.require(complaint, move |dataflow| dataflow.outline.sources.contains_key(&name));
+    }
+
     /// What sources and sinks need in order to reach their systems.
     pub fn environment(&self) -> &Environment {
         &self.0.context.environment
@@ -173,6 +192,14 @@ impl Pipeline {
         let mut dataflow = self.dataflow();
         let upstream = dataflow.outline.chart.upstream(dataflow.outline.chart.newest());
         dataflow.upstream.insert(state, (operator.to_owned(), upstream));
+    }
+
+    /// Has the sources that lead to the operator which was laid out last give their append times.
+    pub(crate) fn want_append_times(&self) {
+        let mut dataflow = self.dataflow();
+        let upstream = dataflow.outline.chart.upstream(dataflow.outline.chart.newest());
+        let inputs = dataflow.inputs.iter_mut().filter(|(name, _)| upstream.contains(&**name));
+        inputs.for_each(|(_, input)| input.give_append_times(self.context()));
     }
 
     fn require(&self, complaint: String, is_met: impl Fn(&Dataflow) -> bool + 'static) {

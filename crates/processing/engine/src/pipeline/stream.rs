@@ -104,10 +104,8 @@ impl<T: 'static> Stream<T> {
     ///     charges_by_meter.into_stream().key_by_unordered(|(_meter, (account, cents))| (account, cents))
     /// }
     /// ```
-    pub fn key_by_unordered<K: Key, V: Data>(self, mut split: impl FnMut(T) -> (K, V) + 'static) -> Keyed<K, V> {
-        let (shuffle, keyed) = Keyed::shuffled(&self);
-        self.feed("key_by", move |batch| shuffle.route(batch.drain(..).map(&mut split)));
-        keyed
+    pub fn key_by_unordered<K: Key, V: Data>(self, split: impl FnMut(T) -> (K, V) + 'static) -> Keyed<K, V> {
+        Keyed::by(self, split)
     }
 
     /// Like [`Stream::key_by`], but may first `merge` values of one key, so that a hot key floods no worker.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 pub use weir_catalog::job::Recovery as RecoveryReport;
-use weir_catalog::job::{Epoch, Generation, ReleaseId};
+use weir_catalog::job::{Epoch, Generation, IdleMarks, ReleaseId};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::rpc::{self, Realm};
 use weir_runtime::{Address, Host};
@@ -28,6 +28,8 @@ pub struct JobReport {
     pub committed: Epoch,
     /// How far event time had come at the latest checkpoint, in milliseconds since 1970, if the job has a watermark.
     pub watermark_ms: Option<i64>,
+    /// The partitions that held it back then.
+    pub holdups: Vec<Holdup>,
     /// The generation's workers. Empty while the job is not running.
     pub workers: Vec<WorkerReport>,
     /// The workers that are too busy to answer, the one that has been so for longest first.
@@ -54,6 +56,29 @@ pub struct JobReport {
     pub counts: Counts,
     /// What it counted in the last epoch that this coordinator committed.
     pub latest_counts: Counts,
+}
+
+impl JobReport {
+    /// What would make all [holdups](JobReport::holdups) of `source` idle.
+    pub fn idle_marks(&self, source: &str) -> IdleMarks {
+        let holdups = self.holdups.iter().filter(|holdup| holdup.source == source);
+        holdups.map(|holdup| (holdup.partition, holdup.highest_ms)).collect()
+    }
+}
+
+/// A partition whose event time has stood still for a minute or more, and which the watermark waits for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holdup {
+    /// The name of its source.
+    pub source: String,
+    /// Its number.
+    pub partition: u32,
+    /// Its highest event time.
+    pub highest_ms: i64,
+    /// For how long it has been that, or else since the last recovery.
+    pub standing_for: Duration,
+    /// How far it is behind the partition that has come furthest, in event time.
+    pub behind: Duration,
 }
 
 /// One running worker.

@@ -3,7 +3,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::FURTHEST;
+use super::{AppendTimes, FURTHEST};
 use crate::protocol::Stage;
 
 /// One worker's view of the job's event time. Between two epochs, all workers have the same [`Position`].
@@ -16,6 +16,7 @@ pub(crate) struct Clock {
     /// All that has been heard since the epoch began to close.
     reading: Cell<Reading>,
     has_fired: Cell<bool>,
+    last_fastest: Cell<Option<i64>>,
 }
 
 /// What a checkpoint keeps of the clock. It belongs to the job, so it outlives every source and every program.
@@ -42,6 +43,8 @@ pub(crate) struct Reading {
     pub(super) claims: [Option<Claim>; 2],
     /// The first stage that has left timers that are due for a later epoch.
     pub(super) behind_at: Option<Stage>,
+    /// Those of the sources that lead to a `dedup_by`.
+    pub(super) appended: AppendTimes,
 }
 
 /// What a partition offers on the word of its first record alone. One bad record must not take the watermark away, so
@@ -91,6 +94,12 @@ impl Position {
     }
 }
 
+impl From<AppendTimes> for Reading {
+    fn from(appended: AppendTimes) -> Reading {
+        Reading { appended, ..Reading::default() }
+    }
+}
+
 impl Reading {
     pub fn merge(self, other: Reading) -> Reading {
         let claims = || self.claims.into_iter().chain(other.claims).flatten();
@@ -100,6 +109,7 @@ impl Reading {
             slowest: self.slowest.into_iter().chain(other.slowest).min(),
             fastest: self.fastest.max(other.fastest),
             behind_at: self.behind_at.into_iter().chain(other.behind_at).min(),
+            appended: self.appended.merge(other.appended),
         }
     }
 
@@ -170,6 +180,7 @@ impl Clock {
 
     /// Moves on, after the last stage has heard whether anybody is behind.
     pub fn end_epoch(&self) {
+        self.last_fastest.set(self.reading.get().fastest);
         let (target, left_at) = (self.target(), self.reading.take().behind_at);
         // An earlier stage may fall behind again, with timers that were set since. What has fired stays fired.
         let mut position = self.position.borrow_mut();
@@ -185,6 +196,11 @@ impl Clock {
         let reached = self.position.borrow().target;
         let offered = self.reading.get().offer(reached).filter(|_| !self.is_behind());
         reached.max(offered.unwrap_or(reached))
+    }
+
+    /// The highest offer of any partition, at the barrier of the epoch that ended last.
+    pub fn last_fastest(&self) -> Option<i64> {
+        self.last_fastest.get()
     }
 
     pub fn position(&self) -> Position {

@@ -4,7 +4,9 @@
 //! of the sources' progress. Each stage fires what is due once it has all of the epoch, and only then passes the
 //! barrier on, so the results belong to that same epoch.
 
+mod appended;
 mod clock;
+mod dedup;
 mod expiring;
 mod join;
 mod panes;
@@ -20,6 +22,7 @@ mod windows;
 
 use std::time::Duration;
 
+pub(crate) use self::appended::AppendTimes;
 pub(crate) use self::clock::{Clock, Position, Reading};
 pub use self::expiring::Expiring;
 pub(crate) use self::past::Past;

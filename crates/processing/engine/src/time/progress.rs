@@ -9,8 +9,12 @@ use super::FURTHEST;
 const LEAP_PER_SPAN: i64 = 1000;
 
 /// So many leaps in a row outweigh a first record, however long they are. It may come from a clock that was never set.
-/// They also outweigh a time of day that the job is far ahead of already.
 const OUTWEIGHING_LEAPS: u8 = 10;
+
+/// Clocks that are kept set differ by less.
+const CLOCK_TOLERANCE_MS: i64 = 1000;
+/// A partition follows records that are ahead of the log's time once it has had no others for this long, at most.
+const AHEAD_CONFIRMATION_MS: i64 = 60_000;
 
 /// One partition's progress.
 ///
@@ -18,8 +22,8 @@ const OUTWEIGHING_LEAPS: u8 = 10;
 /// wrong, and believing that would make all other records late for good. So the partition follows a leap only once
 /// it has had nothing but leaps for a while, as measured by their own times.
 ///
-/// Records alone cannot show that they are from the future, however many agree. So a record past the *horizon* is a
-/// leap too, and the partition waits for the time of day to catch up. That can only hold the watermark back.
+/// Nothing has happened later than the log appended it. So a record that says otherwise is *ahead*, and moves nothing.
+/// If all are a little ahead for a while, the partition follows their append times.
 ///
 /// Until the job has a watermark, a partition's first record cannot be compared with anything. It stands *alone* until
 /// another bears it out, and the [clock](super::clock::Claim) compares it with the other partitions meanwhile.
@@ -36,6 +40,9 @@ pub(super) struct Progress {
     /// Whether a record has been believed since the last barrier.
     #[serde(skip)]
     pub is_active: bool,
+    /// If its last records were all ahead, the append time of the first of them.
+    #[serde(skip)]
+    ahead_since: Option<i64>,
 }
 
 /// Leaps in a row.
@@ -69,20 +76,46 @@ pub(super) struct Limits {
     pub most_ahead: i64,
     /// How much event time the leaps must span at least.
     pub confirmation: i64,
-    /// `most_ahead` past the time of day.
-    pub horizon: i64,
 }
 
 impl Default for Progress {
     fn default() -> Progress {
-        Progress { highest: -FURTHEST, timestamp: -FURTHEST, leaps: None, is_alone: false, is_active: false }
+        Progress {
+            highest: -FURTHEST,
+            timestamp: -FURTHEST,
+            leaps: None,
+            is_alone: false,
+            is_active: false,
+            ahead_since: None,
+        }
     }
 }
 
 impl Progress {
-    /// Notes a record that is in time.
+    /// Notes a record that is not late, and was `appended` then.
     #[inline]
-    pub fn note(&mut self, time: i64, timestamp: i64, limits: Limits) {
+    pub fn note(&mut self, time: i64, timestamp: i64, appended: i64, limits: Limits) {
+        let lead = time.saturating_sub(appended);
+        if lead <= CLOCK_TOLERANCE_MS {
+            self.ahead_since = None;
+        } else {
+            // The log's clock may be what is wrong, so this must not make the partition idle, and its records late.
+            self.is_active = true;
+            let lasted = appended.saturating_sub(*self.ahead_since.get_or_insert(appended));
+            if lead > limits.most_ahead || lasted < limits.confirmation.min(AHEAD_CONFIRMATION_MS) {
+                return;
+            }
+        }
+        self.believe(time.min(appended).max(-FURTHEST), timestamp.min(appended), limits);
+    }
+
+    /// Whether it has had a record that was not rejected.
+    pub fn has_begun(&self) -> bool {
+        self.highest > -FURTHEST || self.leaps.is_some() || self.ahead_since.is_some()
+    }
+
+    #[inline]
+    fn believe(&mut self, time: i64, timestamp: i64, limits: Limits) {
         if self.is_in_doubt() {
             self.judge_first(time, limits);
         }
@@ -90,28 +123,19 @@ impl Progress {
             && self.is_leap(time, limits)
             && time - leaps.lowest >= self.span(leaps, limits)
         {
-            self.follow(leaps, time, limits);
+            // A record bears out no leap that lies ahead of it. That may be from a clock which has been set since.
+            *self = Progress { highest: leaps.reach.min(time), leaps: None, is_alone: false, is_active: true, ..*self };
         }
         let known = self.known(limits);
         if self.is_leap(time, limits) {
             self.leaps = Some(self.leaps.map_or(Leaps::of(time), |leaps| leaps.and(time, limits.most_ahead)));
-            // A slow clock must not make a partition idle that goes on in ordinary steps.
-            self.is_active |= time <= known + limits.most_ahead;
         } else {
             // A timestamp that leaps may be as wrong as a time that does, and must not vouch for the next record.
             let is_in_step = self.timestamp == -FURTHEST || timestamp <= known + limits.most_ahead;
-            let timestamp = if is_in_step && timestamp <= limits.horizon { timestamp } else { self.timestamp };
+            let timestamp = if is_in_step { timestamp } else { self.timestamp };
             let (highest, is_alone) = (self.highest.max(time), known == -FURTHEST);
-            *self = Progress { highest, timestamp, leaps: None, is_alone, is_active: true };
+            *self = Progress { highest, timestamp, leaps: None, is_alone, is_active: true, ..*self };
         }
-    }
-
-    /// The `limits` for a record for which a second clock gives another `horizon`.
-    ///
-    /// The earlier one holds, unless the job is past it already. Then that clock is slow, and would stop nothing.
-    pub fn heed(&self, horizon: i64, limits: Limits) -> Limits {
-        let (earlier, later) = (horizon.min(limits.horizon), horizon.max(limits.horizon));
-        Limits { horizon: if self.known(limits) <= earlier { earlier } else { later }, ..limits }
     }
 
     /// Whether no other record of this partition shows that time has come as far as `highest`.
@@ -137,29 +161,10 @@ impl Progress {
         limits.confirmation.max(length / LEAP_PER_SPAN)
     }
 
-    /// Follows `leaps`, which the next one at `time` has borne out, as far as the time of day allows.
-    fn follow(&mut self, leaps: Leaps, time: i64, limits: Limits) {
-        // This machine's clock may be what is wrong, so it must not make the partition idle, and its records late.
-        self.is_active = true;
-        let now = limits.horizon - limits.most_ahead;
-        let (highest, leaps) = if time <= limits.horizon {
-            // A record bears out no leap that lies ahead of it. That may be from a clock which has been set since.
-            (leaps.reach.min(time), None)
-        } else if leaps.lowest <= now {
-            // Their clock is still too far ahead. Following it to the horizon would make punctual records late.
-            (leaps.reach.min(now), (leaps.reach > now).then_some(Leaps { lowest: now, ..leaps }))
-        } else if self.known(limits) > limits.horizon && leaps.count >= OUTWEIGHING_LEAPS {
-            (leaps.reach, None)
-        } else {
-            return;
-        };
-        *self = Progress { highest, leaps, is_alone: false, ..*self };
-    }
-
     #[inline]
     fn is_leap(&self, time: i64, limits: Limits) -> bool {
         let known = self.known(limits);
-        time > known + limits.most_ahead && known > -FURTHEST || time > limits.horizon && known <= limits.horizon
+        time > known + limits.most_ahead && known > -FURTHEST
     }
 
     #[inline]
@@ -172,12 +177,12 @@ impl Progress {
 mod tests {
     use super::*;
 
-    const LIMITS: Limits = Limits { watermark: -FURTHEST, most_ahead: 100, confirmation: 10, horizon: FURTHEST };
+    const LIMITS: Limits = Limits { watermark: -FURTHEST, most_ahead: 100, confirmation: 10 };
 
     /// Where a partition stands after records whose timestamps are `timestamp`, or else their own times.
     fn highest(times: &[i64], timestamp: Option<i64>) -> i64 {
         let mut progress = Progress::default();
-        times.iter().for_each(|&time| progress.note(time, timestamp.unwrap_or(time), LIMITS));
+        times.iter().for_each(|&time| progress.note(time, timestamp.unwrap_or(time), FURTHEST, LIMITS));
         progress.highest
     }
 
@@ -203,7 +208,7 @@ mod tests {
     #[test]
     fn a_partition_catches_up_even_if_believing_a_leap_takes_as_long_as_a_leap() {
         let (mut progress, limits) = (Progress::default(), Limits { watermark: 0, confirmation: 100, ..LIMITS });
-        (0..50).map(|step| 1000 + 7 * step).for_each(|time| progress.note(time, time, limits));
+        (0..50).map(|step| 1000 + 7 * step).for_each(|time| progress.note(time, time, FURTHEST, limits));
         assert_eq!(progress.highest, 1343);
     }
 
@@ -211,21 +216,23 @@ mod tests {
     fn a_timestamp_that_leaps_vouches_for_nothing_even_in_the_past() {
         let mut progress = Progress::default();
         for (time, timestamp) in [(0, 0), (1, 1), (2, 9000), (9000, 9000)] {
-            progress.note(time, timestamp, LIMITS);
+            progress.note(time, timestamp, FURTHEST, LIMITS);
         }
         assert_eq!(progress.highest, 2);
     }
 
     #[test]
-    fn leaps_past_the_horizon_are_followed_once_the_time_of_day_has_come() {
-        let mut progress = Progress::default();
-        let mut note = |time, horizon| {
-            progress.note(time, time, Limits { horizon, ..LIMITS });
+    fn records_that_are_ahead_of_their_append_times_move_it_only_to_those_and_only_after_a_while() {
+        let (mut progress, limits) =
+            (Progress::default(), Limits { most_ahead: 100_000, confirmation: 10_000, ..LIMITS });
+        let mut note = |time, appended| {
+            progress.note(time, time, appended, limits);
             progress.highest
         };
-        assert_eq!([note(0, 100), note(1, 100)], [0, 1]);
-        assert!((500..600).all(|time| note(time, 100) == 1));
-        assert_eq!(note(600, 700), 600);
+        assert_eq!([note(0, 500), note(1500, 1000)], [0, 1000]);
+        assert_eq!([note(50_000, 2000), note(1900, 3000), note(50_000, 13_000)], [1000, 1900, 1900]);
+        assert_eq!([note(60_000, 22_999), note(60_000, 23_000), note(60_000, 24_000)], [1900, 23_000, 24_000]);
+        assert_eq!(note(200_000, 25_000), 24_000);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! When a partition has been quiet for long enough to be idle.
+//! When a partition has been quiet for long enough to be idle, or to be reported.
 
 use std::time::Duration;
 
@@ -10,11 +10,13 @@ pub(super) struct Quiet {
     last_record: Moment,
     last_activity: Moment,
     was_silent: bool,
+    /// Its highest event time, and since when it has been that.
+    standing: (i64, Moment),
 }
 
 impl Quiet {
-    pub fn new(now: Moment, offset: i64) -> Quiet {
-        Quiet { offset, last_record: now, last_activity: now, was_silent: false }
+    pub fn new(now: Moment, offset: i64, highest: i64) -> Quiet {
+        Quiet { offset, last_record: now, last_activity: now, was_silent: false, standing: (highest, now) }
     }
 
     /// Says whether the partition has been quiet for `idle_after`. It `is_active` if it has had a record that counts
@@ -32,5 +34,13 @@ impl Quiet {
         }
         self.was_silent = now - self.last_record >= idle_after;
         now - self.last_activity >= idle_after
+    }
+
+    /// For how long the partition's highest event time has been `highest`.
+    pub fn standing_for(&mut self, now: Moment, highest: i64) -> Duration {
+        if self.standing.0 != highest {
+            self.standing = (highest, now);
+        }
+        now - self.standing.1
     }
 }

@@ -16,7 +16,7 @@ use crate::{Data, Keyed, Pipeline};
 
 const RECORDS_PER_PREFETCH: usize = 4;
 const KEYS_FIRED_TOGETHER: usize = 32;
-const NEVER: i64 = i64::MAX;
+pub(super) const NEVER: i64 = i64::MAX;
 
 /// A value for each key, and the keys in the order in which they are due.
 pub(super) struct Schedule<K, V> {
@@ -27,7 +27,7 @@ pub(super) struct Schedule<K, V> {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Slot<V> {
-    due: i64,
+    pub due: i64,
     pub value: V,
 }
 

@@ -1,4 +1,4 @@
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -6,28 +6,31 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
-use weir_catalog::job::FoundedAt;
+use weir_catalog::job::{FoundedAt, IdleMarks, IdleMarksOf};
 use weir_catalog::{Token, TokenRange};
-use weir_runtime::{Moment, faults};
+use weir_runtime::{Moment, Task, faults};
 use weir_state::Holds;
 
 use super::clock::Claim;
 use super::progress::{Limits, Progress};
 use super::quiet::Quiet;
 use super::{FURTHEST, Reading, Timed, milliseconds};
-use crate::Stream;
 use crate::dataflow::{Contents, Context, Durable, Entry, Input, Saved, Snapshot, Visit, decode_all, encode};
 use crate::layout::{StateLayout, watermarks_part};
 use crate::protocol::Stage;
+use crate::report::Holdup;
+use crate::{Environment, Stream};
 
 /// No record was written later than this. A timestamp that says so is in another unit, or is garbage.
 const YEAR_2200: i64 = 7_258_118_400_000;
+/// After this long a partition that has never had a record is idle, and one that stands still is reported.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// How a source's records move the job's *watermark*: the time before which no more records are expected.
 ///
 /// Each partition offers its highest event time, less the lateness. At each barrier the watermark moves to the
 /// lowest offer of all partitions, of all sources, that are not idle. It never goes back, not even after a crash
-/// or an upgrade.
+/// or an upgrade, and it never passes the time at which the log appended the records.
 ///
 /// ```
 /// # use std::time::Duration;
@@ -37,27 +40,28 @@ const YEAR_2200: i64 = 7_258_118_400_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Watermarks {
     lateness: Duration,
-    idle_after: Duration,
+    idle_after: Option<Duration>,
     most_ahead: Duration,
 }
 
 impl Watermarks {
     /// A record is in time if it is at most `lateness` older than the newest before it in its partition.
     pub fn with_lateness(lateness: Duration) -> Watermarks {
-        Watermarks { lateness, idle_after: Duration::from_secs(60), most_ahead: Duration::from_secs(3600) }
+        Watermarks { lateness, idle_after: None, most_ahead: Duration::from_secs(3600) }
     }
 
     /// A partition that is read to its end, and has had no record for so long, holds nothing up until it has another.
     /// Nor does one that has had only rejected records for so long.
     ///
-    /// The default is a minute. With [`Duration::MAX`] the job waits for every partition, however long it is quiet.
+    /// Its producer may only be cut off, and all that it sends later may then be [`Rejected::Late`]. So by default only a
+    /// partition that has never had a record goes idle, after a minute. With [`Duration::MAX`] not even that does.
     pub fn idle_after(self, idle_after: Duration) -> Watermarks {
-        Watermarks { idle_after, ..self }
+        Watermarks { idle_after: Some(idle_after), ..self }
     }
 
     /// A record further ahead of its own [timestamp](Arrival) is [`Rejected::Future`]. The default is an hour.
     ///
-    /// One that is this far ahead of all before it, or of the time of day, is counted, but may come from a wrong clock.
+    /// One that is this far ahead of all before it is counted, but may come from a wrong clock.
     /// It moves the watermark only once it is borne out: see `docs/event-time.md`.
     pub fn most_ahead(self, most_ahead: Duration) -> Watermarks {
         Watermarks { most_ahead, ..self }
@@ -71,8 +75,8 @@ pub struct Arrival {
     pub partition: u32,
     /// When it was written, in milliseconds since 1970. It must be the same whenever the record is read.
     pub timestamp_ms: Option<i64>,
-    /// When the source got it, by another clock than its producer's. This stands in for the time of day, so that a
-    /// record which was ahead of its time is known as such however late it is read.
+    /// When the source got it, by another clock than its producer's. The record cannot move the watermark past this.
+    /// Without it, the worker's time of day stands in.
     pub appended_ms: Option<i64>,
 }
 
@@ -126,8 +130,9 @@ impl<A: Into<Arrival> + 'static, T: 'static, E: 'static> Stream<(A, Result<(i64,
         let rejects = rejected.pipe.clone();
         let in_time = self.then("with_watermarks", move |batch, output| {
             let (limits, mut partitions) = (times.limits(), times.partitions.borrow_mut());
-            let wall_clock =
-                faults::planted("future-follows-workers-clock").then(|| times.context.environment.host.wall_clock_ms());
+            let now_ms = times.context.environment.host.wall_clock_ms();
+            let wall_clock = faults::planted("future-follows-workers-clock").then_some(now_ms);
+            let now_ms = now_ms.max(times.founded_at_ms.get());
             // Records come in runs from one partition, which spares nearly all of them a look-up.
             let mut run: Option<(u32, Progress)> = None;
             output.extend(batch.drain(..).filter_map(|(arrival, record)| {
@@ -142,8 +147,7 @@ impl<A: Into<Arrival> + 'static, T: 'static, E: 'static> Stream<(A, Result<(i64,
                         Rejected::Future(time, value)
                     }
                     Ok((time, value)) => {
-                        let limits = appended_ms.map_or(limits, |then| progress.heed(times.horizon(then), limits));
-                        progress.note(time, timestamp(time), limits);
+                        progress.note(time, timestamp(time), appended_ms.unwrap_or(now_ms), limits);
                         return Some((time, value));
                     }
                     Err(error) => Rejected::Unreadable(error),
@@ -161,6 +165,7 @@ impl<A: Into<Arrival> + 'static, T: 'static, E: 'static> Stream<(A, Result<(i64,
 pub(crate) struct SourceTimes {
     context: Rc<Context>,
     watermarks: Watermarks,
+    source: Rc<str>,
     /// The source's place among the dataflow's inputs.
     pub input: usize,
     partitions: RefCell<BTreeMap<u32, Progress>>,
@@ -168,6 +173,10 @@ pub(crate) struct SourceTimes {
     frozen: RefCell<Option<Bytes>>,
     /// It is no earlier than this, however far this machine's clock has been set back.
     founded_at_ms: Cell<i64>,
+    /// The operator's marks, and the task that follows them once a partition has stood still.
+    marks: OnceCell<(Rc<RefCell<IdleMarks>>, Task)>,
+    /// Those of the last barrier.
+    holdups: RefCell<Vec<Holdup>>,
 }
 
 impl SourceTimes {
@@ -177,8 +186,19 @@ impl SourceTimes {
         let input = input.filter(|_| stream.stage == Stage::SOURCES);
         let input =
             input.unwrap_or_else(|| panic!("watermarks follow `{source}`; give them straight after one source"));
-        let (context, (partitions, quiet, frozen, founded_at_ms)) = (pipeline.context().clone(), Default::default());
-        let times = Rc::new(SourceTimes { context, watermarks, input, partitions, quiet, frozen, founded_at_ms });
+        let (partitions, quiet, frozen, founded_at_ms, marks, holdups) = Default::default();
+        let times = Rc::new(SourceTimes {
+            context: pipeline.context().clone(),
+            source: source.clone(),
+            watermarks,
+            input,
+            partitions,
+            quiet,
+            frozen,
+            founded_at_ms,
+            marks,
+            holdups,
+        });
         pipeline.add_state(&watermarks_part(source), times.clone());
         pipeline.dataflow().timed_sources.push(times.clone());
         times
@@ -187,36 +207,67 @@ impl SourceTimes {
     fn limits(&self) -> Limits {
         let Watermarks { idle_after, most_ahead, .. } = self.watermarks;
         Limits {
-            horizon: self.horizon(self.context.environment.host.wall_clock_ms()),
             watermark: self.context.clock.watermark(),
             most_ahead: milliseconds(most_ahead),
-            confirmation: milliseconds(idle_after.min(most_ahead)),
+            confirmation: milliseconds(idle_after.unwrap_or(PATIENCE).min(most_ahead)),
         }
-    }
-
-    /// The horizon of a clock that says `now_ms`.
-    fn horizon(&self, now_ms: i64) -> i64 {
-        now_ms.max(self.founded_at_ms.get()).saturating_add(milliseconds(self.watermarks.most_ahead))
     }
 
     /// What the partitions offer, now that they stand at a barrier.
     pub fn read(&self, now: Moment, input: &dyn Input) -> Reading {
         let (offsets, mut partitions) = (input.offsets(), self.partitions.borrow_mut());
         partitions.retain(|partition, _| offsets.contains_key(partition));
-        let mut quiet = self.quiet.borrow_mut();
+        let (mut quiet, mut holdups) = (self.quiet.borrow_mut(), self.holdups.borrow_mut());
+        holdups.clear();
         let offers = offsets.into_iter().map(|(partition, offset)| {
-            let (progress, quiet) =
-                (partitions.entry(partition).or_default(), quiet.entry(partition).or_insert(Quiet::new(now, offset)));
-            let is_quiet =
-                quiet.at_barrier(now, offset, std::mem::take(&mut progress.is_active), self.watermarks.idle_after);
-            let is_idle = is_quiet && input.is_at_end(partition, offset);
+            let progress = partitions.entry(partition).or_default();
+            let quiet = quiet.entry(partition).or_insert(Quiet::new(now, offset, progress.highest));
+            let (idle_after, is_active) = (self.watermarks.idle_after, std::mem::take(&mut progress.is_active));
+            let is_quiet = quiet.at_barrier(now, offset, is_active, idle_after.unwrap_or(PATIENCE));
+            let standing = Some(quiet.standing_for(now, progress.highest)).filter(|time| *time >= PATIENCE);
+            let is_excused = is_quiet && (idle_after.is_some() || !progress.has_begun())
+                || standing.is_some() && self.is_marked_idle(partition, progress.highest);
+            let is_idle = is_excused && input.is_at_end(partition, offset);
             let offer = progress.highest - milliseconds(self.watermarks.lateness);
+            holdups.extend(standing.filter(|_| !is_excused).map(|standing_for| Holdup {
+                source: self.source.to_string(),
+                partition,
+                highest_ms: progress.highest,
+                standing_for,
+                behind: Duration::ZERO,
+            }));
             let (most_ahead, origin) = (milliseconds(self.watermarks.most_ahead), (self.input, partition));
             let claim = progress.is_in_doubt().then_some(Claim { offer, most_ahead, is_idle, origin });
             let (slowest, fastest) = ((!is_idle).then_some(offer), claim.is_none().then_some(offer));
-            Reading { slowest, fastest, claims: [claim, None], behind_at: None }
+            Reading { slowest, fastest, claims: [claim, None], ..Reading::default() }
         });
         offers.fold(Reading::default(), Reading::merge)
+    }
+
+    /// The partitions that stood still at the barrier which has just ended an epoch.
+    pub fn take_holdups(&self) -> Vec<Holdup> {
+        let (lateness, fastest) = (milliseconds(self.watermarks.lateness), self.context.clock.last_fastest());
+        let with_distance = |holdup: Holdup| {
+            let behind_ms = fastest.map_or(0, |fastest| fastest - (holdup.highest_ms - lateness));
+            Holdup { behind: Duration::from_millis(behind_ms.max(0) as u64), ..holdup }
+        };
+        self.holdups.take().into_iter().map(with_distance).collect()
+    }
+
+    fn is_marked_idle(&self, partition: u32, highest: i64) -> bool {
+        let (marks, _) = self.marks.get_or_init(|| {
+            let Environment { host, meta, .. } = &self.context.environment;
+            let marks = Rc::<RefCell<IdleMarks>>::default();
+            let (meta, query, known) = (meta.clone(), IdleMarksOf(self.source.to_string()), marks.clone());
+            let follow = async move {
+                loop {
+                    let before = known.borrow().clone();
+                    known.replace(meta.watch(query.clone(), &before).await);
+                }
+            };
+            (marks, host.spawn(follow))
+        });
+        marks.borrow().get(&partition) == Some(&highest)
     }
 }
 

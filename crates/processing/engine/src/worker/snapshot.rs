@@ -19,7 +19,7 @@ use super::Reporter;
 use crate::checkpoint::{Fingerprints, Offsets, Transaction, WorkerSnapshot};
 use crate::dataflow::{Context, Dataflow, Saved, States, save, spill};
 use crate::protocol::{Deployment, Failure, Progress, SnapshotCost};
-use crate::report::Counts;
+use crate::report::{Counts, Holdup};
 use crate::time::Position;
 
 /// An extent lives as long as its newest snapshot, so small ones keep few dead snapshots on disk.
@@ -78,6 +78,7 @@ struct Taken {
     states: States,
     clock: Position,
     counts: Counts,
+    holdups: Vec<Holdup>,
     transaction: Transaction,
     pre_commits: Vec<(String, LocalBoxFuture<'static, anyhow::Result<()>>)>,
 }
@@ -144,12 +145,13 @@ impl Uploader {
             dataflow.outline.sinks.iter().map(|(name, sink)| (name.clone(), sink.pre_commit(transaction)));
         let (states, counts) = (dataflow.states.clone(), dataflow.outline.chart.take_counts());
         let clock = self.context.clock.position();
-        Taken { offsets, fingerprints, states, clock, counts, transaction, pre_commits: pre_commits.collect() }
+        let holdups = dataflow.timed_sources.iter().flat_map(|source| source.take_holdups()).collect();
+        Taken { offsets, fingerprints, states, clock, counts, holdups, transaction, pre_commits: pre_commits.collect() }
     }
 
     /// Also says how many bytes of tables that wrote.
     async fn make_durable(&self, taken: Taken) -> Result<(WorkerSnapshot, u64), Failure> {
-        let Taken { offsets, fingerprints, states, clock, counts, transaction, pre_commits } = taken;
+        let Taken { offsets, fingerprints, states, clock, counts, holdups, transaction, pre_commits } = taken;
         faults::crash_point("worker-before-snapshot");
         let pre_commits =
             try_join_all(pre_commits.into_iter().map(async |(sink, pre_commit)| match pre_commit.await {
@@ -172,7 +174,7 @@ impl Uploader {
         let sample = if saved.table_bytes == 0 { self.write_sample().await } else { None };
         faults::crash_point("worker-after-snapshot");
         Ok((
-            WorkerSnapshot { offsets, fingerprints, transactions, state: saved.parts, clock, counts, sample },
+            WorkerSnapshot { offsets, fingerprints, transactions, state: saved.parts, clock, counts, sample, holdups },
             saved.table_bytes,
         ))
     }

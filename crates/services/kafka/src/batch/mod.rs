@@ -199,6 +199,11 @@ impl Batch {
         i64::from_be_bytes(field(&self.0, MAX_TIMESTAMP))
     }
 
+    /// When a broker appended it, if its topic in Apache Kafka has the timestamp type `LogAppendTime`.
+    pub fn append_time(&self) -> Option<i64> {
+        (self.attributes() & APPEND_TIME != 0).then(|| self.max_timestamp())
+    }
+
     /// The producer and its sequence number, unless the producer is not idempotent.
     pub fn sequence(&self) -> Option<Sequence> {
         let producer = i64::from_be_bytes(field(&self.0, PRODUCER_ID));

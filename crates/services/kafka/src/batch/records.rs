@@ -1,6 +1,6 @@
 //! The records inside a batch, once they are decompressed.
 
-use super::{APPEND_TIME, BASE_TIMESTAMP, Batch, BatchError, field, varint};
+use super::{BASE_TIMESTAMP, Batch, BatchError, field, varint};
 
 pub(super) const MALFORMED: BatchError = BatchError::Invalid("a record is malformed or missing");
 
@@ -68,7 +68,7 @@ impl Cursor {
             from_offset,
             base_offset: batch.base_offset(),
             base_timestamp: i64::from_be_bytes(field(&batch.0, BASE_TIMESTAMP)),
-            append_time: (batch.attributes() & APPEND_TIME != 0).then(|| batch.max_timestamp()),
+            append_time: batch.append_time(),
         })
     }
 

@@ -7,7 +7,7 @@ use kafka_protocol::messages::{
     HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse,
     SyncGroupRequest, SyncGroupResponse, join_group_response::JoinGroupResponseMember,
 };
-use weir_catalog::log::{CommitOffsets, GroupRefusal, Origin};
+use weir_catalog::log::{CommitOffsets, GroupRefusal, Origin, Sender};
 use weir_kafka::ErrorCode;
 use weir_runtime::Moment;
 
@@ -57,17 +57,20 @@ async fn welcome(
     if protocols.len() > MOST_PROTOCOLS || has_long_name || size(&protocols) > LARGEST_SUBSCRIPTIONS {
         return Err(ErrorCode::InvalidRequest);
     }
-    let origin = line.origin(guest);
+    let session_timeout = Duration::from_millis(request.session_timeout_ms as u64);
+    let origin = line.origin(guest, member(session_timeout));
     let applicant = Applicant {
         user: origin.user,
         is_administrator: origin.is_administrator,
         protocols,
-        session_timeout: Duration::from_millis(request.session_timeout_ms as u64),
+        session_timeout,
         rebalance_timeout: Duration::from_millis(
             request.rebalance_timeout_ms.clamp(request.session_timeout_ms, LONGEST_TIMEOUT_MS) as u64,
         ),
     };
     let (group_id, is_new) = (request.group_id.as_str(), request.member_id.is_empty());
+    // Any other broker would have the catalog take it for the one that knows the members.
+    check_coordinator(broker, group_id)?;
     if is_new {
         claim(broker, guest, origin, group_id).await?;
         expel_former_owners(broker, guest, origin, group_id).await?;
@@ -83,6 +86,19 @@ async fn welcome(
     let welcome = wait_for(broker, group_id, |group, _| group.take_welcome(id, broker.meta.known_index())).await;
     newcomer.id = None;
     welcome
+}
+
+pub(super) fn member(session_timeout: Duration) -> Sender {
+    Sender::Member { session_timeout_ms: session_timeout.as_millis() as u32 }
+}
+
+/// What a client that is no member is to the group `id`.
+pub(super) fn outsider(broker: &Broker, id: &str) -> Sender {
+    match with_group(broker, id, |group, _| Ok(group.is_empty())) {
+        Ok(false) => Sender::Intruder,
+        Err(ErrorCode::NotCoordinator) => Sender::Elsewhere,
+        Ok(true) | Err(_) => Sender::Alone { as_of: broker.meta.known_index() },
+    }
 }
 
 /// Tells the catalog that the group is in use, so that its offsets do not expire and no other user gets it.
@@ -144,21 +160,31 @@ pub(super) async fn heartbeat(
     line: Line,
     request: HeartbeatRequest,
 ) -> HeartbeatResponse {
-    let mut is_renewal_due = false;
+    let (mut is_renewal_due, mut session_timeout) = (false, Duration::ZERO);
     let outcome = with_group(broker, &request.group_id, |group, now| {
         group.heartbeat(&request.member_id, request.generation_id, now)?;
+        session_timeout = group.session_timeout_of(&request.member_id);
         is_renewal_due = now - group.renewed_at >= broker.settings.group_renewal;
         Ok(())
     });
-    let renewal = claim(broker, guest, line.origin(guest), &request.group_id);
+    let renewal = claim(broker, guest, line.origin(guest, member(session_timeout)), &request.group_id);
     if is_renewal_due && renewal.await != Err(ErrorCode::CoordinatorNotAvailable) {
         let _ = with_group(broker, &request.group_id, |group, now| Ok(std::mem::replace(&mut group.renewed_at, now)));
     }
     HeartbeatResponse::default().with_error_code(code_of(&outcome))
 }
 
-pub(super) fn leave(broker: &Broker, request: LeaveGroupRequest) -> LeaveGroupResponse {
+pub(super) async fn leave(
+    broker: &Broker,
+    guest: &Guest,
+    line: Line,
+    request: LeaveGroupRequest,
+) -> LeaveGroupResponse {
     let outcome = with_group(broker, &request.group_id, |group, now| group.leave(&request.member_id, now));
+    if let (Ok(()), sender @ Sender::Alone { .. }) = (outcome, outsider(broker, &request.group_id)) {
+        // Otherwise the next coordinator would wait for members that have gone.
+        _ = claim(broker, guest, line.origin(guest, sender), &request.group_id).await;
+    }
     LeaveGroupResponse::default().with_error_code(code_of(&outcome))
 }
 
@@ -168,14 +194,19 @@ pub(super) fn with_group<T>(
     id: &str,
     act: impl FnOnce(&mut Group, Moment) -> Result<T, ErrorCode>,
 ) -> Result<T, ErrorCode> {
+    check_coordinator(broker, id)?;
     let (mut groups, now) = (broker.groups.borrow_mut(), broker.host.now());
-    if broker.view.borrow().coordinator(id).is_none_or(|found| found.session != broker.meta.session()) {
-        groups.remove(id);
-        return Err(ErrorCode::NotCoordinator);
-    }
     let group = groups.get_mut(id).ok_or(ErrorCode::UnknownMemberId)?;
     group.advance(now);
     act(group, now)
+}
+
+fn check_coordinator(broker: &Broker, id: &str) -> Result<(), ErrorCode> {
+    if broker.view.borrow().coordinator(id).is_none_or(|found| found.session != broker.meta.session()) {
+        broker.groups.borrow_mut().remove(id);
+        return Err(ErrorCode::NotCoordinator);
+    }
+    Ok(())
 }
 
 async fn wait_for<T>(

@@ -8,6 +8,7 @@ mod offsets;
 mod produce;
 mod rationed;
 mod rights;
+mod rules;
 mod topics;
 
 use std::{cell::RefCell, rc::Rc};
@@ -15,6 +16,7 @@ use std::{cell::RefCell, rc::Rc};
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::{Buf, Bytes, BytesMut};
 use futures::future::{FutureExt, LocalBoxFuture, ready};
+use kafka_protocol::messages::produce_response::BatchIndexAndErrorMessage;
 use kafka_protocol::messages::{
     ApiKey, ApiVersionsRequest, ApiVersionsResponse, RequestHeader, ResponseHeader, api_versions_response::ApiVersion,
 };
@@ -94,7 +96,7 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
         ApiKey::JoinGroup => asked.serve(async |it| Ok(groups::join(broker, guest, line, it).await)).await,
         ApiKey::SyncGroup => asked.serve(async |it| Ok(groups::sync(broker, guest, it).await)).await,
         ApiKey::Heartbeat => asked.serve(async |it| Ok(groups::heartbeat(broker, guest, line, it).await)).await,
-        ApiKey::LeaveGroup => asked.serve(async |it| Ok(groups::leave(broker, it))).await,
+        ApiKey::LeaveGroup => asked.serve(async |it| Ok(groups::leave(broker, guest, line, it).await)).await,
         _ => bail!("{key:?} is not supported"),
     }
 }
@@ -184,17 +186,19 @@ fn versions(served: &[(ApiKey, i16, i16)]) -> ApiVersionsResponse {
 struct Failure {
     code: ErrorCode,
     message: Option<StrBytes>,
+    /// The records of a batch that are at fault, if not all are.
+    records: Vec<BatchIndexAndErrorMessage>,
 }
 
 impl Failure {
     fn new(code: ErrorCode, message: impl ToString) -> Failure {
-        Failure { code, message: Some(text(message)) }
+        Failure { code, message: Some(text(message)), records: Vec::new() }
     }
 }
 
 impl From<ErrorCode> for Failure {
     fn from(code: ErrorCode) -> Failure {
-        Failure { code, message: None }
+        Failure { code, message: None, records: Vec::new() }
     }
 }
 

@@ -13,12 +13,13 @@ use kafka_protocol::messages::{
 };
 use weir_catalog::log::{
     CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, JOB_HOLD, Origin,
-    PartitionId, Sharers,
+    PartitionId, Sender, Sharers,
 };
 use weir_kafka::{ErrorCode, is_signed};
 use weir_security::Right;
 
-use super::{check_commands, code_of, groups::with_group, rights, text};
+use super::groups::{member, outsider, with_group};
+use super::{check_commands, code_of, rights, text};
 use crate::allowance::Work;
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
 
@@ -54,7 +55,7 @@ impl Line {
         Line { was_answered: true, ..self }
     }
 
-    pub(super) fn origin(self, guest: &Guest) -> Origin {
+    pub(super) fn origin(self, guest: &Guest, sender: Sender) -> Origin {
         let is_administrator = guest.caller.rights().is_some_and(|rights| rights.allow(Right::Administer));
         Origin {
             user: guest.allowance.user,
@@ -63,18 +64,21 @@ impl Line {
             connection: self.number,
             sent_after: self.opened_after,
             is_unanswered: !self.was_answered,
+            sender,
         }
     }
 }
 
 /// What a client is told of a refusal. A request that was overtaken closes its connection, by which more old ones may
 /// come. A client that still waits for it sends it again on a new one.
-fn tell<T>(outcome: Result<T, GroupRefusal>) -> Result<Result<T, ErrorCode>> {
+fn tell<T>(outcome: Result<T, GroupRefusal>, if_it_has_members: ErrorCode) -> Result<Result<T, ErrorCode>> {
     match outcome {
         Ok(reply) => Ok(Ok(reply)),
         Err(GroupRefusal::TooManyGroups) => Ok(Err(ErrorCode::InvalidCommitOffsetSize)),
         Err(GroupRefusal::NotOwn) => Ok(Err(ErrorCode::GroupAuthorizationFailed)),
         Err(GroupRefusal::MayBeLate) => Ok(Err(ErrorCode::CoordinatorLoadInProgress)),
+        Err(GroupRefusal::HasMembers) => Ok(Err(if_it_has_members)),
+        Err(GroupRefusal::NotCoordinator) => Ok(Err(ErrorCode::NotCoordinator)),
         Err(refusal @ GroupRefusal::Overtaken) => Err(refusal.into()),
     }
 }
@@ -110,18 +114,20 @@ pub(super) async fn commit(
     }
     let mut offsets = Vec::new();
     let checks = Vec::from_iter(asked.map(|(topic, asked)| check(broker, topic, asked).map(|it| offsets.push(it))));
-    let mut command = CommitOffsets { origin: line.origin(guest), group: request.group_id.to_string(), offsets };
-    let bytes: usize = command.offsets.iter().map(|(_, committed)| OFFSET_BYTES + committed.note.len()).sum();
-    let _held = guest.memory.hold(bytes + command.group.len());
+    let group = request.group_id.to_string();
+    let bytes: usize = offsets.iter().map(|(_, committed)| OFFSET_BYTES + committed.note.len()).sum();
+    let _held = guest.memory.hold(bytes + group.len());
     // On an open cluster, the job would wait in one line with everybody else.
-    if bytes > ORDINARY_COMMIT_BYTES && command.group != JOB_HOLD {
+    if bytes > ORDINARY_COMMIT_BYTES && group != JOB_HOLD {
         guest.allowance.throttle(Work::Offsets, COMMIT_WORK * (bytes - ORDINARY_COMMIT_BYTES)).await;
     }
     rights::confirm(guest, rights)?;
     let outcome = match check_committer(broker, &request) {
-        Ok(sent_after) => {
-            command.origin.sent_after = sent_after.max(command.origin.sent_after);
-            tell(broker.execute_for(guest, command).await?)?
+        Ok((sender, sent_after)) => {
+            let mut origin = line.origin(guest, sender);
+            origin.sent_after = sent_after.max(origin.sent_after);
+            let outcome = broker.execute_for(guest, CommitOffsets { origin, group, offsets }).await?;
+            tell(outcome, ErrorCode::UnknownMemberId)?
         }
         Err(code) => Err(code),
     };
@@ -145,21 +151,27 @@ fn is_reserved(broker: &Broker, group: &str) -> bool {
     group == JOB_HOLD && broker.host.credentials().is_none()
 }
 
-/// A consumer that picks its own partitions names no generation, and may always commit.
+/// A consumer that picks its own partitions names no generation, and may commit while the group has no members.
 ///
-/// Gives an [`Origin::sent_after`]. A member's commit was sent after it learned of its generation, so it can take a
+/// Also gives an [`Origin::sent_after`]. A member's commit was sent after it learned of its generation, so it can take a
 /// partition over from another on a connection of any age.
-fn check_committer(broker: &Broker, request: &OffsetCommitRequest) -> Result<u64, ErrorCode> {
+fn check_committer(broker: &Broker, request: &OffsetCommitRequest) -> Result<(Sender, u64), ErrorCode> {
     check_group_id(&request.group_id)?;
     if is_reserved(broker, &request.group_id) && !is_signed(request, broker.meta.realm()) {
         return Err(ErrorCode::GroupAuthorizationFailed);
     }
-    match request.generation_id_or_member_epoch {
-        ..0 => Ok(0),
-        generation => with_group(broker, &request.group_id, |group, now| {
-            group.hear_from(&request.member_id, generation, now).map(|()| group.welcomed_after)
-        }),
+    let (id, generation) = (&request.member_id, request.generation_id_or_member_epoch);
+    let outsider = outsider(broker, &request.group_id);
+    if generation < 0 && (id.is_empty() || !matches!(outsider, Sender::Intruder)) {
+        return Ok((outsider, 0));
     }
+    with_group(broker, &request.group_id, |group, now| {
+        group.hear_from(id, generation, now)?;
+        if group.is_assigning() {
+            return Err(ErrorCode::RebalanceInProgress);
+        }
+        Ok((member(group.session_timeout_of(id)), group.welcomed_after))
+    })
 }
 
 fn check(
@@ -258,8 +270,9 @@ pub(super) async fn delete_groups(
         } else if let Err(code) = check_group_id(&group) {
             code.code()
         } else {
-            let command = DeleteGroup { origin: line.origin(guest), group: group.to_string() };
-            let outcome = tell(broker.execute_for(guest, command).await?)?;
+            let command =
+                DeleteGroup { origin: line.origin(guest, outsider(broker, &group)), group: group.to_string() };
+            let outcome = tell(broker.execute_for(guest, command).await?, ErrorCode::NonEmptyGroup)?;
             code_of(&outcome.and_then(|was_there| was_there.then_some(()).ok_or(ErrorCode::GroupIdNotFound)))
         };
         results.push(DeletableGroupResult::default().with_group_id(group).with_error_code(code));

@@ -12,7 +12,7 @@ use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
 use weir_runtime::faults::reached;
 use weir_security::{Right, Rights};
 
-use super::{Answer, Call, Failure, rights, rights::check_producer};
+use super::{Answer, Call, Failure, rights, rights::check_producer, rules::Inspector};
 use crate::repeats::Resent;
 use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
 
@@ -80,6 +80,9 @@ struct ValidBatches<'a> {
     recompressed: Vec<Held<'a>>,
 }
 
+/// Where a valid batch goes, and what to answer if it [breaks a rule](Fate::BreaksRule). Or else what is wrong with it.
+type Check = Result<(PartitionId, Option<Failure>), Failure>;
+
 /// Waits until there is room for the batches, if there are any. Only now is it known how much they need.
 async fn stage(
     broker: &Broker,
@@ -115,7 +118,8 @@ async fn check_all<'a>(
     rights: Rights,
     request: &mut ProduceRequest,
     patience: Duration,
-) -> (ValidBatches<'a>, Vec<Result<PartitionId, Failure>>) {
+) -> (ValidBatches<'a>, Vec<Check>) {
+    let mut inspector = Inspector::new(broker, guest);
     let mut admission = admit(broker, rights, request).await;
     let (mut valid, mut checks, began) = (ValidBatches::default(), Vec::new(), broker.host.now());
     for topic in &mut request.topic_data {
@@ -123,8 +127,9 @@ async fn check_all<'a>(
             let check = async {
                 admission.clone()?;
                 let partition = broker.view.borrow().find_led(&topic.name, data.index)?;
-                validate(broker, guest, partition, data.records.clone().unwrap_or_default(), &mut valid).await?;
-                Ok(partition)
+                let inspect = async |batch: &Batch, latest| inspector.check(&topic.name, batch, latest).await;
+                let bytes = data.records.clone().unwrap_or_default();
+                Ok((partition, validate(broker, guest, partition, bytes, inspect, &mut valid).await?))
             };
             checks.push(check.await);
             if admission.is_ok() && broker.host.now() - began > patience {
@@ -155,14 +160,15 @@ async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest) -> Res
     if is_stuck { Err(refuse_while_stuck()) } else { Ok(()) }
 }
 
-/// Adds the batch in `bytes` to `valid`, as it is to be stored.
+/// Adds the batch in `bytes` to `valid`, as it is to be stored, and gives what `inspect` has to say of it.
 async fn validate<'a>(
     broker: &Broker,
     guest: &'a Guest,
     partition: PartitionId,
     mut bytes: Bytes,
+    inspect: impl AsyncFnOnce(&Batch, i64) -> Result<Option<Failure>, Failure>,
     valid: &mut ValidBatches<'a>,
-) -> Result<(), Failure> {
+) -> Result<Option<Failure>, Failure> {
     let batch = Batch::split_from(&mut bytes)?.ok_or(BatchError::Corrupt("it is cut short"))?;
     if !bytes.is_empty() {
         return Err(BatchError::Invalid("a request may hold only one batch for a partition").into());
@@ -175,6 +181,7 @@ async fn validate<'a>(
         expansion.allow_recompression();
     }
     expansion.run(|reader| validation.step(reader)).await?;
+    drop(expansion);
     let largest_record_bytes = validation.largest_record_bytes() as u32;
     let (max_timestamp, footprint, batch) = (validation.max_timestamp(), validation.footprint(), validation.finish());
     let (bytes, limit) = (batch.bytes().len(), broker.settings.max_batch_bytes);
@@ -185,8 +192,10 @@ async fn validate<'a>(
                        stored. Send it again";
         return Err(Failure::new(ErrorCode::RequestTimedOut, message));
     }
+    let held = is_recompressed.then(|| guest.memory.hold(bytes));
+    let breach = inspect(&batch, max_timestamp).await?;
     valid.bytes += bytes;
-    valid.recompressed.extend(is_recompressed.then(|| guest.memory.hold(bytes)));
+    valid.recompressed.extend(held);
     let sequence = batch.sequence().map(|sent| Sequence {
         user: guest.allowance.user,
         sharers: Sharers(guest.caller.peers_with(Right::Produce)),
@@ -195,9 +204,10 @@ async fn validate<'a>(
         first: sent.first as u32,
     });
     let (bytes, records) = (bytes as u32, batch.record_count() as u32);
-    let staged = StagedBatch { partition, bytes, records, largest_record_bytes, max_timestamp, sequence };
+    let breaks_rule = breach.is_some();
+    let staged = StagedBatch { partition, bytes, records, largest_record_bytes, max_timestamp, sequence, breaks_rule };
     valid.batches.push(ValidBatch { staged, bytes: batch.bytes().clone(), footprint });
-    Ok(())
+    Ok(breach)
 }
 
 /// An idempotent batch may be the retry of one that was stored under a higher limit. Only the catalog can tell.
@@ -211,13 +221,13 @@ async fn judge_repeats(
     broker: &Rc<Broker>,
     guest: &Guest,
     request: &ProduceRequest,
-    checks: &[Result<PartitionId, Failure>],
+    checks: &[Check],
     fates: Vec<Fate>,
 ) -> Vec<Option<Fate>> {
     let mut judged = Vec::from_iter(fates.iter().copied().map(Some));
     if fates.iter().any(|fate| matches!(fate, Fate::Repeated(_) | Fate::RepeatedLongAgo)) {
         let sent = request.topic_data.iter().flat_map(|topic| &topic.partition_data).zip(checks);
-        let valid = sent.filter_map(|(data, check)| Some((data.records.clone()?, *check.as_ref().ok()?)));
+        let valid = sent.filter_map(|(data, check)| Some((data.records.clone()?, check.as_ref().ok()?.0)));
         let judging = valid.zip(fates).map(async |((mut bytes, partition), fate)| {
             let batch = Batch::split_from(&mut bytes).ok()??;
             Box::pin(Resent { broker, guest, partition, batch }.judge(fate)).await
@@ -228,23 +238,20 @@ async fn judge_repeats(
 }
 
 /// `fates` has one for each check that passed, or none if the flush is taking too long.
-fn response(
-    broker: &Broker,
-    request: ProduceRequest,
-    checks: Vec<Result<PartitionId, Failure>>,
-    fates: Vec<Option<Fate>>,
-) -> ProduceResponse {
+fn response(broker: &Broker, request: ProduceRequest, checks: Vec<Check>, fates: Vec<Option<Fate>>) -> ProduceResponse {
     let (mut checks, mut fates) = (checks.into_iter(), fates.into_iter());
     let mut answer = |index| {
         let check = checks.next().expect("each partition was checked");
         // Without this, Java takes "unknown producer" for a passing doubt, and retries until its record fails.
-        let start = check.as_ref().map_or(-1, |&partition| broker.view.borrow().bounds(partition).start);
+        let start = check.as_ref().map_or(-1, |&(partition, _)| broker.view.borrow().bounds(partition).start);
         let answer = PartitionProduceResponse::default().with_index(index).with_log_start_offset(start);
-        match check.and_then(|_| offset_of(fates.next().flatten())) {
+        match check.and_then(|(_, breach)| offset_of(fates.next().flatten(), breach)) {
             Ok(offset) => answer.with_base_offset(offset),
-            Err(failure) => {
-                answer.with_base_offset(-1).with_error_code(failure.code.code()).with_error_message(failure.message)
-            }
+            Err(Failure { code, message, records }) => answer
+                .with_base_offset(-1)
+                .with_error_code(code.code())
+                .with_error_message(message)
+                .with_record_errors(records),
         }
     };
     let topics = request.topic_data.into_iter().map(|topic| {
@@ -254,13 +261,14 @@ fn response(
     ProduceResponse::default().with_responses(topics.collect())
 }
 
-fn offset_of(fate: Option<Fate>) -> Result<i64, Failure> {
+fn offset_of(fate: Option<Fate>, breach: Option<Failure>) -> Result<i64, Failure> {
     let code = match fate {
         Some(Fate::Appended(offset) | Fate::Repeated(offset)) => return Ok(offset),
         Some(Fate::OutOfOrder) => ErrorCode::OutOfOrderSequenceNumber,
         Some(Fate::StaleEpoch) => ErrorCode::InvalidProducerEpoch,
         Some(Fate::UnknownProducer) => ErrorCode::UnknownProducerId,
         Some(Fate::NotLeader) => ErrorCode::NotLeaderOrFollower,
+        Some(Fate::BreaksRule) => return Err(breach.expect("only a batch that breaks a rule has this fate")),
         Some(Fate::TooLarge) => {
             let message = "a record is larger than `max_record_kib` allows; nothing of its batch was stored";
             return Err(Failure::new(ErrorCode::MessageTooLarge, message));

@@ -131,6 +131,9 @@ fn refuse(refusal: TopicRefusal) -> Failure {
         TopicRefusal::Exists => ErrorCode::TopicAlreadyExists,
         TopicRefusal::BadName => ErrorCode::InvalidTopicException,
         TopicRefusal::BadPartitionCount | TopicRefusal::NoGrowth(_) => ErrorCode::InvalidPartitions,
+        TopicRefusal::FeedsJob => ErrorCode::PolicyViolation,
+        // Clients ask again after this one.
+        TopicRefusal::AwaitsJob => ErrorCode::NotController,
         TopicRefusal::Unknown => ErrorCode::UnknownTopicOrPartition,
     };
     Failure::new(code, refusal)
@@ -144,6 +147,7 @@ fn check_options(topic: &CreatableTopic) -> Result<(), Failure> {
     topic.configs.iter().try_for_each(|config| match (config.name.as_str(), config.value.as_deref()) {
         ("cleanup.policy", Some("delete"))
         | ("compression.type", Some("producer"))
+        | ("message.timestamp.after.max.ms", Some("3600000"))
         | ("message.timestamp.type", Some("CreateTime"))
         | ("min.insync.replicas", Some("1" | "2")) => Ok(()),
         (name, _) => {

@@ -11,15 +11,15 @@ use weir_simulator::check_seeds;
 
 use crate::world::*;
 
-const GROUP: &str = "group";
+pub const GROUP: &str = "group";
 
-fn commit(offset: i64) -> OffsetCommitRequest {
+pub fn commit(offset: i64) -> OffsetCommitRequest {
     let partition = OffsetCommitRequestPartition::default().with_committed_offset(offset);
     let topic = OffsetCommitRequestTopic::default().with_name(topic_name(TOPIC)).with_partitions(vec![partition]);
     OffsetCommitRequest::default().with_group_id(GroupId(GROUP.into())).with_topics(vec![topic])
 }
 
-fn delete() -> DeleteGroupsRequest {
+pub fn delete() -> DeleteGroupsRequest {
     DeleteGroupsRequest::default().with_groups_names(vec![GroupId(GROUP.into())])
 }
 
@@ -31,19 +31,29 @@ async fn set(world: &World, offset: i64) {
     world.client.commit_offsets(GROUP, &[(world.partitions[0].clone(), offset)]).await.unwrap();
 }
 
-async fn committed(world: &World) -> Option<i64> {
+pub async fn committed(world: &World) -> Option<i64> {
     world.client.fetch_offsets(GROUP, &world.partitions[..1]).await.unwrap()[0]
 }
 
-async fn join(connection: &mut Connection) -> JoinGroupResponse {
+pub fn join_request() -> JoinGroupRequest {
     let request = JoinGroupRequest::default().with_group_id(GroupId(GROUP.into())).with_session_timeout_ms(30_000);
-    let protocols = vec![JoinGroupRequestProtocol::default().with_name("range".into())];
-    let welcome = connection.call(&request.with_protocols(protocols)).await.unwrap();
+    request.with_protocols(vec![JoinGroupRequestProtocol::default().with_name("range".into())])
+}
+
+pub async fn join(connection: &mut Connection) -> JoinGroupResponse {
+    let welcome = connection.call(&join_request()).await.unwrap();
     assert_eq!(welcome.error_code, 0);
+    sync(connection, &welcome).await;
     welcome
 }
 
-fn commit_as(member: &JoinGroupResponse, offset: i64) -> OffsetCommitRequest {
+pub async fn sync(connection: &mut Connection, member: &JoinGroupResponse) {
+    let request = SyncGroupRequest::default().with_group_id(GroupId(GROUP.into()));
+    let request = request.with_member_id(member.member_id.clone()).with_generation_id(member.generation_id);
+    assert_eq!(connection.call(&request).await.unwrap().error_code, 0);
+}
+
+pub fn commit_as(member: &JoinGroupResponse, offset: i64) -> OffsetCommitRequest {
     commit(offset).with_member_id(member.member_id.clone()).with_generation_id_or_member_epoch(member.generation_id)
 }
 

@@ -67,7 +67,14 @@ fn what_is_stored_depends_on_the_records_and_not_on_how_they_were_compressed() {
             let mut bytes = fetched.responses[0].partitions[0].records.take().unwrap();
             let [odd, other] = [(); 2].map(|()| Batch::split_from(&mut bytes).unwrap().unwrap());
             assert!(odd.bytes()[HEADER_BYTES..] == other.bytes()[HEADER_BYTES..], "{compression:?}");
-            assert_eq!(odd.bytes()[21..HEADER_BYTES], honest[21..HEADER_BYTES], "all after the checksum is kept");
+            for kept in [21..35, 43..HEADER_BYTES] {
+                assert_eq!(
+                    odd.bytes()[kept.clone()],
+                    honest[kept],
+                    "all after the checksum is kept, but the append time"
+                );
+            }
+            assert!((0..1000).contains(&(simulation.host().wall_clock_ms() - odd.max_timestamp())));
             assert_eq!(odd.verify_checksum(), Ok(()));
         }
     });

@@ -14,6 +14,7 @@ use crate::Cluster;
 
 /// What the clock of one broken producer always says. It lies decades ahead.
 pub(super) const STUCK_CLOCK_MS: i64 = 1 << 42;
+const AGE_MS: i64 = 1000 * 86_400_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Event {
@@ -144,14 +145,15 @@ impl Sender {
     async fn send(&self, (topic, partition): (&str, i32), event: Event) -> usize {
         let (id, topic) = (self.events.borrow().sent.len(), self.producer.topic(topic).expect("it has all topics"));
         self.events.borrow_mut().sent.push(event);
-        self.producer
-            .send_to(topic, partition, event.timestamp, None, Some(event.encode(id).as_bytes()), id as u64)
-            .await;
+        // The log would refuse the stuck clock's timestamp. A record that has none is judged by its own time.
+        let timestamp = if event.timestamp == STUCK_CLOCK_MS { -1 } else { event.timestamp };
+        self.producer.send_to(topic, partition, timestamp, None, Some(event.encode(id).as_bytes()), id as u64).await;
         id
     }
 
-    /// No fault strikes the clock of the story's machine.
+    /// No fault strikes the clock of the story's machine. The log's may be set back by months, and the model has no
+    /// watermark that waits for it, so the events are a few years old.
     fn now(&self) -> i64 {
-        self.simulation.host().wall_clock_ms()
+        self.simulation.host().wall_clock_ms() - AGE_MS
     }
 }

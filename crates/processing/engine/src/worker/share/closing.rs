@@ -112,6 +112,7 @@ impl Share {
             for source in &dataflow.timed_sources {
                 clock.hear(source.read(self.now(), &*dataflow.inputs[source.input].1));
             }
+            dataflow.inputs.iter().for_each(|(_, input)| clock.hear(input.append_times().into()));
         }
         self.pack_parcels(dataflow, Some(next));
         self.exchange.borrow_mut().send_barrier(next, self.epoch.get(), clock.reading());

@@ -311,6 +311,10 @@ impl Share {
                 }
                 Ok(())
             });
+            // These records must be past their first exchange before the append time changes.
+            if input.gives_append_times() {
+                dataflow.pipes.iter().for_each(|pipe| pipe.flush());
+            }
         }
         dataflow.flush();
         served

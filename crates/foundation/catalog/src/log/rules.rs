@@ -1,0 +1,172 @@
+//! What each topic takes, and a count of what it has refused.
+//!
+//! Three things that Kafka's protocol allows can make a job's results wrong with no sign of it: see [`Hazard`]. The log
+//! refuses each, unless the job has said that it copes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::Log;
+use crate::job::{JobRelease, ReleaseId};
+use crate::{Catalog, Command, Context, Query};
+
+/// How far a record's timestamp may be ahead of the log's time. It is Apache Kafka's default.
+pub const TIMESTAMP_AFTER_MAX_MS: i64 = 3_600_000;
+
+/// Something that the log keeps from a job, unless the job tolerates it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Hazard {
+    /// Producers that are not idempotent. Each retry of theirs may store a record again.
+    Repeats,
+    /// Adding partitions. A key then moves to another partition, and its newer records may be read before older ones.
+    Reordering,
+    /// Timestamps that are over an hour ahead of the log's time. Topics that no job reads refuse these too.
+    FutureTimestamps,
+}
+
+/// The rules of all topics. Brokers get them with the [`Layout`](super::Layout).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rules {
+    /// A topic need not exist yet. One that is not listed has the default.
+    by_topic: BTreeMap<String, TopicRules>,
+    /// Whether the cluster has workers.
+    has_job: bool,
+    /// Whether a job has said which topics it reads.
+    knows_inputs: bool,
+}
+
+/// What sets one topic apart from the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct TopicRules {
+    /// If the job reads it, what the job tolerates there.
+    job_tolerates: Option<BTreeSet<Hazard>>,
+}
+
+/// What a topic does about a [`Hazard`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ruling {
+    /// It lets it happen.
+    Allowed,
+    /// It refuses it.
+    Refused,
+    /// The job has yet to start, so the client must try again.
+    Undecided,
+}
+
+impl Rules {
+    /// What `topic` does about `hazard`.
+    pub fn on(&self, topic: &str, hazard: Hazard) -> Ruling {
+        match self.by_topic.get(topic).and_then(|rules| rules.job_tolerates.as_ref()) {
+            Some(tolerated) if tolerated.contains(&hazard) => Ruling::Allowed,
+            Some(_) => Ruling::Refused,
+            None if self.has_job && !self.knows_inputs => Ruling::Undecided,
+            None if hazard == Hazard::FutureTimestamps => Ruling::Refused,
+            None => Ruling::Allowed,
+        }
+    }
+}
+
+/// For each topic, how often it has refused each hazard.
+pub type RefusalCounts = BTreeMap<(String, Hazard), RefusalCount>;
+
+/// How often one topic has refused one hazard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefusalCount {
+    /// How many batches, or requests for more partitions.
+    pub count: u64,
+    /// For how long the cluster had run at the last.
+    last_running_ms: u64,
+}
+
+impl Log {
+    pub(super) fn expect_job(&mut self, has_job: bool) {
+        if self.layout.rules.has_job != has_job {
+            self.change_rules(|rules| rules.has_job = has_job);
+        }
+    }
+
+    pub(super) fn count_refusals(&mut self, topic: String, hazard: Hazard, count: u64) {
+        if self.layout.topics.contains_key(&topic) {
+            let known = self.refusals.entry((topic, hazard)).or_default();
+            *known = RefusalCount { count: known.count.saturating_add(count), last_running_ms: self.clock_ms };
+        }
+    }
+
+    fn change_rules(&mut self, change: impl FnOnce(&mut Rules)) {
+        let before = self.layout.rules.clone();
+        change(&mut self.layout.rules);
+        if self.layout.rules != before {
+            self.layout_changed();
+        }
+    }
+}
+
+/// Says which topics the job reads, before it creates any. It changes nothing if its program has been replaced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeclareInputs {
+    /// The release of the program that says so.
+    pub release: ReleaseId,
+    /// Each topic, and what the program tolerates there.
+    pub topics: BTreeMap<String, BTreeSet<Hazard>>,
+}
+
+impl Command for DeclareInputs {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, _: &Context) {
+        if self.release == JobRelease.answer(catalog).id {
+            catalog.log.change_rules(|rules| {
+                rules.by_topic.values_mut().for_each(|topic| topic.job_tolerates = None);
+                for (name, tolerated) in self.topics {
+                    rules.by_topic.entry(name).or_default().job_tolerates = Some(tolerated);
+                }
+                rules.by_topic.retain(|_, topic| *topic != TopicRules::default());
+                rules.knows_inputs = true;
+            });
+        }
+    }
+}
+
+/// Adds the batches that one broker has refused, by topic.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountRefusals(pub BTreeMap<(String, Hazard), u64>);
+
+impl Command for CountRefusals {
+    type Reply = ();
+
+    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) {
+        self.0.into_iter().for_each(|((topic, hazard), count)| log.count_refusals(topic, hazard, count));
+    }
+}
+
+/// Asks what the topics have refused since the cluster was founded.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListRefusals;
+
+/// How often one topic has refused one hazard, as the status shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusals {
+    /// The topic.
+    pub topic: String,
+    /// What it refused.
+    pub hazard: Hazard,
+    /// How many batches, or requests for more partitions.
+    pub count: u64,
+    /// For how long the cluster has run since the last.
+    pub last_ago_ms: u64,
+}
+
+impl Query for ListRefusals {
+    type Reply = Vec<Refusals>;
+
+    fn answer(&self, Catalog { log, .. }: &Catalog) -> Vec<Refusals> {
+        let list = log.refusals.iter().map(|((topic, hazard), refused)| Refusals {
+            topic: topic.clone(),
+            hazard: *hazard,
+            count: refused.count,
+            last_ago_ms: log.clock_ms.saturating_sub(refused.last_running_ms),
+        });
+        list.collect()
+    }
+}

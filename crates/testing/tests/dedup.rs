@@ -1,0 +1,186 @@
+//! `dedup_by`, and the other things that keep a record from counting twice or out of its order.
+
+use std::time::Duration;
+
+use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
+use weir::{Hazard, Pipeline, Stream};
+use weir_catalog::sessions::Role;
+use weir_kafka::{Error, ErrorCode};
+use weir_testing::{TestCluster, run};
+
+const HOUR_MS: i64 = 3_600_000;
+const HORIZON: Duration = Duration::from_secs(24 * 3600);
+
+/// A key, an id unless that is `-`, and a note.
+type Event = (String, Option<String>, String);
+
+struct Line(Event);
+
+impl Row for Line {
+    fn schema() -> TableSchema {
+        TableSchema::new("lines").column("line", ColumnType::Text)
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        let Line((key, id, note)) = self;
+        cells.text(&format!("{key} {} {note}", id.as_deref().unwrap_or("-")));
+    }
+}
+
+fn read(pipeline: &Pipeline, topic: &str) -> Stream<Event> {
+    weir::log::read(pipeline, topic, |record| {
+        let words = Vec::from_iter(str::from_utf8(record.value.unwrap()).unwrap().split(' ').map(str::to_owned));
+        (words[0].clone(), Some(words[1].clone()).filter(|id| id != "-"), words[2].clone())
+    })
+}
+
+fn within_keys(pipeline: &Pipeline) {
+    let kept = read(pipeline, "events").key_by(|it| (it.0.clone(), it)).dedup_by(|it| it.1.clone(), HORIZON);
+    kept.into_stream().map(|(_, event)| Line(event)).write_to(Ledger::new(pipeline).table());
+}
+
+fn across_keys(pipeline: &Pipeline) {
+    let events = read(pipeline, "events").merge(read(pipeline, "others"));
+    events.dedup_by(|it| it.1.clone(), HORIZON).map(Line).write_to(Ledger::new(pipeline).table());
+}
+
+async fn send(cluster: &TestCluster, events: &[&str]) {
+    cluster.send_all("events", events.iter().map(|event| (event.split(' ').next().unwrap(), event))).await;
+}
+
+fn let_hours_pass(cluster: &TestCluster, hours: i64) {
+    cluster.machines().iter().for_each(|machine| machine.jump_clock(hours * HOUR_MS));
+}
+
+fn set_workers_running(cluster: &TestCluster, are_running: bool) {
+    let processes = cluster.machines().iter().flat_map(|machine| machine.processes());
+    for worker in processes.filter(|process| process.name().contains("worker")) {
+        if are_running { worker.start() } else { worker.stop() }
+    }
+}
+
+#[test]
+fn the_first_record_of_a_key_and_id_counts_through_crashes_and_those_without_an_id_all_do() {
+    run(within_keys, async |cluster| {
+        send(cluster, &["a 1 first", "a 1 again", "b 1 first", "a - plain", "a - plain"]).await;
+        cluster.commit().await;
+        cluster.crash_a_machine();
+        send(cluster, &["b 1 again", "a 11 first"]).await;
+        cluster.crash_a_machine();
+        send(cluster, &["a 11 again"]).await;
+        assert_eq!(cluster.rows("lines").await, ["a - plain", "a - plain", "a 1 first", "a 11 first", "b 1 first"]);
+    });
+}
+
+#[test]
+fn on_a_plain_stream_an_id_counts_once_whatever_its_key_or_topic() {
+    run(across_keys, async |cluster| {
+        send(cluster, &["a 1 first", "b - plain", "b - plain"]).await;
+        cluster.commit().await;
+        send(cluster, &["b 1 again", "c 1 again", "d 2 first"]).await;
+        cluster.send("others", "e", "e 1 again").await;
+        assert_eq!(cluster.rows("lines").await, ["a 1 first", "b - plain", "b - plain", "d 2 first"]);
+        cluster.simulation().sleep(Duration::from_secs(2)).await;
+        assert_eq!(cluster.report().await.unwrap().counts.0["repeats"]["events and others"], 3);
+    });
+}
+
+#[test]
+fn the_horizon_goes_by_when_records_were_appended_and_not_by_their_timestamps_or_by_when_they_are_read() {
+    for is_read_at_once in [true, false] {
+        run(within_keys, async move |cluster| {
+            cluster.commit().await;
+            if !is_read_at_once {
+                set_workers_running(cluster, false);
+            }
+            // A repeat does not make the horizon any longer.
+            for (hours, timestamp, note) in
+                [(0, 1, "0"), (23, 1 << 40, "23"), (2, 1, "25"), (23, -1, "48"), (99, 1, "147")]
+            {
+                let_hours_pass(cluster, hours);
+                cluster.set_timestamp_ms(timestamp);
+                send(cluster, &[&format!("a 1 {note}")]).await;
+                cluster.simulation().sleep(Duration::from_secs(3)).await;
+            }
+            if !is_read_at_once {
+                set_workers_running(cluster, true);
+            }
+            assert_eq!(cluster.rows("lines").await, ["a 1 0", "a 1 147", "a 1 25"]);
+        });
+    }
+}
+
+#[test]
+fn an_id_is_kept_for_a_repeat_that_waits_in_a_partition_which_is_read_later() {
+    run(across_keys, async |cluster| {
+        let keys = || (0..20).map(|key| key.to_string());
+        cluster.send("events", "a", "a 1 first").await;
+        cluster.commit().await;
+        set_workers_running(cluster, false);
+        cluster.send_all("others", (0..20_000).map(|_| ("b", "b 0 filler")).chain([("b", "b 1 again")])).await;
+        let_hours_pass(cluster, 100);
+        cluster.send_all("events", keys().map(|key| (key, "c 2 later"))).await;
+        // Barriers fall while the one partition is being read, after all others have ended.
+        cluster.machines().iter().for_each(|machine| machine.process("log").pause());
+        set_workers_running(cluster, true);
+        cluster.simulation().sleep(Duration::from_secs(3)).await;
+        cluster.machines().iter().for_each(|machine| machine.process("log").resume());
+        assert_eq!(cluster.rows("lines").await, ["a 1 first", "b 0 filler", "c 2 later"]);
+    });
+}
+
+#[test]
+fn expired_ids_give_their_room_back() {
+    run(within_keys, async |cluster| {
+        cluster.send_all("events", (0..1000).map(|id| (id.to_string(), format!("{id} {id} old")))).await;
+        cluster.commit().await;
+        let ids_of =
+            async |key| cluster.look_up("dedup_by after events", key, None).await.unwrap().states[0].entries.len();
+        assert_eq!(ids_of("7").await, 1);
+        let_hours_pass(cluster, 25);
+        send(cluster, &["a 1 new"]).await;
+        cluster.simulation().sleep(Duration::from_secs(5)).await;
+        assert_eq!([ids_of("7").await, ids_of("a").await], [0, 1]);
+    });
+}
+
+#[test]
+fn a_job_that_asks_for_it_after_a_second_exchange_is_refused() {
+    let job = |pipeline: &Pipeline| {
+        if pipeline.environment().meta.identity().role == Role::Worker {
+            _ = read(pipeline, "events")
+                .key_by(|it| (it.0, it.2))
+                .into_stream()
+                .dedup_by(|it| Some(it.1.clone()), HORIZON);
+        }
+    };
+    run(job, async |cluster| {
+        cluster.expect_failures();
+        cluster.simulation().sleep(Duration::from_secs(10)).await;
+        let problem = cluster.report().await.and_then(|report| report.problem).unwrap_or_default();
+        assert!(problem.contains("Put it before the first `key_by`"), "{problem}");
+    });
+}
+
+#[test]
+fn a_jobs_topic_grows_only_after_an_upgrade_that_tolerates_reordering() {
+    run(within_keys, async |cluster| {
+        send(cluster, &["a 1 before"]).await;
+        cluster.commit().await;
+        let refusal = cluster.log().grow_topic("events", 8).await.unwrap_err();
+        assert!(matches!(refusal, Error::Refused { code: ErrorCode::PolicyViolation, .. }), "{refusal}");
+
+        let tolerant = |pipeline: &Pipeline| {
+            within_keys(pipeline);
+            pipeline.tolerate("events", Hazard::Reordering);
+        };
+        cluster.upgrade(tolerant, &[]).await.unwrap();
+        cluster.simulation().sleep(Duration::from_secs(20)).await;
+        cluster.log().grow_topic("events", 8).await.unwrap();
+        cluster.upgrade(within_keys, &[]).await.unwrap();
+        cluster.simulation().sleep(Duration::from_secs(20)).await;
+        assert!(cluster.log().grow_topic("events", 9).await.is_err());
+        send(cluster, &["a 1 again", "a 2 after"]).await;
+        assert_eq!(cluster.rows("lines").await, ["a 1 before", "a 2 after"]);
+    });
+}
