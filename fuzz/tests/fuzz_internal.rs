@@ -41,8 +41,8 @@ fn commands_and_queries() {
     // An input is a run of commands, each after its length, for the catalog as it was at one of these moments.
     const MOMENTS: usize = 64;
     let target = Target::new("catalog").limit(Limit { memory_bytes: 8 << 20, ..Limit::DEFAULT });
-    // A head that begins with 2 is that of a request for the leader.
-    let requests = requests_to(|port, frame| port == Cluster::VOTER_PORT && frame[PREFIX_BYTES + 4] == 2);
+    let is_for_leader = |frame: &[u8]| frame[PREFIX_BYTES + 4..].starts_with(b"\x81\xa6Leader");
+    let requests = requests_to(|port, frame| port == Cluster::VOTER_PORT && is_for_leader(frame));
     let commands: Vec<_> = requests.iter().map(|frame| payload(frame)).filter(|command| !command.is_empty()).collect();
     let (mut catalog, mut index, mut snapshots, mut seeds) = (Catalog::default(), 0, Vec::new(), Vec::new());
     for run in commands.chunks(commands.len().div_ceil(MOMENTS)) {
@@ -75,12 +75,12 @@ fn commands_and_queries() {
 fn fuzz_port(target: Target, recorded_port: u16, port: u16) {
     let target = target.limit(Limit { memory_bytes: 16 << 20, ..Limit::DEFAULT });
     let requests = requests_to(|to, _| to == recorded_port);
-    let tag = requests[0].slice(..4);
+    let (tag, versions) = (requests[0].slice(..4), requests[0].slice(12..GREETING_BYTES));
     target.seeds(examples(requests.iter().map(|frame| &frame[PREFIX_BYTES..]))).run(|input| {
-        let (tag, input) = (tag.clone(), input.to_vec());
+        let (tag, versions, input) = (tag.clone(), versions.clone(), input.to_vec());
         simulate(1, async move |simulation| {
             let (host, cluster) = (simulation.host(), SimulatedCluster::start(&simulation, 1).await);
-            let frame = [&tag[..], &cluster.meta.realm().mark().to_be_bytes(), &[0; 8], &input].concat();
+            let frame = [&tag[..], &cluster.meta.realm().mark().to_be_bytes(), &versions, &[0; 8], &input].concat();
             let mut connection = host.connect(&cluster.machines[0].address(port), usize::MAX).await.unwrap();
             connection.sender.send(vec![vec![frame.into()]]).await.unwrap();
             _ = host.timeout(Duration::from_millis(500), connection.receiver.receive()).await;

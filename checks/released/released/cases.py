@@ -217,10 +217,21 @@ def resume_secured(site: Site) -> None:
     # Machines' certificates last for two years.
     unexpired = "openssl x509 -checkend 86400 -in cluster/credentials/m1/certificate.pem"
     site.run(f"{unexpired} || weir credentials renew --dir cluster")
+    interrupt_starts(site)
     site.weir("up")
     log_in(site)
     go_on(site, BILLING_TOPICS, BILLING_TABLES, "bills_changes")
     site.weir("verify")
+
+
+def interrupt_starts(site: Site) -> None:
+    """Kills the voters on each side of writing their journals anew, and then everything as soon as one has led."""
+    for point in ("meta-before-replace", "meta-during-replace", "meta-after-replace", ""):
+        sign = f"crashing at {point}" if point else "leading the voters"
+        fault = f"WEIR_CRASH_AT={point}" if point else ""
+        site.run(f"rm -rf cluster/*/logs; {fault} weir up --dir cluster &>/dev/null & echo $! >up")
+        wait_until(sign, partial(site.run, f"grep -ls '{sign}' cluster/*/logs/meta.log; true"))
+        site.run("kill $(cat up); weir down --dir cluster")
 
 
 def prepare_bucket(site: Site) -> None:

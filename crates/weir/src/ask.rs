@@ -15,17 +15,18 @@ use weir_catalog::settings::Settings;
 pub use weir_engine::stored::{Changes, Fit, Found, Lookup, Origin};
 use weir_engine::stored::{Export, Systems, check_fit, check_stand_in, check_systems, look_up};
 use weir_engine::{Job, Pipeline};
+use weir_runtime::version::Versions;
 
 use crate::import::{self, Consent, Import, in_session};
-use crate::program::Vouched;
-use crate::{BUILD, Launch, export};
+use crate::program::{self, Vouched};
+use crate::{Launch, export};
 
 /// One request to a job's program.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// Whether it can carry on from the latest checkpoint. The answer is a [`Fit`].
     Check {
-        /// The asker's [`BUILD`], which must be the program's too.
+        /// The [`Versions`] that the cluster speaks, as text, which even a program of the first release reads.
         build: String,
         /// What it may do without.
         drops: BTreeSet<String>,
@@ -36,7 +37,7 @@ pub enum Question {
         settings: Box<Settings>,
         /// Which to ask.
         systems: Systems,
-        /// If it only stands in for the job's program: the asker's [`BUILD`], which must be its own too.
+        /// If it only stands in for the job's program: the same as the `build` of a [`Question::Check`].
         stand_in: Option<String>,
     },
     /// The answer is a [`Found`].
@@ -93,13 +94,17 @@ impl Question {
             Err(error) => return print::<()>(Err(error)),
         };
         let job = Job::new(lay_out.clone());
+        if let Question::Check { build, .. } | Question::CheckSystems { stand_in: Some(build), .. } = &self
+            && let Err(error) = build
+                .parse()
+                .map_err(|()| {
+                    anyhow::anyhow!("the cluster runs an earlier release of Weir than the program was built with")
+                })
+                .and_then(|cluster| program::check_fit(Some(Versions::own()), cluster))
+        {
+            return print::<Fit>(Err(error));
+        }
         match self {
-            Question::Check { build, .. } | Question::CheckSystems { stand_in: Some(build), .. } if build != BUILD => {
-                print::<Fit>(Err(anyhow::anyhow!(
-                    "the program was built with Weir {BUILD}, and the cluster runs Weir {build}. Nothing was changed. \
-                 Build it again from the same source"
-                )))
-            }
             Question::Check { drops, .. } => print(in_session(launch, async |it| check_fit(it, &job, &drops).await)),
             Question::CheckSystems { settings, systems, stand_in } => print(in_session(launch, async |it| {
                 // The present settings may lead nowhere, not even to the latest checkpoint.

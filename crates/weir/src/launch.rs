@@ -15,11 +15,8 @@ use weir_runtime::{Address, Credentials, Host};
 
 use crate::ask::Question;
 use crate::import::{self, Import};
-use crate::program::{Stamp, check_own_image};
+use crate::program::{Stamp, check_own_image, version};
 use crate::s3::S3Objects;
-
-/// Tells this source of Weir from all others. A job's program prints it for `--version`, and `weir up` compares it.
-pub const BUILD: &str = env!("WEIR_BUILD");
 
 /// What a machine tells a job's program when it starts it. The settings are not among it: they come from the catalog.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,7 +104,7 @@ impl Launch {
 
 /// A Weir job. Do not run it by hand: use `weir up --dir D --job PATH`.
 #[derive(Parser)]
-#[command(name = "weir-job", version = BUILD)]
+#[command(name = "weir-job", version = version())]
 struct Arguments {
     /// `worker` or `coordinator`, for those who read a list of processes, or else `import` or `ask`.
     role: String,

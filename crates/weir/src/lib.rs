@@ -80,7 +80,7 @@ pub mod program;
 mod s3;
 
 pub use anyhow::{Error, Result};
-pub use launch::{BUILD, Launch, main, main_with_import};
+pub use launch::{Launch, main, main_with_import};
 pub use weir_allocator::Allocator;
 pub use weir_catalog::job::{Epoch, Generation};
 pub use weir_catalog::{Key, Token, Tokenizer};

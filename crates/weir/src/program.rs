@@ -10,11 +10,13 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
 use ring::digest;
 use weir_catalog::job::{Program, ReleaseId};
 use weir_engine::ProgramId;
+use weir_runtime::version::Versions;
 
 use crate::Launch;
 
@@ -134,4 +136,23 @@ fn has_stamp(path: &Path, stamp: Stamp) -> bool {
 
 fn stamp_of(file: &fs::Metadata) -> Stamp {
     (file.dev(), file.ino(), file.ctime(), file.ctime_nsec(), file.len())
+}
+
+/// What `weir` and a job's program print for `--version`, after their names.
+pub fn version() -> &'static str {
+    static VERSION: LazyLock<String> = LazyLock::new(|| format!("{} ({})", env!("CARGO_PKG_VERSION"), Versions::own()));
+    &VERSION
+}
+
+/// Fails unless a `program` shares a version with those that a `cluster` speaks. One of the first release names none.
+pub fn check_fit(program: Option<Versions>, cluster: Versions) -> anyhow::Result<()> {
+    let advice = match program {
+        Some(program) if program.overlap(cluster) => return Ok(()),
+        Some(program) if program.oldest > cluster.newest => "Upgrade Weir first, and run `weir raise-version`",
+        _ => "Build the job again with this release of Weir",
+    };
+    let program = program.map_or("an earlier release of Weir".to_owned(), |program| program.to_string());
+    anyhow::bail!(
+        "the job's program was built for {program}, and Weir speaks {cluster} here. Nothing was changed. {advice}"
+    )
 }

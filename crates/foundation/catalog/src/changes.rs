@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::version::{ClusterVersion, Versions, WrongVersion};
 
 use crate::health::Verdict;
 use crate::incarnations::{Folders, Reincarnation, Succession};
@@ -47,6 +48,16 @@ pub enum Change {
     NoteFolders(Folders),
 }
 
+impl Change {
+    /// The cluster version that it is new in. Before that it must not enter the log, since some voter cannot read it.
+    pub fn since(&self) -> ClusterVersion {
+        match self {
+            Change::Submit(submission) | Change::SubmitFor(_, submission) => submission.command.since(),
+            _ => ClusterVersion::FIRST,
+        }
+    }
+}
+
 /// A request for a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Registration {
@@ -60,6 +71,8 @@ pub struct Registration {
     pub nonce: u64,
     /// The session to end. Naming it keeps a dead process's late request from ending its successor's.
     pub replaces: Option<SessionId>,
+    /// What its program runs at.
+    pub build: Versions,
 }
 
 /// A command, with its place among its session's.
@@ -92,6 +105,8 @@ pub enum Outcome {
     Halted(Rewound),
     /// Another operator's command has come since this one began. It was not applied, and never will be.
     Overtaken,
+    /// The process gets no session.
+    WrongVersion(WrongVersion),
 }
 
 /// The catalog has lost changes that it once committed.
@@ -163,6 +178,8 @@ pub struct History {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Sender {
     nonce: u64,
+    #[serde(default)]
+    build: Versions,
     settled_below: u64,
     replies: BTreeMap<u64, Bytes>,
 }
@@ -171,6 +188,11 @@ impl History {
     /// The [`Context::running_ms`] of the latest change.
     pub fn running_ms(&self) -> u64 {
         self.running_ms
+    }
+
+    /// What the process with this session runs at.
+    pub(crate) fn build_of(&self, session: SessionId) -> Versions {
+        self.senders.get(&session).map(|sender| sender.build).unwrap_or_default()
     }
 
     /// Why the catalog has stopped, if it has.
@@ -230,7 +252,11 @@ impl Catalog {
     }
 
     fn register(&mut self, registration: Registration, context: Context) -> Outcome {
-        let Registration { node, zone, address, nonce, replaces } = registration;
+        let Registration { node, zone, address, nonce, replaces, build } = registration;
+        if let Err(wrong) = self.admit(&node, build) {
+            reached("older-build-is-refused");
+            return Outcome::WrongVersion(wrong);
+        }
         let is_repeat = |session: &&Session| session.node == node && self.history.senders[&session.id].nonce == nonce;
         if let Some(session) = self.sessions.iter().find(is_repeat) {
             return Outcome::Registered(session.id);
@@ -250,7 +276,7 @@ impl Catalog {
         self.sessions.newest = id;
         let is_suspect = self.health.concern(&node);
         self.sessions.open.insert(id, Session { id, node, zone, address, is_up: true, is_suspect });
-        self.history.senders.insert(id, Sender { nonce, ..Sender::default() });
+        self.history.senders.insert(id, Sender { nonce, build, ..Sender::default() });
         self.announce(Event::SessionStarted(id), &Context { session: id, ..context });
         Outcome::Registered(id)
     }

@@ -23,11 +23,12 @@ pub mod sessions;
 pub mod settings;
 pub mod timelines;
 mod token;
+pub mod versions;
 
 use serde::{Deserialize, Serialize};
 
 pub use events::Event;
-pub use operations::{AnyCommand, AnyQuery, Command, Context, Query};
+pub use operations::{AnyCommand, AnyQuery, Command, Context, Query, show_formats};
 pub use token::{Key, Token, TokenRange, Tokenizer};
 
 /// All of a cluster's metadata.
@@ -54,4 +55,7 @@ pub struct Catalog {
     /// Which numbers were passed over after losses, and whether the voters run from copies of their folders.
     #[serde(default)]
     pub incarnations: incarnations::Incarnations,
+    /// The field that is new in the version which stands for the next release.
+    #[serde(default)]
+    rehearsals: u64,
 }

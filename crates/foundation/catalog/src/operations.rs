@@ -2,12 +2,14 @@ use std::fmt;
 
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use weir_runtime::Sampler;
 use weir_runtime::tagged::encode;
+use weir_runtime::version::ClusterVersion;
 
 use crate::sessions::SessionId;
 use crate::{
     Catalog, changes, counter, extents, health, incarnations, intents, job, ledger, log, plan, references, sessions,
-    settings,
+    settings, versions,
 };
 
 /// A change to the catalog.
@@ -43,13 +45,22 @@ pub struct Context {
 }
 
 macro_rules! one_of {
-    ($(#[$doc:meta])* $any:ident { $($module:ident::$name:ident = $number:literal,)* }) => {
+    ($(#[$doc:meta])* $any:ident { $($module:ident::$name:ident = $number:literal $(since $version:literal)?,)* }) => {
         $(#[$doc])*
         #[derive(Clone, Debug)]
         #[allow(missing_docs, clippy::large_enum_variant)]
         #[repr(u16)]
         pub enum $any {
             $($name($module::$name) = $number,)*
+        }
+
+        impl $any {
+            /// The cluster version that it is new in.
+            pub fn since(&self) -> ClusterVersion {
+                match self {
+                    $($any::$name(_) => ClusterVersion::FIRST $(.max(ClusterVersion($version)))?,)*
+                }
+            }
         }
 
         impl Serialize for $any {
@@ -93,13 +104,18 @@ macro_rules! one_of {
 }
 
 macro_rules! commands {
-    ($($module:ident::$name:ident = $number:literal,)*) => {
+    ($($module:ident::$name:ident = $number:literal $(since $version:literal)?,)*) => {
         one_of! {
             /// Any [`Command`], as it is sent and logged.
-            AnyCommand { $($module::$name = $number,)* }
+            AnyCommand { $($module::$name = $number $(since $version)?,)* }
         }
 
         impl AnyCommand {
+            fn show_formats(sampler: &mut impl Sampler) {
+                $(sampler.tagged::<$module::$name>(concat!("command ", $number));
+                sampler.tagged::<<$module::$name as Command>::Reply>(concat!("reply to command ", $number));)*
+            }
+
             /// Applies the command, and encodes its reply.
             pub fn apply(self, catalog: &mut Catalog, context: &Context) -> Vec<u8> {
                 match self {
@@ -111,13 +127,18 @@ macro_rules! commands {
 }
 
 macro_rules! queries {
-    ($($module:ident::$name:ident = $number:literal,)*) => {
+    ($($module:ident::$name:ident = $number:literal $(since $version:literal)?,)*) => {
         one_of! {
             /// Any [`Query`], as it is sent.
-            AnyQuery { $($module::$name = $number,)* }
+            AnyQuery { $($module::$name = $number $(since $version)?,)* }
         }
 
         impl AnyQuery {
+            fn show_formats(sampler: &mut impl Sampler) {
+                $(sampler.tagged::<$module::$name>(concat!("query ", $number));
+                sampler.tagged::<<$module::$name as Query>::Reply>(concat!("reply to query ", $number));)*
+            }
+
             /// Encodes the answer.
             pub fn answer(&self, catalog: &Catalog) -> Vec<u8> {
                 match self {
@@ -128,7 +149,17 @@ macro_rules! queries {
     };
 }
 
-// A number that has been released is never given to another.
+/// Names all of the catalog that is stored or sent.
+pub fn show_formats(sampler: &mut impl Sampler) {
+    sampler.tagged::<Catalog>("snapshot");
+    sampler.tagged::<changes::Change>("entry of the voters' log");
+    sampler.packed::<ledger::EpochDescription>("digest of an epoch's description 1");
+    sampler.packed::<ledger::TableSchema>("digest of a table's schema 1");
+    AnyCommand::show_formats(sampler);
+    AnyQuery::show_formats(sampler);
+}
+
+// A number that has been released is never given to another. What is new after cluster version 1 says `since` which.
 commands! {
     changes::Doubt = 0,
     // Extents.
@@ -207,6 +238,7 @@ commands! {
     job::GiveWay = 56,
 
     // Tests.
+    versions::Rehearse = 59 since 1000,
     counter::Increment = 57,
 }
 
@@ -271,6 +303,7 @@ queries! {
     plan::PlanRevision = 41,
     plan::AssignmentOf = 42,
     plan::PlanNews = 43,
+    versions::ListBuilds = 59,
     settings::ReadSettings = 44,
     extents::LoadOf = 45,
 

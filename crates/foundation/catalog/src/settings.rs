@@ -56,11 +56,12 @@ impl Found {
 impl Command for Found {
     type Reply = ();
 
-    fn apply(self, catalog: &mut Catalog, _: &Context) {
+    fn apply(self, catalog: &mut Catalog, context: &Context) {
         if catalog.plan.settings.is_some() && !planted("stale-file-founds-again") {
             return reached("founding-comes-too-late");
         }
-        catalog.plan = Plan { revision: catalog.plan.revision, ..self.into_plan() };
+        let version = catalog.history.build_of(context.session).newest;
+        catalog.plan = Plan { revision: catalog.plan.revision, version, ..self.into_plan() };
         catalog.follow_settings();
     }
 }

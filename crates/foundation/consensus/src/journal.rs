@@ -28,7 +28,7 @@ pub struct Owner {
 
 /// Version 8 differs only in that its entries and its snapshot may be tagged. A voter writes its journal anew as it starts,
 /// before it says anything, so from then on the release that wrote version 7 refuses it.
-const FORMAT: Format = Format { name: "the voter's journal", oldest: 7, version: 8 };
+pub(crate) const FORMAT: Format = Format { name: "the voter's journal", oldest: 7, version: 8 };
 
 /// The journal is not for this voter to read.
 #[derive(Debug, thiserror::Error)]

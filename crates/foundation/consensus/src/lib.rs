@@ -35,6 +35,12 @@ impl LogId {
     pub const START: LogId = LogId { term: 0, index: 0 };
 }
 
+/// Names all that a voter stores, or sends to another.
+pub fn show_formats(sampler: &mut impl weir_runtime::Sampler) {
+    sampler.packed::<journal::Record>(&format!("record of a voter's journal {}", journal::FORMAT.version));
+    sampler.packed::<Envelope>("envelope between voters 1");
+}
+
 /// Raft numbers its members from 1.
 fn raft_id(slot: usize) -> u64 {
     slot as u64 + 1

@@ -10,15 +10,17 @@ use tokio::sync::{Notify, Semaphore, watch};
 use weir_catalog::changes::{Change, Outcome, Registration, Rewound, Submission};
 use weir_catalog::intents::Intent;
 use weir_catalog::sessions::{ClusterId, Role, SessionId};
-use weir_catalog::{Command, Query, Tokenizer};
+use weir_catalog::versions::Rehearse;
+use weir_catalog::{AnyCommand, Command, Query, Tokenizer};
 use weir_consensus::TICK;
 use weir_health::{Orders, Report, timeouts};
 use weir_runtime::rpc::Realm;
+use weir_runtime::version::{ClusterVersion, Rehearsal, Versions, WrongVersion};
 use weir_runtime::{Backoff, Host, Moment, Task};
 
 use crate::bookmark::Bookmark;
-use crate::protocol::{Ask, digest, encode};
-use crate::voters::decode;
+use crate::protocol::{Ask, encode};
+use crate::voters::{Known, decode};
 use crate::{Crowd, Identity, Urgency, Vitals, Voters};
 
 /// How many commands a session may have under way. This bounds the replies that the catalog keeps for it.
@@ -52,6 +54,9 @@ pub enum Ended {
     /// The voters have lost what they had committed.
     #[error(transparent)]
     Rewound(Rewound),
+    /// It never began.
+    #[error(transparent)]
+    WrongVersion(WrongVersion),
 }
 
 struct Shared {
@@ -94,12 +99,12 @@ impl Meta {
             host: host.clone(),
             identity,
             voters,
-            session: registered.unwrap_or_default(),
+            session: registered.clone().unwrap_or_default(),
             next_sequence: Cell::new(0),
             unsettled: RefCell::default(),
             room: Semaphore::new(MOST_COMMANDS),
             last_sign_of_life: Cell::new(host.now()),
-            ended: registered.err().map_or_else(OnceCell::new, |rewound| Ended::Rewound(rewound).into()),
+            ended: registered.err().map_or_else(OnceCell::new, OnceCell::from),
             on_end: Notify::new(),
             vitals: Vitals::new(host),
             orders: watch::Sender::default(),
@@ -128,21 +133,8 @@ impl Meta {
 
     /// Like [`Meta::execute`], for a command that may not be in a hurry.
     pub async fn execute_with<C: Command>(&self, urgency: Urgency, command: C) -> C::Reply {
-        let shared = &*self.shared;
-        let _room = shared.room.acquire().await;
-        let sequence = shared.next_sequence.replace(shared.next_sequence.get() + 1);
-        let unsettled = Unsettled::new(&shared.unsettled, sequence);
-        let submission = Submission {
-            session: shared.session,
-            sequence,
-            settled_below: unsettled.oldest(),
-            command: command.into(),
-        };
-        let change = match self.pursuit.as_deref() {
-            Some((intent, _)) => Change::SubmitFor(*intent, submission),
-            None => Change::Submit(submission),
-        };
-        match (shared.ask(Ask::Change(urgency), encode(&change)).await, self.pursuit.as_deref()) {
+        let intent = self.pursuit.as_deref().map(|(intent, _)| *intent);
+        match (self.shared.submit(urgency, intent, command.into()).await, self.pursuit.as_deref()) {
             (Outcome::Overtaken, Some((_, overtaken))) => {
                 overtaken.notify_one();
                 std::future::pending().await
@@ -162,11 +154,15 @@ impl Meta {
     /// the newest, and answers in between may be skipped. Waiting sends no messages. The leader works the answer
     /// out up to ten times a second while the catalog is changing, so it should be cheap and small.
     pub async fn watch<Q: Query>(&self, query: Q, unlike: &Q::Reply) -> Q::Reply {
-        let (ask, query) = (Ask::Watch { unlike: digest(&encode(unlike)) }, encode(&query.into()));
+        let (mut known, query) = (Known::new(unlike), encode(&query.into()));
         loop {
-            match self.shared.ask(ask, query.clone()).await {
+            match self.shared.ask(known.ask(), query.clone()).await {
                 Outcome::Done => self.shared.host.sleep(TICK).await,
-                outcome => return decode(outcome),
+                outcome => {
+                    if let Some(news) = known.news_in(outcome) {
+                        return news;
+                    }
+                }
             }
         }
     }
@@ -225,6 +221,11 @@ impl Meta {
         self.shared.orders.subscribe()
     }
 
+    /// The newest cluster version whose commands, messages and files this process may use. Beats keep it recent.
+    pub fn version(&self) -> ClusterVersion {
+        self.shared.version()
+    }
+
     /// The session's id.
     pub fn session(&self) -> SessionId {
         self.shared.session
@@ -266,10 +267,11 @@ impl Meta {
     }
 }
 
-async fn register(host: &Host, voters: &Voters, identity: &Identity) -> Result<SessionId, Rewound> {
+async fn register(host: &Host, voters: &Voters, identity: &Identity) -> Result<SessionId, Ended> {
     let (zone, address, nonce) = (identity.zone.clone(), identity.address.clone(), host.random());
     let mut pauses = Backoff::new(TICK, Duration::from_secs(3));
-    let mut registration = Registration { node: identity.node(), zone, address, nonce, replaces: None };
+    let mut registration =
+        Registration { node: identity.node(), zone, address, nonce, replaces: None, build: Versions::own() };
     loop {
         match voters.ask(None, Ask::Change(Urgency::AtOnce), encode(&Change::Register(registration.clone()))).await {
             Outcome::Registered(session) => return Ok(session),
@@ -278,13 +280,41 @@ async fn register(host: &Host, voters: &Voters, identity: &Identity) -> Result<S
                 host.sleep(pauses.next_pause()).await;
             }
             Outcome::Occupied(previous) => registration.replaces = Some(previous),
-            Outcome::Halted(rewound) => return Err(rewound),
+            Outcome::Halted(rewound) => return Err(Ended::Rewound(rewound)),
+            Outcome::WrongVersion(wrong) => return Err(Ended::WrongVersion(wrong)),
             outcome => panic!("the voters answered a registration with {outcome:?}"),
         }
     }
 }
 
 impl Shared {
+    fn version(&self) -> ClusterVersion {
+        self.voters.version.get().min(Versions::own().newest)
+    }
+
+    async fn submit(&self, urgency: Urgency, intent: Option<Intent>, command: AnyCommand) -> Outcome {
+        let _room = self.room.acquire().await;
+        let sequence = self.next_sequence.replace(self.next_sequence.get() + 1);
+        let unsettled = Unsettled::new(&self.unsettled, sequence);
+        let submission = Submission { session: self.session, sequence, settled_below: unsettled.oldest(), command };
+        let change = match intent {
+            Some(intent) => Change::SubmitFor(intent, submission),
+            None => Change::Submit(submission),
+        };
+        self.ask(Ask::Change(urgency), encode(&change)).await
+    }
+
+    /// What the build that stands for the next release does, and no other.
+    async fn keep_rehearsing(&self) {
+        while Versions::own().newest == ClusterVersion::REHEARSAL {
+            self.host.sleep(Duration::from_secs(1)).await;
+            if self.version() >= ClusterVersion::REHEARSAL {
+                self.ask(Ask::Rehearse(Rehearsal), Bytes::new()).await;
+                self.submit(Urgency::CanWait, None, Rehearse(Rehearsal).into()).await;
+            }
+        }
+    }
+
     async fn ask(&self, ask: Ask, payload: Bytes) -> Outcome {
         if self.ended.get().is_none() {
             let started = self.host.now();
@@ -311,7 +341,13 @@ impl Shared {
         // Commits wait for these. A worker naps on its second thread, and a prober in each of its rounds.
         let keep_napping =
             matches!(self.identity.role, Role::Store | Role::Log | Role::Coordinator).then(|| self.keep_napping());
-        futures::future::join3(self.beat(), OptionFuture::from(keep_bookmark), OptionFuture::from(keep_napping)).await;
+        futures::future::join4(
+            self.beat(),
+            self.keep_rehearsing(),
+            OptionFuture::from(keep_bookmark),
+            OptionFuture::from(keep_napping),
+        )
+        .await;
     }
 
     /// Shows the judge if this process alone is kept from running, which no ping to its machine does.

@@ -22,7 +22,7 @@ pub use crowd::Crowd;
 pub use identity::Identity;
 pub use names::{CheckedNames, is_of_another_store, mark_of_store};
 pub use prober::probe;
-pub use protocol::{Roster, Urgency, VoterStatus};
+pub use protocol::{Roster, Urgency, VoterStatus, show_formats};
 pub use server::{ServeError, Settings, file_of, format, serve};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedVoters;

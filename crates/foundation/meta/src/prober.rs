@@ -32,17 +32,17 @@ const TRIAL_WORK: Duration = Duration::from_millis(16);
 const REJOINING_PAUSE: Duration = Duration::from_secs(1);
 
 /// Answers each request with its own payload.
-struct Echo;
+pub(crate) struct Echo;
 
 #[derive(Serialize, Deserialize)]
-struct Nothing;
+pub(crate) struct Nothing;
 
 /// Names the sender, if it reaches most voters but not their leader. Only others can tell the leader that.
 #[derive(Serialize, Deserialize)]
-struct Leaderless(Option<SessionId>);
+pub(crate) struct Leaderless(Option<SessionId>);
 
 impl Service for Echo {
-    const TAG: [u8; 4] = *b"WPR2";
+    const TAG: [u8; 4] = *b"WPR3";
     const LARGEST_MESSAGE: usize = Orders::TRANSFER_BYTES + 1024;
     type Request = Leaderless;
     type Reply = Nothing;

@@ -8,7 +8,9 @@ use siphasher::sip128::SipHasher13;
 use weir_catalog::changes::Outcome;
 use weir_catalog::sessions::SessionId;
 use weir_catalog::timelines::Position;
+use weir_runtime::Sampler;
 use weir_runtime::rpc::Service;
+use weir_runtime::version::{ClusterVersion, Rehearsal};
 
 use crate::server::FolderReport;
 
@@ -19,7 +21,23 @@ impl Service for MetaService {
     // A snapshot of the catalog travels as one message.
     const LARGEST_MESSAGE: usize = 1 << 30;
     type Request = Request;
-    type Reply = Reply;
+    type Reply = Answer;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Answer {
+    /// The cluster's version, or an earlier one.
+    pub version: ClusterVersion,
+    pub reply: Reply,
+}
+
+/// Names all that voters and probers send.
+pub fn show_formats(sampler: &mut impl Sampler) {
+    sampler.service::<MetaService>("a voter");
+    sampler.service::<crate::prober::Echo>("a prober");
+    sampler.tagged::<weir_health::Report>("beat");
+    sampler.tagged::<weir_health::Orders>("reply to a beat");
+    weir_consensus::show_formats(sampler);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +91,8 @@ pub(crate) enum Ask {
     Witness { index: u64, is_moving: bool },
     /// Is answered once the stores have witnessed this index. See [`Reply::Unwitnessed`].
     Witnessed { index: u64 },
+    /// The message that is new in [`ClusterVersion::REHEARSAL`].
+    Rehearse(Rehearsal),
 }
 
 impl Ask {

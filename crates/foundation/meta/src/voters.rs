@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::Query;
@@ -11,9 +12,10 @@ use weir_catalog::changes::{Outcome, Rewound};
 use weir_catalog::sessions::{ClusterId, SessionId};
 use weir_catalog::timelines::Position;
 use weir_runtime::rpc::Client;
+use weir_runtime::version::ClusterVersion;
 use weir_runtime::{Address, Backoff, Host, Moment};
 
-use crate::protocol::{Ask, Caller, LONGEST_WATCH, MetaService, Reply, Request, digest, encode};
+use crate::protocol::{Answer, Ask, Caller, LONGEST_WATCH, MetaService, Reply, Request, digest, encode};
 use crate::{Crowd, VoterStatus};
 
 /// After a request has waited this long, the other voters are asked whether one of them has taken over.
@@ -42,6 +44,8 @@ pub struct Voters {
     /// How long the leader's last two answers took, watches aside.
     answer_times: Cell<[Duration; 2]>,
     pub(crate) seen: Cell<Position>,
+    /// The highest that a leader has told of.
+    pub(crate) version: Cell<ClusterVersion>,
     pub(crate) crowd: Cell<Crowd>,
     /// When a request was last found waiting for [slow witnesses](SLOW_WITNESSES).
     pub(crate) held_up_at: Cell<Option<Moment>>,
@@ -60,6 +64,7 @@ impl Voters {
             searching: Mutex::new(()),
             answer_times: Cell::default(),
             seen: Cell::default(),
+            version: Cell::default(),
             crowd: Cell::new(Crowd::NONE),
             held_up_at: Cell::new(None),
         }
@@ -77,7 +82,7 @@ impl Voters {
     /// What each voter's clock says, in milliseconds since 1970, as soon as it answers. `None` for one that takes over `limit`.
     pub fn clocks(&self, limit: Duration) -> impl Stream<Item = Option<i64>> + Unpin {
         FuturesUnordered::from_iter(self.clients.iter().map(move |client| async move {
-            let (Reply::Clock(now_ms), _) = client.call(&Request::Clock, Vec::new(), limit).await.ok()? else {
+            let Reply::Clock(now_ms) = client.call(&Request::Clock, Vec::new(), limit).await.ok()?.0.reply else {
                 return None;
             };
             Some(now_ms)
@@ -95,12 +100,16 @@ impl Voters {
     /// Like [`Meta::watch`](crate::Meta::watch). With no beats to tell it, it may take ten seconds to notice that the
     /// leader has fallen silent.
     pub async fn watch<Q: Query>(&self, query: Q, unlike: &Q::Reply) -> Result<Q::Reply, Rewound> {
-        let (ask, query) = (Ask::Watch { unlike: digest(&encode(unlike)) }, encode(&query.into()));
+        let (mut known, query) = (Known::new(unlike), encode(&query.into()));
         loop {
-            match self.host.timeout(QUIET_WATCH, self.ask(None, ask, query.clone())).await {
+            match self.host.timeout(QUIET_WATCH, self.ask(None, known.ask(), query.clone())).await {
                 Ok(Outcome::Halted(rewound)) => return Err(rewound),
                 Ok(Outcome::Done) => self.host.sleep(weir_consensus::TICK).await,
-                Ok(outcome) => return Ok(decode(outcome)),
+                Ok(outcome) => {
+                    if let Some(news) = known.news_in(outcome) {
+                        return Ok(news);
+                    }
+                }
                 // A watch would wait most of a minute for each silent voter. A query finds the leader at once.
                 Err(_) => _ = self.ask(None, Ask::Query, query.clone()).await,
             }
@@ -193,7 +202,10 @@ impl Voters {
     ) -> Option<Reply> {
         let call = async |ask, payload, seen, limit| {
             let caller = Caller { session, seen, knows_several: self.clients.len() > 1 };
-            Some(self.clients[slot].call(&Request::Leader(caller, ask), payload, limit).await.ok()?.0)
+            let (Answer { version, reply }, _) =
+                self.clients[slot].call(&Request::Leader(caller, ask), payload, limit).await.ok()?;
+            self.version.update(|known| known.max(version));
+            Some(reply)
         };
         let reply = call(ask, vec![payload], self.seen.get(), limit).await?;
         let Reply::Unwitnessed(position, outcome, index) = reply else { return Some(reply) };
@@ -262,7 +274,9 @@ impl Voters {
 
     async fn status_of(&self, slot: usize, limit: Duration) -> Option<VoterStatus> {
         match self.clients[slot].call(&Request::Status, Vec::new(), limit).await {
-            Ok((Reply::Status(status), _)) if !status.is_alone || self.clients.len() == 1 => Some(status),
+            Ok((Answer { reply: Reply::Status(status), .. }, _)) if !status.is_alone || self.clients.len() == 1 => {
+                Some(status)
+            }
             _ => None,
         }
     }
@@ -271,5 +285,49 @@ impl Voters {
 pub(crate) fn decode<Reply: DeserializeOwned>(outcome: Outcome) -> Reply {
     let Outcome::Replied(bytes) = outcome else { panic!("the voters answered {outcome:?} where a reply was due") };
     weir_runtime::tagged::decode(&bytes)
-        .expect("the voters' reply cannot be read: run the same build of Weir everywhere")
+        .expect("the voters' reply cannot be read: see \"Upgrading Weir\" in docs/changing.md")
+}
+
+/// The answer that a watcher has already.
+pub(crate) struct Known {
+    encoded: Bytes,
+    /// That of the leader's encoding of it. A leader of another build may have other fields.
+    digest: u128,
+}
+
+impl Known {
+    pub fn new(answer: &impl Serialize) -> Known {
+        let encoded = encode(answer);
+        Known { digest: digest(&encoded), encoded }
+    }
+
+    pub fn ask(&self) -> Ask {
+        Ask::Watch { unlike: self.digest }
+    }
+
+    /// The answer in `outcome`, unless it is the known one to this build.
+    pub fn news_in<Reply: Serialize + DeserializeOwned>(&mut self, outcome: Outcome) -> Option<Reply> {
+        if let Outcome::Replied(bytes) = &outcome {
+            self.digest = digest(bytes);
+        }
+        Some(decode(outcome)).filter(|answer| encode(answer) != self.encoded)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_field_that_only_the_leader_has_is_no_news_and_is_not_sent_again() {
+        #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+        struct Older {
+            epoch: u64,
+        }
+        let newer = |epoch| encode(&std::collections::BTreeMap::from([("added", 1), ("epoch", epoch)]));
+        let mut known = Known::new(&Older { epoch: 7 });
+        assert_eq!(known.news_in::<Older>(Outcome::Replied(newer(7))), None);
+        assert!(matches!(known.ask(), Ask::Watch { unlike } if unlike == digest(&newer(7))));
+        assert_eq!(known.news_in(Outcome::Replied(newer(8))), Some(Older { epoch: 8 }));
+    }
 }

@@ -12,6 +12,8 @@ mod tree;
 
 use weir_catalog::Catalog;
 
+pub use tree::Tree;
+
 /// The catalog of `b3f16ceb`, for as long as a voter's log has only entries of that release.
 #[derive(Default)]
 pub struct ReleasedCatalog(catalog::Catalog);

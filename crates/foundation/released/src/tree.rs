@@ -8,17 +8,21 @@
 use std::collections::BTreeSet;
 
 use rmpv::Value;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-pub(crate) struct Tree(Value);
+/// Any value.
+#[derive(Serialize, Deserialize)]
+pub struct Tree(Value);
 
 impl Tree {
+    /// The tree of `value`.
     pub fn of(value: impl Serialize) -> Tree {
         let bytes = rmp_serde::to_vec_named(&value).expect("a value can always be encoded");
         Tree(rmpv::decode::read_value(&mut &bytes[..]).expect("it has just been encoded"))
     }
 
+    /// A map without entries.
     pub fn empty_map() -> Tree {
         Tree(Value::Map(Vec::new()))
     }
@@ -38,7 +42,6 @@ impl Tree {
     }
 
     /// Removes a field from this struct. To rename or move it, [`Tree::set`] what this returns.
-    #[allow(dead_code, reason = "conversions come and go")]
     pub fn take(&mut self, field: &str) -> Tree {
         let place = self.fields().iter().position(|(name, _)| name.as_str() == Some(field));
         Tree(self.fields().remove(place.unwrap_or_else(|| panic!("there is no field `{field}`"))).1)
@@ -48,9 +51,14 @@ impl Tree {
     pub fn read<T: Serialize + DeserializeOwned>(&self) -> T {
         let bytes = rmp_serde::to_vec(self).expect("a value can always be encoded");
         let value = rmp_serde::from_slice(&bytes).expect("the conversion gives today's types");
-        let lost = &self.paths() - &Tree::of(&value).paths();
+        let lost = self.lost_in(&value);
         assert!(lost.is_empty(), "the conversion would lose {lost:?}");
         value
+    }
+
+    /// The paths of those of its fields that `value` lacks.
+    pub fn lost_in(&self, value: impl Serialize) -> BTreeSet<String> {
+        &self.paths() - &Tree::of(value).paths()
     }
 
     /// The paths of all of its fields.
@@ -73,12 +81,6 @@ impl Tree {
             Value::Map(fields) => fields,
             other => panic!("{other} is no struct"),
         }
-    }
-}
-
-impl Serialize for Tree {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.serialize(serializer)
     }
 }
 
@@ -109,8 +111,6 @@ fn walk(value: &mut Value, path: &[&str], edit: &mut impl FnMut(&mut Tree)) {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
-
-    use serde::Deserialize;
 
     use super::*;
 

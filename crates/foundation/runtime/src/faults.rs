@@ -4,6 +4,8 @@ use std::any::Any;
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use crate::version::Versions;
+
 /// Whether a test has planted the bug `name`, to show that it would be caught. Never true in a normal build.
 pub fn planted(name: &'static str) -> bool {
     observer().is_some_and(|observer| observer.is_planted(name))
@@ -30,6 +32,11 @@ pub fn show<Fact: Any>(fact: impl FnOnce() -> Fact) {
     }
 }
 
+/// Those of the simulated process that is running, if there is one.
+pub(crate) fn versions() -> Option<Versions> {
+    observer()?.versions()
+}
+
 /// The test's side of this module.
 pub trait Observer {
     /// Answers [`planted`].
@@ -40,6 +47,10 @@ pub trait Observer {
     fn crash_point(&self, name: &'static str);
     /// Hears [`show`].
     fn see(&self, _fact: &dyn Any) {}
+    /// Answers [`Versions::own`].
+    fn versions(&self) -> Option<Versions> {
+        None
+    }
 }
 
 /// Sets this thread's observer, and returns the one before.

@@ -2,6 +2,12 @@
 
 use std::fmt::Display;
 
+use crate::faults::{planted, reached};
+use crate::version::{ClusterVersion, Versions};
+
+/// The version of a format that is new in [`ClusterVersion::REHEARSAL`].
+const REHEARSED: u32 = 255;
+
 /// One kind of file or message, and the versions of it that this build reads.
 #[derive(Clone, Copy, Debug)]
 pub struct Format {
@@ -30,8 +36,20 @@ impl Format {
     /// The version that was `found`, if this build reads it.
     pub fn check(self, found: impl Display) -> Result<u32, UnknownFormat> {
         let found = found.to_string();
-        let known = (self.oldest..=self.version).find(|version| version.to_string() == found);
+        let rehearsed = Versions::own().check(ClusterVersion::REHEARSAL).map(|()| REHEARSED);
+        let known = (self.oldest..=self.version).chain(rehearsed).find(|version| version.to_string() == found);
         known.ok_or(UnknownFormat { format: self, found })
+    }
+
+    /// The version to write in a cluster at version `cluster`, so that every machine can read it.
+    pub fn written_at(self, cluster: ClusterVersion) -> u32 {
+        let is_allowed = cluster >= ClusterVersion::REHEARSAL || planted("newer-file-is-written-early");
+        if is_allowed && Versions::own().check(ClusterVersion::REHEARSAL).is_ok() {
+            reached("newer-file-is-written");
+            tracing::info!("writing {} in format {REHEARSED}", self.name);
+            return REHEARSED;
+        }
+        self.version
     }
 
     fn known(self) -> String {

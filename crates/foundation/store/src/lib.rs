@@ -23,6 +23,7 @@ mod server;
 mod simulated;
 
 pub use client::{Appender, AppenderOptions, Hold, PROBE, ReadError, Store, Tally, Written};
+pub use protocol::show_formats;
 pub use server::{Balancing, ServeError, Settings, copy_of_file, file_name, serve};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedCluster;

@@ -13,7 +13,7 @@ use crate::blocks::{PIECE_BLOCKS, STORED_BYTES};
 pub(crate) struct StoreService;
 
 impl Service for StoreService {
-    const TAG: [u8; 4] = *b"sto2";
+    const TAG: [u8; 4] = *b"sto3";
     const LARGEST_MESSAGE: usize = PIECE_BLOCKS as usize * STORED_BYTES + (64 << 10);
     type Request = Request;
     type Reply = Reply;
@@ -91,4 +91,9 @@ impl From<std::io::Error> for Refusal {
             _ => Refusal::Disk(error.to_string()),
         }
     }
+}
+
+/// Names all that stores are sent, and answer.
+pub fn show_formats(sampler: &mut impl weir_runtime::Sampler) {
+    sampler.service::<StoreService>("a store");
 }

@@ -57,6 +57,11 @@ pub enum Command {
         #[command(flatten)]
         watch: Watch,
     },
+    /// Finish an upgrade of Weir: use the new release's formats. The cluster cannot go back afterwards.
+    RaiseVersion {
+        #[command(flatten)]
+        target: Target,
+    },
 }
 
 #[derive(Args)]
@@ -119,6 +124,12 @@ impl Command {
             Command::Restart { cancel: false, watch } => {
                 restart(&watch)?;
                 Ok(say!("The restart is over.")?)
+            }
+            Command::RaiseVersion { target } => {
+                let client = target.client()?;
+                client.post_idempotent::<_, ()>("/api/changes", &Request::RaiseVersion)?;
+                let version = client.get::<Progress>(PLAN_PATH)?.version;
+                Ok(say!("The cluster is at version {version}, the newest that its machines run.")?)
             }
             Command::Restart { cancel: true, watch } => {
                 watch.change(&Request::CancelRestart, |_| Ok(None))?;
@@ -248,7 +259,7 @@ impl Add {
 
 fn show(progress: &Progress) -> Result<()> {
     say!("{:<10} {:<10} {:<9} {:>7} {:>8} {:>9}", "MACHINE", "ZONE", "DUTY", "WORKERS", "COPIES", "MiB")?;
-    for MachineProgress { planned, copies, bytes, remaining } in &progress.machines {
+    for MachineProgress { planned, copies, bytes, remaining, .. } in &progress.machines {
         let duty = match (planned.duty, remaining) {
             (Duty::Serving, _) => "serving",
             (_, Some(_)) => "draining",
@@ -263,6 +274,15 @@ fn show(progress: &Progress) -> Result<()> {
         )?;
     }
     say!("\ninterval {}", humantime::format_duration(progress.interval))?;
+    say!("cluster version {}", progress.version)?;
+    let is_ahead = |it: &&MachineProgress| it.build.is_some_and(|build| build.newest > progress.version);
+    let ahead = Vec::from_iter(progress.machines.iter().filter(is_ahead).map(|it| it.planned.name.as_str()));
+    if !ahead.is_empty() {
+        say!(
+            "A newer Weir runs on {}. Once it does on all machines, and you mean to stay: `weir raise-version`",
+            ahead.join(", ")
+        )?;
+    }
     let of_machines = progress.machines.iter().map(|machine| &machine.remaining);
     let mut remaining = of_machines
         .chain([&progress.restart, &progress.restart_hindrance, &progress.job, &progress.shortfall])

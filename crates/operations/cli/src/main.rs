@@ -28,7 +28,7 @@ static ALLOCATOR: weir::Allocator = weir::Allocator;
 
 /// A stream processor whose results are never lost or counted twice.
 #[derive(Parser)]
-#[command(name = "weir", version)]
+#[command(name = "weir", version = weir::program::version())]
 enum Command {
     /// Start a cluster, bill a simulated town, crash a machine, and show that every bill is right.
     Demo(weir_bench::DemoOptions),

@@ -6,19 +6,19 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use weir::program::{Image, OWN_IMAGE, Vouched};
 use weir_catalog::job::Program;
-use weir_cluster::machine::{check_source, copy_of, digest_of, source_of};
+use weir_cluster::machine::{check_versions, copy_of, digest_of, is_weir};
 use weir_cluster::{Config, LocalCluster, Status};
 
 /// For a new cluster's machines to start, and to agree on the job's program.
 const NAMING_PATIENCE: Duration = Duration::from_secs(120);
 const NAMING_PAUSE: Duration = Duration::from_millis(300);
 
-/// Fails if `job` cannot be run, is a script, or says that it was built from another source of Weir than this program.
+/// Fails if `job` cannot be run, is a script, or says that it was built with a release of Weir that cannot talk to this one.
 pub fn check_build(job: &Path) -> Result<()> {
-    check_source(Image::read(job)?.on_trial()?.path())
+    check_versions(Image::read(job)?.on_trial()?.path())
 }
 
-/// Fails if the `program` that `cluster` runs is from another source. Gives whether a copy was there to be asked.
+/// Fails if the `program` that `cluster` runs is such a one. Gives whether a copy was there to be asked.
 ///
 /// This cannot come before the start: only the catalog knows the program, and only a running cluster can get another.
 pub fn check_deployed_build(cluster: &LocalCluster, program: &Program) -> Result<bool> {
@@ -27,14 +27,12 @@ pub fn check_deployed_build(cluster: &LocalCluster, program: &Program) -> Result
         return Ok(false);
     };
     // One that cannot be run just now is for its machine to mend.
-    let Ok(theirs) = source_of(copy.path()) else { return Ok(false) };
-    ensure!(
-        theirs == weir::BUILD,
-        "the cluster is up, but its job was built with Weir {theirs}, and this command with Weir {}. Build the job \
-         again from this source, and deploy it with `weir upgrade --job {}`",
-        weir::BUILD,
-        program.path
-    );
+    if is_weir(copy.path()).is_err() {
+        return Ok(false);
+    }
+    check_versions(copy.path()).with_context(|| {
+        format!("the cluster is up, but its job needs `weir upgrade --job {}` once it is rebuilt", program.path)
+    })?;
     Ok(true)
 }
 
@@ -69,6 +67,6 @@ pub fn deployed(config: &Config) -> Result<Vouched> {
 pub fn find(program: &Program, file: Option<&Path>) -> Result<Option<Vouched>> {
     let files = file.map_or(vec![OWN_IMAGE.as_ref(), program.path.as_ref()], |file| vec![file]);
     let found = files.into_iter().find_map(|file| Image::read(file).ok()?.vouched_by(program).ok());
-    found.iter().filter(|found| !found.is_own_image()).try_for_each(|found| check_source(found.path()))?;
+    found.iter().filter(|found| !found.is_own_image()).try_for_each(|found| check_versions(found.path()))?;
     Ok(found)
 }

@@ -20,10 +20,12 @@ use weir_catalog::job::{
     ReleaseId,
 };
 pub use weir_catalog::job::{Program, Release, Savepoint};
+use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::ListSessions;
 use weir_catalog::settings::Settings;
 use weir_engine::stored;
 use weir_meta::{Identity, Meta};
+use weir_runtime::version::Versions;
 
 use crate::machine::Site;
 use crate::process::NODE_VARIABLE;
@@ -105,7 +107,7 @@ async fn prepare_and_ask(
     is_rehearsal: bool,
 ) -> Result<(Option<ReleaseId>, Upgraded)> {
     let copy = site.keep_from_path(program).await?;
-    let question = Question::Check { build: weir::BUILD.to_owned(), drops: program.drops.clone() };
+    let question = Question::Check { build: spoken(site).await?, drops: program.drops.clone() };
     let check = async || ask::<stored::Fit>(site, &copy, &launch(site), &question).await;
     let changes = check().await?.changes;
     let absent = distribute(site, program).await?;
@@ -210,11 +212,16 @@ pub(crate) async fn check_systems(
         None => site.find_program(&release(site).await?).await.context(STAND_IN)?,
     };
     let launch = Launch { workers: workers as usize, ..launch(site) };
-    let stand_in = checker.map(|_| weir::BUILD.to_owned());
+    let stand_in = checker.and(Some(spoken(site).await?));
     let question = Question::CheckSystems { settings: Box::new(settings.clone()), systems, stand_in };
     let printed = put(site, &program, &launch, &question).await.context(STAND_IN)?;
     ensure!(!printed.is_empty(), "{STAND_IN}: it gave no answer");
     Question::answer_in(&printed)
+}
+
+/// The versions of which a program must have one: none that this build has dropped, or that the cluster is not yet at.
+async fn spoken(site: &Site) -> Result<String> {
+    Ok(Versions { newest: query(site, ReadPlan).await?.version, ..Versions::own() }.to_string())
 }
 
 const STAND_IN: &str = "the program cannot check this (`weir set --job PATH` has another do so)";

@@ -107,7 +107,7 @@ pub(crate) struct WorkerSnapshot {
     pub holdups: Vec<Holdup>,
 }
 
-const FORMAT: Format = Format { name: "the checkpoint", oldest: 10, version: 10 };
+pub(crate) const FORMAT: Format = Format { name: "the checkpoint", oldest: 10, version: 10 };
 /// An encoded manifest begins with a line of this, its own version, and that of the state which it lists.
 const HEADING: &str = "weir checkpoint ";
 

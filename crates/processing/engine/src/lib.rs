@@ -10,6 +10,7 @@ pub mod connections;
 mod coordinator;
 mod dataflow;
 mod exchange;
+mod formats;
 pub mod import;
 mod layout;
 mod link;
@@ -25,6 +26,7 @@ pub use checkpoint::{Offsets, Transaction};
 pub use connections::Connections;
 pub use coordinator::coordinate;
 pub use exchange::QueueBound;
+pub use formats::show_formats;
 pub use pipeline::{
     Appended, Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, HeapSize, Interrupt, Job, Keyed,
     Operator, Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink, Skip, Source, Spilling,

@@ -14,8 +14,8 @@ use weir_runtime::{Address, Connection, Frame, FrameReceiver, Host, Task, faults
 /// The largest message on any link.
 pub(crate) const LARGEST_MESSAGE: usize = 256 << 20;
 
-/// Names this protocol and its version.
-const TAG: [u8; 4] = *b"WEN8";
+/// Names this protocol and its version. Only the processes of one program speak it, so any release may raise that.
+pub(crate) const TAG: [u8; 4] = *b"WEN9";
 
 /// Credit and polls keep far fewer messages than this in flight, unless the other end has stopped reading.
 const SEND_QUEUE: usize = 4096;
@@ -64,8 +64,7 @@ impl Sender {
     /// Never waits or fails. If the message cannot be queued, the gap in the numbers breaks the link.
     pub fn send_with(&self, message: &impl Serialize, payload: Vec<Bytes>) {
         let mut head = Vec::with_capacity(128);
-        head.put_slice(&TAG);
-        head.put_u64(self.realm.mark());
+        rpc::greet(TAG, self.realm, &mut head);
         head.put_u64(self.next_number.replace(self.next_number.get() + 1));
         let head = postcard::to_extend(message, head).expect("a message can always be encoded");
         let _ = self.queue.try_send(std::iter::once(head.into()).chain(payload).collect());

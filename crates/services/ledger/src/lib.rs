@@ -19,6 +19,7 @@ mod write;
 
 pub use column::{Batch, Column, Strings, Value, Values};
 pub use error::{ReadError, RowError};
+pub use file::show_formats;
 pub use maintenance::{Offload, Settings, maintain};
 pub use read::{Decoder, EpochFilter, Piece, Reader, Relation, Scan, Slices, Snapshot};
 pub use weir_catalog::job::{Epoch, Generation};

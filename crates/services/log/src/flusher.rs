@@ -7,6 +7,7 @@ use weir_catalog::log::{Append, Appended, Bounds, Fate, Page, StagedBatch, Stage
 use weir_kafka::Batch;
 use weir_meta::Urgency;
 use weir_runtime::faults::{crash_point, planted, reached};
+use weir_runtime::version::ClusterVersion;
 use weir_store::Appender;
 
 use crate::broker::Broker;
@@ -76,7 +77,7 @@ async fn flush(
     pages: &[Page],
     urgency: Urgency,
 ) -> Vec<Page> {
-    let chunk = Chunk::assemble(&requests, pages, broker.clock.now_ms());
+    let chunk = Chunk::assemble(&requests, pages, broker.clock.now_ms(), broker.meta.version());
     broker.load.add_bytes(chunk.bytes.len());
     // They came in once, and go out to two other machines.
     broker.meta.vitals().carry(3 * chunk.bytes.len());
@@ -90,11 +91,11 @@ async fn flush(
 }
 
 impl Chunk {
-    fn assemble(requests: &[Request], pages: &[Page], now_ms: i64) -> Chunk {
+    fn assemble(requests: &[Request], pages: &[Page], now_ms: i64, version: ClusterVersion) -> Chunk {
         let mut batches: Vec<_> = requests.iter().flat_map(|request| &request.batches).enumerate().collect();
         // The sort is stable, so each partition's batches stay in order of arrival.
         batches.sort_by_key(|(_, batch)| batch.staged.partition);
-        let (pages, encoded_pages): (Vec<_>, Vec<_>) = pages.iter().map(encode_page).unzip();
+        let (pages, encoded_pages): (Vec<_>, Vec<_>) = pages.iter().map(|page| encode_page(page, version)).unzip();
         let pieces = batches.iter().map(|(_, batch)| &batch.bytes[..]).chain(encoded_pages.iter().map(Vec::as_slice));
         let (mut bytes, mut start) = (Vec::from_iter(pieces).concat(), 0);
         for (_, batch) in &batches {

@@ -5,7 +5,8 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 use weir_catalog::log::{Entry, FindRecords, Page, StagedPage, Want};
 use weir_kafka::ErrorCode;
 use weir_runtime::faults::reached;
-use weir_runtime::{Format, Moment};
+use weir_runtime::version::ClusterVersion;
+use weir_runtime::{Format, Moment, Sampler};
 use weir_store::ReadError;
 
 use crate::allowance::{Allowance, Slot};
@@ -131,8 +132,9 @@ async fn descend(broker: &Broker, wants: &[Want], selections: &mut [Vec<Entry>])
     Ok(())
 }
 
-pub(crate) fn encode_page(Page { partition, entries }: &Page) -> (StagedPage, Vec<u8>) {
-    let bytes = postcard::to_extend(entries, vec![PAGE_FORMAT.version as u8]).expect("entries can always be encoded");
+pub(crate) fn encode_page(Page { partition, entries }: &Page, cluster: ClusterVersion) -> (StagedPage, Vec<u8>) {
+    let bytes = postcard::to_extend(entries, vec![PAGE_FORMAT.written_at(cluster) as u8])
+        .expect("entries can always be encoded");
     let (oldest, newest) = (entries[0], entries[entries.len() - 1]);
     let staged = StagedPage {
         partition: *partition,
@@ -142,6 +144,11 @@ pub(crate) fn encode_page(Page { partition, entries }: &Page) -> (StagedPage, Ve
         next_offset: newest.next_offset,
     };
     (staged, bytes)
+}
+
+/// Names all that a broker stores, beside the batches.
+pub fn show_formats(sampler: &mut impl Sampler) {
+    sampler.packed::<Vec<Entry>>(&format!("page of the log's index {}", PAGE_FORMAT.version));
 }
 
 fn decode_page(bytes: &[u8]) -> Vec<Entry> {

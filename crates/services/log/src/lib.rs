@@ -38,6 +38,7 @@ mod view;
 use std::convert::Infallible;
 use std::{io, rc::Rc, time::Duration};
 
+pub use history::show_formats;
 pub use weir_catalog::log::{LogLimits, LogPolicy, Retention};
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};

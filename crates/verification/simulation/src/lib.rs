@@ -14,6 +14,7 @@
 
 mod ailment;
 mod bucket;
+mod builds;
 mod cluster;
 mod copies;
 mod hindrance;
@@ -47,5 +48,5 @@ pub use settings::Administrator;
 pub use shape::Shape;
 pub use trial::{
     Trial, story, story_with_bucket, story_with_changes, story_with_few_zones, story_with_growth, story_with_import,
-    story_with_import_in_parts, story_with_little_memory,
+    story_with_import_in_parts, story_with_little_memory, story_with_next_release,
 };

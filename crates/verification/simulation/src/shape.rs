@@ -32,6 +32,8 @@ pub struct Shape {
     pub is_changeable: bool,
     /// Whether a job in event time runs beside billing, and is upgraded all the while.
     pub has_upgrades: bool,
+    /// Whether its machines go to the next release of Weir and back, until the cluster version is raised.
+    pub has_next_release: bool,
     /// How many of the brokers the job's processes are told of. The others are as if added since they started.
     pub known_brokers: usize,
     /// How often a reader goes on from the list of epochs to the tables.
@@ -70,6 +72,7 @@ impl Shape {
             has_bucket: false,
             is_changeable: false,
             has_upgrades: false,
+            has_next_release: false,
             known_brokers: usize::MAX,
             curiosity: 0.05,
             ledger_retention: Retention::default(),
@@ -113,6 +116,7 @@ impl Shape {
             has_bucket: false,
             is_changeable: false,
             has_upgrades: false,
+            has_next_release: false,
             known_brokers: usize::MAX,
             curiosity: simulation.pick(&[0.02, 0.05, 0.2]),
             ledger_retention: Retention { epochs, ..Retention::default() },

@@ -16,7 +16,7 @@ use weir_store::Store;
 use crate::copies::{CopyCheck, check_present};
 use crate::storm::Storm;
 use crate::upgrades::Upgrades;
-use crate::{Administrator, Cluster, Input, Operator, Output, Shape};
+use crate::{Administrator, Cluster, Input, Operator, Output, Shape, builds};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Within this, commits must resume once enough is alive.
@@ -86,6 +86,12 @@ pub async fn story_with_little_memory(simulation: Simulation) {
     story_of(simulation, shape).await;
 }
 
+/// As [`story`], while an operator takes the machines to the next release of Weir and back, and raises the cluster version.
+pub async fn story_with_next_release(simulation: Simulation) {
+    let shape = Shape { has_next_release: true, ..Shape::draw(&simulation) };
+    story_of(simulation, shape).await;
+}
+
 async fn story_of(simulation: Simulation, mut shape: Shape) {
     shape.has_upgrades = simulation.chance(0.4);
     let trial = Trial::start(&simulation, shape).await;
@@ -109,6 +115,7 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
     tokio::select! {
         biased;
         () = storm.rage(duration) => {}
+        never = builds::meddle(&simulation, &trial.cluster, duration / 3), if trial.cluster.shape.has_next_release => match never {},
         Some(never) = add_newcomers => match never {},
         never = keep_growing(&trial, duration), if simulation.chance(0.2) => match never {},
         Some(never) = async { Some(operator.as_ref()?.meddle(shape_gap).await) } => match never {},
@@ -116,6 +123,9 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
     }
     trial.cluster.bucket.set_mishaps(0.0);
     trial.stop_upgrading();
+    if trial.cluster.shape.has_next_release {
+        simulation.within(EVENTUALLY, "the version to be raised", builds::finish(&simulation, &trial.cluster)).await;
+    }
     if let Some(operator) = newcomers {
         simulation.within(EVENTUALLY, "the last machines to be added", operator.add_newcomers(SECOND)).await;
     }

@@ -6,6 +6,7 @@ use weir_catalog::log::Survey;
 use weir_catalog::plan::Change;
 use weir_simulation::{
     Administrator, Operator, Shape, Trial, story_with_changes, story_with_growth, story_with_little_memory,
+    story_with_next_release,
 };
 use weir_simulator::{Machine, PlantedBug, Process, check_seeds};
 
@@ -25,6 +26,27 @@ fn seeds_in_which_the_cluster_grows_pass() {
     for case in ["machine-is-added", "copy-moved", "planned-switch"] {
         assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
     }
+}
+
+#[test]
+fn seeds_that_go_to_the_next_release_and_back_pass() {
+    let summary = check_seeds(0..100, story_with_next_release);
+    let steps = [
+        "machine-goes-forward",
+        "machine-goes-back",
+        "raise-is-refused",
+        "older-build-is-refused",
+        "older-voter-stops",
+    ];
+    for case in steps.into_iter().chain(["newer-command-is-applied", "newer-message-is-heard", "newer-file-is-written"])
+    {
+        assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
+    }
+}
+
+#[test]
+fn those_seeds_notice_a_newer_file_that_is_written_before_the_raise() {
+    PlantedBug::new("newer-file-is-written-early", "has format 255").assert_caught(0..100, story_with_next_release);
 }
 
 #[test]

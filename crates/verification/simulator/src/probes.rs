@@ -47,6 +47,10 @@ impl Observer for World {
         self.probes.fact_hooks.borrow().iter().for_each(|hook| hook(fact));
     }
 
+    fn versions(&self) -> Option<weir_runtime::version::Versions> {
+        Some(self.executor.current()?.versions)
+    }
+
     fn crash_point(&self, name: &'static str) {
         let Some(life) = self.executor.current().filter(|life| life.is_alive()) else { return };
         *self.probes.crash_points.borrow_mut().entry(name).or_default() += 1;

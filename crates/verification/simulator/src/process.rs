@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use weir_runtime::Host;
+use weir_runtime::version::Versions;
 
 use crate::disk::DiskState;
 use crate::executor::Thread;
@@ -35,6 +36,7 @@ pub(crate) struct ProcessState {
     life: RefCell<Option<Rc<Life>>>,
     is_wanted: Cell<bool>,
     starts: Cell<u64>,
+    installed: Cell<Versions>,
 }
 
 /// One run of a process, from its start to its death.
@@ -42,6 +44,7 @@ pub(crate) struct Life {
     pub(crate) world: Rc<World>,
     pub(crate) process: Rc<ProcessState>,
     pub(crate) started: Duration,
+    pub(crate) versions: Versions,
     pub(crate) sockets: Sockets,
     /// While the process is paused, the tasks that would have run.
     pub(crate) paused: RefCell<Option<Vec<Waker>>>,
@@ -77,6 +80,7 @@ impl Process {
             life: RefCell::default(),
             is_wanted: Cell::new(false),
             starts: Cell::new(0),
+            installed: Cell::new(Versions::SOURCE),
         };
         Process { world: machine.world.clone(), state: Rc::new(state) }
     }
@@ -117,6 +121,16 @@ impl Process {
         self.state.starts.get()
     }
 
+    /// The cluster versions of the build that its next start runs.
+    pub fn versions(&self) -> Versions {
+        self.state.installed.get()
+    }
+
+    /// Makes its next start that of a build with these `versions`.
+    pub fn install(&self, versions: Versions) {
+        self.state.installed.set(versions);
+    }
+
     /// Kills it, and lets the supervisor restart it within half a second. Unsynced writes survive.
     pub fn crash(&self) {
         let Some(life) = self.state.life.take() else { return };
@@ -150,6 +164,7 @@ impl Process {
             world: self.world.clone(),
             process: self.state.clone(),
             started: self.world.now(),
+            versions: self.versions(),
             sockets: Sockets::default(),
             paused: RefCell::default(),
             busy: RefCell::default(),

@@ -49,6 +49,7 @@ impl Fixture {
             address,
             nonce: 0,
             replaces: None,
+            build: Default::default(),
         })) {
             Outcome::Registered(session) => session,
             outcome => panic!("{outcome:?}"),

@@ -28,6 +28,8 @@ pub enum Change {
     Restart,
     /// Restart no more machines.
     CancelRestart,
+    /// Use all that is new in the build which every machine runs. There is no way back.
+    RaiseVersion,
 }
 
 /// Makes a [`Change`] to what is wanted, or nothing at all.
@@ -74,6 +76,8 @@ pub enum Refusal {
     OnlyVoter(String),
     #[error("{0}. {way}", way = safe_way(.0))]
     Unsafe(Flaw),
+    #[error(transparent)]
+    Version(#[from] crate::versions::Refusal),
 }
 
 fn safe_way(flaw: &Flaw) -> &'static str {
@@ -120,6 +124,7 @@ impl Command for ChangePlan {
 impl Plan {
     fn make(&mut self, change: &Change, catalog: &Catalog) -> Result<(), Refusal> {
         match change {
+            Change::RaiseVersion => self.version = catalog.version_to_raise_to()?,
             Change::Rescale(workers) => return self.wanted.rescale(*workers, catalog),
             Change::Add(machine) => return self.wanted.add(machine),
             Change::Drain(name) => return self.wanted.drain(name, catalog),
@@ -232,6 +237,7 @@ impl fmt::Display for Change {
             Change::Remove(name) => write!(out, "removing {name}"),
             Change::Restart => write!(out, "restarting one zone at a time"),
             Change::CancelRestart => write!(out, "calling off the restart"),
+            Change::RaiseVersion => write!(out, "raising the cluster version"),
         }
     }
 }

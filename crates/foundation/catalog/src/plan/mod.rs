@@ -11,6 +11,7 @@ mod restart;
 mod survival;
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
 
 pub use blueprint::{Blueprint, Duty, PlannedMachine};
 pub use change::{Change, ChangePlan, Refusal};
@@ -27,6 +28,9 @@ use crate::{Catalog, Context, Event, Query};
 pub struct Plan {
     /// Grows whenever anything here changes.
     pub revision: Revision,
+    /// What every process may send and write.
+    #[serde(default)]
+    pub version: ClusterVersion,
     /// The settings.
     pub settings: Option<Settings>,
     /// The shape after all changes.

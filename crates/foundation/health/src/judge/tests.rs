@@ -52,7 +52,14 @@ impl Cluster {
         let mut cluster = Cluster { catalog, judge, probers: Vec::new(), orders, ticks: 0, changes: 0 };
         for machine in 0..machines {
             let node = NodeId { machine: machine.to_string(), role: Role::Prober, index: 0 };
-            let registration = Registration { node, zone: String::new(), address: None, nonce: 0, replaces: None };
+            let registration = Registration {
+                node,
+                zone: String::new(),
+                address: None,
+                nonce: 0,
+                replaces: None,
+                build: Default::default(),
+            };
             let Outcome::Registered(session) = cluster.apply(Change::Register(registration)) else { unreachable!() };
             cluster.probers.push(session);
         }

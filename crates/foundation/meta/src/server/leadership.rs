@@ -167,6 +167,7 @@ impl Leadership {
         if let Some(session) = caller.session {
             self.judge.heard(session, connection);
         }
+        let version = state.catalog.plan.version;
         match ask {
             Ask::Beat => {
                 let report = tagged::decode(&payload).unwrap_or_default();
@@ -179,8 +180,12 @@ impl Leadership {
                 }
             }
             Ask::Witnessed { index } => self.witnesses.hold_until(index, responder, state.position()),
-            // An entry that cannot be read would stop every voter.
-            Ask::Change(_) if replay::change(&payload).is_none() => {}
+            // An entry would stop each voter that cannot read it.
+            Ask::Change(_) if replay::change(&payload).is_none_or(|change| change.since() > version) => {}
+            Ask::Rehearse(_) => {
+                reached("newer-message-is-heard");
+                respond(responder, state.position(), Outcome::Done);
+            }
             Ask::Change(urgency) => {
                 self.gathered.push((payload, responder));
                 let is_due = match urgency {

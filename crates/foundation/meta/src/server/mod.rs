@@ -22,6 +22,7 @@ use weir_catalog::incarnations::Succession;
 use weir_catalog::sessions::ClusterId;
 use weir_consensus::{Owner, Replica, TICK, founding_journal, is_founding, sound_length};
 use weir_health::ConnectionId;
+use weir_runtime::version::WrongVersion;
 use weir_runtime::{Address, Host, rpc};
 
 use self::founding::check_founding;
@@ -29,7 +30,7 @@ use self::journal::Journal;
 pub(crate) use self::succession::FolderReport;
 pub use self::succession::file_of;
 use self::voter::{Call, Voter};
-use crate::protocol::{GATHERING, MetaService, Reply, Request, Roster};
+use crate::protocol::{Answer, GATHERING, MetaService, Reply, Request, Roster};
 
 /// How often a link that is in use is tried, and how long that may take besides the bytes that are ahead of it.
 const LINK_CHECK: Duration = Duration::from_secs(2);
@@ -92,6 +93,9 @@ pub enum ServeError {
     /// Its folder failed, or is not its own.
     #[error("cannot use the voter's folder: {0}")]
     Disk(#[from] io::Error),
+    /// The cluster has been raised beyond its build.
+    #[error(transparent)]
+    Version(#[from] WrongVersion),
 }
 
 /// Makes the host's empty folder that of a founding voter. Do this once for each voter, when the cluster is created.
@@ -113,16 +117,20 @@ pub async fn serve(host: &Host, settings: Settings) -> ServeError {
         if server.is_held_back.get()
             && let Err(error) = check_founding(host, &settings, &journal).await
         {
-            return error;
+            return error.into();
         }
         server.is_held_back.set(false);
         let _checks: Vec<_> =
             (0..settings.voters.len()).map(|slot| host.spawn(server.clone().check_link(slot))).collect();
         let _ticks = host.spawn(server.clone().keep_time());
         let _gathering = host.spawn(server.clone().keep_gathering());
-        let _settling = host.spawn(server.clone().keep_settling());
+        let settling = host.spawn(server.clone().keep_settling());
         let _scrubbing = host.spawn(server.clone().keep_scrubbing(journal.clone()));
-        host.spawn(server.clone().keep_writing(journal)).await
+        tokio::select! {
+            biased;
+            wrong = settling => ServeError::Version(wrong),
+            error = host.spawn(server.clone().keep_writing(journal)) => ServeError::Disk(error),
+        }
     };
     let address = &settings.voters[settings.slot];
     let mut connections = 0;
@@ -136,7 +144,7 @@ pub async fn serve(host: &Host, settings: Settings) -> ServeError {
         error = rpc::serve::<MetaService, _, _>(host, settings.cluster.realm(), address, new_handler) => {
             ServeError::Listen(address.clone(), error)
         }
-        error = taking_part => error.into(),
+        error = taking_part => error,
     }
 }
 
@@ -255,11 +263,14 @@ impl Server {
     }
 
     /// A task of its own, so that all inputs which arrive together share their messages and their sync.
-    async fn keep_settling(self: Rc<Self>) {
+    async fn keep_settling(self: Rc<Self>) -> WrongVersion {
         let mut was_gathering = false;
         loop {
             self.has_input.notified().await;
-            let (envelopes, write) = self.voter.borrow_mut().settle(self.host.wall_clock_ms());
+            let (envelopes, write) = match self.voter.borrow_mut().settle(self.host.wall_clock_ms()) {
+                Ok(output) => output,
+                Err(wrong) => return wrong,
+            };
             let (seen, folder) = (self.voter.borrow().position(), self.voter.borrow().folder());
             for (to, envelope) in envelopes {
                 let (link, bytes) = (&self.links[to], postcard::to_stdvec(&envelope).expect("it can be encoded"));
@@ -334,7 +345,7 @@ struct Visitor {
 }
 
 impl Visitor {
-    fn handle(&self, request: Request, payload: Bytes) -> impl Future<Output = (Reply, Vec<Bytes>)> + use<> {
+    fn handle(&self, request: Request, payload: Bytes) -> impl Future<Output = (Answer, Vec<Bytes>)> + use<> {
         let (responder, reply) = oneshot::channel();
         self.server.feed(|voter| match request {
             Request::Peer { .. } if self.server.is_held_back.get() => {}
@@ -359,7 +370,8 @@ impl Visitor {
             }
         });
         // Whatever a leader leaves unanswered, such as all that it holds when it is deposed, is asked again.
-        async { (reply.await.unwrap_or(Reply::Retry(None)), Vec::new()) }
+        let version = self.server.voter.borrow().version();
+        async move { (Answer { version, reply: reply.await.unwrap_or(Reply::Retry(None)) }, Vec::new()) }
     }
 }
 

@@ -10,8 +10,9 @@ use weir_catalog::changes::Change;
 use weir_released::ReleasedCatalog;
 use weir_runtime::faults::reached;
 use weir_runtime::tagged;
+use weir_runtime::version::{ClusterVersion, Versions, WrongVersion};
 
-/// No snapshot of `b3f16ceb` begins so: it would be a number with a needless second byte.
+/// No snapshot of `b3f16ceb` begins so: it would be a number with a needless second byte. The cluster version follows.
 const SNAPSHOT_MARK: &[u8] = &[0x80, 0];
 const FOREIGN: &str = "the catalog was written by another version of Weir: run that one";
 
@@ -42,13 +43,23 @@ pub(super) fn change(bytes: &[u8]) -> Option<Change> {
     tagged::decode(bytes).ok().filter(|_| !ReleasedCatalog::is_its_change(bytes))
 }
 
+/// Fails if the cluster has been raised beyond this build, which might then misread whatever follows.
+pub(super) fn check_not_behind(cluster: ClusterVersion) -> Result<(), WrongVersion> {
+    let build = Versions::own();
+    build.check(cluster.max(build.oldest)).inspect_err(|_| reached("older-voter-stops"))
+}
+
 impl Replay {
-    pub fn restore(&mut self, catalog: &mut Catalog, snapshot: &[u8]) {
+    pub fn restore(&mut self, catalog: &mut Catalog, snapshot: &[u8]) -> Result<(), WrongVersion> {
         *self = Replay::default();
         match snapshot.strip_prefix(SNAPSHOT_MARK) {
-            Some(snapshot) => *catalog = tagged::decode(snapshot).expect(FOREIGN),
+            Some(mut snapshot) => {
+                check_not_behind(ClusterVersion(snapshot.try_get_u16().expect(FOREIGN)))?;
+                *catalog = tagged::decode(snapshot).expect(FOREIGN);
+            }
             None => *self.released() = ReleasedCatalog::restore(snapshot).expect(FOREIGN),
         }
+        Ok(())
     }
 
     /// What to apply to `catalog` for the entry at `index`, if anything.
@@ -78,11 +89,68 @@ impl Replay {
     /// A snapshot of `catalog`, if one `is_due` or would finish a conversion. None is taken while old entries may follow.
     pub fn snapshot(&mut self, catalog: &Catalog, is_due: bool) -> Option<Bytes> {
         let is_wanted = self.released.is_none() && (std::mem::take(&mut self.has_leftovers) || is_due);
-        is_wanted.then(|| [SNAPSHOT_MARK, &tagged::encode(catalog)].concat().into())
+        is_wanted
+            .then(|| [SNAPSHOT_MARK, &catalog.plan.version.0.to_be_bytes(), &tagged::encode(catalog)].concat().into())
     }
 
     fn released(&mut self) -> &mut ReleasedCatalog {
         (self.is_view_stale, self.has_leftovers) = (true, true);
         self.released.get_or_insert_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_catalog::Query;
+    use weir_catalog::counter::Count;
+    use weir_released::catalog as old;
+
+    use super::*;
+
+    /// A session begins and counts to three, sending one command twice. Today's release then ends it.
+    fn log() -> (Vec<old::changes::Change>, Vec<Vec<u8>>) {
+        use old::changes::{Change::*, Registration, Submission};
+        let node = old::sessions::NodeId { machine: "m1".into(), role: old::sessions::Role::Tool, index: 0 };
+        let register = Register(Registration { node, zone: "z".into(), address: None, nonce: 1, replaces: None });
+        let command = || old::AnyCommand::Increment(old::counter::Increment);
+        let session = old::sessions::SessionId(1);
+        let count = |sequence| Submit(Submission { session, sequence, settled_below: 0, command: command() });
+        let changes = vec![register, count(0), count(1), count(1), count(2)];
+        let encoded = changes.iter().map(|change| postcard::to_stdvec(change).unwrap());
+        let encoded = encoded.chain([tagged::encode(&Change::End(weir_catalog::sessions::SessionId(1)))]);
+        let entries = encoded.map(|change| entry(5, 7, &change)).collect();
+        (changes, entries)
+    }
+
+    /// The snapshot of a voter that had one of the old release at `snapshot_at`, and that hears of a commit at `pause_at`.
+    fn converted(snapshot_at: usize, pause_at: usize) -> Bytes {
+        let ((changes, entries), mut replay, mut catalog) = (log(), Replay::default(), Catalog::default());
+        if snapshot_at > 0 {
+            let mut then = old::Catalog::default();
+            then.pass_time_to(7);
+            (1..).zip(changes).take(snapshot_at).for_each(|(index, change)| _ = then.apply(index, 5, change));
+            replay.restore(&mut catalog, &postcard::to_stdvec(&then).unwrap()).unwrap();
+        }
+        for (index, bytes) in (1..).zip(&entries).skip(snapshot_at) {
+            if index as usize == pause_at + 1 {
+                replay.refresh(&mut catalog);
+                assert_eq!(catalog.history.timelines.latest().index, index - 1);
+                assert_eq!(replay.snapshot(&catalog, true), None, "more old entries may follow");
+            }
+            if let Some(Entry { stamp_ms, change, .. }) = replay.read(&mut catalog, index, bytes) {
+                catalog.apply(index, stamp_ms, change);
+            }
+        }
+        assert_eq!((Count.answer(&catalog), catalog.sessions.iter().count()), (3, 0));
+        replay.snapshot(&catalog, false).expect("a conversion ends with a snapshot")
+    }
+
+    #[test]
+    fn every_voter_converts_alike_wherever_its_snapshot_and_its_commits_lay() {
+        for (snapshot_at, pause_at) in
+            (0..=5).flat_map(|snapshot_at| (1..=6).map(move |pause_at| (snapshot_at, pause_at)))
+        {
+            assert_eq!(converted(snapshot_at, pause_at), converted(0, 6));
+        }
     }
 }

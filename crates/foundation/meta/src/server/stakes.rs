@@ -57,6 +57,7 @@ impl Stake {
             | ChangePlan(_)
             | Found(_)
             | ChangeSettings(_)
+            | Rehearse(_)
             | Increment(_) => Stake::Promise,
         }
     }

@@ -8,6 +8,7 @@ use weir_catalog::incarnations::Succession;
 use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{Envelope, Event, LogId, Replica, Write};
 use weir_health::ConnectionId;
+use weir_runtime::version::{ClusterVersion, WrongVersion};
 
 use super::Settings;
 use super::leadership::Leadership;
@@ -45,6 +46,9 @@ pub(super) struct Call {
     pub payload: Bytes,
     pub responder: Responder,
 }
+
+/// Envelopes for the voters in these slots, and a write.
+type Output = (Vec<(usize, Envelope)>, Option<Write>);
 
 /// Dropping it tells the caller to ask again.
 pub(super) type Responder = oneshot::Sender<Reply>;
@@ -155,18 +159,22 @@ impl Voter {
         self.state.position()
     }
 
-    /// Acts on all inputs so far, and says what to send and what to write.
-    pub fn settle(&mut self, now_ms: i64) -> (Vec<(usize, Envelope)>, Option<Write>) {
-        self.apply_events();
+    pub fn version(&self) -> ClusterVersion {
+        self.state.catalog.plan.version
+    }
+
+    /// Acts on all inputs so far, and says what to send and what to write. After an error the voter must stop.
+    pub fn settle(&mut self, now_ms: i64) -> Result<Output, WrongVersion> {
+        self.apply_events()?;
         if let Some(leadership) = &mut self.leadership {
             // A lone voter confirms a read at once.
             if leadership.begin_read(&mut self.state) {
-                self.apply_events();
+                self.apply_events()?;
             }
         } else if let Some(term) = self.state.replica.leading() {
             tracing::info!(term, "leading the voters");
             self.leadership = Some(Leadership::new(term, &mut self.state, &self.settings, now_ms));
-            self.apply_events();
+            self.apply_events()?;
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.answer(&mut self.state);
@@ -179,7 +187,7 @@ impl Voter {
         if let Some(snapshot) = self.replay.snapshot(catalog, is_due) {
             replica.compact(snapshot);
         }
-        (replica.take_envelopes(), replica.take_write())
+        Ok((replica.take_envelopes(), replica.take_write()))
     }
 
     pub fn status(&self) -> VoterStatus {
@@ -202,21 +210,25 @@ impl Voter {
         }
     }
 
-    fn apply_events(&mut self) {
+    fn apply_events(&mut self) -> Result<(), WrongVersion> {
         self.state.replica.settle();
         while let Some(event) = self.state.replica.take_event() {
             match event {
                 Event::Restore(id, snapshot) => {
-                    self.replay.restore(&mut self.state.catalog, &snapshot);
+                    self.replay.restore(&mut self.state.catalog, &snapshot)?;
                     self.state.applied = id.index;
                 }
-                Event::Apply(id, entry) => self.apply(id, &entry),
+                Event::Apply(id, entry) => {
+                    self.apply(id, &entry);
+                    replay::check_not_behind(self.version())?;
+                }
                 Event::ReadConfirmed { round, index } => {
                     self.leadership.iter_mut().for_each(|leadership| leadership.read_confirmed(round, index));
                 }
             }
         }
         self.replay.refresh(&mut self.state.catalog);
+        Ok(())
     }
 
     fn apply(&mut self, id: LogId, entry: &[u8]) {

@@ -14,14 +14,16 @@ use tokio::sync::mpsc;
 
 pub use client::{CallError, Client};
 pub use server::serve;
-pub use tag::{Origin, origin};
+pub use tag::{GREETING_BYTES, Origin, greet, origin};
 
 pub use crate::Realm;
-use crate::{Frame, FrameSender};
+use crate::{Frame, FrameSender, tagged};
 
 /// One kind of server, by what it is asked and what it answers.
 pub trait Service: 'static {
-    /// Three bytes that tell this service from all others, and a digit that is the version of its messages.
+    /// Three bytes that tell this service from all others, and a digit that is the version of their framing.
+    ///
+    /// The heads are [tagged], and change with the [cluster version](crate::version). Another digit would stop every upgrade.
     const TAG: [u8; 4];
     /// The largest message in either direction, in bytes.
     const LARGEST_MESSAGE: usize;
@@ -37,18 +39,16 @@ const SEND_QUEUE: usize = 64;
 /// The number of a request that wants no reply.
 const NO_REPLY: u64 = u64::MAX;
 
-/// The tag, the realm, the call's number, and the length of the head.
-const PREFIX_BYTES: usize = 4 + 8 + 8 + 4;
+/// The greeting, the call's number, and the length of the head.
+const PREFIX_BYTES: usize = GREETING_BYTES + 8 + 4;
 
 fn encode<S: Service>(realm: Realm, call: u64, head: &impl Serialize, payload: Vec<Bytes>) -> Frame {
-    let mut bytes = Vec::with_capacity(128);
-    bytes.put_slice(&S::TAG);
-    bytes.put_u64(realm.mark());
+    let head = tagged::encode(head);
+    let mut bytes = Vec::with_capacity(PREFIX_BYTES + head.len());
+    greet(S::TAG, realm, &mut bytes);
     bytes.put_u64(call);
-    bytes.put_u32(0);
-    let mut bytes = postcard::to_extend(head, bytes).expect("a message can always be encoded");
-    let head_length = (bytes.len() - PREFIX_BYTES) as u32;
-    bytes[PREFIX_BYTES - 4..PREFIX_BYTES].copy_from_slice(&head_length.to_be_bytes());
+    bytes.put_u32(head.len() as u32);
+    bytes.put_slice(&head);
     std::iter::once(bytes.into()).chain(payload).collect()
 }
 
@@ -59,7 +59,7 @@ fn decode<S: Service, Head: DeserializeOwned>(realm: Realm, mut frame: Bytes) ->
     }
     let call = frame.try_get_u64().ok()?;
     let head_length = frame.try_get_u32().ok()? as usize;
-    let head = postcard::from_bytes(frame.get(..head_length)?).ok()?;
+    let head = tagged::decode(frame.get(..head_length)?).ok()?;
     Some((call, head, frame.slice(head_length..)))
 }
 

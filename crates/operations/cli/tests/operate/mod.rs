@@ -10,6 +10,7 @@ mod incarnations;
 mod late;
 mod lost_programs;
 mod moves;
+mod next_release;
 mod odd_input;
 mod parking;
 mod programs;

@@ -35,7 +35,7 @@ fn the_tutorial_does_what_it_says() {
     }
     assert!(printed.starts_with("The cluster is down."), "{printed}");
 
-    assert_eq!(shell.run("target/debug/bank --version\n"), format!("weir-job {}\n", weir::BUILD));
+    assert_eq!(shell.run("target/debug/bank --version\n"), format!("weir-job {}\n", weir::program::version()));
 
     let lock = fs::read_to_string(job.join("Cargo.lock")).unwrap();
     let (own, weirs) = (packages(&lock), packages(WEIRS_LOCK));

@@ -53,7 +53,7 @@ fn a_program_of_another_build_starts_no_cluster() {
     crate::compiled::compile(&folder.path().join("old-job"), r#"println!("weir-job 0123");"#);
     fs::write(folder.path().join("job"), fs::read(folder.path().join("old-job")).unwrap()).unwrap();
     fail(&folder, "up --dir data --job job", "build the job, and give its program's path");
-    let complaint = format!("was built with Weir 0123, and this command with Weir {}", weir::BUILD);
-    fail(&folder, "up --dir data --job old-job", &complaint);
+    let complaint = "was built for an earlier release of Weir, and Weir speaks cluster versions";
+    fail(&folder, "up --dir data --job old-job", complaint);
     assert!(!folder.path().join("data").exists());
 }

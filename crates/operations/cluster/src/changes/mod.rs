@@ -12,10 +12,12 @@ use weir_catalog::job::{CurrentCoordinator, ImportProgress, ImportState};
 use weir_catalog::log::Survey;
 use weir_catalog::plan::{Change, ChangePlan, Duty, Plan, PlannedMachine, ReadPlan};
 use weir_catalog::sessions::{self, ListSessions, NodeId};
+use weir_catalog::versions::ListBuilds;
 use weir_engine::report::JobReport;
 use weir_engine::stored::Systems;
 pub use weir_meta::Overtaken;
 use weir_meta::{Identity, Meta};
+use weir_runtime::version::{ClusterVersion, Versions};
 
 use crate::job::{UNANSWERED, check_systems, query};
 use crate::machine::{PROSPECTS_PATH, Prospects, Site};
@@ -43,6 +45,8 @@ pub enum Request {
     Restart,
     /// Restart no more.
     CancelRestart,
+    /// Use all that is new in the build which every machine runs.
+    RaiseVersion,
 }
 
 /// The plan, and what remains to be done of it, in words.
@@ -51,6 +55,8 @@ pub struct Progress {
     /// The time between checkpoints.
     #[serde(with = "humantime_serde")]
     pub interval: Duration,
+    /// The cluster version.
+    pub version: ClusterVersion,
     /// Whether the coordinator has put all that is wanted in force.
     pub is_enacted: bool,
     /// Why the job has not yet committed on just the workers that are wanted, and can be had.
@@ -70,6 +76,8 @@ pub struct Progress {
 pub struct MachineProgress {
     /// What the plan says of it.
     pub planned: PlannedMachine,
+    /// What its `weir` runs at, if it is up.
+    pub build: Option<Versions>,
     /// How many copies its store holds.
     pub copies: u64,
     /// Their size.
@@ -154,6 +162,7 @@ fn change_of(request: Request, mut config: Config) -> Result<Change> {
         Request::Remove(name) => Change::Remove(name),
         Request::Restart => Change::Restart,
         Request::CancelRestart => Change::CancelRestart,
+        Request::RaiseVersion => Change::RaiseVersion,
     })
 }
 
@@ -168,11 +177,12 @@ async fn look(site: &Site) -> Result<Progress> {
     let plan = voters.query(ReadPlan).await?;
     let config = site.config().following(&plan);
     let machines: Vec<_> = plan.wanted.machines.iter().filter(|it| it.duty != Duty::Removed).cloned().collect();
-    let (sessions, (log, _), coordinator, import, loads) = tokio::try_join!(
+    let (sessions, (log, _), coordinator, import, builds, loads) = tokio::try_join!(
         voters.query(ListSessions::default()),
         voters.query(Survey),
         voters.query(CurrentCoordinator),
         voters.query(ImportState),
+        voters.query(ListBuilds),
         try_join_all(machines.iter().map(|machine| voters.query(LoadOf(machine.name.clone())))),
     )?;
     let (report, restart_hindrance) =
@@ -213,10 +223,17 @@ async fn look(site: &Site) -> Result<Progress> {
         } else {
             (load.copies > 0).then(|| format!("{name} still holds {} copies, {} MiB", load.copies, load.bytes >> 20))
         };
-        MachineProgress { planned, copies: load.copies, bytes: load.bytes, remaining }
+        MachineProgress {
+            build: builds.machines.get(name).copied().flatten(),
+            planned,
+            copies: load.copies,
+            bytes: load.bytes,
+            remaining,
+        }
     };
     Ok(Progress {
         interval: config.settings.interval,
+        version: plan.version,
         is_enacted: plan.is_enacted(),
         job,
         shortfall,

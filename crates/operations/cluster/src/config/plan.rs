@@ -13,6 +13,7 @@ use weir_catalog::plan::{Duty, Flaw, Plan, PlannedMachine, ReadPlan, Survival};
 use weir_catalog::settings::Found;
 use weir_meta::Voters;
 use weir_runtime::real;
+use weir_runtime::version::ClusterVersion;
 
 use super::{Config, Machine, Node, Role, Settings};
 
@@ -126,6 +127,12 @@ impl Machine {
 /// The plan that the machine in `dir` last heard of. A file that is lost or damaged is as good as an old one.
 pub(crate) fn remembered_plan(dir: &Path) -> Plan {
     read(&dir.join(PLAN_FILE)).unwrap_or_default()
+}
+
+/// The cluster version in that plan, which can be read whatever else a later release has put there.
+pub(crate) fn remembered_version(dir: &Path) -> Option<ClusterVersion> {
+    let mut plan: serde_json::Value = read(&dir.join(PLAN_FILE))?;
+    serde_json::from_value::<Option<_>>(plan["version"].take()).ok().map(Option::unwrap_or_default)
 }
 
 pub(crate) fn remember_plan(dir: &Path, plan: &Plan) -> Result<()> {

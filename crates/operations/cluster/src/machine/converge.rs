@@ -12,6 +12,7 @@ use futures::FutureExt;
 use weir_catalog::plan::{Duty, Plan, PlanRevision, ReadPlan, Revision};
 use weir_catalog::settings::Found;
 use weir_meta::{Roster, Voters};
+use weir_runtime::version::{Versions, WrongVersion};
 use weir_runtime::{Host, Task};
 
 use super::folder::Folder;
@@ -31,6 +32,8 @@ pub(super) enum Ending {
     Removed,
     /// The plan never had one.
     Unknown,
+    /// This build cannot take part.
+    WrongVersion(WrongVersion),
     /// It is its turn in this rolling restart.
     Restart(Revision),
 }
@@ -79,6 +82,10 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
             break Ending::Removed;
         } else if plan.is_founded() && plan.wanted.machine(&name).is_none() {
             break Ending::Unknown;
+        } else if let Err(wrong) = Versions::own().check(plan.version)
+            && plan.is_founded()
+        {
+            break Ending::WrongVersion(wrong);
         }
         let roster = site.config().roster();
         site.follow(&plan);

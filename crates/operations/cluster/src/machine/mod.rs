@@ -23,7 +23,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use weir_catalog::plan::{Duty, Plan};
+use weir_catalog::versions::ListBuilds;
 use weir_meta::Voters;
+use weir_runtime::version::Versions;
 use weir_runtime::{Credentials, real};
 
 use converge::Ending;
@@ -35,13 +37,13 @@ pub use incarnation::{Succession, id_of_folder, reincarnate};
 use ownership::Owner;
 pub(crate) use ownership::is_folder;
 use programs::Programs;
-pub use programs::{PIECE_PATH, Piece, ProgramReport, check_source, copy_of, digest_of, is_weir, source_of};
+pub use programs::{PIECE_PATH, Piece, ProgramReport, check_versions, copy_of, digest_of, is_weir};
 pub use requests::{Requests, Unanswered};
 pub use restart::own_command;
 pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Site, USAGE_PATH};
 use supervisor::{Code, Program};
 
-use crate::config::{remember_founding, remember_plan, remembered_plan};
+use crate::config::{remember_founding, remember_plan, remembered_plan, remembered_version};
 use crate::process::LOCAL_VARIABLE;
 use crate::{Config, Machine, Node, Role};
 
@@ -111,6 +113,7 @@ pub fn run(
     });
     match ending? {
         Some(Ending::Restart(restart)) => Err(restart::start_again(&launcher, restart)).context("cannot restart"),
+        Some(Ending::WrongVersion(wrong)) => Err(wrong.into()),
         Some(Ending::Removed) => Err(removed(name)),
         Some(Ending::Unknown) => {
             bail!("the cluster has no machine {name}, whatever cluster.toml says: run `weir add {name}`")
@@ -130,13 +133,18 @@ pub fn check(config_path: &Path, name: &str, dir: &Path, is_insecure: bool) -> R
     }
     let answer = real::run_as(".".as_ref(), config.credentials(machine)?, async |host| {
         let voters = Voters::new(&host, config.id, &config.addresses(Role::Meta));
-        host.timeout(ADDED_PATIENCE, converge::next_plan(&host, &voters, None)).await
+        let ask = async { (converge::next_plan(&host, &voters, None).await, voters.query(ListBuilds).await) };
+        host.timeout(ADDED_PATIENCE, ask).await
     });
-    answer.map(drop).ok().context("the voters do not answer this `weir`: it may have another format, or credentials")
+    let (plan, builds) =
+        answer.ok().context("the voters do not answer this `weir`: it may have another format, or credentials")?;
+    Versions::own().check(plan.version)?;
+    builds?.program.map_or(Ok(()), |program| weir::program::check_fit(Some(program), Versions::own()))
 }
 
 /// The plan to start with. Only a machine that was added, and has not yet heard of itself, needs a quorum for that.
 fn first_plan(file: &Config, name: &str, dir: &Path) -> Result<Plan> {
+    remembered_version(dir).map_or(Ok(()), |version| Versions::own().check(version))?;
     let mut plan = remembered_plan(dir);
     if plan.wanted.machine(name).is_none()
         && let Err(unknown) = file.machine(name)

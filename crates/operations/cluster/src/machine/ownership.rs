@@ -15,6 +15,8 @@ use weir_runtime::Format;
 use crate::Role;
 
 /// Which files and folders it has, and the form of those that have no version of their own.
+///
+/// The note is raised at the start, and keeps the first release out. A later change must wait for the cluster version.
 const FORMAT: Format = Format { name: "the machine's folder", oldest: 7, version: 8 };
 const FORMAT_NOTE: &str = "format";
 const OWNER_NOTE: &str = "owner";

@@ -240,7 +240,7 @@ pub(crate) enum Answer {
 }
 
 impl rpc::Service for Inspection {
-    const TAG: [u8; 4] = *b"WJR6";
+    const TAG: [u8; 4] = *b"WJR7";
     const LARGEST_MESSAGE: usize = 16 << 20;
     type Request = Inquiry;
     type Reply = Answer;

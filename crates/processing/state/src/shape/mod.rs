@@ -42,6 +42,11 @@ impl Shape {
         tracer::samples().flatten()
     }
 
+    /// Made-up values that have every field and variant of `T` between them.
+    pub fn covering<T: DeserializeOwned>() -> Vec<T> {
+        tracer::cover().1
+    }
+
     /// A checksum of what `T` saves for each made-up value that it has read, by that value's number. Types of one shape
     /// are given the same values, so this shows what their own code does to them.
     ///

@@ -31,13 +31,20 @@ const RANDOM_TRIES: usize = 256;
 type Made<T> = Result<T, EncodingError>;
 
 pub(super) fn trace<T: DeserializeOwned>() -> Shape {
-    let mut root = Node::default();
+    cover::<T>().0
+}
+
+/// The shape, and the values by which it was found.
+pub(super) fn cover<T: DeserializeOwned>() -> (Shape, Vec<T>) {
+    let (mut root, mut values) = (Node::default(), Vec::new());
     for pass in 0..MOST_PASSES {
-        if make::<T>(&mut root, Walk { pass, ..Walk::default() }).is_none() || root.is_seen() {
+        let Some(made) = make::<T>(&mut root, Walk { pass, ..Walk::default() }) else { break };
+        values.extend(made);
+        if root.is_seen() {
             break;
         }
     }
-    root.into_shape()
+    (root.into_shape(), values)
 }
 
 /// `None` for each that the type refuses.

@@ -11,6 +11,8 @@ mod sink;
 #[cfg(test)]
 mod tests;
 
+pub use sink::show_formats;
+
 pub(crate) use decode::OpenFile;
 pub(crate) use encode::{EncodedFile, FILE_ROWS, FILE_STRING_BYTES, encode, is_narrow};
 pub(crate) use sink::{FileSink, decode_index};

@@ -95,6 +95,11 @@ impl<'a> FileSink<'a> {
     }
 }
 
+/// Names all that the ledger stores, beside Parquet.
+pub fn show_formats(sampler: &mut impl weir_runtime::Sampler) {
+    sampler.packed::<Vec<File>>(&format!("index of the ledger's files {}", INDEX_FORMAT.version));
+}
+
 const INDEX_FORMAT: Format = Format { name: "an index of the ledger's files", oldest: 2, version: 2 };
 
 /// The files that an index lists. None of them is an index.

@@ -76,7 +76,14 @@ impl Default for Durable {
         catalog.apply(
             0,
             0,
-            Change::Register(Registration { node, zone: "z".into(), address, nonce: 0, replaces: None }),
+            Change::Register(Registration {
+                node,
+                zone: "z".into(),
+                address,
+                nonce: 0,
+                replaces: None,
+                build: Default::default(),
+            }),
         );
         let mut durable = Durable { catalog: Arc::new(catalog), has_gone_back: false };
         durable.execute(JoinAsStore { layout: Layout { machines: 1, zones: 1 } }).unwrap();

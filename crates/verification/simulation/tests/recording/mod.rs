@@ -7,12 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::changes::Change;
 use weir_catalog::{AnyQuery, Catalog};
+pub use weir_runtime::rpc::GREETING_BYTES;
 use weir_runtime::{Address, tagged};
 use weir_simulation::{Shape, Trial};
 use weir_simulator::Simulation;
-
-/// The tag and the realm, with which each of Weir's own conversations begins.
-pub const GREETING_BYTES: usize = 12;
 
 /// A busy cluster, and the requests that its processes have sent, through the loss of a machine's disks.
 pub async fn record(simulation: &Simulation) -> (Trial, Vec<(Address, Bytes)>) {

@@ -3,25 +3,16 @@
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use weir_runtime::version::Versions;
 
-/// Fails if `job` cannot be run, or says that it was built from another source of Weir than this program.
-pub fn check_source(job: &Path) -> Result<()> {
-    let theirs = source_of(job)?;
-    ensure!(
-        theirs == weir::BUILD,
-        "{} was built with Weir {theirs}, and this command with Weir {}. Nothing was started. Build both again from \
-         the same source",
-        job.display(),
-        weir::BUILD
-    );
-    Ok(())
-}
-
-/// The [`weir::BUILD`] of `job`.
-pub fn source_of(job: &Path) -> Result<String> {
+/// Fails if `job` cannot be run, or says that it was built with a release of Weir that cannot talk to this one.
+pub fn check_versions(job: &Path) -> Result<()> {
+    let said = version_of(job)?;
     // A program that does without `weir::main` does not say.
-    Ok(version_of(job)?.strip_prefix("weir-job ").unwrap_or(weir::BUILD).to_owned())
+    let Some(version) = said.strip_prefix("weir-job ").or(said.strip_prefix("weir ")) else { return Ok(()) };
+    let theirs = version.split(['(', ')']).nth(1).and_then(|versions| versions.parse().ok());
+    weir::program::check_fit(theirs, Versions::own()).with_context(|| format!("cannot use {}", job.display()))
 }
 
 /// Whether `job` is a build of `weir`, and so runs billing.

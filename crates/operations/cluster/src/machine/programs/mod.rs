@@ -28,7 +28,7 @@ use weir::program::{Image, OWN_IMAGE, Vouched};
 use weir_catalog::job::{JobRelease, ListSavepoints, OfferFirstProgram, Program, Release, ReleaseId, Savepoint};
 use weir_meta::Voters;
 
-pub use self::build::{check_source, is_weir, source_of};
+pub use self::build::{check_versions, is_weir};
 pub use self::copies::{PIECE_PATH, Piece, copy_of};
 use super::Site;
 
@@ -232,7 +232,7 @@ impl Site {
             let image = self.programs.read(outdated.path.as_ref()).await?;
             ensure!(image.digest() != outdated.digest, "it was built with an earlier release of Weir");
             let file = image.on_trial()?;
-            spawn_blocking(move || check_source(file.path())).await??;
+            spawn_blocking(move || check_versions(file.path())).await??;
             self.program_at(Some(outdated.path.as_ref())).await
         };
         let advice = || {

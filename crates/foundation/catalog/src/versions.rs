@@ -1,0 +1,104 @@
+//! Who may join a cluster at its [version](weir_runtime::version), and when that may be raised.
+//!
+//! Every registration says what its build runs at, and raising is a command. So the log puts the two in an order: either
+//! the raise finds an older build and is refused, or that build finds the raise and gets no session.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::reached;
+use weir_runtime::version::{ClusterVersion, Rehearsal, Versions, WrongVersion};
+
+use crate::plan::Duty;
+use crate::sessions::{NodeId, Role};
+use crate::{Catalog, Command, Context, Query};
+
+/// Why the version stays as it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Refusal {
+    #[error("a rolling restart is under way: wait until it is over")]
+    Restarting,
+    #[error("{0} is down, and may come back with an older build: start it, or drain and remove it")]
+    Down(String),
+    #[error(
+        "{machine} runs a build that lacks version {wanted}: install the new release there, and run `weir restart`"
+    )]
+    Behind { machine: String, wanted: ClusterVersion },
+}
+
+/// Whether a process in this role is `weir` itself, which must know all that any other may send or write.
+///
+/// The rest may be the job's program, which only gets answers to what it asks.
+fn is_weir(role: Role) -> bool {
+    !matches!(role, Role::Coordinator | Role::Worker | Role::Tool)
+}
+
+impl Catalog {
+    /// Fails unless a process with this build may have a session.
+    pub(crate) fn admit(&self, node: &NodeId, build: Versions) -> Result<(), WrongVersion> {
+        let cluster = self.plan.version;
+        let is_older_program = !is_weir(node.role) && build.newest < cluster;
+        if is_older_program || !self.plan.is_founded() { Ok(()) } else { build.check(cluster) }
+    }
+
+    /// The newest version that any machine's build has, if all of them have it.
+    pub(crate) fn version_to_raise_to(&self) -> Result<ClusterVersion, Refusal> {
+        if self.plan.restart.is_some() {
+            return Err(Refusal::Restarting);
+        }
+        let builds = ListBuilds.answer(self).machines;
+        let wanted = builds.values().flatten().map(|build| build.newest).fold(self.plan.version, Ord::max);
+        for (machine, build) in builds.into_iter().filter(|_| wanted > self.plan.version) {
+            match build {
+                None => return Err(Refusal::Down(machine)),
+                Some(build) if build.newest < wanted => return Err(Refusal::Behind { machine, wanted }),
+                Some(_) => {}
+            }
+        }
+        Ok(wanted)
+    }
+}
+
+/// Asks for the [`Builds`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListBuilds;
+
+/// What the processes that are up were built with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Builds {
+    /// The oldest `weir` on each machine of the plan, unless that is down.
+    pub machines: BTreeMap<String, Option<Versions>>,
+    /// The job's program.
+    pub program: Option<Versions>,
+    /// How many times [`Rehearse`] has been applied.
+    pub rehearsals: u64,
+}
+
+impl Query for ListBuilds {
+    type Reply = Builds;
+
+    fn answer(&self, catalog: &Catalog) -> Builds {
+        let oldest = |is_wanted: &dyn Fn(&NodeId) -> bool| {
+            let sessions = catalog.sessions.iter().filter(|session| session.is_up && is_wanted(&session.node));
+            sessions.map(|session| catalog.history.build_of(session.id)).min_by_key(|build| build.newest)
+        };
+        let names = catalog.plan.wanted.machines.iter().filter(|it| it.duty != Duty::Removed).map(|it| &it.name);
+        let machines = names.map(|name| (name.clone(), oldest(&|node| node.machine == *name && is_weir(node.role))));
+        let program = oldest(&|node| node.role == Role::Coordinator);
+        Builds { machines: machines.collect(), program, rehearsals: catalog.rehearsals }
+    }
+}
+
+/// The command that is new in [`ClusterVersion::REHEARSAL`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rehearse(pub Rehearsal);
+
+impl Command for Rehearse {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, _: &Context) {
+        reached("newer-command-is-applied");
+        catalog.rehearsals += 1;
+    }
+}
