@@ -1,5 +1,7 @@
 # B7: queries of the catalog gave wrong answers, and `\d` could show another table (A38)
 
+[sql-clients.md](../sql-clients.md) has since replaced the small catalog and its idioms.
+
 **How it showed.** 21 kinds of wrong answer, and parentheses got round each earlier refusal. An upgrade that added a table renumbered the others
 between psql's two queries.
 

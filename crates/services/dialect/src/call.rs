@@ -17,6 +17,8 @@ use crate::kernel::{Input, Kernel, check_batch_length};
 
 /// The one kernel that gives another result each time.
 pub(crate) const RANDOM: &str = "random";
+/// The name of the calls of the catalog's functions that do so, or that have an effect.
+pub(crate) const VOLATILE: &str = "volatile";
 
 /// A constant of any type. Use it, and not `lit`, wherever the value may be a time.
 ///
@@ -29,7 +31,7 @@ pub(crate) fn literal(value: ScalarValue) -> Expr {
 
 /// A call of `kernel`, or its value if that is known already.
 pub(crate) fn call(name: &'static str, kernel: Kernel, result: DataType, arguments: Vec<Expr>) -> Expr {
-    let volatility = if name == RANDOM { Volatility::Volatile } else { Volatility::Immutable };
+    let volatility = if matches!(name, RANDOM | VOLATILE) { Volatility::Volatile } else { Volatility::Immutable };
     let signature = match arguments.len() {
         0 => logical::Signature::nullary(volatility),
         count => logical::Signature::any(count, volatility),

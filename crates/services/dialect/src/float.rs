@@ -148,7 +148,7 @@ fn width_bucket(value: f64, first: f64, last: f64, count: i32) -> Result<i32> {
     }
 }
 
-fn parse<T: Float>(text: &str) -> Result<T> {
+pub(crate) fn parse<T: Float>(text: &str) -> Result<T> {
     let value: T = text.trim_ascii().parse().map_err(|_| invalid_text(T::TYPE, text))?;
     let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
     let has_digit = |range: std::ops::RangeInclusive<char>| mantissa.chars().any(|digit| range.contains(&digit));

@@ -86,6 +86,15 @@ arity!(A a, B b, C c, D d, E e);
 arity!(A a, B b, C c, D d, E e, F f);
 arity!(A a, B b, C c, D d, E e, F f, G g);
 
+/// The kernel of a function of any number of texts.
+pub(crate) fn variadic<R: Output>(body: impl Fn(&[Option<&str>]) -> Result<R> + Send + Sync + 'static) -> Kernel {
+    Arc::new(move |inputs: &[Input], rows: usize, data_type: &DataType| {
+        let readers: Vec<_> = inputs.iter().map(broadcast::<&str>).collect();
+        let row = |row| body(&readers.iter().map(|read| read(row)).collect::<Vec<_>>()).map(Some);
+        R::collect((0..rows).map(row), data_type)
+    })
+}
+
 pub(crate) fn broadcast<'a, T: Argument>(input: &'a Input) -> impl Fn(usize) -> Option<T::Value<'a>> {
     let (read, mask) = (T::reader(input.as_ref()), if input.len() == 1 { 0 } else { usize::MAX });
     move |row| read(row & mask)

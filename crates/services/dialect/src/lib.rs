@@ -5,12 +5,17 @@
 //! joins, groups and sorts; what a value means is decided here.
 
 mod aggregate;
+mod ambient;
+mod array;
 mod binder;
 mod call;
+mod catalog;
 mod error;
 mod execution;
 mod float;
+mod held;
 mod integer;
+mod json;
 mod kernel;
 mod numeric;
 mod optimizer;
@@ -18,16 +23,18 @@ mod order;
 mod parse;
 mod plain;
 mod resolve;
-mod session_zone;
 mod signatures;
 mod text;
 mod time;
+mod type_name;
 mod typed;
 mod types;
 
 pub use self::aggregate::is_distinct;
+pub use self::array::Items;
 pub use self::binder::kept_plan;
-pub use self::binder::{Bound, Catalog, CatalogTable, Context, bind, own_name, split_array};
+pub use self::binder::{Bound, Context, bind};
+pub use self::catalog::{Catalog, CatalogFunction, Found, Stability};
 pub use self::error::{Result, SqlError, SqlState};
 pub use self::execution::{Limits, MOST_KEYS, Part, Room, Source, scan};
 pub use self::kernel::{Argument, Input, IntoKernel, Kernel, MAX_TEXT_BYTES, Output};
@@ -36,6 +43,7 @@ pub use self::optimizer::{prepare, session};
 pub use self::parse::{parse, refusal};
 pub use self::signatures::{Coercion, Form, Signature, Signatures};
 pub use self::text::quote_identifier;
-pub use self::time::writer_in_zone;
+pub use self::time::{writer_in_zone, zone_name};
+pub use self::type_name::{Reg, TypeName};
 pub use self::typed::{from_text, to_text};
 pub use self::types::{Date, Declared, Interval, Time, Timestamp, TimestampTz, Type};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::{Expr, Operator, binary_expr};
 
-use crate::error::Result;
+use crate::error::{Result, SqlState};
 use crate::kernel::{Input, IntoKernel};
 use crate::numeric::fixed::{self, Fixed};
 use crate::numeric::{Numeric, storage};
@@ -16,11 +16,19 @@ use crate::signatures::{Form, Implementation, Signatures};
 use crate::typed::Typed;
 use crate::types::{Interval, Type};
 
-pub(crate) fn register(table: &mut Signatures) {
+const COMPARISONS: [(&str, Operator); 6] = {
     use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
-    let mixed_floats = [[Type::Real, Type::Double], [Type::Double, Type::Real]];
-    for (name, operator) in [("=", Eq), ("<>", NotEq), ("<", Lt), ("<=", LtEq), (">", Gt), (">=", GtEq)] {
-        for sides in Type::ALL.map(|kind| [kind; 2]).into_iter().chain(mixed_floats) {
+    [("=", Eq), ("<>", NotEq), ("<", Lt), ("<=", LtEq), (">", Gt), (">=", GtEq)]
+};
+
+pub(crate) fn comparison(name: &str) -> Option<Operator> {
+    COMPARISONS.into_iter().find(|(known, _)| *known == name).map(|(_, operator)| operator)
+}
+
+pub(crate) fn register(table: &mut Signatures) {
+    let others = [[Type::Real, Type::Double], [Type::Double, Type::Real], [Type::Jsonb; 2]];
+    for (name, operator) in COMPARISONS {
+        for sides in Type::ALL.map(|kind| [kind; 2]).into_iter().chain(others) {
             table.add(name, Form::Operator, sides.into(), Type::Boolean, Implementation::Comparison(operator));
         }
     }
@@ -37,6 +45,15 @@ impl Typed {
                 let (.., kernel) = (|value: Interval| Ok(Fixed { units: value.span(), scale: 0 })).into_kernel();
                 Self::compute_as("key", kernel, fixed::data_type(0), vec![self])
             }
+            DataType::Struct(_) => match self.kind() {
+                Some(Type::Array(element)) => self.array_key(*element),
+                Some(Type::Jsonb) => Self::on_text("key", crate::json::key, vec![self], Type::Bytes),
+                _ => {
+                    let error =
+                        SqlState::UNKNOWN_FUNCTION.error("type json has no equality and no order; cast it to jsonb");
+                    Self::new(crate::call::failure(error, DataType::Binary), DataType::Binary)
+                }
+            },
             _ => self,
         }
     }
@@ -80,4 +97,13 @@ pub(crate) fn float_key(value: f64) -> i64 {
         magnitude if value < 0.0 => -magnitude,
         magnitude => magnitude,
     }
+}
+
+/// Appends `part` to a key, so that a part sorts before all that begin with it, whatever follows.
+pub(crate) fn push_ordered(key: &mut Vec<u8>, part: &[u8]) {
+    for &byte in part {
+        key.push(byte);
+        key.extend((byte == 0).then_some(1));
+    }
+    key.extend([0, 0]);
 }

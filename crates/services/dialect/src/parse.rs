@@ -46,6 +46,16 @@ fn parse_tokens(text: &str) -> Result<Vec<Statement>> {
             (Some(Token::Number(..)), Token::Word(word)) if word.quote_style.is_none() => {
                 return Err(syntax_error("trailing junk after numeric literal"));
             }
+            // Two strings with the end of a line between them are one.
+            (Some(Token::Whitespace(_)), Token::SingleQuotedString(more))
+                if let Some(at) = tokens.iter().rposition(|it| !matches!(it.token, Token::Whitespace(_)))
+                    && tokens[at].span.end.line < next.span.start.line
+                    && matches!(tokens[at].token, Token::SingleQuotedString(_)) =>
+            {
+                if let Token::SingleQuotedString(text) = &mut tokens[at].token {
+                    text.push_str(more);
+                }
+            }
             // In `x>=-1`, the sign belongs to the number.
             (_, Token::CustomBinaryOperator(symbols))
                 if let Some(comparison @ ("<" | ">" | "=" | "<=" | ">=" | "<>")) = symbols.strip_suffix(['+', '-']) =>
@@ -56,6 +66,7 @@ fn parse_tokens(text: &str) -> Result<Vec<Statement>> {
             _ => tokens.push(next),
         }
     }
+    let tokens = respell(tokens)?;
     refuse_misread(&tokens)?;
     weir_parser::parse_tokens(tokens).map_err(|error| match error {
         ParserError::ParserError(reason) => match refusal(text, format_args!("this syntax ({reason})")) {
@@ -64,6 +75,58 @@ fn parse_tokens(text: &str) -> Result<Vec<Statement>> {
         },
         other => other.into(),
     })
+}
+
+/// Writes the forms that the parser lacks or misreads in other words: `OPERATOR(pg_catalog.=)`, `TABLE t`, `FROM ONLY t`
+/// and `EXISTS (SELECT FROM …)`.
+fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    let is = |it: Option<&TokenWithSpan>, words: &[&str]| match it.map(|it| &it.token) {
+        Some(Token::Word(word)) => {
+            word.quote_style.is_none() && words.iter().any(|it| word.value.eq_ignore_ascii_case(it))
+        }
+        other => other.is_some_and(|sign| *sign == Token::LParen && words.contains(&"(")),
+    };
+    let (mut rest, mut respelt) = (&tokens[..], Vec::new());
+    while let Some((next, after)) = rest.split_first() {
+        rest = after;
+        let before = respelt.last();
+        match after {
+            [open, schema, _, sign, close, after @ ..]
+                if is(Some(next), &["operator"])
+                    && is(Some(open), &["("])
+                    && is(Some(schema), &["pg_catalog"])
+                    && close.token == Token::RParen =>
+            {
+                // Whatever its sign, it binds as an operator that a user has made.
+                let token = Token::CustomBinaryOperator(sign.token.to_string());
+                respelt.push(if is(after.first(), &["any", "all", "some"]) {
+                    sign.clone()
+                } else {
+                    TokenWithSpan { token, ..*sign }
+                });
+                rest = after;
+            }
+            _ if is(Some(next), &["table"])
+                && (before.is_none() || is(before, &["(", "union", "intersect", "except", "all"])) =>
+            {
+                respelt.extend(tokenize("SELECT * FROM")?);
+            }
+            [open, select, from, ..]
+                if is(Some(next), &["exists"])
+                    && is(Some(open), &["("])
+                    && is(Some(select), &["select"])
+                    && is(Some(from), &["from"]) =>
+            {
+                respelt.extend(tokenize("EXISTS (SELECT 1")?);
+                rest = &after[2..];
+            }
+            // No table has children.
+            _ if is(Some(next), &["only"]) && is(before, &["from", "join"]) => {}
+            _ => respelt.push(next.clone()),
+        }
+    }
+    Ok(respelt)
 }
 
 /// The parser drops a part of these forms without a trace.

@@ -5,13 +5,12 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::{Operator, WindowUDF};
 
 use crate::aggregate::Choice;
 use crate::error::Result;
-use crate::kernel::{Input, IntoKernel, Kernel, Output, broadcast};
-use crate::session_zone::ZoneTest;
+use crate::kernel::{IntoKernel, Kernel, Output, variadic};
+use crate::time::ZoneTest;
 use crate::types::Type;
 
 /// All admitted functions, operators, casts, aggregates and window functions.
@@ -88,6 +87,8 @@ impl Signatures {
             crate::aggregate::register(&mut table);
             crate::text::register(&mut table);
             crate::time::register(&mut table);
+            crate::array::register(&mut table);
+            crate::json::register(&mut table);
             table
         });
         &TABLE
@@ -123,12 +124,19 @@ impl Signatures {
         leading: usize,
         body: fn(&[Option<&str>]) -> Result<R>,
     ) -> &mut Signature {
-        let kernel = move |inputs: &[Input], rows: usize, data_type: &DataType| {
-            let readers: Vec<_> = inputs.iter().map(broadcast::<&str>).collect();
-            let row = |row| body(&readers.iter().map(|read| read(row)).collect::<Vec<_>>()).map(Some);
-            R::collect((0..rows).map(row), data_type)
-        };
-        self.add_kernel(name, Form::Variadic, (vec![Type::Text; leading], R::TYPE, Arc::new(kernel)))
+        self.add_kernel(name, Form::Variadic, (vec![Type::Text; leading], R::TYPE, variadic(body)))
+    }
+
+    /// One that takes or gives arrays or JSON, for which `body` has their texts.
+    pub(crate) fn on_text<A, R>(
+        &mut self,
+        name: &'static str,
+        form: Form,
+        parameters: &[Type],
+        result: Type,
+        body: impl IntoKernel<A, R>,
+    ) -> &mut Signature {
+        self.add_kernel(name, form, (parameters.into(), result, crate::held::on_text(body.into_kernel().2)))
     }
 
     /// Notes an overload that PostgreSQL has and Weir does not.

@@ -11,12 +11,14 @@ use datafusion::logical_expr::{Case, Expr, lit};
 
 use crate::call::{call, check_constants, literal};
 use crate::error::{Result, SqlState, unsupported};
+use crate::held;
 use crate::kernel::{Argument, IntoKernel, Kernel};
 use crate::numeric::Numeric;
 use crate::numeric::fixed::{self, Fixed};
 use crate::resolve::common_type;
-use crate::session_zone;
 use crate::signatures::{Coercion, Form, Implementation, Signature, Signatures};
+use crate::time::in_session_zone;
+use crate::type_name::TypeName;
 use crate::types::{Declared, Type};
 
 const NAME_BYTES: usize = 63;
@@ -106,12 +108,12 @@ impl Typed {
     pub fn apply(signature: &'static Signature, arguments: Vec<Typed>) -> Result<Typed> {
         match &signature.implementation {
             Implementation::Kernel(kernel) => {
-                session_zone::note_call(signature, &arguments);
+                let kernel = in_session_zone(signature, kernel, &arguments)?;
                 let types: Vec<_> = arguments.iter().map(|argument| argument.data_type.clone()).collect();
                 let quick =
                     fixed::shortcut(signature.name, &types).filter(|_| !arguments.iter().all(Self::is_constant));
                 let (name, kernel, result) =
-                    quick.unwrap_or_else(|| (signature.name, kernel.clone(), signature.result.data_type()));
+                    quick.unwrap_or_else(|| (signature.name, kernel, signature.result.data_type()));
                 Ok(Self::compute_as(name, kernel, result, arguments).narrowed())
             }
             Implementation::Comparison(operator) => {
@@ -134,7 +136,7 @@ impl Typed {
     }
 
     /// A constant `numeric` has a known scale, so it can go the quick way.
-    fn narrowed(self) -> Typed {
+    pub fn narrowed(self) -> Typed {
         let fixed = self.value::<Numeric>().and_then(|value| Fixed::exactly(&value, value.scale()));
         fixed.map_or(self, Self::from)
     }
@@ -153,6 +155,12 @@ impl Typed {
         let Some(source) = self.kind() else { return self.read_as(target) };
         match Signatures::admitted().find_cast(source, target) {
             _ if source == target => Ok(self),
+            _ if target == Type::Text
+                && let Some(name) = self.registered_name()? =>
+            {
+                Ok(name)
+            }
+            _ if let Some(cast) = self.cast_array(target) => cast,
             Some(signature) => Self::apply(signature, vec![self]),
             None => Err(SqlState::CANNOT_CAST.error(format!("cannot cast type {source} to {target}"))),
         }
@@ -196,20 +204,36 @@ impl Typed {
         let target = shared.unwrap_or_else(|| kind.data_type());
         let convert = |value: Typed| match value {
             _ if value.is_null() => Self::null(&target),
-            _ if declared == Some(Declared::Name) && value.declared != declared => value.cut_to_name(),
+            _ if kind == Type::Text && declared == Some(Declared::Name) && value.declared != declared => {
+                value.cut_to_name()
+            }
             _ if value.data_type == target => value,
             _ => value.with_own_scale(),
         };
         Ok(values.into_iter().map(|value| convert(value).declared_as(declared)).collect())
     }
 
-    fn cut_to_name(self) -> Typed {
+    pub fn cut_to_name(self) -> Typed {
         Self::compute("name", |text: &str| Ok(text[..text.floor_char_boundary(NAME_BYTES)].to_owned()), vec![self])
+    }
+
+    /// A quoted constant beside a `"char"` or a `name` is one too, and so is cut to that length.
+    pub fn cut_beside(self, other: &Typed) -> Result<Typed> {
+        match other.type_name() {
+            Some(kind @ TypeName { kind: Type::Text, declared: Some(Declared::Char | Declared::Name) })
+                if self.kind().is_none() && self.text().is_some() =>
+            {
+                kind.cast(self)
+            }
+            _ => other.refuse_cutting(&self).map(|()| self),
+        }
     }
 
     /// If this is a `"char"` or a `name`, PostgreSQL would cut a `constant` beside it to that length.
     pub fn refuse_cutting(&self, constant: &Typed) -> Result<()> {
         match (self.declared, constant.text().map_or(0, str::len)) {
+            // A plain `text` may stand for a parameter, which PostgreSQL would have given this type.
+            _ if matches!(constant.declared, Some(Declared::Varchar(_))) => Ok(()),
             (Some(Declared::Char), 2..) => Err(unsupported("a \"char\" of several bytes")),
             (Some(Declared::Name), length) if length > NAME_BYTES => Err(unsupported("a name of over 63 bytes")),
             _ => Ok(()),
@@ -266,6 +290,15 @@ fn common_declaration(values: &[Typed]) -> Result<Option<Declared>> {
         }
         values.iter().try_for_each(|other| one.refuse_cutting(other))?;
     }
+    let first = values.iter().find(|value| value.kind().is_some());
+    let is_lost = |declared| match declared {
+        Some(Declared::Reg(_)) => first.is_some_and(|it| it.declared.is_none() && it.kind() != Some(Type::Oid)),
+        Some(Declared::Vector | Declared::Subscripted) => known().any(|other| other != declared),
+        _ => false,
+    };
+    if known().any(is_lost) {
+        return Err(unsupported("a choice between a type of the catalog's and another, without a cast,"));
+    }
     Ok(match known().next().flatten() {
         first if values.iter().all(|value| value.declared == first) => first,
         Some(Declared::Varchar(_)) if known().any(|other| other == Some(Declared::Name)) => Some(Declared::Name),
@@ -285,6 +318,9 @@ impl Signatures {
     }
 
     pub(crate) fn is_implicit(&self, source: Type, target: Type) -> bool {
+        if let (Type::Array(source), Type::Array(target)) = (source, target) {
+            return self.is_implicit(*source, *target);
+        }
         source == target || self.find_cast(source, target).is_some_and(|it| it.form == Form::Cast(Coercion::Implicit))
     }
 }
@@ -295,16 +331,18 @@ pub fn to_text(values: &ArrayRef) -> Result<ArrayRef> {
     let kernel = match Signatures::admitted().find_cast(kind, Type::Text).map(|cast| &cast.implementation) {
         _ if kind == Type::Boolean => boolean_output.into_kernel().2,
         Some(Implementation::Kernel(kernel)) => kernel.clone(),
-        _ => return Ok(values.clone()),
+        _ => return held::unwrap(values),
     };
     kernel(std::slice::from_ref(values), values.len(), &DataType::Utf8)
 }
 
 /// The values of type `kind` that `texts` stand for. A time without a zone is taken to be in UTC.
+///
+/// An array must be as [`to_text`] writes it.
 pub fn from_text(texts: &ArrayRef, kind: Type) -> Result<ArrayRef> {
     match Signatures::admitted().find_cast(Type::Text, kind).map(|cast| &cast.implementation) {
         Some(Implementation::Kernel(kernel)) => kernel(std::slice::from_ref(texts), texts.len(), &kind.data_type()),
-        _ => Ok(texts.clone()),
+        _ => Ok(held::wrap(texts.clone(), &kind.data_type())),
     }
 }
 

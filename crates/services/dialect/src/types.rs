@@ -4,6 +4,10 @@ use std::fmt;
 
 use datafusion::arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 
+use crate::error::{Result, unsupported};
+use crate::held;
+use crate::type_name::Reg;
+
 /// The most digits of a `numeric` that is held with a fixed scale.
 pub(crate) const FIXED_DIGITS: u8 = 38;
 
@@ -26,6 +30,10 @@ pub enum Type {
     TimestampTz,
     Interval,
     Oid,
+    Json,
+    Jsonb,
+    /// Of one dimension, and of any type but another array.
+    Array(&'static Type),
 }
 
 /// What PostgreSQL tells a client about a result's column, beyond its [`Type`].
@@ -44,6 +52,14 @@ pub enum Declared {
     Char,
     /// A time or an interval with a modifier that changes no value, such as `timestamp(6)` or `interval '1' day`.
     Unit(&'static str),
+    /// An `oid` that is written as the name of what it stands for.
+    Reg(Reg),
+    /// An `int2vector` or an `oidvector`: an array that counts from 0, and is written with spaces.
+    Vector,
+    /// A type of the catalog's that can only be read, by its name.
+    Opaque(&'static str),
+    /// The record that `_pg_expandarray` gives. It is held as an array of its one element, at that element's position.
+    Subscripted,
 }
 
 impl Declared {
@@ -58,7 +74,7 @@ impl Declared {
         match self {
             Self::Numeric(..) | Self::Unit(_) => None,
             Self::Varchar(_) => Some(Self::Varchar(None)),
-            Self::Name | Self::Char => Some(self),
+            _ => Some(self),
         }
     }
 }
@@ -69,13 +85,14 @@ pub(crate) enum Category {
     Boolean,
     Number,
     Text,
-    Bytes,
+    Other,
     Moment,
     Span,
+    Array,
 }
 
 impl Type {
-    /// Every type.
+    /// Every type but JSON and arrays.
     pub const ALL: [Type; 15] = {
         use Type::*;
         [
@@ -97,10 +114,29 @@ impl Type {
         ]
     };
 
+    /// Every type that can be an array's element.
+    fn elements() -> impl Iterator<Item = &'static Type> {
+        Self::ALL.iter().chain(&[Type::Json, Type::Jsonb])
+    }
+
+    /// By its [`Type::short_name`].
+    pub(crate) fn named(name: &str) -> Option<Type> {
+        Self::elements().flat_map(|it| [*it, Type::Array(it)]).find(|kind| kind.short_name() == name)
+    }
+
+    /// The type of arrays of it.
+    pub(crate) fn array(self) -> Result<Type> {
+        Self::elements()
+            .find(|it| **it == self)
+            .map(Type::Array)
+            .ok_or_else(|| unsupported("an array of several dimensions"))
+    }
+
     /// The type that `data_type` holds, if any.
     pub fn of(data_type: &DataType) -> Option<Type> {
         match data_type {
             DataType::Decimal128(FIXED_DIGITS, 0..) => Some(Type::Numeric),
+            DataType::Struct(fields) => Type::named(fields.first()?.name()),
             _ => Type::ALL.into_iter().find(|kind| kind.data_type() == *data_type),
         }
     }
@@ -123,31 +159,36 @@ impl Type {
             Type::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into())),
             Type::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             Type::Oid => DataType::UInt32,
+            Type::Json | Type::Jsonb | Type::Array(_) => held::data_type(self.short_name()),
         }
     }
 
     /// Its name in PostgreSQL's catalog, which also names a cast's column.
     pub fn short_name(self) -> &'static str {
-        self.names().0
+        if matches!(self, Type::Array(_)) { self.names().0 } else { &self.names().0[1..] }
     }
 
+    /// The short name of its array, and its own name in SQL.
     fn names(self) -> (&'static str, &'static str) {
         match self {
-            Type::Boolean => ("bool", "boolean"),
-            Type::SmallInt => ("int2", "smallint"),
-            Type::Integer => ("int4", "integer"),
-            Type::BigInt => ("int8", "bigint"),
-            Type::Numeric => ("numeric", "numeric"),
-            Type::Real => ("float4", "real"),
-            Type::Double => ("float8", "double precision"),
-            Type::Text => ("text", "text"),
-            Type::Bytes => ("bytea", "bytea"),
-            Type::Date => ("date", "date"),
-            Type::Time => ("time", "time without time zone"),
-            Type::Timestamp => ("timestamp", "timestamp without time zone"),
-            Type::TimestampTz => ("timestamptz", "timestamp with time zone"),
-            Type::Interval => ("interval", "interval"),
-            Type::Oid => ("oid", "oid"),
+            Type::Boolean => ("_bool", "boolean"),
+            Type::SmallInt => ("_int2", "smallint"),
+            Type::Integer => ("_int4", "integer"),
+            Type::BigInt => ("_int8", "bigint"),
+            Type::Numeric => ("_numeric", "numeric"),
+            Type::Real => ("_float4", "real"),
+            Type::Double => ("_float8", "double precision"),
+            Type::Text => ("_text", "text"),
+            Type::Bytes => ("_bytea", "bytea"),
+            Type::Date => ("_date", "date"),
+            Type::Time => ("_time", "time without time zone"),
+            Type::Timestamp => ("_timestamp", "timestamp without time zone"),
+            Type::TimestampTz => ("_timestamptz", "timestamp with time zone"),
+            Type::Interval => ("_interval", "interval"),
+            Type::Oid => ("_oid", "oid"),
+            Type::Json => ("_json", "json"),
+            Type::Jsonb => ("_jsonb", "jsonb"),
+            Type::Array(element) => element.names(),
         }
     }
 
@@ -158,7 +199,8 @@ impl Type {
                 Category::Number
             }
             Type::Text => Category::Text,
-            Type::Bytes => Category::Bytes,
+            Type::Bytes | Type::Json | Type::Jsonb => Category::Other,
+            Type::Array(_) => Category::Array,
             Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => Category::Moment,
             Type::Interval => Category::Span,
         }
@@ -172,7 +214,7 @@ impl Type {
 
 impl fmt::Display for Type {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(self.names().1)
+        write!(formatter, "{}{}", self.names().1, if matches!(self, Type::Array(_)) { "[]" } else { "" })
     }
 }
 
@@ -188,7 +230,7 @@ pub struct Time(pub i64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Timestamp(pub i64);
 
-/// A `timestamptz`, in microseconds from 1970-01-01 00:00 UTC. The session's time zone is always UTC.
+/// A `timestamptz`, in microseconds from 1970-01-01 00:00 UTC.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TimestampTz(pub i64);
 

@@ -27,7 +27,10 @@ pub(crate) struct Cache(HashMap<Request, (Version, Answer)>);
 
 impl Cache {
     pub fn get(&self, version: Version, request: &Request) -> Option<Answer> {
-        self.0.get(request).filter(|(cached, _)| *cached == version).map(|(_, answer)| answer.clone())
+        Self::may_keep(request)
+            .then(|| self.0.get(request))?
+            .filter(|(cached, _)| *cached == version)
+            .map(|(_, answer)| answer.clone())
     }
 
     pub fn may_keep(request: &Request) -> bool {

@@ -11,12 +11,15 @@ use crate::cache::Answer;
 use crate::engine::{Event, Rows};
 use crate::error::{Result, SqlError};
 use crate::values::{Column, Format, reformat};
+use crate::variables::Assignment;
 
 /// Dropping a cursor stops its query.
 pub(crate) struct Cursor {
     pub columns: Arc<[Column]>,
     ready: Rows,
     rest: Rest,
+    /// Those of the query, once it has ended. They are for the session to take.
+    pub assignments: Vec<Assignment>,
 }
 
 /// A cursor that has a name, by which `FETCH` takes rows from it.
@@ -41,7 +44,7 @@ enum Rest {
 
 impl Cursor {
     pub fn over(answer: Answer) -> Self {
-        Self { columns: answer.columns, ready: answer.rows, rest: Rest::Nothing }
+        Self { columns: answer.columns, ready: answer.rows, rest: Rest::Nothing, assignments: Vec::new() }
     }
 
     /// Waits until the query is planned. `remember` gets the answer if it is repeatable and comes in one piece.
@@ -50,13 +53,18 @@ impl Cursor {
             unreachable!("a query is planned before it gives rows");
         };
         let remember = remember.filter(|_| repeatable).map(|remember| Box::new(remember) as Box<dyn FnOnce(Answer)>);
-        Ok(Self { columns, ready: Rows::default(), rest: Rest::Query { running, remember } })
+        Ok(Self { columns, ready: Rows::default(), rest: Rest::Query { running, remember }, assignments: Vec::new() })
     }
 
     /// The next `count` rows of `cursor`. If its rows are text, they can be had in other `formats`.
     pub async fn part_of(cursor: Shared, count: usize, formats: Option<Vec<Format>>) -> Self {
         let columns = cursor.lock().await.columns.clone();
-        Self { columns, ready: Rows::default(), rest: Rest::Other { cursor, left: count, formats } }
+        Self {
+            columns,
+            ready: Rows::default(),
+            rest: Rest::Other { cursor, left: count, formats },
+            assignments: Vec::new(),
+        }
     }
 
     /// Some rows, but at most `limit`, or `None` at the end. Cancel-safe.
@@ -75,9 +83,10 @@ impl Cursor {
             Rest::Nothing => true,
             Rest::Failed(error) => return Err(error.clone()),
             Rest::Query { running, remember } => {
-                let Event::Rows { rows, last } = running.next().await? else {
+                let Event::Rows { mut rows, last } = running.next().await? else {
                     unreachable!("a query is planned once");
                 };
+                self.assignments.append(&mut rows.assignments);
                 self.ready = rows;
                 if let Some(remember) = remember.take().filter(|_| last) {
                     remember(Answer { columns: self.columns.clone(), rows: self.ready.clone() });
@@ -85,7 +94,9 @@ impl Cursor {
                 last
             }
             Rest::Other { cursor, left, formats } => {
-                let rows = Box::pin(cursor.lock().await.next(limit.min(*left))).await?;
+                let mut cursor = cursor.lock().await;
+                let rows = Box::pin(cursor.next(limit.min(*left))).await?;
+                self.assignments.append(&mut cursor.assignments);
                 *left = rows.as_ref().map_or(0, |rows| *left - rows.count);
                 self.ready = rows.unwrap_or_default();
                 if let Some(formats) = formats {
@@ -108,6 +119,6 @@ impl Cursor {
         // A message is a type byte, and then a length that counts itself.
         let end = (0..limit).fold(0, |start, _| start + 1 + (&messages[start + 1..]).get_u32() as usize);
         self.ready.count -= limit;
-        Rows { messages: messages.split_to(end), count: limit }
+        Rows { messages: messages.split_to(end), count: limit, ..Rows::default() }
     }
 }

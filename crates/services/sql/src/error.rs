@@ -4,6 +4,10 @@ use std::io;
 
 pub(crate) use weir_dialect::{Result, SqlError, SqlState};
 
+pub(crate) fn read_only() -> SqlError {
+    SqlState::READ_ONLY.error("the ledger is read-only: only its job writes to it")
+}
+
 /// Why an exchange with a client or a backend failed.
 pub(crate) enum Failure {
     Statement(SqlError),

@@ -1,6 +1,10 @@
 //! All that reads a client's bytes before the planner does, without sockets, for the fuzz targets.
 
+use std::sync::Arc;
+
+use datafusion::arrow::array::StringArray;
 use pgwire::api::Type;
+use weir_dialect::{Items, from_text};
 
 use crate::protocol::{Incoming, Opening, initial_variables, read_greeting};
 use crate::session::Session;
@@ -37,5 +41,11 @@ pub fn parameter(type_id: u32, value: &[u8]) {
     let Some(kind) = Type::from_oid(type_id) else { return };
     for format in [Format::Text, Format::Binary] {
         drop(Parameter { format, value: Some(value.into()) }.to_constant(&kind));
+    }
+    if let Ok(text) = str::from_utf8(value) {
+        if let Ok(array) = Items::parse(text) {
+            assert_eq!(Items::parse(&array.to_string()), Ok(array));
+        }
+        drop(from_text(&(Arc::new(StringArray::from(vec![text])) as _), weir_dialect::Type::Jsonb));
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::error::{Result, SqlState};
@@ -95,3 +96,17 @@ impl QueryTurn<'_> {
 }
 
 const NEVER_CLOSED: &str = "a quota's semaphores are never closed";
+
+/// The same bytes, which keep `reservation` until the last of them is dropped.
+pub(crate) fn charged(bytes: Bytes, reservation: Reservation) -> Bytes {
+    struct Charged {
+        bytes: Bytes,
+        _reservation: Reservation,
+    }
+    impl AsRef<[u8]> for Charged {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    Bytes::from_owner(Charged { bytes, _reservation: reservation })
+}

@@ -81,6 +81,10 @@ impl Session {
         &self.scope.current
     }
 
+    pub fn objects(&self) -> &Arc<Objects> {
+        &self.scope.objects
+    }
+
     pub fn objects_mut(&mut self) -> &mut Objects {
         Arc::make_mut(&mut self.scope.objects)
     }
@@ -212,11 +216,11 @@ impl Session {
         };
         let mut scope = self.scope.clone();
         change(&mut scope.current)?;
-        if local {
+        if !local {
+            change(&mut scope.lasting)?;
+        } else if name.to_lowercase().starts_with("weir.") {
             // PostgreSQL only warns, but a reader must not be left thinking that it has picked an epoch.
             self.open_block()?;
-        } else {
-            change(&mut scope.lasting)?;
         }
         self.replace(scope)
     }

@@ -1,8 +1,10 @@
 //! A connection's settings: what `SET` and `SHOW` act on.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use weir_catalog::ledger::is_epoch_name;
 
 use crate::error::{Result, SqlState};
@@ -18,21 +20,24 @@ pub(crate) const EPOCH: &str = "weir.epoch";
 pub(crate) const EXPIRED_CHANGES: &str = "weir.expired_changes";
 
 const TIME_ZONE: &str = "TimeZone";
+const SEARCH_PATH: &str = "search_path";
 
-/// Values are copied at each savepoint. PostgreSQL cuts an application's name to this too.
-const MOST_VALUE_BYTES: usize = 63;
+/// Settings may be copied at each savepoint.
+const MOST_VALUE_BYTES: usize = 255;
+const MOST_SETTINGS: usize = 64;
+/// PostgreSQL cuts names to this, and an application's too.
+const MOST_NAME_BYTES: usize = 63;
 
 /// The PostgreSQL version whose catalog and protocol clients should assume.
 pub(crate) const SERVER_VERSION: &str = concat!("15.0 (Weir ", env!("CARGO_PKG_VERSION"), ")");
 
-/// Settings that every client is told when it connects. They say how values are written, which cannot change.
-pub(crate) const REPORTED: &[(&str, &str)] = &[
+/// Settings that say how values are written, which cannot change. Every client is told them when it connects.
+const REPORTED: &[(&str, &str)] = &[
     ("server_version", SERVER_VERSION),
     ("server_encoding", "UTF8"),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO, MDY"),
     ("IntervalStyle", "postgres"),
-    (TIME_ZONE, "UTC"),
     ("integer_datetimes", "on"),
     ("standard_conforming_strings", "on"),
     ("is_superuser", "off"),
@@ -43,7 +48,11 @@ const FIXED: &[(&str, &str)] = &[
     ("array_nulls", "on"),
     ("bytea_output", "hex"),
     ("extra_float_digits", "1"),
-    ("search_path", "public"),
+    ("default_table_access_method", "heap"),
+    ("lc_collate", "C"),
+    ("lc_ctype", "C"),
+    ("max_index_keys", "32"),
+    ("quote_all_identifiers", "off"),
     ("timezone_abbreviations", "Default"),
     ("transform_null_equals", "off"),
 ];
@@ -53,40 +62,67 @@ const IGNORED: &[(&str, &str)] = &[
     ("client_min_messages", "notice"),
     ("default_transaction_isolation", "serializable"),
     ("default_transaction_read_only", "on"),
+    ("default_transaction_deferrable", "off"),
+    ("idle_in_transaction_session_timeout", "0"),
+    ("idle_session_timeout", "0"),
+    ("jit", "off"),
+    ("lc_messages", "C"),
     ("lock_timeout", "0"),
+    ("row_security", "on"),
+    ("synchronize_seqscans", "off"),
+    ("synchronous_commit", "on"),
     ("max_identifier_length", "63"),
     ("server_version_num", "150000"),
     ("transaction_isolation", "serializable"),
     ("transaction_read_only", "on"),
 ];
 
-/// Settings of PostgreSQL's that the ledger lacks, and that change no answer there. A client may name them when it connects.
-const HARMLESS_AT_START: &str = "effective_cache_size geqo idle_in_transaction_session_timeout idle_session_timeout jit \
-    lc_messages max_parallel_workers_per_gather plan_cache_mode random_page_cost row_security ssl_renegotiation_limit \
-    synchronous_commit work_mem";
+/// Settings of PostgreSQL's that the ledger lacks, and that change no answer there. They can be set, but not shown.
+const HARMLESS: &str = "check_function_bodies cursor_tuple_fraction effective_cache_size escape_string_warning geqo \
+    max_parallel_workers_per_gather plan_cache_mode random_page_cost ssl_renegotiation_limit work_mem xmloption";
 
 /// The same for whole families of them.
 const HARMLESS_PREFIXES: [&str; 4] = ["enable_", "jit_", "log_", "tcp_"];
 
-const CHANGEABLE: &[(&str, &str)] =
-    &[(EPOCH, "newest"), (EXPIRED_CHANGES, "error"), ("statement_timeout", "0"), ("application_name", "")];
+const CHANGEABLE: &[(&str, &str)] = &[
+    (EPOCH, "newest"),
+    (EXPIRED_CHANGES, "error"),
+    ("statement_timeout", "0"),
+    ("application_name", ""),
+    (TIME_ZONE, "UTC"),
+    (SEARCH_PATH, "\"$user\", public"),
+];
 
-/// The settings that differ from their defaults.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Variables(BTreeMap<&'static str, String>);
+const LISTS: [&[(&str, &str)]; 4] = [CHANGEABLE, REPORTED, FIXED, IGNORED];
+
+/// The settings that differ from their defaults, and those that the client has made up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Variables(Arc<BTreeMap<String, String>>);
+
+/// A call of `set_config`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Assignment {
+    pub name: String,
+    pub value: String,
+    pub local: bool,
+}
 
 impl Variables {
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         let Some((name, default)) = find(CHANGEABLE, name) else {
-            return self.set_fixed(name, value);
+            return match name.to_lowercase() {
+                own if is_made_up(&own) => self.put(&own, Some(value)),
+                other if is_harmless(&other) => Ok(()),
+                _ => self.set_fixed(name, value),
+            };
         };
-        if value == default {
-            self.0.remove(name);
-            return Ok(());
-        }
         match name {
-            EPOCH | "statement_timeout" if value.len() > MOST_VALUE_BYTES => {
-                Err(SqlState::INVALID_SETTING.error(format!("{name} may have {MOST_VALUE_BYTES} bytes")))
+            _ if value == default => self.put(name, None),
+            TIME_ZONE => self
+                .put(name, Some(&weir_dialect::zone_name(value)?).filter(|zone| *zone != default).map(String::as_str)),
+            "application_name" => self.put(name, Some(&shortened(value))),
+            SEARCH_PATH if split_names(value, ',').is_none() => {
+                Err(SqlState::INVALID_SETTING.error("search_path must be names with commas between them"))
             }
             EXPIRED_CHANGES if value != "skip" => {
                 Err(SqlState::INVALID_SETTING.error(format!("{EXPIRED_CHANGES} must be 'error' or 'skip'")))
@@ -97,11 +133,24 @@ impl Variables {
             "statement_timeout" if parse_duration(value).is_none() => {
                 Err(SqlState::INVALID_SETTING.error("statement_timeout must be like 500, '500ms', '5s' or '2min'"))
             }
-            _ => {
-                self.0.insert(name, shortened(value));
-                Ok(())
-            }
+            _ => self.put(name, Some(value)),
         }
+    }
+
+    /// `None` is the default.
+    fn put(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        match value {
+            _ if self.0.get(name).map(String::as_str) == value => {}
+            None => drop(Arc::make_mut(&mut self.0).remove(name)),
+            Some(value) if value.len().max(name.len()) > MOST_VALUE_BYTES => {
+                return Err(SqlState::INVALID_SETTING.error(format!("a setting may have {MOST_VALUE_BYTES} bytes")));
+            }
+            Some(_) if self.0.len() >= MOST_SETTINGS && !self.0.contains_key(name) => {
+                return Err(SqlState::LIMIT_EXCEEDED.error(format!("a session may change {MOST_SETTINGS} settings")));
+            }
+            Some(value) => drop(Arc::make_mut(&mut self.0).insert(name.into(), value.into())),
+        }
+        Ok(())
     }
 
     fn set_fixed(&mut self, name: &str, value: &str) -> Result<()> {
@@ -109,43 +158,68 @@ impl Variables {
         if find(IGNORED, name).is_none() && !is_equivalent(name, fixed, value) {
             return Err(SqlState::NOT_SUPPORTED.error(format!("{name} can only be set to {fixed} in the ledger")));
         }
-        match shown(name, self.get(name)?, value).filter(|shown| shown != fixed) {
-            Some(shown) => self.0.insert(name, shortened(&shown)),
-            None => self.0.remove(name),
-        };
-        Ok(())
+        self.put(name, shown(name, self.get(name)?, value).filter(|shown| shown != fixed).as_deref())
     }
 
     /// Takes a setting that a client sent when it connected. An error refuses the connection.
     pub fn set_at_start(&mut self, name: &str, value: &str) -> Result<()> {
         let Err(error) = self.set(name, value) else { return Ok(()) };
         match known(name) {
-            // JDBC always sends the computer's zone. Only the queries that depend on it are refused.
-            Ok((TIME_ZONE, _)) => drop(self.0.insert(TIME_ZONE, shortened(value))),
+            // JDBC always sends the computer's zone. If it is not known, only the queries that depend on it are refused.
+            Ok((TIME_ZONE, _)) => self.put(TIME_ZONE, Some(&shortened(value))),
             // `psql` sends this in the locale C. It asks for the bytes as they are.
-            Ok(("client_encoding", _)) if letters(value) == "sqlascii" => {}
-            Err(_) if is_harmless_at_start(&name.to_lowercase()) => {}
-            _ => return Err(error),
+            Ok(("client_encoding", _)) if letters(value) == "sqlascii" => Ok(()),
+            _ => Err(error),
         }
-        Ok(())
     }
 
     /// Gives `name` the value that it has in `initial`.
     pub fn reset(&mut self, name: &str, initial: &Variables) -> Result<()> {
-        let (name, _) = known(name)?;
-        self.0.remove(name);
-        self.0.extend(initial.0.get(name).map(|value| (name, value.clone())));
-        Ok(())
+        let (own, initial) = (name.to_lowercase(), |name| initial.0.get(name).map(String::as_str));
+        match known(name) {
+            Ok((name, _)) => self.put(name, initial(name)),
+            Err(_) if is_made_up(&own) => self.put(&own, initial(&own).or(Some(""))),
+            Err(_) if is_harmless(&own) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
-    /// The session's time zone, unless that is `UTC` by this very name.
+    /// The session's time zone, unless that is `UTC` by one of the names that `to_char` writes so.
     pub fn zone(&self) -> Option<&str> {
-        self.0.get(TIME_ZONE).map(String::as_str)
+        let is_utc = |zone: &&str| {
+            matches!(zone.to_lowercase().trim_start_matches("etc/"), "utc" | "uct" | "universal" | "zulu")
+        };
+        self.0.get(TIME_ZONE).map(String::as_str).filter(|zone| !is_utc(zone))
+    }
+
+    pub fn search_path(&self) -> &str {
+        self.get(SEARCH_PATH).expect("it is known")
+    }
+
+    /// The settings on which the meaning of a query's text depends.
+    pub fn meaning(&self) -> String {
+        format!("{:?} {}", self.zone(), self.search_path())
     }
 
     pub fn get(&self, name: &str) -> Result<&str> {
-        let (name, default) = known(name)?;
-        Ok(self.0.get(name).map_or(default, String::as_str))
+        match known(name) {
+            Ok((name, default)) => Ok(self.0.get(name).map_or(default, String::as_str)),
+            Err(error) => self.0.get(&name.to_lowercase()).map(String::as_str).ok_or(error),
+        }
+    }
+
+    /// Each setting that the ledger knows, with its value and its default.
+    pub fn all(&self) -> impl Iterator<Item = (&'static str, &str, &'static str)> {
+        LISTS
+            .into_iter()
+            .flatten()
+            .map(|&(name, default)| (name, self.0.get(name).map_or(default, String::as_str), default))
+    }
+
+    /// Those that a client is told when it connects, and whenever they change.
+    pub fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let is_reported = |name: &str| find(REPORTED, name).is_some() || matches!(name, TIME_ZONE | "application_name");
+        self.all().filter(move |(name, ..)| is_reported(name)).map(|(name, value, _)| (name, value))
     }
 
     /// The epoch to read, if not the newest.
@@ -168,16 +242,11 @@ fn is_equivalent(name: &str, fixed: &str, value: &str) -> bool {
     let value = value.to_lowercase();
     let mut items = value.split(',').map(|item| item.trim().trim_matches('"'));
     match (name, fixed) {
-        (TIME_ZONE, _) => is_utc(&value),
         ("client_encoding", _) => is_utf8(&value),
         // Only dates that begin with their year are read, so the order makes no difference.
         ("DateStyle", _) => items.all(|item| matches!(item, "iso" | "mdy" | "dmy" | "ymd" | "us" | "european")),
         // All of these ask for the shortest text that is exact.
         ("extra_float_digits", _) => matches!(value.as_str(), "1" | "2" | "3"),
-        // Schemas that do not exist are skipped.
-        ("search_path", _) => {
-            items.find(|item| matches!(*item, "public" | "pg_catalog" | "information_schema")) == Some("public")
-        }
         (_, "on") => matches!(value.as_str(), "on" | "true" | "yes" | "1"),
         (_, "off") => matches!(value.as_str(), "off" | "false" | "no" | "0"),
         _ => fixed.eq_ignore_ascii_case(&value),
@@ -187,8 +256,7 @@ fn is_equivalent(name: &str, fixed: &str, value: &str) -> bool {
 /// What `SHOW` gives once a setting has gone from `before` to the equivalent `value`, where that can differ.
 fn shown(name: &str, before: &str, value: &str) -> Option<String> {
     match name {
-        TIME_ZONE if value.eq_ignore_ascii_case("utc") => None,
-        TIME_ZONE | "extra_float_digits" | "search_path" => Some(value.into()),
+        "extra_float_digits" => Some(value.into()),
         "DateStyle" => {
             let order = value.rsplit(',').find_map(|item| match letters(item).as_str() {
                 "dmy" | "european" => Some("ISO, DMY"),
@@ -211,31 +279,48 @@ fn letters(text: &str) -> String {
     text.to_lowercase().replace(|character: char| !character.is_ascii_alphanumeric(), "")
 }
 
-/// `name` is in lower case. One with a dot is the client's own, or an extension's.
-fn is_harmless_at_start(name: &str) -> bool {
-    HARMLESS_AT_START.split(' ').any(|harmless| harmless == name)
+/// `name` is in lower case.
+fn is_harmless(name: &str) -> bool {
+    HARMLESS.split(' ').any(|harmless| harmless == name)
         || HARMLESS_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
-        || name.contains('.') && !name.starts_with("weir.")
 }
 
-/// Whether `to_char` writes `zone` as `UTC`, and not as `GMT` or an offset.
-pub(crate) fn is_written_as_utc(zone: &str) -> bool {
-    matches!(zone.to_lowercase().trim_start_matches("etc/"), "utc" | "uct" | "universal" | "zulu")
+/// One with a dot is the client's own, or an extension's.
+fn is_made_up(name: &str) -> bool {
+    name.contains('.') && !name.starts_with("weir.")
 }
 
-/// Whether `zone` is a name of UTC or an offset of zero, such as `Etc/UTC` or `GMT+00:00`.
-pub(crate) fn is_utc(zone: &str) -> bool {
-    let zone = zone.to_lowercase();
-    let name = zone.trim_start_matches("etc/").trim_end_matches(['+', '-', '0', ':']);
-    matches!(name, "utc" | "uct" | "gmt" | "greenwich" | "universal" | "zulu") || name.is_empty() && zone.contains('0')
+/// The names in `text`, each of which may be in quotes. `None` if it is malformed.
+pub(crate) fn split_names(text: &str, separator: char) -> Option<Vec<String>> {
+    let (mut names, mut rest) = (Vec::new(), text.trim());
+    while !rest.is_empty() {
+        let mut is_quoted = false;
+        let end = rest.find(|it| {
+            is_quoted ^= it == '"';
+            it == separator && !is_quoted
+        });
+        let (written, after) = end.map_or((rest, ""), |end| (rest[..end].trim_end(), rest[end + 1..].trim_start()));
+        names.push(shortened(&match written.strip_prefix('"') {
+            Some(quoted) => quoted.strip_suffix('"')?.replace("\"\"", "\""),
+            None if written.is_empty() || written.contains(char::is_whitespace) => return None,
+            None => written.to_ascii_lowercase(),
+        }));
+        rest = after;
+    }
+    Some(names)
+}
+
+/// The name of a setting as PostgreSQL spells it, such as `TimeZone`.
+pub(crate) fn spelling(name: &str) -> &str {
+    known(name).map_or(name, |(name, _)| name)
 }
 
 fn shortened(value: &str) -> String {
-    value[..value.floor_char_boundary(MOST_VALUE_BYTES)].into()
+    value[..value.floor_char_boundary(MOST_NAME_BYTES)].into()
 }
 
 fn known(name: &str) -> Result<(&'static str, &'static str)> {
-    [CHANGEABLE, REPORTED, FIXED, IGNORED]
+    LISTS
         .into_iter()
         .find_map(|list| find(list, name))
         .ok_or_else(|| SqlState::UNKNOWN_SETTING.error(format!("unrecognized configuration parameter \"{name}\"")))

@@ -19,7 +19,10 @@ fn openings() {
 /// An input is a message's type, and its body.
 #[test]
 fn messages() {
-    let seeds: [&[u8]; 7] = [
+    let seeds: [&[u8]; 10] = [
+        b"QCOPY (SELECT 1) TO STDOUT (FORMAT csv, HEADER, FORCE_QUOTE (a), NULL 'x'); COPY a.b (c) TO STDOUT CSV QUOTE AS '|'\0",
+        b"QPREPARE p (int[]) AS TABLE a; EXECUTE p (ARRAY[1, 2]); DECLARE c BINARY CURSOR WITH HOLD FOR VALUES (1); FETCH 2 c\0",
+        b"QSET search_path = a, \"b,c\"; SET TIME ZONE INTERVAL '-01:30'; SET a.b = -1; CREATE TEMP VIEW v (a) AS SELECT 1\0",
         b"QBEGIN READ ONLY; SET LOCAL weir.epoch = 2; SET TIME ZONE 'UTC'; SAVEPOINT \"a\"; SELECT E'\\n', $a$;$a$ -- \xc3\xbc\0",
         b"QSET statement_timeout TO '5s';\r\nSHOW ALL; /* ; */ DEALLOCATE ALL; ROLLBACK TO a; SET application_name = U&'b'\0",
         b"Pname\0SELECT $1\0\0\x01\0\0\0\x14",
@@ -40,7 +43,9 @@ fn messages() {
 /// An input is a type's id in two bytes, and a value.
 #[test]
 fn parameters() {
-    let seeds: [(u16, &[u8]); 12] = [
+    let seeds: [(u16, &[u8]); 14] = [
+        (1007, b"[0:1]={7, \"8\"}"),
+        (3802, br#"{"b": [1e2, "\u00e9"], "a": null}"#),
         (16, b"t"),
         (17, b"\\x00ff"),
         (20, b"\0\0\0\0\0\0\0\x05"),
@@ -55,7 +60,7 @@ fn parameters() {
         (1016, b"\0\0\0\x01\0\0\0\0\0\0\0\x14\0\0\0\x01\0\0\0\x01\0\0\0\x08\0\0\0\0\0\0\0\x05"),
     ];
     let seeds = seeds.map(|(kind, value)| [&kind.to_be_bytes(), value].concat());
-    // One comma can be an element of an array, which becomes two nodes of a syntax tree.
+    // One comma can be an element of an array, and `1e1999` a `jsonb` number of 2,000 digits.
     let limit = Limit { memory_per_byte: 2048, ..Limit::DEFAULT };
     Target::new("postgres-parameter").limit(limit).seeds(seeds).run(|input| {
         if let Some((kind, value)) = input.split_first_chunk() {

@@ -254,5 +254,5 @@ fn a_key_of_rollup_is_not_worked_out_for_huge_lengths() {
 #[test]
 fn current_role_is_no_column() {
     let fixture = Fixture::small();
-    fixture.client().fails(r#"SELECT current_role FROM (SELECT 1 AS "current_role") t"#, "0A000");
+    assert_eq!(fixture.client().row(r#"SELECT current_role FROM (SELECT 1 AS "current_role") t"#), "weir");
 }

@@ -5,6 +5,7 @@
 mod analyst;
 mod audit;
 mod bad_input;
+mod catalog;
 mod client;
 mod closing;
 mod drivers;

@@ -12,7 +12,7 @@ use super::fixture::Fixture;
 const MOMENTS: &str =
     "(VALUES (timestamptz '2027-03-27 23:30:00+00'), (timestamptz '2027-03-28 09:00:00+00')) AS moments(t)";
 
-const IN_ANY_ZONE: [&str; 12] = [
+const IN_EVERY_ZONE: [&str; 34] = [
     "t > '2027-03-28 01:00+01', t = '2027-03-27T23:30:00Z', t IN ('2027-03-28 11:00 Europe/Berlin', NULL)",
     "t AT TIME ZONE 'Asia/Tokyo', (t AT TIME ZONE 'UTC')::date, t AT TIME ZONE interval '2 hours'",
     "extract(epoch FROM t), date_part('epoch', t)",
@@ -25,9 +25,6 @@ const IN_ANY_ZONE: [&str; 12] = [
     "count(*) OVER (ORDER BY t RANGE '10 hours' PRECEDING)",
     "date '2027-01-01' + interval '1 day', date_trunc('day', timestamp '2027-01-01 12:00')",
     "NULL::timestamptz",
-];
-
-const BY_THE_ZONE: [&str; 18] = [
     "date_trunc('day', t) - t",
     "t::date",
     "t::time",
@@ -44,13 +41,17 @@ const BY_THE_ZONE: [&str; 18] = [
     "age(t, '2027-01-01 00:00Z')",
     "t - make_timestamptz(2027, 1, 1, 0, 0, 0)",
     "t - to_timestamp('2027', 'YYYY')",
-    "count(*) OVER (ORDER BY t RANGE '1 day' PRECEDING)",
+    "t, t + interval '1 mon 1 day 1 hour', t - interval '7 mons', date_trunc('week', t), date_trunc('hour', t)",
+    "ARRAY[t], ARRAY[t]::text, array_to_string(ARRAY[t], ','), '{2027-03-28 02:30}'::timestamptz[], to_json(t)",
+    "timestamp '2027-03-28 02:30'::timestamptz, timestamptz '2027-10-31 02:30', to_timestamp(-864000) - t",
+    "(SELECT string_agg(d::text, ',' ORDER BY d) FROM generate_series(date '2027-03-27', '2027-03-30', '1 day') d)",
+    "(SELECT u.t::date FROM (SELECT t) u ORDER BY 1 LIMIT 1)",
     "current_date - current_date",
 ];
 
 pub struct Pair {
     pub ledger: Fixture,
-    postgres: Server,
+    pub postgres: Server,
 }
 
 impl Pair {
@@ -89,12 +90,12 @@ fn assert_refused([ledger, postgres]: &mut [Client; 2], sql: &str, advice: &str)
 }
 
 #[test]
-fn what_depends_on_a_time_zone_other_than_utc_is_refused() {
+fn a_query_is_answered_in_the_time_zone_of_its_session() {
     let pair = Pair::start();
     // These also leave their answers in the cache.
     for zone in ["UTC", "Etc/UTC", "GMT", "GMT+00:00", "Zulu"] {
         let mut clients = pair.connect(&format!("TimeZone\0{zone}"));
-        BY_THE_ZONE.iter().for_each(|columns| assert_alike(&mut clients, &of_moments(columns)));
+        IN_EVERY_ZONE.iter().for_each(|columns| assert_alike(&mut clients, &of_moments(columns)));
     }
     for settings in [
         "TimeZone\0Europe/Berlin",
@@ -104,22 +105,26 @@ fn what_depends_on_a_time_zone_other_than_utc_is_refused() {
         "options\0-c TimeZone=UTC\0TimeZone\0Europe/Berlin",
     ] {
         let mut clients = pair.connect(settings);
-        IN_ANY_ZONE.iter().for_each(|columns| assert_alike(&mut clients, &of_moments(columns)));
-        BY_THE_ZONE.iter().for_each(|columns| assert_refused(&mut clients, &of_moments(columns), "SET TIME ZONE"));
-        assert_alike(&mut clients, "SHOW timezone");
-        match settings.contains('/') {
-            true => assert_alike(&mut clients, &of_moments("t")),
-            false => assert_eq!(clients[0].rows(&of_moments("t"))[0], "2027-03-27 23:30:00+00"),
+        IN_EVERY_ZONE.iter().for_each(|columns| assert_alike(&mut clients, &of_moments(columns)));
+        for refused in
+            ["count(*) OVER (ORDER BY t RANGE '1 day' PRECEDING)", "to_char(t, 'OF')", "extract(timezone FROM t)"]
+        {
+            assert_refused(&mut clients, &of_moments(refused), "outside UTC");
         }
+        assert_alike(&mut clients, "SHOW timezone");
 
-        let days = of_moments("t::date");
+        let days = of_moments("t::date, t");
         for undo in ["RESET timezone", "SET TIME ZONE DEFAULT", "DISCARD ALL"] {
             assert_alike(&mut clients, &format!("SET TIME ZONE 'UTC'; {days}"));
             assert_alike(&mut clients, undo);
-            assert_refused(&mut clients, &days, "SET TIME ZONE");
+            assert_alike(&mut clients, &days);
         }
-        assert_alike(&mut clients, &format!("BEGIN; SET LOCAL TIME ZONE 'UTC'; {days}; COMMIT"));
-        assert_refused(&mut clients, &days, "SET TIME ZONE");
+        assert_alike(&mut clients, &format!("BEGIN; SET LOCAL TIME ZONE 'UTC'; {days}; COMMIT; {days}"));
+    }
+    let mut clients = pair.connect("application_name\0test");
+    for zone in ["'america/st_johns'", "CET", "-7", "5.5", "'+02'", "'+02:00'", "'utc-1'", "'Australia/Lord_Howe'"] {
+        assert_alike(&mut clients, &format!("SET TIME ZONE {zone}; SHOW timezone"));
+        IN_EVERY_ZONE.iter().for_each(|columns| assert_alike(&mut clients, &of_moments(columns)));
     }
 
     // A binary parameter is a moment, whatever the zone.
@@ -130,7 +135,8 @@ fn what_depends_on_a_time_zone_other_than_utc_is_refused() {
         let moment = std::time::UNIX_EPOCH + Duration::from_secs(1_800_000_000);
         let row = client.query_one("SELECT $1 = to_timestamp(1800000000), $1", &[&moment]).await.unwrap();
         assert_eq!((row.get(0), row.get(1)), (true, moment));
-        assert!(client.query_one("SELECT $1::timestamptz::date", &[&moment]).await.is_err());
+        let row = client.query_one("SELECT $1::timestamptz::text", &[&moment]).await.unwrap();
+        assert_eq!(row.get::<_, &str>(0), "2027-01-15 17:00:00+09");
     });
 }
 
@@ -140,7 +146,10 @@ fn a_moment_is_written_in_the_place_that_the_client_names() {
     for zone in ["America/St_Johns", "Asia/Kolkata", "Africa/Monrovia", "Etc/GMT-10", "Etc/UTC"] {
         let mut clients = pair.connect(&format!("TimeZone\0{zone}"));
         assert_alike(&mut clients, &of_moments("t, to_timestamp(1000000.25), NULL::timestamptz"));
-        assert_eq!(clients[0].row("SELECT to_timestamp(-864000)"), "1969-12-22 00:00:00+00");
+        match zone.starts_with("Etc") {
+            true => assert_alike(&mut clients, "SELECT to_timestamp(-864000)"),
+            false => assert_eq!(clients[0].row("SELECT to_timestamp(-864000)"), "1969-12-22 00:00:00+00"),
+        }
     }
 }
 
@@ -156,7 +165,6 @@ fn a_setting_is_accepted_only_if_it_changes_no_answer() {
         ("extra_float_digits", "0"),
         ("standard_conforming_strings", "off"),
         ("bytea_output", "escape"),
-        ("search_path", "pg_catalog"),
         ("transform_null_equals", "on"),
     ] {
         let set = format!("SET {name} = '{value}'");
@@ -307,51 +315,11 @@ fn no_setting_is_ignored_in_silence() {
         assert_eq!(Client::start(&pair.ledger.address(0), &startup(settings)).1.state(), state, "{settings:?}");
     }
     let mut clients = pair.connect("TimeZone\0GMT");
-    assert_refused(&mut clients, &of_moments("to_char(t, 'TZ')"), "SET TIME ZONE");
+    assert_refused(&mut clients, &of_moments("to_char(t, 'TZ')"), "outside UTC");
     assert_alike(&mut clients, "SHOW timezone; SET extra_float_digits = 3; SHOW extra_float_digits");
     assert_alike(&mut clients, "SET DateStyle = 'ISO, DMY'; SHOW DateStyle; SET DateStyle = iso; SHOW DateStyle");
     assert_alike(&mut clients, &format!("SET TIME ZONE 'Etc/UTC'; {}", of_moments("to_char(t, 'TZ')")));
     assert_eq!(clients[0].query_with("SELECT $1 IS NULL", 0, "1").state(), "42P18");
-}
-
-#[test]
-fn the_catalog_describes_a_table_as_postgresql_does() {
-    let pair = Pair::start();
-    let mut clients = pair.connect("application_name\0test");
-    clients[1].rows(
-        "CREATE TABLE kinds (name text NOT NULL, whole bigint, exact numeric(38, 12), real float8, flag boolean,
-         moment timestamptz, blob bytea, epoch bigint NOT NULL)",
-    );
-    let known_types = clients[0].row("SELECT string_agg(oid::text, ', ') FROM pg_type");
-    // All of the ledger's columns are compared, but for those that hold numbers of each server's own choice.
-    for (table, condition, left_out) in [
-        ("pg_class", "relname = 'kinds'", "oid relowner reltoastrelid"),
-        ("pg_attribute", "attrelid = 'kinds'::regclass AND attnum > 0", "attrelid"),
-        ("pg_type", &format!("oid IN ({known_types})"), ""),
-        ("pg_namespace", "nspname = 'pg_catalog'", ""),
-        ("pg_collation", "collname IN ('C', 'default')", ""),
-        ("pg_tables", "tablename = 'kinds'", ""),
-        ("information_schema.tables", "table_name = 'kinds'", ""),
-        ("information_schema.columns", "table_name = 'kinds'", ""),
-    ] {
-        let all = clients[0].query(&format!("SELECT * FROM {table}")).columns;
-        let names = all.iter().filter_map(|column| column.split(' ').next());
-        let names: Vec<_> = names.filter(|name| !left_out.split(' ').any(|other| other == *name)).collect();
-        let sql = format!("SELECT {} FROM {table} WHERE {condition} ORDER BY 1, 2, 3", names.join(", "));
-        let [mut ours, mut theirs] = clients.each_mut().map(|client| client.query(&sql));
-        [&mut ours, &mut theirs].into_iter().for_each(|answer| answer.rows.sort());
-        assert_eq!((ours.error, ours.columns, ours.rows), (None, theirs.columns, theirs.rows), "{sql}");
-    }
-    for sql in [
-        "SELECT format_type(atttypid, atttypmod), atttypid::regtype::text, format_type(atttypid, NULL)
-         FROM pg_attribute WHERE attrelid = 'public.\"kinds\"'::regclass AND attnum > 0 ORDER BY attnum",
-        &format!("SELECT format_type(oid, NULL) FROM pg_type WHERE oid IN ({known_types}) ORDER BY oid"),
-        "SELECT (SELECT count(*) FROM pg_attribute a WHERE a.attrelid = c.oid AND attnum > 0), pg_table_is_visible(oid),
-         pg_get_userbyid(relowner), has_table_privilege('kinds', 'SELECT') FROM pg_class c WHERE relname = 'kinds'",
-    ] {
-        let [ours, theirs] = clients.each_mut().map(|client| client.query(sql));
-        assert_eq!((ours.error, ours.columns, ours.rows), (None, theirs.columns, theirs.rows), "{sql}");
-    }
 }
 
 #[test]
@@ -367,6 +335,9 @@ fn a_negative_number_beside_an_oid_wraps() {
         assert_eq!((ours.state(), &ours.columns, &ours.rows), (theirs.state(), &theirs.columns, &theirs.rows), "{sql}");
     }
     for kind in [0, 26] {
-        assert_eq!(clients[0].query_with("SELECT amname FROM pg_am WHERE oid < $1", kind, "-1").rows, ["heap"]);
+        assert_eq!(
+            clients[0].query_with("SELECT amname FROM pg_am WHERE oid < $1 ORDER BY 1", kind, "-1").rows,
+            ["btree", "heap"]
+        );
     }
 }

@@ -100,6 +100,8 @@ fn only_what_postgresql_cannot_parse_is_a_syntax_error() {
         "SELECT sum(1) OVER (ROWS CURRENT ROW EXCLUDE TIES)",
         "SELECT (date '2027-01-01', date '2027-02-01') OVERLAPS (date '2027-01-15', date '2027-03-01')",
         "DO $$ BEGIN END $$",
+        "SELECT txid_current(), corr(1, 2)",
+        "SELECT * FROM pg_locks",
         "SET CONSTRAINTS ALL DEFERRED",
         "BEGIN; DECLARE c SCROLL CURSOR FOR SELECT 1; ROLLBACK",
         "BEGIN; DECLARE c CURSOR FOR VALUES (1), (2); FETCH ABSOLUTE 2 FROM c; ROLLBACK",

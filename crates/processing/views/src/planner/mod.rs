@@ -15,7 +15,7 @@ use datafusion::datasource::empty::EmptyTable;
 use datafusion::execution::SessionState;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, CreateView, Ident, ObjectName, Spanned, Statement};
-use weir_dialect::{Bound, Context, Limits, Result, Room, SqlError, SqlState, TimestampTz};
+use weir_dialect::{Bound, Context, Limits, Result, Room, SqlError, SqlState};
 
 use crate::operators::Operator;
 use crate::plan::{Node, Plan, Relation, RelationKind};
@@ -79,8 +79,7 @@ impl Planner {
     }
 
     fn bind(&self, query: &ast::Query) -> Result<Bound> {
-        let context =
-            Context { tables: &self.tables, catalog: None, now: TimestampTz(0), facts: &[], lacks_parameters: false };
+        let context = Context::new(&self.tables);
         weir_dialect::bind(query, &context)
     }
 

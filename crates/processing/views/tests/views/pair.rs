@@ -9,7 +9,7 @@ use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::Statement;
 use tokio::runtime::Runtime;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
-use weir_dialect::{Context, Limits, Room, TimestampTz};
+use weir_dialect::{Context, Limits, Room};
 use weir_servers::postgres::Server;
 use weir_views::{Changes, Plan, Runner};
 
@@ -145,7 +145,7 @@ impl Pair<'_> {
         let sql = format!("SELECT {casts} FROM ({sql}) AS v ({})", COLUMNS.map(|(name, _)| name).join(", "));
         let [Statement::Query(query)] = &weir_dialect::parse(&sql).unwrap()[..] else { unreachable!() };
         let tables = &MemorySchemaProvider::new();
-        let context = Context { tables, catalog: None, now: TimestampTz(0), facts: &[], lacks_parameters: false };
+        let context = Context::new(tables);
         let limits = Limits { threads: 1, memory_bytes: 1 << 30, disk_bytes: 0, folder: Default::default() };
         let session = weir_dialect::session(SessionConfig::new(), Room::new(limits)).build();
         let batches = self.postgres.runtime.block_on(async {

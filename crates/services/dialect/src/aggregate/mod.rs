@@ -4,6 +4,7 @@
 
 mod fold;
 mod folds;
+mod listed;
 mod sorted;
 
 use std::hash::{Hash, Hasher};
@@ -22,6 +23,7 @@ use datafusion::logical_expr::{
 
 use self::fold::Folding;
 use self::folds::{Average, Every, Extreme, FloatMoments, Moments, SmallSum, Sum, Total};
+pub(crate) use self::listed::{LISTED, listed};
 use self::sorted::{Finish, Sorted};
 use crate::numeric::Numeric;
 use crate::numeric::fixed::{self, Fixed};
@@ -143,6 +145,9 @@ pub(crate) fn extreme<const SIGN: i8>(input: &DataType) -> (Reducer, DataType) {
         DataType::Float64 => Folding::of::<Extreme<f64, SIGN>>(),
         DataType::LargeBinary => Folding::of::<Extreme<Numeric, SIGN>>(),
         DataType::Interval(_) => Folding::of::<Extreme<Interval, SIGN>>(),
+        DataType::Struct(_) => {
+            Reducer::Sorted(|values, _| datafusion::common::ScalarValue::try_from_array(&values[0], 0))
+        }
         _ => Reducer::Native(if SIGN < 0 { min_udaf() } else { max_udaf() }),
     };
     (reducer, input.clone())

@@ -86,7 +86,12 @@ impl Accumulator for Sorted {
         let parser = self.arguments.parser();
         let arguments = self.arguments.convert_rows(self.rows.iter().map(|row| parser.parse(&row.1)))?;
         match &self.reducer {
-            Reducer::Sorted(finish) => finish(&arguments, &self.rows),
+            Reducer::Sorted(finish) => match finish(&arguments, &self.rows)? {
+                text @ ScalarValue::Utf8(_) => {
+                    ScalarValue::try_from_array(&crate::held::wrap(text.to_array()?, &self.result), 0)
+                }
+                value => Ok(value),
+            },
             Reducer::Fold(folding) => {
                 let mut accumulator = (folding.single)(self.result.clone(), false);
                 accumulator.update_batch(&arguments)?;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::logical_plan::Aggregate;
 use datafusion::logical_expr::{AggregateUDF, Expr as Planned, LogicalPlan};
@@ -13,7 +14,7 @@ use super::call::Call;
 use super::plan::{Ordered, has_sort, named, refuse_same_draw};
 use super::shared::depends_on_order;
 use super::{Allowed, Binder, refuse_if};
-use crate::aggregate::{self, Arrangement, Choice, Reducer};
+use crate::aggregate::{self, Arrangement, Choice, LISTED, Reducer};
 use crate::error::{Result, SqlError, SqlState, unsupported};
 use crate::signatures::{Form, Implementation, Signatures};
 use crate::typed::Typed;
@@ -53,7 +54,10 @@ impl Binder<'_> {
         let (function, arguments, result) =
             self.allowing_only_scalars(|binder| binder.before_grouping(|it| it.aggregate(call)))?;
         refuse_same_draw(&arguments, self.level.aggregates.iter().flat_map(|known| &known.arguments))?;
-        let picked = arguments.first().filter(|_| !call.within_group.is_empty());
+        let is_outer = |it: &Typed| it.expr.exists(|part| Ok(matches!(part, Planned::Placeholder(_)))).unwrap_or(true);
+        let is_own = arguments.iter().any(|it| it.expr.any_column_refs()) || !arguments.iter().any(is_outer);
+        refuse_if(!is_own, "an aggregate of an outer query's columns")?;
+        let picked = arguments.first().filter(|_| !call.within_group.is_empty() || call.name == "array_agg");
         let declared = picked.and_then(|value| value.declared?.without_modifier());
         Ok(self.note_aggregate(&call.name, function, arguments, &result).declared_as(declared))
     }
@@ -103,9 +107,27 @@ impl Binder<'_> {
             form == Form::OrderedSet && arguments.iter().any(is_quoted),
             "WITHIN GROUP with an argument of no type",
         )?;
-        let (signature, mut arguments) = Signatures::admitted().resolve(&call.name, form, arguments)?;
-        let Implementation::Aggregate(choice) = signature.implementation else { unreachable!("it is an aggregate") };
-        let (reducer, result) = choice(&arguments[0].data_type);
+        if let ("count", [value]) = (call.name.as_str(), &mut arguments[..])
+            && value.is_held_as_text()
+        {
+            *value = if call.distinct { value.clone().key() } else { value.clone().stored() };
+        }
+        let (name, reducer, result, piece) =
+            match LISTED.into_iter().find(|name| *name == call.name && form == Form::Aggregate) {
+                Some(name) => {
+                    let (piece, reducer, result) = aggregate::listed(name, &arguments)?;
+                    (name, reducer, result.kind.data_type(), Some(piece.declared_as(result.declared)))
+                }
+                None => {
+                    let signature;
+                    (signature, arguments) = Signatures::admitted().resolve(&call.name, form, arguments)?;
+                    let Implementation::Aggregate(choice) = signature.implementation else {
+                        unreachable!("it is an aggregate")
+                    };
+                    let (reducer, result) = choice(&arguments[0].data_type);
+                    (signature.name, reducer, result, None)
+                }
+            };
         if form == Form::OrderedSet {
             order[0].value = arguments[0].clone();
             arguments[1..].iter().try_for_each(check_fraction)?;
@@ -118,6 +140,9 @@ impl Binder<'_> {
             order.extend(
                 arguments.iter().map(|value| Ordered { value: value.clone(), options: SortOptions::new(false, false) }),
             );
+        }
+        if let Some(piece) = piece {
+            arguments = vec![piece];
         }
         let (is_native, needs_order) =
             (matches!(reducer, Reducer::Native(_)), matches!(reducer, Reducer::Sorted(_)) && order.is_empty());
@@ -138,7 +163,7 @@ impl Binder<'_> {
             let filtered = arguments.into_iter().map(|it| self.skipping_subqueries(it.only_if(filter.copy()?.expr)?));
             arguments = filtered.collect::<Result<_>>()?;
         }
-        let function = reducer.into_function(signature.name, result.clone(), arrangement);
+        let function = reducer.into_function(name, result.clone(), arrangement);
         Ok((Aggregator::Function { function, distinct, needs_order }, arguments, result))
     }
 
@@ -192,9 +217,9 @@ impl Binder<'_> {
         let plan = self.extend(plan, keys.iter_mut().chain(computed))?;
         let is_sorted = has_sort(&plan)?;
         let calls = calls.into_iter().map(|call| match call.function {
-            Aggregator::Function { needs_order: true, .. } if is_sorted => {
-                Err(unsupported("string_agg of a sorted subquery, without an ORDER BY of its own,"))
-            }
+            Aggregator::Function { needs_order: true, .. } if is_sorted => Err(unsupported(
+                "string_agg, array_agg or json_agg of a sorted subquery, without an ORDER BY of its own,",
+            )),
             Aggregator::Function { function, distinct, .. } => {
                 let arguments = call.arguments.into_iter().map(|argument| argument.expr).collect();
                 let function = AggregateFunction::new_udf(function, arguments, distinct, None, Vec::new(), None);

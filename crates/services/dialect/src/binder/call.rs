@@ -11,9 +11,12 @@ use datafusion::sql::sqlparser::ast::{
 use super::condition::test;
 use super::names::{identifier, name_in};
 use super::{Binder, refuse_if};
-use crate::call::RANDOM;
+use crate::aggregate::LISTED;
+use crate::call::{RANDOM, VOLATILE};
+use crate::catalog::{CatalogFunction, Stability};
 use crate::error::{Result, SqlState, unsupported};
 use crate::signatures::{Form, Signatures};
+use crate::type_name::{Reg, TypeName};
 use crate::typed::Typed;
 use crate::types::{Declared, Type};
 
@@ -37,6 +40,7 @@ impl Binder<'_> {
         let list = match &function.args {
             FunctionArguments::List(list) => list,
             FunctionArguments::None => return self.fact(&name).map_or_else(|| self.clock(&name), Ok),
+            FunctionArguments::Subquery(query) if name == "array" => return self.array_subquery(query),
             FunctionArguments::Subquery(_) => return Err(unsupported(format_args!("{name}(SELECT …)"))),
         };
         let (mut arguments, mut named, mut star) = (Vec::new(), Vec::new(), false);
@@ -61,9 +65,14 @@ impl Binder<'_> {
         let (within_group, filter) = (&function.within_group[..], function.filter.as_deref());
         let call = Call { name, arguments, star, distinct, order, within_group, filter };
         let is = |form| Signatures::admitted().named(&call.name).any(|signature| signature.form == form);
+        if !LISTED.contains(&call.name.as_str()) && (!call.is_plain() || function.over.is_some()) {
+            self.refuse_if_lacking(&call.name)?;
+        }
         match &function.over {
             Some(window) => self.window_call(&call, window),
-            None if is(Form::Aggregate) || is(Form::OrderedSet) => self.aggregate_call(&call),
+            None if is(Form::Aggregate) || is(Form::OrderedSet) || LISTED.contains(&call.name.as_str()) => {
+                self.aggregate_call(&call)
+            }
             None if is(Form::Window) => Err(SqlState::WINDOWING.error(format!("{} needs an OVER clause", call.name))),
             None if call.is_plain() && call.name == "make_interval" => self.make_interval(&call.arguments, &named),
             None if call.is_plain() => self.scalar_call(&call),
@@ -77,7 +86,15 @@ impl Binder<'_> {
         if call.name == "grouping" {
             return self.grouping(&call.arguments);
         }
-        let mut arguments = self.expressions(call.arguments.iter().copied())?;
+        let arguments = self.expressions(call.arguments.iter().copied())?;
+        match self.set_function(&call.name, &arguments)? {
+            Some(lists) => self.listed_call(&call.name, lists),
+            None => self.call_on(call, arguments),
+        }
+    }
+
+    /// A function that gives one value, on arguments that are bound already.
+    pub(super) fn call_on(&mut self, call: &Call, mut arguments: Vec<Typed>) -> Result<Typed> {
         match (call.name.as_str(), &arguments[..]) {
             ("coalesce", _) => self.skipping_subqueries(Typed::coalesce(arguments)?),
             ("nullif", [value, other]) => null_if(value, other),
@@ -95,25 +112,54 @@ impl Binder<'_> {
                 let draw = || Ok((RandomState::new().hash_one(()) >> 11) as f64 / (1u64 << 53) as f64);
                 Ok(Typed::compute(RANDOM, draw, arguments))
             }
-            ("to_char", [time, template]) if matches!(time.kind(), Some(Type::TimestampTz | Type::Date)) => {
-                self.names_zone |= template.text().is_none_or(|template| template.to_lowercase().contains("tz"));
-                Typed::call("to_char", Form::Function, arguments)
+            ("pg_typeof", [value]) => {
+                let name = value.type_name().map_or("unknown".into(), TypeName::name);
+                TypeName { kind: Type::Oid, declared: Some(Declared::Reg(Reg::Type)) }
+                    .cast(Typed::constant(format!("\"{name}\"")))
             }
-            (name, _)
-                if let Some(function) = self.context.catalog.and_then(|it| it.function(name, arguments.len())) =>
-            {
-                let (name, parameters, result, kernel) = function;
-                let arguments = arguments.into_iter().zip(parameters).map(|(value, kind)| value.coerce(kind));
-                let value = Typed::compute_as(name, kernel, result.data_type(), arguments.collect::<Result<_>>()?);
-                Ok(value
-                    .declared_as(matches!(name, "pg_get_userbyid" | "pg_encoding_to_char").then_some(Declared::Name)))
+            // They take a value of any type, as its text.
+            ("quote_literal" | "quote_nullable", [_]) => {
+                Typed::call(&call.name, Form::Function, vec![arguments.remove(0).cast(Type::Text)?])
             }
-            (name, _) => Typed::call(name, Form::Function, arguments),
+            (name, _) if let Some(value) = crate::array::function(name, &arguments)? => Ok(value),
+            (name, _) if let Some(value) = crate::json::function(name, &arguments)? => Ok(value),
+            (name, _) if let Some(value) = self.catalog_call(name, &arguments)? => Ok(value),
+            (name, _) => self.refuse_if_lacking(name).and_then(|()| Typed::call(name, Form::Function, arguments)),
         }
     }
 
+    /// Tells a function that only PostgreSQL has from one that nobody has.
+    fn refuse_if_lacking(&self, name: &str) -> Result<()> {
+        let is_lacking = Signatures::admitted().named(name).next().is_none()
+            && self.context.catalog.as_ref().is_some_and(|catalog| catalog.is_postgresqls(name));
+        if is_lacking { Err(unsupported(format_args!("this call of {name}"))) } else { Ok(()) }
+    }
+
+    /// `None` if the catalog has no such function.
+    pub(super) fn catalog_call(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
+        let types: Vec<_> = arguments.iter().map(Typed::kind).collect();
+        let Some(function) = self.context.catalog.clone().and_then(|it| it.function(name, &types)) else {
+            return Ok(None);
+        };
+        let CatalogFunction { name, parameters, result, stability, body } = function;
+        self.repeatable &= stability == Stability::Repeatable;
+        let convert = |(value, parameter): (&Typed, TypeName)| match (value.kind(), parameter.declared) {
+            (None | Some(Type::Text), Some(Declared::Reg(_))) => parameter.cast(value.clone()),
+            _ => value.clone().coerce(parameter.kind),
+        };
+        let texts = arguments.iter().zip(parameters).map(|it| convert(it).map(Typed::stored));
+        let texts = [Ok(Typed::constant(name))].into_iter().chain(texts).collect::<Result<_>>()?;
+        let name = if stability == Stability::Volatile { VOLATILE } else { name };
+        Ok(Some(result.restore(Typed::on_texts(
+            name,
+            move |texts: &[Option<&str>]| body(&texts[1..]),
+            texts,
+            Type::Text,
+        ))))
+    }
+
     /// One of the functions that describe the server.
-    fn fact(&self, name: &str) -> Option<Typed> {
+    pub(super) fn fact(&self, name: &str) -> Option<Typed> {
         let (_, text) = self.context.facts.iter().find(|(known, _)| *known == name)?;
         Some(Typed::constant(*text).declared_as((name != "version").then_some(Declared::Name)))
     }
@@ -124,7 +170,7 @@ impl Binder<'_> {
             "localtimestamp" => Type::Timestamp,
             "current_date" => Type::Date,
             "localtime" => Type::Time,
-            _ => return Err(SqlState::UNKNOWN_FUNCTION.error(format!("{name} is not supported here"))),
+            _ => return Err(unsupported(name)),
         };
         self.repeatable = false;
         Typed::constant(ScalarValue::TimestampMicrosecond(Some(self.context.now.0), Some("+00:00".into()))).cast(kind)
@@ -147,6 +193,19 @@ impl Binder<'_> {
 }
 
 impl Call<'_> {
+    /// Of the function `name`, with nothing else.
+    pub fn plain(name: &str) -> Self {
+        Self {
+            name: name.into(),
+            arguments: Vec::new(),
+            star: false,
+            distinct: false,
+            order: &[],
+            within_group: &[],
+            filter: None,
+        }
+    }
+
     /// Whether it has nothing that only an aggregate can have.
     pub fn is_plain(&self) -> bool {
         !self.star && !self.distinct && self.order.is_empty() && self.within_group.is_empty() && self.filter.is_none()

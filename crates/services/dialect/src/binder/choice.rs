@@ -19,6 +19,7 @@ impl Binder<'_> {
     /// Notes for each subquery in `choice` which rows come to the part that has it first.
     pub(super) fn skipping_subqueries(&mut self, choice: Typed) -> Result<Typed> {
         let Planned::Case(Case { when_then_expr: branches, else_expr, .. }) = &choice.expr else { return Ok(choice) };
+        refuse_if(self.reads_set(&choice), "a function that gives rows in CASE or COALESCE")?;
         // Each part, with the number of conditions that must not be true, and whether the next one must be.
         let parts = branches.iter().enumerate().flat_map(|(at, (when, then))| [(when, at, false), (then, at, true)]);
         let mut seen = BTreeSet::new();

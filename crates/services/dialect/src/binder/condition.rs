@@ -1,7 +1,7 @@
 //! Comparisons with lists and rows, which come down to plain comparisons.
 
 use datafusion::logical_expr::{BinaryExpr, Expr as Planned, Operator, binary_expr, lit};
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr};
+use datafusion::sql::sqlparser::ast::Expr;
 
 use super::Binder;
 use super::expression::operator;
@@ -37,6 +37,7 @@ impl Binder<'_> {
             return Ok(Quantifier::Any.join(rows.collect::<Result<_>>()?));
         }
         let (value, mut items) = (self.expression(value)?, self.expressions(list)?);
+        items = items.into_iter().map(|item| item.cut_beside(&value)).collect::<Result<_>>()?;
         // Several items without this query's columns are first given one type, together with the value.
         let is_fixed = |item: &Typed| !self.reads_own_column(item);
         let fixed = || items.iter().filter(|item| is_fixed(item));
@@ -64,14 +65,25 @@ impl Binder<'_> {
     pub(super) fn quantified(
         &mut self,
         value: &Expr,
-        comparison: &BinaryOperator,
+        comparison: &str,
         quantifier: Quantifier,
         set: &Expr,
     ) -> Result<Planned> {
-        let comparison = comparison.to_string();
         match set {
-            Expr::Subquery(query) => self.quantified_subquery(value, &comparison, quantifier, query),
-            _ => compare_each(&self.expression(value)?, &comparison, quantifier, self.elements(set)?),
+            Expr::Subquery(query) => self.quantified_subquery(value, comparison, quantifier, query),
+            Expr::Nested(inner) if !matches!(**inner, Expr::Subquery(_)) => {
+                self.quantified(value, comparison, quantifier, inner)
+            }
+            Expr::Array(array) if array.named && !array.elem.is_empty() => compare_each(
+                &self.expression(value)?,
+                comparison,
+                quantifier,
+                Typed::unify(self.expressions(&array.elem)?)?,
+            ),
+            _ => {
+                let (value, array) = (self.expression(value)?, self.expression(set)?);
+                self.quantified_array(value, comparison, quantifier, array)
+            }
         }
     }
 
@@ -101,7 +113,12 @@ pub(super) fn test(name: &str, left: Typed, right: Typed) -> Result<Planned> {
     Ok(operator(name, vec![left, right])?.coerce(Type::Boolean)?.expr)
 }
 
-fn compare_each(value: &Typed, comparison: &str, quantifier: Quantifier, items: Vec<Typed>) -> Result<Planned> {
+pub(super) fn compare_each(
+    value: &Typed,
+    comparison: &str,
+    quantifier: Quantifier,
+    items: Vec<Typed>,
+) -> Result<Planned> {
     let tests = items.into_iter().map(|item| test(comparison, value.copy()?, item)).collect::<Result<Vec<_>>>()?;
     // Many constants are looked up in a hash table.
     let sides: Vec<_> = tests.iter().map_while(equality).collect();

@@ -6,11 +6,12 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::condition::{Quantifier, is_distinct};
-use super::constant::{TypeName, number, signed_number};
-use super::names::{identifier, trim_function};
+use super::constant::{number, signed_number};
+use super::names::{identifier, name_in, trim_function};
 use super::{Binder, precedence, refuse_if};
 use crate::error::{Result, SqlState, unsupported};
 use crate::signatures::Form;
+use crate::type_name::TypeName;
 use crate::typed::Typed;
 use crate::types::{Declared, Type};
 
@@ -27,10 +28,11 @@ impl Binder<'_> {
             Expr::Identifier(name)
                 if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("current_schema") =>
             {
-                Ok(Typed::constant("public").declared_as(Some(Declared::Name)))
+                let public = || Typed::constant("public").declared_as(Some(Declared::Name));
+                Ok(self.catalog_call("current_schema", &[])?.unwrap_or_else(public))
             }
             Expr::Identifier(name) if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("current_role") => {
-                Err(unsupported("current_role (write current_user)"))
+                self.fact("current_user").ok_or_else(|| unsupported("current_role"))
             }
             Expr::Identifier(name) => self.column(std::slice::from_ref(name)),
             Expr::CompoundIdentifier(parts) => self.column(parts),
@@ -47,7 +49,19 @@ impl Binder<'_> {
                 data_type,
                 array: false,
                 format: None,
-            } => TypeName::of(data_type)?.cast(self.expression(expr)?),
+            } => match (TypeName::of(data_type)?, &**expr) {
+                (target, Expr::Array(array)) if array.named && target.element().is_some() => {
+                    target.cast(self.array(&array.elem, target.element())?)
+                }
+                (target, _) => target.cast(self.expression(expr)?),
+            },
+            Expr::Array(array) if array.named => self.array(&array.elem, None),
+            Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
+            Expr::Collate { expr, collation } => {
+                let is_plain = matches!(name_in("pg_catalog", collation)?.as_str(), "default" | "C" | "POSIX");
+                let value = self.expression(expr)?;
+                refuse_if(!is_plain || value.kind().is_some_and(|it| it != Type::Text), "this COLLATE").map(|()| value)
+            }
             Expr::UnaryOp { .. } if let Some(text) = signed_number(expression) => number(&text),
             Expr::UnaryOp { op: op @ (UnaryOperator::Minus | UnaryOperator::Plus), expr } => {
                 operator(&op.to_string(), vec![self.expression(expr)?])
@@ -112,14 +126,24 @@ impl Binder<'_> {
             Expr::InSubquery { expr, subquery, negated } => {
                 not_if(negated, self.quantified_subquery(expr, "=", Quantifier::Any, subquery)?)
             }
-            Expr::AnyOp { left, compare_op, right, .. } => self.quantified(left, compare_op, Quantifier::Any, right)?,
-            Expr::AllOp { left, compare_op, right } => self.quantified(left, compare_op, Quantifier::All, right)?,
+            Expr::AnyOp { left, compare_op, right, .. } => {
+                self.quantified(left, &compare_op.to_string(), Quantifier::Any, right)?
+            }
+            Expr::AllOp { left, compare_op, right } => {
+                self.quantified(left, &compare_op.to_string(), Quantifier::All, right)?
+            }
             Expr::Exists { subquery, negated } => not_if(negated, self.exists(subquery)?),
             Expr::Like { negated, any: false, expr, pattern, escape_char } => {
                 not_if(negated, self.matches("~~", expr, pattern, escape_char.as_ref())?)
             }
             Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
                 not_if(negated, self.matches("~~*", expr, pattern, escape_char.as_ref())?)
+            }
+            Expr::Like { negated, any: true, expr, pattern, escape_char: None } => {
+                self.quantified(expr, if *negated { "!~~" } else { "~~" }, Quantifier::Any, pattern)?
+            }
+            Expr::ILike { negated, any: true, expr, pattern, escape_char: None } => {
+                self.quantified(expr, if *negated { "!~~*" } else { "~~*" }, Quantifier::Any, pattern)?
             }
             Expr::SimilarTo { negated, expr, pattern, escape_char } => {
                 not_if(negated, self.matches("~", expr, pattern, escape_char.as_ref())?)
@@ -214,18 +238,27 @@ impl Binder<'_> {
 }
 
 pub(super) fn operator(name: &str, mut operands: Vec<Typed>) -> Result<Typed> {
-    // Text can be joined to a value of any type. A quoted constant beside a `bytea` is a `bytea`.
+    if let [left, right] = &operands[..]
+        && let Some(value) = crate::array::operator(name, left, right)?
+    {
+        return Ok(value);
+    }
+    // Text can be joined to a value of any type. A quoted constant beside a `bytea` or a `jsonb` is one too.
     let types: Vec<_> = operands.iter().map(Typed::kind).collect();
     let has_char = operands.iter().any(|operand| operand.declared == Some(Declared::Char));
     refuse_if(name == "||" && has_char, "|| with a \"char\" that is not cast to text")?;
     if name == "||"
-        && (types.contains(&Some(Type::Text)) || types.contains(&None) && !types.contains(&Some(Type::Bytes)))
+        && (types.contains(&Some(Type::Text))
+            || types.contains(&None) && !types.iter().any(|it| matches!(it, Some(Type::Bytes | Type::Jsonb))))
     {
         operands = operands.into_iter().map(|operand| operand.cast(Type::Text)).collect::<Result<_>>()?;
     }
     if let ([left, right], true) = (&operands[..], matches!(name, "=" | "<>" | "!=" | "<" | "<=" | ">" | ">=")) {
-        left.refuse_cutting(right)?;
-        right.refuse_cutting(left)?;
+        operands = vec![left.clone().cut_beside(right)?, right.clone().cut_beside(left)?];
+    }
+    // PostgreSQL also has these for arrays, ranges and shapes.
+    if matches!(name, "@>" | "<@" | "?|") && types == [None, None] {
+        return Err(SqlState::AMBIGUOUS_FUNCTION.error(format!("operator {name} is not unique; add a cast")));
     }
     Typed::call(name, Form::Operator, operands)
 }

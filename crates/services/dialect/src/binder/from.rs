@@ -1,4 +1,4 @@
-//! `FROM`: tables, subqueries, series and joins.
+//! `FROM`: tables, subqueries and joins.
 
 use std::sync::Arc;
 
@@ -13,14 +13,16 @@ use datafusion::sql::sqlparser::ast::{
 use futures::FutureExt;
 
 use super::condition::test;
+use super::lateral::{FunctionItem, is_lateral, named};
 use super::names::{Scope, find, identifier, name_in};
 use super::plan::{columns_of, join};
 use super::{Binder, Relation, refuse_if};
+use crate::catalog::Found;
 use crate::error::{Result, SqlState, unsupported};
 use crate::typed::Typed;
 use crate::types::Declared;
 
-type Source = (LogicalPlan, Scope);
+pub(super) type Source = (LogicalPlan, Scope);
 
 impl Binder<'_> {
     pub(super) fn sources(&mut self, items: &[TableWithJoins]) -> Result<Source> {
@@ -28,13 +30,24 @@ impl Binder<'_> {
             return Ok((LogicalPlanBuilder::empty(true).build()?, Scope::default()));
         };
         rest.iter().try_fold(self.joined(first)?, |left, item| {
-            let right = self.joined(item)?;
-            self.join(left, right, JoinType::Inner, &JoinConstraint::None)
+            if !is_lateral(&item.relation) && !item.joins.iter().any(|it| is_lateral(&it.relation)) {
+                let right = self.joined(item)?;
+                return self.join(left, right, JoinType::Inner, &JoinConstraint::None, false);
+            }
+            // Its parts must see the items before it, so they are joined to those one by one.
+            let left = self.join_to(left, &item.relation, JoinType::Inner, &JoinConstraint::None)?;
+            self.join_all(left, &item.joins, true)
         })
     }
 
     fn joined(&mut self, item: &TableWithJoins) -> Result<Source> {
-        item.joins.iter().try_fold(self.source(&item.relation)?, |left, next| {
+        let first = self.source(&item.relation)?;
+        self.join_all(first, &item.joins, false)
+    }
+
+    /// With `has_more`, `first` also has the items of `FROM` that came before the left side of the joins.
+    fn join_all(&mut self, first: Source, joins: &[ast::Join], has_more: bool) -> Result<Source> {
+        joins.iter().try_fold(first, |left, next| {
             let (kind, constraint) = match &next.join_operator {
                 JoinOperator::Join(constraint) | JoinOperator::Inner(constraint) => (JoinType::Inner, constraint),
                 JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) => (JoinType::Left, constraint),
@@ -46,12 +59,43 @@ impl Binder<'_> {
             if matches!(next.join_operator, JoinOperator::CrossJoin(_)) != (*constraint == JoinConstraint::None) {
                 return Err(SqlState::SYNTAX.error("syntax error: every join but a CROSS JOIN needs ON or USING"));
             }
-            let right = self.source(&next.relation)?;
-            self.join(left, right, kind, constraint)
+            let sees_more = matches!(kind, JoinType::Right | JoinType::Full)
+                || matches!(constraint, JoinConstraint::Natural | JoinConstraint::Using(_));
+            refuse_if(has_more && sees_more, "this kind of join beside a lateral item")?;
+            self.join_to(left, &next.relation, kind, constraint)
         })
     }
 
-    fn join(&mut self, left: Source, right: Source, kind: JoinType, constraint: &JoinConstraint) -> Result<Source> {
+    fn join_to(
+        &mut self,
+        left: Source,
+        factor: &TableFactor,
+        kind: JoinType,
+        constraint: &JoinConstraint,
+    ) -> Result<Source> {
+        if !is_lateral(factor) {
+            let right = self.source(factor)?;
+            return self.join(left, right, kind, constraint, false);
+        }
+        let is_unconditional =
+            matches!(constraint, JoinConstraint::On(it) if it.to_string().trim_matches(['(', ')']) == "true");
+        refuse_if(
+            kind != JoinType::Inner && (kind != JoinType::Left || !is_unconditional),
+            "an outer join to a lateral item, but for LEFT JOIN … ON true,",
+        )?;
+        let right = self.lateral(&left, factor, kind == JoinType::Left)?;
+        self.join(left, right, JoinType::Inner, constraint, true)
+    }
+
+    /// If the join `is_paired`, the plan of `right` has the pairs of rows already.
+    fn join(
+        &mut self,
+        left: Source,
+        right: Source,
+        kind: JoinType,
+        constraint: &JoinConstraint,
+        is_paired: bool,
+    ) -> Result<Source> {
         let ((left_plan, left), (right_plan, right)) = (left, right);
         if let Some((name, _)) = right.tables.iter().find(|(name, _)| left.table(name).is_some()) {
             return Err(SqlState::DUPLICATE_ALIAS.error(format!("table name \"{name}\" specified more than once")));
@@ -87,14 +131,14 @@ impl Binder<'_> {
         }
         columns.extend([left.columns, right.columns].concat().into_iter().filter(|(name, _)| !shared.contains(name)));
         let (tables, merged) = ([left.tables, right.tables].concat(), [left.merged, right.merged].concat());
-        let mut scope = Scope { columns, tables, merged };
+        let mut scope = Scope { columns, tables, merged, hidden: [left.hidden, right.hidden].concat() };
         if let JoinConstraint::On(condition) = constraint {
             conditions.push(self.within(scope.clone(), |binder| binder.condition(condition))?);
         }
         let plan = match conditions.into_iter().reduce(Planned::and) {
             condition if kind == JoinType::Inner => {
                 let conditions = condition.into_iter().flat_map(split_conjunction_owned);
-                self.filter(join(left_plan, right_plan, kind, None)?, conditions)?
+                self.filter(if is_paired { right_plan } else { join(left_plan, right_plan, kind, None)? }, conditions)?
             }
             condition => {
                 let columns = condition.iter().flat_map(Planned::column_refs);
@@ -115,11 +159,13 @@ impl Binder<'_> {
     }
 
     fn source(&mut self, factor: &TableFactor) -> Result<Source> {
-        let (mut relation, name, alias) = match factor {
+        if let Some(function) = FunctionItem::of(factor)? {
+            return self.lone_function(&function);
+        }
+        match factor {
             TableFactor::Table {
                 name,
                 alias,
-                args,
                 with_hints,
                 version: None,
                 with_ordinality: false,
@@ -127,53 +173,69 @@ impl Binder<'_> {
                 sample: None,
                 ..
             } if with_hints.is_empty() => {
-                let relation = match args {
-                    None => self.table(name)?,
-                    Some(call) => self.series(&name_in("pg_catalog", name)?, &call.args, alias.as_ref())?,
-                };
-                (relation, name.0.last().and_then(|part| part.as_ident()), alias)
+                let (relation, hidden) = self.table(name)?;
+                let own = name.0.last().and_then(|part| part.as_ident()).map(identifier).transpose()?;
+                let (plan, mut scope) = named(relation, alias.as_ref(), &own.unwrap_or_default())?;
+                scope.hidden.extend(hidden.map(|column| (scope.tables[0].0.clone(), column)));
+                Ok((plan, scope))
             }
             TableFactor::Derived { alias: None, .. } => {
-                return Err(SqlState::SYNTAX.error("subquery in FROM must have an alias, as in FROM (SELECT …) AS q"));
+                Err(SqlState::SYNTAX.error("subquery in FROM must have an alias, as in FROM (SELECT …) AS q"))
             }
-            TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
+            TableFactor::Derived { subquery, alias, sample: None, .. } => {
                 let relation = self.query(subquery)?;
-                (self.finish(relation)?, None, alias)
+                named(self.finish(relation)?, alias.as_ref(), "")
             }
-            TableFactor::NestedJoin { table_with_joins, alias: None } => return self.joined(table_with_joins),
-            _ => return Err(unsupported(format_args!("FROM {factor}"))),
-        };
-        if let Some(alias) = alias {
-            relation.rename(alias)?;
+            TableFactor::NestedJoin { table_with_joins, alias: None } => self.joined(table_with_joins),
+            _ => Err(unsupported(format_args!("FROM {factor}"))),
         }
-        let name = alias.as_ref().map(|alias| &alias.name).or(name).map(identifier).transpose()?;
-        let scope = Scope::of(name, &relation);
-        Ok((relation.plan, scope))
     }
 
-    fn table(&mut self, written: &ObjectName) -> Result<Relation> {
+    /// Also gives its `tableoid`, if it has one.
+    fn table(&mut self, written: &ObjectName) -> Result<(Relation, Option<Typed>)> {
         let is_file = written.0.iter().any(|part| part.as_ident().is_some_and(|it| it.quote_style == Some('\'')));
-        let name = if is_file { written.to_string() } else { name_in("public", &self.without_database(written)?)? };
+        let parts = if is_file { ObjectName(Vec::new()) } else { self.without_database(written)? };
+        let name = if is_file { written.to_string() } else { name_in("public", &parts)? };
         let common = self.common_tables.iter().rfind(|table| table.name == name && written.0.len() == 1);
         if let Some(table) = common {
-            return self.finish(table.relation.clone()?);
+            return Ok((self.finish(table.relation.clone()?)?, None));
         }
-        // As in PostgreSQL, a name without a schema is first looked for in the catalog.
-        let in_catalog = match (self.context.catalog, name.split_once('.')) {
-            (Some(catalog), Some((schema, name))) if written.0.len() > 1 => catalog.table(schema, name)?,
-            (Some(catalog), None) if written.0.len() == 1 => catalog.table("pg_catalog", &name)?,
-            _ => None,
+        let parts = parts.0.iter().filter_map(|part| part.as_ident()).map(identifier).collect::<Result<Vec<_>>>()?;
+        let found = match (&self.context.catalog, &parts[..]) {
+            (Some(catalog), [name]) => catalog.relation(None, name)?,
+            (Some(catalog), [schema, name]) => catalog.relation(Some(schema), name)?,
+            _ => Found::Table(name.clone()),
         };
-        if let Some(table) = in_catalog {
-            let mut relation = self.scan(&name, table.rows)?;
-            relation.values.iter_mut().zip(table.declared).for_each(|(column, declared)| column.declared = declared);
-            return Ok(relation);
+        self.found(&name, found)
+    }
+
+    pub(super) fn found(&mut self, name: &str, found: Found) -> Result<(Relation, Option<Typed>)> {
+        match found {
+            Found::Table(name) => {
+                let table =
+                    self.context.tables.table(&name).now_or_never().expect("looking up a table does not wait")?;
+                let missing = || SqlState::UNKNOWN_TABLE.error(format!("relation \"{name}\" does not exist"));
+                let mut relation = self.scan(&name, table.ok_or_else(missing)?)?;
+                relation.values.iter_mut().for_each(|column| column.declared = Declared::of_column(&column.data_type));
+                Ok((relation, None))
+            }
+            Found::Rows(rows, types) => {
+                let mut relation = self.scan(name, rows)?;
+                relation.values.iter_mut().zip(types).for_each(|(column, kind)| column.declared = kind.declared);
+                let hidden = relation.names.pop_if(|name| name == "tableoid").and_then(|_| relation.values.pop());
+                Ok((relation, hidden))
+            }
+            Found::View(query, names) => {
+                let outer = (std::mem::take(&mut self.scopes), std::mem::take(&mut self.common_tables));
+                let relation = self.query(&query);
+                (self.scopes, self.common_tables) = outer;
+                let mut relation = relation?;
+                // An upgrade may have added to what its `*` stands for.
+                refuse_if(relation.values.len() != names.len(), "a view of a table that has changed since")?;
+                relation.names = names;
+                Ok((self.finish(relation)?, None))
+            }
         }
-        let table = self.context.tables.table(&name).now_or_never().expect("looking up a table does not wait")?;
-        let missing = || SqlState::UNKNOWN_TABLE.error(format!("relation \"{name}\" does not exist"));
-        let mut relation = self.scan(&name, table.ok_or_else(missing)?)?;
-        relation.values.iter_mut().for_each(|column| column.declared = Declared::of_column(&column.data_type));
-        Ok(relation)
     }
 
     /// Another database's name stays, so that nothing is found there.

@@ -115,7 +115,12 @@ impl Binder<'_> {
         let windows = block.windows.iter_mut().flat_map(|call| call.values());
         let values =
             block.values.iter_mut().chain(&mut block.distinct_on).chain(block.order.iter_mut().map(|it| &mut it.value));
-        for expression in values.chain(windows).map(|value| &mut value.expr).chain(&mut block.having) {
+        for expression in values
+            .chain(windows)
+            .chain(block.sets.iter_mut().map(|(_, list)| &mut list.texts))
+            .map(|value| &mut value.expr)
+            .chain(&mut block.having)
+        {
             self.regroup(expression, &keys, &input)?;
         }
         Ok(plan)

@@ -10,9 +10,11 @@ mod choice;
 mod condition;
 mod constant;
 mod dependent;
+mod each_row;
 mod expression;
 mod from;
 mod group;
+mod lateral;
 mod names;
 mod plan;
 mod precedence;
@@ -21,6 +23,7 @@ mod samples;
 mod select;
 mod series;
 mod set;
+mod sets;
 mod shared;
 mod spelling;
 mod subquery;
@@ -32,25 +35,25 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use datafusion::catalog::{SchemaProvider, TableProvider};
+use datafusion::catalog::SchemaProvider;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 
 use self::aggregate::AggregateCall;
-pub use self::array::split_array;
 use self::dependent::Dependent;
 use self::names::Scope;
-pub use self::names::own_name;
+pub(crate) use self::names::name_in;
 pub(crate) use self::precedence::takes_too_much;
 use self::query::CommonTable;
+use self::sets::List;
 pub use self::shared::kept_plan;
 use self::spelling::Written;
 use self::window::WindowCall;
 use crate::call::check_constants;
-use crate::error::Result;
-use crate::kernel::Kernel;
-use crate::session_zone;
+use crate::catalog::Catalog;
+use crate::error::{Result, SqlState};
+use crate::type_name::TypeName;
 use crate::typed::Typed;
 use crate::types::{Declared, TimestampTz, Type};
 
@@ -59,30 +62,36 @@ pub struct Context<'a> {
     /// The schema `public`. Looking up a table must not have to wait.
     pub tables: &'a dyn SchemaProvider,
     /// The other schemas, if there are any.
-    pub catalog: Option<&'a dyn Catalog>,
+    pub catalog: Option<Arc<dyn Catalog>>,
+    /// The session's time zone, unless that is `UTC`.
+    pub zone: Option<&'a str>,
     /// What `now()` gives.
     pub now: TimestampTz,
     /// The functions that describe the server, such as `version` and `current_user`, and the text that each gives.
     pub facts: &'a [(&'a str, &'a str)],
     /// Whether `NULL`s stand in for parameters. The plan then only tells types, and must not be run.
     pub lacks_parameters: bool,
+    /// Whether a function or a table in the plan may run a plan of its own, for each outer row or each round of a
+    /// recursion. What that one reads cannot be seen from outside.
+    pub may_hide_plans: bool,
+    /// Whether a column of the result is sent as text. One of a type such as `regclass` is then the text itself.
+    pub is_text: &'a dyn Fn(usize) -> bool,
 }
 
-/// The schemas in which a server describes itself: `pg_catalog` and `information_schema`.
-pub trait Catalog {
-    /// One of their tables.
-    fn table(&self, schema: &str, name: &str) -> Result<Option<CatalogTable>>;
-
-    /// The function of `pg_catalog` that takes so many arguments: its name, its parameters, its result and its kernel.
-    fn function(&self, name: &str, arguments: usize) -> Option<(&'static str, Vec<Type>, Type, Kernel)>;
-}
-
-/// A table of the [`Catalog`].
-pub struct CatalogTable {
-    /// Its rows.
-    pub rows: Arc<dyn TableProvider>,
-    /// What clients are told about each column, beyond its type.
-    pub declared: Vec<Option<Declared>>,
+impl<'a> Context<'a> {
+    /// With nothing but `tables`, in UTC, and with a clock that stands at 1970.
+    pub fn new(tables: &'a dyn SchemaProvider) -> Self {
+        Self {
+            tables,
+            catalog: None,
+            zone: None,
+            now: TimestampTz(0),
+            facts: &[],
+            lacks_parameters: false,
+            may_hide_plans: false,
+            is_text: &|_| false,
+        }
+    }
 }
 
 /// A query that is ready for a [`session`](crate::session).
@@ -91,51 +100,31 @@ pub struct Bound {
     pub plan: LogicalPlan,
     /// The names of the result's columns.
     pub names: Vec<String>,
-    /// What clients are told about each, beyond its type.
-    pub declared: Vec<Option<Declared>>,
+    /// What clients are told that their types are.
+    pub types: Vec<TypeName>,
     /// The types that the places of `$1`, `$2` and so on give them. The plan has `NULL` for each.
     pub parameters: Vec<Option<Type>>,
     /// False if it reads the clock or draws random numbers.
     pub repeatable: bool,
-    /// Something in it that depends on the session's time zone. The plan is then right only in UTC.
-    pub zone_use: Option<String>,
-    /// Whether it may write the zone's name. The plan writes `UTC`, so it is not right even in `GMT`.
-    pub names_zone: bool,
 }
 
 /// Plans `query`, or says why it cannot be answered as PostgreSQL would.
+///
+/// Its subqueries become joins. If one cannot, all that read an outer row are run for each such row instead.
 pub fn bind(query: &ast::Query, context: &Context) -> Result<Bound> {
-    let mut binder = Binder {
-        context,
-        columns_named: 0,
-        scopes: Vec::new(),
-        level: Level::default(),
-        common_tables: Vec::new(),
-        dependents: Vec::new(),
-        parameters: Vec::new(),
-        parameters_in_windows: BTreeMap::new(),
-        repeatable: true,
-        names_zone: false,
-        written: None,
-    };
-    let (relation, zone_use) = session_zone::watch(|| binder.query(query).and_then(|it| binder.finish(it)));
-    let Relation { plan, names, values } = relation?;
-    let declared = values.iter().map(|value| value.declared).collect();
-    // As in PostgreSQL, `1 / 0` is an error even if there are no rows.
-    plan.apply_with_subqueries(|node| {
-        node.apply_expressions(|it| Ok(check_constants(it).map(|()| TreeNodeRecursion::Continue)?))
-    })?;
-    let in_window = |index| binder.parameters_in_windows.get(&index).copied();
-    let parameters =
-        binder.parameters.iter().enumerate().map(|(index, kind)| kind.get().or(in_window(index))).collect();
-    Ok(Bound {
-        plan,
-        names,
-        declared,
-        parameters,
-        repeatable: binder.repeatable,
-        zone_use,
-        names_zone: binder.names_zone,
+    crate::ambient::with(context.zone, context.catalog.clone(), || {
+        let mut binder = Binder::new(context, false);
+        match binder.whole(query) {
+            Err(error)
+                if error.state == SqlState::NOT_SUPPORTED
+                    && context.may_hide_plans
+                    && binder.has_subqueries
+                    && binder.written.is_none() =>
+            {
+                Binder::new(context, true).whole(query)
+            }
+            outcome => outcome,
+        }
     })
 }
 
@@ -152,7 +141,9 @@ struct Binder<'a> {
     /// The types that they get if nothing but the definition of a window gives them one.
     parameters_in_windows: BTreeMap<usize, Type>,
     repeatable: bool,
-    names_zone: bool,
+    has_subqueries: bool,
+    /// Whether subqueries are run for each outer row, and not made joins.
+    runs_for_each_row: bool,
     /// `None` until a `SELECT` needs it.
     written: Option<Written>,
 }
@@ -163,6 +154,9 @@ struct Level {
     allowed: Allowed,
     aggregates: Vec<AggregateCall>,
     windows: Vec<WindowCall>,
+    /// The columns of its functions that give rows, each with the column that will hold an item's text.
+    sets: Vec<(Typed, List)>,
+    allows_sets: bool,
     named_windows: Vec<ast::NamedWindowDefinition>,
     /// Where in [`Binder::written`] its `WHERE` and its aggregates are.
     ungrouped: Vec<Range<usize>>,
@@ -185,7 +179,48 @@ struct Relation {
     values: Vec<Typed>,
 }
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
+    fn new(context: &'a Context<'a>, runs_for_each_row: bool) -> Self {
+        Self {
+            context,
+            columns_named: 0,
+            scopes: Vec::new(),
+            level: Level::default(),
+            common_tables: Vec::new(),
+            dependents: Vec::new(),
+            parameters: Vec::new(),
+            parameters_in_windows: BTreeMap::new(),
+            repeatable: true,
+            has_subqueries: false,
+            runs_for_each_row,
+            written: None,
+        }
+    }
+
+    fn whole(&mut self, query: &ast::Query) -> Result<Bound> {
+        let mut relation = self.query(query)?;
+        let mut types = Vec::new();
+        for (index, value) in relation.values.iter_mut().enumerate() {
+            *value = value.clone().settled()?;
+            types.extend(value.type_name());
+            refuse_if(value.declared == Some(Declared::Subscripted), "a record as a value")?;
+            let is_written_by_session = matches!(value.declared, Some(Declared::Reg(_) | Declared::Vector))
+                || value.kind() == Some(Type::Array(&Type::TimestampTz));
+            if is_written_by_session && (self.context.is_text)(index) {
+                *value = value.clone().cast(Type::Text)?;
+            }
+        }
+        let Relation { plan, names, .. } = self.finish(relation)?;
+        // As in PostgreSQL, `1 / 0` is an error even if there are no rows.
+        plan.apply_with_subqueries(|node| {
+            node.apply_expressions(|it| Ok(check_constants(it).map(|()| TreeNodeRecursion::Continue)?))
+        })?;
+        let in_window = |index| self.parameters_in_windows.get(&index).copied();
+        let parameters =
+            self.parameters.iter().enumerate().map(|(index, kind)| kind.get().or(in_window(index))).collect();
+        Ok(Bound { plan, names, types, parameters, repeatable: self.repeatable })
+    }
+
     fn allowing<T>(&mut self, allowed: Allowed, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let before = std::mem::replace(&mut self.level.allowed, allowed);
         let outcome = bind(self);
@@ -205,6 +240,6 @@ impl Binder<'_> {
 }
 
 /// Refuses the syntax of other databases, which the parser accepts too.
-fn refuse_if(is_present: bool, what: &str) -> Result<()> {
+pub(crate) fn refuse_if(is_present: bool, what: &str) -> Result<()> {
     if is_present { Err(crate::error::unsupported(what)) } else { Ok(()) }
 }

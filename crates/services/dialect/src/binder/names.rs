@@ -4,13 +4,16 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::Expr as Planned;
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName, SelectItem, SetExpr, TrimWhereField};
 
-use super::constant::TypeName;
-use super::{Binder, Relation};
+use super::{Binder, Relation, refuse_if};
 use crate::error::{Result, SqlState, unsupported};
+use crate::type_name::TypeName;
 use crate::typed::Typed;
 
 /// PostgreSQL cuts longer names.
 const MAX_NAME_BYTES: usize = 63;
+
+/// Those whose name may stand before a table's in the name of a column.
+pub(super) const SCHEMAS: [&str; 5] = ["public", "pg_catalog", "information_schema", "pg_temp", "log"];
 
 /// The columns that one `FROM` clause offers.
 #[derive(Clone, Default)]
@@ -21,12 +24,19 @@ pub(super) struct Scope {
     pub tables: Vec<(String, Vec<(String, Typed)>)>,
     /// The columns of `USING` that are computed, each with its expression on the tables' own columns.
     pub merged: Vec<(Planned, Planned)>,
+    /// By each table's name, its `tableoid`, for which `*` does not stand.
+    pub hidden: Vec<(String, Typed)>,
 }
 
 impl Scope {
-    pub fn of(table: Option<String>, relation: &Relation) -> Self {
+    pub fn of(table: String, relation: &Relation) -> Self {
         let columns: Vec<_> = relation.names.iter().cloned().zip(relation.values.iter().cloned()).collect();
-        Self { tables: table.map(|table| (table, columns.clone())).into_iter().collect(), columns, merged: Vec::new() }
+        Self { tables: vec![(table, columns.clone())], columns, ..Self::default() }
+    }
+
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Typed> {
+        let own = self.tables.iter_mut().flat_map(|(_, columns)| columns);
+        self.columns.iter_mut().chain(own).chain(&mut self.hidden).map(|(_, value)| value)
     }
 
     /// `value` as PostgreSQL sees it, which puts its expression in the place of each merged column.
@@ -58,11 +68,17 @@ impl Binder<'_> {
         let found = match &parts[..] {
             [name] => self.scopes.iter().rev().find_map(|scope| find(&scope.columns, name).transpose()).transpose()?,
             [table, name] => find(self.table_columns(table)?, name)?,
-            [schema, table, name] if ["public", "pg_catalog", "information_schema"].contains(&schema.as_str()) => {
-                find(self.table_columns(table)?, name)?
-            }
+            [schema, table, name] if SCHEMAS.contains(&schema.as_str()) => find(self.table_columns(table)?, name)?,
             _ => None,
         };
+        let found = found.or_else(|| match (&parts[..], &self.scopes.last()?.hidden[..]) {
+            ([name], [(_, only)]) if name == "tableoid" => Some(only),
+            ([.., table, name], all) if name == "tableoid" => {
+                all.iter().find(|(own, _)| own == table).map(|(_, it)| it)
+            }
+            _ => None,
+        });
+        refuse_if(found.is_none() && self.table_columns(&parts.join(".")).is_ok(), "a whole row as a value")?;
         let missing = || SqlState::UNKNOWN_COLUMN.error(format!("column \"{}\" does not exist", parts.join(".")));
         found.cloned().ok_or_else(missing)
     }
@@ -85,7 +101,7 @@ pub(super) fn identifier(name: &Ident) -> Result<String> {
 }
 
 /// The name of something in `schema`, which need not be spelt out.
-pub(super) fn name_in(schema: &str, name: &ObjectName) -> Result<String> {
+pub(crate) fn name_in(schema: &str, name: &ObjectName) -> Result<String> {
     let parts = name.0.iter().map(|part| identifier(part.as_ident().ok_or_else(|| unsupported(name))?));
     let parts = parts.collect::<Result<Vec<_>>>()?;
     Ok(match &parts[..] {
@@ -96,16 +112,26 @@ pub(super) fn name_in(schema: &str, name: &ObjectName) -> Result<String> {
 
 /// What PostgreSQL calls the column of an expression without an alias.
 pub(super) fn column_name(expression: &Expr) -> Result<String> {
-    own_name(expression).unwrap_or_else(|| Ok(fallback_name(expression).into()))
+    own_name(expression).unwrap_or_else(|| Ok(fallback_name(expression)))
 }
 
 /// The name that an expression gives its column even through a cast, if it has one.
-pub fn own_name(expression: &Expr) -> Option<Result<String>> {
+fn own_name(expression: &Expr) -> Option<Result<String>> {
     let word = match expression {
         Expr::Identifier(name) => return Some(identifier(name)),
         Expr::CompoundIdentifier(parts) => return parts.last().map(identifier),
         Expr::Function(function) => return function.name.0.last()?.as_ident().map(identifier),
-        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => return own_name(inner),
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } | Expr::Collate { expr: inner, .. } => {
+            return own_name(inner);
+        }
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let field = access_chain
+                .iter()
+                .rev()
+                .find_map(|it| if let ast::AccessExpr::Dot(it) = it { Some(it) } else { None });
+            return own_name(field.unwrap_or(root));
+        }
+        Expr::Array(_) => "array",
         Expr::Case { else_result, .. } => return own_name(else_result.as_ref()?),
         Expr::Subquery(query) => return first_column_name(&query.body),
         Expr::Exists { negated: false, .. } => "exists",
@@ -123,15 +149,17 @@ pub fn own_name(expression: &Expr) -> Option<Result<String>> {
     Some(Ok(word.into()))
 }
 
-fn fallback_name(expression: &Expr) -> &'static str {
+fn fallback_name(expression: &Expr) -> String {
     match expression {
-        Expr::Nested(inner) => fallback_name(inner),
+        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => fallback_name(inner),
+        Expr::CompoundFieldAccess { root, .. } => fallback_name(root),
         Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => {
-            TypeName::of(data_type).map_or("?column?", TypeName::short_name)
+            let name = TypeName::of(data_type).map_or("?column?".into(), TypeName::name);
+            name.trim_start_matches(|it| it == '_' && matches!(data_type, ast::DataType::Array(_))).into()
         }
-        Expr::Case { .. } => "case",
-        Expr::Interval(_) => "interval",
-        _ => "?column?",
+        Expr::Case { .. } => "case".into(),
+        Expr::Interval(_) => "interval".into(),
+        _ => "?column?".into(),
     }
 }
 

@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::names::{Scope, identifier, name_in};
 use super::plan::Ordered;
 use super::select::{Block, output_reference};
-use super::shared::share;
+use super::shared::{Rounds, recursion, share};
 use super::{Binder, Relation, refuse_if};
 use crate::error::{Result, SqlState, unsupported};
 use crate::resolve::common_type;
@@ -162,15 +162,13 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// `first UNION ALL next`, where `next` reads the rows of the round before as common table number `slot`.
+    /// `first UNION [ALL] next`, where `next` reads the rows of the round before as common table number `slot`.
     fn recursive(&mut self, table: &ast::Cte, slot: usize) -> Result<Relation> {
         let (query, name) = (&table.query, self.common_tables[slot].name.clone());
         let is_bare =
             query.with.is_none() && query.order_by.is_none() && query.limit_clause.is_none() && query.fetch.is_none();
-        let refused = || unsupported("a recursive query that is not: … UNION ALL SELECT … FROM itself WHERE …");
-        let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier: SetQuantifier::All, right } =
-            &*query.body
-        else {
+        let refused = || unsupported("a recursive query that is not: … UNION [ALL] SELECT … FROM itself …");
+        let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } = &*query.body else {
             return Err(refused());
         };
         let mut first = self.set_expression(left)?;
@@ -204,8 +202,26 @@ impl Binder<'_> {
             _ => matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Filter(_)),
         };
         let mut steps = std::iter::successors(Some(&next), |node| node.inputs().first().copied());
-        if !is_bare || times_read(right, &name) != 1 || !steps.all(is_simple) {
+        if !is_bare || times_read(right, &name) != 1 {
             return Err(refused());
+        }
+        let is_distinct = *set_quantifier != SetQuantifier::All;
+        if is_distinct || !steps.all(is_simple) {
+            refuse_if(!self.context.may_hide_plans, "in this place, such a recursive query")?;
+            refuse_if(
+                !reads_round_plainly(right, &name),
+                "a recursive query that reads itself in a subquery or an outer join,",
+            )?;
+            let is_grouped = std::iter::successors(Some(&next), |node| node.inputs().first().copied())
+                .take_while(|node| is_simple(node) || matches!(node, LogicalPlan::Aggregate(_)))
+                .any(|node| matches!(node, LogicalPlan::Aggregate(_)));
+            refuse_if(is_grouped, "GROUP BY, DISTINCT or an aggregate in a recursive query")?;
+            let is_loose = first.values.iter().any(|it| it.clone().key() != *it);
+            refuse_if(is_distinct && is_loose, "a recursive UNION, without ALL, of a column of this type")?;
+            return Ok(Relation {
+                plan: recursion(first.plan, Rounds { plan: next, table: round, is_distinct })?,
+                ..first
+            });
         }
         let plan = RecursiveQuery::try_new(round, first.plan.into(), next.into(), false)?;
         Ok(Relation { plan: LogicalPlan::RecursiveQuery(plan), ..first })
@@ -244,6 +260,23 @@ fn is_merged_with_inner(query: &ast::Query) -> bool {
         None => is_limited(inner) && is_limited(query),
     };
     nested.skip(1).any(clashes)
+}
+
+/// Whether `next` joins the table `name` to others and no more, which PostgreSQL allows.
+fn reads_round_plainly(next: &SetExpr, name: &str) -> bool {
+    use ast::JoinOperator::{CrossJoin, Inner, Join, Left, LeftOuter};
+    let select = match next {
+        SetExpr::Query(inner) if inner.with.is_none() => return reads_round_plainly(&inner.body, name),
+        SetExpr::Select(select) => select,
+        _ => return false,
+    };
+    let is_itself =
+        |it: &ast::TableFactor| matches!(it, ast::TableFactor::Table { args: None, .. }) && times_read(it, name) == 1;
+    select.from.iter().any(|item| {
+        let is_inner = |it: &ast::Join| matches!(it.join_operator, Join(_) | Inner(_) | CrossJoin(_));
+        item.joins.iter().all(|it| is_inner(it) || matches!(it.join_operator, Left(_) | LeftOuter(_)))
+            && (is_itself(&item.relation) || item.joins.iter().any(|it| is_inner(it) && is_itself(&it.relation)))
+    })
 }
 
 /// How often `syntax` names the table `name`, or another that hides it.

@@ -101,7 +101,7 @@ impl Samples {
 
 type Row = BTreeMap<Column, ScalarValue>;
 
-/// Arrow reads it, since the dialect's own casts would count as uses of the session's time zone.
+/// Arrow reads it, since the dialect's own casts depend on the session's time zone.
 fn read(text: Option<&str>, kind: &DataType) -> Option<ScalarValue> {
     let Some(text) = text else { return ScalarValue::try_from(kind).ok() };
     if *kind == Type::Numeric.data_type() {

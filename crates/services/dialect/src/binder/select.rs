@@ -11,8 +11,9 @@ use datafusion::sql::sqlparser::ast::{
 use super::aggregate::AggregateCall;
 use super::constant::signed_number;
 use super::group::Grouping;
-use super::names::{column_name, identifier, name_in};
+use super::names::{SCHEMAS, column_name, identifier, name_in};
 use super::plan::{Ordered, has_sort, refuse_same_draw};
+use super::sets::List;
 use super::window::WindowCall;
 use super::{Allowed, Binder, Relation, refuse_if};
 use crate::error::{Result, SqlState, unsupported};
@@ -28,6 +29,7 @@ pub(super) struct Block {
     pub aggregates: Vec<AggregateCall>,
     pub having: Option<Planned>,
     pub windows: Vec<WindowCall>,
+    pub sets: Vec<(Typed, List)>,
     pub names: Vec<String>,
     pub values: Vec<Typed>,
     pub distinct: bool,
@@ -52,7 +54,9 @@ impl Binder<'_> {
             binder.level.named_windows = select.named_window.clone();
             binder.watch_spelling(&select.group_by);
             // A parameter gets its type where it is first met, so the clauses are bound in PostgreSQL's order.
+            binder.level.allows_sets = true;
             let list = binder.allowing(Allowed::Windows, |binder| binder.select_list(&select.projection))?;
+            binder.level.allows_sets = false;
             let (names, mut values): (Vec<_>, Vec<_>) = list.into_iter().unzip();
             let condition = select.selection.as_ref().map(|it| binder.before_grouping(|binder| binder.condition(it)));
             let condition = condition.transpose()?;
@@ -78,6 +82,7 @@ impl Binder<'_> {
                 aggregates: std::mem::take(&mut binder.level.aggregates),
                 having,
                 windows: std::mem::take(&mut binder.level.windows),
+                sets: std::mem::take(&mut binder.level.sets),
                 names,
                 values,
                 distinct: select.distinct == Some(Distinct::Distinct),
@@ -108,7 +113,10 @@ impl Binder<'_> {
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options)
                     if is_plain(options) =>
                 {
-                    columns.extend_from_slice(self.table_columns(&name_in("public", &self.without_database(table)?)?)?);
+                    let name = name_in("public", &self.without_database(table)?)?;
+                    let own =
+                        name.split_once('.').filter(|(schema, _)| SCHEMAS.contains(schema)).map_or(&*name, |it| it.1);
+                    columns.extend_from_slice(self.table_columns(own)?);
                 }
                 _ => return Err(unsupported(item)),
             }
@@ -130,6 +138,19 @@ impl Binder<'_> {
         }
         plan = self.filter(plan, block.having)?;
         plan = self.plan_windows(plan, block.windows)?;
+        if !block.sets.is_empty() {
+            refuse_if(!block.distinct_on.is_empty(), "DISTINCT ON beside a function that gives rows")?;
+            // PostgreSQL sorts first, so a row's items stay in their order.
+            if !block.order.is_empty() && !block.distinct {
+                let positions = List::ordinality(&block.sets.iter().map(|(_, list)| list.clone()).collect::<Vec<_>>())?;
+                let text = self.new_column("", &positions.texts.data_type);
+                block
+                    .order
+                    .push(Ordered { value: positions.element.restore(text.clone()), options: SortOptions::default() });
+                block.sets.push((text, positions));
+            }
+            plan = self.unnest(plan, &block.sets, false)?;
+        }
         let Block { names, mut values, mut order, mut distinct_on, .. } = block;
         if block.distinct {
             values = values.into_iter().map(Typed::settled).collect::<Result<_>>()?;

@@ -1,10 +1,10 @@
-//! The functions that give rows.
+//! Series between constants, which may be of any length.
 
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
-use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr, TableAlias};
+use datafusion::sql::sqlparser::ast::TableAlias;
 
 use super::names::identifier;
 use super::{Binder, Relation, refuse_if};
@@ -16,18 +16,8 @@ use crate::types::{Interval, Type};
 
 impl Binder<'_> {
     /// `generate_series`, and `range(n)`, which is not PostgreSQL's: the `bigint`s from 0 to below `n`.
-    pub(super) fn series(
-        &mut self,
-        name: &str,
-        arguments: &[FunctionArg],
-        alias: Option<&TableAlias>,
-    ) -> Result<Relation> {
-        let arguments = arguments.iter().map(|argument| match argument {
-            FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => self.lone_constant(value),
-            _ => Err(unsupported(format_args!("the argument {argument}"))),
-        });
-        let arguments = arguments.collect::<Result<Vec<_>>>()?;
-        let column = match (name, &arguments[..]) {
+    pub(super) fn series(&mut self, name: &str, arguments: &[Typed], alias: Option<&TableAlias>) -> Result<Relation> {
+        let column = match (name, arguments) {
             ("range", [end]) => {
                 let end = integer(end)?.unwrap_or(0).saturating_sub(1);
                 return self.integers("value", Some([0, end, 1]));
@@ -38,7 +28,7 @@ impl Binder<'_> {
             _ => return Err(SqlState::UNKNOWN_FUNCTION.error(format!("function {name} cannot be used in FROM"))),
         };
         refuse_if(arguments[..2].iter().all(|bound| bound.kind().is_none()), "a series between quoted constants")?;
-        match (common_type(arguments[..2].iter().map(Typed::kind))?, &arguments[..]) {
+        match (common_type(arguments[..2].iter().map(Typed::kind))?, arguments) {
             (Type::Integer | Type::BigInt, [first, last, step @ ..]) => {
                 let kind = common_type(arguments.iter().map(Typed::kind))?;
                 // An open parameter gets the type that it is first coerced to.

@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{self, Expr};
 use super::aggregate::AggregateCall;
 use super::condition::{Quantifier, equality, test};
 use super::dependent::Dependent;
+use super::each_row::Shape;
 use super::plan::{named, projection};
 use super::query::{Body, OpenQuery};
 use super::select::Block;
@@ -29,7 +30,10 @@ struct Rows {
 
 impl Binder<'_> {
     pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
-        let query = self.open_query(query)?;
+        if self.runs_for_each_row {
+            return self.value_for_each_row(query);
+        }
+        let query = self.open_subquery(query)?;
         match query.body {
             Body::Select(block) if self.is_correlated(&block) && block.grouping.is_some() => {
                 refuse_if(query.limits.0 > 0 || query.limits.1 == Some(0), "LIMIT in a correlated subquery")?;
@@ -50,6 +54,13 @@ impl Binder<'_> {
                 self.only_value(relation)
             }
         }
+    }
+
+    fn open_subquery(&mut self, query: &ast::Query) -> Result<OpenQuery> {
+        self.has_subqueries = true;
+        let query = self.open_query(query)?;
+        let has_sets = matches!(&query.body, Body::Select(block) if !block.sets.is_empty());
+        refuse_if(has_sets, "a function that gives rows in the select list of this subquery").map(|()| query)
     }
 
     /// The value of a subquery that stands alone. DataFusion runs it once, before the query.
@@ -91,7 +102,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Planned> {
-        let mut query = self.open_query(query)?;
+        if self.runs_for_each_row {
+            return Ok(self.for_each_row(query, Shape::Exists)?.0.expr.is_not_null());
+        }
+        let mut query = self.open_subquery(query)?;
         if let (0, Some(1..)) = query.limits {
             query.limits.1 = None;
         }
@@ -113,10 +127,14 @@ impl Binder<'_> {
         quantifier: Quantifier,
         query: &ast::Query,
     ) -> Result<Planned> {
+        if self.runs_for_each_row && !matches!(value, Expr::Tuple(_)) {
+            let (value, array) = (self.expression(value)?, self.array_subquery(query)?);
+            return self.quantified_array(value, comparison, quantifier, array);
+        }
         let first_nested = self.dependents.len();
         let values =
             self.expressions(if let Expr::Tuple(row) = value { &row[..] } else { std::slice::from_ref(value) })?;
-        let query = self.open_query(query)?;
+        let query = self.open_subquery(query)?;
         let Rows { input, conditions, values: items } = self.rows(query)?;
         if items.len() != values.len() {
             return Err(SqlState::SYNTAX.error("the subquery has too many or too few columns"));

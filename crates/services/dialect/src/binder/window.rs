@@ -19,7 +19,6 @@ use crate::error::{Result, SqlError, SqlState, unsupported};
 use crate::kernel::IntoKernel;
 use crate::numeric::fixed::{self, Fixed};
 use crate::resolve::common_type;
-use crate::session_zone;
 use crate::signatures::{Form, Implementation, Signatures};
 use crate::typed::Typed;
 use crate::types::{FIXED_DIGITS, Interval, Timestamp, TimestampTz, Type};
@@ -237,9 +236,8 @@ impl Binder<'_> {
             Some(Type::Date | Type::Timestamp | Type::TimestampTz) => {
                 let interval = offset.coerce(Type::Interval)?.value::<Interval>();
                 refuse_if(interval.is_some_and(|it| it.months != 0), "a RANGE of months")?;
-                if measured == Some(Type::TimestampTz) && interval.is_some_and(|it| it.days != 0) {
-                    session_zone::note_use(|| "a RANGE of days".into());
-                }
+                let has_days = measured == Some(Type::TimestampTz) && interval.is_some_and(|it| it.days != 0);
+                refuse_if(has_days && crate::ambient::zone().is_some(), "outside UTC, a RANGE of days")?;
                 interval.and_then(|it| it.span().try_into().ok())
             }
             Some(kind) => return Err(unsupported(format_args!("a RANGE with an offset over {kind}"))),

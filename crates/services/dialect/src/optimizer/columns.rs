@@ -77,6 +77,10 @@ fn pruned(plan: LogicalPlan, wanted: &Columns) -> Result<LogicalPlan> {
             let positions = (0..columns.len()).filter(|index| wanted.contains(&columns[*index])).collect();
             LogicalPlan::TableScan(TableScanBuilder::from(scan).with_projection(Some(positions)).build()?)
         }
+        LogicalPlan::Unnest(node) => {
+            let input = narrowed(node.input, &node.exec_columns.iter().chain(wanted).cloned().collect())?;
+            LogicalPlanBuilder::from(input).unnest_columns_with_options(node.exec_columns, node.options)?.build()?
+        }
         LogicalPlan::Union(node) => {
             let inputs = node.inputs.into_iter().map(|input| narrowed(input, wanted).map(Arc::new));
             LogicalPlan::Union(Union::try_new(inputs.collect::<Result<_>>()?)?)

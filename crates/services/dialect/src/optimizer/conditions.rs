@@ -68,6 +68,10 @@ fn push(conditions: &mut Vec<Expr>, plan: &mut LogicalPlan) -> Result<()> {
             let moved = take_reading(conditions, |column| partitions_all(window, column));
             add_filter(&mut window.input, moved)
         }
+        LogicalPlan::Unnest(unnest) => {
+            let moved = take_reading(conditions, |column| !unnest.exec_columns.contains(column));
+            add_filter(&mut unnest.input, moved)
+        }
         LogicalPlan::Join(join) => push_into_join(conditions, join),
         LogicalPlan::TableScan(scan) if scan.fetch.is_none() => push_into_scan(conditions, scan),
         _ => Ok(()),

@@ -13,7 +13,8 @@ mod tests;
 
 pub use self::quote::quote_identifier;
 use self::regex::Pattern;
-use self::strings::{Side, join};
+use self::strings::Side;
+pub(crate) use self::strings::join;
 use crate::numeric::Numeric;
 use crate::signatures::{Form, Signature, Signatures};
 use crate::types::Type;
@@ -154,5 +155,19 @@ fn register_numbers(table: &mut Signatures) {
     table.refuse("to_char", Form::Function, &[Type::Real, Type::Text]);
     table.function("to_hex", |number: i32| Ok(format!("{number:x}")));
     table.function("to_hex", |number: i64| Ok(format!("{number:x}")));
+    let sizes = &["10239", "10240", "10485247", "10485248", "-10752", "11258999068426240"];
+    table.function("pg_size_pretty", |bytes: i64| Ok(pretty_size(bytes))).samples(0, sizes);
+    table.refuse("pg_size_pretty", Form::Function, &[Type::Numeric]);
     table.function("chr", strings::character);
+}
+
+/// In the first unit of which there are under 10,240, to the nearest one.
+fn pretty_size(bytes: i64) -> String {
+    let mut sizes = ["bytes", "kB", "MB", "GB", "TB", "PB"].into_iter().zip(0..).map(|(unit, power)| {
+        let one = 1i128 << (10 * power);
+        ((i128::from(bytes) + i128::from(bytes.signum()) * (one / 2)) / one, unit)
+    });
+    let (count, unit) =
+        sizes.find(|(count, unit)| count.abs() < 10_240 || *unit == "PB").expect("the last unit takes all");
+    format!("{count} {unit}")
 }

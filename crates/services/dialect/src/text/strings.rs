@@ -115,7 +115,7 @@ pub(super) fn split_part<'a>(text: &'a str, separator: &str, field: i32) -> Resu
 }
 
 /// Measures the result before it makes it.
-pub(super) fn join<'a>(parts: impl IntoIterator<Item = &'a str, IntoIter: Clone>, separator: &str) -> Result<String> {
+pub(crate) fn join<'a>(parts: impl IntoIterator<Item = &'a str, IntoIter: Clone>, separator: &str) -> Result<String> {
     let parts = parts.into_iter();
     let bytes = parts.clone().map(|part| part.len() + separator.len()).sum::<usize>().saturating_sub(separator.len());
     check_text_length(bytes)?;

@@ -44,8 +44,12 @@ impl Timestamp {
 impl TimestampTz {
     /// Reads a date, and perhaps a time and a zone. The default zone is UTC.
     pub(super) fn parse(text: &str) -> Result<TimestampTz> {
+        Self::parse_in(text, &Zone::Fixed(0))
+    }
+
+    pub(super) fn parse_in(text: &str, default: &Zone) -> Result<TimestampTz> {
         let (date, time, zone) = read_timestamp(text, "timestamptz")?;
-        zone.unwrap_or(Zone::Fixed(0)).moment_of(date.at(time)?)
+        zone.as_ref().unwrap_or(default).moment_of(date.at(time)?)
     }
 
     pub(super) fn names_zone(text: &str) -> bool {

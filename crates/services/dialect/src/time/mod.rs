@@ -1,9 +1,10 @@
-//! Dates, times and intervals, in the years 1 to 9999. The kernels take the session's time zone to be UTC.
+//! Dates, times and intervals, in the years 1 to 9999. The kernels take the session's time zone to be UTC: see `session`.
 
 mod calendar;
 mod input;
 mod interval;
 mod samples;
+mod session;
 mod template;
 mod unit;
 mod zone;
@@ -12,10 +13,11 @@ use std::fmt::Display;
 
 use regex::{Captures, Regex};
 
+pub(crate) use self::session::{ZoneTest, in_session_zone};
 use self::template::Subject;
 use self::unit::{Field, Unit};
 use self::zone::Zone;
-pub use self::zone::writer_in_zone;
+pub use self::zone::{writer_in_zone, zone_name};
 use crate::error::{Result, SqlError, SqlState, unsupported};
 use crate::signatures::Coercion::{Explicit, Implicit};
 use crate::signatures::{Signature, Signatures};

@@ -19,18 +19,32 @@ const ABBREVIATIONS: [(&str, i64); 19] = [
     ("PST", -8), ("PDT", -7),
 ];
 
-/// Writes a `timestamptz` as PostgreSQL does in a session whose zone is `name`, if that is a place such as `Europe/Berlin`.
+static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
+
+/// Writes a `timestamptz` as PostgreSQL does in a session whose zone is `name`, if that zone is known.
 ///
-/// Where the place's rules are not known, it writes the same moment in UTC.
+/// For a time at which its rules are not known, it writes the same moment in UTC.
 pub fn writer_in_zone(name: &str) -> Option<impl Fn(TimestampTz) -> String + use<>> {
-    let zone = Zone::find(name).filter(|zone| matches!(zone, Zone::Named(_)))?;
-    Some(move |moment: TimestampTz| {
-        let Ok(clock) = zone.clock_at(moment) else { return moment.to_string() };
-        let east = (clock.0 - moment.0) / SECOND;
-        let (sign, seconds) = (if east < 0 { '-' } else { '+' }, east.abs());
-        let offset = format!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
-        format!("{clock}{sign}{}{}", &offset[..2], offset[2..].trim_end_matches(":00"))
-    })
+    let zone = Zone::of_session(name).ok()?;
+    Some(move |moment: TimestampTz| zone.write(moment).unwrap_or_else(|_| moment.to_string()))
+}
+
+/// What `SHOW` gives after `SET TIME ZONE` to `written`, in which a plain number is hours east of UTC.
+pub fn zone_name(written: &str) -> Result<String> {
+    if let Some(hours) = written.parse::<f64>().ok().filter(|hours| hours.abs() < 16.0 && (hours * 4.0).fract() == 0.0)
+    {
+        let east = offset((hours * 3600.0) as i64);
+        return Ok(format!("<{east}>{}{}", if hours < 0.0 { '+' } else { '-' }, &east[1..]));
+    }
+    Zone::of_session(written)?;
+    Ok(DATABASE.get(written).ok().and_then(|zone| zone.iana_name().map(String::from)).unwrap_or(written.to_uppercase()))
+}
+
+/// As in `+01` or `-03:30`.
+fn offset(east: i64) -> String {
+    let (sign, seconds) = (if east < 0 { '-' } else { '+' }, east.abs());
+    let digits = format!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+    format!("{sign}{}{}", &digits[..2], digits[2..].trim_end_matches(":00"))
 }
 
 #[derive(Clone, Debug)]
@@ -56,9 +70,36 @@ impl Zone {
         Ok(Zone::Fixed(if &parts[1] == "+" { -seconds } else { seconds }))
     }
 
+    /// The zone that a session means by `name`. Here `CET` is a place with a summer time, and no abbreviation.
+    pub fn of_session(name: &str) -> Result<Zone> {
+        let zone = DATABASE.get(name).ok().filter(|zone| !zone.is_unknown());
+        match zone {
+            // They have never changed, so they are known before 1970 too.
+            Some(zone) if zone.following(jiff::Timestamp::MIN).next().is_none() => {
+                Ok(Zone::Fixed(zone.to_offset(jiff::Timestamp::UNIX_EPOCH).seconds().into()))
+            }
+            Some(zone) => Ok(Zone::Named(zone)),
+            None if name.contains(['+', '-']) => Zone::parse(name.split_once('>').map_or(name, |(_, west)| west)),
+            None => Err(SqlState::INVALID_SETTING.error(format!("time zone \"{name:.40}\" is not known"))),
+        }
+    }
+
+    pub fn write(&self, moment: TimestampTz) -> Result<String> {
+        let clock = self.clock_at(moment)?;
+        Ok(format!("{clock}{}", offset((clock.0 - moment.0) / SECOND)))
+    }
+
+    /// Months and then days are added on this zone's clocks, so a day is not always 24 hours.
+    pub fn add(&self, mut moment: TimestampTz, Interval { months, days, micros }: Interval) -> Result<TimestampTz> {
+        let none = Interval::default();
+        for step in [Interval { months, ..none }, Interval { days, ..none }].into_iter().filter(|it| *it != none) {
+            moment = self.moment_of(self.clock_at(moment)?.add(step)?)?;
+        }
+        moment.add(Interval { micros, ..none })
+    }
+
     /// By its abbreviation, or its name in the IANA database.
     pub fn find(name: &str) -> Option<Zone> {
-        static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
         if name.contains('/') {
             return DATABASE.get(name).ok().filter(|zone| !zone.is_unknown()).map(Zone::Named);
         }

@@ -128,7 +128,11 @@ fn aggregates_resolve_to_the_same_overloads() {
     for signature in signatures() {
         for (position, other) in (0..signature.parameters.len()).flat_map(|at| all.iter().map(move |other| (at, other)))
         {
-            let mut arguments: Vec<_> = signature.parameters.iter().map(|kind| all[*kind as usize].clone()).collect();
+            let mut arguments: Vec<_> = signature
+                .parameters
+                .iter()
+                .map(|kind| all[Type::ALL.iter().position(|it| it == kind).unwrap()].clone())
+                .collect();
             arguments[position].clone_from(other);
             let sql = format!(
                 "SELECT {}{}",

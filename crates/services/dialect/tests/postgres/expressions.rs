@@ -78,7 +78,11 @@ fn calls_resolve_to_the_same_overloads() {
     };
     // An odd number shows whether it is divided as an integer.
     let typed = Type::ALL.map(|kind| constant(edges(kind)[2], kind));
-    let all: Vec<String> = typed.iter().cloned().chain(["NULL".into(), "'3'".into()]).collect();
+    let all: Vec<String> = typed
+        .iter()
+        .cloned()
+        .chain(["NULL", "'3'", "'[3]'::json", "'[3]'::jsonb", "'{3}'::text[]"].map(String::from))
+        .collect();
     for signature in scalars() {
         let count = signature.parameters.len();
         let own: Vec<_> = (0..count).map(|at| argument(&mut random(), signature, at, 0)).collect();
@@ -286,9 +290,12 @@ fn chosen_values_give_the_same_answers() {
 
 #[test]
 fn every_admitted_function_is_in_the_manual() {
-    let manual =
-        [include_str!("../../../../../docs/sql.md"), include_str!("../../../../../docs/sql-times-and-text.md")]
-            .concat();
+    let manual = [
+        include_str!("../../../../../docs/sql.md"),
+        include_str!("../../../../../docs/sql-times-and-text.md"),
+        include_str!("../../../../../docs/sql-arrays-and-json.md"),
+    ]
+    .concat();
     let words: BTreeSet<_> =
         manual.split(|it: char| !it.is_alphanumeric() && it != '_').map(str::to_lowercase).collect();
     let named = Signatures::admitted().iter().filter(|it| !matches!(it.form, Form::Operator | Form::Cast(_)));

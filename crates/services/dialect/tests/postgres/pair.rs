@@ -17,7 +17,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::runtime::Runtime;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
-use weir_dialect::{Bound, Context, Limits, Result, Room, SqlError, SqlState, TimestampTz, Type};
+use weir_dialect::{Bound, Context, Limits, Result, Room, SqlError, SqlState, Type};
 use weir_servers::postgres::Server;
 
 use crate::sliced::Sliced;
@@ -69,7 +69,7 @@ struct Answer {
 impl Pair {
     pub fn start() -> Pair {
         let server = Server::start("timezone = 'UTC'\nfsync = off\njit = off\nstatement_timeout = '60s'");
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let address = format!("host=127.0.0.1 port={} user=weir", server.port);
         let (client, connection) = runtime.block_on(tokio_postgres::connect(&address, NoTls)).unwrap();
         runtime.spawn(connection);
@@ -205,10 +205,7 @@ fn bind(sql: &str, tables: &MemorySchemaProvider) -> Result<Bound> {
     let [Statement::Query(query)] = &weir_dialect::parse(sql)?[..] else {
         return Err(SqlState::NOT_SUPPORTED.error("not a query"));
     };
-    weir_dialect::bind(
-        query,
-        &Context { tables, catalog: None, now: TimestampTz(0), facts: &[], lacks_parameters: false },
-    )
+    weir_dialect::bind(query, &Context { may_hide_plans: true, ..Context::new(tables) })
 }
 
 fn is_refusal(error: &SqlError) -> bool {

@@ -38,6 +38,7 @@ fn traps_get_the_same_answer() {
         let verdict = match (verdict, sql.ends_with("-- refused")) {
             (Verdict::Refused(why), false) => Verdict::Failed(why),
             (Verdict::Failed(why), true) => Verdict::Refused(why),
+            (Verdict::Same, true) => Verdict::Failed("it is answered, so take its mark away".into()),
             (verdict, _) => verdict,
         };
         tally.note(sql, sql, verdict);

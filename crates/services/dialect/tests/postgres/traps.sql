@@ -46,7 +46,7 @@ SELECT t AT TIME ZONE 'Europe/Berlin' AT TIME ZONE 'UTC' FROM a
 SELECT t AT TIME ZONE 'Europe/' || 'Berlin' FROM a
 SELECT t AT TIME ZONE 'UTC'::text FROM a
 SELECT t AT TIME ZONE interval '-08:00' FROM a
-SELECT 'a' COLLATE "C" < 'B' -- refused
+SELECT 'a' COLLATE "C" < 'B'
 SELECT k ISNULL, k NOTNULL FROM a -- refused
 SELECT b IS TRUE, b IS NOT TRUE, b IS FALSE, b IS NOT FALSE, b IS UNKNOWN, b IS NOT UNKNOWN FROM a
 SELECT k IS TRUE FROM a
@@ -216,27 +216,27 @@ SELECT id, k IN (SELECT k FROM c), k NOT IN (SELECT k FROM e) FROM a
 SELECT id FROM a WHERE n IN (SELECT n FROM c)
 SELECT id FROM a WHERE k IN (SELECT n FROM c)
 SELECT id FROM a WHERE k IN (SELECT k FROM c ORDER BY id LIMIT 2)
-SELECT id FROM a WHERE k IN (SELECT k FROM c WHERE c.s = a.s ORDER BY id LIMIT 1) -- refused
-SELECT id FROM a WHERE k IN (SELECT count(*) FROM c WHERE c.k = a.k) -- refused
+SELECT id FROM a WHERE k IN (SELECT k FROM c WHERE c.s = a.s ORDER BY id LIMIT 1)
+SELECT id FROM a WHERE k IN (SELECT count(*) FROM c WHERE c.k = a.k)
 SELECT id, k > ALL (SELECT k FROM c), k <= ANY (SELECT k FROM c), k = ALL (SELECT k FROM e), k <> SOME (SELECT k FROM c) FROM a
 SELECT id FROM a WHERE k >= ALL (SELECT k FROM c WHERE c.s = a.s)
 SELECT id, EXISTS (SELECT 1 FROM c WHERE c.k = a.k), NOT EXISTS (SELECT 1 FROM c WHERE c.k > a.k) FROM a
-SELECT id FROM a WHERE EXISTS (SELECT count(*) FROM c WHERE c.k = a.k) -- refused
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k LIMIT 0) -- refused
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k OFFSET 1) -- refused
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k HAVING count(*) > 1) -- refused
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k > a.k GROUP BY s HAVING count(*) > 1) -- refused
+SELECT id FROM a WHERE EXISTS (SELECT count(*) FROM c WHERE c.k = a.k)
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k LIMIT 0)
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k OFFSET 1)
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k HAVING count(*) > 1)
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k > a.k GROUP BY s HAVING count(*) > 1)
 SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k OR c.s = a.s)
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k UNION ALL SELECT 1 FROM c WHERE c.s = a.s) -- refused
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c LEFT JOIN e ON e.k = a.k WHERE c.id = a.id) -- refused
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k UNION ALL SELECT 1 FROM c WHERE c.s = a.s)
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c LEFT JOIN e ON e.k = a.k WHERE c.id = a.id)
 SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE EXISTS (SELECT 1 FROM c d WHERE d.k = a.k AND d.id = c.id))
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM (SELECT row_number() OVER (ORDER BY id) AS r FROM c WHERE c.k = a.k) q WHERE r = 2) -- refused
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM (SELECT row_number() OVER (ORDER BY id) AS r FROM c WHERE c.k = a.k) q WHERE r = 2)
 SELECT id FROM a WHERE EXISTS (SELECT 1 FROM a WHERE a.k = 100)
 SELECT id FROM a WHERE NOT EXISTS (SELECT 1 FROM c WHERE a.b)
 SELECT id, (SELECT count(*) FROM c WHERE c.k = a.k), (SELECT sum(n) FROM c WHERE c.k = a.k) FROM a
 SELECT id, (SELECT count(*) + 1 FROM c WHERE c.k = a.k), (SELECT coalesce(max(n), 0) FROM c WHERE c.k = a.k) FROM a
 SELECT id, (SELECT count(*) FROM c WHERE c.k = a.k HAVING count(*) > 1), (SELECT count(*) FROM c WHERE c.k = a.k HAVING count(*) < 2) FROM a
-SELECT id, (SELECT count(*) FROM c WHERE c.k = a.k GROUP BY c.k) FROM a -- refused
+SELECT id, (SELECT count(*) FROM c WHERE c.k = a.k GROUP BY c.k) FROM a
 SELECT id, (SELECT count(*) FROM c WHERE c.k < a.k) FROM a
 SELECT id, (SELECT count(*) FROM c WHERE c.n = a.n), (SELECT count(*) FROM c WHERE c.k / 2 = a.k) FROM a
 SELECT id, (SELECT count(*) FROM c WHERE c.k IS NOT DISTINCT FROM a.k) FROM a
@@ -245,7 +245,7 @@ SELECT id, (SELECT max(c.id) + a.id FROM c WHERE c.k = a.k) FROM a
 SELECT id, (SELECT sum(c.id * a.id) FROM c) FROM a
 SELECT id, (SELECT s FROM c WHERE c.id = a.id) FROM a
 SELECT id, (SELECT s FROM c WHERE c.k = a.k) FROM a
-SELECT id, (SELECT s FROM c WHERE c.k = a.k ORDER BY id DESC LIMIT 1) FROM a -- refused
+SELECT id, (SELECT s FROM c WHERE c.k = a.k ORDER BY id DESC LIMIT 1) FROM a
 SELECT id, (SELECT a.k + 1), (SELECT 1 WHERE a.b) FROM a
 SELECT (SELECT sum(a.k)) FROM a -- refused
 SELECT (SELECT k FROM e), (SELECT 1 FROM e) IS NULL, coalesce((SELECT id FROM e), 5), (SELECT count(*) FROM e)
@@ -256,8 +256,8 @@ SELECT k, (SELECT count(*) FROM c WHERE c.k = a.k) FROM a GROUP BY k
 SELECT k FROM a GROUP BY k HAVING count(*) > (SELECT count(*) FROM c WHERE c.k = a.k)
 SELECT id FROM a ORDER BY (SELECT count(*) FROM c WHERE c.k = a.k), id
 SELECT sum((SELECT count(*) FROM c WHERE c.k = a.k)) FROM a
-SELECT a.id, q.* FROM a, LATERAL (SELECT count(*) FROM c WHERE c.k = a.k) q -- refused
-SELECT a.id, q.* FROM a LEFT JOIN LATERAL (SELECT id, 1 FROM c WHERE c.k = a.k ORDER BY id LIMIT 1) q ON true -- refused
+SELECT a.id, q.* FROM a, LATERAL (SELECT count(*) FROM c WHERE c.k = a.k) q
+SELECT a.id, q.* FROM a LEFT JOIN LATERAL (SELECT id, 1 FROM c WHERE c.k = a.k ORDER BY id LIMIT 1) q ON true
 
 -- Joins
 SELECT * FROM a JOIN c USING (k)
@@ -292,7 +292,7 @@ SELECT a.id, c.id, d.id FROM a, c RIGHT JOIN c d ON c.k = d.id
 SELECT a.id, c.id, d.id FROM e a CROSS JOIN c RIGHT JOIN c d ON c.k = d.id
 SELECT 1 FROM a, c JOIN c d ON a.id = d.id
 SELECT count(*) FROM a LEFT JOIN c ON a.k = c.k
-SELECT a.id FROM a LEFT JOIN c ON a.k = c.k AND c.id IN (SELECT id FROM a WHERE b) -- refused
+SELECT a.id FROM a LEFT JOIN c ON a.k = c.k AND c.id IN (SELECT id FROM a WHERE b)
 
 -- Groups
 SELECT count(*), count(k), sum(k), avg(n), min(s), bool_and(k > 0), string_agg(s, ',') FROM e
@@ -340,7 +340,7 @@ SELECT count(k, s) FROM a
 SELECT count() FROM a
 SELECT sum(k + 1), sum(k + 2), sum(id + 1), sum(n * 2) FROM a
 SELECT string_agg(s, ',' ORDER BY id DESC), string_agg(DISTINCT s, '' ORDER BY s), string_agg(s, k::text ORDER BY n NULLS FIRST, id) FROM a
-SELECT array_agg(k ORDER BY id) FROM a -- refused
+SELECT array_agg(k ORDER BY id) FROM a
 SELECT min(f), max(f), max(t) - min(t), avg(t - timestamptz '2027-01-01'), every(b), bool_or(b) FROM a
 SELECT max(b) FROM a
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY k DESC), percentile_disc(0.5) WITHIN GROUP (ORDER BY s DESC), mode() WITHIN GROUP (ORDER BY k DESC) FROM a
@@ -441,7 +441,7 @@ WITH q AS (SELECT random() AS r) SELECT p.r = q.r FROM q, q p
 SELECT r = r FROM (SELECT random() AS r) q
 WITH q AS (SELECT id FROM a LIMIT 3) SELECT count(*) FROM q JOIN q p USING (id)
 WITH RECURSIVE q (x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM q WHERE x < 5) SELECT sum(x) FROM q
-WITH RECURSIVE q (x) AS (SELECT 1 UNION SELECT x % 3 + 1 FROM q) SELECT * FROM q -- refused
+WITH RECURSIVE q (x) AS (SELECT 1 UNION SELECT x % 3 + 1 FROM q) SELECT * FROM q
 SELECT * FROM generate_series(1, 10, 4)
 SELECT x FROM generate_series(3, 1) x
 SELECT x FROM generate_series(3, 1, -1) g (x)
@@ -451,8 +451,8 @@ SELECT x * 2147483647 FROM generate_series(1, 2) x
 SELECT x FROM generate_series(0, 1, 0.25) x -- refused
 SELECT x FROM generate_series(timestamp '2027-01-31', '2027-05-01', '1 month') x
 SELECT x::date FROM generate_series(date '2027-01-01', date '2027-01-05', interval '1 day') x
-SELECT * FROM generate_series(5, 6) WITH ORDINALITY -- refused
-SELECT generate_series(1, 3) -- refused
+SELECT * FROM generate_series(5, 6) WITH ORDINALITY
+SELECT generate_series(1, 3)
 
 -- Windows
 SELECT id, rank() OVER w, dense_rank() OVER w, percent_rank() OVER w, cume_dist() OVER w FROM a WINDOW w AS (ORDER BY f)
@@ -782,3 +782,93 @@ SELECT DISTINCT CASE WHEN id > 3 THEN (SELECT timestamp '2027-01-01') END, CASE 
 SELECT timestamp '2027-01-01', timestamptz '2027-01-01' UNION SELECT timestamp '2027-01-01', t FROM a
 SELECT * FROM (SELECT timestamp '2027-01-01' x, id FROM a) p FULL JOIN (SELECT timestamptz '2027-01-01' y, id FROM c) q ON x = y AND p.id = q.id
 WITH RECURSIVE r (x, y) AS (SELECT timestamp '2027-01-01', timestamptz '2027-01-01' UNION ALL SELECT x, y + interval '1 day' FROM r WHERE y < '2027-01-03') SELECT * FROM r
+
+-- Arrays
+SELECT ARRAY[1, 2.5, NULL], ARRAY['a b', '', 'NULL', 'x"y\z', NULL], ARRAY[true], ARRAY[]::int[], '{ 1 , 2 }'::int8[], '[0:1]={7,8}'::int[]
+SELECT ARRAY[id, k], ARRAY[n], ARRAY[f], ARRAY[s, 'x'], ARRAY[t], ARRAY[b, NULL], ARRAY[t - t], ARRAY[s::bytea] FROM a
+SELECT (ARRAY[id, k])[2], (ARRAY[n])[0], (ARRAY[s, s])[k], ('[0:1]={7,8}'::int[])[0], (ARRAY[1, 2, 3])[k:2], (ARRAY[1, 2, 3])[2:] FROM a
+SELECT q.v[1], v[2], v[:1] FROM (SELECT ARRAY[id, k] AS v FROM a) q
+SELECT array_length(v, 1), array_length(v, 2), array_lower(v, 1), array_upper(v, 1), cardinality(v), array_ndims(v) FROM (VALUES ('{}'::int[]), (NULL), ('[3:4]={1,NULL}')) q (v)
+SELECT array_to_string(ARRAY[id, k], '-'), array_to_string(ARRAY[b, true], ',', '?'), array_to_string(ARRAY[t], s), ARRAY[t]::text, ARRAY[b]::text FROM a
+SELECT ARRAY[n]::int[], ARRAY[id]::text[], ARRAY[s]::varchar(1)[], '{1.005}'::numeric(5, 2)[], ARRAY[k]::text::float8[], ARRAY[b]::text[] FROM a
+SELECT ARRAY[1] || k, k || ARRAY[1], ARRAY[id] || ARRAY[1.5], ARRAY[s] || '{z}', NULL::int[] || 1, NULL::int[] || NULL::int[], '{}'::int[] || NULL::int[] FROM a
+SELECT array_append(ARRAY[s], 'x'), array_prepend(0, '[0:0]={1}'::int[]), array_cat('[0:0]={1}'::int[], ARRAY[k::int]), array_remove(ARRAY[id, k], 1), array_position(ARRAY[id, k], k) FROM a
+SELECT ARRAY[id, k] @> ARRAY[1::int8], ARRAY[k] <@ '{1,2}', ARRAY[s] && ARRAY['a', NULL], ARRAY[k] @> '{}' FROM a
+SELECT ARRAY[1] = ARRAY[1::int8]
+SELECT ARRAY[n] = '{1.0}', ARRAY[f] = '{0}', ARRAY[k, id] < ARRAY[1::int8, 2], ARRAY[s] IS DISTINCT FROM ARRAY[NULL], '[0:0]={1}' < ARRAY[1] FROM a
+SELECT ARRAY[k, id] AS v FROM a UNION SELECT ARRAY[k] FROM a UNION SELECT '{}' UNION SELECT NULL ORDER BY v
+SELECT ARRAY[s] AS v, count(*), count(ARRAY[k]), count(DISTINCT ARRAY[k]) FROM a GROUP BY 1 ORDER BY v DESC
+SELECT a.id, q.v, coalesce(q.v, '{0}'), CASE WHEN b THEN q.v END, q.v IS NULL FROM a LEFT JOIN (SELECT id, ARRAY[k] AS v FROM c) q USING (id)
+SELECT a.id, c.id FROM a JOIN c ON ARRAY[a.k] = ARRAY[c.k]
+SELECT id, k = ANY (v), k <> ALL (v), 1.0 < ANY (v), NULL = ANY (v) FROM (SELECT id, k, CASE WHEN id > 8 THEN '{}' WHEN id < 8 THEN ARRAY[k + id - 1, nullif(id, 5)] END AS v FROM a) q
+SELECT s LIKE ANY (ARRAY['a%', 'b']), s NOT LIKE ANY ('{a,b}'), s ~ ANY (string_to_array('^A,b', ',')), k = ANY ('{}'::int[]), k = ALL (NULL::int[]) FROM a
+SELECT array_agg(k ORDER BY id), array_agg(s ORDER BY id DESC) FILTER (WHERE b), array_agg(DISTINCT n), array_agg(t ORDER BY id) FILTER (WHERE false) FROM a
+SELECT k, array_agg(id ORDER BY id), (SELECT array_agg(c.s ORDER BY c.id) FROM c WHERE c.k = a.k) FROM a GROUP BY k
+SELECT id, ARRAY(SELECT c.n FROM c WHERE c.k = a.k ORDER BY c.id DESC), ARRAY(SELECT id FROM e), (SELECT ARRAY[c.k] FROM c WHERE c.id = a.id) FROM a
+SELECT '{{1},{2}}'::int[] -- refused
+SELECT array_position(ARRAY[1.0], 1.00) -- refused
+SELECT '{1,}'::int[]
+SELECT '[1:3]={1}'::int[]
+SELECT '{x}'::int[]
+SELECT ARRAY[]
+
+-- Functions that give rows, and LATERAL
+SELECT * FROM unnest(ARRAY[3, NULL, 1]), unnest('{a}'::text[]) u, unnest('{}'::int[] || 1) w (x)
+SELECT * FROM unnest(ARRAY[1, 2], ARRAY['a']) WITH ORDINALITY AS u (x, y)
+SELECT * FROM generate_series(5, 1, -2) WITH ORDINALITY
+SELECT * FROM upper('a'), lower('B') l, string_to_table('x,y', ',') AS p (part)
+SELECT id, unnest(ARRAY[k, id]), generate_series(1, k) + 1, generate_subscripts('[4:4]={1}'::int[], 1) FROM a
+SELECT id, unnest(ARRAY[9, 8, 7, 6, 5]) FROM a ORDER BY id DESC LIMIT 12
+SELECT DISTINCT unnest(array_agg(s)) FROM a GROUP BY k
+SELECT id, g FROM a, generate_series(1, k) g WHERE id < 9 AND g > 1
+SELECT a.id, g, c.id FROM a, LATERAL generate_series(1, a.k) g LEFT JOIN c ON c.id = g
+SELECT id, u.* FROM a LEFT JOIN LATERAL unnest(string_to_array(s, NULL)) WITH ORDINALITY u ON true
+SELECT a.id, l.* FROM a, LATERAL (SELECT c.id, c.s, ARRAY[a.t] AS v FROM c WHERE c.k <= a.k ORDER BY c.id DESC LIMIT 2) l
+SELECT a.id, l.* FROM a LEFT JOIN LATERAL (SELECT c.n FROM c WHERE c.k = a.k) l ON true WHERE a.id > 1
+SELECT a.id, l.*, m.* FROM a JOIN LATERAL (SELECT sum(c.n) + a.n AS x FROM c WHERE c.k = a.k) l ON x > 2 CROSS JOIN LATERAL (SELECT x * a.id) m
+SELECT (information_schema._pg_expandarray('[5:6]={7,8}'::int[])).n, (q.r).x FROM (SELECT information_schema._pg_expandarray(ARRAY['a', 'b']) AS r) q
+SELECT * FROM pg_options_to_table(ARRAY['a=b=c', 'd'])
+SELECT CASE WHEN b THEN unnest(ARRAY[1]) END FROM a
+SELECT id FROM a WHERE unnest(ARRAY[true])
+SELECT sum(unnest(ARRAY[1]))
+SELECT id FROM a WHERE EXISTS (SELECT unnest(string_to_array(a.s, ',')))
+SELECT id FROM a WHERE id IN (SELECT unnest(ARRAY[k, 3]) FROM c)
+
+-- Subqueries that are run for each outer row
+SELECT id, (SELECT c.n FROM c WHERE c.k >= a.k ORDER BY c.id LIMIT 1), EXISTS (SELECT 1 FROM c WHERE c.k = a.k OFFSET 1), k IN (SELECT k FROM c WHERE c.id < a.id GROUP BY k) FROM a
+SELECT id, (SELECT max(x) FROM (SELECT c.id + a.id AS x FROM c ORDER BY c.id LIMIT 2) q), (SELECT max(id) FROM c) FROM a
+SELECT id, (SELECT (SELECT e2.id FROM c e2 WHERE e2.id > c.id AND e2.id > a.k ORDER BY 1 LIMIT 1) FROM c WHERE c.id <= a.id ORDER BY c.id DESC LIMIT 1) FROM a
+SELECT id, (WITH w AS (SELECT c.id FROM c WHERE c.id > a.id ORDER BY 1 LIMIT 2) SELECT sum(w.id * v.id) FROM w, w v) FROM a
+SELECT a.id, c.id FROM a LEFT JOIN c ON c.id = (SELECT min(d.id) FROM c d WHERE d.k = a.k)
+SELECT id, CASE WHEN k <> 0 THEN (SELECT 10 / a.k FROM c ORDER BY c.id LIMIT 1) END FROM a
+SELECT k, (SELECT c.id FROM c WHERE c.k = a.k ORDER BY 1 LIMIT 1) FROM a GROUP BY k
+SELECT k, (SELECT c.id FROM c WHERE c.k = a.id ORDER BY 1 LIMIT 1) FROM a GROUP BY k
+SELECT (SELECT c.id FROM c WHERE c.k = a.k LIMIT 5) FROM a
+SELECT (SELECT max(a.id) FROM c LIMIT 1) FROM a -- refused
+WITH RECURSIVE r (id, depth) AS (SELECT 1::int8, 0 UNION ALL SELECT a.id, depth + 1 FROM r JOIN a ON a.k = r.id AND a.id > r.id) SELECT * FROM r
+WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT (n * 3) % 7 FROM r) SELECT * FROM r
+SELECT id, (WITH RECURSIVE r (n) AS (SELECT a.id UNION SELECT c.k FROM r, c WHERE c.id = r.n) SELECT count(*) FROM r) FROM a
+WITH RECURSIVE r (n) AS (SELECT 1::int8 UNION SELECT max(n) FROM r) SELECT * FROM r
+WITH RECURSIVE r (n) AS (SELECT 1::int8 UNION SELECT n FROM a LEFT JOIN r ON false) SELECT * FROM r
+
+-- JSON
+SELECT to_json(id), to_json(n), to_json(f), to_json(s), to_json(b), to_json(t), to_json(t::date), to_json(t::timestamp), to_json(t - t), to_json(ARRAY[s, NULL]), to_jsonb(ARRAY[f]), to_jsonb(1e20::float8) FROM a
+SELECT json_build_object('a', id, id, s, true, ARRAY[k], 'a', NULL), jsonb_build_object('long', n, 'a', 1, 'a', json_build_array(s, '{"x": 1}'::jsonb)), json_build_object(), jsonb_build_array() FROM a
+SELECT json_build_object(s, 1) FROM a
+SELECT json_build_object('a')
+SELECT json_agg(s ORDER BY id), jsonb_agg(n ORDER BY id), json_agg(json_build_object('k', k) ORDER BY id), json_object_agg(id, s ORDER BY id), jsonb_object_agg(id % 2, k ORDER BY id), json_agg(id) FILTER (WHERE false) FROM a
+SELECT j -> 'a' -> 1 ->> 'b', j['a'][0], j #>> '{a,1}', jsonb_extract_path_text(j, 'a', '1', 'b'), (j -> 'a' -> 0)::int + 1, j || '{"z": 1}', j - 'a', j ? 'a' FROM (SELECT jsonb_build_object('a', jsonb_build_array(id, jsonb_build_object('b', s))) AS j FROM a) q
+SELECT j FROM unnest('{1,1.5,-3,null,true,false,"\"b\"","\"ab\"",[],[0],"[1,0]",[[]],"{}","{\"b\":1}","{\"aa\":0}","{\"a\":0,\"b\":0}"}'::jsonb[]) j ORDER BY j
+SELECT count(DISTINCT to_jsonb(n)), count(to_json(n)) FROM (SELECT n FROM a UNION ALL SELECT n FROM c) q
+SELECT to_json(id) FROM a ORDER BY 1
+SELECT DISTINCT to_json(id) FROM e
+SELECT * FROM json_each('{"b": [1,  2], "a": "x", "b": null}'), jsonb_each_text('{"b": [1,  2], "a": "x", "c": null}') t
+SELECT value, e, jsonb_object_keys('{"b": 1, "a": 2}') FROM (SELECT value FROM json_array_elements('[1, "a", {"b" :null}]')) v, jsonb_array_elements_text('["x", null]') AS e (e)
+SELECT * FROM jsonb_array_elements('{}')
+
+-- Other spellings
+TABLE c
+SELECT id FROM ONLY a WHERE id IN (TABLE e) IS NULL
+SELECT s COLLATE "C" < 'b', s ~ 'b' COLLATE pg_catalog.default, EXISTS (SELECT FROM c WHERE c.k = a.k), array_to_json(ARRAY[s]), 1 OPERATOR(pg_catalog.+) 2 * 3, 2 * 3 OPERATOR(pg_catalog.=) 6, k OPERATOR(pg_catalog.=) ANY (ARRAY[1]) FROM a
+SELECT 2 OPERATOR(pg_catalog.*) 3 + 4
+SELECT format('%I %L', 'a b', 1), quote_literal(k), quote_nullable(b) FROM a

@@ -43,6 +43,10 @@ pub fn edges(kind: Type) -> Vec<&'static str> {
              1 mon -1 day|-00:00:00.000001|100000 hours|2147483647 days|178000000 years"
         }
         Type::Oid => "2|1|7|3|0|2147483647|2147483648|4294967295|-7",
+        Type::Json | Type::Jsonb => {
+            r#"{"a": 1, "b": [1, 2.0, null]}|[1, "a", {"a": "x\ny"}]|{ "meter":{"a":true} ,"é":"é", "0": 0, "a":2,"a":"3"}|[[1], 1.00]|"a"|1|1.0|-2e1|null|true|false|[]|{}|""|[null]|{"a": 1.0}"#
+        }
+        Type::Array(_) => r#"{a,b}|{b}|{meter,a}|{"",NULL}|{}|[0:1]={a,"b c"}"#,
     };
     all.split('|').collect()
 }

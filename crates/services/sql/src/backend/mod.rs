@@ -12,7 +12,6 @@ mod watchdog;
 
 use std::rc::Rc;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
@@ -173,17 +172,8 @@ impl Query<'_> {
 
 /// Makes the event's rows keep `reservation` until the last of them has been sent.
 fn charged(mut event: Event, reservation: Reservation) -> Event {
-    struct Charged {
-        bytes: Bytes,
-        _reservation: Reservation,
-    }
-    impl AsRef<[u8]> for Charged {
-        fn as_ref(&self) -> &[u8] {
-            &self.bytes
-        }
-    }
     if let Event::Rows { rows, .. } = &mut event {
-        rows.messages = Bytes::from_owner(Charged { bytes: rows.messages.clone(), _reservation: reservation });
+        rows.messages = crate::quota::charged(rows.messages.clone(), reservation);
     }
     event
 }

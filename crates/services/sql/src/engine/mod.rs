@@ -11,6 +11,7 @@ mod syntax;
 mod tests;
 
 use std::cell::OnceCell;
+use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 use std::time::SystemTime;
 
@@ -25,7 +26,9 @@ use weir_dialect::Limits;
 
 use self::planner::{Planner, Query};
 use crate::error::{Result, SqlError, SqlState};
+use crate::objects::Profile;
 use crate::values::{Column, Copy, CopyWriter, Format, Parameter, RowEncoder};
+use crate::variables::Assignment;
 
 /// Rows go to the connection in pieces of about this size, and the query runs at most [`PIECES_AHEAD`] ahead.
 const PIECE_BYTES: usize = 256 << 10;
@@ -36,6 +39,8 @@ pub(crate) const STACK_BYTES: usize = 64 << 20;
 /// The ledger's tables at one epoch.
 pub(crate) struct Tables {
     pub schema: Arc<dyn SchemaProvider>,
+    /// By each table's name, the positions of its key's columns.
+    pub keys: HashMap<String, Vec<usize>>,
     /// The time at which they are read.
     pub now: SystemTime,
 }
@@ -59,10 +64,7 @@ pub(crate) struct Request {
     pub formats: Vec<Format>,
     /// Whether the rows are for `COPY`, and in which form.
     pub copy: Option<Copy>,
-    /// The session's time zone, unless that is `UTC` by this very name.
-    pub zone: Option<String>,
-    /// Who has logged in, if anybody had to.
-    pub user: Option<String>,
+    pub profile: Profile,
 }
 
 /// What a statement takes and gives.
@@ -70,6 +72,8 @@ pub(crate) struct Request {
 pub(crate) struct Description {
     pub parameters: Vec<u32>,
     pub columns: Vec<Column>,
+    /// The relations that it names without a schema, and the temporary ones.
+    pub reads: Vec<String>,
 }
 
 /// Rows, as whole `DataRow` or `CopyData` messages.
@@ -77,6 +81,8 @@ pub(crate) struct Description {
 pub(crate) struct Rows {
     pub messages: Bytes,
     pub count: usize,
+    /// The query's calls of `set_config`, which come with its last rows.
+    pub assignments: Vec<Assignment>,
 }
 
 /// What a query reports: first that it is planned, and then its rows.
@@ -164,10 +170,10 @@ async fn answer(mut query: Query, request: &Request, events: &mpsc::Sender<Resul
     Format::check_count(formats, query.columns.len())?;
     let (mut piece, mut count) = (Vec::new(), 0);
     let mut copy = request.copy.as_ref().map(|form| CopyWriter::start(form, &query.columns, &mut piece)).transpose()?;
-    send(Event::Planned { columns: query.columns.into(), repeatable: query.repeatable }).await?;
+    send(Event::Planned { columns: query.columns[..].into(), repeatable: query.repeatable }).await?;
 
     while let Some(batch) = query.batches.next().await.transpose()? {
-        let encoder = RowEncoder::new(&batch, formats, request.zone.as_deref())?;
+        let encoder = RowEncoder::new(&batch, &query.columns, formats, request.profile.variables.zone())?;
         for row in 0..batch.num_rows() {
             match &mut copy {
                 Some(copy) => copy.put(&encoder, &mut piece, row),
@@ -176,14 +182,19 @@ async fn answer(mut query: Query, request: &Request, events: &mpsc::Sender<Resul
             count += 1;
             if piece.len() >= PIECE_BYTES {
                 let messages = std::mem::replace(&mut piece, Vec::with_capacity(PIECE_BYTES + 4096)).into();
-                send(Event::Rows { rows: Rows { messages, count: std::mem::take(&mut count) }, last: false }).await?;
+                send(Event::Rows {
+                    rows: Rows { messages, count: std::mem::take(&mut count), ..Rows::default() },
+                    last: false,
+                })
+                .await?;
             }
         }
     }
     if let Some(copy) = copy {
         copy.finish(&mut piece);
     }
-    send(Event::Rows { rows: Rows { messages: piece.into(), count }, last: true }).await
+    let assignments = std::mem::take(&mut query.catalog.effects().assignments);
+    send(Event::Rows { rows: Rows { messages: piece.into(), count, assignments }, last: true }).await
 }
 
 impl Request {
@@ -191,7 +202,7 @@ impl Request {
     pub fn size(&self) -> usize {
         let values = self.parameters.iter().map(|parameter| parameter.value.as_ref().map_or(0, |value| value.len()));
         let lists = size_of_val(&self.types[..]) + size_of_val(&self.parameters[..]) + self.formats.len();
-        self.text.len() + lists + values.sum::<usize>()
+        self.text.len() + self.profile.objects.size() + lists + values.sum::<usize>()
     }
 }
 

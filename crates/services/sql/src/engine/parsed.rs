@@ -1,5 +1,6 @@
 //! From a statement's text and parameters to its logical plan.
 
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
@@ -7,11 +8,11 @@ use datafusion::sql::sqlparser::ast::Statement;
 use pgwire::api::Type;
 use weir_dialect::{Bound, Context, TimestampTz};
 
-use super::catalog::{self, Catalog};
+use super::catalog::Catalog;
 use super::{Description, Request, Tables, syntax};
 use crate::error::{Result, SqlState};
-use crate::values::{Column, Parameter, array_type, postgres_type};
-use crate::variables::{DATABASE, SERVER_VERSION, USER, is_utc, is_written_as_utc};
+use crate::values::{Column, Format, Parameter, postgres_type};
+use crate::variables::{DATABASE, SERVER_VERSION};
 
 /// PostgreSQL's own limit.
 const MAX_COLUMNS: usize = 1664;
@@ -20,23 +21,22 @@ const MAX_COLUMNS: usize = 1664;
 pub(super) struct Parsed<'a> {
     request: &'a Request,
     statement: Statement,
-    tables: Tables,
-    catalog: Catalog,
+    pub catalog: Arc<Catalog>,
 }
 
 impl<'a> Parsed<'a> {
     pub fn new(request: &'a Request, tables: Tables) -> Result<Self> {
-        let (text, user) = (&*request.text, request.user.as_deref().unwrap_or(USER));
-        let mut statement = syntax::parse(catalog::simpler_statement(text).unwrap_or(text))?;
-        let catalog = Catalog::of(tables.schema.clone(), user);
-        catalog::restate(&mut statement, &catalog)?;
-        Ok(Self { request, statement, tables, catalog })
+        let catalog = Arc::new(Catalog::new(tables, request.profile.clone()));
+        Ok(Self { request, statement: syntax::parse(&request.text)?, catalog })
     }
 
     pub fn describe(&self) -> Result<Description> {
         let types = self.parameter_types(&self.request.types)?;
         let bound = self.bind_with(&types, &vec![Parameter::NULL; types.len()], !types.is_empty())?;
-        Ok(Description { parameters: types.iter().map(Type::oid).collect(), columns: columns(&bound)? })
+        let mut reads = std::mem::take(&mut self.catalog.effects().reads);
+        reads.sort();
+        reads.dedup();
+        Ok(Description { parameters: types.iter().map(Type::oid).collect(), columns: columns(&bound)?, reads })
     }
 
     /// The plan, its columns, and whether it would always give the same answer from the same tables.
@@ -49,15 +49,7 @@ impl<'a> Parsed<'a> {
         }
         let bound = self.bind_with(&types, &request.parameters, false)?;
         let columns = columns(&bound)?;
-        let Bound { plan, repeatable, zone_use, names_zone, .. } = bound;
-        let matters = |zone: &&String| !is_utc(zone) || names_zone && !is_written_as_utc(zone);
-        if let (Some(what), Some(zone)) = (zone_use, request.zone.as_ref().filter(matters)) {
-            return Err(SqlState::NOT_SUPPORTED.error(format!(
-                "{what} depends on the session's time zone, which is {zone}, and only UTC is supported; \
-                 run SET TIME ZONE 'UTC' first, or use AT TIME ZONE and write times with their offsets"
-            )));
-        }
-        Ok((plan, columns, repeatable))
+        Ok((bound.plan, columns, bound.repeatable))
     }
 
     /// A parameter has the type that the client declared, or else the one that its place gives it, or else text.
@@ -70,12 +62,9 @@ impl<'a> Parsed<'a> {
         let nulls = (0..count).map(|index| declared(index).map(|kind| Parameter::NULL.to_constant(&kind)).transpose());
         let mut statement = self.statement.clone();
         syntax::bind(&mut statement, &nulls.collect::<Result<Vec<_>>>()?)?;
-        let arrays = syntax::unwrap_array_parameters(&mut statement);
         let inferred = self.bind(&statement, true)?.parameters;
-        let inferred = |index: usize| {
-            let kind = inferred.get(index).copied().flatten().map_or(Type::TEXT, |it| postgres_type(&it.data_type()));
-            if arrays.contains(&(index + 1)) { array_type(&kind) } else { kind }
-        };
+        let inferred =
+            |index: usize| inferred.get(index).copied().flatten().map_or(Type::TEXT, |it| postgres_type(it.into()));
         Ok((0..count).map(|index| declared(index).unwrap_or_else(|| inferred(index))).collect())
     }
 
@@ -87,42 +76,61 @@ impl<'a> Parsed<'a> {
     }
 
     fn bind(&self, statement: &Statement, lacks_parameters: bool) -> Result<Bound> {
-        let Self { tables, catalog, .. } = self;
+        let (catalog, tables) = (&self.catalog, &self.catalog.tables);
         match statement {
             Statement::Query(query) => {
                 let version = format!("PostgreSQL {SERVER_VERSION}");
                 let facts = [
                     ("version", version.as_str()),
-                    ("current_user", &catalog.user),
-                    ("session_user", &catalog.user),
+                    ("current_user", catalog.user()),
+                    ("session_user", catalog.user()),
                     ("current_database", DATABASE),
                     ("current_catalog", DATABASE),
-                    ("current_schema", "public"),
+                    ("user", catalog.user()),
                 ];
                 let now = TimestampTz(tables.now.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64);
-                weir_dialect::bind(
-                    query,
-                    &Context { tables: &*tables.schema, catalog: Some(catalog), now, facts: &facts, lacks_parameters },
-                )
+                let context = Context {
+                    catalog: Some(catalog.clone()),
+                    zone: self.request.profile.variables.zone(),
+                    now,
+                    facts: &facts,
+                    lacks_parameters,
+                    may_hide_plans: true,
+                    is_text: &|column| Format::of(&self.request.formats, column) == Format::Text,
+                    ..Context::new(&*tables.schema)
+                };
+                weir_dialect::bind(query, &context)
             }
-            Statement::Explain { analyze, verbose, statement, options: None, format: None, .. } => {
+            Statement::Explain { analyze, verbose, statement, options, format: None, .. } => {
+                let (mut analyze, mut verbose) = (*analyze, *verbose);
+                for option in options.iter().flatten() {
+                    let value = option.arg.as_ref().map_or("on".into(), |it| it.to_string().to_lowercase());
+                    match (option.name.value.to_lowercase().as_str(), value.as_str()) {
+                        ("analyze", "on" | "true" | "off" | "false") => analyze = matches!(&*value, "on" | "true"),
+                        ("verbose", "on" | "true" | "off" | "false") => verbose = matches!(&*value, "on" | "true"),
+                        ("costs" | "buffers" | "timing" | "summary" | "settings", _) | ("format", "text") => {}
+                        _ => return Err(SqlState::NOT_SUPPORTED.error(format!("EXPLAIN ({option}) is not supported"))),
+                    }
+                }
                 let bound = self.bind(statement, lacks_parameters)?;
-                let plan = LogicalPlanBuilder::from(bound.plan).explain(*verbose, *analyze)?.build()?;
-                Ok(Bound { plan, names: Vec::new(), declared: Vec::new(), repeatable: false, ..bound })
+                let plan = LogicalPlanBuilder::from(bound.plan).explain(verbose, analyze)?.build()?;
+                let names: Vec<_> = plan.schema().fields().iter().map(|field| field.name().clone()).collect();
+                Ok(Bound {
+                    plan,
+                    types: vec![weir_dialect::Type::Text.into(); names.len()],
+                    names,
+                    repeatable: false,
+                    ..bound
+                })
             }
-            _ => Err(SqlState::NOT_SUPPORTED.error("EXPLAIN takes only ANALYZE and VERBOSE, without parentheses")),
+            _ => Err(SqlState::NOT_SUPPORTED.error("this form of EXPLAIN is not supported")),
         }
     }
 }
 
-/// A plan without names has its own.
-fn columns(Bound { plan, names, declared, .. }: &Bound) -> Result<Vec<Column>> {
-    if plan.schema().fields().len() > MAX_COLUMNS {
+fn columns(Bound { names, types, .. }: &Bound) -> Result<Vec<Column>> {
+    if names.len() > MAX_COLUMNS {
         return Err(SqlState::LIMIT_EXCEEDED.error(format!("a result may have {MAX_COLUMNS} columns")));
     }
-    let columns = plan.schema().fields().iter().enumerate().map(|(index, field)| {
-        Column::new(names.get(index).unwrap_or(field.name()), field.data_type())
-            .declared_as(declared.get(index).copied().flatten())
-    });
-    Ok(columns.collect())
+    Ok(names.iter().zip(types).map(|(name, kind)| Column::new(name, *kind)).collect())
 }

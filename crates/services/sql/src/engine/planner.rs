@@ -9,6 +9,7 @@ use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
 use weir_dialect::{Limits, Room};
 
+use super::catalog::Catalog;
 use super::parsed::Parsed;
 use super::{Description, Request, Tables};
 use crate::error::Result;
@@ -22,6 +23,7 @@ pub(super) struct Planner {
 pub(super) struct Query {
     pub columns: Vec<Column>,
     pub repeatable: bool,
+    pub catalog: Arc<Catalog>,
     pub batches: SendableRecordBatchStream,
 }
 
@@ -37,12 +39,14 @@ impl Planner {
     }
 
     pub async fn start(&self, request: &Request, tables: Tables) -> Result<Query> {
-        let (plan, columns, repeatable) = Parsed::new(request, tables)?.plan()?;
+        let parsed = Parsed::new(request, tables)?;
+        let ((plan, columns, repeatable), catalog) = (parsed.plan()?, parsed.catalog.clone());
+        drop(parsed);
         let session = &self.session;
         let context = TaskContext::default().with_session_config(session.config().clone());
         let context = &Arc::new(context.with_runtime(session.runtime_env().clone()));
         let batches = execute_stream(weir_dialect::prepare(plan, session, context).await?, context.clone())?;
-        Ok(Query { columns, repeatable, batches })
+        Ok(Query { columns, repeatable, catalog, batches })
     }
 }
 

@@ -3,11 +3,11 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, Ident, Select, SelectItem, Statement, Value, Visit,
-    VisitMut, Visitor, VisitorMut, visit_expressions, visit_expressions_mut,
+    self, BinaryOperator, Expr, Ident, Select, SelectItem, Statement, Value, Visit, VisitMut, Visitor, VisitorMut,
+    visit_expressions, visit_expressions_mut,
 };
 
-use crate::error::{Result, SqlError, SqlState};
+use crate::error::{Result, SqlError, SqlState, read_only};
 
 /// The protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -25,7 +25,8 @@ const WRITING: &str = "alter analyze cluster comment copy create delete drop gra
 /// Parses one query. Refuses what writes, at any depth, and what could take more than a query's share of the node.
 pub(super) fn parse(text: &str) -> Result<Statement> {
     let verb = text.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or_default().to_ascii_lowercase();
-    let writes = WRITING.split(' ').any(|it| it == verb) && !text.to_ascii_lowercase().contains("to stdout");
+    let writes = WRITING.split(' ').any(|it| it == verb)
+        && !["to stdout", "create temp"].iter().any(|it| text.to_ascii_lowercase().contains(it));
     let statement = match weir_dialect::parse(text).map(<[Statement; 1]>::try_from) {
         Ok(_) if writes => return Err(read_only()),
         Err(error) if writes && error.state == SqlState::NOT_SUPPORTED => return Err(read_only()),
@@ -79,10 +80,6 @@ fn nesting(expression: &Expr) -> usize {
     usize::from(!matches!(expression, Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. }))
 }
 
-fn read_only() -> SqlError {
-    SqlState::READ_ONLY.error("the ledger is read-only: only its job writes to it")
-}
-
 /// The highest `n` of any `$n`.
 pub(super) fn parameter_count(statement: &Statement) -> usize {
     let mut count = 0;
@@ -96,31 +93,6 @@ pub(super) fn parameter_count(statement: &Statement) -> usize {
 fn parameter_number(expression: &Expr) -> Option<usize> {
     let Expr::Value(ast::ValueWithSpan { value: Value::Placeholder(name), .. }) = expression else { return None };
     name.strip_prefix('$')?.parse().ok().filter(|number| (1..=MAX_PARAMETERS).contains(number))
-}
-
-/// Turns each `x = ANY($n)` or `x = ANY($n::type[])` into `x = $n` or `x = $n::type`, whose type can be inferred, and returns the numbers.
-pub(super) fn unwrap_array_parameters(statement: &mut Statement) -> Vec<usize> {
-    let mut numbers = Vec::new();
-    let _ = visit_expressions_mut(statement, |expression| {
-        if let Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } = expression {
-            let mut element = right.clone();
-            let number = match &mut *element {
-                Expr::Cast { expr, data_type, .. }
-                    if let DataType::Array(ArrayElemTypeDef::SquareBracket(kind, _)) = data_type.clone() =>
-                {
-                    *data_type = *kind;
-                    parameter_number(expr)
-                }
-                other => parameter_number(other),
-            };
-            if let Some(number) = number {
-                numbers.push(number);
-                *expression = Expr::BinaryOp { left: left.clone(), op: compare_op.clone(), right: element };
-            }
-        }
-        ControlFlow::<()>::Continue(())
-    });
-    numbers
 }
 
 /// Puts `constants` in the place of the parameters that have one.

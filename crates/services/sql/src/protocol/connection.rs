@@ -4,6 +4,7 @@ use std::io;
 use std::rc::Rc;
 
 use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::ParameterStatus;
 use tokio::time::Instant;
 
 use super::cancel::Client;
@@ -25,6 +26,8 @@ pub(super) struct Connection {
     pub quota: Rc<Quota>,
     pub session: Session,
     pub named: Named,
+    /// The settings as the client last heard of them.
+    reported: Variables,
     /// After an error in the extended protocol, messages are skipped until the next `Sync`.
     skipping: bool,
     /// Whether the message that is being run has several. They are then a transaction, even without `BEGIN`.
@@ -46,6 +49,7 @@ impl Connection {
             link,
             node,
             quota,
+            reported: variables.clone(),
             session: Session::new(variables),
             named: Named::default(),
             skipping: false,
@@ -107,6 +111,15 @@ impl Connection {
         self.session.finish_exchange();
         if self.session.status() == TransactionStatus::Idle {
             self.named.end_transaction(true);
+        }
+        let variables = self.session.variables();
+        if *variables != self.reported {
+            for ((name, value), _) in
+                variables.reported().zip(self.reported.reported()).filter(|(now, before)| now != before)
+            {
+                self.link.wire.send(ParameterStatus::new(name.into(), value.into()));
+            }
+            self.reported = variables.clone();
         }
         self.link.wire.send(ReadyForQuery::new(self.session.status()));
         self.link.wire.flush().await

@@ -8,6 +8,7 @@ mod message;
 mod named;
 mod startup;
 mod statements;
+mod temporary;
 mod wire;
 
 use std::collections::VecDeque;

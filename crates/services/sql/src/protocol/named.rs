@@ -7,6 +7,7 @@ use super::message::Target;
 use crate::cursor::Shared;
 use crate::engine::Request;
 use crate::error::{Result, SqlError, SqlState};
+use crate::objects::COLUMN_BYTES;
 use crate::quota::{Quota, Reservation};
 use crate::session::Mark;
 use crate::statement::Statement;
@@ -14,9 +15,8 @@ use crate::statement::Statement;
 const MAX_PREPARED_BYTES: usize = 8 << 20;
 /// What a prepared statement is taken to cost, beside its name, text and types.
 const PREPARED_OVERHEAD_BYTES: usize = 1024;
-/// The same for a portal, with its first few rows, and for each of its columns.
+/// The same for a portal, with its first few rows.
 const PORTAL_OVERHEAD_BYTES: usize = 16 << 10;
-const COLUMN_BYTES: usize = 128;
 const MAX_PORTALS: usize = 32;
 
 /// The unnamed ones have the empty name.

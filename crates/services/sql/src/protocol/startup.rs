@@ -16,7 +16,7 @@ use super::message::{Opening, Startup};
 use super::wire::Wire;
 use crate::error::{Result, SqlState};
 use crate::node::Node;
-use crate::variables::{DATABASE, REPORTED, USER, Variables};
+use crate::variables::{DATABASE, USER, Variables};
 
 /// What each user gets even on a full node, so that none can lock out another, or the cluster's own console.
 const GUARANTEED_PLACES: usize = 20;
@@ -95,7 +95,7 @@ impl Door {
             client.ok_or_else(|| SqlState::TOO_MANY_CONNECTIONS.error("too many clients; try another node"))?;
 
         wire.send(Authentication::Ok);
-        for (name, value) in REPORTED {
+        for (name, value) in variables.reported() {
             wire.send(ParameterStatus::new(name.to_string(), value.to_string()));
         }
         wire.send(BackendKeyData::new(client.id, SecretKey::I32(secret)));

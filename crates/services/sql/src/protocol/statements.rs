@@ -4,7 +4,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{RecordBatch, StringArray};
-use datafusion::arrow::datatypes::DataType;
 use pgwire::api::Type;
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::extendedquery::PortalSuspended;
@@ -16,8 +15,10 @@ use crate::cache::Answer;
 use crate::cursor::Cursor;
 use crate::engine::{Description, Request, Rows};
 use crate::error::{Failure, Result, SqlState};
-use crate::statement::Statement;
+use crate::objects::{ProcessId, Profile};
+use crate::statement::{Creation, Statement};
 use crate::values::{Column, Format, Parameter, RowEncoder, texts};
+use crate::variables::{Assignment, spelling};
 
 impl Connection {
     /// The types of the parameters, and the columns if the statement gives rows.
@@ -29,8 +30,8 @@ impl Connection {
         self.session.admit(statement)?;
         self.start_clock();
         Ok(match statement {
-            Statement::Query(query) | Statement::Declare { query, .. } => {
-                let Description { parameters, columns } = self.describe_query(query, types).await?;
+            Statement::Query(query) | Statement::Declare { query, .. } | Statement::Create(Creation { query, .. }) => {
+                let Description { parameters, columns, .. } = self.describe_query(query, types).await?;
                 (parameters, matches!(statement, Statement::Query(_)).then_some(columns))
             }
             Statement::Execute { name, .. } => {
@@ -43,7 +44,7 @@ impl Connection {
         })
     }
 
-    async fn describe_query(&mut self, text: &Arc<str>, types: Vec<u32>) -> Result<Description, Failure> {
+    pub async fn describe_query(&mut self, text: &Arc<str>, types: Vec<u32>) -> Result<Description, Failure> {
         let view = self.link.wait(self.session.preview(&self.node.source)).await?;
         let request = self.request(text, Request { types, ..Request::default() });
         self.link.wait(self.node.describe(request, view, self.quota.clone())).await
@@ -75,11 +76,13 @@ impl Connection {
 
     /// Adds the text, and all that the session decides.
     fn request(&self, text: &Arc<str>, request: Request) -> Request {
-        let zone = self.session.variables().zone().map(String::from);
-        Request { text: text.clone(), zone, user: self.link.client.user.clone(), ..request }
+        let (client, session) = (&self.link.client, &self.session);
+        let (variables, objects) = (session.variables().clone(), session.objects().clone());
+        let profile = Profile { user: client.user.clone(), variables, objects, process: ProcessId(client.id) };
+        Request { text: text.clone(), profile, ..request }
     }
 
-    async fn query(&mut self, text: &Arc<str>, request: Request) -> Result<Cursor, Failure> {
+    pub async fn query(&mut self, text: &Arc<str>, request: Request) -> Result<Cursor, Failure> {
         let view = self.link.wait(self.session.view(&self.node.source)).await?;
         let request = self.request(text, request);
         self.link.wait(self.node.open(request, view, self.quota.clone())).await
@@ -131,9 +134,10 @@ impl Connection {
         let value = StringArray::from(vec![self.session.variables().get(name)?]);
         let mut message = Vec::new();
         let batch = RecordBatch::try_from_iter([(name, Arc::new(value) as _)])?;
-        RowEncoder::new(&batch, formats, None)?.put(&mut message, 0);
-        let rows = Rows { messages: message.into(), count: 1 };
-        Ok(Cursor::over(Answer { columns: [Column::new(name, &DataType::Utf8)].into(), rows }))
+        let columns = [Column::new(spelling(name), weir_dialect::Type::Text.into())];
+        RowEncoder::new(&batch, &columns, formats, None)?.put(&mut message, 0);
+        let rows = Rows { messages: message.into(), count: 1, ..Rows::default() };
+        Ok(Cursor::over(Answer { columns: columns.into(), rows }))
     }
 
     /// Sends up to `limit` rows, and then says whether there may be more. `COPY` sends all.
@@ -150,7 +154,11 @@ impl Connection {
         }
         let mut sent = 0;
         while sent < limit {
-            let Some(rows) = self.link.wait(cursor.next(limit - sent)).await? else {
+            let rows = self.link.wait(cursor.next(limit - sent)).await?;
+            for Assignment { name, value, local } in cursor.assignments.drain(..) {
+                self.session.set(&name, Some(&value), local)?;
+            }
+            let Some(rows) = rows else {
                 let tag = match statement {
                     Statement::Show(_) => "SHOW".into(),
                     Statement::Fetch { .. } => format!("FETCH {sent}"),
@@ -192,6 +200,13 @@ impl Connection {
             Statement::Lock(tables) => {
                 self.require_block("LOCK TABLE")?;
                 self.describe_query(tables, Vec::new()).await.map(|_| "LOCK TABLE")?.into()
+            }
+            Statement::Create(creation) => self.create(creation, request).await?,
+            Statement::Drop { names, is_view, if_exists } => {
+                for name in names {
+                    self.drop_temporary(name, *is_view, *if_exists).await?;
+                }
+                if *is_view { "DROP VIEW" } else { "DROP TABLE" }.into()
             }
             _ => self.change_session(statement)?.into(),
         };
@@ -265,7 +280,11 @@ impl Connection {
                 "ROLLBACK"
             }
             Statement::Set { name, value, local } => session.set(name, value.as_deref(), *local).map(|()| "SET")?,
-            Statement::SetTransaction => "SET",
+            Statement::Inert(tag) => tag,
+            Statement::DiscardTemporary => {
+                session.objects_mut().temporaries.clear();
+                "DISCARD TEMP"
+            }
             Statement::Reset(Some(name)) => session.set(name, None, false).map(|()| "RESET")?,
             Statement::Reset(None) => session.reset_all().map(|()| "RESET")?,
             Statement::Deallocate(name) => self.named.deallocate(name.as_deref())?,

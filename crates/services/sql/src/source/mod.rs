@@ -160,6 +160,13 @@ pub(crate) struct Contents {
     pub now: SystemTime,
 }
 
+impl Contents {
+    /// By each table's name, the positions of its key's columns.
+    pub fn keys(&self) -> std::collections::HashMap<String, Vec<usize>> {
+        self.relations.iter().map(|relation| (relation.name.clone(), relation.key.clone())).collect()
+    }
+}
+
 /// What a query asks of its [`View`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Errand {

@@ -46,6 +46,9 @@ fn skip_modes(words: &mut Words, statement: Statement) -> Statement {
 
 pub(super) fn setting(verb: &str, words: &mut Words) -> Option<Statement> {
     Some(match verb {
+        // Nobody can become another user.
+        "set" if words.take("session authorization default") => Statement::Inert("SET"),
+        "reset" if words.take_any(&["session authorization", "role"]).is_some() => Statement::Inert("RESET"),
         "reset" if words.take("all") => Statement::Reset(None),
         "reset" => Statement::Reset(Some(setting_name(words)?)),
         "show" if words.take("all") => {
@@ -55,7 +58,7 @@ pub(super) fn setting(verb: &str, words: &mut Words) -> Option<Statement> {
         }
         "show" => Statement::Show(setting_name(words)?),
         _ if words.take_any(&["transaction", "session characteristics as transaction"]).is_some() => {
-            skip_modes(words, Statement::SetTransaction)
+            skip_modes(words, Statement::Inert("SET"))
         }
         _ => assignment(words)?,
     })
@@ -71,6 +74,14 @@ fn assignment(words: &mut Words) -> Option<Statement> {
     };
     if words.take("default") || name == "timezone" && words.take("local") {
         return Some(Statement::Set { name, value: None, local });
+    }
+    if name == "timezone" && words.take("interval") {
+        let east = words.string()?;
+        words.take("hour to minute");
+        let (hours, minutes) = east.split_once(':')?;
+        let hours = hours.parse::<f64>().ok()?;
+        let hours = hours + (f64::from(minutes.parse::<u8>().ok()?) / 60.0).copysign(hours);
+        return Some(Statement::Set { name, value: Some(hours.to_string()), local });
     }
     let mut values = words.list(",", Words::value)?;
     if name == "search_path" {
@@ -130,7 +141,12 @@ pub(super) fn cursor(verb: &str, words: &mut Words) -> Option<Statement> {
 
 pub(super) fn other(verb: &str, words: &mut Words) -> Option<Statement> {
     Some(match verb {
-        "discard" => words.take("all").then_some(Statement::DiscardAll)?,
+        "discard" => match words.take_any(&["all", "plans", "sequences", "temp", "temporary"])? {
+            "all" => Statement::DiscardAll,
+            "plans" => Statement::Inert("DISCARD PLANS"),
+            "sequences" => Statement::Inert("DISCARD SEQUENCES"),
+            _ => Statement::DiscardTemporary,
+        },
         "listen" => Statement::Listen(words.name()?),
         "unlisten" => Statement::Unlisten(name_or_all(words, "*")?),
         _ => {

@@ -4,6 +4,7 @@
 
 mod control;
 mod copy;
+mod temporary;
 mod words;
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
 
+pub(crate) use self::temporary::{Creation, IfPresent};
 use self::words::{Placed, Words};
 use crate::error::{Result, SqlState};
 use crate::quota::Quota;
@@ -44,14 +46,15 @@ pub(crate) enum Statement {
         value: Option<String>,
         local: bool,
     },
-    /// Every transaction is read-only and serializable, whatever is asked for.
-    SetTransaction,
+    /// The tag of one that changes nothing here. `SET TRANSACTION` is one: every transaction is read-only and serializable.
+    Inert(&'static str),
     /// `None` means all.
     Reset(Option<String>),
     Show(String),
     /// `None` means all.
     Deallocate(Option<String>),
     DiscardAll,
+    DiscardTemporary,
     Copy {
         query: Arc<str>,
         form: Copy,
@@ -87,6 +90,12 @@ pub(crate) enum Statement {
     Unlisten(Option<String>),
     /// A query of the tables that are to be locked for reading. An epoch never changes, so they need only exist.
     Lock(Arc<str>),
+    Create(Creation),
+    Drop {
+        names: Vec<String>,
+        is_view: bool,
+        if_exists: bool,
+    },
 }
 
 impl Statement {
@@ -160,6 +169,8 @@ fn recognise(mut words: Words) -> Result<Statement> {
         "prepare" | "execute" | "deallocate" => control::prepared(&verb, &mut words),
         "declare" | "fetch" | "move" | "close" => control::cursor(&verb, &mut words),
         "discard" | "listen" | "unlisten" | "lock" => control::other(&verb, &mut words),
+        "create" => temporary::create(&mut words),
+        "drop" => temporary::drop(&mut words),
         "copy" => copy::copy(&mut words).transpose()?,
         _ => None,
     };

@@ -6,7 +6,7 @@ use bytes::Buf;
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringArray};
 use weir_dialect::from_text;
 
-use super::{Column, Format, RowEncoder, dialect_type};
+use super::{Column, Format, RowEncoder};
 use crate::error::Result;
 
 /// Each row's values.
@@ -25,7 +25,7 @@ pub(crate) fn batch(columns: &[Column], messages: &[u8]) -> Result<RecordBatch> 
     let rows = texts(messages);
     let arrays = columns.iter().enumerate().map(|(at, column)| {
         let texts: StringArray = rows.iter().map(|row| row[at].map(String::from_utf8_lossy)).collect();
-        Ok((&column.name, from_text(&(Arc::new(texts) as ArrayRef), dialect_type(&column.kind)?)?, true))
+        Ok((&column.name, from_text(&(Arc::new(texts) as ArrayRef), column.type_name().kind)?, true))
     });
     Ok(RecordBatch::try_from_iter_with_nullable(arrays.collect::<Result<Vec<_>>>()?)?)
 }
@@ -33,7 +33,7 @@ pub(crate) fn batch(columns: &[Column], messages: &[u8]) -> Result<RecordBatch> 
 /// The same rows in `formats`.
 pub(crate) fn reformat(columns: &[Column], messages: &[u8], formats: &[Format]) -> Result<Vec<u8>> {
     let (batch, mut output) = (batch(columns, messages)?, Vec::new());
-    let encoder = RowEncoder::new(&batch, formats, None)?;
+    let encoder = RowEncoder::new(&batch, columns, formats, None)?;
     (0..batch.num_rows()).for_each(|row| encoder.put(&mut output, row));
     Ok(output)
 }

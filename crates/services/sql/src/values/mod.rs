@@ -8,14 +8,16 @@ mod numeric;
 mod parameters;
 mod rows;
 
-use datafusion::arrow::datatypes::DataType;
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
 use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
-use weir_dialect::Declared;
+use weir_dialect::{Declared, TypeName};
 
 pub(crate) use self::copy::{Copy, CopyWriter, Delimited};
-pub(crate) use self::decode::{reformat, texts};
-pub(crate) use self::parameters::{Parameter, array_type};
+pub(crate) use self::decode::{batch, reformat, texts};
+pub(crate) use self::parameters::Parameter;
 pub(crate) use self::rows::RowEncoder;
 use crate::error::{Result, SqlState};
 
@@ -46,7 +48,7 @@ impl Format {
 }
 
 /// A column of a result.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Column {
     pub name: String,
     #[serde(with = "as_oid")]
@@ -56,19 +58,23 @@ pub(crate) struct Column {
 }
 
 impl Column {
-    pub fn new(name: impl Into<String>, data_type: &DataType) -> Self {
-        Self { name: name.into(), kind: postgres_type(data_type), modifier: -1 }
+    pub fn new(name: impl Into<String>, kind: TypeName) -> Self {
+        let modifier = match kind.declared {
+            Some(Declared::Numeric(precision, scale)) => (precision << 16 | scale & 0x7ff) + 4,
+            Some(Declared::Varchar(Some(length))) => length + 4,
+            _ => -1,
+        };
+        Self { name: name.into(), kind: postgres_type(kind), modifier }
     }
 
-    pub fn declared_as(self, declared: Option<Declared>) -> Self {
-        let (kind, modifier) = match declared {
-            None | Some(Declared::Unit(_)) => return self,
-            Some(Declared::Numeric(precision, scale)) => (Type::NUMERIC, (precision << 16 | scale & 0x7ff) + 4),
-            Some(Declared::Varchar(length)) => (Type::VARCHAR, length.map_or(-1, |length| length + 4)),
-            Some(Declared::Name) => (Type::NAME, -1),
-            Some(Declared::Char) => (Type::CHAR, -1),
+    pub fn type_name(&self) -> TypeName {
+        let plain = TypeName::named(self.kind.name()).expect("a column has a type of the dialect's");
+        let declared = match (digits(self.modifier), plain.declared) {
+            (None, declared) => declared,
+            (Some(_), Some(Declared::Varchar(_))) => Some(Declared::Varchar(Some(self.modifier - 4))),
+            (Some((precision, scale)), _) => Some(Declared::Numeric(precision, scale)),
         };
-        Self { kind, modifier, ..self }
+        TypeName { declared, ..plain }
     }
 
     /// The width of the column's binary form, or -1 if it varies.
@@ -76,7 +82,8 @@ impl Column {
         match self.kind {
             Type::BOOL | Type::CHAR => 1,
             Type::INT2 => 2,
-            Type::INT4 | Type::OID | Type::FLOAT4 | Type::DATE => 4,
+            Type::REGCLASS | Type::REGTYPE | Type::REGPROC | Type::REGNAMESPACE | Type::REGROLE | Type::VOID => 4,
+            Type::INT4 | Type::OID | Type::XID | Type::FLOAT4 | Type::DATE => 4,
             Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
             Type::INTERVAL => 16,
             Type::NAME => 64,
@@ -100,35 +107,19 @@ mod as_oid {
     }
 }
 
-/// The type as which clients see an Arrow type. Those without a counterpart are shown as text.
-pub(crate) fn postgres_type(data_type: &DataType) -> Type {
-    match data_type {
-        DataType::Boolean => Type::BOOL,
-        DataType::Int8 | DataType::UInt8 | DataType::Int16 => Type::INT2,
-        DataType::UInt16 | DataType::Int32 => Type::INT4,
-        DataType::UInt32 => Type::OID,
-        DataType::Int64 | DataType::UInt64 => Type::INT8,
-        DataType::Float16 | DataType::Float32 => Type::FLOAT4,
-        DataType::Float64 => Type::FLOAT8,
-        DataType::Decimal32(..)
-        | DataType::Decimal64(..)
-        | DataType::Decimal128(..)
-        | DataType::Decimal256(..)
-        | DataType::LargeBinary => Type::NUMERIC,
-        DataType::Binary | DataType::BinaryView | DataType::FixedSizeBinary(_) => Type::BYTEA,
-        DataType::Timestamp(_, None) => Type::TIMESTAMP,
-        DataType::Timestamp(_, Some(_)) => Type::TIMESTAMPTZ,
-        DataType::Date32 | DataType::Date64 => Type::DATE,
-        DataType::Time32(_) | DataType::Time64(_) => Type::TIME,
-        DataType::Interval(_) | DataType::Duration(_) => Type::INTERVAL,
-        DataType::Dictionary(_, values) => postgres_type(values),
-        _ => Type::TEXT,
-    }
+pub(crate) fn postgres_type(kind: TypeName) -> Type {
+    /// PostgreSQL numbers its own types below 10,000.
+    static BY_NAME: LazyLock<HashMap<String, Type>> =
+        LazyLock::new(|| (0..10_000).filter_map(Type::from_oid).map(|kind| (kind.name().into(), kind)).collect());
+    BY_NAME.get(&kind.name()).cloned().unwrap_or(Type::TEXT_ARRAY)
 }
 
-/// The dialect's type that holds the values of `kind`.
-fn dialect_type(kind: &Type) -> Result<weir_dialect::Type> {
-    let kind = if matches!(*kind, Type::VARCHAR | Type::NAME | Type::CHAR) { &Type::TEXT } else { kind };
-    let found = weir_dialect::Type::ALL.into_iter().find(|it| it.short_name() == kind.name());
-    found.ok_or_else(|| SqlState::NOT_SUPPORTED.error(format!("type {kind} is not supported here")))
+/// That of its elements, if it is an array or a vector.
+fn element_type(kind: &Type) -> Option<Type> {
+    Some(postgres_type(TypeName::named(kind.name())?.element()?))
+}
+
+/// The precision and scale in a `numeric`'s modifier.
+pub(crate) fn digits(modifier: i32) -> Option<(i32, i32)> {
+    (modifier >= 4).then(|| ((modifier - 4) >> 16, (((modifier - 4) & 0x7ff) ^ 1024) - 1024))
 }

@@ -4,12 +4,12 @@
 
 use bytes::Buf;
 use datafusion::arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
-use datafusion::sql::sqlparser::ast::{Array, CastKind, DataType, ExactNumberInfo, Expr, Ident, TimezoneInfo, Value};
+use datafusion::sql::sqlparser::ast::{CastKind, DataType, Expr, Ident, Value};
 use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
-use weir_dialect::{Time, split_array};
+use weir_dialect::{Items, Time, TypeName};
 
-use super::{DAYS_FROM_1970_TO_2000, Format, MICROS_FROM_1970_TO_2000, numeric};
+use super::{DAYS_FROM_1970_TO_2000, Format, MICROS_FROM_1970_TO_2000, element_type, numeric};
 use crate::error::{Result, SqlError, SqlState};
 
 /// A parameter's value, as the client sent it.
@@ -23,45 +23,8 @@ impl Parameter {
     pub const NULL: Self = Self { format: Format::Text, value: None };
 
     pub fn to_constant(&self, kind: &Type) -> Result<Expr> {
-        match (element_type(kind), self.value.as_deref()) {
-            (Some(element), Some(bytes)) => {
-                let texts;
-                let elements = match self.format {
-                    Format::Text => {
-                        texts = split_array(str::from_utf8(bytes).map_err(|_| invalid(kind, self.format))?)?;
-                        texts.iter().map(|text| text.as_deref().map(str::as_bytes)).collect()
-                    }
-                    Format::Binary => split_binary_array(bytes).ok_or_else(|| invalid(kind, self.format))?,
-                };
-                let constants = elements.into_iter().map(|value| constant(&element, self.format, value));
-                Ok(Expr::Array(Array { elem: constants.collect::<Result<_>>()?, named: true }))
-            }
-            (Some(element), None) => {
-                Ok(Expr::Array(Array { elem: vec![constant(&element, self.format, None)?], named: true }))
-            }
-            (None, value) => constant(kind, self.format, value),
-        }
+        constant(kind, self.format, self.value.as_deref())
     }
-}
-
-/// The arrays that can be parameters, with their elements.
-const ARRAYS: [(Type, Type); 7] = [
-    (Type::OID_ARRAY, Type::OID),
-    (Type::INT2_ARRAY, Type::INT2),
-    (Type::INT4_ARRAY, Type::INT4),
-    (Type::INT8_ARRAY, Type::INT8),
-    (Type::NUMERIC_ARRAY, Type::NUMERIC),
-    (Type::TEXT_ARRAY, Type::TEXT),
-    (Type::VARCHAR_ARRAY, Type::VARCHAR),
-];
-
-fn element_type(kind: &Type) -> Option<Type> {
-    ARRAYS.into_iter().find(|(array, _)| array == kind).map(|(_, element)| element)
-}
-
-/// The type of a parameter that is an array of `kind`.
-pub(crate) fn array_type(kind: &Type) -> Type {
-    ARRAYS.into_iter().find(|(_, element)| element == kind).map_or(Type::TEXT_ARRAY, |(array, _)| array)
 }
 
 fn constant(kind: &Type, format: Format, value: Option<&[u8]>) -> Result<Expr> {
@@ -92,24 +55,11 @@ fn cast(value: Value, data_type: DataType) -> Expr {
 }
 
 fn sql_type(kind: &Type) -> Result<DataType> {
-    Ok(match *kind {
-        Type::BOOL => DataType::Boolean,
-        Type::INT2 => DataType::SmallInt(None),
-        Type::INT4 => DataType::Int(None),
-        Type::OID => DataType::Custom(vec![Ident::new("oid")].into(), Vec::new()),
-        Type::INT8 => DataType::BigInt(None),
-        Type::FLOAT4 => DataType::Real,
-        Type::FLOAT8 => DataType::DoublePrecision,
-        Type::NUMERIC => DataType::Numeric(ExactNumberInfo::None),
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR => DataType::Text,
-        Type::BYTEA => DataType::Bytea,
-        Type::DATE => DataType::Date,
-        Type::TIME => DataType::Time(None, TimezoneInfo::None),
-        Type::TIMESTAMP => DataType::Timestamp(None, TimezoneInfo::None),
-        Type::TIMESTAMPTZ => DataType::Timestamp(None, TimezoneInfo::WithTimeZone),
-        Type::INTERVAL => DataType::Interval { fields: None, precision: None },
-        _ => return Err(SqlState::NOT_SUPPORTED.error(format!("parameters of type {kind} are not supported"))),
-    })
+    let name = if matches!(*kind, Type::BPCHAR | Type::NAME | Type::CHAR) { "text" } else { kind.name() };
+    match TypeName::named(name) {
+        Some(_) => Ok(DataType::Custom(vec![Ident::new(name)].into(), Vec::new())),
+        None => Err(SqlState::NOT_SUPPORTED.error(format!("parameters of type {kind} are not supported"))),
+    }
 }
 
 fn binary_to_text(kind: &Type, bytes: &[u8]) -> Option<String> {
@@ -117,7 +67,11 @@ fn binary_to_text(kind: &Type, bytes: &[u8]) -> Option<String> {
         Type::BOOL => (u8::from_be_bytes(bytes.try_into().ok()?) != 0).to_string(),
         Type::INT2 => i16::from_be_bytes(bytes.try_into().ok()?).to_string(),
         Type::INT4 => i32::from_be_bytes(bytes.try_into().ok()?).to_string(),
-        Type::OID => u32::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        _ if let Some(element) = element_type(kind) => binary_array(bytes, &element)?.to_string(),
+        Type::JSONB => String::from_utf8(bytes.strip_prefix(&[1])?.to_vec()).ok()?,
+        Type::OID | Type::REGCLASS | Type::REGTYPE | Type::REGPROC | Type::REGNAMESPACE | Type::REGROLE => {
+            u32::from_be_bytes(bytes.try_into().ok()?).to_string()
+        }
         Type::INT8 => i64::from_be_bytes(bytes.try_into().ok()?).to_string(),
         Type::FLOAT4 => f32::from_be_bytes(bytes.try_into().ok()?).to_string(),
         Type::FLOAT8 => f64::from_be_bytes(bytes.try_into().ok()?).to_string(),
@@ -145,18 +99,16 @@ fn binary_to_text(kind: &Type, bytes: &[u8]) -> Option<String> {
     })
 }
 
-fn split_binary_array(mut bytes: &[u8]) -> Option<Vec<Option<&[u8]>>> {
+fn binary_array(mut bytes: &[u8], element: &Type) -> Option<Items> {
     let dimensions = bytes.try_get_u32().ok().filter(|dimensions| *dimensions <= 1)?;
-    // Flags and the element type, and then each dimension's bounds.
-    bytes = bytes.get(8 + 8 * dimensions as usize..)?;
-    let mut elements = Vec::new();
-    while !bytes.is_empty() {
-        elements.push(match usize::try_from(bytes.try_get_i32().ok()?) {
-            Ok(length) => Some(bytes.split_off(..length)?),
-            Err(_) => None,
-        });
-    }
-    Some(elements)
+    // Flags and the element type.
+    bytes = bytes.get(8..)?;
+    let (length, first) = if dimensions == 0 { (0, 1) } else { (bytes.try_get_u32().ok()?, bytes.try_get_i32().ok()?) };
+    let values = (0..length).map(|_| match usize::try_from(bytes.try_get_i32().ok()?) {
+        Ok(length) => binary_to_text(element, bytes.split_off(..length)?).map(Some),
+        Err(_) => Some(None),
+    });
+    Some(Items { first, values: values.collect::<Option<_>>()? }).filter(|_| bytes.is_empty())
 }
 
 fn invalid(kind: &Type, format: Format) -> SqlError {

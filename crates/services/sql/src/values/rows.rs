@@ -6,18 +6,14 @@ use std::io::Write;
 use bytes::BufMut;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use datafusion::arrow::buffer::NullBuffer;
-use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type,
-    Int64Type, IntervalMonthDayNanoType, IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
-    UInt32Type,
+    Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType, UInt32Type,
 };
-
-use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use pgwire::api::Type;
-use weir_dialect::{TimestampTz, to_text, writer_in_zone};
+use weir_dialect::{Items, TimestampTz, TypeName, from_text, to_text, writer_in_zone};
 
-use super::{DAYS_FROM_1970_TO_2000, Format, MICROS_FROM_1970_TO_2000, numeric, postgres_type};
+use super::{Column, DAYS_FROM_1970_TO_2000, Format, MICROS_FROM_1970_TO_2000, element_type, numeric};
 use crate::error::{Result, SqlState};
 
 /// Appends one column's value in a row, which is not null.
@@ -30,13 +26,12 @@ pub(crate) struct RowEncoder {
 
 impl RowEncoder {
     /// `zone` is the session's, unless that is UTC.
-    pub fn new(batch: &RecordBatch, formats: &[Format], zone: Option<&str>) -> Result<Self> {
+    pub fn new(batch: &RecordBatch, columns: &[Column], formats: &[Format], zone: Option<&str>) -> Result<Self> {
         let columns = batch.columns().iter().enumerate().map(|(index, array)| {
-            let array = normalise(array)?;
-            refuse_zero_bytes(&array)?;
+            refuse_zero_bytes(array)?;
             let writer = match Format::of(formats, index) {
-                Format::Text => text_writer(&array, zone)?,
-                Format::Binary => binary_writer(&array)?,
+                Format::Text => text_writer(array, zone)?,
+                Format::Binary => binary_writer(array, &columns[index].kind)?,
             };
             Ok((array.nulls().cloned(), writer))
         });
@@ -89,46 +84,6 @@ pub(super) fn set_length(output: &mut [u8], position: usize, counted_from: usize
     output[position..position + 4].copy_from_slice(&length.to_be_bytes());
 }
 
-/// Casts to the one Arrow type that the writers take for each PostgreSQL type.
-fn normalise(array: &ArrayRef) -> Result<ArrayRef> {
-    let cast = |target| Ok(cast_with_options(array, &target, &CastOptions { safe: false, ..Default::default() })?);
-    match (postgres_type(array.data_type()), array.data_type()) {
-        (_, DataType::Dictionary(_, values)) => normalise(&cast((**values).clone())?),
-        (Type::BOOL | Type::OID, _) | (_, DataType::LargeBinary | DataType::Decimal128(38, 0..)) => Ok(array.clone()),
-        (
-            _,
-            DataType::Decimal32(_, scale)
-            | DataType::Decimal64(_, scale)
-            | DataType::Decimal128(_, scale)
-            | DataType::Decimal256(_, scale),
-        ) => cast(DataType::Decimal128(38, 0.max(*scale))),
-        (Type::TIME, _) => cast(DataType::Time64(TimeUnit::Microsecond)),
-        (Type::INT2, _) => cast(DataType::Int16),
-        (Type::INT4, _) => cast(DataType::Int32),
-        (Type::INT8, _) => cast(DataType::Int64),
-        (Type::FLOAT4, _) => cast(DataType::Float32),
-        (Type::FLOAT8, _) => cast(DataType::Float64),
-        (Type::BYTEA, _) => cast(DataType::Binary),
-        (Type::DATE, _) => cast(DataType::Date32),
-        (Type::INTERVAL, _) => cast(DataType::Interval(IntervalUnit::MonthDayNano)),
-        (_, DataType::Timestamp(_, zone)) => {
-            cast(DataType::Timestamp(TimeUnit::Microsecond, zone.as_ref().map(|_| "+00:00".into())))
-        }
-        (_, DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View | DataType::Null) => cast(DataType::Utf8),
-        _ => display(array),
-    }
-}
-
-fn display(array: &ArrayRef) -> Result<ArrayRef> {
-    if matches!(array.data_type(), DataType::Union(..) | DataType::RunEndEncoded(..)) {
-        return Err(SqlState::NOT_SUPPORTED.error(format!("cannot send a value of type {}", array.data_type())));
-    }
-    let formatter = ArrayFormatter::try_new(array, &FormatOptions::new().with_null("NULL"))?;
-    let texts =
-        (0..array.len()).map(|row| array.is_valid(row).then(|| formatter.value(row).try_to_string()).transpose());
-    Ok(std::sync::Arc::new(texts.collect::<Result<StringArray, _>>()?))
-}
-
 fn each<T: ArrowPrimitiveType>(
     array: &ArrayRef,
     write: impl Fn(&mut Vec<u8>, T::Native) + Send + Sync + 'static,
@@ -167,8 +122,21 @@ fn text_writer(array: &ArrayRef, zone: Option<&str>) -> Result<Writer> {
     })
 }
 
-fn binary_writer(array: &ArrayRef) -> Result<Writer> {
+fn binary_writer(array: &ArrayRef, kind: &Type) -> Result<Writer> {
     Ok(match *array.data_type() {
+        _ if let Some(element) = element_type(kind) => array_writer(array, element)?,
+        // A version, and then the text.
+        _ if *kind == Type::JSONB => {
+            let write = string_writer(&to_text(array)?);
+            Box::new(move |output, row| {
+                output.push(1);
+                write(output, row);
+            })
+        }
+        _ if *kind == Type::CHAR => {
+            let array = array.as_string::<i32>().clone();
+            Box::new(move |output, row| output.push(array.value(row).bytes().next().unwrap_or(0)))
+        }
         DataType::Boolean => {
             let array = array.as_boolean().clone();
             Box::new(move |output, row| output.push(array.value(row).into()))
@@ -200,8 +168,37 @@ fn binary_writer(array: &ArrayRef) -> Result<Writer> {
             output.put_i32(interval.days);
             output.put_i32(interval.months);
         }),
-        _ => string_writer(array),
+        _ => string_writer(&to_text(array)?),
     })
+}
+
+fn array_writer(array: &ArrayRef, element: Type) -> Result<Writer> {
+    let (mut bounds, mut values) = (Vec::new(), Vec::new());
+    for text in to_text(array)?.as_string::<i32>() {
+        let items = Items::parse(text.unwrap_or("{}"))?;
+        bounds.push((items.first, values.len()..values.len() + items.values.len()));
+        values.extend(items.values);
+    }
+    let texts: ArrayRef = std::sync::Arc::new(StringArray::from(values));
+    let kind = TypeName::named(element.name()).expect("an element has a type of the dialect's").kind;
+    let write = binary_writer(&from_text(&texts, kind)?, &element)?;
+    Ok(Box::new(move |output, row| {
+        let (first, items) = bounds[row].clone();
+        output.put_i32((!items.is_empty()).into());
+        output.put_i32(items.clone().any(|item| texts.is_null(item)).into());
+        output.put_u32(element.oid());
+        if !items.is_empty() {
+            output.put_i32(items.len() as i32);
+            output.put_i32(first);
+        }
+        for item in items {
+            let value = reserve_length(output);
+            if texts.is_valid(item) {
+                write(output, item);
+                set_length(output, value, value + 4);
+            }
+        }
+    }))
 }
 
 fn string_writer(array: &ArrayRef) -> Writer {

@@ -1,113 +1,132 @@
-//! `pg_catalog` and `information_schema`, for `\d` and for drivers' metadata.
+//! `pg_catalog` and `information_schema`, as one session sees them at one epoch.
 //!
-//! They are plain tables and functions, which the dialect binds as it does any other. So a query of them means what it means
-//! in PostgreSQL. They have only the tables and columns that say something true of the ledger: naming another is an error.
+//! They are plain tables and functions, which the dialect binds as it does any other. So a query of them means what it
+//! means in PostgreSQL, however a client writes it.
 
+mod fixed;
 mod functions;
-mod idioms;
-mod tables;
+mod names;
+mod privileges;
+mod relations;
+mod rows;
 mod types;
 
-use std::collections::HashSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use datafusion::arrow::datatypes::Field;
-use datafusion::catalog::SchemaProvider;
-use futures::FutureExt;
-use weir_dialect::{CatalogTable, Declared, Kernel, Type};
+use datafusion::arrow::array::RecordBatch;
+use datafusion::datasource::MemTable;
+use datafusion::sql::sqlparser::ast::Statement;
+use weir_dialect::{CatalogFunction, Found, Reg, Type, TypeName};
 
-pub(super) use self::idioms::{restate, simpler_statement};
+use self::relations::Relation;
+use super::Tables;
 use crate::error::{Result, SqlState};
-use crate::values::Column;
+use crate::objects::{Definition, Profile, Temporary};
+use crate::values::{Column, batch};
+use crate::variables::{Assignment, USER, Variables};
 
-/// The schemas, with PostgreSQL's numbers for them.
-const SCHEMAS: [(&str, i32); 3] = [("pg_catalog", 11), ("public", 2200), ("information_schema", 13000)];
-/// PostgreSQL keeps the numbers below this for itself.
-const FIRST_OID: i32 = 16384;
+/// PostgreSQL's number for its first user, who owns everything.
+const OWNER: u32 = 10;
+/// The schema of a session's temporary tables and views.
+const TEMPORARY: &str = "pg_temp_1";
 
 pub(super) struct Catalog {
-    ledger: Arc<dyn SchemaProvider>,
-    /// Who asks.
-    pub user: Arc<str>,
+    pub tables: Tables,
+    profile: Profile,
     /// Most queries never need them.
-    relations: OnceLock<Arc<[Relation]>>,
+    relations: OnceLock<Vec<Relation>>,
+    effects: Mutex<Effects>,
 }
 
-/// A table of the ledger's, or of the catalog's own.
-struct Relation {
-    oid: i32,
-    schema: &'static str,
-    name: String,
-    is_view: bool,
-    /// Each with whether it can be `NULL`.
-    columns: Vec<(Column, bool)>,
+/// What the statement has done so far.
+#[derive(Default)]
+pub(super) struct Effects {
+    /// Its calls of `set_config`, which the session has yet to hear of.
+    pub assignments: Vec<Assignment>,
+    /// The settings with those made. `None` unless the statement has a `set_config`.
+    variables: Option<Variables>,
+    /// The relations that it names without a schema, and the temporary ones.
+    pub reads: Vec<String>,
 }
 
 impl Catalog {
-    pub fn of(ledger: Arc<dyn SchemaProvider>, user: &str) -> Self {
-        Self { ledger, user: user.into(), relations: OnceLock::new() }
+    pub fn new(tables: Tables, profile: Profile) -> Self {
+        Self { tables, profile, relations: OnceLock::new(), effects: Mutex::default() }
     }
 
-    fn relations(&self) -> &Arc<[Relation]> {
-        self.relations.get_or_init(|| {
-            let (mut names, mut seen) = (self.ledger.table_names(), HashSet::new());
-            names.sort();
-            // A number that two names would get goes to neither, so a new table never takes over an old one's.
-            let mut taken: HashSet<_> =
-                names.iter().map(|name| oid_of(name, 0)).filter(|oid| !seen.insert(*oid)).collect();
-            let ledger = names.into_iter().filter_map(|name| {
-                let table =
-                    self.ledger.table(&name).now_or_never().expect("looking up a table does not wait").ok()??;
-                let oid = (0..).map(|attempt| oid_of(&name, attempt)).find(|oid| taken.insert(*oid))?;
-                let columns =
-                    table.schema().fields().iter().map(|it| column(it, Declared::of_column(it.data_type()))).collect();
-                Some(Relation { oid, schema: "public", name, is_view: false, columns })
-            });
-            tables::relations().chain(ledger).collect()
-        })
+    pub fn user(&self) -> &str {
+        self.profile.user.as_deref().unwrap_or(USER)
     }
+
+    pub fn effects(&self) -> MutexGuard<'_, Effects> {
+        self.effects.lock().expect("nothing panics under this lock")
+    }
+
+    fn relations(&self) -> &[Relation] {
+        self.relations.get_or_init(|| self.list_relations())
+    }
+
+    fn find_in(&self, schema: &str, name: &str) -> Result<Option<Found>> {
+        let in_ledger = |name: String| self.tables.schema.table_exist(&name).then_some(Found::Table(name));
+        match schema {
+            "public" => Ok(in_ledger(name.into())),
+            "pg_catalog" | "information_schema" => {
+                fixed::table(schema, name).map(|it| rows::filled(self, it)).transpose()
+            }
+            "pg_temp" | TEMPORARY => self.profile.objects.temporary(name).map(|it| self.temporary(it)).transpose(),
+            _ => Ok(in_ledger(format!("{schema}.{name}"))),
+        }
+    }
+
+    fn temporary(&self, Temporary { name, columns, definition }: &Temporary) -> Result<Found> {
+        self.effects().reads.push(name.clone());
+        match definition {
+            Definition::Table(rows) => found(batch(columns, rows)?, columns.iter().map(Column::type_name).collect()),
+            // PostgreSQL has resolved its names and read its constants once and for all.
+            Definition::View { meaning, .. } if *meaning != self.profile.variables.meaning() => {
+                let message = format!("the view {name} was made with another search_path or time zone; make it again");
+                Err(SqlState::NOT_SUPPORTED.error(message))
+            }
+            Definition::View { query, .. } => match super::syntax::parse(&String::from_utf8_lossy(query))? {
+                Statement::Query(query) => Ok(Found::View(query, columns.iter().map(|it| it.name.clone()).collect())),
+                _ => unreachable!("a view is a query"),
+            },
+        }
+    }
+}
+
+fn found(rows: RecordBatch, types: Vec<TypeName>) -> Result<Found> {
+    Ok(Found::Rows(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]])?), types))
 }
 
 impl weir_dialect::Catalog for Catalog {
-    fn table(&self, schema: &str, name: &str) -> Result<Option<CatalogTable>> {
-        tables::find(schema, name).map(|table| table.filled(self.relations())).transpose()
+    fn relation(&self, schema: Option<&str>, name: &str) -> Result<Found> {
+        self.effects().reads.extend(schema.is_none().then(|| name.into()));
+        for schema in schema.map_or_else(|| self.path(true), |schema| vec![schema]) {
+            if let Some(found) = self.find_in(schema, name)? {
+                return Ok(found);
+            }
+        }
+        if fixed::is_postgresqls(&format!("{}.{name}", schema.unwrap_or("pg_catalog"))) {
+            return Err(SqlState::NOT_SUPPORTED.error(format!("the view {name} is not supported")));
+        }
+        let written = schema.map_or(name.into(), |schema| format!("{schema}.{name}"));
+        Err(names::missing(Reg::Class, &written))
     }
 
-    fn function(&self, name: &str, arguments: usize) -> Option<(&'static str, Vec<Type>, Type, Kernel)> {
-        functions::find(name, arguments, self.user.clone(), || self.relations().clone())
-    }
-}
-
-fn column(field: &Field, declared: Option<Declared>) -> (Column, bool) {
-    (Column::new(field.name(), field.data_type()).declared_as(declared), field.is_nullable())
-}
-
-/// `\d` finds a table's number with one query and its columns with the next, which another backend may run, and after an
-/// upgrade. So the number comes from the table's name alone, by FNV-1a.
-fn oid_of(name: &str, attempt: u8) -> i32 {
-    let hash =
-        name.bytes().chain([attempt]).fold(0x811c_9dc5u32, |hash, it| (hash ^ u32::from(it)).wrapping_mul(0x0100_0193));
-    FIRST_OID + (hash % (i32::MAX - FIRST_OID) as u32) as i32
-}
-
-impl Relation {
-    /// The one that `written` names, as in `bills` or `"public"."bills"`.
-    fn named<'a>(all: &'a [Relation], written: &str) -> Result<&'a Relation> {
-        let unquoted = |part: &str| match part.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
-            Some(quoted) => quoted.to_owned(),
-            None => part.to_ascii_lowercase(),
-        };
-        let parts: Vec<_> = written.split('.').map(unquoted).collect();
-        let found = all.iter().find(|relation| match &parts[..] {
-            [name] => relation.name == *name && relation.is_visible(),
-            [schema, name] => relation.name == *name && relation.schema == schema,
-            _ => false,
-        });
-        found.ok_or_else(|| SqlState::UNKNOWN_TABLE.error(format!("relation \"{written}\" does not exist")))
+    fn function(self: Arc<Self>, name: &str, arguments: &[Option<Type>]) -> Option<CatalogFunction> {
+        privileges::find(&self, name, arguments).or_else(|| functions::find(self, name, arguments))
     }
 
-    /// Whether it can be named without its schema.
-    fn is_visible(&self) -> bool {
-        self.schema != "information_schema"
+    fn is_postgresqls(&self, function: &str) -> bool {
+        fixed::is_postgresqls(function)
+    }
+
+    fn name_of(&self, kind: Reg, oid: u32) -> String {
+        self.written_name(kind, oid).unwrap_or_else(|| oid.to_string())
+    }
+
+    fn number_of(&self, kind: Reg, name: &str) -> Result<u32> {
+        self.number_or_fail(kind, name)
     }
 }

@@ -1,0 +1,129 @@
+//! The tables and views that the catalog describes, with their numbers and keys.
+
+use std::collections::HashSet;
+
+use futures::FutureExt;
+use weir_dialect::{Declared, Type, TypeName, quote_identifier};
+
+use super::{Catalog, TEMPORARY, fixed};
+use crate::objects::Definition;
+use crate::values::Column;
+
+/// PostgreSQL keeps the numbers below this for itself.
+const FIRST_OID: u32 = 16384;
+
+pub(super) struct Relation {
+    pub oid: u32,
+    pub schema: &'static str,
+    pub name: String,
+    pub is_view: bool,
+    /// Each with whether it can be `NULL`.
+    pub columns: Vec<(Column, bool)>,
+    pub key: Option<Key>,
+}
+
+/// A primary key. As in PostgreSQL, it is a constraint and an index of the same name.
+pub(super) struct Key {
+    pub name: String,
+    pub index: u32,
+    pub constraint: u32,
+    /// Positions among the table's, from 0.
+    pub columns: Vec<usize>,
+}
+
+impl Catalog {
+    pub(super) fn list_relations(&self) -> Vec<Relation> {
+        let (mut names, mut seen) = (self.tables.schema.table_names(), HashSet::new());
+        names.sort();
+        // A number that two names would get goes to neither, so a new table never takes over an old one's.
+        let mut taken: HashSet<_> = names.iter().map(|name| oid_of(name, 0)).filter(|oid| !seen.insert(*oid)).collect();
+        let mut number = |name: &str| (0..).map(|attempt| oid_of(name, attempt)).find(|oid| taken.insert(*oid));
+        let mut all: Vec<_> = fixed::TABLES.iter().filter(|it| it.oid != 0).map(own_relation).collect();
+        let first = all.len();
+        all.extend(names.iter().filter_map(|name| self.ledger_relation(name, number(name)?)));
+        for relation in &mut all[first..] {
+            let columns = self.tables.keys.get(&relation.ledger_name()).filter(|key| !key.is_empty()).cloned();
+            let name = format!("{}_pkey", &relation.name[..relation.name.floor_char_boundary(58)]);
+            relation.key = columns.and_then(|columns| {
+                let [index, constraint] = ["index", "constraint"].map(|it| number(&format!("{it} {}", relation.oid)));
+                Some(Key { name, index: index?, constraint: constraint?, columns })
+            });
+        }
+        all.extend(self.profile.objects.temporaries.iter().filter_map(|it| {
+            Some(Relation {
+                oid: number(&format!("temporary {}", it.name))?,
+                schema: TEMPORARY,
+                name: it.name.clone(),
+                is_view: matches!(it.definition, Definition::View { .. }),
+                columns: it.columns.iter().map(|column| (column.clone(), true)).collect(),
+                key: None,
+            })
+        }));
+        all
+    }
+
+    fn ledger_relation(&self, name: &str, oid: u32) -> Option<Relation> {
+        let schema =
+            self.tables.schema.table(name).now_or_never().expect("looking up a table does not wait").ok()??.schema();
+        let columns = schema.fields().iter().map(|field| {
+            let kind =
+                TypeName { kind: Type::of(field.data_type())?, declared: Declared::of_column(field.data_type()) };
+            Some((Column::new(field.name(), kind), field.is_nullable()))
+        });
+        let (schema, name) = name.strip_prefix("log.").map_or(("public", name), |topic| ("log", topic));
+        Some(Relation {
+            oid,
+            schema,
+            name: name.into(),
+            is_view: false,
+            columns: columns.collect::<Option<_>>()?,
+            key: None,
+        })
+    }
+}
+
+fn own_relation(table: &fixed::Table) -> Relation {
+    let columns = table.columns.iter().map(|it| (Column::new(it.name, it.kind), it.is_nullable)).collect();
+    Relation {
+        oid: table.oid,
+        schema: table.schema,
+        name: table.name.into(),
+        is_view: table.is_view,
+        columns,
+        key: None,
+    }
+}
+
+/// `\d` finds a table's number with one query and its columns with the next, which another backend may run, and after an
+/// upgrade. So the number comes from the table's name alone, by FNV-1a.
+pub(super) fn oid_of(name: &str, attempt: u8) -> u32 {
+    let hash =
+        name.bytes().chain([attempt]).fold(0x811c_9dc5u32, |hash, it| (hash ^ u32::from(it)).wrapping_mul(0x0100_0193));
+    FIRST_OID + hash % (i32::MAX as u32 - FIRST_OID)
+}
+
+impl Relation {
+    /// Its name among the ledger's tables.
+    fn ledger_name(&self) -> String {
+        if self.schema == "public" { self.name.clone() } else { format!("{}.{}", self.schema, self.name) }
+    }
+
+    pub fn key_columns(&self) -> impl Iterator<Item = &Column> {
+        self.key.iter().flat_map(|key| &key.columns).map(|at| &self.columns[*at].0)
+    }
+
+    /// As in `account, month`.
+    pub fn key_list(&self) -> String {
+        self.key_columns().map(|column| quote_identifier(&column.name)).collect::<Vec<_>>().join(", ")
+    }
+
+    /// The statement that would make its key's index, in which it is called `written`.
+    pub fn index_definition(&self, written: &str) -> Option<String> {
+        let name = quote_identifier(&self.key.as_ref()?.name);
+        Some(format!("CREATE UNIQUE INDEX {name} ON {written} USING btree ({})", self.key_list()))
+    }
+
+    pub fn qualified_name(&self) -> String {
+        format!("{}.{}", self.schema, quote_identifier(&self.name))
+    }
+}
