@@ -2,6 +2,7 @@
 
 mod billing;
 mod chaos;
+mod clients;
 mod command;
 mod commands;
 mod compiled;
