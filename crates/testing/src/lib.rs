@@ -112,6 +112,8 @@ pub struct TestCluster {
     client: Client,
     reader: Reader,
     timestamp_ms: Cell<Option<i64>>,
+    /// How far the machines' clocks have been set ahead of the simulator's.
+    clocks_lead_ms: Cell<i64>,
     /// For each topic and partition, the offset after the last record that was sent.
     sent: Rc<RefCell<BTreeMap<(String, i64), i64>>>,
     crashes: Cell<usize>,
@@ -136,6 +138,7 @@ impl TestCluster {
             programs: Programs::beginning_with(job),
             settings: settings.clone(),
             timestamp_ms: Cell::new(None),
+            clocks_lead_ms: Cell::new(0),
             sent: Rc::default(),
             crashes: Cell::new(0),
             expects_failures: Cell::new(false),
@@ -153,8 +156,19 @@ impl TestCluster {
     }
 
     /// Sets the timestamp of the records that are sent from now on. Until then it is the simulator's wall clock.
+    ///
+    /// The log refuses one that is over an hour ahead of the machines' clocks. To get there, use [`TestCluster::set_time_ms`].
     pub fn set_timestamp_ms(&self, timestamp_ms: i64) {
         self.timestamp_ms.set(Some(timestamp_ms));
+    }
+
+    /// Like [`TestCluster::set_timestamp_ms`], and also sets all machines' clocks, which then run on. They begin at the
+    /// start of 2027. No watermark passes them, and the horizon of a `dedup_by` goes by them.
+    pub fn set_time_ms(&self, time_ms: i64) {
+        let lead_ms = time_ms - self.simulation.host().wall_clock_ms();
+        let jump_ms = lead_ms - self.clocks_lead_ms.replace(lead_ms);
+        self.machines().iter().for_each(|machine| machine.jump_clock(jump_ms));
+        self.set_timestamp_ms(time_ms);
     }
 
     /// Appends one record to `topic`, and returns when the log has acknowledged it.

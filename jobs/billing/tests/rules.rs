@@ -9,7 +9,7 @@ const NEW_YEAR: i64 = 1_798_761_600;
 const DAY: i64 = 86_400;
 
 async fn reading(cluster: &TestCluster, at: i64, milli_wh: i64) {
-    cluster.set_timestamp_ms((NEW_YEAR + DAY) * 1000);
+    cluster.set_time_ms((NEW_YEAR + DAY) * 1000);
     cluster.send("readings", "17", format!(r#"{{"meter":17,"at":{},"milli_wh":{milli_wh}}}"#, NEW_YEAR + at)).await;
 }
 
@@ -140,7 +140,7 @@ fn usage_is_priced_once_though_what_one_epoch_needs_does_not_fit_in_memory() {
     for order in orders {
         let settings = Settings { workers: 2, partitions: 2, memory_budget: 64 << 10, ..Settings::default() };
         run_with(settings, billing, async move |cluster| {
-            cluster.set_timestamp_ms((NEW_YEAR + 30 * DAY) * 1000);
+            cluster.set_time_ms((NEW_YEAR + 30 * DAY) * 1000);
             // No price ever comes for the last interval.
             for topic in order {
                 send(cluster, topic, 0..INTERVALS + i64::from(topic != "prices")).await;

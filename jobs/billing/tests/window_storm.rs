@@ -13,7 +13,7 @@ const METERS: i64 = 5000;
 async fn send_readings(cluster: &TestCluster, interval: i64) {
     let at = NEW_YEAR + 900 * interval;
     let reading = |meter: i64| (meter.to_string(), format!(r#"{{"meter":{meter},"at":{at},"milli_wh":1}}"#));
-    cluster.set_timestamp_ms(at * 1000);
+    cluster.set_time_ms(at * 1000);
     cluster.send_all("readings", (0..METERS).map(reading)).await;
 }
 
