@@ -72,6 +72,11 @@ The birth time is compared only for equality, so no clock's order matters. A cop
 
 `weir configure` writes `voters = N`, and `weir format` refuses a file that lists another number, or one voter and no count. The voter itself still cannot tell, so its expected failure became a test of the command.
 
+## Wrong guesses
+
+- The generation first jumped at once, always. But generation 0 means that a job can still take an import, so a cluster that was founded again began empty and refused its history. That one now jumps at the first claim.
+- The first test of a consumer passed with 0.1.0 too: kcat came back before any new record, was told "out of range", and went to the end just in time. It is now paused until the log has grown past its offset.
+
 ## What is left
 
 All are in [the guarantees](../docs/guarantees.md#what-no-system-can-promise).
@@ -86,3 +91,6 @@ All are in [the guarantees](../docs/guarantees.md#what-no-system-can-promise).
 
 `cli/tests/operate/incarnations.rs` has real processes, with kcat, psql, PostgreSQL and an S3 server. `store/tests/stories/histories.rs` cuts the power around the first change, and shows that old disks within an incarnation still halt it.
 The `restores.rs` of the log and of the ledger were expected to fail, and now pass.
+
+Against 0.1.0, with its recipe in place of the command, the tests of real processes failed: `epoch > 16` gave 11 rows and no error, copies took over, the former store was not turned away, and the short file was formatted.
+A cluster of 0.1.0 that was reincarnated passed the auditor unchanged (86,052 records), which never took offsets or epochs to be dense.

@@ -31,6 +31,9 @@ const LATEST_TIME_MS: u64 = 4_000_000_000_000;
 pub struct Incarnations {
     /// How many have begun since the founding.
     count: u64,
+    /// The number of the latest.
+    #[serde(default)]
+    number: u64,
     losses: Vec<Loss>,
     folders: Folders,
     is_copy: bool,
@@ -75,8 +78,11 @@ impl Catalog {
         let kept = self.job.latest.map_or(Epoch(0), |latest| latest.epoch).max(self.ledger.head());
         let ends = self.log.ends();
         let number = self.next_number(kept, &ends, context.now_ms);
-        // A sink's fence is a generation, so this is what shuts a former incarnation out of PostgreSQL.
-        self.job.generation = Generation(number);
+        self.incarnations.number = number;
+        // Until its first generation a job can take an import, so that one jumps only when it is claimed.
+        if self.job.generation > Generation(0) {
+            self.job.generation = self.incarnations.first_generation();
+        }
         if succession == Succession::NothingLost {
             return;
         }
@@ -93,7 +99,8 @@ impl Catalog {
     fn next_number(&self, kept: Epoch, ends: &[i64], now_ms: i64) -> u64 {
         let by_offsets = ends.iter().max().map_or(0, |&end| end as u64 / OFFSETS_PER_EPOCH);
         let by_objects = self.extents.objects_named() * EPOCHS_PER_OBJECT;
-        let least = kept.0.max(self.job.generation.0).max(by_offsets).max(by_objects) + STRIDE;
+        let least =
+            kept.0.max(self.job.generation.0).max(self.incarnations.number).max(by_offsets).max(by_objects) + STRIDE;
         let now_ms = u64::try_from(now_ms).ok().filter(|&now_ms| now_ms < LATEST_TIME_MS).unwrap_or(0);
         let by_clock = now_ms + self.incarnations.count * STRIDE;
         if now_ms > STRIDE && by_clock >= least {
@@ -131,6 +138,11 @@ fn first_offset(first_epoch: Epoch) -> i64 {
 }
 
 impl Incarnations {
+    /// A sink's fence is a generation, so this is what shuts a former incarnation out of PostgreSQL.
+    pub(crate) fn first_generation(&self) -> Generation {
+        Generation(self.number)
+    }
+
     /// Whether `heard` names a folder that is not on record.
     pub fn is_news(&self, heard: &Folders) -> bool {
         heard.0.iter().enumerate().any(|(slot, folder)| folder.is_some() && self.folders.0.get(slot) != Some(folder))

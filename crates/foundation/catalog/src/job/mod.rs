@@ -173,7 +173,7 @@ pub enum Refusal {
 pub struct ClaimJob(pub ReleaseId);
 
 impl Command for ClaimJob {
-    /// How far generations have got. It is 1 only for the first claim.
+    /// How far generations have got. It is 1 only for the first claim of the first incarnation.
     type Reply = Result<Generation, Refusal>;
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
@@ -196,7 +196,7 @@ impl Command for ClaimJob {
         job.coordinator = Some(context.session);
         // There are some only if the job was told to wait for them no longer.
         job.discard_parts(&mut catalog.extents);
-        job.generation.0 += 1;
+        job.generation = Generation(job.generation.0 + 1).max(catalog.incarnations.first_generation());
         Ok(job.generation)
     }
 }

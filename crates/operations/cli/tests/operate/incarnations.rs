@@ -104,9 +104,16 @@ impl Drop for Site {
     }
 }
 
-struct Consumer(Child);
+/// A process that is killed at the end.
+struct Background(Child);
 
-impl Drop for Consumer {
+impl Background {
+    fn signal(&self, signal: &str) {
+        assert!(Command::new("kill").args([signal, &self.0.id().to_string()]).status().unwrap().success());
+    }
+}
+
+impl Drop for Background {
     fn drop(&mut self) {
         _ = (self.0.kill(), self.0.wait());
     }
@@ -135,23 +142,26 @@ fn readers_that_outlive_two_restores_from_one_copy_skip_nothing_in_silence() {
     site.copy("live", "backup");
     site.weir("up --dir live");
     let output = File::create(site.path("read")).unwrap();
-    let _consumer = Consumer(site.kcat("live", "-C -u -E -o beginning").stdout(output).spawn().unwrap());
+    let consumer = Background(site.kcat("live", "-C -u -E -o beginning").stdout(output).spawn().unwrap());
     let read = |word| fs::read_to_string(site.path("read")).unwrap().lines().filter(|line| *line == word).count();
     site.send("live", "lost", 50);
     site.bill("live");
     until("the records that will be lost", || read("lost") == 50);
 
-    for word in ["new", "newer"] {
+    for (word, count) in [("new", 500), ("newer", 1000)] {
         let seen = site.head("live");
+        // Its first fetch comes when the log has grown past its offset again, so nothing looks out of range.
+        consumer.signal("-STOP");
         site.weir("down --dir live");
         site.copy("backup", "live");
         site.weir("reincarnate --dir live");
         site.weir("up --dir live");
         // A consumer gets to the end though no record follows the gap.
-        let mut to_the_end = Consumer(site.kcat("live", "-C -e -o beginning").stdout(Stdio::null()).spawn().unwrap());
+        let mut to_the_end = Background(site.kcat("live", "-C -e -o beginning").stdout(Stdio::null()).spawn().unwrap());
         assert!(to_the_end.0.wait().unwrap().success());
-        site.send("live", word, 80);
-        until("all new records", || read(word) == 80);
+        site.send("live", word, count);
+        consumer.signal("-CONT");
+        until("all new records", || read(word) == count);
         site.bill("live");
 
         site.assert_expired("live", &format!("epoch > {seen}"));
@@ -249,6 +259,16 @@ fn a_copy_takes_over_a_bucket_only_by_the_command() {
 #[test]
 fn a_restored_cluster_is_refused_by_a_newer_database_and_goes_on_with_one_of_its_own_time() {
     let (server, site) = with_database();
+    // A database with prepared transactions can be neither copied nor dropped. Readers see none of their rows.
+    let commit_prepared = || {
+        until("the job's sessions to end", || {
+            server.query("SELECT 1 FROM pg_stat_activity WHERE application_name ~ '^weir:'").is_empty()
+        });
+        for name in server.query("SELECT gid FROM pg_prepared_xacts").lines() {
+            server.query(&format!("COMMIT PREPARED '{name}'"));
+        }
+    };
+    commit_prepared();
     server.query_in("postgres", "CREATE DATABASE backup TEMPLATE weir OWNER weir");
     site.copy("original", "backup");
     site.weir("up --dir original");
@@ -260,9 +280,7 @@ fn a_restored_cluster_is_refused_by_a_newer_database_and_goes_on_with_one_of_its
     site.start("backup");
     site.await_problem("backup", "is newer than this cluster");
     site.weir("down --dir backup");
-    for prepared in server.query("SELECT gid FROM pg_prepared_xacts").lines() {
-        server.query(&format!("ROLLBACK PREPARED '{prepared}'"));
-    }
+    commit_prepared();
     server.query_in("postgres", "DROP DATABASE weir WITH (FORCE)");
     server.query_in("postgres", "ALTER DATABASE backup RENAME TO weir");
     site.weir("up --dir backup");
@@ -318,10 +336,25 @@ fn a_machine_of_a_former_founding_is_turned_away() {
     site.copy("former", "live/m5");
     let mut up = Command::new(WEIR);
     // It waits for all machines.
-    let _up = Consumer(up.args(["up", "--dir"]).arg(site.path("live")).stderr(Stdio::null()).spawn().unwrap());
+    let _up = Background(up.args(["up", "--dir"]).arg(site.path("live")).stderr(Stdio::null()).spawn().unwrap());
     let log = || fs::read_to_string(site.path("live/m5/logs/store.log")).unwrap();
     until("the store to be turned away", || log().contains("of a former incarnation"));
     site.bill("live");
+}
+
+#[test]
+fn a_cluster_that_is_founded_again_still_awaits_its_import() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {SHAPE} --awaits-import"));
+    site.weir("down --dir live");
+    site.weir("reincarnate --dir live");
+    site.weir("up --dir live");
+    fs::write(site.path("meters"), "1\n2\n").unwrap();
+    let history = "7,1796082300,2 --history-meters meters";
+    site.weir(&format!("import --dir live --history {history}"));
+    site.send("live", "bad", 5);
+    let verdict = site.weir(&format!("verify --dir live --imported {history}"));
+    assert!(verdict.starts_with("Every bill is right") && verdict.contains("from 5 records"), "{verdict}");
 }
 
 #[test]
