@@ -16,3 +16,6 @@ A coordinator declares its program's topics once, before it creates any, and is 
 So a cluster that has workers, and whose job has never declared, is *undecided*: all three get a retriable error on every topic. That covers a new cluster and an upgraded one with no conversion.
 
 **Counts.** A broker sends what it has refused to the catalog at most once a second. They are kept for each topic and hazard, so they do not grow with producers. One that fails loses that second's counts.
+
+**How the tests were checked.** They were written with the fixes, so afterwards each fix was switched off by one line: the rules, the check for members, the cap at the append time, the default for idleness, and the dropping of repeats.
+Of the 21 tests that were then run, 18 failed. The others are about a stopped group after a failover, the sweep of ids, and a misplaced `dedup_by`, which those lines do not touch.
