@@ -169,7 +169,8 @@ fn a_job_with_a_type_that_would_not_come_back_is_refused() {
         refuse_everywhere::<Flattened>(cluster, "Flattened").await;
         refuse_everywhere::<Sparse>(cluster, "Sparse").await;
         refuse_everywhere::<Unread>(cluster, "Unread").await;
-        refuse(cluster, beside(|others| drop(others.key_by(|_| (Skipping::Active, ())))), "Skipping").await;
+        refuse(cluster, beside(|others| drop(others.key_by(|_| (Skipping::Active, ())).into_stream())), "Skipping")
+            .await;
         let windows = beside(|others| {
             let timed = others.map(|_| (0, Ok::<_, ()>((0, ()))));
             let (records, rejected) = timed.with_watermarks(Watermarks::with_lateness(Default::default()));
@@ -649,8 +650,8 @@ impl Default for Euros {
     }
 }
 
-/// The job must commit nothing that has such a value. The program `mended` then carries on, and loses no record.
-fn check_is_never_saved(job: impl Fn(&Pipeline) + 'static, name: &'static str, mended: impl Fn(&Pipeline) + 'static) {
+/// The job must commit nothing that has such a value. Another program then carries on, and loses no record.
+fn check_is_never_saved(job: impl Fn(&Pipeline) + 'static, name: &'static str) {
     run(job, async move |cluster| {
         cluster.expect_failures();
         cluster.commit().await;
@@ -659,24 +660,25 @@ fn check_is_never_saved(job: impl Fn(&Pipeline) + 'static, name: &'static str, m
         let recoveries = cluster.report().await.unwrap().recoveries;
         let cause = recoveries.back().map_or("the job went on", |recovery| &recovery.cause);
         assert!(cause.contains(name) && cause.contains("when they are made"), "{cause}");
-        cluster.upgrade(mended, &["keep/notes"]).await.unwrap();
-        expect_rounds(cluster, 1).await;
+        cluster.upgrade(version(1), &["keep/notes"]).await.unwrap();
+        let counters = expect_rounds(cluster, 1).await.concat();
+        assert_eq!(counters, [1; NUMBERS as usize], "an epoch with such a value was committed");
     });
 }
 
 /// It would be saved as 29 cents and read as 0.29, which would be saved as 28.
 #[test]
 fn a_value_that_would_be_read_as_another_is_kept_out_of_every_checkpoint() {
-    check_is_never_saved(vouching::<Euros>(), "Euros", version(0));
-    check_is_never_saved(archiving::<Euros>(), "Euros", version(0));
+    check_is_never_saved(vouching::<Euros>(), "Euros");
+    check_is_never_saved(archiving::<Euros>(), "Euros");
 }
 
 #[test]
 fn so_is_one_that_would_be_tidied_once_or_at_each_reading() {
-    check_is_never_saved(vouching::<Serial<true>>(), "Serial", version(0));
-    check_is_never_saved(archiving::<Serial<true>>(), "Serial", version(0));
-    check_is_never_saved(vouching::<Peeled>(), "Peeled", version(0));
-    check_is_never_saved(archiving::<Peeled>(), "Peeled", version(0));
+    check_is_never_saved(vouching::<Serial<true>>(), "Serial");
+    check_is_never_saved(archiving::<Serial<true>>(), "Serial");
+    check_is_never_saved(vouching::<Peeled>(), "Peeled");
+    check_is_never_saved(archiving::<Peeled>(), "Peeled");
 }
 
 #[derive(Serialize, Deserialize)]
@@ -711,7 +713,7 @@ impl Operator for Holding {
 #[test]
 fn so_is_one_in_a_table_that_spills() {
     let job = with(|_, counts| counts.process("keep", |setup| Holding(setup.spilling_state("notes"))));
-    check_is_never_saved(job, "Serials", version(0));
+    check_is_never_saved(job, "Serials");
 }
 
 /// Only the records that change workers would be tidied, and a crash changes which those are.
@@ -721,5 +723,5 @@ fn so_is_such_a_record_on_its_way_to_another_worker() {
         let keyed = counts.into_stream().key_by_unordered(|counted| (0u64, (Serial::<true>::default(), counted)));
         note::<u8, _>(keyed, "keep").into_stream().key_by_unordered(|(_, (_, counted))| counted)
     });
-    check_is_never_saved(job, "Serial", version(0));
+    check_is_never_saved(job, "Serial");
 }

@@ -60,13 +60,14 @@ fn try_type<T: Serialize + DeserializeOwned>() -> Result<Assurance, Unfit> {
         try_encode(&value, &mut bytes)?;
         comes_back::<T>(&bytes).then_some(()).ok_or(EncodingError::Unsupported)
     });
-    tracing::debug!(name = type_name::<T>(), trial.has_gaps, trial.has_enum, "a type was tried on made-up values");
-    match trial {
+    let verdict = match trial {
         _ if trial.is_unsupported => Err(Unfit(type_name::<T>())),
         _ if trial.has_gaps || !is_plain::<T>() => Ok(Assurance::Partial),
         _ if trial.has_enum => Ok(Assurance::NeverMisread),
         _ => Ok(Assurance::Full),
-    }
+    };
+    tracing::debug!(name = type_name::<T>(), assurance = ?verdict.ok(), "a type was tried on made-up values");
+    verdict
 }
 
 /// Like [`encode`], and reads the value back.

@@ -1,8 +1,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_catalog::TokenRange;
+use serde::{Deserialize, Serialize};
+use weir_catalog::{TokenRange, Tokenizer};
 use weir_simulator::{Simulation, check_seeds, simulate};
-use weir_state::{FileWriter, Files, Holds, StateError, Table, TableManifest, TableSnapshot};
+use weir_state::{FileWriter, Files, Holds, StateError, Table, TableManifest, TableSnapshot, encode};
 
 use crate::model::{World, assert_caught, assert_reached, round_trip, shares};
 
@@ -55,6 +56,42 @@ fn state_of_another_type_or_that_is_gone_is_an_error() {
         job.world.files.fail_reads(true);
         let gone = Table::<Name, u64>::restore(storage, TokenRange::ALL, manifests).await;
         assert!(matches!(gone, Err(StateError::Unreadable(_))));
+    });
+}
+
+/// A number that is read as another.
+#[derive(Serialize, Deserialize)]
+#[serde(from = "u64")]
+struct Plus<const MORE: u64>(u64);
+
+impl<const MORE: u64> From<u64> for Plus<MORE> {
+    fn from(saved: u64) -> Self {
+        Plus(saved.wrapping_add(MORE))
+    }
+}
+
+#[test]
+fn what_the_first_release_saved_is_read_as_it_was_written_or_as_it_was_read_then_and_in_no_third_way() {
+    simulate(1, async |simulation| {
+        let mut job = Job::start(World::new(&simulation, 1 << 20), 1, 100).await;
+        job.change(1, 0.0);
+        job.checkpoint().await;
+        let (storage, range) = (&job.world.storage, TokenRange::ALL);
+        assert!(Table::<Name, Plus<1>>::check(storage, range, &job.latest.manifests).await.is_err());
+
+        // That release summed what `Plus<1>` makes of the entry, into the last field of the section.
+        let ((key, &value), mut summed) = (job.model.first_key_value().unwrap(), Vec::new());
+        encode(&(key, Plus::<1>::from(value)), &mut summed);
+        summed.sort_unstable();
+        encode(&(key, value), &mut summed);
+        let mut manifest = postcard::to_stdvec(&job.latest.manifests[0]).unwrap();
+        assert_eq!(manifest.pop(), Some(0));
+        manifest.extend(postcard::to_stdvec(&Tokenizer::new(0).bytes(&summed).0).unwrap());
+        let old: &[TableManifest] = &[postcard::from_bytes(&manifest).unwrap()];
+
+        Table::<Name, Plus<0>>::check(storage, range, old).await.unwrap();
+        Table::<Name, Plus<1>>::check(storage, range, old).await.unwrap();
+        assert!(matches!(Table::<Name, Plus<2>>::check(storage, range, old).await, Err(StateError::TypeChanged(_))));
     });
 }
 
