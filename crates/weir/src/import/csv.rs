@@ -1,7 +1,7 @@
 use anyhow::{Result, anyhow, bail, ensure};
 use csv_core::{ReadRecordResult, Reader, ReaderBuilder, Terminator};
 
-/// If a file's first line has as many of one as of another, the later counts.
+/// If a file's first line has as many of one as of another, it is split at the later.
 const SEPARATORS: [u8; 4] = *b"|\t;,";
 pub(super) const ONLY_CARRIAGE_RETURNS: &str =
     "its lines end in a carriage return alone: save the file with the line endings of Unix or Windows";
@@ -44,19 +44,29 @@ impl<'a, const N: usize> Csv<'a, N> {
         if line.trim_start().is_empty() {
             return Ok(None);
         }
-        let row = self.splitter.get_or_insert_with(|| Splitter::for_line(line)).split(line)?;
+        if !self.has_begun {
+            ensure!(!line.contains('\0'), "it is not UTF-8 text: save the file as that");
+            // Python's `csv` on Windows ends each line in two of them.
+            ensure!(!line.trim_end().contains('\r'), ONLY_CARRIAGE_RETURNS);
+        }
+        let splitter = self.splitter.get_or_insert_with(|| Splitter::for_line(line));
+        let (is_ambiguous, row) = (splitter.is_ambiguous, splitter.split(line)?);
         if row.fields().all(str::is_empty) {
             return Ok(None);
         }
         let is_first = !std::mem::replace(&mut self.has_begun, true);
         let is_column = |field| self.columns.iter().any(|column| is_named(field, column));
         if is_first || self.places.first().is_some_and(|&place| place < row.len() && is_column(row.field(place))) {
-            ensure!(!line.contains('\r'), ONLY_CARRIAGE_RETURNS);
-            ensure!(!line.contains('\0'), "it is not UTF-8 text: save the file as that");
             if let Some(places) = row.as_header(self.columns)? {
                 (self.places, self.width) = (places, row.len());
                 return Ok(None);
             }
+            // `apple;1,50` has two columns either way.
+            ensure!(
+                !(is_first && is_ambiguous),
+                "it does not show what separates the columns: begin the file with a header that names `{}`",
+                self.columns.join("`, `")
+            );
         }
         let (width, columns) = (self.width, self.columns);
         let parsed = if row.len() < width || row.fields().skip(width).any(|field| !field.is_empty()) {
@@ -81,6 +91,8 @@ fn is_named(field: &str, column: &str) -> bool {
 
 struct Splitter {
     reader: Reader,
+    /// Whether another separator fitted the first line as well.
+    is_ambiguous: bool,
     text: Vec<u8>,
     ends: Vec<usize>,
 }
@@ -91,15 +103,18 @@ struct Row<'a>(&'a str, &'a [usize]);
 
 impl Splitter {
     fn for_line(line: &str) -> Splitter {
-        let count = |separator: &u8| line.bytes().filter(|byte| byte == separator).count();
-        let separator = SEPARATORS.into_iter().max_by_key(count).expect("there are separators");
+        let count = |text: &str, separator: u8| text.bytes().filter(|&byte| byte == separator).count();
+        let unquoted = String::from_iter(line.split('"').step_by(2));
+        let separator = SEPARATORS.into_iter().max_by_key(|&it| count(&unquoted, it)).expect("there are separators");
+        let fields = String::from_iter(unquoted.split(char::from(separator)).map(str::trim));
+        let is_ambiguous = SEPARATORS.into_iter().any(|it| count(&fields, it) >= count(&unquoted, separator).max(1));
         let reader = ReaderBuilder::new().delimiter(separator).terminator(Terminator::Any(b'\n')).build();
-        Splitter { reader, text: Vec::new(), ends: Vec::new() }
+        Splitter { reader, is_ambiguous, text: Vec::new(), ends: Vec::new() }
     }
 
     fn split(&mut self, line: &str) -> Result<Row<'_>> {
         const MOST_FIELDS: usize = 16 << 10;
-        let Splitter { reader, text, ends } = self;
+        let Splitter { reader, text, ends, .. } = self;
         if text.len() <= line.len() {
             text.resize(line.len() + 1, 0);
             ends.resize(MOST_FIELDS.min(line.len() + 2), 0);
@@ -153,6 +168,9 @@ mod tests {
         for text in [
             "1,2\n3,4",
             "\n \n,\n 1 , 2 \n\n3,4,,",
+            "1,\t2\n3,\t4",
+            "meter,milli_wh\r\n1,\"2\"\r\n3,4\r",
+            "\"a, b, c, d\";meter;milli_wh\n;1;2\n;3;4",
             "Milli Wh\tMETER\n2\t1\n4\t3",
             "\"note, long\";\"meter\";milli_wh\n\"a;\"\"b\"\"\";\"1\";2\n;3;4",
             "meter|milli_wh\n1|2\n\u{feff}milli_wh|meter\n4|3",
@@ -171,11 +189,23 @@ mod tests {
             ("note,meter,milli_wh\n1,2", "a row has 3 columns, and this has 2"),
             ("1,\"2", "a quote is not closed"),
             ("1,2\r3,4", "carriage return"),
+            (&"1,2\r".repeat(20_000), "carriage return"),
             ("1\x00,\x002\x00", "not UTF-8"),
+            ("1\x00,\x002\x00\r\x00", "not UTF-8"),
             (&",".repeat(20_000), "too many columns"),
         ] {
             assert!(read(text).is_err_and(|error| error.contains(cause)), "{text}: {:?}", read(text));
         }
+    }
+
+    #[test]
+    fn a_decimal_comma_is_not_taken_for_the_separator() {
+        let read = |csv: &mut Csv<2>, line| csv.read(line, |fields| Ok(fields.join(" costs ")));
+        let refusal = read(&mut Csv::new(["item", "price"]), "apple;1,50").unwrap_err().to_string();
+        assert!(refusal.contains("a header that names `item`, `price`"), "{refusal}");
+        let mut csv = Csv::new(["item", "price"]);
+        assert_eq!(read(&mut csv, "item;price").unwrap(), None);
+        assert_eq!(read(&mut csv, "apple;1,50").unwrap().unwrap(), "apple costs 1,50");
     }
 
     #[test]
