@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -31,9 +31,7 @@ impl CredentialProvider for CredentialsFile {
 /// Takes the profile `default`, or else the lines under no heading. The dialect is that of Python's `configparser`, with
 /// which Amazon's command line reads the file: headings are case-sensitive, and only a whole line can be a comment.
 fn parse(text: String) -> Result<AwsCredential> {
-    // The library would join them, and Amazon's tools would not.
-    let headings = text.lines().filter_map(|line| Some(line.trim().strip_prefix('[')?.rsplit_once(']')?.0.trim()));
-    ensure!(headings.filter(|name| *name == "default").count() <= 1, "it has the heading `[default]` twice");
+    refuse_repeats(&text)?;
     let mut file = Ini::new_cs();
     file.set_default_section(NO_HEADING);
     file.set_inline_comment_symbols(Some(&[]));
@@ -44,11 +42,8 @@ fn parse(text: String) -> Result<AwsCredential> {
         (Some(_), Some(_)) => bail!("it has both `[default]` and lines before its first heading: remove one of them"),
         (None, None) => bail!("it has no profile `[default]`"),
     };
-    let mut profile = BTreeMap::new();
-    for (name, value) in lines {
-        let earlier = profile.insert(name.to_lowercase(), value.as_deref().unwrap_or_default());
-        ensure!(earlier.is_none(), "its profile has one name twice, in different cases");
-    }
+    let lines = lines.iter().map(|(name, value)| (name.to_lowercase(), value.as_deref().unwrap_or_default()));
+    let profile = BTreeMap::from_iter(lines);
     // Amazon's tools would sign as that role, and not with the keys beside it.
     ensure!(!profile.contains_key("role_arn"), "its profile has a `role_arn`, and Weir takes only keys from a file");
     let get = |name: &str| match profile.get(name).filter(|value| !value.is_empty()) {
@@ -59,4 +54,22 @@ fn parse(text: String) -> Result<AwsCredential> {
     let need = |name| get(name)?.with_context(|| format!("its profile `[default]` has no line `{name} = …`"));
     let (key_id, secret_key) = (need("aws_access_key_id")?, need("aws_secret_access_key")?);
     Ok(AwsCredential { key_id, secret_key, token: get("aws_security_token")?.or(get("aws_session_token")?) })
+}
+
+/// Amazon's tools refuse a repeat. The library takes the later, which after a lost heading is another profile's key.
+fn refuse_repeats(text: &str) -> Result<()> {
+    let (mut is_ours, mut has_default, mut names) = (true, false, BTreeSet::new());
+    for (number, line) in (1..).zip(text.lines()) {
+        // With its indentation, which tells a nested name apart.
+        let name = line.split(['=', ':']).next().unwrap_or_default().trim_end().to_lowercase();
+        if let Some((heading, _)) = line.trim().strip_prefix('[').and_then(|rest| rest.rsplit_once(']')) {
+            is_ours = heading.trim() == "default";
+            ensure!(!(is_ours && has_default), "it has the heading `[default]` twice");
+            has_default |= is_ours;
+            names.clear();
+        } else if is_ours && name.trim_start().starts_with("aws_") {
+            ensure!(names.insert(name), "line {number} sets a key twice: remove it, or put a heading before it");
+        }
+    }
+    Ok(())
 }

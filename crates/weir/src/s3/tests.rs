@@ -96,6 +96,7 @@ fn a_credentials_file_gives_the_keys_of_its_default_profile_and_no_others() {
         "[default]\r\nAWS_ACCESS_KEY_ID: ours\r\nAws_Secret_Access_Key=s=e;c#:t\r\n",
         "[default]\ns3 =\n  aws_access_key_id = other\n# aws_session_token = other\nOURS",
         "[default]\nOURSaws_session_token =\n",
+        "[other]\nOTHERSOTHERS[default]\nOURS",
     ] {
         assert_eq!(read(text).as_deref(), Ok("ours s=e;c#:t None"), "{text}");
     }
@@ -107,6 +108,10 @@ fn a_credentials_file_gives_the_keys_of_its_default_profile_and_no_others() {
         ("[default]\naws_access_key_id = ours\n  aws_secret_access_key = other\n", "indented"),
         ("[default\nOURS", "line 1"),
         ("[default]\nOURS[ default ]\nOTHERS", "twice"),
+        ("[default]\nOURS#[other]\nOTHERS", "line 5 sets a key twice"),
+        ("[default]\nOURSother]\nOTHERS", "line 5 sets a key twice"),
+        ("OURSOTHERS", "line 3 sets a key twice"),
+        ("OURSAWS_ACCESS_KEY_ID: other", "line 3 sets a key twice"),
     ] {
         let refusal = read(text).unwrap_err();
         assert!(refusal.contains(cause) && !refusal.contains("s=e") && !refusal.contains("= other"), "{refusal}");
