@@ -20,4 +20,4 @@ And a job that never calls `restate` got a table without the keys that do not ch
 **Tests.** `nor_does_it_start_a_cluster_that_will_never_get_that_record` (`cli`) and `an_import_is_refused_if_a_table_with_a_key_would_lose_its_rows` (`testing`) failed before.
 `only_an_export_that_is_known_to_be_complete_gives_way_to_a_new_input_unasked` has every combination.
 
-**Left.** Records that are acknowledged after the export has ended. And one operator that writes two tables and restates only one of them: Weir sees which operators restate, and not where their rows go.
+**Left.** Records that are acknowledged after the export has ended. One operator that wrote two tables and restated only one was [mended later](attempts-on-connectors-and-imports.md).

@@ -8,15 +8,15 @@ use std::time::Duration;
 use anyhow::Result;
 use async_trait::async_trait;
 use weir::import::{Consent, Import};
-use weir::ledger::Ledger;
+use weir::ledger::{Cells, Ledger, Row, TableSchema};
 use weir::log::{Record, Topic};
-use weir::{Job, Partitions, Pipeline, Settings, Source};
+use weir::{Current, Interrupt, Job, Operator, Output, Partitions, Pipeline, Settings, Setup, Source};
 use weir_engine::import::{build_share, publish};
 use weir_engine::stored::{Export, Origin, Systems, check_systems};
 use weir_kafka::Client;
 use weir_testing::{TestCluster, run, run_with};
 
-use crate::upgrades::job::{Counted, NUMBERS, consent, count, number, send_round, settle};
+use crate::upgrades::job::{Counted, NUMBERS, consent, count, counts, number, send_round, settle};
 
 type Numbers = Topic<fn(Record<'_>) -> u64>;
 /// Each entry comes with the name of its state.
@@ -247,6 +247,70 @@ fn an_import_is_refused_if_a_table_with_a_key_would_lose_its_rows() {
             "{refusal}"
         );
     });
+}
+
+/// The same row, for a table of another name.
+struct Copied(Counted);
+
+impl Row for Copied {
+    fn schema() -> TableSchema {
+        TableSchema { name: "copies".into(), ..Counted::schema() }
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        self.0.write(cells);
+    }
+}
+
+struct Silent;
+
+impl Operator for Silent {
+    type Key = u64;
+    type Input = i64;
+    type Output = i64;
+
+    fn process(&mut self, _: Current<u64>, _: &i64, _: &mut Output<Self>) -> Result<(), Interrupt> {
+        Ok(())
+    }
+}
+
+/// One operator with two states leads to two tables: through its output and a side output, or through a `tee`.
+fn with_two_tables(is_teed: bool, restated_states: usize) -> impl Fn(&Pipeline) {
+    move |pipeline| {
+        let (side, ledger) = (pipeline.side_output(), Ledger::new(pipeline));
+        let output = counts(pipeline).process("both", |setup: &mut Setup<Silent>| {
+            let (states, emitter) = (["one", "other"].map(|name| setup.state::<i64>(name)), setup.emitter(&side));
+            if restated_states > 0 {
+                states[0].restate(setup, |key, count, output| output.emit(key, *count));
+            }
+            if restated_states > 1 {
+                states[1].restate(setup, move |key, count, _| emitter.emit((*key, *count)));
+            }
+            Silent
+        });
+        let (output, side) = (output.into_stream(), side.into_stream());
+        let (one, other) = if is_teed { output.merge(side).tee() } else { (output, side) };
+        one.map(|(number, count)| Counted(number, count, [0; 2])).write_to(ledger.table());
+        other.map(|(number, count)| Copied(Counted(number, count, [0; 2]))).write_to(ledger.table());
+    }
+}
+
+#[test]
+fn so_is_one_that_restates_for_only_one_of_two_tables() {
+    for (is_teed, restated_states, is_taken) in [(false, 1, false), (false, 2, true), (true, 0, false), (true, 1, true)]
+    {
+        run(with_two_tables(is_teed, restated_states), async move |cluster| {
+            cluster.commit().await;
+            cluster.take_savepoint("moving").await.unwrap();
+            let job = Job::new(with_two_tables(is_teed, restated_states));
+            let origin = Export::open(&cluster.tool(), &job, "moving").await.unwrap().origin();
+            let consent = Consent { allows_empty_tables: false, ..consent(true) };
+            let fill = async |import: &Import| import.carry_on_from(&origin, consent).await;
+            let refusal = build_share(&cluster.tool(), &job, (0, 1), |_| (), fill).await.err().map(|it| it.to_string());
+            assert_eq!(refusal.is_none(), is_taken, "{is_teed} {restated_states}: {refusal:?}");
+            assert!(refusal.is_none_or(|it| it.contains("`table copies`")));
+        });
+    }
 }
 
 #[test]

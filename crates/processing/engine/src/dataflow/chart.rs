@@ -17,11 +17,22 @@ pub(crate) struct Chart {
     counters: BTreeMap<String, Rc<RefCell<BTreeMap<String, u64>>>>,
 }
 
+/// Where records leave an operator: its output, or one of its side outputs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Outlet {
+    /// The operator's place in the [`Chart`].
+    pub operator: usize,
+    /// Only tells an operator's outlets apart.
+    pipe: *const Trace,
+}
+
 /// What a pipe knows of its place in the [`Chart`].
 #[derive(Default)]
 pub(crate) struct Trace {
     /// The places of the nearest parts upstream.
     pub origins: RefCell<BTreeSet<usize>>,
+    /// All that lead here.
+    pub outlets: RefCell<BTreeSet<Outlet>>,
     /// How many records the pipe has handed on.
     pub records: Rc<Cell<u64>>,
     /// The lists, for places upstream, of the parts that come after them.
@@ -77,7 +88,14 @@ impl Trace {
     /// Notes that the records of `other` flow here too.
     pub fn follow(&self, other: &Trace) {
         self.origins.borrow_mut().extend(other.origins.borrow().iter());
+        self.outlets.borrow_mut().extend(other.outlets.borrow().iter());
         other.successors.borrow().iter().for_each(|list| self.list_successors(list.clone()));
+    }
+
+    /// Notes that the operator at the place `operator` emits straight into this pipe.
+    pub fn leave(&self, operator: usize) {
+        self.origins.borrow_mut().insert(operator);
+        self.outlets.borrow_mut().insert(Outlet { operator, pipe: self });
     }
 
     /// Has the name of every part that these records will lead to put in `list`.

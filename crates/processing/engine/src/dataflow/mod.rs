@@ -21,7 +21,7 @@ use std::rc::Rc;
 use weir_catalog::job::Epoch;
 use weir_catalog::log::Hazard;
 
-pub(crate) use self::chart::{Chart, Trace};
+pub(crate) use self::chart::{Chart, Outlet, Trace};
 pub(crate) use self::combiner::Combiner;
 pub use self::contents::Entry;
 pub(crate) use self::contents::{Contents, Visit};
@@ -56,8 +56,8 @@ pub(crate) struct Dataflow {
     pub outline: Outline,
     /// The columns of each destination that has any.
     pub tables: BTreeMap<String, String>,
-    /// The destinations with a key that an import would leave empty.
-    pub unrestated_tables: BTreeSet<String>,
+    /// The destinations with a key, each with the nearest outlet on the way to it of an operator that restates.
+    pub keyed_tables: Vec<(String, Option<Outlet>)>,
     /// The declared versions of states.
     pub versions: BTreeMap<String, u32>,
     /// See [`Layout::upstream`].

@@ -1,5 +1,6 @@
 //! Emits what an import has put in one state, in batches, so that the worker can wait for room between them.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::task::Poll;
 
@@ -9,7 +10,7 @@ use weir_catalog::Key;
 use weir_runtime::Task;
 
 use super::revisit::Read;
-use super::{Hot, Spill};
+use super::{Dataflow, Hot, Outlet, Spill};
 use crate::pipeline::{Data, HeapSize};
 use crate::protocol::Stage;
 
@@ -20,6 +21,25 @@ pub(crate) struct Restatement {
     pub emit: Emit,
     /// Whether the last call of `emit` found that the stores have yet to answer. They wake the worker.
     pub is_waiting: bool,
+}
+
+impl Dataflow {
+    /// How many states the operator that has `outlet` restates.
+    pub fn restated_states(&self, outlet: Outlet) -> usize {
+        let operator = &self.outline.chart.parts[outlet.operator].name;
+        self.restatements.iter().filter(|it| *it.operator == **operator).count()
+    }
+
+    /// The tables with a key that an import may leave empty.
+    ///
+    /// Nothing shows where a restatement emits. So an operator needs one for each outlet that such tables rely on.
+    pub fn unrestated_tables(&self) -> BTreeSet<&String> {
+        let outlets = BTreeSet::from_iter(self.keyed_tables.iter().filter_map(|(_, outlet)| *outlet));
+        let is_short = |outlet: Outlet| {
+            outlets.iter().filter(|it| it.operator == outlet.operator).count() > self.restated_states(outlet)
+        };
+        self.keyed_tables.iter().filter(|(_, outlet)| outlet.is_none_or(is_short)).map(|(name, _)| name).collect()
+    }
 }
 
 /// Emits at most so many more entries, and says how many it has looked at. Zero means that none are left.

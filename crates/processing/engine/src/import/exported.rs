@@ -62,13 +62,14 @@ impl Import {
                 }
             }
         }
-        let emptied = self.dataflow.unrestated_tables.iter().filter(|table| origin.layout.tables.contains_key(*table));
+        let emptied =
+            self.dataflow.unrestated_tables().into_iter().filter(|table| origin.layout.tables.contains_key(*table));
         let emptied = Vec::from_iter(emptied.map(|table| format!("`{table}`"))).join(" and ");
         ensure!(
             emptied.is_empty() || consent.allows_empty_tables,
-            "{emptied} would begin empty, and lack every key that does not change again. Have the job call `restate` on \
-             the state that stands for those rows, or write them with `write_history_to` if none does. To leave them in \
-             the old cluster, say so with --allow-empty-tables"
+            "{emptied} could begin empty, and lack every key that does not change again. Have the job call `restate` on \
+             the state that stands for those rows, once for each output of an operator that leads to such a table, or \
+             write them with `write_history_to` if no state does. To go on as it is, say so with --allow-empty-tables"
         );
         Ok(())
     }

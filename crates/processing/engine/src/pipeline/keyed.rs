@@ -78,6 +78,7 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         let mut setup = Setup::new(&pipeline, name.clone(), input.stage);
         let operator = build(&mut setup);
         let next = Stream { origin: name.clone(), ..input.follower(setup.stage.get()) };
+        next.pipe.trace.leave(setup.part);
         let output = || Output(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
         for restate in setup.restatements {
             pipeline.add_restatement(name.clone(), next.stage, restate(output()));

@@ -134,7 +134,7 @@ pub struct Setup<O: Operator> {
     pub(crate) operator: Rc<str>,
     pub(super) stage: Rc<Cell<Stage>>,
     /// Its place in the job's graph.
-    part: usize,
+    pub(super) part: usize,
     pub(crate) prefetches: Vec<Prefetch>,
     pub(super) fetches: Vec<Fetch>,
     pub(super) revisits: Vec<Box<dyn Revisit<O>>>,
@@ -187,7 +187,7 @@ impl<O: Operator> Setup<O> {
     /// Lets the operator emit into `side_output`.
     pub fn emitter<T: 'static>(&mut self, side_output: &SideOutput<T>) -> Emitter<T> {
         let emitter = side_output.emitter(self.stage.clone());
-        emitter.pipe.trace.origins.borrow_mut().insert(self.part);
+        emitter.pipe.trace.leave(self.part);
         emitter
     }
 

@@ -165,15 +165,15 @@ impl<T: 'static> Stream<T> {
     /// Writes each record to `destination`, where readers see it once its epoch commits.
     ///
     /// If that has a key, a savepoint starts another cluster only if an operator on the way here
-    /// [restates](super::State::restate) its state. Otherwise the rows of keys that do not change again would be missing.
+    /// [restates](super::State::restate) its state, with a call for each of its outputs that such a table relies on.
+    /// Otherwise the rows of keys that do not change again would be missing.
     pub fn write_to(self, destination: impl Destination<T>) {
-        let (pipeline, name, has_key) = (self.pipeline.clone(), destination.name(), destination.has_key());
-        self.write_history_to(destination);
-        let mut dataflow = pipeline.dataflow();
-        let upstream = dataflow.outline.chart.upstream(dataflow.outline.chart.newest());
-        if has_key && !dataflow.restatements.iter().any(|it| upstream.contains(&*it.operator)) {
-            dataflow.unrestated_tables.insert(name);
+        if destination.has_key() {
+            let (mut dataflow, outlets) = (self.pipeline.dataflow(), self.pipe.trace.outlets.borrow());
+            let nearest = outlets.iter().copied().rfind(|&outlet| dataflow.restated_states(outlet) > 0);
+            dataflow.keyed_tables.push((destination.name(), nearest));
         }
+        self.write_history_to(destination);
     }
 
     /// Like [`Stream::write_to`], for rows that no state stands for, such as those of windows that have closed. When the
