@@ -17,6 +17,6 @@
 **Tests.** `a_value_that_would_be_read_as_another_is_kept_out_of_every_checkpoint` and three `so_is_…` in `upgrades/types.rs` failed before. They replace the expected failure, and six tests which demanded that such types go on.
 `a_value_with_a_note_is_read_as_it_was_written_or_as_it_was_read_then_and_in_no_third_way` covers old notes.
 
-**Cost.** Records whose types convert themselves, or are `transparent` or raw bytes, are decoded and encoded once more on an exchange. That was not measured. No job here has one.
+**Cost.** Records whose types convert themselves, or are `transparent` or raw bytes, are decoded and encoded once more on an exchange. [No job here sends one](attempts-on-connectors-and-imports.md).
 
 **Left.** A loss that leaves no trace in the bytes: a field with `skip`, a rounding whose result is stable, or a list that is sorted as it is read, which looks like a hash set. Weir has no `==` for values. The guide states that as a limit.
