@@ -17,3 +17,5 @@ and then a resent batch looks just like the next batch of one that was only idle
 
 **Attack.** Only read: a deposed leader that goes on counting, and a restart. The counts are joined by their maximum, so no time counts twice. The tests that passed a day by jumps now shorten the limits, and check that the producer was forgotten.
 `commit_gap.rs` passes each shortened expiry three times over. Both are as strict as before.
+
+**Closed.** The memory need not be bounded if it is on the stores. [No producer is forgotten any more](../sequences.md), and the expected failure is now `a_batch_that_is_resent_after_its_producer_was_idle_for_long_is_stored_once`, which passes.

@@ -21,3 +21,6 @@
 - *Scan the partition backwards.* Thirty seconds of one partition at Kelvane's load are about 10 MB, for each retry. A producer's numbers rise with the offsets, so the search bisects.
 
 **Tests.** The four of `log/tests/simulated/repeats.rs`, all seen to fail first. `batches_resent_to_a_new_leader_get_their_first_offsets` expected `DUPLICATE_SEQUENCE_NUMBER` for a retry from six batches back, and now expects its offset.
+
+**A wrong guess.** The first fix read the log for every repeat, since the catalog had no checksums. On links with round trips of 0.4 s that took longer than a producer's timeout, so each retry caused the next,
+and three tests of `simulation/tests/progress.rs` failed. It also had to believe a repeat whose records had expired. [The broker now keeps the CRC](../sequences.md) of each producer's last five batches, and reads the log only if that differs, or for an older batch.

@@ -186,6 +186,7 @@ commands! {
     log::SpreadLeaders = 19,
     log::DeclareInputs = 70,
     log::CountRefusals = 71,
+    log::MergeSequences = 60,
 
     // The ledger.
     ledger::Declare = 20,
@@ -266,6 +267,8 @@ queries! {
     log::LayoutVersion = 15,
     log::Survey = 16,
     log::ListRefusals = 70,
+    log::ReadSequences = 60,
+    log::DueMerges = 61,
 
     // The ledger.
     ledger::Head = 17,

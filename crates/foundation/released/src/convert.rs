@@ -7,6 +7,7 @@
 mod s3_prefix;
 
 use weir_catalog::Catalog;
+use weir_catalog::log::{ProducerId, RecentBatch, Sequences, Stream, StreamId, UserId};
 
 use crate::catalog as old;
 use crate::tree::Tree;
@@ -17,6 +18,7 @@ const STEPS: &[fn(&old::Catalog, &mut Tree)] = &[
     forget_replies,
     await_rebuilt_program,
     s3_prefix::spell_as_stored,
+    hand_streams_to_partitions,
 ];
 
 pub(crate) fn catalog(old: &old::Catalog) -> Catalog {
@@ -41,6 +43,26 @@ fn await_rebuilt_program(old: &old::Catalog, tree: &mut Tree) {
         release.set("next", None::<()>);
     });
     tree.each("job.savepoints.*.0", |savepoint| savepoint.set("program", None::<()>));
+}
+
+/// The catalog held every producer's sequence numbers. Each partition's leader moves them to the stores with its first merge.
+fn hand_streams_to_partitions(old: &old::Catalog, tree: &mut Tree) {
+    let mut sequences = vec![Sequences::default(); old.log.partitions.len()];
+    for (user, own) in &old.log.producers.users {
+        for ((producer, partition), stream) in &own.streams {
+            let id = StreamId { user: UserId(user.0), producer: ProducerId(producer.0) };
+            let recent =
+                stream.recent.iter().map(|it| RecentBatch { records: it.records, offset: it.offset, checksum: None });
+            let stream = Stream { epoch: stream.epoch, next: stream.next, recent: recent.collect() };
+            sequences[partition.0 as usize].inline.push((id, stream));
+        }
+    }
+    tree.each("log.producers", |producers| _ = (producers.take("users"), producers.take("last_sweep_ms")));
+    let mut sequences = sequences.into_iter();
+    tree.each("log.partitions.*", |partition| partition.set("sequences", sequences.next()));
+    for policy in ["log.policy", "plan.settings.log"] {
+        tree.each(policy, |policy| _ = policy.take("producer_idle_ms"));
+    }
 }
 
 #[cfg(test)]

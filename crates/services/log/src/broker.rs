@@ -11,7 +11,7 @@ use weir_catalog::log::{Glance, LayoutVersion, Survey, UserId};
 use weir_kafka::BatchReader;
 use weir_meta::Meta;
 use weir_runtime::faults::reached;
-use weir_runtime::{Host, TimedOut};
+use weir_runtime::{Host, Moment, TimedOut};
 use weir_store::Store;
 
 use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
@@ -31,6 +31,7 @@ pub(crate) struct Broker {
     pub tail: RefCell<Tail>,
     pub surplus: RefCell<Surplus>,
     pub staging: Staging,
+    pub sequencer: crate::sequencer::Sequencer,
     pub load: Load,
     pub history_patience: crate::history::Patience,
     pub users_memory: Rc<CommonPool>,
@@ -68,6 +69,7 @@ impl Broker {
             tail: RefCell::new(Tail::default()),
             surplus: RefCell::default(),
             staging: Staging::new(settings.flush_bytes),
+            sequencer: Default::default(),
             load: Load::default(),
             history_patience: Default::default(),
             users_memory: CommonPool::new(settings.users_bytes),
@@ -210,6 +212,11 @@ impl Broker {
     /// Whether the voters keep an answer back, because too few stores have witnessed it.
     pub fn is_held_up(&self) -> bool {
         self.meta.held_up_at().is_some_and(|at| self.host.now() - at < self.settings.isolation_limit)
+    }
+
+    /// Since when writes have waited for the stores: for a flush, or else for sequence numbers to be read.
+    pub fn waiting_since(&self) -> Option<Moment> {
+        self.staging.flushing_since.get().or_else(|| self.sequencer.loading_since())
     }
 
     /// Waits until the broker is isolated.

@@ -1,18 +1,19 @@
-//! Makes staged batches durable and gives them offsets, one flush at a time, which keeps them in order.
+//! Gives staged batches their fates and makes the new ones durable, one flush at a time, which keeps them in order.
 
-use std::{rc::Rc, time::Duration};
+use std::collections::BTreeMap;
+use std::{ops::Range, rc::Rc, time::Duration};
 
-use bytes::{Bytes, BytesMut};
-use weir_catalog::log::{Append, Appended, Bounds, Fate, Page, StagedBatch, StagedPage};
+use bytes::Bytes;
+use weir_catalog::extents::Span;
+use weir_catalog::log::{Append, Appended, Bounds, Page, PartitionId};
 use weir_kafka::Batch;
 use weir_meta::Urgency;
 use weir_runtime::faults::{crash_point, planted, reached};
-use weir_runtime::version::ClusterVersion;
 use weir_store::Appender;
 
-use crate::broker::Broker;
-use crate::history::encode_page;
-use crate::staging::Request;
+use crate::sequencer::{self, Draft, Fate, Misses, Offer, Sequencer};
+use crate::staging::{Pending, ValidBatch};
+use crate::{broker::Broker, chunk::Chunk};
 
 /// A smaller flush takes the time of its syncs, which more brokers would not shorten.
 const LARGE_FLUSH_BYTES: usize = 128 << 10;
@@ -22,17 +23,45 @@ const SLOW_FLUSH: Duration = Duration::from_millis(50);
 const VERY_SLOW_FLUSH: Duration = Duration::from_secs(1);
 /// It waits for this part of their time. A flush is four round trips, and a client needs at most one.
 const GATHERING_DIVISOR: u32 = 5;
+/// A batch whose producer's sequence numbers have not been read by then is sent back.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+
+/// The batches that have no fate yet. Each partition's are in order of arrival.
+type Waiting = BTreeMap<PartitionId, Vec<Pending>>;
+
+/// What a flush does to one partition, if the catalog takes it.
+struct Decision {
+    partition: PartitionId,
+    draft: Draft,
+    batches: Vec<(Pending, Fate)>,
+}
 
 pub(crate) async fn run(broker: Rc<Broker>) {
     let Broker { host, staging, settings, .. } = &*broker;
     let appender = broker.store.appender(settings.extents);
     let (mut pages, mut urgency, mut last_took) = (Vec::new(), Urgency::AtOnce, Duration::ZERO);
+    let mut waiting = Waiting::new();
     loop {
-        staging.wait_for_any().await;
+        if waiting.is_empty() {
+            staging.wait_for_any().await;
+        } else {
+            _ = host.timeout(LONGEST_WAIT / 5, staging.wait_for_any()).await;
+        }
         let next_flush = host.now() + until_next_beat(host.wall_clock_ms(), settings.flush_interval);
         let (began, is_hurried) = (host.now(), staging.is_urgent_below(LARGE_FLUSH_BYTES));
+        for pending in staging.take().into_iter().flat_map(|request| request.into_pending(began)) {
+            waiting.entry(pending.batch.partition).or_default().push(pending);
+        }
+        let max_record_bytes = broker.view.borrow().layout.limits.max_record_bytes;
+        let decisions = decide(&broker, &mut waiting, max_record_bytes);
+        if decisions.is_empty() {
+            continue;
+        }
         staging.flushing_since.set(Some(began));
-        pages = flush(&broker, &appender, staging.take(), &pages, urgency).await;
+        let refused = flush(&broker, &appender, decisions, max_record_bytes, &mut pages, urgency).await;
+        if !refused.is_empty() {
+            decide_again(&broker, &mut waiting, refused).await;
+        }
         staging.flushing_since.set(None);
         let took = host.now() - began;
         if is_hurried && took > SLOW_FLUSH {
@@ -60,73 +89,124 @@ fn until_next_beat(wall_clock_ms: i64, interval: Duration) -> Duration {
     Duration::from_millis((interval_ms + slack_ms - (wall_clock_ms + slack_ms).rem_euclid(interval_ms)) as u64)
 }
 
-/// One flush's bytes, and what they are.
-struct Chunk {
-    bytes: Bytes,
-    batches: Vec<StagedBatch>,
-    pages: Vec<StagedPage>,
-    /// For each of `batches`, its place in the order of arrival.
-    arrivals: Vec<usize>,
+/// Takes from `waiting` the batches that can be decided on, and has read what the others need.
+fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -> Vec<Decision> {
+    let (mut decisions, mut misses, now) = (Vec::new(), Misses::new(), broker.host.now());
+    let has_room = broker.sequencer.has_room(&broker.settings);
+    for (partition, batches) in std::mem::take(waiting) {
+        if !broker.view.borrow().leads(partition) {
+            batches.into_iter().for_each(|pending| pending.settle(Fate::NotLeader));
+            continue;
+        }
+        let offers = batches.iter().map(|pending| offer(&pending.batch, max_record_bytes));
+        let (draft, fates) = Sequencer::decide(broker, partition, offers, has_room).unzip();
+        let (mut fates, mut decided) = (fates.into_iter().flatten(), Vec::new());
+        for pending in batches {
+            match fates.next().flatten() {
+                Some(fate) => decided.push((pending, fate)),
+                None if now - pending.taken_at >= LONGEST_WAIT => pending.settle(Fate::Unsequenced),
+                None => {
+                    let stream = pending.batch.claim.filter(|_| has_room).map(|claim| claim.stream);
+                    if draft.is_none() || stream.is_some() {
+                        misses.entry(partition).or_default().extend(stream);
+                    }
+                    waiting.entry(partition).or_default().push(pending);
+                }
+            }
+        }
+        if let Some(draft) = draft.filter(|_| !decided.is_empty()) {
+            decisions.push(Decision { partition, draft, batches: decided });
+        }
+    }
+    broker.staging.has_leftovers.set(!waiting.is_empty());
+    sequencer::load(broker, misses);
+    decisions
 }
 
-/// Commits and answers `requests`, and gives the pages for the next flush.
+fn offer(batch: &ValidBatch, max_record_bytes: usize) -> Offer {
+    let is_too_large = batch.largest_record_bytes > max_record_bytes;
+    let refusal = if batch.breaks_rule { Some(Fate::BreaksRule) } else { is_too_large.then_some(Fate::TooLarge) };
+    Offer { records: batch.records, claim: batch.claim, refusal }
+}
+
+/// Puts back the batches of ranges that the catalog did not take. The leader, the limit or the partition's end has changed.
+async fn decide_again(broker: &Broker, waiting: &mut Waiting, refused: Vec<Decision>) {
+    for Decision { partition, batches, .. } in refused {
+        broker.sequencer.discard(partition);
+        waiting.entry(partition).or_default().splice(..0, batches.into_iter().map(|(pending, _)| pending));
+    }
+    _ = broker.refresh_layout().await;
+    broker.staging.has_leftovers.set(true);
+    broker.staging.wake_for_leftovers();
+}
+
+/// Commits and answers `decisions`, with `pages`, and gives those that were not taken. It leaves the next flush's pages.
 async fn flush(
     broker: &Broker,
     appender: &Appender,
-    mut requests: Vec<Request>,
-    pages: &[Page],
+    mut decisions: Vec<Decision>,
+    max_record_bytes: usize,
+    pages: &mut Vec<Page>,
     urgency: Urgency,
-) -> Vec<Page> {
-    let chunk = Chunk::assemble(&requests, pages, broker.clock.now_ms(), broker.meta.version());
-    broker.load.add_bytes(chunk.bytes.len());
+) -> Vec<Decision> {
+    let Chunk { bytes, ranges, batches, pages: staged_pages } = assemble(broker, &decisions, pages);
+    let bytes = Bytes::from(bytes.into_boxed_slice());
+    broker.load.add_bytes(bytes.len());
     // They came in once, and go out to two other machines.
-    broker.meta.vitals().carry(3 * chunk.bytes.len());
+    broker.meta.vitals().carry(3 * bytes.len());
     if planted("log-acknowledges-early") {
-        answer(std::mem::take(&mut requests), &chunk.arrivals, &foresee(broker, &chunk.batches));
+        decisions.iter_mut().flat_map(|it| it.batches.drain(..)).for_each(|(pending, fate)| pending.settle(fate));
     }
-    let Appended { fates, pages } = commit(broker, appender, &chunk, urgency).await;
-    publish(broker, chunk.bytes, &chunk.batches, &fates);
-    answer(requests, &chunk.arrivals, &fates);
-    pages
-}
+    broker.sequencer.count_notes(ranges.iter().map(|range| range.pieces.len()).max().unwrap_or(0));
+    let append = Append { chunk: Span::default(), max_record_bytes, ranges, pages: staged_pages };
+    let appended = commit(broker, appender, &bytes, append, urgency).await;
+    *pages = appended.pages;
 
-impl Chunk {
-    fn assemble(requests: &[Request], pages: &[Page], now_ms: i64, version: ClusterVersion) -> Chunk {
-        let mut batches: Vec<_> = requests.iter().flat_map(|request| &request.batches).enumerate().collect();
-        // The sort is stable, so each partition's batches stay in order of arrival.
-        batches.sort_by_key(|(_, batch)| batch.staged.partition);
-        let (pages, encoded_pages): (Vec<_>, Vec<_>) = pages.iter().map(|page| encode_page(page, version)).unzip();
-        let pieces = batches.iter().map(|(_, batch)| &batch.bytes[..]).chain(encoded_pages.iter().map(Vec::as_slice));
-        let (mut bytes, mut start) = (Vec::from_iter(pieces).concat(), 0);
-        for (_, batch) in &batches {
-            let bytes = &mut bytes[start..start + batch.bytes.len()];
-            Batch::note_footprint(bytes, batch.footprint);
-            // Clients go by the records' own timestamps, so this field can tell a job when the batch was appended.
-            Batch::claim_max_timestamp(bytes, now_ms);
-            start += batch.bytes.len();
-        }
-        Chunk {
-            bytes: bytes.into(),
-            pages,
-            arrivals: batches.iter().map(|(arrival, _)| *arrival).collect(),
-            batches: batches.iter().map(|(_, batch)| batch.staged).collect(),
+    let taken =
+        batches.iter().zip(&appended.are_taken).filter(|(_, is_taken)| **is_taken).flat_map(|(pieces, _)| pieces);
+    // A slice keeps the whole chunk in memory, while the tail counts only the slice.
+    let is_sparse = taken.map(Range::len).sum::<usize>() < bytes.len() / 8 * 7;
+    let keep = |piece: Range<usize>| if is_sparse { Bytes::copy_from_slice(&bytes[piece]) } else { bytes.slice(piece) };
+    let mut refused = Vec::new();
+    for ((decision, pieces), is_taken) in decisions.into_iter().zip(batches).zip(appended.are_taken) {
+        if is_taken {
+            pieces.into_iter().for_each(|piece| publish(broker, decision.partition, keep(piece)));
+            broker.sequencer.commit(decision.partition, decision.draft);
+            decision.batches.into_iter().for_each(|(pending, fate)| pending.settle(fate));
+        } else {
+            refused.push(decision);
         }
     }
+    broker.news.notify_waiters();
+    refused
 }
 
-async fn commit(broker: &Broker, appender: &Appender, chunk: &Chunk, urgency: Urgency) -> Appended {
+fn assemble(broker: &Broker, decisions: &[Decision], pages: &[Page]) -> Chunk {
+    let now_ms = broker.clock.now_ms();
+    let all = decisions.iter().flat_map(|decision| &decision.batches);
+    let mut chunk = Chunk::with_room_for(all.map(|(pending, _)| &pending.batch));
+    for Decision { partition, draft, batches } in decisions {
+        let new =
+            batches.iter().filter(|(_, fate)| matches!(fate, Fate::Appended(_))).map(|(pending, _)| &pending.batch);
+        chunk.add_range(*partition, draft.base_offset, &Vec::from_iter(new), now_ms);
+    }
+    chunk.add_pages(pages, broker.meta.version());
+    chunk
+}
+
+async fn commit(broker: &Broker, appender: &Appender, bytes: &Bytes, append: Append, urgency: Urgency) -> Appended {
     loop {
         crash_point("log-before-staging");
         let began = broker.host.now();
-        let written = appender.stage(chunk.bytes.clone()).await;
-        if chunk.bytes.len() >= LARGE_FLUSH_BYTES {
+        let written = if bytes.is_empty() { None } else { Some(appender.stage(bytes.clone()).await) };
+        let chunk = written.as_ref().map_or(Span::default(), |written| written.span);
+        if bytes.len() >= LARGE_FLUSH_BYTES {
             // One flush that waited for a failed store says nothing of the load.
             broker.load.add_writing((broker.host.now() - began).min(broker.settings.flush_interval));
         }
         crash_point("log-before-sequencing");
-        let append = Append { chunk: written.span, batches: chunk.batches.clone(), pages: chunk.pages.clone() };
         broker.is_sequencing.set(true);
-        let outcome = broker.meta.execute_with(urgency, append).await;
+        let outcome = broker.meta.execute_with(urgency, Append { chunk, ..append.clone() }).await;
         // Those who wait run only after the batches are published, since nothing is awaited before that.
         broker.is_sequencing.set(false);
         broker.sequenced.notify_waiters();
@@ -138,53 +218,17 @@ async fn commit(broker: &Broker, appender: &Appender, chunk: &Chunk, urgency: Ur
             Err(refusal) => {
                 reached("log-stages-again");
                 tracing::info!(%refusal, "writing a flush again, to a new extent");
-                appender.abandon(written.span.extent);
+                appender.abandon(chunk.extent);
             }
         }
     }
 }
 
-/// The fates that `batches` will have if nothing fails.
-fn foresee(broker: &Broker, batches: &[StagedBatch]) -> Vec<Fate> {
-    let mut fates = Vec::new();
-    for batches in batches.chunk_by(|one, other| one.partition == other.partition) {
-        let mut offset = broker.view.borrow().bounds(batches[0].partition).end;
-        for batch in batches {
-            fates.push(Fate::Appended(offset));
-            offset += i64::from(batch.records);
-        }
-    }
-    fates
-}
-
-/// Lets consumers see the batches that were appended.
-fn publish(broker: &Broker, chunk: Bytes, batches: &[StagedBatch], fates: &[Fate]) {
+/// Lets consumers see `batches`, which are in the log.
+fn publish(broker: &Broker, partition: PartitionId, mut batches: Bytes) {
     let (mut view, mut tail) = (broker.view.borrow_mut(), broker.tail.borrow_mut());
-    // A slice keeps the whole chunk in memory, while the tail counts only the slice.
-    let appended = batches.iter().zip(fates).filter(|(_, fate)| matches!(fate, Fate::Appended(_)));
-    let is_sparse = appended.map(|(staged, _)| staged.bytes as usize).sum::<usize>() < chunk.len() / 8 * 7;
-    let mut chunk = BytesMut::from(chunk);
-    for (staged, fate) in batches.iter().zip(fates) {
-        let mut bytes = chunk.split_to(staged.bytes as usize);
-        if let Fate::Appended(offset) = *fate {
-            if is_sparse {
-                bytes = BytesMut::from(&bytes[..]);
-            }
-            Batch::place(&mut bytes, offset);
-            let batch = Batch::split_from(&mut bytes.freeze()).ok().flatten().expect("the batch was validated");
-            view.advance(staged.partition, Bounds { start: 0, end: batch.next_offset() });
-            tail.push(staged.partition, batch);
-        }
-    }
-    broker.news.notify_waiters();
-}
-
-fn answer(requests: Vec<Request>, arrivals: &[usize], fates: &[Fate]) {
-    let mut by_arrival = fates.to_vec();
-    arrivals.iter().zip(fates).for_each(|(&arrival, &fate)| by_arrival[arrival] = fate);
-    let mut fates = by_arrival.into_iter();
-    for request in requests {
-        // The client may have gone. Its retry will be recognised.
-        let _ = request.fates.send(fates.by_ref().take(request.batches.len()).collect());
+    while let Some(batch) = Batch::split_from(&mut batches).expect("the batches were validated") {
+        view.advance(partition, Bounds { start: 0, end: batch.next_offset() });
+        tail.push(partition, batch);
     }
 }

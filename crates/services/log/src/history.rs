@@ -149,6 +149,7 @@ pub(crate) fn encode_page(Page { partition, entries }: &Page, cluster: ClusterVe
 /// Names all that a broker stores, beside the batches.
 pub fn show_formats(sampler: &mut impl Sampler) {
     sampler.packed::<Vec<Entry>>(&format!("page of the log's index {}", PAGE_FORMAT.version));
+    crate::sequencer::show_formats(sampler);
 }
 
 fn decode_page(bytes: &[u8]) -> Vec<Entry> {

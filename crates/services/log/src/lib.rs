@@ -1,17 +1,19 @@
 //! The input log: a broker that speaks the Kafka protocol.
 //!
-//! A broker has no disk. It gathers the batches for all its partitions into one chunk, has the stores sync that on three
-//! machines, and then has the catalog give the batches their offsets ([`weir_catalog::log`]). Only then does it
-//! acknowledge or serve them. So when a broker fails, another takes its partitions with nothing to recover.
+//! A broker has no disk. It decides which batches are new, gathers those of all its partitions into one chunk, has the
+//! stores sync that on three machines, and then commits it in the catalog ([`weir_catalog::log`]). Only then does it
+//! acknowledge or serve them. When a broker fails, another takes its partitions, and reads the producers' sequence
+//! numbers from the stores.
 //!
 //! ```text
-//! Produce ─► validate ─► staging ─► flusher ─► stores, then catalog ─► acknowledge
+//! Produce ─► validate ─► staging ─► flusher: sequencer ─► stores, then catalog ─► acknowledge
 //!                                      └─► tail ─► Fetch ◄─ history ◄─ catalog, index pages, stores
 //! ```
 
 mod allowance;
 mod api;
 mod broker;
+mod chunk;
 mod clock;
 mod connection;
 mod door;
@@ -26,6 +28,7 @@ mod memory;
 mod pace;
 mod refusals;
 mod repeats;
+mod sequencer;
 #[cfg(feature = "simulator")]
 mod simulated;
 mod staging;
@@ -61,6 +64,12 @@ pub struct Settings {
     pub flush_bytes: usize,
     /// How much of the newest data the leading brokers keep in memory for consumers, between them.
     pub tail_bytes: usize,
+    /// How often producers' sequence numbers are merged on the stores. A new leader reads what has come since.
+    pub merge_interval: Duration,
+    /// Beyond so many pairs of producer and partition, of about 250 bytes each, idle ones leave memory at once.
+    pub cached_streams: usize,
+    /// So many pairs of one partition are kept in the catalog, and not on the stores.
+    pub inline_streams: usize,
     /// When to move on to a new extent, which is the unit of deletion.
     pub extents: AppenderOptions,
     /// How long the broker may be out of touch with the catalog before it turns its clients away.
@@ -87,6 +96,9 @@ impl Settings {
             flush_interval: Duration::from_millis(125),
             flush_bytes: 4 << 20,
             tail_bytes: 64 << 20,
+            merge_interval: Duration::from_secs(5),
+            cached_streams: 1_000_000,
+            inline_streams: weir_catalog::log::MOST_INLINE_STREAMS,
             extents: AppenderOptions { roll_bytes: 256 << 20, roll_age: Duration::from_secs(3600) },
             isolation_limit: Duration::from_secs(2),
             max_connections: 10_000,
@@ -111,6 +123,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _following = host.spawn(broker.clone().follow_layout());
     let _guarding = host.spawn(broker.clone().guard_against_isolation());
     let _flushing = host.spawn(flusher::run(broker.clone()));
+    let _merging = host.spawn(sequencer::merger::run(broker.clone()));
     let _minding = host.spawn(stall::watch(broker.clone()));
     let _measuring = host.spawn(load::watch(broker.clone()));
     let _reporting = host.spawn(broker.clone().keep_time_and_refusals());

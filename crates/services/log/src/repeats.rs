@@ -1,4 +1,4 @@
-//! Finds out from the log itself whether a batch with an old sequence number is a retry.
+//! Finds out from the log itself whether a batch with an old sequence number is a retry, when its checksum does not show it.
 //!
 //! The number alone does not say so: sarama gives new records old numbers after a leader has moved. To acknowledge those
 //! would lose them. To refuse a true retry would double it, since Java's client then sends it again in a new epoch.
@@ -6,11 +6,11 @@
 use std::cmp::Ordering;
 use std::{ops::Range, rc::Rc};
 
-use weir_catalog::log::{Fate, PartitionId, Want};
+use weir_catalog::log::{PartitionId, Want};
 use weir_kafka::{Batch, Content, Sequence};
 use weir_runtime::faults::reached;
 
-use crate::{broker::Broker, door::Guest, expansion::Expansion, history};
+use crate::{broker::Broker, door::Guest, expansion::Expansion, history, sequencer::Fate};
 
 /// A search that has read this much gives up.
 const MOST_SEARCHED_BYTES: usize = 256 << 20;
@@ -25,21 +25,21 @@ pub(crate) struct Resent<'a> {
 }
 
 impl Resent<'_> {
-    /// Makes `fate` a repeat only if the log has the same records under that number. `None` if it cannot be told.
-    pub async fn judge(&self, fate: Fate) -> Option<Fate> {
-        let offset = match fate {
-            Fate::Repeated(offset) if offset < self.start() => return Some(fate),
-            Fate::Repeated(offset) => Some(offset),
-            Fate::RepeatedLongAgo => self.search(self.batch.sequence()?).await?,
-            _ => return Some(fate),
+    /// It is a repeat only if the log has the same records under that number, which is at `offset` if that is known.
+    pub async fn judge(&self, offset: Option<i64>) -> Fate {
+        let finding = async {
+            let offset = if offset.is_some() { offset } else { self.search(self.batch.sequence()?).await? };
+            let Some(offset) = offset else { return Some(None) };
+            Some(self.is_stored_at(offset).await?.then_some(offset))
         };
-        if let Some(offset) = offset
-            && self.is_stored_at(offset).await?
-        {
-            return Some(Fate::Repeated(offset));
+        match finding.await {
+            Some(Some(offset)) => Fate::Repeated(offset),
+            Some(None) => {
+                reached("log-refuses-reused-sequence");
+                Fate::OutOfOrder
+            }
+            None => Fate::Unknown,
         }
-        reached("log-refuses-reused-sequence");
-        Some(Fate::OutOfOrder)
     }
 
     fn start(&self) -> i64 {
@@ -66,17 +66,13 @@ impl Resent<'_> {
                 if offset < self.start() || searched_bytes > MOST_SEARCHED_BYTES {
                     return None;
                 }
-                (offset, bytes) = (left.end, (4 * stretches[0].batch_bytes() as u64).clamp(1, LARGEST_READ_BYTES));
-                for batch in stretches[0].batches() {
-                    offset = batch.next_offset();
-                    match batch.sequence().filter(|it| it.producer == wanted.producer).map(|it| compare(it, wanted)) {
-                        Some(Ordering::Equal) => {
-                            return Some(
-                                (batch.record_count() == self.batch.record_count()).then(|| batch.base_offset()),
-                            );
-                        }
-                        Some(order) => met = met.or(Some(order)),
-                        None => {}
+                offset = stretches[0].batches().last().map_or(left.end, |batch| batch.next_offset());
+                bytes = (4 * stretches[0].batch_bytes() as u64).clamp(1, LARGEST_READ_BYTES);
+                let sent = stretches[0].sent_by(self.guest.allowance.user);
+                for (at, sequence, records) in sent.filter(|(_, sequence, _)| sequence.producer == wanted.producer) {
+                    match compare(sequence, wanted) {
+                        Ordering::Equal => return Some((records == self.batch.record_count() as u32).then_some(at)),
+                        order => met = met.or(Some(order)),
                     }
                 }
             }

@@ -5,16 +5,17 @@
 //! No user waits for room that another holds.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, rc::Rc};
 
 use bytes::Bytes;
 use tokio::sync::{Notify, oneshot};
-use weir_catalog::log::{Fate, StagedBatch};
+use weir_catalog::log::PartitionId;
 use weir_runtime::Moment;
 
+use crate::sequencer::{Claim, Fate};
 use crate::{allowance::Allowance, memory::Pinned};
 
-/// What a batch counts for beyond its size. This keeps a flush of tiny batches from making a huge command.
+/// What a batch counts for beyond its size: the memory and the work of keeping track of it.
 const BATCH_OVERHEAD_BYTES: usize = 256;
 
 /// How many bytes will have been flushed, for each user who always has some waiting, once a request has been.
@@ -31,6 +32,8 @@ pub(crate) struct Staging {
     bytes: Cell<usize>,
     /// Whether the next flush should start without waiting for its time.
     is_urgent: Cell<bool>,
+    /// Whether the flusher has batches that it could not yet decide on.
+    pub has_leftovers: Cell<bool>,
     /// Wakes the flusher.
     changed: Notify,
     /// Wakes those who wait for room: one request of each user at most.
@@ -41,7 +44,15 @@ pub(crate) struct Staging {
 
 /// A batch as it is to be stored.
 pub(crate) struct ValidBatch {
-    pub staged: StagedBatch,
+    pub partition: PartitionId,
+    pub records: u32,
+    /// Present if its producer is idempotent.
+    pub claim: Option<Claim>,
+    /// As [`LogLimits::max_record_bytes`](crate::LogLimits::max_record_bytes) counts it.
+    pub largest_record_bytes: usize,
+    /// Whether it breaks one of its topic's rules. It is then only looked for among the stored ones.
+    pub breaks_rule: bool,
+    pub max_timestamp: i64,
     pub bytes: Bytes,
     /// The memory that its records take in a consumer.
     pub footprint: u32,
@@ -49,16 +60,42 @@ pub(crate) struct ValidBatch {
 
 /// The batches of one produce request.
 pub(crate) struct Request {
-    pub batches: Vec<ValidBatch>,
-    pub fates: oneshot::Sender<Vec<Fate>>,
+    batches: Vec<ValidBatch>,
+    fates: oneshot::Sender<Vec<Fate>>,
     /// Its user pays until the flush is over, whether or not anybody still waits for that.
     memory: Pinned,
 }
 
+/// A batch that the flusher has taken. Its request is answered once it and all the others have been dropped.
+pub(crate) struct Pending {
+    pub batch: ValidBatch,
+    pub taken_at: Moment,
+    answer: Rc<Answer>,
+    place: usize,
+}
+
+struct Answer {
+    fates: RefCell<Vec<Fate>>,
+    sender: Option<oneshot::Sender<Vec<Fate>>>,
+    _memory: Pinned,
+}
+
 impl Staging {
     pub fn new(flush_bytes: usize) -> Staging {
-        let (requests, arrivals, front, bytes, is_urgent, changed, drained, flushing_since) = Default::default();
-        Staging { flush_bytes, requests, arrivals, front, bytes, is_urgent, changed, drained, flushing_since }
+        let (requests, arrivals, front, bytes, is_urgent, has_leftovers, changed, drained, flushing_since) =
+            Default::default();
+        Staging {
+            flush_bytes,
+            requests,
+            arrivals,
+            front,
+            bytes,
+            is_urgent,
+            has_leftovers,
+            changed,
+            drained,
+            flushing_since,
+        }
     }
 
     /// Waits until the user has room, and queues `batches`, which keep `memory_bytes` in memory.
@@ -88,6 +125,14 @@ impl Staging {
         answer
     }
 
+    /// Starts a flush, if the flusher has leftovers. They may now be ready.
+    pub fn wake_for_leftovers(&self) {
+        if self.has_leftovers.get() {
+            self.is_urgent.set(true);
+            self.changed.notify_waiters();
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.bytes.get() == 0
     }
@@ -98,7 +143,7 @@ impl Staging {
     }
 
     pub async fn wait_for_any(&self) {
-        while self.is_empty() {
+        while self.is_empty() && !self.is_urgent.get() {
             self.changed.notified().await;
         }
     }
@@ -135,6 +180,25 @@ impl Place {
 impl Request {
     fn cost(&self) -> usize {
         self.memory.bytes()
+    }
+
+    pub fn into_pending(self, taken_at: Moment) -> impl Iterator<Item = Pending> {
+        let fates = RefCell::new(vec![Fate::Unknown; self.batches.len()]);
+        let answer = Rc::new(Answer { fates, sender: Some(self.fates), _memory: self.memory });
+        (0..).zip(self.batches).map(move |(place, batch)| Pending { batch, taken_at, answer: answer.clone(), place })
+    }
+}
+
+impl Pending {
+    pub fn settle(self, fate: Fate) {
+        self.answer.fates.borrow_mut()[self.place] = fate;
+    }
+}
+
+impl Drop for Answer {
+    fn drop(&mut self) {
+        // The client may have gone. Its retry will be recognised.
+        _ = self.sender.take().map(|sender| sender.send(self.fates.take()));
     }
 }
 

@@ -16,10 +16,10 @@ const LOOK: Duration = Duration::from_secs(1);
 
 /// Has its machine left out for as long as a flush is stuck, while the job's checkpoints show that others can write.
 pub(crate) async fn watch(broker: Rc<Broker>) {
-    let Broker { host, meta, staging, .. } = &*broker;
+    let Broker { host, meta, .. } = &*broker;
     loop {
         host.sleep(LOOK).await;
-        let Some(began) = staging.flushing_since.get().filter(|began| host.now() - *began >= 2 * LOOK) else {
+        let Some(began) = broker.waiting_since().filter(|began| host.now() - *began >= 2 * LOOK) else {
             continue;
         };
         // A large flush may just be slow. A small write, on connections that do not have to carry it, is not.
@@ -43,21 +43,21 @@ pub(crate) async fn watch(broker: Rc<Broker>) {
 /// Waits until the flush that `began` then has ended, or has stalled though one checkpoint followed another on time.
 ///
 /// One is enough, since a worker of this machine may well hold up the next.
-async fn is_stuck_alone(Broker { host, meta, staging, .. }: &Broker, began: Moment) -> bool {
+async fn is_stuck_alone(broker @ Broker { host, meta, .. }: &Broker, began: Moment) -> bool {
     let Some(settings) = meta.query(ReadSettings).await else { return false };
     let (mut latest, mut changed_at) = (meta.query(LatestCheckpoint).await, None);
     let watched_from = host.now();
     loop {
         latest = meta.watch(LatestCheckpoint, &latest).await;
         let now = host.now();
-        if staging.flushing_since.get() != Some(began) {
+        if broker.waiting_since() != Some(began) {
             return false;
         }
         // If checkpoints are late by any sizeable part of the wait, all stores are slow, and this flush is just unlucky.
         let is_on_time = |at: Moment| now - at <= settings.interval + (now - began) / STALL_FACTOR;
         if changed_at.replace(now).is_some_and(is_on_time) {
             host.sleep(STALL.saturating_sub(now - watched_from)).await;
-            return staging.flushing_since.get() == Some(began);
+            return broker.waiting_since() == Some(began);
         }
     }
 }

@@ -1,8 +1,10 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
-use weir_catalog::log::Entry;
-use weir_kafka::Batch;
+use weir_catalog::log::{Entry, UserId};
+use weir_kafka::{Batch, Sequence};
+
+use crate::sequencer::{Claim, Placed, note};
 
 /// What a buffer takes besides its bytes.
 const BUFFER_OVERHEAD_BYTES: usize = 64;
@@ -19,21 +21,25 @@ pub(crate) struct Stretch {
 
 /// The batches of one entry of the index.
 struct Buffer {
+    /// Empty if it has none.
+    note: Bytes,
     rest: Bytes,
     /// With those that have been skipped, which stay in memory for as long as the rest.
     whole_bytes: usize,
 }
 
 impl Stretch {
-    /// Adds the `bytes` that were read for `entry`. Batches are stored before they have offsets, and get them here.
+    /// Adds the `bytes` that were read for `entry`. Weir 0.1.0 stored batches without their offsets, so they get them here.
     pub fn push(&mut self, entry: &Entry, bytes: Bytes) {
-        let (mut bytes, mut start, mut offset) = (BytesMut::from(bytes), 0, entry.base_offset);
+        let note_bytes = note::size_in(&bytes);
+        let (mut bytes, mut start, mut offset) = (BytesMut::from(bytes), note_bytes, entry.base_offset);
         while start < bytes.len() {
             offset = Batch::place(&mut bytes[start..], offset);
             start += Batch::size_of_first(&bytes[start..]).expect("an entry holds whole batches");
         }
         assert_eq!(offset, entry.next_offset, "the index does not match the batches of {entry:?}");
-        self.buffers.push_back(Buffer { whole_bytes: bytes.capacity(), rest: bytes.freeze() });
+        let (whole_bytes, mut rest) = (bytes.capacity(), bytes.freeze());
+        self.buffers.push_back(Buffer { note: rest.split_to(note_bytes), rest, whole_bytes });
     }
 
     /// What takes a consumer over a gap that ends at `end`, and that no record follows yet.
@@ -41,7 +47,7 @@ impl Stretch {
         let mut bytes = Batch::empty().bytes().to_vec();
         Batch::place(&mut bytes, end - 1);
         Batch::note_footprint(&mut bytes, 0);
-        Stretch { buffers: [Buffer { whole_bytes: bytes.capacity(), rest: bytes.into() }].into() }
+        Stretch { buffers: [Buffer { note: Bytes::new(), whole_bytes: bytes.capacity(), rest: bytes.into() }].into() }
     }
 
     /// Passes over the batches that end before `offset`.
@@ -57,9 +63,22 @@ impl Stretch {
     }
 
     pub fn batches(&self) -> impl Iterator<Item = Batch> {
-        self.buffers.iter().flat_map(|buffer| {
-            let mut rest = buffer.rest.clone();
-            std::iter::from_fn(move || Batch::split_from(&mut rest).expect("the batch was validated"))
+        self.buffers.iter().flat_map(Buffer::batches)
+    }
+
+    /// The batches that `user`'s producers sent, as they sent them: the offset, the sequence and the count of records of each.
+    ///
+    /// Weir 0.1.0 wrote no notes, and its batches do not say which user sent them.
+    pub fn sent_by(&self, user: UserId) -> impl Iterator<Item = (i64, Sequence, u32)> {
+        self.buffers.iter().flat_map(move |buffer| {
+            if buffer.note.is_empty() {
+                let sent = |batch: Batch| Some((batch.base_offset(), batch.sequence()?, batch.record_count() as u32));
+                return Vec::from_iter(buffer.batches().filter_map(sent));
+            }
+            let own = note::read(&buffer.note).filter(|placed| placed.claim.stream.user == user);
+            Vec::from_iter(own.map(|Placed { offset, claim: Claim { stream, epoch, first, records, .. } }| {
+                (offset, Sequence { producer: stream.producer.0, epoch, first: first as i32 }, records)
+            }))
         })
     }
 
@@ -72,5 +91,12 @@ impl Stretch {
     pub fn memory_bytes(&self) -> usize {
         let buffers = self.buffers.iter().map(|buffer| buffer.whole_bytes + BUFFER_OVERHEAD_BYTES);
         buffers.sum::<usize>() + self.buffers.capacity() * size_of::<Buffer>()
+    }
+}
+
+impl Buffer {
+    fn batches(&self) -> impl Iterator<Item = Batch> {
+        let mut rest = self.rest.clone();
+        std::iter::from_fn(move || Batch::split_from(&mut rest).expect("the batch was validated"))
     }
 }

@@ -53,8 +53,16 @@ impl View {
     /// Finds a partition that this broker leads.
     pub fn find_led(&self, topic: &str, number: i32) -> Result<PartitionId, ErrorCode> {
         let partition = self.find(topic, number)?;
-        let is_led = self.own_id.is_some() && self.leader(partition) == self.own_id;
-        if is_led { Ok(partition) } else { Err(ErrorCode::NotLeaderOrFollower) }
+        if self.leads(partition) { Ok(partition) } else { Err(ErrorCode::NotLeaderOrFollower) }
+    }
+
+    pub fn leads(&self, partition: PartitionId) -> bool {
+        self.own_id.is_some() && self.leader(partition) == self.own_id
+    }
+
+    /// This broker's id, if it leads any partition.
+    pub fn id_if_leader(&self) -> Option<BrokerId> {
+        self.own_id.filter(|_| self.leads_any())
     }
 
     pub fn leads_any(&self) -> bool {

@@ -12,7 +12,7 @@ use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartiti
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::{FetchRequest, GroupId, OffsetCommitRequest, ProduceRequest};
 use weir_fuzz::MemoryMeter;
-use weir_kafka::{BatchBuilder, Compression, Connection, Sequence};
+use weir_kafka::{BatchBuilder, Compression, Connection};
 use weir_log::{LogLimits, LogPolicy, Settings};
 use weir_simulator::{Simulation, check_seeds};
 use world::*;
@@ -174,12 +174,10 @@ async fn connections(world: &World, count: usize) -> Vec<Connection> {
     futures::future::join_all((0..count).map(|_| world.connect())).await
 }
 
-/// Writes tiny batches that each get an entry in the index, because refused ones lie between them.
+/// Writes tiny batches that each get an entry in the index, because each has a flush of its own.
 async fn write_apart(world: &World, number: i32, count: usize) {
-    let refused = batch("", 0, Some(Sequence { producer: 1 << 60, epoch: 0, first: 0 }));
-    let request = produce_all(vec![[(number, plain(0)), (number, refused)]; 2_000].concat());
-    let mut producer = world.connect().await;
-    for _ in 0..count / 2_000 {
+    let (request, mut producer) = (produce_all(vec![(number, plain(0))]), world.connect().await);
+    for _ in 0..count {
         producer.call(&request).await.unwrap();
     }
 }

@@ -191,6 +191,9 @@ fn draw_log_policy(simulation: &Simulation) -> LogPolicy {
 fn draw_log(simulation: &Simulation) -> weir_log::Settings {
     let usual = weir_log::Settings::new(Address::new("", 0));
     weir_log::Settings {
+        merge_interval: Duration::from_millis(simulation.pick(&[500, 5_000])),
+        cached_streams: simulation.pick(&[2, usual.cached_streams]),
+        inline_streams: simulation.pick(&[0, usual.inline_streams]),
         flush_bytes: simulation.pick(&[500, usual.flush_bytes]),
         tail_bytes: simulation.pick(&[0, 5000, usual.tail_bytes]),
         extents: AppenderOptions {

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_catalog::ledger::{Head, ListPrepared};
-use weir_catalog::log::{LogPolicy, Retention};
+use weir_catalog::log::Retention;
 use weir_catalog::references::Miscounted;
 use weir_ledger::{Epoch, Reader};
 use weir_meta::Meta;
@@ -104,7 +104,7 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
     let operator = trial.cluster.shape.is_changeable.then(|| Operator::new(&simulation, &trial.cluster));
     let administrator = Administrator::new(&simulation, &trial.cluster);
     if simulation.chance(0.2) {
-        simulation.within(EVENTUALLY, "idle producers to be forgotten", forget_producers(&trial, &administrator)).await;
+        simulation.within(EVENTUALLY, "the producers to rest", rest_producers(&trial)).await;
     }
     let [shape_gap, settings_gap] = [[2, 5, 15], [1, 2, 8]].map(|changes| duration / simulation.pick(&changes));
     let newcomers = operator.as_ref().filter(|_| trial.cluster.shape.newcomers > 0);
@@ -184,16 +184,12 @@ async fn grow_unnoticed(Trial { simulation, cluster, input, .. }: &Trial) {
     coordinators.iter().for_each(|coordinator| coordinator.resume());
 }
 
-/// The producers send a little, and are then idle until the log has forgotten them. They wake as the storm begins.
-///
-/// The log forgets so soon only while no batch is under way, since a retry that outlasts its memory is stored twice.
-async fn forget_producers(Trial { simulation, input, .. }: &Trial, administrator: &Administrator) {
-    let remember_for = async |idle_ms| administrator.set(|settings| settings.log.producer_idle_ms = idle_ms).await;
+/// The producers send a little, and are then idle until a broker that is short of room has dropped them from memory. They
+/// wake as the storm begins.
+async fn rest_producers(Trial { simulation, input, .. }: &Trial) {
     simulation.until(EVENTUALLY, "a first record", || input.logged_from(0).next().is_some()).await;
     input.rest(simulation).await;
-    remember_for(1000).await.expect("the setting is valid");
     simulation.sleep(SECOND * 5).await;
-    remember_for(LogPolicy::default().producer_idle_ms).await.expect("the setting is valid");
     input.wake();
 }
 

@@ -113,8 +113,8 @@ fn a_checkpoint_is_held_open_for_longer_than_every_timeout() {
     check_seeds(0..1, async |simulation| {
         simulation.set_time_limit(240 * MINUTE);
         let mut shape = Shape::usual(5);
-        let weir_log::LogPolicy { retention, producer_idle_ms, group_idle_ms, .. } = &mut shape.log_policy;
-        (retention.age_ms, *producer_idle_ms, *group_idle_ms) = (3_600_000, 3_600_000, 3_600_000);
+        let weir_log::LogPolicy { retention, group_idle_ms, .. } = &mut shape.log_policy;
+        (retention.age_ms, *group_idle_ms) = (3_600_000, 3_600_000);
         shape.ledger_retention.duration = shape.ledger_retention.duration.min(60 * MINUTE);
         let trial = Trial::start(&simulation, shape).await;
         trial.expect_progress().await;

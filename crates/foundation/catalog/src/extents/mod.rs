@@ -220,6 +220,11 @@ impl Extents {
         self.extents.get(&extent).is_some_and(|extent| extent.is_open)
     }
 
+    /// The length of `extent`, if it is alive and can grow no more.
+    pub(crate) fn sealed_bytes(&self, extent: ExtentId) -> Option<u64> {
+        self.extents.get(&extent).filter(|extent| !extent.is_open).map(|extent| extent.confirmed_bytes)
+    }
+
     /// Lets go of all that `session` held, and stops trusting its copies if it was a store.
     fn end_session(&mut self, session: SessionId) {
         let held = self.holds.range((session, ExtentId(0))..=(session, ExtentId(u64::MAX)));

@@ -1,38 +1,56 @@
 use serde::{Deserialize, Serialize};
-use weir_runtime::faults::reached;
+use weir_runtime::faults::{planted, reached};
 
-use super::{BrokerId, Log, Page, PartitionId, Sequence};
-use crate::extents::{Refusal, Span};
+use super::{BrokerId, Log, Page, PartitionId};
+use crate::extents::{Extents, Refusal, Span};
 use crate::{Catalog, Command, Context};
 
 /// Commits one flush of a broker. Until this is applied, the staged bytes are no part of the log.
+///
+/// The broker has chosen the batches and their offsets, from what it knows of each partition. That depends only on the
+/// partition's records so far. So the catalog takes a range only if the partition still ends where the range begins,
+/// and this fences a broker that was paused or replaced, for however long.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
-    /// The staged bytes: all of `batches` and then all of `pages`, back to back.
+    /// The staged bytes: the pieces of all `ranges` and then all of `pages`, back to back. There may be none.
     pub chunk: Span,
-    /// Grouped by partition, and in order of arrival within each.
-    pub batches: Vec<StagedBatch>,
+    /// The [limit](super::LogLimits::max_record_bytes) that the broker applied.
+    pub max_record_bytes: usize,
+    /// One for each partition that was sent a batch.
+    pub ranges: Vec<StagedRange>,
     /// Pages that an earlier reply asked for.
     pub pages: Vec<StagedPage>,
 }
 
-/// What the sequencer needs to know of a record batch.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct StagedBatch {
+/// What one flush adds to one partition. The voters sync thousands a second, so the fields have short tags.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StagedRange {
     /// Where it is to go.
+    #[serde(rename = "p")]
     pub partition: PartitionId,
-    /// Its size.
+    /// Where the broker believes that the partition ends.
+    #[serde(rename = "o")]
+    pub base_offset: i64,
+    /// None if the broker has refused every batch, and only needs to know that it was right to.
+    #[serde(rename = "s")]
+    pub pieces: Vec<StagedPiece>,
+}
+
+/// A part of a range that is small enough to be read whole. It gets an entry in the index.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StagedPiece {
+    /// The size of its note and its batches.
+    #[serde(rename = "b")]
     pub bytes: u32,
+    /// The size of the [note](super::Sequences::notes) with which it begins. 0 if no producer of it is idempotent.
+    #[serde(rename = "n")]
+    pub note_bytes: u32,
     /// How many records it has.
+    #[serde(rename = "r")]
     pub records: u32,
-    /// The size of the largest, as [`LogLimits::max_record_bytes`](super::LogLimits::max_record_bytes) counts it.
-    pub largest_record_bytes: u32,
     /// Their highest timestamp.
+    #[serde(rename = "t")]
     pub max_timestamp: i64,
-    /// Present if its producer is idempotent.
-    pub sequence: Option<Sequence>,
-    /// Whether it breaks one of its topic's [rules](super::Rules). It is then only looked for among the stored ones.
-    pub breaks_rule: bool,
 }
 
 /// A [`Page`] that has been stored.
@@ -53,92 +71,87 @@ pub struct StagedPage {
 /// The outcome of an [`Append`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Appended {
-    /// One for each batch, in order.
-    pub fates: Vec<Fate>,
+    /// For each range, whether it is in the log. If not, nothing that the broker decided for that partition holds.
+    pub are_taken: Vec<bool>,
     /// To be stored with the next flush. If they are not, they are asked for again.
     pub pages: Vec<Page>,
 }
 
-/// What became of a batch. Only the first kind changed the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fate {
-    /// It is in the log, from this offset.
-    Appended(i64),
-    /// It already was, from this offset.
-    Repeated(i64),
-    /// Its number was used too long ago to say where. Only the log can tell whether it was for the same records.
-    RepeatedLongAgo,
-    /// Its sequence number is not the next.
-    OutOfOrder,
-    /// Its producer has since begun a new epoch.
-    StaleEpoch,
-    /// Its producer was never known, or was idle until forgotten.
-    UnknownProducer,
-    /// It is its producer's first for the partition, and its user has too many such pairs. That will pass.
-    TooManyProducers,
-    /// It is no repeat, and has a record that is over the limit.
-    TooLarge,
-    /// Another broker leads the partition. Taking the batch would be safe, but that broker's readers would not hear.
-    NotLeader,
-    /// It is no repeat, and breaks a rule.
-    BreaksRule,
+impl StagedRange {
+    fn bytes(&self) -> u64 {
+        self.pieces.iter().map(|piece| u64::from(piece.bytes)).sum()
+    }
 }
 
 impl Command for Append {
     type Reply = Result<Appended, Refusal>;
 
     fn apply(self, Catalog { log, extents, .. }: &mut Catalog, context: &Context) -> Self::Reply {
-        let sizes = self.batches.iter().map(|batch| batch.bytes).chain(self.pages.iter().map(|page| page.bytes));
-        let chunk = Span { length: sizes.map(u64::from).sum(), ..self.chunk };
-        extents.check_confirm(chunk)?;
-        extents.confirm(chunk);
+        let sizes = self.ranges.iter().map(StagedRange::bytes).chain(self.pages.iter().map(|page| page.bytes.into()));
+        let mut rest = Span { length: sizes.sum(), ..self.chunk };
+        let chunk = rest;
+        if chunk.length > 0 {
+            extents.check_confirm(chunk)?;
+            extents.confirm(chunk);
+        }
 
-        let mut offset = chunk.offset;
-        let mut next_span = |bytes: u32| {
-            offset += u64::from(bytes);
-            Span { extent: chunk.extent, offset: offset - u64::from(bytes), length: bytes.into() }
-        };
-        let broker = log.layout.broker_of(context.session).map(|broker| broker.id);
-        let fates =
-            Vec::from_iter(self.batches.iter().map(|batch| log.sequence(batch, next_span(batch.bytes), broker)));
-        let wasted = self.batches.iter().zip(&fates).filter(|(_, fate)| !matches!(fate, Fate::Appended(_)));
-        let wasted_bytes = wasted.map(|(batch, _)| u64::from(batch.bytes)).sum();
-        log.history.note_write(extents, chunk, wasted_bytes, context.index);
+        // Otherwise one broker might refuse a batch for good, and another's earlier flush then store it.
+        let has_limit = self.max_record_bytes == log.layout.limits.max_record_bytes;
+        let broker = log.layout.broker_of(context.session).map(|broker| broker.id).filter(|_| has_limit);
+        let (mut are_taken, mut wasted_bytes) = (Vec::new(), 0);
+        for range in &self.ranges {
+            let is_taken = log.take(extents, range, rest.split_off_front(range.bytes()), broker);
+            wasted_bytes += if is_taken { 0 } else { range.bytes() };
+            are_taken.push(is_taken);
+        }
+        if chunk.length > 0 {
+            log.history.note_write(extents, chunk, wasted_bytes, context.index);
+        }
         for page in &self.pages {
-            let span = next_span(page.bytes);
+            let span = rest.split_off_front(page.bytes.into());
             if let Some(partition) = log.partitions.get_mut(page.partition.0 as usize) {
                 partition.fold(page, span);
             }
         }
-        let touched = self.batches.chunk_by(|one, other| one.partition == other.partition);
-        Ok(Appended { fates, pages: touched.flat_map(|batches| log.full_pages(batches[0].partition)).collect() })
+        Ok(Appended {
+            are_taken,
+            pages: self.ranges.iter().flat_map(|range| log.full_pages(range.partition)).collect(),
+        })
     }
 }
 
 impl Log {
-    fn sequence(&mut self, batch: &StagedBatch, span: Span, broker: Option<BrokerId>) -> Fate {
-        let partition = self.partitions.get_mut(batch.partition.0 as usize);
+    fn take(&mut self, extents: &mut Extents, range: &StagedRange, mut span: Span, broker: Option<BrokerId>) -> bool {
+        // Another broker's range would be safe to take, but the leader's readers would not hear of it.
+        let partition = self.partitions.get_mut(range.partition.0 as usize);
         let Some(partition) = partition.filter(|partition| broker.is_some() && partition.leader == broker) else {
             reached("log-append-by-former-leader");
-            return Fate::NotLeader;
+            return false;
         };
-        if batch.breaks_rule {
-            return self.producers.recognise(batch).unwrap_or(Fate::BreaksRule);
+        if range.base_offset != partition.bounds.end && !planted("log-takes-stale-range") {
+            reached("log-refuses-stale-range");
+            return false;
         }
-        if batch.largest_record_bytes as usize > self.layout.limits.max_record_bytes {
-            // The limit may have been lowered since the batch was stored.
-            return self.producers.recognise(batch).unwrap_or(Fate::TooLarge);
+        for piece in &range.pieces {
+            let span = span.split_off_front(piece.bytes.into());
+            let offset = partition.push(span, piece.records, piece.max_timestamp);
+            if (1..=piece.bytes).contains(&piece.note_bytes) {
+                partition.sequences.add_note(extents, offset, Span { length: piece.note_bytes.into(), ..span });
+            }
         }
-        if let Some(sequence) = batch.sequence
-            && let Err(fate) = self.producers.admit(batch, sequence, partition.bounds.end, self.clock_ms)
-        {
-            return fate;
-        }
-        Fate::Appended(partition.push(span, batch.records, batch.max_timestamp))
+        true
     }
 
     fn full_pages(&self, partition: PartitionId) -> impl Iterator<Item = Page> {
         let pages = self.partitions.get(partition.0 as usize).map(|it| it.full_pages(self.policy.page_entries));
         pages.into_iter().flatten().map(move |entries| Page { partition, entries: entries.to_vec() })
+    }
+}
+
+impl Span {
+    pub(super) fn split_off_front(&mut self, length: u64) -> Span {
+        let front = Span { length, ..*self };
+        (self.offset, self.length) = (self.offset + length, self.length - length);
+        front
     }
 }

@@ -6,12 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{BrokerId, PartitionId, StagedPage};
+use super::{BrokerId, PartitionId, Sequences, StagedPage};
 use crate::extents::{BLOCK_BYTES, Span};
 use crate::{Catalog, Query};
 
-/// A read takes whole entries, so batches stop being added to one at this size.
-const FULL_ENTRY_BYTES: u64 = 256 << 10;
 /// The most that an entry takes in a page.
 const ENCODED_ENTRY_BYTES: u64 = 72;
 
@@ -21,6 +19,8 @@ pub(super) struct Partition {
     pub bounds: Bounds,
     /// In order of offset, with gaps only where offsets have [jumped](super::gaps). Levels never rise from one to the next.
     entries: Vec<Entry>,
+    #[serde(default)]
+    pub sequences: Sequences,
 }
 
 /// The offsets that a partition holds. Both only grow.
@@ -35,7 +35,7 @@ pub struct Bounds {
 /// A stretch of one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    /// At level 0, `span` holds record batches, back to back. Above, it holds a page of entries of the level below.
+    /// At level 0, `span` holds a [piece](super::StagedPiece) of the log. Above, it holds a page of entries of the level below.
     pub level: u8,
     /// See `level`.
     pub span: Span,
@@ -45,7 +45,7 @@ pub struct Entry {
     pub next_offset: i64,
     /// The highest timestamp of any record.
     pub max_timestamp: i64,
-    /// The size of all the record batches.
+    /// The size of all the pieces.
     pub bytes: u64,
 }
 
@@ -64,26 +64,16 @@ impl Partition {
         Partition { bounds: Bounds { start: 0, end: offset }, ..Partition::default() }
     }
 
-    /// Adds a batch at the end, and gives its offset.
+    /// Adds a piece at the end, and gives its offset.
     pub fn push(&mut self, span: Span, records: u32, max_timestamp: i64) -> i64 {
         let base_offset = self.bounds.end;
         let next_offset = base_offset + i64::from(records);
         self.bounds.end = next_offset;
-        match self.entries.last_mut() {
-            Some(last) if last.next_offset == base_offset && last.can_grow_by(span) => {
-                last.span.length += span.length;
-                last.bytes += span.length;
-                last.next_offset = next_offset;
-                last.max_timestamp = last.max_timestamp.max(max_timestamp);
-            }
-            _ => {
-                self.entries.push(Entry { level: 0, span, base_offset, next_offset, max_timestamp, bytes: span.length })
-            }
-        }
+        self.entries.push(Entry { level: 0, span, base_offset, next_offset, max_timestamp, bytes: span.length });
         base_offset
     }
 
-    /// All the pages that can be filled, oldest first. One flush can add many, if refused batches lie between its others.
+    /// All the pages that can be filled, oldest first.
     pub fn full_pages(&self, page_entries: usize) -> impl Iterator<Item = &[Entry]> {
         let mut rest = &self.entries[..];
         let levels = std::iter::from_fn(move || {
@@ -120,11 +110,6 @@ impl Entry {
     pub fn read_bytes(&self) -> u64 {
         let entries = if self.level == 0 { 1 } else { self.span.length.div_ceil(ENCODED_ENTRY_BYTES) };
         self.bytes.max(entries * BLOCK_BYTES)
-    }
-
-    fn can_grow_by(&self, span: Span) -> bool {
-        let is_adjacent = self.span.extent == span.extent && self.span.offset + self.span.length == span.offset;
-        self.level == 0 && is_adjacent && self.bytes < FULL_ENTRY_BYTES
     }
 }
 

@@ -1,8 +1,8 @@
 //! The input log's topics, offsets and producers.
 //!
-//! Brokers put records in extents, and the catalog is the sequencer: one [`Append`] for a whole flush checks the
-//! producers' sequence numbers and gives out offsets. So a broker keeps nothing that a successor would need, and
-//! leadership ([`Layout`]) only says where clients should go.
+//! A partition's leader ([`Layout`]) checks the producers' sequence numbers, puts the records in an extent, and commits
+//! them with one [`Append`] for a whole flush. The catalog keeps where each partition ends, the edge of its index, and
+//! where its [`Sequences`] lie. None of that grows with the number of producers or batches.
 
 mod append;
 mod gaps;
@@ -13,6 +13,7 @@ mod layout;
 mod producers;
 mod retention;
 mod rules;
+mod sequences;
 mod spread;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::sessions::{NodeId, Role};
 use crate::{Catalog, Context, Event};
-pub use append::{Append, Appended, Fate, StagedBatch, StagedPage};
+pub use append::{Append, Appended, StagedPage, StagedPiece, StagedRange};
 pub use groups::{
     CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, Origin, Sender,
 };
@@ -34,9 +35,13 @@ pub use layout::{
     AddPartitions, Broker, BrokerId, CreateTopic, Glance, Layout, LayoutVersion, MOST_TOPIC_PARTITIONS, PartitionId,
     Survey, Topic, TopicRefusal, check_topic_name,
 };
-pub use producers::{NewProducer, ProducerId, Sequence};
+pub use producers::{NewProducer, ProducerId, Producers, Provenance};
 pub use retention::Retention;
 pub use rules::{CountRefusals, DeclareInputs, Hazard, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS};
+pub use sequences::{
+    DueMerges, MOST_INLINE_STREAMS, Merge, MergeSequences, MergedInto, ReadSequences, RecentBatch, Run, Sequences,
+    Stream, StreamId,
+};
 pub use spread::SpreadLeaders;
 pub use user::{Sharers, UserId};
 
@@ -48,7 +53,7 @@ pub struct Log {
     broker_ids: BTreeMap<NodeId, BrokerId>,
     /// Indexed by [`PartitionId`].
     partitions: Vec<index::Partition>,
-    producers: producers::Producers,
+    producers: Producers,
     groups: groups::Groups,
     /// The topics that an upgrade adds to the job. They are kept whole until the new program has a checkpoint.
     promised_topics: BTreeSet<String>,
@@ -72,21 +77,13 @@ pub struct LogPolicy {
     pub page_entries: usize,
     /// How long after the last [`SpreadLeaders`] two brokers lead all partitions again.
     pub calm_ms: u64,
-    /// How long an idle producer is remembered. A retry that comes later than this is taken for a new batch.
-    pub producer_idle_ms: u64,
     /// How long a group's offsets are kept once it has neither members nor commits.
     pub group_idle_ms: u64,
 }
 
 impl Default for LogPolicy {
     fn default() -> LogPolicy {
-        LogPolicy {
-            retention: Retention::default(),
-            page_entries: 128,
-            calm_ms: 6_000,
-            producer_idle_ms: 86_400_000,
-            group_idle_ms: 7 * 86_400_000,
-        }
+        LogPolicy { retention: Retention::default(), page_entries: 128, calm_ms: 6_000, group_idle_ms: 7 * 86_400_000 }
     }
 }
 
@@ -122,7 +119,6 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
     match event {
         Event::Tick => {
             log.clock_ms = context.running_ms;
-            log.producers.expire(log.clock_ms, log.policy.producer_idle_ms);
             log.groups.expire(log.clock_ms, log.policy.group_idle_ms);
             log.gather_leaders_if_calm();
             // Until the job has run, nobody knows which topics it reads.

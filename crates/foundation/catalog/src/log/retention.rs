@@ -54,7 +54,7 @@ struct Mark {
 }
 
 impl History {
-    /// Of `chunk`, `wasted_bytes` are refused or repeated batches. They are no newer data, so they push no records out.
+    /// Of `chunk`, `wasted_bytes` are of ranges that were not taken. They are no newer data, so they push no records out.
     pub fn note_write(&mut self, extents: &mut Extents, chunk: Span, wasted_bytes: u64, command_index: u64) {
         // Each write counts for something, or no mark would follow it, and its extent could never expire.
         self.bytes_written += (chunk.length - wasted_bytes).max(1);
@@ -66,7 +66,8 @@ impl History {
 
 impl Log {
     pub(crate) fn references(&self) -> impl Iterator<Item = ExtentId> {
-        self.history.last_writes.keys().copied()
+        let of_sequences = self.partitions.iter().flat_map(|partition| partition.sequences.references());
+        self.history.last_writes.keys().copied().chain(of_sequences)
     }
 
     pub(super) fn apply_retention(&mut self, extents: &mut Extents, command_index: u64, is_all_held: bool) {

@@ -13,6 +13,7 @@ use crate::settings::{Found, Settings};
 
 const MINUTE_MS: i64 = 60_000;
 const HOUR_MS: i64 = 3_600_000;
+const PIECE: StagedPiece = StagedPiece { bytes: 100, note_bytes: 0, records: 10, max_timestamp: 0 };
 
 /// A catalog with one store, one broker and one topic. No bytes exist: spans are made up.
 struct Fixture {
@@ -79,29 +80,34 @@ impl Fixture {
     }
 
     /// Flushes as a broker does, with the pages that the last flush asked for.
-    fn append(&mut self, batches: Vec<StagedBatch>) -> Vec<Fate> {
+    fn append(&mut self, partitions: impl IntoIterator<Item = u32>) -> Vec<bool> {
+        let ranges = Vec::from_iter(partitions.into_iter().map(|partition| self.range(partition)));
+        self.append_ranges(ranges)
+    }
+
+    fn append_ranges(&mut self, ranges: Vec<StagedRange>) -> Vec<bool> {
         let stage = |Page { partition, entries }: &Page| {
             let (Entry { level, base_offset, .. }, next_offset) = (entries[0], entries[entries.len() - 1].next_offset);
             StagedPage { partition: *partition, bytes: 100, level, base_offset, next_offset }
         };
         let pages: Vec<_> = self.pages.iter().map(stage).collect();
-        let chunk = Span {
-            extent: self.next_byte.0,
-            offset: self.next_byte.1,
-            length: 100 * (batches.len() + pages.len()) as u64,
-        };
-        self.next_byte.1 = chunk.end() + 1;
-        let Appended { fates, pages } = self.apply(Append { chunk, batches, pages }).unwrap();
+        let chunk = self.stage(100 * (ranges.iter().map(|range| range.pieces.len()).sum::<usize>() + pages.len()));
+        let max_record_bytes = LogLimits::default().max_record_bytes;
+        let Appended { are_taken, pages } = self.apply(Append { chunk, max_record_bytes, ranges, pages }).unwrap();
         self.pages = pages;
-        fates
+        are_taken
     }
 
-    fn send(&mut self, producer: ProducerId, epoch: i16, first: u32, records: u32) -> Fate {
-        self.append(vec![StagedBatch {
-            records,
-            sequence: Some(Sequence { user: UserId::TRUSTED, sharers: Sharers(1), producer, epoch, first }),
-            ..batch(0)
-        }])[0]
+    fn stage(&mut self, bytes: usize) -> Span {
+        let chunk = Span { extent: self.next_byte.0, offset: self.next_byte.1, length: bytes as u64 };
+        self.next_byte.1 = chunk.end() + 1;
+        chunk
+    }
+
+    /// One piece, at the partition's end.
+    fn range(&self, partition: u32) -> StagedRange {
+        let base_offset = self.catalog.log.partitions[partition as usize].bounds.end;
+        StagedRange { partition: PartitionId(partition), base_offset, pieces: vec![PIECE] }
     }
 
     fn hold(&mut self, offset: i64) {
@@ -119,66 +125,6 @@ impl Fixture {
     }
 }
 
-fn batch(partition: u32) -> StagedBatch {
-    StagedBatch {
-        partition: PartitionId(partition),
-        bytes: 100,
-        records: 10,
-        largest_record_bytes: 10,
-        max_timestamp: 0,
-        sequence: None,
-        breaks_rule: false,
-    }
-}
-
-#[test]
-fn a_producers_batches_are_taken_once_and_in_order() {
-    let mut log = Fixture::new(1);
-    let producer = log.apply(NewProducer);
-    assert_eq!(log.send(producer, 0, 10, 10), Fate::OutOfOrder, "the first batch may only be late");
-    assert_eq!(log.send(producer, 0, 0, 10), Fate::Appended(0));
-    assert_eq!(log.send(producer, 0, 0, 10), Fate::Repeated(0));
-    assert_eq!(log.send(producer, 0, 0, 11), Fate::OutOfOrder);
-    assert_eq!(log.send(producer, 1, 10, 10), Fate::OutOfOrder, "a new epoch counts from 0");
-    assert_eq!(log.send(producer, 1, 0, 10), Fate::Appended(10));
-    assert_eq!(log.send(producer, 0, 10, 10), Fate::StaleEpoch);
-    assert_eq!(log.send(producer, 1, 10, i32::MAX as u32 - 4), Fate::Appended(20));
-    assert_eq!(log.send(producer, 1, 5, 1), Fate::Appended(i64::from(i32::MAX) + 16), "sequence numbers wrap");
-}
-
-#[test]
-fn a_producer_is_forgotten_after_an_idle_day_but_not_when_a_clock_leaps() {
-    let mut log = Fixture::new(1);
-    let producer = log.apply(NewProducer);
-    assert_eq!(log.send(producer, 0, 0, 10), Fate::Appended(0));
-    log.context.now_ms += 1000 * HOUR_MS;
-    log.pass(HOUR_MS);
-    assert_eq!(log.send(producer, 0, 0, 10), Fate::Repeated(0));
-    assert_eq!(log.bounds().start, 0);
-
-    log.pass(25 * HOUR_MS);
-    assert_eq!(log.send(producer, 0, 10, 10), Fate::UnknownProducer);
-    assert_eq!(log.send(producer, 1, 0, 10), Fate::Appended(10));
-}
-
-#[test]
-fn a_producer_that_was_forgotten_hears_so_of_each_partition_and_no_other_does() {
-    let mut log = Fixture::new(2);
-    let [busy, idle] = [(); 2].map(|()| log.apply(NewProducer));
-    let to_second = |producer| {
-        let sequence = Sequence { user: UserId::TRUSTED, sharers: Sharers(1), producer, epoch: 0, first: 10 };
-        vec![StagedBatch { sequence: Some(sequence), ..batch(1) }]
-    };
-    log.send(idle, 0, 0, 10);
-    for first in 0..25 {
-        log.send(busy, 0, first, 1);
-        log.pass(HOUR_MS);
-    }
-    assert_eq!(log.send(idle, 1, 0, 10), Fate::Appended(35));
-    assert_eq!(log.append(to_second(idle)), [Fate::UnknownProducer]);
-    assert_eq!(log.append(to_second(busy)), [Fate::OutOfOrder], "its first batch is only late");
-}
-
 #[test]
 fn a_failure_spreads_one_brokers_partitions_and_moves_no_others() {
     let mut log = Fixture::new(100);
@@ -191,10 +137,10 @@ fn a_failure_spreads_one_brokers_partitions_and_moves_no_others() {
 
     log.change(Change::MarkDown(log.context.session));
     assert_eq!(runs(&log), [&[(2, 5), (3, 5), (4, 5), (5, 5)], &at_home[1..]].concat());
-    assert_eq!(log.append(vec![batch(0)]), [Fate::NotLeader]);
+    assert_eq!(log.append([0]), [false]);
     log.change(Change::MarkUp(log.context.session));
     assert_eq!(runs(&log), at_home);
-    assert_eq!(log.append(vec![batch(0), batch(20)]), [Fate::Appended(0), Fate::NotLeader]);
+    assert_eq!(log.append([0, 20]), [true, false]);
 }
 
 #[test]
@@ -228,7 +174,7 @@ fn retention_by_size_keeps_the_newest_bytes() {
     let policy = LogPolicy { retention: Retention { bytes: 1_000, ..Retention::default() }, ..LogPolicy::default() };
     log.apply(Found { machines: Vec::new(), settings: Settings { log: policy, ..Settings::default() } });
     for _ in 0..50 {
-        log.append(vec![batch(0)]);
+        log.append([0]);
         log.pass(MINUTE_MS);
     }
     assert_eq!(log.bounds(), Bounds { start: 400, end: 500 });
@@ -239,12 +185,12 @@ fn refused_and_repeated_batches_push_no_records_out() {
     let mut log = Fixture::new(1);
     let policy = LogPolicy { retention: Retention { bytes: 1_000, ..Retention::default() }, ..LogPolicy::default() };
     log.apply(Found { machines: Vec::new(), settings: Settings { log: policy, ..Settings::default() } });
-    let producer = log.apply(NewProducer);
-    log.send(producer, 0, 0, 10);
+    let stale = log.range(0);
+    log.append([0]);
     for _ in 0..50 {
         log.pass(MINUTE_MS);
-        assert_eq!(log.send(producer, 0, 0, 10), Fate::Repeated(0));
-        assert_eq!(log.send(producer, 0, 20, 10), Fate::OutOfOrder);
+        assert_eq!(log.append_ranges(vec![stale.clone()]), [false]);
+        assert_eq!(log.append_ranges(vec![StagedRange { pieces: Vec::new(), ..log.range(0) }]), [true]);
     }
     assert_eq!(log.bounds(), Bounds { start: 0, end: 10 });
 
@@ -260,7 +206,7 @@ fn nothing_expires_while_a_job_has_yet_to_run() {
     let machines = vec![crate::plan::PlannedMachine { workers: 1, ..Default::default() }];
     log.apply(Found { machines, settings: Settings { log: policy, ..Settings::default() } });
     for _ in 0..50 {
-        log.append(vec![batch(0)]);
+        log.append([0]);
         log.pass(MINUTE_MS);
     }
     assert_eq!(log.bounds(), Bounds { start: 0, end: 500 });
@@ -271,11 +217,8 @@ fn nothing_expires_while_a_job_has_yet_to_run() {
 fn the_catalog_levels_off_over_weeks_of_1024_partitions() {
     let (mut log, mut largest) = (Fixture::new(1024), [0; 3]);
     for hour in 0..3 * 7 * 24 {
-        let producer = log.apply(NewProducer);
-        for flush in 0..60 {
-            let sequence = Some(Sequence { user: UserId::TRUSTED, sharers: Sharers(1), producer, epoch: 0, first: 0 })
-                .filter(|_| flush == 0);
-            log.append((0..1024).map(|partition| StagedBatch { sequence, ..batch(partition) }).collect());
+        for _ in 0..60 {
+            log.append(0..1024);
             log.pass(MINUTE_MS);
         }
         log.roll();
@@ -309,12 +252,12 @@ fn consumers_cannot_fill_the_catalog_with_notes() {
 fn a_shorter_retention_frees_what_a_stuck_job_has_committed() {
     let mut log = Fixture::new(1);
     for _ in 0..20 {
-        log.append(vec![batch(0)]);
+        log.append([0]);
         log.hold(log.bounds().end);
         log.pass(MINUTE_MS);
     }
     for _ in 0..200 {
-        log.append(vec![batch(0)]);
+        log.append([0]);
         log.pass(MINUTE_MS);
     }
     log.catalog.log.policy.retention.age_ms = 1000;

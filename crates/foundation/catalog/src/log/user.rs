@@ -1,9 +1,9 @@
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-/// Whose room in the catalog a producer or a group's offset takes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct UserId(u64);
+/// Whose a producer is, or whose room in the catalog a group's offset takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct UserId(pub u64);
 
 impl UserId {
     /// The cluster's machines, or everybody if the cluster is open.

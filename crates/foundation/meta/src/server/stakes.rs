@@ -31,7 +31,7 @@ impl Stake {
             | InstallArchive(_) | ClaimJob(_) | OfferFirstProgram(_) | WriteDiary(_) | AllocateObject(_)
             | ClaimObjects(_) | Enact(_) | Restarted(_) | LeaveOut(_) | TakeAllBack(_) | GiveWay(_) | OpenSinks(_)
             | CloseSinks(_) => Stake::Housekeeping,
-            DeclareInputs(_) | CountRefusals(_) => Stake::Housekeeping,
+            DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) => Stake::Housekeeping,
             MarkIdle(_) => Stake::Promise,
             // It gives the checkpoint whose transactions the coordinator will commit.
             BeginGeneration(_) => Stake::Telling,

@@ -5,10 +5,7 @@ use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
-use weir_catalog::settings::{ChangeSettings, ReadSettings, Settings};
-use weir_cluster::{Layout, LocalCluster, Role, Status};
-use weir_log::LogPolicy;
-use weir_meta::{Identity, Meta};
+use weir_cluster::{Layout, LocalCluster, Status};
 
 use crate::command::{WEIR, fail};
 use crate::log::start_cluster;
@@ -25,16 +22,8 @@ fn java_produces_and_consumes() {
 }
 
 #[test]
-fn java_carries_on_when_the_log_has_forgotten_it() {
-    let cluster = start_cluster();
-    let config = cluster.config();
-    weir_clients::block_on(async |host| {
-        let meta = Meta::join(&host, Identity::tool(config.id, config.addresses(Role::Meta))).await;
-        let from = meta.query(ReadSettings).await.unwrap();
-        let to = Settings { log: LogPolicy { producer_idle_ms: 500, ..from.log }, ..from.clone() };
-        meta.execute(ChangeSettings { from, to, fits: None, copied: None }).await.unwrap();
-    });
-    run_java(&cluster, "IdleProducer");
+fn java_carries_on_when_the_log_does_not_know_it() {
+    run_java(&start_cluster(), "UnknownProducer");
 }
 
 #[test]

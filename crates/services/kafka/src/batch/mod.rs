@@ -159,14 +159,19 @@ impl Batch {
 
     /// Checks the batch's CRC.
     pub fn verify_checksum(&self) -> Result<(), BatchError> {
-        let matches = checksum(&self.0) == u32::from_be_bytes(field(&self.0, CHECKSUM));
+        let matches = checksum(&self.0) == self.checksum();
         if matches { Ok(()) } else { Err(BatchError::Corrupt("its checksum does not match")) }
+    }
+
+    /// Its CRC, as the header claims it.
+    pub fn checksum(&self) -> u32 {
+        u32::from_be_bytes(field(&self.0, CHECKSUM))
     }
 
     /// Its CRC, unless compaction has rewritten it. That takes records out or sets a flag, and keeps its offsets.
     pub(crate) fn original_checksum(&self) -> Option<u32> {
         let is_whole = i64::from(self.record_count()) == i64::from(self.last_offset_delta()) + 1;
-        (is_whole && self.attributes() & DELETE_HORIZON == 0).then(|| u32::from_be_bytes(field(&self.0, CHECKSUM)))
+        (is_whole && self.attributes() & DELETE_HORIZON == 0).then(|| self.checksum())
     }
 
     /// The whole batch, header included.

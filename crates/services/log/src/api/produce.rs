@@ -7,13 +7,14 @@ use futures::{StreamExt, stream};
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse};
 use tokio::sync::oneshot;
-use weir_catalog::log::{Fate, NewProducer, PartitionId, ProducerId, Sequence, Sharers, StagedBatch};
+use weir_catalog::log::{NewProducer, PartitionId, ProducerId, StreamId};
 use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
 use weir_runtime::faults::reached;
-use weir_security::{Right, Rights};
+use weir_security::Rights;
 
 use super::{Answer, Call, Failure, rights, rights::check_producer, rules::Inspector};
 use crate::repeats::Resent;
+use crate::sequencer::{Claim, Fate};
 use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
 
 /// After a flush has taken this long, the stores are full or away, and further writes are refused.
@@ -182,7 +183,7 @@ async fn validate<'a>(
     }
     expansion.run(|reader| validation.step(reader)).await?;
     drop(expansion);
-    let largest_record_bytes = validation.largest_record_bytes() as u32;
+    let (largest_record_bytes, checksum) = (validation.largest_record_bytes(), batch.checksum());
     let (max_timestamp, footprint, batch) = (validation.max_timestamp(), validation.footprint(), validation.finish());
     let (bytes, limit) = (batch.bytes().len(), broker.settings.max_batch_bytes);
     if bytes > limit {
@@ -196,56 +197,53 @@ async fn validate<'a>(
     let breach = inspect(&batch, max_timestamp).await?;
     valid.bytes += bytes;
     valid.recompressed.extend(held);
-    let sequence = batch.sequence().map(|sent| Sequence {
-        user: guest.allowance.user,
-        sharers: Sharers(guest.caller.peers_with(Right::Produce)),
-        producer: ProducerId(sent.producer),
-        epoch: sent.epoch,
-        first: sent.first as u32,
+    let (records, bytes, breaks_rule) = (batch.record_count() as u32, batch.bytes().clone(), breach.is_some());
+    let claim = batch.sequence().map(|sent| {
+        let stream = StreamId { user: guest.allowance.user, producer: ProducerId(sent.producer) };
+        Claim { stream, epoch: sent.epoch, first: sent.first as u32, records, checksum }
     });
-    let (bytes, records) = (bytes as u32, batch.record_count() as u32);
-    let breaks_rule = breach.is_some();
-    let staged = StagedBatch { partition, bytes, records, largest_record_bytes, max_timestamp, sequence, breaks_rule };
-    valid.batches.push(ValidBatch { staged, bytes: batch.bytes().clone(), footprint });
+    let batch =
+        ValidBatch { partition, records, claim, largest_record_bytes, breaks_rule, max_timestamp, bytes, footprint };
+    valid.batches.push(batch);
     Ok(breach)
 }
 
-/// An idempotent batch may be the retry of one that was stored under a higher limit. Only the catalog can tell.
+/// An idempotent batch may be the retry of one that was stored under a higher limit. Only the sequencer can tell.
 fn largest_record(broker: &Broker, batch: &Batch) -> usize {
     let layout = &broker.view.borrow().layout;
     layout.limits.max_record_bytes.max(batch.sequence().map_or(0, |_| layout.former_max_record_bytes))
 }
 
-/// Compares each batch that has an old sequence number with the log.
+/// Compares with the log each batch that has an old sequence number, but not the checksum that went with it.
 async fn judge_repeats(
     broker: &Rc<Broker>,
     guest: &Guest,
     request: &ProduceRequest,
     checks: &[Check],
     fates: Vec<Fate>,
-) -> Vec<Option<Fate>> {
-    let mut judged = Vec::from_iter(fates.iter().copied().map(Some));
-    if fates.iter().any(|fate| matches!(fate, Fate::Repeated(_) | Fate::RepeatedLongAgo)) {
-        let sent = request.topic_data.iter().flat_map(|topic| &topic.partition_data).zip(checks);
-        let valid = sent.filter_map(|(data, check)| Some((data.records.clone()?, check.as_ref().ok()?.0)));
-        let judging = valid.zip(fates).map(async |((mut bytes, partition), fate)| {
-            let batch = Batch::split_from(&mut bytes).ok()??;
-            Box::pin(Resent { broker, guest, partition, batch }.judge(fate)).await
-        });
-        judged = Box::pin(stream::iter(judging).buffered(PARALLEL_JUDGEMENTS).collect()).await;
+) -> Vec<Fate> {
+    if !fates.iter().any(|fate| matches!(fate, Fate::Reused(_))) {
+        return fates;
     }
-    judged
+    let sent = request.topic_data.iter().flat_map(|topic| &topic.partition_data).zip(checks);
+    let valid = sent.filter_map(|(data, check)| Some((data.records.clone()?, check.as_ref().ok()?.0)));
+    let judging = valid.zip(fates).map(async |((mut bytes, partition), fate)| {
+        let Fate::Reused(offset) = fate else { return fate };
+        let batch = Batch::split_from(&mut bytes).ok().flatten().expect("it was validated");
+        Box::pin(Resent { broker, guest, partition, batch }.judge(offset)).await
+    });
+    Box::pin(stream::iter(judging).buffered(PARALLEL_JUDGEMENTS).collect()).await
 }
 
 /// `fates` has one for each check that passed, or none if the flush is taking too long.
-fn response(broker: &Broker, request: ProduceRequest, checks: Vec<Check>, fates: Vec<Option<Fate>>) -> ProduceResponse {
+fn response(broker: &Broker, request: ProduceRequest, checks: Vec<Check>, fates: Vec<Fate>) -> ProduceResponse {
     let (mut checks, mut fates) = (checks.into_iter(), fates.into_iter());
     let mut answer = |index| {
         let check = checks.next().expect("each partition was checked");
         // Without this, Java takes "unknown producer" for a passing doubt, and retries until its record fails.
         let start = check.as_ref().map_or(-1, |&(partition, _)| broker.view.borrow().bounds(partition).start);
         let answer = PartitionProduceResponse::default().with_index(index).with_log_start_offset(start);
-        match check.and_then(|(_, breach)| offset_of(fates.next().flatten(), breach)) {
+        match check.and_then(|(_, breach)| offset_of(fates.next(), breach)) {
             Ok(offset) => answer.with_base_offset(offset),
             Err(Failure { code, message, records }) => answer
                 .with_base_offset(-1)
@@ -274,13 +272,13 @@ fn offset_of(fate: Option<Fate>, breach: Option<Failure>) -> Result<i64, Failure
             return Err(Failure::new(ErrorCode::MessageTooLarge, message));
         }
         // Kafka has no code for this. All clients take this one to mean that nothing was stored, and retry.
-        Some(Fate::TooManyProducers) => {
-            let message = "this user has started too many producers in the last day, so new ones must wait; nothing was \
-                           stored. Reuse producers";
+        Some(Fate::Unsequenced) => {
+            let message = "the producers' sequence numbers could not be read from the stores in time; nothing was \
+                           stored. See `weir status`";
             return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
         }
         // The batch may yet be committed, so this must be neither a success nor a final failure.
-        None | Some(Fate::RepeatedLongAgo) => {
+        None | Some(Fate::Unknown | Fate::Reused(_)) => {
             reached("log-outcome-unknown");
             ErrorCode::RequestTimedOut
         }

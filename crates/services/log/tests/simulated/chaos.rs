@@ -32,7 +32,7 @@ fn every_acknowledged_record_is_at_its_offset_once_and_in_order() {
     let seeds = std::env::var("WEIR_SEEDS").map_or(200, |count| count.parse().expect("WEIR_SEEDS is a number"));
     let summary = check_seeds(0..seeds, story);
     if summary.passed >= 200 {
-        let states = ["recognises-repeat", "refuses-sequence-gap", "append-by-former-leader"];
+        let states = ["recognises-repeat", "refuses-sequence-gap", "append-by-former-leader", "reads-runs"];
         for state in states.iter().chain(&["isolated", "outcome-unknown", "reads-pages", "trims", "gathers-leaders"]) {
             assert!(summary.reached.contains_key(format!("log-{state}").as_str()), "no seed reached {state}");
         }
@@ -81,7 +81,11 @@ fn random_settings(simulation: &Simulation) -> (LogPolicy, LogLimits, impl Fn(&m
     let (tail_bytes, flush_bytes) = (simulation.pick(&[0, 2_000, 1 << 20]), simulation.pick(&[500, 1 << 20]));
     let roll_bytes = simulation.pick(&[20_000, 1 << 28]);
     let (busy_bytes, calm_ms) = (simulation.pick(&[0, 0, 2_000, 1 << 30]), simulation.pick(&[100, 6_000]));
+    let (inline_streams, cached_streams) = (simulation.pick(&[0, 1, 8]), simulation.pick(&[0, 5, 1000]));
+    let merge_interval = Duration::from_millis(simulation.pick(&[200, 5_000]));
     let adjust = move |settings: &mut Settings| {
+        (settings.inline_streams, settings.cached_streams, settings.merge_interval) =
+            (inline_streams, cached_streams, merge_interval);
         (settings.tail_bytes, settings.flush_bytes, settings.extents.roll_bytes) =
             (tail_bytes, flush_bytes, roll_bytes);
     };
@@ -208,6 +212,8 @@ async fn harm(world: &World) {
                 "log-before-staging",
                 "log-before-sequencing",
                 "log-after-sequencing",
+                "log-before-merging",
+                "log-after-merging",
             ])),
             _ if simulation.chance(0.5) => machine.jump_clock(simulation.pick(&[-1, 1]) * 30 * 86_400_000),
             _ => machines.iter().for_each(|machine| machine.cut_power()),
@@ -226,6 +232,7 @@ async fn harm(world: &World) {
 }
 
 async fn check(world: &World, record: &Record) {
+    assert_eq!(world.cluster.query(weir_catalog::references::Miscounted).await, Default::default());
     let (acknowledged, consumed) = (record.acknowledged.borrow().clone(), record.consumed.borrow().clone());
     assert_eq!(acknowledged.len(), record.sent.get());
     let placed = consumed

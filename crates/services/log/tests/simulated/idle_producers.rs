@@ -1,72 +1,84 @@
-//! Producers that come back after the catalog has forgotten them.
+//! Producers that come back after a long time, or that the log does not know.
 
 use kafka_protocol::messages::ProduceRequest;
-use weir_kafka::{ErrorCode, Producer, ProducerSettings, Sequence};
+use weir_kafka::{ErrorCode, Position, Producer, ProducerSettings, Sequence};
 use weir_log::{LogLimits, LogPolicy, Retention};
-use weir_simulator::{Simulation, check_seeds};
+use weir_simulator::{Machine, check_seeds};
 
 use crate::world::*;
 
-const IDLE_SECONDS: u64 = 100;
-
-async fn forgetful(simulation: &Simulation) -> World {
-    let policy = LogPolicy { producer_idle_ms: IDLE_SECONDS * 1000, ..LogPolicy::default() };
-    World::start_with(simulation, 1, policy, LogLimits::default(), |_| {}).await
-}
-
-async fn idle_until_forgotten(world: &World) {
-    world.simulation.sleep(seconds(IDLE_SECONDS + 10)).await;
-    assert!(world.simulation.times_reached("log-forgets-producer") > 0);
-}
-
 #[test]
-fn a_forgotten_producer_is_told_enough_to_start_a_new_epoch() {
+fn an_unknown_producer_is_told_at_its_first_try_and_enough_to_start_a_new_epoch() {
     check_seeds(0..1, async |simulation| {
-        let world = forgetful(&simulation).await;
-        let (mut connection, first) = (world.connect().await, world.new_producer().await);
-        assert_eq!(write(&mut connection, produce(batch("before", 0, Some(first)))).await, Ok(0));
-        idle_until_forgotten(&world).await;
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (mut connection, known) = (world.connect().await, world.new_producer().await);
+        world.set_stores_paused(true);
+        assert_eq!(
+            write(&mut connection, produce(batch("before", 0, Some(known)))).await,
+            Err(ErrorCode::RequestTimedOut)
+        );
+        world.set_stores_paused(false);
 
-        connection.send(&produce(batch("after", 0, Some(first.after(1))))).await.unwrap();
+        let unknown = Sequence { producer: 7, ..known };
+        connection.send(&produce(batch("after", 0, Some(unknown.after(1))))).await.unwrap();
         let response = connection.receive::<ProduceRequest>().await.unwrap();
         let answer = &response.responses[0].partition_responses[0];
         assert_eq!((answer.error_code, answer.log_start_offset), (ErrorCode::UnknownProducerId.code(), 0));
-        let afresh = Sequence { epoch: 1, ..first };
+        let afresh = Sequence { epoch: 1, ..unknown };
         assert_eq!(write(&mut connection, produce(batch("after", 0, Some(afresh)))).await, Ok(1));
     });
 }
 
-// Expected to fail: known issue A33. The log gets just what it would from a producer that was only idle.
+/// By then its record has expired, it has left the broker's memory, and that broker is gone.
 #[test]
-#[should_panic(expected = "stored twice")]
-fn a_batch_that_is_resent_after_its_producer_was_forgotten_is_stored_once() {
-    check_seeds(0..1, async |simulation| {
-        let world = forgetful(&simulation).await;
-        let request = produce(batch("once", 0, Some(world.new_producer().await)));
+fn a_batch_that_is_resent_after_its_producer_was_idle_for_long_is_stored_once() {
+    check_seeds(0..2, async |simulation| {
+        let policy = LogPolicy { retention: Retention { age_ms: 10_000, bytes: u64::MAX }, ..LogPolicy::default() };
+        let inline_streams = simulation.seed() as usize;
+        let world =
+            World::start_with(&simulation, 1, policy, LogLimits::default(), |it| it.inline_streams = inline_streams)
+                .await;
+        let producer = world.new_producer().await;
+        let request = produce(batch("once", 0, Some(producer)));
         assert_eq!(write(&mut world.connect().await, request.clone()).await, Ok(0));
-        idle_until_forgotten(&world).await;
-        write(&mut world.connect().await, request).await.unwrap();
-        assert_eq!(world.values().await, ["once"], "stored twice");
+        for _ in 0..2 {
+            simulation.sleep(seconds(110)).await;
+            assert_eq!(world.offset(Position::Earliest).await, 1);
+            assert_eq!(write(&mut world.connect().await, request.clone()).await, Ok(0), "stored twice");
+            world.leader().await.process("log").stop();
+        }
+        simulation.sleep(seconds(5)).await;
+        assert_eq!(write(&mut world.connect().await, produce(batch("next", 0, Some(producer.after(1))))).await, Ok(1));
+        assert_eq!(simulation.times_reached("log-reads-runs") > 0, inline_streams == 0);
     });
 }
 
 #[test]
-fn weirs_own_producer_carries_on_after_an_idle_day() {
+fn weirs_own_producer_carries_on_when_the_log_no_longer_knows_it() {
     check_seeds(0..1, async |simulation| {
-        let world = forgetful(&simulation).await;
+        let world = World::start(&simulation, 1, |_| {}).await;
+        world.cluster.meta.clone().leave().await;
+        let machines = &world.cluster.machines;
+        let backup = Vec::from_iter(machines.iter().map(Machine::image));
         let settings = ProducerSettings { batch_bytes: 1, ..ProducerSettings::default() };
         let producer = Producer::new(&world.client, settings, &[TOPIC], |_| {}).await.unwrap();
         let send =
             async |value: &str| producer.send(producer.topic(TOPIC).unwrap(), 0, None, Some(value.as_bytes()), 0).await;
-        send("before").await;
+        send("given up").await;
         producer.flush().await.unwrap();
-        idle_until_forgotten(&world).await;
+        // So the producer knows that its connection is gone, and is in no doubt about what it sends next.
+        world.brokers.processes().iter().for_each(|broker| broker.stop());
+        simulation.sleep(seconds(1)).await;
+        machines.iter().for_each(Machine::cut_power);
+        machines.iter().zip(&backup).for_each(|(machine, image)| machine.restore(image));
+        machines.iter().for_each(Machine::start);
+        simulation.sleep(seconds(20)).await;
 
         for value in ["one", "two", "three"] {
             send(value).await;
         }
         producer.flush().await.unwrap();
-        assert_eq!(world.values().await, ["before", "one", "two", "three"]);
+        assert_eq!(world.values().await, ["one", "two", "three"]);
     });
 }
 

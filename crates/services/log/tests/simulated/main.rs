@@ -8,6 +8,7 @@ mod groups;
 mod hanging_up;
 mod idle_producers;
 mod live_groups;
+mod many_producers;
 mod new_epochs;
 mod prices;
 mod reading;

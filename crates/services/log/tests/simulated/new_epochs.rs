@@ -3,7 +3,6 @@
 use kafka_protocol::messages::ProduceRequest;
 use weir_kafka::ErrorCode::{CorruptMessage, MessageTooLarge, NotEnoughReplicas, RequestTimedOut};
 use weir_kafka::{Connection, ErrorCode, Sequence};
-use weir_log::{LogLimits, LogPolicy};
 use weir_simulator::check_seeds;
 
 use crate::world::*;
@@ -169,19 +168,6 @@ fn requests_that_a_paused_broker_finds_are_one_try() {
         broker.resume();
         simulation.sleep(seconds(10)).await;
         assert_eq!(write(&mut world.connect().await, small(first.after(1))).await, Err(NotEnoughReplicas));
-    });
-}
-
-#[test]
-fn a_forgotten_producer_is_told_at_its_first_try() {
-    check_seeds(0..1, async |simulation| {
-        let policy = LogPolicy { producer_idle_ms: 100_000, ..LogPolicy::default() };
-        let world = World::start_with(&simulation, 1, policy, LogLimits::default(), |_| {}).await;
-        let (mut connection, first) = (world.connect().await, world.new_producer().await);
-        leave_in_doubt(&world, &mut connection, first).await;
-        assert_eq!(write(&mut connection, small(first)).await, Ok(0));
-        simulation.sleep(seconds(120)).await;
-        assert_eq!(write(&mut connection, small(first.after(1))).await, Err(ErrorCode::UnknownProducerId));
     });
 }
 

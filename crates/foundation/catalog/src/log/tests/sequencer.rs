@@ -1,13 +1,41 @@
-//! The edges of the sequencer: where a batch's bytes are said to lie, and how far back a repeat is known.
+//! Which ranges and merges the catalog takes, and what it then keeps alive.
 
 use super::*;
+use crate::references::Miscounted;
+
+impl Fixture {
+    fn sequences(&self) -> Sequences {
+        ReadSequences(vec![PartitionId(0)]).answer(&self.catalog).1.remove(0).1
+    }
+
+    fn append_with_note(&mut self) {
+        self.append_ranges(vec![StagedRange {
+            pieces: vec![StagedPiece { note_bytes: 10, ..PIECE }],
+            ..self.range(0)
+        }]);
+    }
+
+    fn merge(&mut self, version: u64, end: i64, kept_runs: usize, bytes: u32) -> bool {
+        let into = MergedInto::Run { kept_runs, bytes, directory_bytes: 1 };
+        let (chunk, merges) =
+            (self.stage(bytes as usize), vec![Merge { partition: PartitionId(0), version, end, into }]);
+        let is_made = self.apply(MergeSequences { chunk, merges }).unwrap()[0];
+        assert_eq!(Miscounted.answer(&self.catalog), Default::default());
+        is_made
+    }
+
+    fn due(&self) -> Vec<(PartitionId, Option<usize>)> {
+        DueMerges(BrokerId(1)).answer(&self.catalog)
+    }
+}
 
 #[test]
-fn each_batch_is_found_where_it_was_staged_and_only_staged_bytes_are_confirmed() {
+fn each_piece_is_found_where_it_was_staged_and_only_staged_bytes_are_confirmed() {
     let mut log = Fixture::new(2);
     let chunk = Span { extent: log.next_byte.0, offset: 1000, length: 9999 };
-    let batches = vec![StagedBatch { bytes: 30, ..batch(0) }, StagedBatch { bytes: 70, ..batch(1) }];
-    log.apply(Append { chunk, batches, pages: Vec::new() }).unwrap();
+    let range = |partition, bytes| StagedRange { pieces: vec![StagedPiece { bytes, ..PIECE }], ..log.range(partition) };
+    let (ranges, max_record_bytes) = (vec![range(0, 30), range(1, 70)], LogLimits::default().max_record_bytes);
+    log.apply(Append { chunk, max_record_bytes, ranges, pages: Vec::new() }).unwrap();
     let spans = log.catalog.log.partitions.iter().map(|partition| partition.full_pages(1).next().unwrap()[0].span);
     assert_eq!(Vec::from_iter(spans.map(|span| span.offset..span.end())), [1000..1030, 1030..1100]);
     assert!(log.catalog.extents.check(Span { length: 101, ..chunk }).is_err());
@@ -17,71 +45,58 @@ fn each_batch_is_found_where_it_was_staged_and_only_staged_bytes_are_confirmed()
 fn a_page_is_asked_for_once_for_each_partition_that_has_filled_one() {
     let mut log = Fixture::new(2);
     log.catalog.log.policy.page_entries = 2;
-    for _ in 0..20 {
-        log.append([0, 0, 1, 1].map(batch).into());
-        if !log.pages.is_empty() {
-            break;
-        }
-    }
+    (0..2).for_each(|_| _ = log.append([0, 1]));
     assert_eq!(Vec::from_iter(log.pages.iter().map(|page| page.partition.0)), [0, 1]);
 }
 
 #[test]
-fn the_last_five_batches_get_their_offsets_again_and_older_ones_are_known_to_be_there() {
-    let mut log = Fixture::new(1);
-    let producer = log.apply(NewProducer);
-    (0..7).for_each(|number| _ = log.send(producer, 0, number * 10, 10));
-    let repeats = [0, 10, 20, 60].map(|first| log.send(producer, 0, first, 10));
-    assert_eq!(repeats, [Fate::RepeatedLongAgo, Fate::RepeatedLongAgo, Fate::Repeated(20), Fate::Repeated(60)]);
-    assert_eq!(log.send(producer, 0, 15, 10), Fate::OutOfOrder, "it is half in a batch that is remembered");
-    assert_eq!(log.send(producer, 0, 80, 10), Fate::OutOfOrder, "it is ahead");
-    assert_eq!(log.send(producer, 0, i32::MAX as u32, 1), Fate::OutOfOrder, "it would be from before the log began");
-
-    assert_eq!(log.send(producer, 1, 0, 10), Fate::Appended(70));
-    assert_eq!(log.send(producer, 1, 60, 10), Fate::OutOfOrder, "that was in the old epoch");
-    assert_eq!(log.send(producer, 1, i32::MAX as u32, 1), Fate::OutOfOrder, "this epoch has forgotten nothing");
+fn a_range_is_taken_only_at_the_partitions_end_and_under_the_present_limit() {
+    let mut log = Fixture::new(2);
+    let stale = log.range(0);
+    log.append([0]);
+    assert_eq!(log.append_ranges(vec![stale.clone(), log.range(1)]), [false, true]);
+    assert_eq!(log.append_ranges(vec![StagedRange { pieces: Vec::new(), ..stale }]), [false]);
+    log.catalog.log.layout.limits.max_record_bytes = 1;
+    assert_eq!(log.append([0]), [false]);
+    assert_eq!(log.bounds().end, 10);
 }
 
 #[test]
-fn old_batches_are_known_across_the_wrap_of_sequence_numbers_and_early_ones_are_not_taken_for_them() {
+fn notes_outlast_retention_until_they_are_merged() {
     let mut log = Fixture::new(1);
-    let (producer, last) = (log.apply(NewProducer), i32::MAX as u32);
-    log.send(producer, 0, 0, last);
-    log.send(producer, 0, last, 1);
-    (0..5).for_each(|first| _ = log.send(producer, 0, first, 1));
-    assert_eq!(log.send(producer, 0, last, 1), Fate::RepeatedLongAgo);
-    assert_eq!(log.send(producer, 0, 6, 1), Fate::OutOfOrder);
+    log.catalog.log.policy.retention.age_ms = 1000;
+    let first = log.next_byte.0;
+    log.append_with_note();
+    log.roll();
+    log.append_with_note();
+    log.pass(2 * MINUTE_MS);
+    assert!(log.bounds().start == 20 && log.catalog.extents.contains(first));
+
+    assert!(log.merge(0, 10, 0, 100));
+    assert!(!log.catalog.extents.contains(first));
+    assert_eq!((log.sequences().notes.len(), log.due()), (1, vec![(PartitionId(0), None)]));
+    assert!(!log.merge(0, 20, 0, 100), "it did not see the first merge");
+    assert!(log.merge(1, 20, 1, 100));
+    assert_eq!((log.sequences().runs.len(), log.due()), (2, Vec::new()));
 }
 
 #[test]
-fn a_producer_is_remembered_for_just_its_idle_time() {
-    const IDLE_MS: u64 = 144_000;
+fn a_run_that_keeps_a_nearly_dead_extent_alive_is_due_for_a_merge() {
     let mut log = Fixture::new(1);
-    let [old, young] = [(); 2].map(|()| log.apply(NewProducer));
-    let start_ms = 10 * IDLE_MS;
-    for (producer, at_ms) in [(old, start_ms), (young, start_ms + 1)] {
-        log.catalog.log.clock_ms = at_ms;
-        log.send(producer, 0, 0, 10);
-    }
-    // Sweeps are a second apart. Asking counts as use, so it is undone.
-    let mut sweep = |at_ms| {
-        log.catalog.log.producers.expire(at_ms, IDLE_MS);
-        let catalog = log.catalog.clone();
-        let are_known = [old, young].map(|producer| log.send(producer, 0, 50, 1) != Fate::UnknownProducer);
-        log.catalog = catalog;
-        are_known
-    };
-    assert_eq!(sweep(start_ms + IDLE_MS), [false, true]);
-    assert_eq!(sweep(start_ms + IDLE_MS + 999), [false, true]);
-    assert_eq!(sweep(start_ms + IDLE_MS + 1000), [false, false]);
-
-    let newer = log.apply(NewProducer);
-    assert_eq!(log.send(newer, 0, 10, 10), Fate::OutOfOrder, "it was never forgotten, so its first batch is only late");
-    assert_eq!(log.send(ProducerId(newer.0 + 1), 0, 0, 10), Fate::UnknownProducer);
+    log.merge(0, 0, 0, 1000);
+    log.roll();
+    let second = log.next_byte.0;
+    log.merge(1, 0, 1, 1000);
+    log.merge(2, 0, 1, 100);
+    assert_eq!(log.due(), []);
+    log.roll();
+    assert_eq!(log.due(), [(PartitionId(0), Some(1))]);
+    log.merge(3, 0, 1, 100);
+    assert!(log.due().is_empty() && !log.catalog.extents.contains(second));
 }
 
 #[test]
-fn a_producer_of_another_history_is_unknown_and_those_of_earlier_timelines_are_not() {
+fn a_producer_of_another_history_is_foreign_and_those_of_earlier_timelines_are_not() {
     let mut log = Fixture::new(1);
     let begin = |log: &mut Fixture, run| {
         log.change(Change::BeginTimeline(crate::timelines::VoterRuns(vec![run])));
@@ -92,15 +107,9 @@ fn a_producer_of_another_history_is_unknown_and_those_of_earlier_timelines_are_n
     let survivor = begin(&mut log, 10);
     log.catalog = backup;
     let newcomer = begin(&mut log, 11);
-
-    assert_eq!(log.send(newcomer, 0, 0, 10), Fate::Appended(0));
-    assert_eq!(log.send(survivor, 0, 0, 10), Fate::UnknownProducer);
-    assert_eq!(log.send(survivor, 1, 10, 10), Fate::UnknownProducer);
-    assert_eq!(log.send(survivor, 2, 0, 10), Fate::Appended(10));
-    assert_eq!(log.send(survivor, 2, 0, 10), Fate::Repeated(10));
     log.pass(25 * HOUR_MS);
-    assert_eq!(log.send(newcomer, 0, 10, 10), Fate::UnknownProducer);
-    for producer in earlier {
-        assert_eq!(log.send(producer, 0, 10, 10), Fate::OutOfOrder, "it was never forgotten");
-    }
+
+    let provenance = |id| log.catalog.log.producers.provenance(id);
+    assert_eq!([survivor, ProducerId(newcomer.0 + 1)].map(provenance), [Provenance::Foreign; 2]);
+    assert!(earlier.into_iter().chain([newcomer]).all(|id| provenance(id) == Provenance::Known));
 }

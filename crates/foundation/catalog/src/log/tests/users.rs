@@ -1,23 +1,8 @@
-//! No user can use up the catalog, or disturb another's producers.
+//! No user can use up the catalog.
 
 use std::collections::BTreeSet;
 
 use super::*;
-
-fn send(log: &mut Fixture, user: &str, producer: ProducerId, partitions: u32) -> Vec<Fate> {
-    send_among(log, Sharers(2), user, producer, partitions)
-}
-
-fn send_among(log: &mut Fixture, sharers: Sharers, user: &str, producer: ProducerId, partitions: u32) -> Vec<Fate> {
-    let sequence = Some(Sequence { user: UserId::named(user), sharers, producer, epoch: 0, first: 0 });
-    log.append((0..partitions).map(|partition| StagedBatch { sequence, ..batch(partition) }).collect())
-}
-
-/// Starts a producer that writes to `partitions`, and says whether all took its batch.
-fn start(log: &mut Fixture, user: &str, partitions: u32) -> bool {
-    let producer = log.apply(NewProducer);
-    send(log, user, producer, partitions).iter().all(|fate| matches!(fate, Fate::Appended(_)))
-}
 
 fn origin(user: &str) -> Origin {
     Origin { user: UserId::named(user), ..Origin::default() }
@@ -42,69 +27,27 @@ fn producer_ids_never_run_out_and_take_no_room() {
     assert!(log.size() < before + 10);
 }
 
-#[test]
-fn a_flood_of_producers_slows_only_its_own_user_and_lets_no_retry_in_twice() {
-    let mut log = Fixture::new(1000);
-    let early = log.apply(NewProducer);
-    assert_eq!(send(&mut log, "mallory", early, 1), [Fate::Appended(0)]);
-    assert!((0..300).any(|_| !start(&mut log, "mallory", 1000)));
-    assert!(log.size() < 16 << 20);
-    assert!(start(&mut log, "ada", 1000));
-
-    assert!(!start(&mut log, "mallory", 100));
-    log.pass(MINUTE_MS);
-    assert!(start(&mut log, "mallory", 100), "on an open cluster, this is everybody");
-    log.pass(2 * HOUR_MS);
-    assert_eq!(send(&mut log, "mallory", early, 1), [Fate::Repeated(0)]);
-}
-
-/// How many producers of 1,000 partitions, and how many groups of 65 KiB, each of `users` in turn gets.
-fn take_all(users: usize, sharers: Sharers) -> Vec<(usize, usize)> {
+/// How many groups of 65 KiB each of `users` in turn gets.
+fn take_all(users: usize, sharers: Sharers) -> Vec<usize> {
     let mut log = Fixture::new(1000);
     let take = |user: usize| {
         let user = &user.to_string();
-        let producers = (0..).find(|_| {
-            let producer = log.apply(NewProducer);
-            send_among(&mut log, sharers, user, producer, 1000).contains(&Fate::TooManyProducers)
-        });
         let origin = Origin { sharers, ..origin(user) };
         let group = |number| CommitOffsets { origin, ..commit(user, format!("{user}-{number}"), 4096) };
-        (producers.unwrap(), (0..).find(|&number| log.apply(group(number)).is_err()).unwrap())
+        (0..).find(|&number| log.apply(group(number)).is_err()).unwrap()
     };
     (0..users).map(take).collect()
 }
 
 #[test]
 fn greedy_users_leave_the_next_its_whole_share() {
-    assert_eq!(take_all(5, Sharers(5)), [(250, 248); 5]);
+    assert_eq!(take_all(5, Sharers(5)), [248; 5]);
 }
 
 #[test]
 fn the_shares_of_many_users_do_not_add_up_and_a_newcomer_still_has_room() {
-    assert_eq!(take_all(32, Sharers(32)), [(62, 62); 32]);
-    assert_eq!(take_all(1, Sharers(100_000)), [(10, 3)]);
-}
-
-#[test]
-fn a_user_with_many_producers_begins_one_every_350_ms_and_saves_up_only_so_many() {
-    let mut log = Fixture::new(1000);
-    let mut begin_all_at = |clock_ms| {
-        log.catalog.log.clock_ms = clock_ms;
-        let before = Survey.answer(&log.catalog).1.iter().map(|bounds| bounds.end).sum::<i64>();
-        (0..300).all(|_| start(&mut log, "mallory", 1000));
-        (Survey.answer(&log.catalog).1.iter().map(|bounds| bounds.end).sum::<i64>() - before) / 10
-    };
-    assert_eq!([0, 349, 350, 1400].map(&mut begin_all_at), [250_000, 0, 1, 3]);
-    let hourly = Vec::from_iter((1..=26).map(|hour| begin_all_at(hour * HOUR_MS as u64)));
-    assert_eq!((hourly[0], hourly[25], hourly.iter().sum::<i64>()), (10_000, 0, 250_000 - 4));
-}
-
-#[test]
-fn a_user_cannot_pass_off_anothers_batch_as_a_repeat() {
-    let mut log = Fixture::new(1);
-    let producer = log.apply(NewProducer);
-    assert_eq!(send(&mut log, "mallory", producer, 1), [Fate::Appended(0)]);
-    assert_eq!(send(&mut log, "ada", producer, 1), [Fate::Appended(10)]);
+    assert_eq!(take_all(32, Sharers(32)), [62; 32]);
+    assert_eq!(take_all(1, Sharers(100_000)), [3]);
 }
 
 #[test]
@@ -144,17 +87,6 @@ fn readers_who_fill_the_catalog_take_no_room_from_an_administrators_holds() {
     let mut log = Fixture::new(16);
     ["a", "b", "c"].into_iter().for_each(|user| _ = flood(&mut log, user, user));
     assert_eq!(flood(&mut log, "ada", HOLD_PREFIX), alone);
-}
-
-#[test]
-fn refused_batches_between_good_ones_do_not_make_the_index_outgrow_its_pages() {
-    let mut log = Fixture::new(1);
-    let stranger = Sequence { user: UserId::TRUSTED, sharers: Sharers(1), producer: ProducerId(7), epoch: 0, first: 0 };
-    let flush = [batch(0), StagedBatch { sequence: Some(stranger), ..batch(0) }].repeat(2_000);
-    log.append(flush.clone());
-    let after_one = log.size();
-    (0..50).for_each(|_| _ = log.append(flush.clone()));
-    assert!(log.size() < 2 * after_one, "{after_one} bytes grew to {}", log.size());
 }
 
 /// A request on a connection that was opened before anything happened.

@@ -1,0 +1,80 @@
+//! Lays out the bytes of one flush.
+
+use std::ops::Range;
+
+use weir_catalog::log::{Page, PartitionId, StagedPage, StagedPiece, StagedRange};
+use weir_kafka::Batch;
+use weir_runtime::version::ClusterVersion;
+
+use crate::history::encode_page;
+use crate::sequencer::{Placed, note};
+use crate::staging::ValidBatch;
+
+/// A read takes whole pieces, so batches stop being added to one at this size.
+const FULL_PIECE_BYTES: usize = 256 << 10;
+
+/// One flush's bytes, and what they are.
+#[derive(Default)]
+pub(crate) struct Chunk {
+    pub bytes: Vec<u8>,
+    pub ranges: Vec<StagedRange>,
+    /// For each of `ranges`, where the batches of each of its pieces lie.
+    pub batches: Vec<Vec<Range<usize>>>,
+    pub pages: Vec<StagedPage>,
+}
+
+impl Chunk {
+    pub fn with_room_for<'a>(batches: impl Iterator<Item = &'a ValidBatch>) -> Chunk {
+        let bytes = batches.map(|batch| batch.bytes.len() + note::USUAL_BYTES).sum();
+        Chunk { bytes: Vec::with_capacity(bytes), ..Chunk::default() }
+    }
+
+    /// Adds `batches`, which are to follow each other in `partition` from `base_offset`, and are appended at `now_ms`.
+    pub fn add_range(&mut self, partition: PartitionId, base_offset: i64, mut batches: &[&ValidBatch], now_ms: i64) {
+        self.ranges.push(StagedRange { partition, base_offset, pieces: Vec::new() });
+        self.batches.push(Vec::new());
+        let mut offset = base_offset;
+        while !batches.is_empty() {
+            let sizes = batches.iter().scan(0, |bytes, it| Some(std::mem::replace(bytes, *bytes + it.bytes.len())));
+            let count = sizes.take_while(|&before| before < FULL_PIECE_BYTES).count();
+            offset = self.add_piece(offset, batches.split_off(..count).expect("there are so many"), now_ms);
+        }
+    }
+
+    /// Gives the offset that follows it.
+    fn add_piece(&mut self, base_offset: i64, batches: &[&ValidBatch], now_ms: i64) -> i64 {
+        let start = self.bytes.len();
+        let offsets =
+            batches.iter().scan(base_offset, |at, it| Some(std::mem::replace(at, *at + i64::from(it.records))));
+        let placed = batches.iter().zip(offsets).filter_map(|(it, offset)| Some(Placed { offset, claim: it.claim? }));
+        note::write(&mut self.bytes, base_offset, placed);
+
+        let (note_end, mut offset) = (self.bytes.len(), base_offset);
+        for batch in batches {
+            let at = self.bytes.len();
+            self.bytes.extend_from_slice(&batch.bytes);
+            let bytes = &mut self.bytes[at..];
+            Batch::note_footprint(bytes, batch.footprint);
+            // Clients go by the records' own timestamps, so this field can tell a job when the batch was appended.
+            Batch::claim_max_timestamp(bytes, now_ms);
+            offset = Batch::place(bytes, offset);
+        }
+        let piece = StagedPiece {
+            bytes: (self.bytes.len() - start) as u32,
+            note_bytes: (note_end - start) as u32,
+            records: (offset - base_offset) as u32,
+            max_timestamp: batches.iter().map(|batch| batch.max_timestamp).fold(i64::MIN, i64::max),
+        };
+        self.ranges.last_mut().expect("a range has been begun").pieces.push(piece);
+        self.batches.last_mut().expect("a range has been begun").push(note_end..self.bytes.len());
+        offset
+    }
+
+    /// Pages come after all ranges.
+    pub fn add_pages(&mut self, pages: &[Page], version: ClusterVersion) {
+        for (staged, bytes) in pages.iter().map(|page| encode_page(page, version)) {
+            self.pages.push(staged);
+            self.bytes.extend(bytes);
+        }
+    }
+}

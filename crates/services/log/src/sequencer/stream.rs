@@ -1,0 +1,106 @@
+//! The rules for one producer's batches to one partition.
+
+use weir_catalog::log::{Provenance, RecentBatch, Stream, StreamId};
+use weir_runtime::faults::{planted, reached};
+
+/// Kafka's clients keep at most this many batches in flight on a connection.
+const RECENT_BATCHES: usize = 5;
+/// Sequence numbers wrap at this.
+const MODULUS: u32 = 1 << 31;
+
+/// What an idempotent producer says of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Claim {
+    pub stream: StreamId,
+    pub epoch: i16,
+    /// The sequence number of its first record.
+    pub first: u32,
+    pub records: u32,
+    /// The batch's CRC, as it was sent.
+    pub checksum: u32,
+}
+
+/// What became of a batch. Only the first kind changed the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// It is in the log, from this offset.
+    Appended(i64),
+    /// It already was, from this offset.
+    Repeated(i64),
+    /// Its sequence number has been used, at this offset if that is known. Only [the log](crate::repeats) can tell
+    /// whether that was for the same records.
+    Reused(Option<i64>),
+    /// Its sequence number is not the next.
+    OutOfOrder,
+    /// Its producer has since begun a new epoch.
+    StaleEpoch,
+    /// The log has lost what it knew of its producer, or never gave out that id.
+    UnknownProducer,
+    /// It is no repeat, and has a record that is over the limit.
+    TooLarge,
+    /// It is no repeat, and breaks one of its topic's rules.
+    BreaksRule,
+    /// Another broker leads the partition.
+    NotLeader,
+    /// The partition's sequence numbers could not be read in time.
+    Unsequenced,
+    /// It may be in the log, or may yet be.
+    Unknown,
+}
+
+/// Fails unless the batch is the next of `stream`.
+pub(super) fn check(stream: &Stream, claim: &Claim, provenance: impl FnOnce() -> Provenance) -> Result<(), Fate> {
+    if stream.recent.is_empty() {
+        // A producer that is told so carries on from 0 in a new epoch. A known one must not be: its first batch is only late.
+        match provenance() {
+            Provenance::Foreign if claim.epoch == 0 => return Err(Fate::UnknownProducer),
+            Provenance::Foreign | Provenance::MaybeForgotten if claim.first > 0 => return Err(Fate::UnknownProducer),
+            _ => {}
+        }
+    }
+    let expected = if claim.epoch > stream.epoch { 0 } else { stream.next };
+    if claim.epoch < stream.epoch {
+        Err(Fate::StaleEpoch)
+    } else if claim.first == expected || planted("log-skips-deduplication") {
+        Ok(())
+    } else if let Some(fate) = recognise(stream, claim) {
+        reached("log-recognises-repeat");
+        Err(fate)
+    } else if planted("log-allows-sequence-gap") {
+        Ok(())
+    } else {
+        reached("log-refuses-sequence-gap");
+        Err(Fate::OutOfOrder)
+    }
+}
+
+/// The fate of the batch, if it may be a retry.
+pub(super) fn recognise(stream: &Stream, claim: &Claim) -> Option<Fate> {
+    if claim.epoch != stream.epoch {
+        return None;
+    }
+    let mut first = stream.next;
+    for batch in stream.recent.iter().rev() {
+        first = first.wrapping_sub(batch.records) % MODULUS;
+        if (first, batch.records) == (claim.first, claim.records) {
+            let is_same = batch.checksum == Some(claim.checksum) || planted("log-ignores-checksum");
+            return Some(if is_same { Fate::Repeated(batch.offset) } else { Fate::Reused(Some(batch.offset)) });
+        }
+    }
+    let oldest = stream.recent.front().filter(|_| stream.recent.len() == RECENT_BATCHES)?;
+    let distance = first.wrapping_sub(claim.first) % MODULUS;
+    let is_behind = (claim.records..MODULUS / 2).contains(&distance) && i64::from(distance) <= oldest.offset;
+    is_behind.then_some(Fate::Reused(None))
+}
+
+/// Notes that the batch is in the log from `offset`.
+pub(super) fn advance(stream: &mut Stream, claim: &Claim, offset: i64) {
+    if claim.epoch != stream.epoch {
+        stream.recent.clear();
+    } else if stream.recent.len() == RECENT_BATCHES {
+        stream.recent.pop_front();
+    }
+    (stream.epoch, stream.next) = (claim.epoch, claim.first.wrapping_add(claim.records) % MODULUS);
+    stream.recent.reserve_exact(1);
+    stream.recent.push_back(RecentBatch { records: claim.records, offset, checksum: Some(claim.checksum) });
+}
