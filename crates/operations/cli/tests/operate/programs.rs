@@ -117,7 +117,7 @@ fn an_importer_that_ends_early_with_success_has_imported_nothing() {
 fn up_says_that_the_job_of_an_existing_cluster_is_of_another_build() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = started_with(folder.path(), r#"println!("weir-job other")"#);
-    fail(cluster.dir(), "up --dir .", "its job was built with Weir other");
+    fail(cluster.dir(), "up --dir .", "program was built for an earlier release of Weir");
     succeed(cluster.dir(), &format!("upgrade --dir . --job {WEIR}"));
     succeed(cluster.dir(), "up --dir .");
 }
