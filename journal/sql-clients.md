@@ -51,9 +51,12 @@ Then came clients whose queries we had not looked at, on that same build:
 | --- | --- |
 | Superset 6.1 (connecting, SQL Lab, datasets, charts), Django's `inspectdb`, peewee's `pwiz`, TypeORM, Knex, pg8000, `pg_dump` 17 | |
 | most of some 60 of `psql`'s commands | `\dO` and `\dOS` (`pg_char_to_encoding`, now added); `\dAo` and `\sf`, which are still refused |
-| | Sequelize: `SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE` (added) |
+| | Sequelize: `SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE`, and then `pg_statio_all_tables` (both added) |
 | 10 of pgcli's 12 queries | the type `trigger` (added), and `regexp_split_to_table` |
 | SQLAlchemy's reflection with psycopg 2 | with psycopg 3: `CAST($1 AS regclass)` made the parameter an `oid` (now text) |
 
 So a catalog that is only data and functions did carry over to new clients, and what failed was small. The drawn comparison with PostgreSQL found one more fault:
 `'1' @> '1'` was answered as `jsonb`, where PostgreSQL finds the operator ambiguous.
+
+Some 55 more queries, written against the code, found one wrong answer. In Berlin, `age` of two moments in the repeated hour of October is `-1 mons +30 days 23:20:00`
+in PostgreSQL, which takes the sign from the moments and the fields from the clocks. We gave `-00:40:00`, and now refuse.

@@ -193,7 +193,9 @@ impl TypeName {
                 let number = move |name: &str, _: &str| name.parse().or_else(|_| catalog.number_of(kind, name));
                 Typed::compute("number_of", number, vec![value.cast(Type::Text)?, Typed::constant(self.name())])
             }
-            (_, Some(Declared::Reg(_))) => value.cast(Type::Oid)?,
+            (_, Some(Declared::Reg(_))) if !matches!(value.declared, Some(Declared::Reg(_))) => {
+                value.cast(Type::Oid)?
+            }
             (_, Some(Declared::Numeric(precision, scale))) => {
                 let arguments = vec![value.cast(Type::Numeric)?, Typed::constant(precision), Typed::constant(scale)];
                 if precision > FIXED_DIGITS.into() || !(0..=precision).contains(&scale) {

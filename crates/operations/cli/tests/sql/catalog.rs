@@ -67,6 +67,7 @@ fn its_rows_are_those_of_postgresql() {
         "SELECT 'information_schema.tables'::regclass, to_regclass('tables'), 'int4[]'::regtype, to_regtype('nothing'), 0::regclass,
          'character varying'::regtype::oid, pg_typeof(1.5), pg_typeof(ARRAY[current_user]), 11::regnamespace, 12345::regclass",
         "SELECT 'nothing'::regclass",
+        "SELECT nullif('pg_class'::regclass, 0), relid::regclass FROM pg_statio_all_tables WHERE relname = 'kinds'",
         &format!("SELECT n = '{0}y', n IN ('a', '{0}y'), n = '{0}y'::varchar FROM (SELECT '{0}z'::name AS n) q", "x".repeat(63)),
         "SELECT 'one '\n  'string', count(*), min(word) FROM pg_get_keywords()",
         "SELECT 'abc'::\"char\", repeat('é', 40)::name, current_schemas(true), (current_user::name)[0], acldefault('c', 10)",

@@ -127,6 +127,9 @@ fn a_query_is_answered_in_the_time_zone_of_its_session() {
         IN_EVERY_ZONE.iter().for_each(|columns| assert_alike(&mut clients, &of_moments(columns)));
     }
 
+    assert_alike(&mut clients, "SET TIME ZONE 'Europe/Berlin'");
+    assert_refused(&mut clients, "SELECT age(timestamptz '2027-10-31 01:10Z', '2027-10-31 00:50Z')", "repeated hour");
+
     // A binary parameter is a moment, whatever the zone.
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let url = format!("postgresql://weir@{}/weir?options=-cTimeZone%3DAsia/Tokyo", pair.ledger.address(0));

@@ -221,8 +221,8 @@ fn null_if(value: &Typed, other: &Typed) -> Result<Typed> {
         }
         _ => sides[0].clone(),
     };
-    // A `varchar` has no `=` of its own.
-    let declared = result.declared.filter(|declared| !matches!(declared, Declared::Varchar(_)));
+    // A `varchar` has no `=` of its own, nor has a `regclass`.
+    let declared = result.declared.filter(|declared| !matches!(declared, Declared::Varchar(_) | Declared::Reg(_)));
     let equal = test("=", sides.remove(0), sides.remove(0))?;
     Ok(Typed::choose(vec![(equal, Typed::unknown(None))], result)?.declared_as(declared))
 }

@@ -1,4 +1,4 @@
-//! Runs a subquery once for each outer row, as PostgreSQL does. That serves for any subquery, but takes a millisecond or more
+//! Runs a subquery once for each outer row, as PostgreSQL does. That serves for any subquery, but it is planned anew
 //! each time, so it is only for those that cannot be a join (`dependent.rs`).
 //!
 //! The subquery is bound with a placeholder for each outer column. A function of those columns fills them in, and runs the plan.

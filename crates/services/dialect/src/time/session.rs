@@ -35,6 +35,14 @@ pub(crate) fn in_session_zone(signature: &Signature, kernel: &Kernel, arguments:
         ("+", _) => (move |by: Interval, moment: TimestampTz| zone.add(moment, by)).into_kernel().2,
         ("-", _) => (move |moment: TimestampTz, by: Interval| zone.add(moment, by.negate()?)).into_kernel().2,
         ("date_trunc", _) => (move |unit: &str, it: TimestampTz| zone.truncate(Unit::parse(unit)?, it)).into_kernel().2,
+        ("age", _) => {
+            let age = move |end: TimestampTz, start: TimestampTz| match (zone.clock_at(end)?, zone.clock_at(start)?) {
+                // PostgreSQL would take the sign from the moments, and the fields from the clocks.
+                (last, first) if last.cmp(&first) != end.cmp(&start) => Err(unsupported("age within a repeated hour")),
+                (last, first) => last.age(first),
+            };
+            age.into_kernel().2
+        }
         ("extract" | "date_part", _) if may_have(&arguments[0], &["timezone"]) => {
             return Err(unsupported("outside UTC, a field of the zone, or one that is not a constant,"));
         }

@@ -101,12 +101,8 @@ fn text_writer(array: &ArrayRef, zone: Option<&str>) -> Result<Writer> {
         DataType::Int16 => each::<Int16Type>(array, put_integer),
         DataType::Int32 => each::<Int32Type>(array, put_integer),
         DataType::Int64 => each::<Int64Type>(array, put_integer),
-        // Dividing in 128 bits is slow, and seldom needed.
         DataType::Decimal128(_, scale) => {
-            each::<Decimal128Type>(array, move |output, units| match i64::try_from(units) {
-                Ok(units) => numeric::put_text(output, itoa::Buffer::new().format(units), scale),
-                Err(_) => numeric::put_text(output, itoa::Buffer::new().format(units), scale),
-            })
+            each::<Decimal128Type>(array, move |output, units| put_units(output, units, scale))
         }
         DataType::Binary => {
             let array = array.as_binary::<i32>().clone();
@@ -147,7 +143,12 @@ fn binary_writer(array: &ArrayRef, kind: &Type) -> Result<Writer> {
         DataType::UInt32 => each::<UInt32Type>(array, BufMut::put_u32),
         DataType::Float32 => each::<Float32Type>(array, BufMut::put_f32),
         DataType::Float64 => each::<Float64Type>(array, BufMut::put_f64),
-        DataType::Decimal128(..) | DataType::LargeBinary => {
+        DataType::Decimal128(_, scale) => each::<Decimal128Type>(array, move |output, units| {
+            let mut text = Vec::with_capacity(48);
+            put_units(&mut text, units, scale);
+            numeric::put_binary(output, str::from_utf8(&text).expect("digits are ASCII"));
+        }),
+        DataType::LargeBinary => {
             let texts = to_text(array)?.as_string::<i32>().clone();
             Box::new(move |output, row| numeric::put_binary(output, texts.value(row)))
         }
@@ -212,4 +213,12 @@ fn put(output: &mut Vec<u8>, value: impl Display) {
 
 fn put_integer(output: &mut Vec<u8>, value: impl itoa::Integer) {
     output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
+}
+
+/// Dividing in 128 bits is slow, and seldom needed.
+fn put_units(output: &mut Vec<u8>, units: i128, scale: i8) {
+    match i64::try_from(units) {
+        Ok(units) => numeric::put_text(output, itoa::Buffer::new().format(units), scale),
+        Err(_) => numeric::put_text(output, itoa::Buffer::new().format(units), scale),
+    }
 }

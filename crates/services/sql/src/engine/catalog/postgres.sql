@@ -49,7 +49,8 @@ WHERE relnamespace = 'pg_catalog'::regnamespace AND (
     OR relname = ANY (string_to_array(
         'pg_available_extension_versions pg_available_extensions pg_group pg_indexes pg_matviews pg_policies '
         'pg_prepared_xacts pg_publication_tables pg_replication_slots pg_roles pg_rules pg_seclabels pg_sequences '
-        'pg_settings pg_stat_user_tables pg_stats pg_tables pg_user pg_user_mappings pg_views', ' ')))
+        'pg_settings pg_stat_all_tables pg_stat_user_tables pg_statio_all_tables pg_statio_user_tables pg_stats '
+        'pg_tables pg_user pg_user_mappings pg_views', ' ')))
 OR relnamespace = 'information_schema'::regnamespace AND relname = ANY (string_to_array(
     'check_constraints columns constraint_column_usage domains key_column_usage parameters referential_constraints '
     'role_table_grants routines schemata sequences table_constraints table_privileges tables triggers views', ' '))

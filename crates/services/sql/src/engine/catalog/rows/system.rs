@@ -109,8 +109,8 @@ pub(super) fn rows(catalog: &Catalog, table: &str) -> Vec<Row> {
                 ]
             })
             .collect(),
-        "pg_stat_user_tables" => tables()
-            .filter(|it| it.schema != "pg_catalog")
+        "pg_stat_all_tables" | "pg_stat_user_tables" | "pg_statio_all_tables" | "pg_statio_user_tables" => tables()
+            .filter(|it| it.schema != "pg_catalog" || table.contains("_all_"))
             .map(|it| row![relid = it.oid, schemaname = it.schema, relname = it.name])
             .collect(),
         _ => Vec::new(),
