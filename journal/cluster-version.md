@@ -31,6 +31,9 @@ in it, and that copy can. The simulator gives each process its range in the same
 
 This tests the gates, and not that some later change uses them. The two builds also share all other code, so it cannot show a change of meaning.
 
+One run under the auditor, with 100,000 meters on five machines and 10 s checkpoints: forward with a machine killed, back, forward, and a raise, in 42 s.
+Every promise held, and the worst lag was 10.7 s. The computer was busy with other work, and the build was not fully optimized.
+
 ## Samples
 
 The old test hashed the shapes of some types, and left out the catalog's replies and the stores' messages. Now each crate names all that it stores or sends, about 260 types.

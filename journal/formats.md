@@ -30,6 +30,8 @@ We first used `serde_ignored` for that. It passed on an empty catalog, and faile
 - **The job's program** is named by its SHA-256, and cannot join the new cluster. The conversion marks it outdated, and the machines agree on the rebuilt file as they did on the first.
   We first forgot that the old coordinator's session still counts as up for a moment. A `weir upgrade` in that moment waited for a checkpoint that nobody would take. The stored cluster `timers` showed it.
 
+One run under the auditor, with 200,000 meters and one day of history on three machines: new readings were billed 4.7 s after `weir down`. Every promise held, and the worst lag was 12.4 s.
+
 ## The encoding
 
 The mean of the 2,281 changes of a minute of billing, and a snapshot of that cluster. Best of 20 passes in one run, on a busy machine, so trust the ratios only roughly.
