@@ -132,7 +132,7 @@ class Site:
             shutil.rmtree(folder)
 
 
-def wait_until(what: str, is_so: Callable[[], bool]) -> None:
+def wait_until(what: str, is_so: Callable[[], object]) -> None:
     end = time.monotonic() + PATIENCE_S
     while not is_so():
         if time.monotonic() > end:

@@ -216,7 +216,8 @@ fn a_reader_whose_other_copies_have_moved_does_not_wait_for_a_silent_store() {
 /// The catalog would rather use a store that has failed than one that is being drained, or than go a copy short.
 #[test]
 fn a_write_that_has_been_failing_for_long_gets_past_the_stores_that_still_fail() {
-    for (size, drained, failed) in [(3, 0, 1), (5, 2, 1), (6, 2, 2)] {
+    // With two of four serving stores failed, a drained one must not make up the third copy. So that write waits for one more.
+    for (size, drained, failed, waits) in [(3, 0, 1, false), (5, 2, 1, false), (7, 2, 2, false), (6, 2, 2, true)] {
         check_seeds(0..5, async move |simulation| {
             let cluster = SimulatedCluster::start(&simulation, size).await;
             let planned = |(number, machine): (usize, &Machine)| PlannedMachine {
@@ -237,8 +238,16 @@ fn a_write_that_has_been_failing_for_long_gets_past_the_stores_that_still_fail()
                 simulation.sleep(10 * SECOND).await;
                 set_errors(&cluster.machines[failed..], 0.0);
             };
-            let write = write_alone(&cluster.store, pattern(0, 100));
-            futures::join!(simulation.within(30 * SECOND, "a write", write), mend);
+            let mut write = std::pin::pin!(write_alone(&cluster.store, pattern(0, 100)));
+            if waits {
+                let host = simulation.host();
+                let (early, ()) = futures::join!(host.timeout(30 * SECOND, &mut write), mend);
+                assert!(early.is_err(), "a drained machine's copy was counted");
+                set_errors(&cluster.machines[failed - 1..], 0.0);
+                simulation.within(20 * SECOND, "a write", write).await;
+            } else {
+                futures::join!(simulation.within(30 * SECOND, "a write", write), mend);
+            }
         });
     }
 }
