@@ -59,7 +59,7 @@ impl Connection {
     }
 
     /// Connects to `broker` only if it proves to be of `realm`.
-    pub(crate) async fn open_within(host: &Host, broker: &Address, realm: Realm) -> Result<Connection, Error> {
+    pub async fn open_within(host: &Host, broker: &Address, realm: Realm) -> Result<Connection, Error> {
         let link = host.connect_as_member(realm, broker, LARGEST_RESPONSE).await.map_err(Error::unanswered)?;
         Ok(Connection { link, sent: 0, received: 0 })
     }
@@ -79,7 +79,8 @@ impl Connection {
         self.call_in(R::VERSION, request).await
     }
 
-    pub(crate) async fn call_in<R: Request>(&mut self, version: i16, request: &R) -> Result<R::Response, Error> {
+    /// Like [`Connection::call`], in another version.
+    pub async fn call_in<R: Request>(&mut self, version: i16, request: &R) -> Result<R::Response, Error> {
         self.send_in(version, request).await?;
         self.receive_in::<R>(version).await
     }

@@ -13,7 +13,7 @@ use weir_store::Appender;
 
 use crate::sequencer::{self, Draft, Fate, Misses, Offer, Sequencer};
 use crate::staging::{Pending, ValidBatch};
-use crate::{broker::Broker, chunk::Chunk};
+use crate::{broker::Broker, chunk::Chunk, relay};
 
 /// A smaller flush takes the time of its syncs, which more brokers would not shorten.
 const LARGE_FLUSH_BYTES: usize = 128 << 10;
@@ -89,13 +89,28 @@ fn until_next_beat(wall_clock_ms: i64, interval: Duration) -> Duration {
     Duration::from_millis((interval_ms + slack_ms - (wall_clock_ms + slack_ms).rem_euclid(interval_ms)) as u64)
 }
 
-/// Takes from `waiting` the batches that can be decided on, and has read what the others need.
+/// Takes from `waiting` the batches that can be decided on, and has read what the others need. It relays those of other leaders.
 fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -> Vec<Decision> {
     let (mut decisions, mut misses, now) = (Vec::new(), Misses::new(), broker.host.now());
     let has_room = broker.sequencer.has_room(&broker.settings);
+    for pending in broker.relay.returned.take().into_iter().rev() {
+        waiting.entry(pending.batch.partition).or_default().insert(0, pending);
+    }
+    let mut round = relay::Round::default();
     for (partition, batches) in std::mem::take(waiting) {
-        if !broker.view.borrow().leads(partition) {
-            batches.into_iter().for_each(|pending| pending.settle(Fate::NotLeader));
+        if broker.relay.is_busy_with(partition) {
+            waiting.insert(partition, batches);
+            continue;
+        } else if !broker.view.borrow().leads(partition) {
+            for pending in batches {
+                match relay::target(broker, partition).filter(|_| !pending.batch.is_relayed) {
+                    Some(leader) => round
+                        .add(leader, pending)
+                        .into_iter()
+                        .for_each(|it| waiting.entry(partition).or_default().push(it)),
+                    None => pending.settle(Fate::NotLeader),
+                }
+            }
             continue;
         }
         let offers = batches.iter().map(|pending| offer(&pending.batch, max_record_bytes));
@@ -120,6 +135,7 @@ fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -
     }
     broker.staging.has_leftovers.set(!waiting.is_empty());
     sequencer::load(broker, misses);
+    round.begin(broker);
     decisions
 }
 

@@ -27,6 +27,7 @@ mod load;
 mod memory;
 mod pace;
 mod refusals;
+mod relay;
 mod repeats;
 mod sequencer;
 #[cfg(feature = "simulator")]

@@ -6,7 +6,7 @@
 use std::cmp::Ordering;
 use std::{ops::Range, rc::Rc};
 
-use weir_catalog::log::{PartitionId, Want};
+use weir_catalog::log::{PartitionId, UserId, Want};
 use weir_kafka::{Batch, Content, Sequence};
 use weir_runtime::faults::reached;
 
@@ -20,6 +20,7 @@ const LARGEST_READ_BYTES: u64 = 4 << 20;
 pub(crate) struct Resent<'a> {
     pub broker: &'a Rc<Broker>,
     pub guest: &'a Guest,
+    pub user: UserId,
     pub partition: PartitionId,
     pub batch: Batch,
 }
@@ -68,7 +69,7 @@ impl Resent<'_> {
                 }
                 offset = stretches[0].batches().last().map_or(left.end, |batch| batch.next_offset());
                 bytes = (4 * stretches[0].batch_bytes() as u64).clamp(1, LARGEST_READ_BYTES);
-                let sent = stretches[0].sent_by(self.guest.allowance.user);
+                let sent = stretches[0].sent_by(self.user);
                 for (at, sequence, records) in sent.filter(|(_, sequence, _)| sequence.producer == wanted.producer) {
                     match compare(sequence, wanted) {
                         Ordering::Equal => return Some((records == self.batch.record_count() as u32).then_some(at)),

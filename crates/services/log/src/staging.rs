@@ -52,6 +52,8 @@ pub(crate) struct ValidBatch {
     pub largest_record_bytes: usize,
     /// Whether it breaks one of its topic's rules. It is then only looked for among the stored ones.
     pub breaks_rule: bool,
+    /// Whether another broker has passed it on. It then goes no further.
+    pub is_relayed: bool,
     pub max_timestamp: i64,
     pub bytes: Bytes,
     /// The memory that its records take in a consumer.

@@ -9,12 +9,21 @@ pub(crate) struct View {
     /// This broker's id, once it is in the layout.
     own_id: Option<BrokerId>,
     leaders: Vec<Option<BrokerId>>,
+    /// Whether this broker has led each partition at some time.
+    has_led: Vec<bool>,
     bounds: Vec<Bounds>,
 }
 
 impl View {
     pub fn new(session: SessionId) -> View {
-        View { session, layout: Layout::default(), own_id: None, leaders: Vec::new(), bounds: Vec::new() }
+        View {
+            session,
+            layout: Layout::default(),
+            own_id: None,
+            leaders: Vec::new(),
+            has_led: Vec::new(),
+            bounds: Vec::new(),
+        }
     }
 
     /// Takes in a survey. Surveys may arrive in any order.
@@ -23,6 +32,10 @@ impl View {
             self.own_id = layout.broker_of(self.session).map(|broker| broker.id);
             self.leaders = layout.leaders();
             self.bounds.resize(self.leaders.len(), Bounds::default());
+            self.has_led.resize(self.leaders.len(), false);
+            for (has_led, leader) in self.has_led.iter_mut().zip(&self.leaders) {
+                *has_led |= leader.is_some() && *leader == self.own_id;
+            }
             self.layout = layout;
         }
         for (id, bounds) in (0..).zip(bounds) {
@@ -58,6 +71,13 @@ impl View {
 
     pub fn leads(&self, partition: PartitionId) -> bool {
         self.own_id.is_some() && self.leader(partition) == self.own_id
+    }
+
+    /// The leader of a partition that has moved away from this broker, although this one is fit to lead.
+    pub fn successor(&self, partition: PartitionId) -> Option<BrokerId> {
+        let is_fit =
+            self.layout.broker_of(self.session).is_some_and(|it| it.is_up && !it.is_suspect && !it.stands_back);
+        self.leader(partition).filter(|_| is_fit && self.has_led[partition.0 as usize] && !self.leads(partition))
     }
 
     /// This broker's id, if it leads any partition.

@@ -115,6 +115,16 @@ impl Layout {
         leaders
     }
 
+    /// The topic of `partition`, and its number there.
+    pub fn name_of(&self, partition: PartitionId) -> Option<(&str, i32)> {
+        let number = |topic: &Topic| {
+            let mut numbers =
+                topic.runs.iter().filter_map(|&(start, first)| Some(start + partition.0.checked_sub(first.0)?));
+            numbers.find(|&number| topic.partition(number as i32) == Some(partition))
+        };
+        self.topics.iter().find_map(|(name, topic)| Some((name.as_str(), number(topic)? as i32)))
+    }
+
     /// How many brokers share the partitions when all are up. At least one.
     pub fn homes(&self) -> usize {
         self.brokers.len().clamp(1, if self.is_spread { usize::MAX } else { FEWEST_HOMES })

@@ -136,7 +136,13 @@ impl Lane<'_> {
                 queue().note_refusal();
             }
             match verdict {
-                Ok(()) => self.shared.acknowledge(index, answer.base_offset),
+                Ok(()) => {
+                    self.shared.acknowledge(index, answer.base_offset);
+                    // A former leader of Weir's log has passed the batch on, and says so. The direct way is cheaper.
+                    if let Some(message) = &answer.error_message {
+                        outcome = Err(Error::unanswered(message));
+                    }
+                }
                 Err(error @ Error::Refused { code: UnknownProducerId, .. }) if queue().resequence() => {
                     outcome = Err(Error::unanswered(error));
                 }

@@ -7,15 +7,15 @@ use futures::{StreamExt, stream};
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse};
 use tokio::sync::oneshot;
-use weir_catalog::log::{NewProducer, PartitionId, ProducerId, StreamId};
+use weir_catalog::log::{NewProducer, PartitionId, ProducerId, StreamId, UserId};
 use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
 use weir_runtime::faults::reached;
 use weir_security::Rights;
 
 use super::{Answer, Call, Failure, rights, rights::check_producer, rules::Inspector};
-use crate::repeats::Resent;
 use crate::sequencer::{Claim, Fate};
 use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
+use crate::{relay, repeats::Resent};
 
 /// After a flush has taken this long, the stores are full or away, and further writes are refused.
 const STUCK: Duration = Duration::from_secs(5);
@@ -37,7 +37,9 @@ pub(super) async fn begin<'a>(
     let (asked_at, streams) = (host.now(), doubt::streams_of(&request));
     let (valid, mut checks) = check_all(broker, guest, rights, &mut request, timeout / 2).await;
     rights::confirm(guest, rights)?;
-    let is_urgent = request.acks != 0 && pace.borrow_mut().on_request(host.now());
+    // A relayed batch has waited for a flush already.
+    let is_relayed = relay::user_of(&request, guest).is_some();
+    let is_urgent = (request.acks != 0 && pace.borrow_mut().on_request(host.now())) || is_relayed;
     let flushed = stage(broker, guest, valid, frame_bytes, is_urgent).await.unwrap_or_else(|refusal| {
         checks.iter_mut().filter(|check| check.is_ok()).for_each(|check| *check = Err(refusal.clone()));
         None
@@ -62,7 +64,8 @@ pub(super) async fn begin<'a>(
         pace.borrow_mut().on_answer(host.now());
         let fates = judge_repeats(broker, guest, &request, &checks, fates.unwrap_or_default()).await;
         let mut response = response(broker, request, checks, fates);
-        if streams.iter().any(Option::is_some) {
+        // Only the broker to which a client talks knows what it may be in doubt about.
+        if streams.iter().any(Option::is_some) && !is_relayed {
             let mut gaps = broker.gaps.borrow_mut();
             let (doubt, gaps) = (&mut guest.doubt.borrow_mut(), gaps.entry(guest.allowance.user).or_default());
             doubt::screen(&mut response, &streams, doubt, gaps, asked_at, host.now());
@@ -120,17 +123,18 @@ async fn check_all<'a>(
     request: &mut ProduceRequest,
     patience: Duration,
 ) -> (ValidBatches<'a>, Vec<Check>) {
+    let relayed_for = relay::user_of(request, guest);
     let mut inspector = Inspector::new(broker, guest);
-    let mut admission = admit(broker, rights, request).await;
+    let mut admission = admit(broker, rights, request, relayed_for).await;
     let (mut valid, mut checks, began) = (ValidBatches::default(), Vec::new(), broker.host.now());
     for topic in &mut request.topic_data {
         for data in &mut topic.partition_data {
             let check = async {
                 admission.clone()?;
-                let partition = broker.view.borrow().find_led(&topic.name, data.index)?;
+                let partition = find_writable(broker, &topic.name, data.index, relayed_for)?;
                 let inspect = async |batch: &Batch, latest| inspector.check(&topic.name, batch, latest).await;
                 let bytes = data.records.clone().unwrap_or_default();
-                Ok((partition, validate(broker, guest, partition, bytes, inspect, &mut valid).await?))
+                Ok((partition, validate(broker, guest, relayed_for, partition, bytes, inspect, &mut valid).await?))
             };
             checks.push(check.await);
             if admission.is_ok() && broker.host.now() - began > patience {
@@ -142,14 +146,32 @@ async fn check_all<'a>(
     (valid, checks)
 }
 
+/// Finds a partition that this broker leads, or whose batches it relays.
+fn find_writable(
+    broker: &Broker,
+    topic: &str,
+    number: i32,
+    relayed_for: Option<UserId>,
+) -> Result<PartitionId, ErrorCode> {
+    let view = broker.view.borrow();
+    let partition = view.find(topic, number)?;
+    let is_writable = view.leads(partition) || (relayed_for.is_none() && relay::target(broker, partition).is_some());
+    if is_writable { Ok(partition) } else { Err(ErrorCode::NotLeaderOrFollower) }
+}
+
 /// Says why the broker cannot take the request, if it cannot.
-async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest) -> Result<(), Failure> {
+async fn admit(
+    broker: &Broker,
+    rights: Rights,
+    request: &ProduceRequest,
+    relayed_for: Option<UserId>,
+) -> Result<(), Failure> {
     check_producer(rights)?;
     if !(-1..=1).contains(&request.acks) {
         return Err(ErrorCode::InvalidRequiredAcks.into());
     }
     let is_all_led = request.topic_data.iter().all(|topic| {
-        topic.partition_data.iter().all(|data| broker.view.borrow().find_led(&topic.name, data.index).is_ok())
+        topic.partition_data.iter().all(|data| find_writable(broker, &topic.name, data.index, relayed_for).is_ok())
     });
     if !is_all_led {
         // The client may know better than this broker.
@@ -165,6 +187,7 @@ async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest) -> Res
 async fn validate<'a>(
     broker: &Broker,
     guest: &'a Guest,
+    relayed_for: Option<UserId>,
     partition: PartitionId,
     mut bytes: Bytes,
     inspect: impl AsyncFnOnce(&Batch, i64) -> Result<Option<Failure>, Failure>,
@@ -199,11 +222,21 @@ async fn validate<'a>(
     valid.recompressed.extend(held);
     let (records, bytes, breaks_rule) = (batch.record_count() as u32, batch.bytes().clone(), breach.is_some());
     let claim = batch.sequence().map(|sent| {
-        let stream = StreamId { user: guest.allowance.user, producer: ProducerId(sent.producer) };
+        let stream =
+            StreamId { user: relayed_for.unwrap_or(guest.allowance.user), producer: ProducerId(sent.producer) };
         Claim { stream, epoch: sent.epoch, first: sent.first as u32, records, checksum }
     });
-    let batch =
-        ValidBatch { partition, records, claim, largest_record_bytes, breaks_rule, max_timestamp, bytes, footprint };
+    let batch = ValidBatch {
+        partition,
+        records,
+        claim,
+        largest_record_bytes,
+        breaks_rule,
+        is_relayed: relayed_for.is_some(),
+        max_timestamp,
+        bytes,
+        footprint,
+    };
     valid.batches.push(batch);
     Ok(breach)
 }
@@ -225,12 +258,13 @@ async fn judge_repeats(
     if !fates.iter().any(|fate| matches!(fate, Fate::Reused(_))) {
         return fates;
     }
+    let user = relay::user_of(request, guest).unwrap_or(guest.allowance.user);
     let sent = request.topic_data.iter().flat_map(|topic| &topic.partition_data).zip(checks);
     let valid = sent.filter_map(|(data, check)| Some((data.records.clone()?, check.as_ref().ok()?.0)));
     let judging = valid.zip(fates).map(async |((mut bytes, partition), fate)| {
         let Fate::Reused(offset) = fate else { return fate };
         let batch = Batch::split_from(&mut bytes).ok().flatten().expect("it was validated");
-        Box::pin(Resent { broker, guest, partition, batch }.judge(offset)).await
+        Box::pin(Resent { broker, guest, user, partition, batch }.judge(offset)).await
     });
     Box::pin(stream::iter(judging).buffered(PARALLEL_JUDGEMENTS).collect()).await
 }
@@ -243,7 +277,12 @@ fn response(broker: &Broker, request: ProduceRequest, checks: Vec<Check>, fates:
         // Without this, Java takes "unknown producer" for a passing doubt, and retries until its record fails.
         let start = check.as_ref().map_or(-1, |&(partition, _)| broker.view.borrow().bounds(partition).start);
         let answer = PartitionProduceResponse::default().with_index(index).with_log_start_offset(start);
-        match check.and_then(|(_, breach)| offset_of(fates.next(), breach)) {
+        let fate = check.as_ref().ok().and_then(|_| fates.next());
+        match check.and_then(|(_, breach)| offset_of(fate, breach)) {
+            // Weir's own producer then asks who leads. Other clients read no message without an error.
+            Ok(offset) if matches!(fate, Some(Fate::Relayed(_))) => {
+                answer.with_base_offset(offset).with_error_message(Some("stored by the partition's new leader".into()))
+            }
             Ok(offset) => answer.with_base_offset(offset),
             Err(Failure { code, message, records }) => answer
                 .with_base_offset(-1)
@@ -261,7 +300,8 @@ fn response(broker: &Broker, request: ProduceRequest, checks: Vec<Check>, fates:
 
 fn offset_of(fate: Option<Fate>, breach: Option<Failure>) -> Result<i64, Failure> {
     let code = match fate {
-        Some(Fate::Appended(offset) | Fate::Repeated(offset)) => return Ok(offset),
+        Some(Fate::Appended(offset) | Fate::Repeated(offset) | Fate::Relayed(Ok(offset))) => return Ok(offset),
+        Some(Fate::Relayed(Err(code))) => return Err(breach.filter(|it| it.code == code).unwrap_or(code.into())),
         Some(Fate::OutOfOrder) => ErrorCode::OutOfOrderSequenceNumber,
         Some(Fate::StaleEpoch) => ErrorCode::InvalidProducerEpoch,
         Some(Fate::UnknownProducer) => ErrorCode::UnknownProducerId,

@@ -1,6 +1,7 @@
 //! The rules for one producer's batches to one partition.
 
 use weir_catalog::log::{Provenance, RecentBatch, Stream, StreamId};
+use weir_kafka::ErrorCode;
 use weir_runtime::faults::{planted, reached};
 
 /// Kafka's clients keep at most this many batches in flight on a connection.
@@ -20,7 +21,7 @@ pub(crate) struct Claim {
     pub checksum: u32,
 }
 
-/// What became of a batch. Only the first kind changed the log.
+/// What became of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
     /// It is in the log, from this offset.
@@ -40,6 +41,8 @@ pub(crate) enum Fate {
     TooLarge,
     /// It is no repeat, and breaks one of its topic's rules.
     BreaksRule,
+    /// The partition's leader gave this answer, when this broker [passed it on](crate::relay).
+    Relayed(Result<i64, ErrorCode>),
     /// Another broker leads the partition.
     NotLeader,
     /// The partition's sequence numbers could not be read in time.

@@ -9,6 +9,7 @@ mod hanging_up;
 mod idle_producers;
 mod live_groups;
 mod many_producers;
+mod moves;
 mod new_epochs;
 mod prices;
 mod reading;

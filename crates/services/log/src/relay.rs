@@ -1,0 +1,171 @@
+//! Passes batches on to a partition's new leader, so that a move for balance fails no request.
+//!
+//! Kafka's clients learn of a move only from an error, or when they next ask, which may be in ten minutes. Any error is a
+//! risk: kafkajs 2.2 loses records when it retries at a broker that has answered for other partitions. So a former leader
+//! that is fit goes on taking batches, and sends them to the leader as a producer would.
+//!
+//! A partition has one round of them under way at most, and the flusher holds its others back meanwhile. That keeps
+//! their order, also if the partition moves again.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::{rc::Rc, time::Duration};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TopicName};
+use weir_catalog::log::{self, PartitionId, UserId};
+use weir_kafka::{Connection, ErrorCode};
+use weir_runtime::faults::reached;
+use weir_security::Caller;
+
+use crate::{broker::Broker, door::Guest, sequencer::Fate, staging::Pending};
+
+/// The first version of the request that has tagged fields.
+const VERSION: i16 = 9;
+/// The field that marks a request as relayed, and names its user. Apache Kafka's own tags count up from 0.
+const USER_TAG: i32 = 22_354;
+/// A request is full with so many batches or bytes.
+const MOST_BATCHES: usize = 8192;
+const MOST_BYTES: usize = 8 << 20;
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Relay {
+    /// How many requests that are under way have batches of each of these partitions.
+    busy: RefCell<BTreeMap<PartitionId, usize>>,
+    /// Batches that reached a broker which no longer led either. They come before all that the flusher has held back.
+    pub returned: RefCell<Vec<Pending>>,
+    idle_connections: RefCell<Vec<(log::Broker, Connection)>>,
+    /// The version of the layout in which a leader last failed to answer. Until the next, clients are sent to the leaders.
+    failed_in: Cell<Option<u64>>,
+}
+
+/// The requests that one flush begins: one for each leader and user.
+#[derive(Default)]
+pub(crate) struct Round(BTreeMap<(log::BrokerId, UserId), (Vec<Pending>, usize)>);
+
+/// The user for whom another broker has relayed `request`, if one has.
+pub(crate) fn user_of(request: &ProduceRequest, guest: &Guest) -> Option<UserId> {
+    let user = request.unknown_tagged_fields.get(&USER_TAG).filter(|_| matches!(guest.caller, Caller::Trusted))?;
+    Some(UserId(u64::from_be_bytes(user[..].try_into().ok()?)))
+}
+
+/// The broker to which this one relays batches for `partition`, if it does.
+pub(crate) fn target(broker: &Broker, partition: PartitionId) -> Option<log::BrokerId> {
+    let view = broker.view.borrow();
+    view.successor(partition).filter(|_| broker.relay.failed_in.get() != Some(view.layout.version))
+}
+
+impl Relay {
+    pub fn is_busy_with(&self, partition: PartitionId) -> bool {
+        self.busy.borrow().contains_key(&partition)
+    }
+}
+
+impl Round {
+    /// Gives `pending` back if its request is full. It then does so for all later batches of that user too.
+    pub fn add(&mut self, leader: log::BrokerId, pending: Pending) -> Option<Pending> {
+        let user = pending.batch.claim.map_or(UserId::TRUSTED, |claim| claim.stream.user);
+        let ((batches, bytes), size) = (self.0.entry((leader, user)).or_default(), pending.batch.bytes.len());
+        *bytes += size;
+        if !batches.is_empty() && (*bytes > MOST_BYTES || batches.len() == MOST_BATCHES) {
+            return Some(pending);
+        }
+        batches.push(pending);
+        None
+    }
+
+    pub fn begin(self, broker: &Rc<Broker>) {
+        for ((leader, user), (batches, _)) in self.0 {
+            let partitions = Vec::from_iter(
+                batches.chunk_by(|a, b| a.batch.partition == b.batch.partition).map(|it| it[0].batch.partition),
+            );
+            partitions.iter().for_each(|&partition| *broker.relay.busy.borrow_mut().entry(partition).or_default() += 1);
+            let leader =
+                broker.view.borrow().layout.brokers.iter().find(|it| it.id == leader).expect("it leads").clone();
+            let (host, broker) = (&broker.host, broker.clone());
+            let relaying = async move {
+                let returned = relay(&broker, leader, user, batches).await;
+                broker.relay.returned.borrow_mut().extend(returned);
+                let mut busy = broker.relay.busy.borrow_mut();
+                partitions.iter().for_each(|partition| *busy.get_mut(partition).expect("it was counted") -= 1);
+                busy.retain(|_, requests| *requests > 0);
+                broker
+                    .staging
+                    .has_leftovers
+                    .set(broker.staging.has_leftovers.get() || !broker.relay.returned.borrow().is_empty());
+                broker.staging.wake_for_leftovers();
+            };
+            host.spawn(relaying).detach();
+        }
+    }
+}
+
+/// Settles `batches` by the answer of `leader`, and gives those of the partitions that it does not lead after all.
+async fn relay(broker: &Broker, leader: log::Broker, user: UserId, batches: Vec<Pending>) -> Vec<Pending> {
+    reached("log-relays");
+    let (request, version) = (request(broker, user, &batches), broker.view.borrow().layout.version);
+    let leaders_end = async {
+        while broker.view.borrow().layout.serving().any(|it| it.session == leader.session) {
+            broker.news.notified().await;
+        }
+    };
+    let response = tokio::select! {
+        biased;
+        response = broker.host.timeout(PATIENCE, call(broker, &leader, &request)) => response.ok().flatten(),
+        () = leaders_end => None,
+    };
+    let Some(response) = response else {
+        // They may be stored, so their fate stays unknown.
+        broker.relay.failed_in.set(Some(version));
+        return Vec::new();
+    };
+    let mut returned = Vec::new();
+    for (pending, answer) in batches.into_iter().zip(response.responses.iter().flat_map(|it| &it.partition_responses)) {
+        match ErrorCode::try_from_code(answer.error_code) {
+            Some(ErrorCode::NotLeaderOrFollower) => returned.push(pending),
+            error => pending.settle(Fate::Relayed(error.map_or(Ok(answer.base_offset), Err))),
+        }
+    }
+    if !returned.is_empty()
+        && (broker.refresh_layout().await.is_err() || broker.view.borrow().layout.version == version)
+    {
+        broker.relay.failed_in.set(Some(version));
+    }
+    returned
+}
+
+fn request(broker: &Broker, user: UserId, batches: &[Pending]) -> ProduceRequest {
+    let (view, mut topics) = (broker.view.borrow(), Vec::<TopicProduceData>::new());
+    for batches in batches.chunk_by(|a, b| a.batch.partition == b.batch.partition) {
+        let (name, number) = view.layout.name_of(batches[0].batch.partition).expect("the partition exists");
+        if topics.last().is_none_or(|topic| topic.name.as_str() != name) {
+            topics.push(TopicProduceData::default().with_name(TopicName(name.to_owned().into())));
+        }
+        let data = |it: &Pending| {
+            PartitionProduceData::default().with_index(number).with_records(Some(it.batch.bytes.clone()))
+        };
+        topics.last_mut().expect("there is one").partition_data.extend(batches.iter().map(data));
+    }
+    let request = ProduceRequest::default().with_acks(-1).with_timeout_ms(PATIENCE.as_millis() as i32);
+    request.with_topic_data(topics).with_unknown_tagged_field(USER_TAG, Bytes::copy_from_slice(&user.0.to_be_bytes()))
+}
+
+async fn call(broker: &Broker, leader: &log::Broker, request: &ProduceRequest) -> Option<ProduceResponse> {
+    let kept = {
+        let (mut idle, view) = (broker.relay.idle_connections.borrow_mut(), broker.view.borrow());
+        idle.retain(|(peer, _)| view.layout.brokers.contains(peer));
+        idle.iter().position(|(peer, _)| peer == leader).map(|place| idle.swap_remove(place).1)
+    };
+    // A connection that has lain idle may have been closed, and a batch that went into it would have an unknown fate.
+    let kept = kept.and_then(|mut it| it.receive::<ProduceRequest>().now_or_never().is_none().then_some(it));
+    let mut connection = match kept {
+        Some(connection) => connection,
+        None => Connection::open_within(&broker.host, &leader.address, broker.meta.realm()).await.ok()?,
+    };
+    let response = connection.call_in(VERSION, request).await.ok()?;
+    broker.relay.idle_connections.borrow_mut().push((leader.clone(), connection));
+    Some(response)
+}
