@@ -44,6 +44,12 @@ None of these was built. They were weighed on paper.
 | Forget producers after the retention, or after 35 days | Forgetting needs a clock, a second answer for "your first batch is only late", and leaves A33 open. Never forgetting takes 50 bytes a pair: 5,000 producers on 512 partitions that restart weekly add 128 MB a week |
 | Keep the notes' checksums for minutes in the runs, for retries from far back | It writes each batch's 10 bytes several times over. The notes are in the log anyway, so [the search](bugs/new-records-called-duplicates.md) reads them there |
 
+## Small batches
+
+With the producers named in notes, a stored batch need not be the one that was sent. So neighbouring batches of under 4 KiB become one batch (`log/src/chunk.rs`), unless that would be no smaller.
+At first it was always lz4. But kafkajs and kafka-python cannot read that without a further package, so it is lz4 only if one of its parts was.
+A thousand readings from 100 producers, each in an lz4 batch of its own, take 39,473 bytes with their note. As one lz4 batch they take 31,444. So a small batch still costs 8 bytes more to keep, until recoding drops the notes. A consumer gets no notes.
+
 ## For what comes next
 
 The sequencer sees a batch as a count of records and a claim, and the catalog sees a piece as bytes. Neither looks at records, so pieces can hold columns. Recoding sealed log may drop notes that have been merged:

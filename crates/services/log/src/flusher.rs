@@ -93,11 +93,10 @@ fn until_next_beat(wall_clock_ms: i64, interval: Duration) -> Duration {
 fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -> Vec<Decision> {
     let (mut decisions, mut misses, now) = (Vec::new(), Misses::new(), broker.host.now());
     let has_room = broker.sequencer.has_room(&broker.settings);
-    for pending in broker.relay.returned.take().into_iter().rev() {
-        waiting.entry(pending.batch.partition).or_default().insert(0, pending);
-    }
-    let mut round = relay::Round::default();
-    for (partition, batches) in std::mem::take(waiting) {
+    let (mut all, mut round) = (Waiting::new(), relay::Round::default());
+    broker.relay.returned.take().into_iter().for_each(|it| all.entry(it.batch.partition).or_default().push(it));
+    std::mem::take(waiting).into_iter().for_each(|(partition, later)| all.entry(partition).or_default().extend(later));
+    for (partition, batches) in all {
         if broker.relay.is_busy_with(partition) {
             waiting.insert(partition, batches);
             continue;
@@ -165,7 +164,7 @@ async fn flush(
     pages: &mut Vec<Page>,
     urgency: Urgency,
 ) -> Vec<Decision> {
-    let Chunk { bytes, ranges, batches, pages: staged_pages } = assemble(broker, &decisions, pages);
+    let Chunk { bytes, ranges, batches, pages: staged_pages, .. } = assemble(broker, &decisions, pages);
     let bytes = Bytes::from(bytes.into_boxed_slice());
     broker.load.add_bytes(bytes.len());
     // They came in once, and go out to two other machines.

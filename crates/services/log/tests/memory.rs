@@ -182,9 +182,10 @@ async fn write_apart(world: &World, number: i32, count: usize) {
     }
 }
 
+/// Its timestamp keeps it from being gathered with others.
 fn plain(bytes: usize) -> Bytes {
     let mut builder = BatchBuilder::default();
-    builder.push(0, None, Some(&vec![0; bytes]));
+    builder.push(i64::MIN, None, Some(&vec![0; bytes]));
     builder.finish(Compression::None, None).bytes().clone()
 }
 

@@ -1,6 +1,7 @@
 use bytes::BufMut;
 
 use super::{ATTRIBUTES, Batch, CHECKSUM, Compression, HEADER_BYTES, LEADER_EPOCH, LENGTH, Sequence, checksum, varint};
+use super::{BatchError, BatchReader, CODEC_MASK, Progress, Record, records::Extras};
 
 /// Gathers records into a [`Batch`]. It keeps its buffer from one batch to the next.
 #[derive(Default)]
@@ -15,12 +16,42 @@ impl BatchBuilder {
     /// Adds a record.
     #[inline]
     pub fn push(&mut self, timestamp: i64, key: Option<&[u8]>, value: Option<&[u8]>) {
+        self.push_with_headers(timestamp, key, value, &[0]);
+    }
+
+    /// Adds all records of a valid `batch`, with their headers and timestamps.
+    ///
+    /// Fails if it has a flag, or a timestamp whose distance from another might not fit. Some may have been added by then.
+    pub fn push_all(&mut self, reader: &mut BatchReader, batch: &Batch) -> Result<(), BatchError> {
+        const ODD: BatchError = BatchError::Invalid("its records cannot be put in another batch");
+        if batch.attributes() & !CODEC_MASK != 0 {
+            return Err(ODD);
+        }
+        reader.open(batch, i64::MIN)?;
+        let mut push = |record: Record<'_>, extras: Extras<'_>| {
+            let is_plain = record.timestamp.unsigned_abs() < 1 << 62;
+            is_plain
+                .then(|| self.push_with_headers(record.timestamp, record.key, record.value, extras.headers))
+                .ok_or(ODD)
+        };
+        while reader.step_with_extras(&mut push)? == Progress::Unfinished {}
+        Ok(())
+    }
+
+    /// `headers` are encoded, with their count.
+    #[inline(always)]
+    fn push_with_headers(&mut self, timestamp: i64, key: Option<&[u8]>, value: Option<&[u8]>, headers: &[u8]) {
         if self.count == 0 {
             (self.base_timestamp, self.max_timestamp) = (timestamp, timestamp);
         }
         self.max_timestamp = self.max_timestamp.max(timestamp);
         let (time_delta, offset_delta) = (timestamp.wrapping_sub(self.base_timestamp), i64::from(self.count));
-        let size = 2 + varint::size(time_delta) + varint::size(offset_delta) + field_size(key) + field_size(value);
+        let size = 1
+            + headers.len()
+            + varint::size(time_delta)
+            + varint::size(offset_delta)
+            + field_size(key)
+            + field_size(value);
 
         let output = &mut self.records;
         varint::write(output, size as i64);
@@ -31,7 +62,7 @@ impl BatchBuilder {
             varint::write(output, field.map_or(-1, |bytes| bytes.len() as i64));
             output.extend_from_slice(field.unwrap_or_default());
         }
-        output.push(0); // No headers.
+        output.extend_from_slice(headers);
         self.count += 1;
     }
 

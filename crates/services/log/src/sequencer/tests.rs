@@ -5,7 +5,7 @@ use weir_catalog::extents::Span;
 use weir_catalog::log::{ProducerId, Provenance, Run, Stream, StreamId, UserId};
 
 use super::run::{self, Directory};
-use super::{Claim, Fate, Placed, note, stream};
+use super::{Claim, Fate, Offer, Opening, Placed, note, stream};
 
 /// One stream, in a partition that has no other.
 struct Sender {
@@ -81,6 +81,19 @@ fn a_producer_that_is_foreign_or_was_forgotten_is_told_so_and_carries_on_in_a_ne
     assert_eq!(forgotten.send(0, 10, 10), Fate::UnknownProducer);
     assert_eq!(forgotten.send(1, 0, 10), Fate::Appended(0));
     assert_eq!(forgotten.send(1, 20, 10), Fate::OutOfOrder);
+}
+
+#[test]
+fn a_user_cannot_pass_off_anothers_batch_as_a_repeat() {
+    let mut table = Opening::new(0, Default::default(), &[]).finish();
+    let ids = ["mallory", "ada"].map(|name| StreamId { user: UserId::named(name), producer: ProducerId(7) });
+    table.learn(&ids.into(), &[]);
+    let mut draft = table.draft();
+    let fates = [ids[0], ids[1], ids[1]].map(|stream| {
+        let claim = Some(Claim { stream, epoch: 1, first: 0, records: 10, checksum: 0 });
+        table.decide(&mut draft, &Offer { records: 10, claim, refusal: None }, &Default::default(), true)
+    });
+    assert_eq!(fates, [Fate::Appended(0), Fate::Appended(10), Fate::Repeated(10)].map(Some));
 }
 
 /// Mostly near the last, as real ones are, and now and then at an extreme.

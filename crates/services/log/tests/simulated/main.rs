@@ -4,6 +4,7 @@ mod bad_input;
 mod chaos;
 mod crowd;
 mod failover;
+mod gathering;
 mod groups;
 mod hanging_up;
 mod idle_producers;
