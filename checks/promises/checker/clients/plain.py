@@ -122,6 +122,7 @@ def look_once(world):
 class Meters:
     """For the billing job. A tenth of the meters have no contract, and a tenth of the readings repeat an old one."""
     topic, first, count = "readings", 1_700_000_100, 900
+    produce = staticmethod(produce)
     facts = {"counted": "SELECT coalesce((SELECT sum(readings) FROM bills), 0) + coalesce((SELECT sum(readings) FROM held), 0)",
              "energy": "SELECT coalesce((SELECT sum(milli_wh) FROM bills), 0) + coalesce((SELECT sum(milli_wh) FROM held), 0)",
              "posted": "SELECT sum(posted) FROM bills_changes",
@@ -138,7 +139,7 @@ class Meters:
         period = {"tariff": 1, "from": self.first, "until": self.first + 9_000_000}
         send_now(world, "prices", [(0, period | {"price": 245_000}, 0)])
         send_now(world, "contracts", [(it % PARTITIONS, period | {"meter": it, "account": it % 97}, 0) for it in range(3 * self.count) if it % 10])
-        world.spawn(world.writers, produce, self.topic, self.readings)
+        world.spawn(world.writers, self.produce, self.topic, self.readings)
         for share in (1, 2) * bool(world.brokers):
             world.spawn(world.writers, transact, self.topic, lambda chance, share=share: self.readings(chance, share), f"t{share}")
 
