@@ -1,7 +1,6 @@
 """Backups are put back as docs/runbook.md says, under clients that keep running."""
 
 import re
-import shutil
 import subprocess
 import time
 from typing import Any
@@ -46,9 +45,8 @@ def put_back(world: Any, name: str, machines: list[str], *options: str) -> None:
         subprocess.run(line, check=True, stdout=subprocess.DEVNULL)
 
 
-def restore(world: Any, name: str, since: float, machines: list[str]) -> None:
-    """The other machines return with their folders of the former incarnation."""
-    with f.down(world, world.cluster.machines, world.random.random() < 0.5, "P94"):
+def restore(world: Any, name: str, since: float, machines: list[str], stopped: list[str]) -> None:
+    with f.down(world, stopped, world.random.random() < 0.5, "P94"):
         put_back(world, name, machines)
         time.sleep(2)
         note("restored", since=since)
@@ -58,6 +56,28 @@ def lose_some_history(world: Any) -> None:
     outside.blow(world)
     outside.goes_on(world, "P34", "before a restore")
     world.hold(3, 6)
+
+
+def restore_beside_a_former_folder(world: Any, is_late: bool) -> None:
+    """One machine keeps its later folder. It starts once the others have gone on, or together with them."""
+    cluster, name = world.cluster, "late" if is_late else "together"
+    since = back_up(world, name)
+    lose_some_history(world)
+    others = world.others(former := world.random.choice(cluster.machines))
+    with f.fault(world, f"a folder of the former incarnation, {name}", [former], "P97"):
+        if is_late:
+            with f.down(world, [former], promise="P97"):
+                restore(world, name, since, others, others)
+                outside.goes_on(world, "P94", "after a restore without one machine")
+        else:
+            restore(world, name, since, others, cluster.machines)
+        time.sleep(5)
+        outside.goes_on(world, "P97", f"beside a folder of the former incarnation that starts {name}")
+        # All restart, so that the run can go on even if that has stopped them.
+        with f.down(world, cluster.machines, promise="P97"):
+            f.swap_disk(world, former)
+        expect("P97", "with an empty folder, that machine rejoins", world.await_whole(), True)
+    outside.goes_on(world, "P97", "once that folder is gone")
 
 
 def restores(world: Any) -> None:
@@ -71,7 +91,7 @@ def restores(world: Any) -> None:
     since = back_up(world, "first")
     cluster.must("epoch", "keep", "lost")
     lose_some_history(world)
-    restore(world, "first", since, cluster.machines)
+    restore(world, "first", since, cluster.machines, cluster.machines)
     outside.goes_on(world, "P94", "after a restore")
     expect("P96", "a name that was given after the backup", kept.ask_any(world, "lost"), kept.NO_SUCH_EPOCH)
 
@@ -79,26 +99,14 @@ def restores(world: Any) -> None:
     since = back_up(world, "second")
     for _ in range(2):
         lose_some_history(world)
-        restore(world, "second", since, cluster.machines)
+        restore(world, "second", since, cluster.machines, cluster.machines)
         for _ in range(2):
             time.sleep(chance.uniform(0.2, 3))
             outside.blow(world)
         outside.goes_on(world, "P94", "after a restore whose start was struck")
 
-    since = back_up(world, "third")
-    lose_some_history(world)
-    former = chance.choice(cluster.machines)
-    with f.fault(world, "a folder of the former incarnation", [former], "P97"):
-        restore(world, "third", since, world.others(former))
-        for _ in range(2):
-            outside.goes_on(world, "P97", "beside a folder of the former incarnation")
-            time.sleep(5)
-        cluster.keep_logs(former)
-        if cluster.supervisors[former].poll() is None:
-            cluster.kill([former])
-        shutil.rmtree(cluster.disk(former))
-        cluster.start(former)
-        expect("P97", "with an empty folder, that machine rejoins", world.await_whole(), True)
+    for is_late in (True, False):
+        restore_beside_a_former_folder(world, is_late)
 
     # A move. The judge allows no jump but at a restore.
     with f.down(world, cluster.machines, promise="P94"):
