@@ -7,6 +7,8 @@ Apache Kafka brokers, which sync nothing, take 1.0-1.25 cores for that. The aim 
 
 ## Brokers own nothing
 
+(Sequence numbers [have since left the catalog](sequences.md).)
+
 A broker writes one chunk for all its partitions, and one catalog command checks sequence numbers and gives out offsets.
 Failover is then a change of routing, and repair and old disks are the store's and the voters' problem, solved once. The
 price is two syncs in series, and that every voter applies every batch (about 5% of the voters' time, by `perf`).

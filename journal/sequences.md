@@ -58,9 +58,12 @@ only a retry from over five batches back needs them, and it is then told that it
 ## How it is checked
 
 `log/src/sequencer/model.rs` tries every order of eight steps of a broker and its rivals, on the real tables, formats and catalog commands, with no check of who leads. Each answer must be the one that the whole log calls for.
-It catches ten planted bugs. Without the bound on steps, and with three merges in place of two, it had not finished after ten minutes.
+That is 51,841 states. It catches ten planted bugs. Without the bound on steps, and with three merges in place of two, it had not finished after ten minutes.
 
 The log's storm and the whole-system seeds draw brokers that merge every 200 or 500 ms and keep next to nothing in memory. `log/tests/simulated/many_producers.rs` has the scripted cases.
+
+On real processes, 100 producers on 512 partitions were restarted twelve times, at 80,000 records a second. 0.1.0 refused some at the fifth start. Now all twelve are served.
+The cost in CPU has not been measured.
 
 ## What it costs, and what is left
 

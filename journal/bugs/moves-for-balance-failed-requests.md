@@ -15,7 +15,7 @@ The client finds the new leader when it next asks. Weir's own producer is told a
 - *Close the connection when no request is under way.* One can always be on the wire.
 - *Relay each client's connection on one of its own.* Ten thousand producers would take the seats that the job's readers need.
 
-**Tests.** `log/tests/simulated/moves.rs`.
+**Tests.** The three of `log/tests/simulated/moves.rs`. All were seen to fail with the relay switched off.
 
 **Cost.** Until its clients ask again, a former leader still receives and checks their batches, so spreading relieves it only of the writes to the stores. A relayed batch is checked twice, and waits for one more flush, which starts at once.
 The leader counts it as the machines', and not as its user's. On a secured cluster the former leader has already charged the user.

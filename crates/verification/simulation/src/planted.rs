@@ -41,5 +41,5 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     PlantedBug::new("dropped-source-keeps-its-hold", "the whole log to expire"),
     PlantedBug::new("future-follows-workers-clock", "has the wrong fate"),
     PlantedBug::new("rejects-keep-partition-active", "the last windows to close"),
-    PlantedBug::new("log-skips-runs", "the log to take a new record"),
+    PlantedBug::new("log-skips-runs", "is in two places"),
 ];
