@@ -49,7 +49,7 @@ use crate::source::Source;
 /// `host` must be a real one: this uses the operating system's sockets and processes.
 pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> io::Result<Infallible> {
     let listener = protocol::listen(settings.listen)?;
-    let source = Source::new(host.clone(), Reader::new(host.clone(), meta.clone(), store.clone()));
+    let source = Source::new(host.clone(), meta.clone(), Reader::new(host.clone(), meta.clone(), store.clone()));
     let threads = tokio::runtime::Handle::current();
     let offload: Offload = Arc::new(move |work| drop(threads.spawn_blocking(work)));
     let maintenance = weir_ledger::Settings { offload: Some(offload), ..Default::default() };

@@ -15,12 +15,14 @@ use crate::{Catalog, Command, Context, Query};
 pub struct Version(pub u64);
 
 /// Asks what has changed since the view that the reader has. The answer is `None` if nothing has.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReadView {
     /// The version of that view, or 0.
     pub version: Version,
     /// Its latest epoch, or 0.
     pub head: Epoch,
+    /// How many of the log's topics it has. They are never deleted.
+    pub topics: usize,
 }
 
 /// What turns a reader's view into the current one.
@@ -42,6 +44,8 @@ pub struct ViewUpdate {
     pub tables: Vec<TableUpdate>,
     /// A pin below this version holds some extent back.
     pub last_retirement: Version,
+    /// The names of the log's topics, which queries read as tables, unless the reader has them all.
+    pub topics: Option<Vec<String>>,
     /// Every epoch that has a name.
     pub names: BTreeMap<String, Epoch>,
     /// All of them.
@@ -65,7 +69,9 @@ impl Query for ReadView {
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
         let ledger = &catalog.ledger;
         let first_new = || ledger.visible.partition_point(|visible| visible.epoch <= self.head.max(ledger.expired));
-        (ledger.version != self.version).then(|| ViewUpdate {
+        let topics = Some(catalog.log.topic_names()).filter(|names| names.len() != self.topics);
+        (ledger.version != self.version || topics.is_some()).then(|| ViewUpdate {
+            topics: topics.map(|names| names.cloned().collect()),
             version: ledger.version,
             head: ledger.head(),
             expired: ledger.expired,

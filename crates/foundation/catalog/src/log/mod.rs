@@ -103,6 +103,10 @@ impl Default for LogLimits {
 }
 
 impl Log {
+    pub(crate) fn topic_names(&self) -> impl ExactSizeIterator<Item = &String> {
+        self.layout.topics.keys()
+    }
+
     pub(crate) fn follow_settings(&mut self, policy: LogPolicy, limits: LogLimits) {
         self.policy = LogPolicy { page_entries: policy.page_entries.max(2), ..policy };
         let former = std::mem::replace(&mut self.layout.limits, limits);

@@ -55,6 +55,12 @@ fn export(cluster: &LocalCluster, epoch: &str) -> [String; 5] {
     })
 }
 
+/// The manual's query for the readings on one account's bills.
+fn explanation() -> &'static str {
+    let manual = include_str!("../../../../../docs/ledger.md");
+    manual[manual.find("WITH contracts AS").unwrap()..].split(';').next().unwrap()
+}
+
 #[test]
 fn a_closed_month_reads_unchanged_after_late_readings_merges_and_an_upgrade() {
     let (interval, kept_changes) = (Duration::from_millis(300), Duration::from_secs(1));
@@ -76,6 +82,8 @@ fn a_closed_month_reads_unchanged_after_late_readings_merges_and_an_upgrade() {
     for (round, times) in (1..).zip(["10 910 1810 0", "20 920 1820 0"]) {
         load(&cluster, &readings(times), 4 + 3 * round);
     }
+    load(&cluster, r"printf '0\treadings\t5\t9000000\tnot JSON\n'", 10);
+    wait_for(&cluster, "SELECT count(*) = 1 FROM rejects WHERE reason = 'malformed'");
     let listed = || serde_json::from_str::<Value>(&succeed(dir, "epoch list --dir . --json")).unwrap();
     let epoch = listed()["1970-01"]["epoch"].as_u64().unwrap();
     wait_for(&cluster, "SET weir.expired_changes = 'skip'; SELECT count(*) = 0 FROM bills_changes");
@@ -92,6 +100,11 @@ fn a_closed_month_reads_unchanged_after_late_readings_merges_and_an_upgrade() {
     assert!(succeed(dir, "epoch list --dir .").starts_with(&format!("1970-01: epoch {epoch}, kept at 2")));
 
     let mut client = Client::connect(&cluster.ledger()[0].to_string());
+    for epoch in ["1970-01", "newest"] {
+        client.rows(&format!("SET weir.epoch = '{epoch}'"));
+        let explained = client.row(&format!("SELECT count(*), sum(charge) FROM ({}) it", explanation()));
+        assert_eq!(explained, client.row("SELECT readings, charge FROM bills WHERE account = 5"));
+    }
     client.fails(&format!("SET weir.epoch = {}; SELECT 1", epoch + 1), "72000");
     client.rows("SET weir.epoch = '1970-01'; BEGIN; SELECT 1");
     succeed(dir, "epoch drop 1970-01 --dir .");

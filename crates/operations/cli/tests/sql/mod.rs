@@ -16,5 +16,6 @@ mod large;
 mod limits;
 mod sessions;
 mod statements;
+mod topics;
 mod transactions;
 mod wire_values;

@@ -70,11 +70,13 @@ impl Reader {
 impl Shared {
     async fn refresh(&self) -> Rc<View> {
         let known = Rc::clone(&self.latest.borrow());
-        let update = self.meta.query(ReadView { version: known.version, head: known.head }).await;
+        let question = ReadView { version: known.version, head: known.head, topics: known.topics.len() };
+        let update = self.meta.query(question).await;
         // Another call may have learnt of a later version meanwhile, and the pin may have followed it.
         let mut latest = self.latest.borrow_mut();
-        if let Some(update) = update.filter(|update| update.version > latest.version) {
-            *latest = Rc::new(known.updated(update));
+        let age = |view: &View| (view.version, view.topics.len());
+        if let Some(view) = update.map(|update| known.updated(update)).filter(|view| age(view) > age(&latest)) {
+            *latest = Rc::new(view);
             let mut given = self.given.borrow_mut();
             given.retain(|view| view.strong_count() > 0);
             given.push(Rc::downgrade(&latest));

@@ -119,6 +119,11 @@ impl Snapshot {
         &self.view.relations
     }
 
+    /// The names of the log's topics. Those too are only ever added.
+    pub fn topics(&self) -> &Arc<[String]> {
+        &self.view.topics
+    }
+
     /// The relation with this name.
     pub fn relation(&self, name: &str) -> Result<&Relation, ReadError> {
         self.relations()

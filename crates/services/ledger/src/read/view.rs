@@ -24,6 +24,8 @@ pub(crate) struct View {
     pub tables: BTreeMap<String, TableView>,
     pub relations: Arc<[Relation]>,
     pub last_retirement: Version,
+    /// The log's topics.
+    pub topics: Arc<[String]>,
     /// These can be read as of too.
     pub names: BTreeMap<String, Epoch>,
     pub gaps: Gaps,
@@ -57,6 +59,7 @@ impl View {
             tables,
             relations,
             last_retirement: update.last_retirement,
+            topics: update.topics.map_or_else(|| Arc::clone(&self.topics), Into::into),
             names: update.names,
             gaps: update.gaps,
         }

@@ -1,8 +1,6 @@
 //! Compaction and expiry: the ledger levels off, and readers do not notice.
 
-use weir_catalog::ledger::{
-    Bounds, DropEpoch, InstallMerge, KeepEpoch, ListNamedEpochs, ReadView, Refusal, RunId, Version,
-};
+use weir_catalog::ledger::{Bounds, DropEpoch, InstallMerge, KeepEpoch, ListNamedEpochs, ReadView, Refusal, RunId};
 use weir_ledger::{ColumnType, Epoch, RowBuffer, Scan, TableSchema};
 use weir_simulator::{Simulation, check_seeds};
 
@@ -43,7 +41,7 @@ fn disk_use_reads_and_metadata_level_off() {
             rewrite(&simulation, &client, epoch).await;
             let lookup = Scan { keys: Some(vec![weir_ledger::Value::Integer(7)]), ..Scan::of("totals") };
             let files = client.reader.snapshot().await.plan(&lookup).await.unwrap().reads.concat().len();
-            let view = client.meta.query(ReadView { version: Version(0), head: Epoch(0) }).await;
+            let view = client.meta.query(ReadView::default()).await;
             let now = [cluster.stored_bytes(), files as u64, postcard::to_stdvec(&view).unwrap().len() as u64];
             let peak = &mut peaks[(epoch as usize - 1) / 240];
             *peak = [0, 1, 2].map(|measure| peak[measure].max(now[measure]));

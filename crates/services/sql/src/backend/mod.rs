@@ -130,7 +130,10 @@ impl Query<'_> {
             // Both receivers outlive this.
             match report {
                 Report::Errand(id, errand) => drop(errands.send((id, errand)).await),
-                Report::Event(event) => {
+                Report::Event(mut event) => {
+                    if let Event::Planned { repeatable, .. } = &mut event {
+                        *repeatable &= self.view.is_repeatable();
+                    }
                     let sending = self.events.send(Ok(charged(event, reservation)));
                     drop(if self.events.capacity() > 0 { sending.await } else { turn.give_way(sending).await });
                 }

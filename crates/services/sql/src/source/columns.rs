@@ -18,7 +18,7 @@ pub(super) fn schema(relation: &Relation) -> SchemaRef {
     Arc::new(Schema::new(relation.columns.iter().map(field).collect::<Vec<_>>()))
 }
 
-fn data_type(kind: ColumnType) -> DataType {
+pub(super) fn data_type(kind: ColumnType) -> DataType {
     match kind {
         ColumnType::BigInt => DataType::Int64,
         ColumnType::Numeric { scale } => DataType::Decimal128(38, scale as i8),

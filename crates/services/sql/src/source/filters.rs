@@ -1,4 +1,4 @@
-//! What a query's conditions say about the epochs and keys that a scan needs.
+//! What a query's conditions say about the epochs, keys and offsets that a scan needs.
 //!
 //! The answers may be too wide, but never too narrow: DataFusion applies the conditions again.
 
@@ -9,42 +9,58 @@ use weir_ledger::{ColumnSchema, Epoch, EpochFilter, Value};
 
 use super::columns::key_value;
 
+/// Ends that are included, where there are any.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Range {
+    pub from: Option<i64>,
+    pub through: Option<i64>,
+}
+
 /// The range of `epoch` outside which `condition` is never true.
 pub(super) fn epochs(condition: &Expr) -> EpochFilter {
+    let (Range { from, through }, epoch) = (range(condition, "epoch"), |it: i64| Epoch(it.try_into().unwrap_or(0)));
+    EpochFilter { from: from.map(epoch), through: through.map(epoch) }
+}
+
+/// The range of a `bigint` or a `timestamptz` outside which `condition` is never true.
+pub(super) fn range(condition: &Expr, column: &str) -> Range {
+    let side = |side: &Expr| range(side, column);
     match condition {
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => intersection(epochs(left), epochs(right)),
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => hull(epochs(left), epochs(right)),
-        Expr::InList(list) if !list.negated && is_column(&list.expr, "epoch") => {
-            let each = list.list.iter().map(|item| compared_epochs(Operator::Eq, item.as_literal()));
-            each.reduce(hull).unwrap_or_default()
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => intersection(side(left), side(right)),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => hull(side(left), side(right)),
+        Expr::InList(list) if !list.negated && is_column(&list.expr, column) => {
+            list.list.iter().map(|item| compared(Operator::Eq, item.as_literal())).reduce(hull).unwrap_or_default()
         }
-        _ => comparison(condition, "epoch")
-            .map(|(operator, constant)| compared_epochs(operator, Some(constant)))
+        _ => comparison(condition, column)
+            .map(|(operator, constant)| compared(operator, Some(constant)))
             .unwrap_or_default(),
     }
 }
 
-fn compared_epochs(operator: Operator, constant: Option<&ScalarValue>) -> EpochFilter {
-    let Some(&ScalarValue::Int64(Some(number))) = constant else { return EpochFilter::default() };
-    let epoch = |shift: i64| Some(Epoch(number.saturating_add(shift).try_into().unwrap_or(0)));
+fn compared(operator: Operator, constant: Option<&ScalarValue>) -> Range {
+    let Some(&(ScalarValue::Int64(Some(number)) | ScalarValue::TimestampMicrosecond(Some(number), _))) = constant
+    else {
+        return Range::default();
+    };
+    let end = |shift: i64| Some(number.saturating_add(shift));
     let (from, through) = match operator {
-        Operator::Eq => (epoch(0), epoch(0)),
-        Operator::Gt => (epoch(1), None),
-        Operator::GtEq => (epoch(0), None),
-        Operator::Lt => (None, epoch(-1)),
-        Operator::LtEq => (None, epoch(0)),
+        Operator::Eq => (end(0), end(0)),
+        Operator::Gt => (end(1), None),
+        Operator::GtEq => (end(0), None),
+        Operator::Lt => (None, end(-1)),
+        Operator::LtEq => (None, end(0)),
         _ => (None, None),
     };
-    EpochFilter { from, through }
+    Range { from, through }
 }
 
-fn intersection(one: EpochFilter, other: EpochFilter) -> EpochFilter {
-    EpochFilter { from: one.from.max(other.from), through: one.through.into_iter().chain(other.through).min() }
+fn intersection(one: Range, other: Range) -> Range {
+    Range { from: one.from.max(other.from), through: one.through.into_iter().chain(other.through).min() }
 }
 
-fn hull(one: EpochFilter, other: EpochFilter) -> EpochFilter {
+fn hull(one: Range, other: Range) -> Range {
     let through = one.through.zip(other.through).map(|(one, other)| one.max(other));
-    EpochFilter { from: one.from.min(other.from), through }
+    Range { from: one.from.min(other.from), through }
 }
 
 /// The distinct values of `column` for which `condition` can be true, if they are known and few.

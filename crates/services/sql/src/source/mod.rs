@@ -5,6 +5,7 @@
 mod columns;
 mod expiry;
 mod filters;
+mod log;
 mod patience;
 mod rows;
 mod table;
@@ -22,8 +23,10 @@ use weir_catalog::extents::Span;
 use weir_catalog::incarnations::EpochGap;
 use weir_catalog::ledger::Bounds;
 use weir_ledger::{Epoch, Piece, ReadError, Reader, Relation, Scan, Snapshot};
+use weir_meta::Meta;
 use weir_runtime::{Host, Moment};
 
+use self::log::{Log, Stretch};
 use self::patience::Patience;
 pub(crate) use self::table::LedgerTables;
 use crate::error::{Result, SqlError, SqlState};
@@ -35,6 +38,7 @@ const HEAD_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Source {
     host: Host,
+    meta: Meta,
     reader: Reader,
 }
 
@@ -49,6 +53,7 @@ pub(crate) enum EpochChoice {
 pub(crate) struct View {
     host: Host,
     pub snapshot: Rc<Snapshot>,
+    log: Log,
     skips_expired: bool,
     pub now: SystemTime,
     opened: Moment,
@@ -59,13 +64,14 @@ pub(crate) struct View {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Version {
     catalog: u64,
+    topics: usize,
     epoch: Epoch,
     skips_expired: bool,
 }
 
 impl Source {
-    pub fn new(host: Host, reader: Reader) -> Self {
-        Self { host, reader }
+    pub fn new(host: Host, meta: Meta, reader: Reader) -> Self {
+        Self { host, meta, reader }
     }
 
     /// The tables as of `epoch`, or else as of the newest epoch that anybody has seen.
@@ -81,19 +87,31 @@ impl Source {
 
     pub fn view(&self, snapshot: Rc<Snapshot>, skips_expired: bool, now: SystemTime) -> View {
         let (opened, patience) = (self.host.now(), RefCell::new(Patience::new()));
-        View { host: self.host.clone(), snapshot, skips_expired, now, opened, patience }
+        let log = Log::new(&self.host, &self.meta);
+        View { host: self.host.clone(), snapshot, log, skips_expired, now, opened, patience }
     }
 }
 
 impl View {
     pub fn version(&self) -> Version {
-        Version { catalog: self.snapshot.version(), epoch: self.snapshot.epoch(), skips_expired: self.skips_expired }
+        Version {
+            catalog: self.snapshot.version(),
+            topics: self.snapshot.topics().len(),
+            epoch: self.snapshot.epoch(),
+            skips_expired: self.skips_expired,
+        }
+    }
+
+    /// Whether its version alone decides what it has given. Records come and go without a new version.
+    pub fn is_repeatable(&self) -> bool {
+        !self.log.was_read()
     }
 
     pub fn contents(&self) -> Contents {
         let relations = self.snapshot.relations().clone();
         Contents {
             relations,
+            topics: self.snapshot.topics().clone(),
             expired: self.snapshot.latest_expired(),
             gaps: self.snapshot.epoch_gaps().to_vec(),
             skips_expired: self.skips_expired,
@@ -116,13 +134,22 @@ impl View {
             () = self.lose_patience() => None,
         };
         let outcome = outcome.ok_or_else(|| unavailable("reach the ledger's files"))?;
-        let bytes = if let Ok(Fetched::Files(files)) = &outcome { files.iter().map(Bytes::len).sum() } else { 0 };
+        let bytes = match &outcome {
+            Ok(Fetched::Files(files) | Fetched::Records(files, _)) => files.iter().map(Bytes::len).sum(),
+            _ => 0,
+        };
         self.patience.borrow_mut().end_wait(self.age(), bytes);
         Ok(outcome)
     }
 
     async fn run(&self, errand: Errand) -> Result<Fetched> {
         let outcome = match errand {
+            Errand::Locate(topic, since) => {
+                return self.log.locate(&self.snapshot, &topic, since).await.map(Fetched::Stretches);
+            }
+            Errand::Fetch(stretch) => {
+                return self.log.fetch(stretch).await.map(|(batches, rest)| Fetched::Records(batches, rest));
+            }
             Errand::Count(scan) => self.snapshot.count(&scan).map(Fetched::Count),
             Errand::Plan(scan) => self.snapshot.plan(&scan).await.map(Fetched::Piece),
             Errand::Read(spans) => self.snapshot.read(&spans).await.map(Fetched::Files),
@@ -152,6 +179,7 @@ impl View {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Contents {
     relations: Arc<[Relation]>,
+    topics: Arc<[String]>,
     /// The latest epoch whose changes are gone.
     expired: Epoch,
     gaps: Vec<EpochGap>,
@@ -173,6 +201,9 @@ pub(crate) enum Errand {
     Count(Scan),
     Plan(Scan),
     Read(Vec<Span>),
+    /// The records of a topic, from the first in each partition that has at least this timestamp.
+    Locate(String, Option<i64>),
+    Fetch(Stretch),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -180,6 +211,9 @@ pub(crate) enum Fetched {
     Count(Bounds<u64>),
     Piece(Piece),
     Files(Vec<Bytes>),
+    Stretches(Vec<Stretch>),
+    /// The first batches of a stretch, and what is left of it.
+    Records(Vec<Bytes>, Stretch),
 }
 
 /// Takes errands to a [`View`].

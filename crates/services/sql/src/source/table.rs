@@ -13,8 +13,12 @@ use datafusion::physical_plan::ExecutionPlan;
 use weir_catalog::incarnations::EpochGap;
 use weir_ledger::{Epoch, EpochFilter, Relation, Scan};
 
+use super::log::Topic;
 use super::rows::Rows;
 use super::{Contents, Lender, Loan, columns, expiry, filters};
+
+/// A table with this before its name is in the schema `log`.
+const TOPIC_PREFIX: &str = "log.";
 
 #[derive(Debug)]
 pub(crate) struct LedgerTables {
@@ -27,6 +31,10 @@ impl LedgerTables {
         Self { contents: Arc::new(contents), loan: Loan(lender) }
     }
 
+    fn topic<'a>(&self, table: &'a str) -> Option<&'a str> {
+        table.strip_prefix(TOPIC_PREFIX).filter(|topic| self.contents.topics.iter().any(|it| it == topic))
+    }
+
     fn relation(&self, name: &str) -> Option<&Relation> {
         self.contents.relations.iter().find(|relation| relation.name == name)
     }
@@ -35,14 +43,18 @@ impl LedgerTables {
 #[async_trait]
 impl SchemaProvider for LedgerTables {
     fn table_names(&self) -> Vec<String> {
-        self.contents.relations.iter().map(|relation| relation.name.clone()).collect()
+        let topics = self.contents.topics.iter().map(|topic| format!("{TOPIC_PREFIX}{topic}"));
+        self.contents.relations.iter().map(|relation| relation.name.clone()).chain(topics).collect()
     }
 
     fn table_exist(&self, name: &str) -> bool {
-        self.relation(name).is_some()
+        self.relation(name).is_some() || self.topic(name).is_some()
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
+        if let Some(topic) = self.topic(name) {
+            return Ok(Some(Arc::new(Topic::new(topic, self.loan.clone()))));
+        }
         let Some(relation) = self.relation(name).cloned() else { return Ok(None) };
         Ok(Some(Arc::new(Table {
             schema: columns::schema(&relation),

@@ -164,7 +164,7 @@ impl Durable {
     }
 
     pub fn shows_each_record_once(&self, writers: u32) -> bool {
-        let view = self.query(ReadView { version: Version(0), head: Epoch(0) }).unwrap();
+        let view = self.query(ReadView::default()).unwrap();
         let end = view.new_records.last().map_or(0, |record| record.offsets[0].next_offset as u64);
         let runs = view.tables.iter().flat_map(|table| &table.changed);
         let files: Vec<File> = runs.flat_map(|run| run.files.clone()).collect();

@@ -61,7 +61,7 @@ impl Books {
     }
 
     fn view(&self) -> ViewUpdate {
-        self.query(ReadView { version: Version(0), head: Epoch(0) }).unwrap()
+        self.query(ReadView::default()).unwrap()
     }
 }
 

@@ -63,7 +63,7 @@ public class WithJdbc {
     static void metadata(Connection connection) throws SQLException {
         var metadata = connection.getMetaData();
         check(List.of("weir"), column(metadata.getCatalogs(), "TABLE_CAT"));
-        check(List.of("information_schema", "pg_catalog", "public"), column(metadata.getSchemas(), "TABLE_SCHEM"));
+        check(List.of("information_schema", "log", "pg_catalog", "public"), column(metadata.getSchemas(), "TABLE_SCHEM"));
         var tables = metadata.getTables(null, "public", "bills%", new String[] {"TABLE"});
         check(List.of("bills", "bills_changes"), column(tables, "TABLE_NAME"));
         var columns = metadata.getColumns(null, "public", "epochs", "%");
