@@ -157,6 +157,11 @@ impl Column {
             strings => strings.get(left).cmp(strings.get(right)))
     }
 
+    /// Makes room for so many more rows.
+    pub(crate) fn reserve(&mut self, rows: usize) {
+        for_any_type!(&mut self.values, vector => vector.reserve(rows), strings => strings.offsets.reserve(rows));
+    }
+
     /// Appends some rows of a column of the same type.
     pub(crate) fn extend(&mut self, from: &Column, rows: Range<usize>) {
         let (length, start) = (self.len() as u32, rows.start as u32);

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use weir_catalog::ledger::Bounds;
 use weir_catalog::{Token, Tokenizer};
 
 use crate::column::{Column, Value, Values};
@@ -80,6 +81,11 @@ pub(crate) fn rank(rest: &[&Column], row: usize, tokenizer: &Tokenizer) -> u64 {
         [Column { values: Values::Integers(only), .. }] => only[row].abs_diff(i64::MIN),
         _ => rest.iter().fold(0, |rank, column| rank.rotate_left(23) ^ hash_cell(column, row, tokenizer).0),
     }
+}
+
+/// The ranks of the rows whose key has two columns, the second of which is an integer among `values`.
+pub(crate) fn ranks_of(values: Bounds<i64>) -> Bounds<u64> {
+    Bounds { first: values.first.abs_diff(i64::MIN), last: values.last.abs_diff(i64::MIN) }
 }
 
 fn hash_cell(column: &Column, row: usize, tokenizer: &Tokenizer) -> Token {

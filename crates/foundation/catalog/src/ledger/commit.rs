@@ -237,7 +237,10 @@ impl Ledger {
             let files: Vec<_> = writes.iter().copied().flatten().map(|file| File { epochs, ..*file }).collect();
             let rows = files.iter().fold(0, |rows, file| file.rows.saturating_add(rows));
             let overlapping = table.schema.is_keyed() && tokens_overlap(&writes);
-            table.put_epoch(Run { id: RunId { epochs, merged: false }, rows, overlapping, files, changed }, extents);
+            table.put_epoch(
+                Run { id: RunId { epochs, merged: false }, rows, overlapping, files, changed, added: None },
+                extents,
+            );
         }
         transactions.iter().flat_map(|transaction| transaction.extents()).for_each(|extent| extents.release(extent));
 

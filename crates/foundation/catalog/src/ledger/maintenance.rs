@@ -90,6 +90,8 @@ pub struct InstallMerge {
     pub inputs: Vec<RunId>,
     /// The new run's files.
     pub files: Vec<File>,
+    /// See [`Run::added`].
+    pub added: Option<u64>,
     /// Indexes that replace the lists of files of some inputs, which stay as the table's changes.
     pub indexes: Vec<(RunId, File)>,
     /// Everything written for the new run, including the files that only its indexes name.
@@ -119,7 +121,7 @@ impl Command for InstallMerge {
                 table.put_epoch(Run { files: vec![index], changed, ..*table.runs[position] }, extents);
             }
         }
-        table.add_merged(Run::merged(epochs, self.files, changed), used, extents);
+        table.add_merged(Run { added: self.added, ..Run::merged(epochs, self.files, changed) }, used, extents);
         finish(catalog, context, Claim { table: self.table, epochs });
         Ok(())
     }
@@ -160,7 +162,7 @@ impl Command for InstallArchive {
 impl Run {
     fn merged(epochs: Bounds<Epoch>, files: Vec<File>, changed: super::Version) -> Self {
         let rows = files.iter().fold(0, |rows, file| file.rows.saturating_add(rows));
-        Self { id: RunId { epochs, merged: true }, rows, overlapping: false, files, changed }
+        Self { id: RunId { epochs, merged: true }, rows, overlapping: false, files, changed, added: None }
     }
 }
 

@@ -27,6 +27,8 @@ pub struct Run {
     pub files: Vec<File>,
     /// The version that last changed `files`.
     pub changed: Version,
+    /// How many of its keys no earlier epoch had written, if a merge has counted them. Never in a table with deletes.
+    pub added: Option<u64>,
 }
 
 /// Names a run within its table.
@@ -57,6 +59,9 @@ pub struct File {
     pub epochs: Bounds<Epoch>,
     /// Whether it is an index.
     pub is_index: bool,
+    /// The lowest and the highest rank of any row, if ranks are values: if the key has two columns, and the second is an
+    /// integer or a time. Files whose ranks lie apart share no key.
+    pub ranks: Option<Bounds<u64>>,
 }
 
 /// A range that includes both its ends.
@@ -89,6 +94,13 @@ impl<T: Copy + Ord> Bounds<T> {
     /// Whether all of `other` lies in this range.
     pub fn contains(self, other: Self) -> bool {
         self.first <= other.first && other.last <= self.last
+    }
+}
+
+impl Run {
+    /// The ranks of all its rows, if they are known and it has any.
+    pub fn ranks(&self) -> Option<Bounds<u64>> {
+        Bounds::around(self.files.iter().map(|file| file.ranks).collect::<Option<Vec<_>>>()?)
     }
 }
 

@@ -92,12 +92,18 @@ async fn commit(meta: &Meta, span: Span) {
 
 async fn merge(meta: &Meta, span: Span) {
     let inputs = vec![RunId { epochs: Bounds::only(Epoch(1)), merged: false }];
-    let merge =
-        InstallMerge { table: TABLE.into(), inputs, files: vec![file(span)], indexes: vec![], written: vec![span] };
+    let merge = InstallMerge {
+        table: TABLE.into(),
+        inputs,
+        files: vec![file(span)],
+        indexes: vec![],
+        added: None,
+        written: vec![span],
+    };
     meta.execute(merge).await.unwrap();
 }
 
 fn file(span: Span) -> File {
     let (tokens, epochs) = (Bounds::default(), Bounds::only(Epoch(1)));
-    File { span, rows: 10, tokens, first_rank: 0, last_rank: 0, string_bytes: 0, epochs, is_index: false }
+    File { span, rows: 10, tokens, first_rank: 0, last_rank: 0, string_bytes: 0, epochs, is_index: false, ranks: None }
 }

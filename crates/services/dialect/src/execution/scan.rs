@@ -30,6 +30,11 @@ pub trait Source: Debug + Send + Sync {
     /// About how many rows it has.
     fn rows(&self) -> u64;
 
+    /// How many of its rows it knows of without reading them, if any, and a source with as many rows as that leaves.
+    fn count(&self) -> Option<(u64, Arc<dyn Source>)> {
+        None
+    }
+
     /// The column by which it can look rows up, if it has that one.
     fn key(&self) -> Option<usize>;
 

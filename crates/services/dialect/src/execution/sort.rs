@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{RecordBatch, UInt32Array};
-use datafusion::arrow::compute::take_record_batch;
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::array::{AsArray, RecordBatch, UInt32Array};
+use datafusion::arrow::compute::{SortColumn, lexsort_to_indices, take_record_batch};
+use datafusion::arrow::datatypes::{Int64Type, SchemaRef, TimestampMicrosecondType};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -103,7 +103,7 @@ impl Sorter {
 
     fn sort_in_memory(&self, rows: RecordBatch, batch_rows: usize) -> Result<Batches> {
         let keys = self.order.iter().map(|key| key.evaluate_to_sort_column(&rows)).collect::<Result<Vec<_>>>()?;
-        let order: UInt32Array = datafusion::arrow::compute::lexsort_to_indices(&keys, None)?;
+        let order = order_of_integers(&keys).map_or_else(|| lexsort_to_indices(&keys, None), Ok)?;
         let starts = stream::iter((0..order.len()).step_by(batch_rows));
         let batch = move |start| take_record_batch(&rows, &order.slice(start, batch_rows.min(order.len() - start)));
         Ok(starts.map(batch).err_into().boxed())
@@ -132,4 +132,23 @@ impl Sorter {
             .with_reservation(MemoryConsumer::new("merge").register(self.context.memory_pool()));
         Ok(merged.build()?.boxed())
     }
+}
+
+/// The order of the rows, if all keys are integers or times without `NULL`s, and fit in one number with a row's position.
+///
+/// Sorting such numbers is several times quicker than comparing rows column by column.
+fn order_of_integers(keys: &[SortColumn]) -> Option<UInt32Array> {
+    let (mut packed, mut free_bits) = (vec![0u128; keys.first()?.values.len()], u128::BITS - u32::BITS);
+    for SortColumn { values: column, options } in keys {
+        let integers = column.as_primitive_opt::<Int64Type>().map(|it| it.values());
+        let values = integers.or_else(|| Some(column.as_primitive_opt::<TimestampMicrosecondType>()?.values()))?;
+        let (lowest, highest) = (*values.iter().min()?, *values.iter().max()?);
+        let bits = u64::BITS - highest.abs_diff(lowest).leading_zeros();
+        free_bits = free_bits.checked_sub(bits).filter(|_| column.null_count() == 0)?;
+        let first = if options.is_some_and(|it| it.descending) { highest } else { lowest };
+        packed.iter_mut().zip(values).for_each(|(key, value)| *key = *key << bits | u128::from(value.abs_diff(first)));
+    }
+    packed.iter_mut().zip(0..).for_each(|(key, row)| *key = *key << u32::BITS | row);
+    packed.sort_unstable();
+    Some(packed.into_iter().map(|key| key as u32).collect())
 }

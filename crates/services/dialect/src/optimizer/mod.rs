@@ -5,6 +5,7 @@
 
 mod columns;
 mod conditions;
+mod counts;
 mod keys;
 mod opaque;
 mod padding;
@@ -35,6 +36,7 @@ use datafusion::prelude::SessionConfig;
 
 use self::columns::PruneColumns;
 use self::conditions::PushConditions;
+use self::counts::UseKnownCounts;
 use self::keys::{DivideByKeys, SortOnDisk};
 use self::opaque::HideFacts;
 pub use self::subqueries::prepare;
@@ -77,6 +79,7 @@ fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 fn physical_rules(room: &Arc<Room>) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     vec![
         Arc::new(OutputRequirements::new_add_mode()),
+        Arc::new(UseKnownCounts),
         Arc::new(DivideByKeys(room.clone())),
         Arc::new(HideFacts),
         Arc::new(EnsureRequirements::new()),

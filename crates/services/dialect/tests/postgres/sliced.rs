@@ -72,6 +72,14 @@ impl Source for Sliced {
         self.rows.num_rows() as u64
     }
 
+    fn count(&self) -> Option<(u64, Arc<dyn Source>)> {
+        let known = self.rows.num_rows() / 2;
+        Some((
+            known as u64,
+            Arc::new(Self { rows: self.rows.slice(known, self.rows.num_rows() - known), key: self.key }),
+        ))
+    }
+
     fn key(&self) -> Option<usize> {
         self.rows.schema().index_of(self.key).ok()
     }
@@ -135,6 +143,22 @@ fn what_goes_by_a_tables_key_is_done_slice_by_slice() {
         let plan = pair.explain_sliced(sql);
         assert_eq!(plan.matches("slice by slice").count(), sliced, "{plan}");
         assert_eq!(pair.compare_sliced(sql, true), Verdict::Same, "{sql}");
+    }
+}
+
+#[test]
+fn only_a_count_of_all_rows_uses_what_a_table_has_counted() {
+    let pair = pair_with_tables();
+    for (values, rows) in [
+        ("count(*), count(7)", 5),
+        ("count(*), count(k)", 9),
+        ("count(DISTINCT 1)", 9),
+        ("count(NULL::int)", 9),
+        ("count(*) FILTER (WHERE b)", 9),
+    ] {
+        let sql = format!("SELECT {values} FROM a");
+        assert!(pair.explain_sliced(&sql).contains(&format!("about {rows} rows")), "{sql}");
+        assert_eq!(pair.compare_sliced(&sql, true), Verdict::Same, "{sql}");
     }
 }
 

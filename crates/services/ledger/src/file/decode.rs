@@ -1,42 +1,69 @@
 //! From Parquet to columns.
 
-use bytes::Bytes;
-use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
-use parquet::data_type::DataType;
-use parquet::file::reader::{FileReader, SerializedFileReader};
-use weir_catalog::job::Epoch;
-use weir_catalog::ledger::{ColumnType, File, TableSchema};
+use std::sync::Arc;
 
-use super::{epoch_position, stored_columns};
+use bytes::Bytes;
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
+use parquet::data_type::DataType;
+use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::serialized_reader::SerializedPageReader;
+use parquet::schema::types::ColumnDescriptor;
+use weir_catalog::job::Epoch;
+use weir_catalog::ledger::{ColumnType, TableSchema};
+
+use super::encode::field;
+use super::{Chunk, Listed, epoch_position, stored_columns};
 use crate::column::{Column, Pick, Strings, Values};
 use crate::error::ReadError;
 
 /// A file in memory, whose columns are decoded when first needed.
 pub(crate) struct OpenFile {
-    parquet: Option<SerializedFileReader<Bytes>>,
+    encoded: Encoded,
     rows: usize,
     constant_epoch: Option<Epoch>,
     columns: Vec<Option<Column>>,
 }
 
+enum Encoded {
+    Nothing,
+    Whole(SerializedFileReader<Bytes>),
+    /// The bytes from `start` on, as far as they were needed.
+    Part {
+        bytes: Bytes,
+        start: usize,
+        chunks: Arc<[Chunk]>,
+    },
+}
+
 impl OpenFile {
-    pub fn new(schema: &TableSchema, file: &File, bytes: Bytes) -> Result<Self, ReadError> {
-        let parquet = SerializedFileReader::new(bytes)?;
+    /// `bytes` are what [`Listed::bytes_of`] asks for to decode the columns at `positions`.
+    pub fn new(schema: &TableSchema, listed: &Listed, positions: &[usize], bytes: Bytes) -> Result<Self, ReadError> {
+        let Listed { file, chunks } = listed;
         let constant_epoch = (file.epochs.first == file.epochs.last).then_some(file.epochs.first);
         let columns = epoch_position(schema) + usize::from(constant_epoch.is_none());
-        if !matches!(parquet.metadata().row_groups(),
-            [only] if only.num_rows() as u64 == file.rows && only.num_columns() == columns)
-        {
+        let (encoded, is_as_listed) = if positions.is_empty() {
+            (Encoded::Nothing, true)
+        } else if chunks.is_empty() {
+            let parquet = SerializedFileReader::new(bytes)?;
+            let is_as_listed = matches!(parquet.metadata().row_groups(),
+                [only] if only.num_rows() as u64 == file.rows && only.num_columns() == columns);
+            (Encoded::Whole(parquet), is_as_listed)
+        } else {
+            let start = listed.bytes_of(positions).start as usize;
+            (Encoded::Part { bytes, start, chunks: Arc::clone(chunks) }, chunks.len() == columns)
+        };
+        if !is_as_listed {
             return Err(ReadError::Undecodable(format!("{file:?} is not what the catalog says it is")));
         }
         let columns = stored_columns(schema).map(|_| None).collect();
-        Ok(Self { parquet: Some(parquet), rows: file.rows as usize, constant_epoch, columns })
+        Ok(Self { encoded, rows: file.rows as usize, constant_epoch, columns })
     }
 
     /// Stands in for a file with these stored columns.
     pub fn of_columns(stored: Vec<Column>) -> Self {
         let rows = stored[0].len();
-        Self { parquet: None, rows, constant_epoch: None, columns: stored.into_iter().map(Some).collect() }
+        Self { encoded: Encoded::Nothing, rows, constant_epoch: None, columns: stored.into_iter().map(Some).collect() }
     }
 
     pub fn rows(&self) -> usize {
@@ -55,7 +82,7 @@ impl OpenFile {
             positions.contains(&position).then(keep).transpose()
         };
         let columns = stored_columns(schema).enumerate().map(part).collect::<Result<_, ReadError>>()?;
-        Ok(Self { parquet: None, rows: rows.len(), constant_epoch: None, columns })
+        Ok(Self { encoded: Encoded::Nothing, rows: rows.len(), constant_epoch: None, columns })
     }
 
     /// A stored column, if it has been [loaded](Self::load).
@@ -71,13 +98,47 @@ impl OpenFile {
                 Values::Integers(vec![epoch.0 as i64; self.rows]).into()
             }
             (None, _) => {
-                let (_, kind) = stored_columns(schema).nth(position).expect("the position is that of a column");
-                let parquet = self.parquet.as_ref().expect("a file without bytes has all its columns");
-                decode(parquet.get_row_group(0)?.get_column_reader(position)?, kind, self.rows)?
+                let (name, kind) = stored_columns(schema).nth(position).expect("the position is that of a column");
+                match &self.encoded {
+                    Encoded::Nothing => unreachable!("a file without bytes has all the columns that it needs"),
+                    Encoded::Whole(parquet) => {
+                        decode(parquet.get_row_group(0)?.get_column_reader(position)?, kind, self.rows)?
+                    }
+                    Encoded::Part { bytes, start, chunks } => {
+                        let chunk = &chunks[position];
+                        let bytes =
+                            || bytes.slice(chunk.bytes.start as usize - start..chunk.bytes.end as usize - start);
+                        match (chunk.constant(), kind) {
+                            (Some(value), ColumnType::Numeric { .. }) => {
+                                Values::Numerics(vec![value.into(); self.rows]).into()
+                            }
+                            (Some(value), _) => Values::Integers(vec![value; self.rows]).into(),
+                            (None, _) => decode(chunk_reader(name, kind, chunk, bytes(), self.rows)?, kind, self.rows)?,
+                        }
+                    }
+                }
             }
         };
         Ok(self.columns[position].insert(column))
     }
+}
+
+/// Makes up what the footer would say of a column.
+fn chunk_reader(
+    name: &str,
+    kind: ColumnType,
+    chunk: &Chunk,
+    bytes: Bytes,
+    rows: usize,
+) -> Result<ColumnReader, ReadError> {
+    let field = Arc::new(field(name, kind, chunk.is_integers, chunk.has_nulls)?);
+    let column = Arc::new(ColumnDescriptor::new(field, chunk.has_nulls.into(), 0, name.into()));
+    let metadata = ColumnChunkMetaData::builder(Arc::clone(&column))
+        .set_num_values(rows as i64)
+        .set_data_page_offset(0)
+        .set_total_compressed_size(bytes.len() as i64)
+        .build()?;
+    Ok(get_column_reader(column, Box::new(SerializedPageReader::new(Arc::new(bytes), &metadata, rows, None)?)))
 }
 
 fn decode(reader: ColumnReader, kind: ColumnType, rows: usize) -> Result<Column, ReadError> {

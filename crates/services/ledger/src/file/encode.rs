@@ -14,9 +14,9 @@ use weir_catalog::Tokenizer;
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{Bounds, ColumnType, TableSchema};
 
-use super::{delta, epoch_position, stored_columns};
+use super::{Chunk, delta, epoch_position, stored_columns};
 use crate::column::{Column, Element, Strings, Values};
-use crate::order::{rank, token};
+use crate::order::{rank, ranks_of, token};
 
 /// A lookup reads one whole file of each run, and each file costs the catalog an entry until it is indexed.
 pub(crate) const FILE_ROWS: usize = 16 * 1024;
@@ -34,6 +34,8 @@ pub(crate) struct EncodedFile {
     pub last_rank: u64,
     pub string_bytes: u64,
     pub epochs: Bounds<Epoch>,
+    pub ranks: Option<Bounds<u64>>,
+    pub chunks: Vec<Chunk>,
 }
 
 /// Encodes stored columns as one file. They may lack the epoch. A narrow numeric outside the key may be an integer.
@@ -42,7 +44,8 @@ pub(crate) fn encode(schema: &TableSchema, mut columns: Vec<Column>, tokenizer: 
     let epochs = columns.get(epoch_position(schema)).and_then(|epochs| {
         Bounds::around(i64::all(&epochs.values).iter().map(|&epoch| Bounds::only(Epoch(epoch as u64))))
     });
-    let epochs = epochs.unwrap_or_default();
+    // A writer's files, which lack the epoch, are merged before anything asks for the ranges of their columns.
+    let (is_merged, epochs) = (epochs.is_some(), epochs.unwrap_or_default());
     if epochs.first == epochs.last {
         columns.truncate(epoch_position(schema));
     }
@@ -51,13 +54,27 @@ pub(crate) fn encode(schema: &TableSchema, mut columns: Vec<Column>, tokenizer: 
     let rest_of_key = Vec::from_iter(columns[..schema.key_columns].iter().skip(1));
     let [first_rank, last_rank] = [0, rows - 1].map(|row| rank(&rest_of_key, row, tokenizer));
     let string_bytes = columns.iter().map(|column| column.string_bytes(0..rows) as u64).sum();
-    let bytes = write_parquet(schema, columns).expect("valid columns can be encoded in memory");
+    let ranks = if let [only] = rest_of_key[..] { range_of(only).map(ranks_of) } else { None };
+    columns.iter_mut().zip(stored_columns(schema)).for_each(|(column, (_, kind))| narrow(column, kind));
+    let mut chunks = Vec::from_iter(columns.iter().filter(|_| is_merged).map(describe));
+    let bytes = write_parquet(schema, columns, &mut chunks).expect("valid columns can be encoded in memory");
     // Files wait until their lengths add up to an append. Rows that are alike fill almost none of the room made for them.
     let bytes = bytes.into_boxed_slice().into();
-    EncodedFile { bytes, rows, tokens, first_rank, last_rank, string_bytes, epochs }
+    EncodedFile { bytes, rows, tokens, first_rank, last_rank, string_bytes, epochs, ranks, chunks }
 }
 
-fn write_parquet(schema: &TableSchema, mut columns: Vec<Column>) -> Result<Vec<u8>> {
+fn range_of(column: &Column) -> Option<Bounds<i64>> {
+    let Values::Integers(values) = &column.values else { return None };
+    Bounds::around(values.iter().copied().map(Bounds::only))
+}
+
+fn describe(column: &Column) -> Chunk {
+    let values = range_of(column);
+    Chunk { bytes: 0..0, is_integers: values.is_some(), has_nulls: !column.nulls.is_empty(), values }
+}
+
+/// Notes in `chunks` where their columns lie.
+fn write_parquet(schema: &TableSchema, columns: Vec<Column>, chunks: &mut [Chunk]) -> Result<Vec<u8>> {
     let mut properties = WriterProperties::builder()
         .set_created_by("weir".into())
         .set_statistics_enabled(EnabledStatistics::None)
@@ -65,9 +82,9 @@ fn write_parquet(schema: &TableSchema, mut columns: Vec<Column>) -> Result<Vec<u
         .set_dictionary_enabled(false)
         .set_write_batch_size(FILE_ROWS);
     let mut fields = Vec::new();
-    for (column, (name, kind)) in columns.iter_mut().zip(stored_columns(schema)) {
-        narrow(column, kind);
-        fields.push(Arc::new(field(name, kind, column)?));
+    for (column, (name, kind)) in columns.iter().zip(stored_columns(schema)) {
+        let is_integers = matches!(column.values, Values::Integers(_));
+        fields.push(Arc::new(field(name, kind, is_integers, !column.nulls.is_empty())?));
         properties = choose_encoding(properties, name, column);
     }
     let message = Type::group_type_builder(&schema.name).with_fields(fields).build()?;
@@ -87,7 +104,10 @@ fn write_parquet(schema: &TableSchema, mut columns: Vec<Column>) -> Result<Vec<u
         write_column(&mut writer, column)?;
         writer.close()?;
     }
-    group.close()?;
+    for (chunk, written) in chunks.iter_mut().zip(group.close()?.columns()) {
+        let (start, length) = written.byte_range();
+        chunk.bytes = u32::try_from(start)?..u32::try_from(start + length)?;
+    }
     file.into_inner()
 }
 
@@ -106,15 +126,15 @@ pub(crate) fn is_narrow(value: i128, scale: u8) -> bool {
     scale <= NARROW_DIGITS && value.unsigned_abs() < 10u128.pow(NARROW_DIGITS as u32)
 }
 
-fn field(name: &str, kind: ColumnType, column: &Column) -> Result<Type> {
+pub(super) fn field(name: &str, kind: ColumnType, is_integers: bool, has_nulls: bool) -> Result<Type> {
     let of = |physical| Type::primitive_type_builder(name, physical);
     let decimal = |physical, scale: u8, digits: u8| {
         let logical = LogicalType::decimal(scale.into(), digits.into());
         of(physical).with_logical_type(Some(logical)).with_scale(scale.into()).with_precision(digits.into())
     };
-    let builder = match (kind, &column.values) {
+    let builder = match (kind, is_integers) {
         (ColumnType::BigInt, _) => of(Physical::INT64),
-        (ColumnType::Numeric { scale }, Values::Integers(_)) => decimal(Physical::INT64, scale, NARROW_DIGITS),
+        (ColumnType::Numeric { scale }, true) => decimal(Physical::INT64, scale, NARROW_DIGITS),
         (ColumnType::Numeric { scale }, _) => decimal(Physical::FIXED_LEN_BYTE_ARRAY, scale, 38).with_length(16),
         (ColumnType::Double, _) => of(Physical::DOUBLE),
         (ColumnType::Text, _) => of(Physical::BYTE_ARRAY).with_logical_type(Some(LogicalType::String)),
@@ -124,7 +144,7 @@ fn field(name: &str, kind: ColumnType, column: &Column) -> Result<Type> {
             of(Physical::INT64).with_logical_type(Some(LogicalType::timestamp(true, TimeUnit::MICROS)))
         }
     };
-    builder.with_repetition(if column.nulls.is_empty() { Repetition::REQUIRED } else { Repetition::OPTIONAL }).build()
+    builder.with_repetition(if has_nulls { Repetition::OPTIONAL } else { Repetition::REQUIRED }).build()
 }
 
 fn choose_encoding(properties: WriterPropertiesBuilder, name: &str, column: &Column) -> WriterPropertiesBuilder {

@@ -1,21 +1,24 @@
 //! The ledger's files.
 //!
-//! A file is Parquet with a single small row group, and is always read whole. The catalog or an index says which
-//! tokens and epochs it holds, so there is no footer to fetch first and none to cache. Its columns are the table's
-//! *stored* columns: those declared, then `deleted` if the table has deletes, then `epoch` unless it is constant.
+//! A file is Parquet with a single small row group. The catalog or an index says which tokens and epochs it holds, so there
+//! is no footer to fetch first and none to cache. An index also says where each column lies, so that only some need be read.
+//! A file's columns are the table's *stored* columns: those declared, then `deleted` if the table has deletes, then `epoch`
+//! unless it is constant.
 
 mod decode;
 mod delta;
 mod encode;
+mod index;
 mod sink;
 #[cfg(test)]
 mod tests;
 
-pub use sink::show_formats;
+pub use index::show_formats;
 
 pub(crate) use decode::OpenFile;
 pub(crate) use encode::{EncodedFile, FILE_ROWS, FILE_STRING_BYTES, encode, is_narrow};
-pub(crate) use sink::{FileSink, decode_index};
+pub(crate) use index::{Chunk, Listed, decode_index};
+pub(crate) use sink::FileSink;
 use weir_catalog::ledger::{ColumnType, TableSchema};
 
 /// The names and types of the stored columns.

@@ -2,11 +2,10 @@
 
 use weir_catalog::extents::Span;
 use weir_catalog::ledger::{Bounds, File};
-use weir_runtime::Format;
 use weir_store::{Appender, Written};
 
-use super::EncodedFile;
-use crate::error::ReadError;
+use super::index::encode_index;
+use super::{EncodedFile, Listed};
 
 /// Files wait in memory until there are this many bytes of them.
 const APPEND_BYTES: usize = 16 << 20;
@@ -16,7 +15,7 @@ pub(crate) struct FileSink<'a> {
     appender: &'a Appender,
     waiting: Vec<(EncodedFile, bool)>,
     waiting_bytes: usize,
-    files: Vec<File>,
+    files: Vec<Listed>,
     written: Vec<Written>,
 }
 
@@ -35,9 +34,12 @@ impl<'a> FileSink<'a> {
     }
 
     /// Adds an index of `files`, of which there is at least one.
-    pub async fn push_index(&mut self, files: &[File]) {
+    pub async fn push_index(&mut self, listed: &[Listed]) {
+        let files = Vec::from_iter(listed.iter().map(|it| it.file));
         let index = EncodedFile {
-            bytes: postcard::to_stdvec(&(INDEX_FORMAT.version, files)).expect("files can be encoded").into(),
+            bytes: encode_index(listed).into(),
+            ranks: files.iter().map(|file| file.ranks).collect::<Option<Vec<_>>>().and_then(Bounds::around),
+            chunks: Vec::new(),
             rows: files.iter().map(|file| file.rows as usize).sum(),
             tokens: Bounds::around(files.iter().map(|file| file.tokens)).expect("an index is not empty"),
             first_rank: 0,
@@ -49,7 +51,7 @@ impl<'a> FileSink<'a> {
     }
 
     /// Makes all that was pushed durable, and returns the files pushed since the last call, in order.
-    pub async fn finish(&mut self) -> Vec<File> {
+    pub async fn finish(&mut self) -> Vec<Listed> {
         self.append(Confirmation::Now).await;
         std::mem::take(&mut self.files)
     }
@@ -57,7 +59,7 @@ impl<'a> FileSink<'a> {
     /// As [`Self::finish`], but leaves it to the caller's own command to confirm the last append.
     pub async fn stage(&mut self) -> Vec<File> {
         self.append(Confirmation::Later).await;
-        std::mem::take(&mut self.files)
+        self.files.drain(..).map(|listed| listed.file).collect()
     }
 
     /// Every append so far.
@@ -85,36 +87,13 @@ impl<'a> FileSink<'a> {
         self.waiting_bytes = 0;
         let mut start = 0;
         for (file, is_index) in self.waiting.drain(..) {
-            let EncodedFile { bytes, rows, tokens, first_rank, last_rank, string_bytes, epochs } = file;
+            let EncodedFile { bytes, rows, tokens, first_rank, last_rank, string_bytes, epochs, ranks, chunks } = file;
             let span = written.span.slice(start..start + bytes.len() as u64);
             let rows = rows as u64;
-            self.files.push(File { span, rows, tokens, first_rank, last_rank, string_bytes, epochs, is_index });
+            let file = File { span, rows, tokens, first_rank, last_rank, string_bytes, epochs, is_index, ranks };
+            self.files.push(Listed { file, chunks: chunks.into() });
             start += span.length;
         }
         self.written.push(written);
-    }
-}
-
-/// Names all that the ledger stores, beside Parquet.
-pub fn show_formats(sampler: &mut impl weir_runtime::Sampler) {
-    sampler.packed::<Vec<File>>(&format!("index of the ledger's files {}", INDEX_FORMAT.version));
-}
-
-const INDEX_FORMAT: Format = Format { name: "an index of the ledger's files", oldest: 2, version: 2 };
-
-/// The files that an index lists. None of them is an index.
-pub(crate) fn decode_index(bytes: &[u8]) -> Result<Vec<File>, ReadError> {
-    let undecodable = |error: postcard::Error| ReadError::Undecodable(error.to_string());
-    let (version, files) = postcard::take_from_bytes::<u32>(bytes).map_err(undecodable)?;
-    INDEX_FORMAT.check(version).map_err(|unknown| ReadError::Undecodable(unknown.to_string()))?;
-    postcard::from_bytes(files).map_err(undecodable)
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn an_index_of_another_format_is_not_read() {
-        let refusal = super::decode_index(&[1, 0xff]).unwrap_err().to_string();
-        assert!(refusal.contains("an index of the ledger's files has format 1,"), "{refusal}");
     }
 }

@@ -3,6 +3,7 @@
 //! Each process looks for work now and then, claims it in the catalog, and installs the result. Expiry needs no
 //! process: the catalog drops what has expired whenever an epoch becomes visible.
 
+mod added;
 mod cutter;
 mod policy;
 mod rewrite;

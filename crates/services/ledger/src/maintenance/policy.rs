@@ -19,6 +19,12 @@ const DWARFING_RATIO: u64 = 4;
 /// A merge passes over its files once for each share that fits in memory, so it takes only about so much of the
 /// strings of overlapping writers. A backlog is then worked off a few runs at a time.
 const MOST_OVERLAPPING_BYTES: u64 = 4 << 30;
+/// A run of a growing table is settled once it has this many rows, and the table has moved on to higher ranks.
+const SETTLED_ROWS: u64 = 8 << 20;
+/// Settled runs are merged only this many at a time. A scan of a range wants them small, and a lookup wants them few.
+const FEWEST_SETTLED_RUNS: usize = 24;
+/// The newest settled runs stay apart, since most scans of a range want only those.
+const RECENT_SETTLED_RUNS: usize = 2;
 /// Records of epochs leave the catalog when there are this many, or when they have this many offsets.
 const MOST_RECORDS: usize = 64;
 const MOST_OFFSETS: usize = 16 * 1024;
@@ -46,9 +52,9 @@ pub(super) fn due(view: &View, claims: &[Claim]) -> Vec<Work> {
             Some(runs) => {
                 let later = &table.current[runs.end.max(table.current.len() - free.len())..];
                 let named = view.names.values().copied();
-                &later[before_a_name(later, named).unwrap_or_else(|| choose_runs(later, view.expired))]
+                &later[before_a_name(later, named).unwrap_or_else(|| choose(later, view.expired))]
             }
-            None => &free[choose_runs(free, view.expired)],
+            None => &free[choose(free, view.expired)],
         };
         let inputs = oldest_that_fit(chosen).to_vec();
         if let Some(epochs) = Bounds::around(inputs.iter().map(|run| run.id.epochs)) {
@@ -85,6 +91,41 @@ fn oldest_that_fit(runs: &[Arc<Run>]) -> &[Arc<Run>] {
 }
 
 /// Which of a table's current runs to merge, if any.
+fn choose(runs: &[Arc<Run>], expired: Epoch) -> Range<usize> {
+    let settled = count_settled(runs);
+    let newer = choose_runs(&runs[settled..], expired);
+    if newer.is_empty() { choose_settled(&runs[..settled]) } else { settled + newer.start..settled + newer.end }
+}
+
+/// How many of the oldest runs are left out of the usual merges, which would copy them and drop almost nothing.
+fn count_settled(runs: &[Arc<Run>]) -> usize {
+    let highest = Vec::from_iter(runs.iter().map(|run| run.ranks().map(|ranks| ranks.last)));
+    let is_settled = |&position: &usize| {
+        let (run, own) = (&runs[position], highest[position]);
+        let has_moved_on = own.is_some() && highest[position + 1..].iter().any(|&later| later > own);
+        run.rows >= SETTLED_ROWS && has_moved_on && run.added.is_none_or(|added| added >= run.rows / 2)
+    };
+    (0..runs.iter().take_while(|run| run.id.merged).count()).rfind(is_settled).map_or(0, |position| position + 1)
+}
+
+/// Which of the settled `runs` to merge, if any.
+fn choose_settled(runs: &[Arc<Run>]) -> Range<usize> {
+    // Every scan reads a run whose ranks are not known, as in the first release. It is written once more.
+    if let Some(position) = runs.iter().rposition(|run| run.rows > 0 && run.ranks().is_none()) {
+        return 0..(position + 1).max(2);
+    }
+    let end = runs.len().saturating_sub(RECENT_SETTLED_RUNS);
+    let (mut start, mut newer_rows) = (end, 0);
+    for (position, run) in runs[..end].iter().enumerate().rev() {
+        if end - position >= FEWEST_SETTLED_RUNS && FEWEST_RUNS as u64 * run.rows <= newer_rows {
+            start = position;
+        }
+        newer_rows += run.rows;
+    }
+    start..end
+}
+
+/// Which of the runs that are not settled to merge, if any.
 ///
 /// While runs are few, one that dwarfs the rest of a merge is left out, or it would be copied to take in a few rows.
 fn choose_runs(runs: &[Arc<Run>], expired: Epoch) -> Range<usize> {
@@ -143,13 +184,14 @@ fn is_whole_merge_near(runs: &[Arc<Run>]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use weir_catalog::ledger::{RunId, Version};
+    use weir_catalog::extents::{ExtentId, Span};
+    use weir_catalog::ledger::{File, RunId, Version};
 
     use super::*;
 
     fn run(rows: u64) -> Arc<Run> {
         let id = RunId { epochs: Bounds::only(Epoch(1)), merged: true };
-        Arc::new(Run { id, rows, overlapping: false, files: Vec::new(), changed: Version(0) })
+        Arc::new(Run { id, rows, overlapping: false, files: Vec::new(), changed: Version(0), added: None })
     }
 
     /// The most runs at any time, and the rows rewritten for each row written, when a table holds `most_rows`.
@@ -158,7 +200,7 @@ mod tests {
         for epoch in 0..epochs {
             runs.push(run(rows_of(epoch)));
             most_runs = most_runs.max(runs.len());
-            let chosen = choose_runs(&runs, Epoch(0));
+            let chosen = choose(&runs, Epoch(0));
             if !chosen.is_empty() {
                 let rows = runs.drain(chosen.clone()).map(|run| run.rows).sum::<u64>().min(most_rows);
                 runs.insert(chosen.start, run(rows));
@@ -184,6 +226,50 @@ mod tests {
     fn one_large_run_is_not_copied_to_take_in_small_ones() {
         let (most_runs, rewritten) = grow(80, |epoch| if epoch == 6 { 4_000_000 } else { 2000 }, u64::MAX);
         assert!(most_runs <= 20 && rewritten < 0.2, "{most_runs} runs, {rewritten} rewrites");
+    }
+
+    /// A run with rows of the quarter hours `first` to `last`.
+    fn run_of_times(rows: u64, first: u64, last: u64) -> Arc<Run> {
+        let (span, ranks) = (Span { extent: ExtentId(1), offset: 0, length: 0 }, Some(Bounds { first, last }));
+        let (tokens, epochs) = Default::default();
+        let file =
+            File { span, rows, tokens, first_rank: 0, last_rank: 0, string_bytes: 0, epochs, is_index: true, ranks };
+        Arc::new(Run { files: vec![file], ..Run::clone(&run(rows)) })
+    }
+
+    /// As [`grow`], for readings by time of which a few are a day late. Also the most rows that the last hour lies among.
+    fn grow_in_time(intervals: u64) -> (usize, f64, u64) {
+        let (mut runs, mut most_runs, mut written, mut rewritten, mut last_hour) = (Vec::new(), 0, 0, 0, 0);
+        for epoch in 0..90 * intervals {
+            let (rows, now) = (if epoch % 90 == 0 { 4_000_000 } else { 2000 }, 100 + epoch / 90);
+            runs.push(run_of_times(rows, now - 96, now));
+            let chosen = choose(&runs, Epoch(0));
+            let inputs = Vec::from_iter(runs.drain(chosen.clone()));
+            if let Some(Bounds { first, last }) = Bounds::around(inputs.iter().filter_map(|run| run.ranks())) {
+                runs.insert(chosen.start, run_of_times(inputs.iter().map(|run| run.rows).sum(), first, last));
+                rewritten += runs[chosen.start].rows;
+            }
+            let recent = runs.iter().filter(|run| run.ranks().unwrap().last > now - 4);
+            (most_runs, last_hour) = (most_runs.max(runs.len()), last_hour.max(recent.map(|run| run.rows).sum()));
+            written += rows;
+        }
+        (most_runs, rewritten as f64 / written as f64, last_hour)
+    }
+
+    #[test]
+    fn settled_rows_are_left_alone_and_the_last_hour_stays_cheap() {
+        let [hours, half_day, month] = [5, 50, 2880].map(grow_in_time);
+        println!("{hours:?} {half_day:?} {month:?}");
+        assert!(half_day.1 < 3.0 && month.1 < 5.0 && month.0 <= 80, "{half_day:?} {month:?}");
+        assert!(month.2 <= 2 * hours.2, "{hours:?} {month:?}");
+    }
+
+    #[test]
+    fn a_large_run_whose_ranks_are_not_known_is_written_once_more() {
+        let mut runs = vec![run(90 << 20), run_of_times(9 << 20, 1, 2), run_of_times(9 << 20, 2, 3)];
+        assert_eq!(choose(&runs, Epoch(0)), 0..2);
+        runs[0] = run_of_times(90 << 20, 0, 1);
+        assert!(choose(&runs, Epoch(0)).is_empty());
     }
 
     #[test]

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::sync::oneshot;
+use weir_catalog::extents::Span;
 use weir_catalog::ledger::{EPOCH_OFFSETS, EPOCHS, File, InstallArchive, InstallMerge, Refusal, Run, TableSchema};
 use weir_runtime::faults::{crash_point, planted};
 
@@ -12,8 +14,8 @@ use super::cutter::Cutter;
 use super::policy::Work;
 use crate::column::Batch;
 use crate::error::ReadError;
-use crate::file::{FileSink, stored_columns};
-use crate::read::{Piece, Selection, Slices, Snapshot, Stream, plan_piece, record_columns};
+use crate::file::{FileSink, Listed, stored_columns};
+use crate::read::{Input, Piece, Role, Selection, Slices, Snapshot, Stream, plan_piece, record_columns};
 
 /// A run with more files than this lists them in indexes, to keep the catalog small.
 const MOST_UNINDEXED_FILES: usize = 2;
@@ -42,30 +44,34 @@ impl Maintainer {
             // A delete must stay for as long as an older run may have its key.
             hides_deleted: inputs[0].id == table.current[0].id || planted("ledger-forgets-deletes"),
         };
-        let stream = Stream { files: snapshot.files(&inputs, |_| true).await?.concat(), merges: true };
+        let role = if table.schema.is_keyed() { Role::Merged } else { Role::Alone };
+        let files = snapshot.files(&inputs, |_| true).await?.into_iter().flatten();
+        let stream = Stream(files.map(|listed| Input { listed, role }).collect());
         let appender = self.appender(&work.claim.table);
         let mut sink = FileSink::new(&appender);
         self.rewrite(snapshot, plan_piece(selection, &[stream], None, &Slices::all(1)), &table.schema, &mut sink)
             .await?;
 
         let mut files = sink.finish().await;
+        let added = self.count_added(snapshot, table, &inputs, &files).await?;
         let stays_as_changes = |run: &&Run| table.schema.is_keyed() && !run.id.merged;
         let indexed = inputs.iter().copied().filter(stays_as_changes);
         let indexed: Vec<_> = indexed.filter(|run| run.files.len() > MOST_UNINDEXED_FILES).collect();
         for run in &indexed {
-            sink.push_index(&run.files).await;
+            sink.push_index(&Vec::from_iter(run.files.iter().copied().map(Listed::from))).await;
         }
         if files.len() > MOST_UNINDEXED_FILES {
             for files in std::mem::take(&mut files).chunks(FILES_PER_INDEX) {
                 sink.push_index(files).await;
             }
         }
-        let mut indexes = sink.finish().await.into_iter();
+        let mut indexes = sink.finish().await.into_iter().map(|index| index.file);
         let install = InstallMerge {
             table: work.claim.table.clone(),
             inputs: inputs.iter().map(|run| run.id).collect(),
             indexes: indexed.iter().map(|run| run.id).zip(indexes.by_ref()).collect(),
-            files: files.into_iter().chain(indexes).collect::<Vec<File>>(),
+            files: files.into_iter().map(|listed| listed.file).chain(indexes).collect::<Vec<File>>(),
+            added,
             written: sink.written(),
         };
         crash_point("ledger-before-install-merge");
@@ -84,7 +90,7 @@ impl Maintainer {
             for file in cutter.cut(Batch::of(columns), true) {
                 sink.push(file).await;
             }
-            *table = (sink.finish().await, Vec::new());
+            *table = (sink.finish().await.into_iter().map(|listed| listed.file).collect(), Vec::new());
         }
         crash_point("ledger-before-install-archive");
         self.meta.execute(InstallArchive { epochs: work.claim.epochs, tables }).await?;
@@ -100,11 +106,7 @@ impl Maintainer {
         sink: &mut FileSink<'_>,
     ) -> Result<(), ReadError> {
         let mut state = (decoder, Cutter::new(schema, self.meta.tokenizer()));
-        let fetch = |spans: Vec<_>| {
-            let snapshot = snapshot.clone();
-            self.host.spawn(async move { snapshot.read(&spans).await })
-        };
-        let mut fetched = stream::iter(reads).map(fetch).buffered(READS_AHEAD);
+        let mut fetched = self.fetch(snapshot, reads);
         while let Some(bytes) = fetched.next().await.transpose()? {
             // A file's rows are in order, so none goes on into the next pass.
             let ends_file = state.0.is_ending_pass();
@@ -118,8 +120,20 @@ impl Maintainer {
         Ok(())
     }
 
+    pub(super) fn fetch(
+        &self,
+        snapshot: &Snapshot,
+        reads: Vec<Vec<Span>>,
+    ) -> impl futures::Stream<Item = Result<Vec<Bytes>, ReadError>> {
+        let fetch = |spans: Vec<_>| {
+            let snapshot = snapshot.clone();
+            self.host.spawn(async move { snapshot.read(&spans).await })
+        };
+        stream::iter(reads).map(fetch).buffered(READS_AHEAD)
+    }
+
     /// Runs a few milliseconds of work, without keeping the process's other tasks waiting for longer.
-    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+    pub(super) async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let Some(offload) = &self.settings.offload else {
             self.host.yield_now().await;
             return work();

@@ -2,6 +2,7 @@
 //!
 //! Files are opened in the order of their first rows. All rows before the first of the next file are then at hand,
 //! and are merged by their keys alone. The other columns of a file are decoded only if one of its rows wins.
+//! The rows of a file that shares no key with another are passed on as they are.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -10,14 +11,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::job::Epoch;
-use weir_catalog::ledger::{Bounds, File, TableSchema};
+use weir_catalog::ledger::{Bounds, TableSchema};
 
-use super::Selection;
 use super::plan::{PASS_BYTES, Pass, Step};
+use super::{Input, Role, Selection};
 use crate::column::{Batch, Column, Element, Pick, Values};
 use crate::error::ReadError;
 use crate::file::{OpenFile, deleted_position, epoch_position, stored_columns};
-use crate::order::{latest_in_order, rank, tokens};
+use crate::order::{latest_in_order, rank, token, tokens};
 
 /// Turns the reads of a [`Piece`](crate::Piece) into rows, on any thread.
 ///
@@ -38,7 +39,8 @@ struct Source {
     /// Higher is newer.
     recency: usize,
     file: OpenFile,
-    /// Empty unless they are needed.
+    role: Role,
+    /// Empty unless it is merged.
     tokens: Vec<u32>,
     remaining: Range<usize>,
     /// About what it takes in memory.
@@ -60,25 +62,26 @@ impl Decoder {
     /// # Panics
     /// If `files` is not the result of the next read.
     pub fn decode(&mut self, files: Vec<Bytes>) -> Result<Batch, ReadError> {
-        let step = self.steps.pop_front().expect("every read was decoded already");
+        let mut step = self.steps.pop_front().expect("every read was decoded already");
         assert_eq!(files.len(), step.files.len(), "reads must be decoded in order");
-        for ((recency, file), bytes) in step.files.iter().zip(files) {
-            let source = self.open(*recency, file, bytes, &step)?;
+        for ((recency, input), bytes) in step.files.iter().zip(files) {
+            let source = self.open(*recency, input, bytes, &step)?;
             self.sources.extend(source.share(step.pass, &self.selection)?);
         }
-        if let Some(file) = step.recorded.map(OpenFile::of_columns) {
-            self.sources.push(Source { recency: 0, remaining: 0..file.rows(), file, tokens: Vec::new(), bytes: 0 });
+        if let Some(file) = step.recorded.take().map(OpenFile::of_columns) {
+            let (role, remaining) = (Role::Alone, 0..file.rows());
+            self.sources.push(Source { recency: 0, remaining, file, role, tokens: Vec::new(), bytes: 0 });
         }
-        let mut picks = match step.merges {
-            true => {
-                self.sources.sort_by_key(|source| source.recency);
-                let ranges = self.advance(step.next_start)?;
-                self.pick_latest(&ranges)?
-            }
-            false => pick_all(&self.advance(step.next_start)?),
-        };
-        self.filter(&mut picks)?;
-        let batch = self.gather(&picks)?;
+        self.sources.sort_by_key(|source| source.recency);
+        let [merged, mut alone] = self.advance(&step)?;
+        let mut picks = self.pick_latest(&merged)?;
+        picks.retain(|pick| self.sources[pick.source as usize].role != Role::Hiding);
+        if self.selection.filters_rows() {
+            picks.extend(pick_all(&std::mem::take(&mut alone)));
+            self.filter(&mut picks)?;
+        }
+        let mut batch = self.gather(&picks)?;
+        self.append(&mut batch, &alone)?;
         self.sources.retain(|source| !source.remaining.is_empty());
         if self.sources.is_empty() {
             self.thinned_bytes = 0;
@@ -94,11 +97,17 @@ impl Decoder {
 
     /// All versions of a key fall in one pass, and there may be too many to hold. One that has a newer can never win.
     fn drop_old_versions(&mut self) -> Result<(), ReadError> {
-        let ranges = Vec::from_iter(self.sources.iter().map(|source| source.remaining.clone()));
+        let ranges = Vec::from_iter(
+            self.sources.iter().map(|it| if it.role == Role::Alone { 0..0 } else { it.remaining.clone() }),
+        );
         let mut kept = vec![Vec::new(); ranges.len()];
         self.pick_latest(&ranges)?.iter().for_each(|pick| kept[pick.source as usize].push(pick.row as usize));
         for (source, rows) in std::mem::take(&mut self.sources).into_iter().zip(kept) {
-            self.sources.extend(source.keep(&rows, &self.selection)?);
+            self.sources.extend(if source.role == Role::Alone {
+                Some(source)
+            } else {
+                source.keep(&rows, &self.selection)?
+            });
         }
         self.thinned_bytes = self.open_bytes();
         Ok(())
@@ -109,39 +118,66 @@ impl Decoder {
         self.steps.len() == 1 || self.steps.front().is_some_and(|step| step.merges && step.next_start.is_none())
     }
 
-    fn open(&self, recency: usize, entry: &File, bytes: Bytes, step: &Step) -> Result<Source, ReadError> {
-        let Selection { schema, tokenizer, keys, .. } = &*self.selection;
-        let (mut file, bytes) = (OpenFile::new(schema, entry, bytes)?, entry.span.length + entry.string_bytes);
-        let is_whole =
-            step.tokens.contains(entry.tokens) && step.next_start.is_none_or(|next| entry.tokens.last < next.0);
-        if !step.merges && keys.is_none() && is_whole {
-            return Ok(Source { recency, remaining: 0..file.rows(), file, tokens: Vec::new(), bytes });
+    fn open(&self, recency: usize, input: &Input, bytes: Bytes, step: &Step) -> Result<Source, ReadError> {
+        let (selection, entry) = (&*self.selection, &input.listed.file);
+        let Selection { schema, tokenizer, .. } = selection;
+        let mut file = OpenFile::new(schema, &input.listed, &step.columns_of(input, selection), bytes)?;
+        let role = if step.merges(input) && input.role == Role::Alone { Role::Merged } else { input.role };
+        let tokens = if role == Role::Alone { Vec::new() } else { tokens(file.load(schema, 0)?, tokenizer) };
+        let bytes = entry.span.length + entry.string_bytes;
+        let mut source = Source { recency, remaining: 0..file.rows(), file, role, tokens, bytes };
+        if !step.takes_whole(input, selection) {
+            let (first, last) = (entry.tokens.first.max(step.tokens.first), entry.tokens.last.min(step.tokens.last));
+            let wanted = match selection.keys_in(Bounds { first, last }) {
+                Some(keys @ [(first, _), ..]) => Bounds { first: *first, last: keys[keys.len() - 1].0 },
+                _ => step.tokens,
+            };
+            source.file.load(schema, 0)?;
+            source.remaining.start = source.end_of(|token| token < wanted.first, selection);
+            source.remaining.end = source.end_of(|token| token <= wanted.last, selection);
         }
-        let (first, last) = (entry.tokens.first.max(step.tokens.first), entry.tokens.last.min(step.tokens.last));
-        let wanted = match self.selection.keys_in(Bounds { first, last }) {
-            Some(keys @ [(first, _), ..]) => Bounds { first: *first, last: keys[keys.len() - 1].0 },
-            _ => step.tokens,
-        };
-        let tokens = tokens(file.load(schema, 0)?, tokenizer);
-        let start = tokens.partition_point(|&token| token < wanted.first);
-        let end = tokens.partition_point(|&token| token <= wanted.last);
-        Ok(Source { recency, file, tokens, remaining: start..end, bytes })
+        Ok(source)
     }
 
-    /// Takes from each source its rows before `next_start`.
-    fn advance(&mut self, next_start: Option<(u32, u64)>) -> Result<Vec<Range<usize>>, ReadError> {
-        let advance = |source: &mut Source| {
+    /// Takes from each source the rows that `step` gives: first from those that are merged, then from the others.
+    fn advance(&mut self, step: &Step) -> Result<[Vec<Range<usize>>; 2], ReadError> {
+        let mut ranges = [(); 2].map(|()| vec![0..0; self.sources.len()]);
+        for (index, source) in self.sources.iter_mut().enumerate() {
             let Range { start, end } = source.remaining;
-            let next_start = next_start.filter(|_| !source.tokens.is_empty());
-            source.remaining.start = next_start.map_or(Ok(end), |next| source.find(next, &self.selection))?;
-            Ok(start..source.remaining.start)
-        };
-        self.sources.iter_mut().map(advance).collect()
+            source.remaining.start = match (source.role, step.next_start) {
+                // Without its keys, it was taken whole.
+                (Role::Alone, _) if step.last_token == u32::MAX || source.file.loaded(0).is_none() => end,
+                (Role::Alone, _) => source.end_of(|token| token <= step.last_token, &self.selection),
+                (_, Some(next)) => source.find(next, &self.selection)?,
+                (_, None) => end,
+            };
+            ranges[usize::from(source.role == Role::Alone)][index] = start..source.remaining.start;
+        }
+        Ok(ranges)
+    }
+
+    /// Adds `ranges` of the sources' rows to `batch`.
+    fn append(&mut self, batch: &mut Batch, ranges: &[Range<usize>]) -> Result<(), ReadError> {
+        let Selection { schema, columns, .. } = &*self.selection;
+        let rows = ranges.iter().map(Range::len).sum();
+        batch.rows += rows;
+        for (column, &position) in batch.columns.iter_mut().zip(columns) {
+            column.reserve(rows);
+            for (source, rows) in self.sources.iter_mut().zip(ranges).filter(|(_, rows)| !rows.is_empty()) {
+                let from = source.file.load(schema, position)?;
+                check_size(column.string_bytes(0..column.len()) + from.string_bytes(rows.clone()))?;
+                column.extend(from, rows.clone());
+            }
+        }
+        Ok(())
     }
 
     /// The newest row of each key in `ranges`. The sources must be oldest first.
     fn pick_latest(&mut self, ranges: &[Range<usize>]) -> Result<Vec<Pick>, ReadError> {
         let schema = &self.selection.schema;
+        if ranges.iter().all(Range::is_empty) {
+            return Ok(Vec::new());
+        }
         let mut tokens = Vec::with_capacity(ranges.iter().map(Range::len).sum());
         let mut keys: Vec<_> = schema.columns[..schema.key_columns].iter().map(|key| Column::empty(key.kind)).collect();
         for (source, rows) in self.sources.iter_mut().zip(ranges).filter(|(_, rows)| !rows.is_empty()) {
@@ -162,11 +198,12 @@ impl Decoder {
     fn filter(&mut self, picks: &mut Vec<Pick>) -> Result<(), ReadError> {
         let selection = Arc::clone(&self.selection);
         if selection.keys.is_some() {
-            picks.retain(|pick| {
-                let (source, row) = (&self.sources[pick.source as usize], pick.row as usize);
-                let key = || source.file.loaded(0).expect("its tokens come from it").value(row);
-                selection.keys_in(Bounds::only(source.tokens[row])).into_iter().flatten().any(|(_, it)| *it == key())
-            });
+            let is_wanted = |column: &Column, row: usize| {
+                let key = column.value(row);
+                let alike = selection.keys_in(Bounds::only(token(&key, &selection.tokenizer)));
+                alike.into_iter().flatten().any(|(_, it)| *it == key)
+            };
+            self.retain(picks, 0, is_wanted)?;
         }
         if let Some(epochs) = selection.epochs {
             let is_wanted = |column: &Column, row: usize| {
@@ -251,7 +288,22 @@ impl Source {
         let needed = selection.needed_columns();
         let file = self.file.part(&selection.schema, rows, &needed)?;
         let bytes = needed.iter().filter_map(|&position| file.loaded(position)).map(|it| it.bytes() as u64).sum();
-        Ok(Some(Source { recency: self.recency, file, tokens, remaining: 0..rows.len(), bytes }))
+        Ok(Some(Source { recency: self.recency, file, role: self.role, tokens, remaining: 0..rows.len(), bytes }))
+    }
+
+    /// The first remaining row whose token fails `is_before`. The first column must have been loaded.
+    fn end_of(&self, is_before: impl Fn(u32) -> bool, selection: &Selection) -> usize {
+        let keys = self.file.loaded(0).expect("it was loaded when the file was opened");
+        let Range { mut start, mut end } = self.remaining;
+        while start < end {
+            let middle = start.midpoint(end);
+            (start, end) = if is_before(token(&keys.value(middle), &selection.tokenizer)) {
+                (middle + 1, end)
+            } else {
+                (start, middle)
+            };
+        }
+        start
     }
 
     /// The first remaining row that has at least this token and rank.

@@ -2,6 +2,7 @@
 
 mod decoder;
 mod indexes;
+mod layers;
 mod plan;
 mod reader;
 mod relation;
@@ -9,6 +10,7 @@ mod snapshot;
 mod view;
 
 pub use decoder::Decoder;
+pub(crate) use layers::{Input, Layer, Role, first_rows};
 pub use plan::{Piece, Slices};
 pub(crate) use plan::{Selection, Stream, plan_piece};
 pub use reader::Reader;

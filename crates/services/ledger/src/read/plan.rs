@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::Tokenizer;
 use weir_catalog::extents::Span;
 use weir_catalog::job::Epoch;
-use weir_catalog::ledger::{Bounds, ColumnType, File, TableSchema};
+use weir_catalog::ledger::{Bounds, ColumnType, TableSchema};
 
-use super::Decoder;
+use super::{Decoder, Input, Role};
 use crate::column::{Column, Value};
 use crate::file::{deleted_position, epoch_position, stored_columns};
 
@@ -91,6 +91,11 @@ pub(crate) struct Selection {
 }
 
 impl Selection {
+    /// Whether some rows are left out by what they hold.
+    pub(super) fn filters_rows(&self) -> bool {
+        self.keys.is_some() || self.epochs.is_some() || self.hides_deleted && self.schema.deletes
+    }
+
     /// The keys that are looked up and whose tokens lie in `tokens`, unless all keys are wanted.
     pub(super) fn keys_in(&self, tokens: Bounds<u32>) -> Option<&[(u32, Value)]> {
         let keys = self.keys.as_ref()?;
@@ -100,8 +105,13 @@ impl Selection {
 
     /// The stored columns that are given, merged by or filtered by.
     pub(super) fn needed_columns(&self) -> Vec<usize> {
-        let filters = deleted_position(&self.schema).into_iter().chain([epoch_position(&self.schema)]);
-        let mut needed = Vec::from_iter((0..self.schema.key_columns).chain(self.columns.clone()).chain(filters));
+        self.columns_with_keys(self.schema.key_columns)
+    }
+
+    fn columns_with_keys(&self, key_columns: usize) -> Vec<usize> {
+        let deleted = deleted_position(&self.schema).filter(|_| self.hides_deleted);
+        let filters = deleted.into_iter().chain(self.epochs.map(|_| epoch_position(&self.schema)));
+        let mut needed = Vec::from_iter((0..key_columns).chain(self.columns.clone()).chain(filters));
         needed.sort_unstable();
         needed.dedup();
         needed
@@ -124,24 +134,21 @@ impl Pass {
     }
 }
 
-/// Files that are read together.
-pub(crate) struct Stream {
-    /// Oldest first.
-    pub files: Vec<File>,
-    /// Whether a key may be in several files, of which only the newest counts.
-    pub merges: bool,
-}
+/// Files that are read together, in the order in which they hide each other.
+pub(crate) struct Stream(pub Vec<Input>);
 
 /// Opens some files, and gives all rows that no later file can affect.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Step {
     /// Each with its place in its stream.
-    pub files: Vec<(usize, File)>,
+    pub files: Vec<(usize, Input)>,
     /// The token and rank at which the next file or the next slice starts, if there is one.
     pub next_start: Option<(u32, u64)>,
     /// The rows of its files that this step or a later one gives.
     pub tokens: Bounds<u32>,
     pub slice: u32,
+    /// Where the slice ends.
+    pub last_token: u32,
     pub merges: bool,
     pub pass: Pass,
     /// Stored columns that are in no file.
@@ -158,9 +165,9 @@ pub(crate) fn plan_piece(
     let mut steps = Vec::new();
     match streams {
         _ if !selection.schema.is_keyed() => {
-            let files = Vec::from_iter(streams.iter().flat_map(|stream| &stream.files).copied().enumerate());
+            let files = Vec::from_iter(streams.iter().flat_map(|stream| &stream.0).cloned().enumerate());
             for slice in slices.wanted.clone() {
-                let share = files.iter().skip(slice as usize).step_by(slices.count as usize).copied();
+                let share = files.iter().skip(slice as usize).step_by(slices.count as usize).cloned();
                 steps.extend(plan_files(&Vec::from_iter(share), None, &Step::empty(slice)));
             }
         }
@@ -176,44 +183,70 @@ pub(crate) fn plan_piece(
     if recorded.is_some() && slices.wanted.start == 0 {
         steps.insert(0, Step { recorded, ..Step::empty(0) });
     }
-    let reads = steps.iter().map(|step| step.files.iter().map(|(_, file)| file.span).collect()).collect();
+    let span = |step: &Step, input: &Input| {
+        input.listed.file.span.slice(input.listed.bytes_of(&step.columns_of(input, &selection)))
+    };
+    let reads = steps.iter().map(|step| step.files.iter().map(|(_, input)| span(step, input)).collect()).collect();
     Piece { reads, decoder: Decoder::new(Arc::new(selection), steps.into()) }
 }
 
 impl Step {
     fn empty(slice: u32) -> Self {
         let (files, tokens, pass) = (Vec::new(), ALL_TOKENS, Pass::ONLY);
-        Self { files, next_start: None, tokens, slice, merges: false, pass, recorded: None }
+        Self { files, next_start: None, tokens, slice, last_token: u32::MAX, merges: false, pass, recorded: None }
+    }
+
+    /// Whether a file's rows are merged with others'.
+    pub fn merges(&self, input: &Input) -> bool {
+        input.role != Role::Alone || self.pass.count > 1
+    }
+
+    /// Whether it gives all rows of a file that is not merged, so that their tokens do not matter.
+    pub fn takes_whole(&self, input: &Input, selection: &Selection) -> bool {
+        let own = Bounds { last: self.last_token, ..self.tokens };
+        !self.merges(input) && selection.keys.is_none() && own.contains(input.listed.file.tokens)
+    }
+
+    /// The stored columns that it needs of a file.
+    pub fn columns_of(&self, input: &Input, selection: &Selection) -> Vec<usize> {
+        match self.merges(input) {
+            true => selection.needed_columns(),
+            false => selection.columns_with_keys(usize::from(!self.takes_whole(input, selection))),
+        }
     }
 }
 
 impl Stream {
     /// The files that may have rows of `slices`, in the order of their first rows.
-    fn files_in(&self, slices: &Slices) -> Vec<(usize, File)> {
-        let tokens = slices.tokens();
-        let mut files =
-            Vec::from_iter(self.files.iter().copied().enumerate().filter(|(_, it)| it.tokens.overlaps(tokens)));
+    fn files_in(&self, slices: &Slices) -> Vec<(usize, Input)> {
+        let files = self.0.iter().enumerate().filter(|(_, it)| it.listed.file.tokens.overlaps(slices.tokens()));
+        let mut files = Vec::from_iter(files.map(|(place, input)| (place, input.clone())));
         files.sort_by_key(start);
         files
     }
 }
 
 fn passes(selection: &Selection, stream: &Stream, slices: &Slices) -> u64 {
-    if stream.merges { most_open_bytes(selection, &stream.files_in(slices)).div_ceil(PASS_BYTES) } else { 1 }
+    let mut files = stream.files_in(slices);
+    // A file that is read alone stays open only until its last slice.
+    files.retain(|(_, input)| input.role != Role::Alone || slices.wanted.len() > 1);
+    most_open_bytes(selection, &files).div_ceil(PASS_BYTES).max(1)
 }
 
 /// A file is opened in the first slice that it has rows of, and stays open for the later ones.
 fn plan_pass(stream: &Stream, slices: &Slices, pass: Pass) -> Vec<Step> {
     let (files, all) = (stream.files_in(slices), slices.tokens());
     let (mut rest, mut steps, mut last_open_token) = (&files[..], Vec::new(), None);
+    let merges = pass.count > 1 || files.iter().any(|(_, input)| input.role != Role::Alone);
     for slice in slices.each() {
         let tokens = slice.tokens();
         let opened;
-        (opened, rest) = rest.split_at(rest.partition_point(|(_, file)| file.tokens.first <= tokens.last));
-        last_open_token = opened.iter().map(|(_, file)| file.tokens.last).max().max(last_open_token);
+        (opened, rest) = rest.split_at(rest.partition_point(|(_, it)| it.listed.file.tokens.first <= tokens.last));
+        last_open_token = opened.iter().map(|(_, it)| it.listed.file.tokens.last).max().max(last_open_token);
         if last_open_token >= Some(tokens.first) {
             let end = (tokens.last < all.last).then(|| (tokens.last + 1, 0));
-            let pattern = Step { tokens: all, merges: stream.merges, pass, ..Step::empty(slice.wanted.start) };
+            let pattern =
+                Step { tokens: all, last_token: tokens.last, merges, pass, ..Step::empty(slice.wanted.start) };
             let own = plan_files(opened, end, &pattern);
             steps.extend(if own.is_empty() { vec![Step { next_start: end, ..pattern }] } else { own });
         }
@@ -221,16 +254,17 @@ fn plan_pass(stream: &Stream, slices: &Slices, pass: Pass) -> Vec<Step> {
     steps
 }
 
-fn start((_, file): &(usize, File)) -> (u32, u64) {
-    (file.tokens.first, file.first_rank)
+fn start((_, input): &(usize, Input)) -> (u32, u64) {
+    (input.listed.file.tokens.first, input.listed.file.first_rank)
 }
 
 /// About the most memory that a merge of all the keys in `files` would take.
-fn most_open_bytes(selection: &Selection, files: &[(usize, File)]) -> u64 {
+fn most_open_bytes(selection: &Selection, files: &[(usize, Input)]) -> u64 {
     let (needed, kinds) = (selection.needed_columns(), Vec::from_iter(stored_columns(&selection.schema)));
     let has_strings = needed.iter().any(|&it| matches!(kinds[it].1, ColumnType::Text | ColumnType::Bytes));
     let (mut open, mut open_bytes, mut most_bytes) = (BinaryHeap::new(), 0, 0);
-    for entry @ (_, file) in files {
+    for entry in files {
+        let file = &entry.1.listed.file;
         while let Some(&(Reverse(end), bytes)) = open.peek()
             && end < start(entry)
         {
@@ -247,17 +281,18 @@ fn most_open_bytes(selection: &Selection, files: &[(usize, File)]) -> u64 {
 }
 
 /// Steps like `pattern` that open all of `rest`, and give the rows before `end`.
-fn plan_files(mut rest: &[(usize, File)], end: Option<(u32, u64)>, pattern: &Step) -> Vec<Step> {
+fn plan_files(mut rest: &[(usize, Input)], end: Option<(u32, u64)>, pattern: &Step) -> Vec<Step> {
     let mut steps = Vec::new();
     while !rest.is_empty() {
         let (mut rows, mut bytes, mut string_bytes) = (0, 0, 0);
-        let has_room = |(_, file): &&(usize, File)| {
+        let has_room = |(_, input): &&(usize, Input)| {
+            let file = &input.listed.file;
             let has_room = rows < STEP_ROWS && bytes < STEP_BYTES && string_bytes < STEP_STRING_BYTES;
             (rows, bytes, string_bytes) =
                 (rows + file.rows, bytes + file.span.length, string_bytes + file.string_bytes);
             has_room
         };
-        let files: Vec<_> = rest.iter().take(STEP_FILES).take_while(has_room).copied().collect();
+        let files: Vec<_> = rest.iter().take(STEP_FILES).take_while(has_room).cloned().collect();
         rest = &rest[files.len()..];
         let next_start = rest.first().filter(|_| pattern.merges).map(start).or(end);
         steps.push(Step { files, next_start, recorded: None, ..*pattern });

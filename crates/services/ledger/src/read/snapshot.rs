@@ -8,13 +8,15 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
 use weir_catalog::incarnations::{EpochGap, LogGap};
 use weir_catalog::job::Epoch;
-use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, LOG_GAPS, Run, cover};
+use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, LOG_GAPS, Run, TableSchema, cover};
 
+use super::layers::{Layer, first_rows, newest_rows};
 use super::view::gap_columns;
 use super::{Piece, Reader, Relation, Selection, Slices, Stream, TableView, View, plan_piece, record_columns};
 use crate::column::Value;
 use crate::error::ReadError;
-use crate::order::token;
+use crate::file::Listed;
+use crate::order::{ranks_of, token};
 
 /// After a loss, a reader that is this far ahead has its epoch from another incarnation, and is not just waiting for it.
 const FURTHEST_AHEAD: u64 = 1000;
@@ -27,7 +29,7 @@ pub struct Snapshot {
     epoch: Epoch,
 }
 
-/// Which rows and columns to read. The filters are exact.
+/// Which rows and columns to read. Only `ranges` is not exact.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Scan {
     /// The name of a [`Relation`].
@@ -38,6 +40,11 @@ pub struct Scan {
     pub epochs: EpochFilter,
     /// The values that [`Relation::lookup_column`] may have.
     pub keys: Option<Vec<Value>>,
+    /// Integers and times among its columns, with the values that are wanted. Rows with others may be left out, or be out
+    /// of date, so the caller must drop them.
+    pub ranges: Vec<(usize, Bounds<i64>)>,
+    /// Gives only as many rows as the lower end of [`Snapshot::count`] lacks. Which rows those are is left open.
+    pub only_uncounted: bool,
     /// Which share of the rows.
     pub slices: Slices,
 }
@@ -142,10 +149,18 @@ impl Snapshot {
             _ => 0,
         };
         let most = runs.iter().map(|run| run.rows).sum::<u64>() + recorded as u64;
-        let hides_rows = table.schema.is_keyed() && !relation.is_changes && (runs.len() > 1 || table.schema.deletes);
-        let whole_runs = runs.iter().all(|run| !run.overlapping && epochs.contains(run.id.epochs));
-        let exact = whole_runs && !hides_rows && scan.keys.is_none();
-        Ok(Bounds { first: if exact { most } else { 0 }, last: most })
+        let is_whole =
+            runs.iter().all(|run| epochs.contains(run.id.epochs)) && scan.keys.is_none() && scan.ranges.is_empty();
+        let shadows = table.schema.is_keyed() && !relation.is_changes;
+        if !is_whole || shadows && (table.schema.deletes || scan.epochs.from.is_some()) {
+            return Ok(Bounds { first: 0, last: most });
+        }
+        if !shadows {
+            return Ok(Bounds { first: if runs.iter().any(|run| run.overlapping) { 0 } else { most }, last: most });
+        }
+        let counted = || (0..runs.len()).map(|index| added(&runs, index));
+        let last = counted().zip(&runs).map(|(added, run)| added.unwrap_or(run.rows)).sum();
+        Ok(Bounds { first: counted().flatten().sum(), last })
     }
 
     /// Plans a scan. Its rows come slice by slice, and otherwise in no promised order.
@@ -171,16 +186,31 @@ impl Snapshot {
         // A row from after the range still hides the older versions of its key.
         let needed = Bounds { last: if shadows { self.epoch } else { epochs.last }, ..epochs };
         let has_keys = |file: &File| selection.keys_in(file.tokens).is_none_or(|keys| !keys.is_empty());
-        let is_wanted = |file: &File| file.tokens.overlaps(tokens) && file.epochs.overlaps(needed) && has_keys(file);
-        let files = self.files(&runs, is_wanted).await?;
-
-        let mut streams: Vec<Stream> = Vec::new();
-        for (run, files) in runs.iter().zip(files).filter(|(_, files)| !files.is_empty()) {
-            match streams.last_mut().filter(|_| !relation.is_changes) {
-                Some(stream) => (stream.merges, _) = (shadows, stream.files.extend(files)),
-                None => streams.push(Stream { files, merges: run.overlapping }),
-            }
+        let ranks = wanted_ranks(&table.schema, scan);
+        let is_wanted = |file: &File| {
+            file.tokens.overlaps(tokens)
+                && file.epochs.overlaps(needed)
+                && has_keys(file)
+                && has_ranks(file.ranks, ranks)
+        };
+        let count = if scan.only_uncounted { self.count(scan)? } else { Bounds { first: 0, last: u64::MAX } };
+        if count.first == count.last {
+            return Ok(plan_piece(selection, &[], None, &scan.slices));
         }
+        let files = self.files(&runs, is_wanted).await?;
+        let layers = runs.iter().zip(files).map(|(run, files)| Layer::of(run, files));
+        let has_values = |listed: &Listed| {
+            let values = |column: usize| listed.chunks.get(*relation.stored.get(column)?)?.values;
+            scan.ranges.iter().all(|&(column, wanted)| values(column).is_none_or(|values| values.overlaps(wanted)))
+        };
+        let streams = if count.first > 0 {
+            vec![Stream(first_rows(layers.enumerate().map(|(index, it)| (it, added(&runs, index).is_some()))))]
+        } else if shadows {
+            vec![Stream(newest_rows(layers.collect(), has_values).concat())]
+        } else {
+            let streams = layers.flat_map(|layer| newest_rows(vec![layer], has_values));
+            streams.filter(|inputs| !inputs.is_empty()).map(Stream).collect()
+        };
         let recorded = match relation.table.as_str() {
             LOG_GAPS => Some(gap_columns(&self.log_gaps(scan))),
             table => record_columns(table, records),
@@ -214,7 +244,7 @@ impl Snapshot {
         &self,
         runs: &[&Run],
         wanted: impl Fn(&File) -> bool,
-    ) -> Result<Vec<Vec<File>>, ReadError> {
+    ) -> Result<Vec<Vec<Listed>>, ReadError> {
         self.reader.0.indexes.files(&self.reader.0.store, runs, wanted).await
     }
 
@@ -240,10 +270,13 @@ impl Snapshot {
         } else {
             cover(&table.runs, self.epoch).into_iter().filter(|run| run.id.epochs.last >= epochs.first).collect()
         };
+        let ranks = wanted_ranks(&table.schema, scan);
+        let runs =
+            runs.into_iter().map(Arc::as_ref).filter(|run| ranks.is_none() || has_ranks(run.ranks(), ranks)).collect();
         let records =
             &self.view.unarchived[..self.view.unarchived.partition_point(|record| record.epoch <= epochs.last)];
         let records = &records[records.partition_point(|record| record.epoch < epochs.first)..];
-        Ok(Target { relation, table, epochs, runs: runs.into_iter().map(Arc::as_ref).collect(), records })
+        Ok(Target { relation, table, epochs, runs, records })
     }
 
     /// They are facts about the log, so they show before their epoch does, and in a cluster that runs no job.
@@ -266,6 +299,20 @@ impl Snapshot {
         }
         Ok(())
     }
+}
+
+/// How many keys the run at `index` of all a table's `runs` has added, if that is known.
+fn added(runs: &[&Run], index: usize) -> Option<u64> {
+    runs[index].added.or((index == 0 && !runs[0].overlapping).then_some(runs[0].rows))
+}
+
+/// The ranks outside which a scan wants no row, if ranks are the values of a column that it limits.
+fn wanted_ranks(schema: &TableSchema, scan: &Scan) -> Option<Bounds<u64>> {
+    scan.ranges.iter().find(|(column, _)| *column == 1 && schema.key_columns == 2).map(|(_, values)| ranks_of(*values))
+}
+
+fn has_ranks(own: Option<Bounds<u64>>, wanted: Option<Bounds<u64>>) -> bool {
+    own.zip(wanted).is_none_or(|(own, wanted)| own.overlaps(wanted))
 }
 
 /// The stored columns that a scan asks for.

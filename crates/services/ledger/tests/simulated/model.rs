@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_catalog::ledger::{DropEpoch, KeepEpoch};
+use weir_catalog::ledger::{Bounds, DropEpoch, KeepEpoch};
 use weir_ledger::{ColumnType, Epoch, EpochFilter, Row, RowBuffer, Scan, Slices, Snapshot, TableSchema, Value};
 use weir_simulator::{Simulation, check_seeds};
 
@@ -23,6 +23,18 @@ fn tables_of_many_files_and_pieces_agree_with_a_model() {
     check_seeds(0..2, async |simulation| {
         let tables = tables().into_iter().skip(1 + 2 * simulation.seed() as usize).take(1).collect();
         compare(simulation, tables, Size { epochs: 18, keys: 60_000, most_rows: 40_000, reads: 1 }).await;
+    });
+}
+
+/// Only a merged run of several files has an index, by which columns are read alone and files are skipped.
+#[test]
+fn growing_and_wide_tables_with_indexes_agree_with_a_model() {
+    check_seeds(0..3, async |simulation| {
+        let (table, size) = match simulation.seed() {
+            0 => (0, Size { epochs: 10, keys: 1_000_000, most_rows: 9000, reads: 2 }),
+            _ => (4, Size { epochs: 20, keys: 1_000_000, most_rows: 9000, reads: 2 }),
+        };
+        compare(simulation, vec![tables().remove(table)], size).await;
     });
 }
 
@@ -47,6 +59,7 @@ fn tables() -> Vec<TableSchema> {
         TableSchema::new("bills").key("account", BigInt).key("month", BigInt).column("charge", Numeric { scale: 12 }),
         TableSchema::new("members").key("number", Numeric { scale: 0 }).with_deletes(),
         TableSchema::new("events").column("topic", Text).nullable("position", BigInt),
+        TableSchema::new("readings").key("meter", BigInt).key("at", Timestamp).nullable("value", BigInt),
     ]
 }
 
@@ -131,6 +144,8 @@ impl Model {
     fn write(&mut self, simulation: &Simulation, epoch: u64, size: Size) -> RowBuffer {
         let mut buffer = RowBuffer::new(self.schema.clone());
         let magnitude = simulation.pick(&[10, 1 << 40, u64::MAX]);
+        // Time moves on, and some epochs have late rows.
+        let times = (epoch / 3).saturating_sub(simulation.pick(&[0, 0, 0, 0, 1, 9]))..=epoch / 3;
         for _ in 0..simulation.number(0..=size.most_rows) {
             let deleted = self.schema.deletes && simulation.chance(0.3);
             let mut row = if deleted { buffer.delete() } else { buffer.upsert() };
@@ -144,8 +159,9 @@ impl Model {
                 } else {
                     2
                 };
+                let numbers = if column.name == "at" { times.clone() } else { 0..=highest };
                 let is_null = !is_key && (deleted || (column.nullable && simulation.chance(0.3)));
-                cells.push(if is_null { Value::Null } else { cell(column.kind, simulation.number(0..=highest)) });
+                cells.push(if is_null { Value::Null } else { cell(column.kind, simulation.number(numbers)) });
                 if is_key || !deleted {
                     push(&mut row, column.kind, &cells[position]);
                 }
@@ -173,8 +189,35 @@ impl Model {
             epochs: EpochFilter { from: end().or((lowest > 1).then_some(Epoch(lowest))), through: end() },
             keys: (self.schema.is_keyed() && simulation.chance(0.3)).then(keys),
             slices: Slices::all(simulation.number(1..=9) as u32),
+            ..Scan::default()
         };
+        self.check_count(snapshot, Scan { projection: Some(Vec::new()), ..scan.clone() }).await;
+        let is_integer =
+            |it: &usize| matches!(self.schema.columns[*it].kind, ColumnType::BigInt | ColumnType::Timestamp);
+        let integers = Vec::from_iter((0..self.schema.columns.len()).filter(is_integer));
+        if !integers.is_empty() && simulation.chance(0.5) {
+            let first = simulation.number(0..=snapshot.epoch().0 / 3 + 1) as i64;
+            let values = Bounds { first, last: first + simulation.pick(&[0, 2, 1 << 50]) };
+            self.check_range(snapshot, Scan { projection: None, ..scan.clone() }, simulation.pick(&integers), values)
+                .await;
+        }
         self.check(snapshot, scan).await;
+    }
+
+    async fn check_count(&self, snapshot: &Snapshot, scan: Scan) {
+        let (counted, expected) = (snapshot.count(&scan).unwrap().first, self.answer(snapshot, &scan).len());
+        let rest = read_in_halves(snapshot, &Scan { only_uncounted: true, ..scan.clone() }).await.len();
+        assert_eq!(counted as usize + rest, expected, "wrong rows: {scan:?} counted {counted}");
+    }
+
+    async fn check_range(&self, snapshot: &Snapshot, scan: Scan, column: usize, values: Bounds<i64>) {
+        let found = snapshot.rows(&Scan { ranges: vec![(column, values)], ..scan.clone() }).await.unwrap();
+        let [found, expected] = [found, self.answer(snapshot, &scan)].map(|mut rows| {
+            rows.retain(|row| matches!(row[column], Value::Integer(it) if values.contains(Bounds::only(it))));
+            rows.sort_by(|left, right| left.partial_cmp(right).unwrap());
+            rows
+        });
+        assert!(found == expected, "wrong rows: {scan:?} with {values:?} gave {} for {}", found.len(), expected.len());
     }
 
     async fn check(&self, snapshot: &Snapshot, scan: Scan) {

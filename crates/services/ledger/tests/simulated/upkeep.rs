@@ -81,6 +81,37 @@ fn a_named_epoch_holds_the_room_that_it_says_and_no_more_as_time_passes() {
     });
 }
 
+/// Each epoch has a quarter hour of one half of the meters, and the next of the other half. So neighbours' ranks overlap.
+#[test]
+fn a_growing_table_is_counted_unread_and_its_last_rows_are_read_alone() {
+    use weir_ledger::ColumnType::BigInt;
+    const METERS: i64 = 20_000;
+    check_seeds(0..1, async |simulation| {
+        let (_cluster, client) = start(&simulation).await;
+        let schema = TableSchema::new("usage").key("meter", BigInt).key("start", BigInt).column("wh", BigInt);
+        client.ledger.declare(&schema).await.unwrap();
+        for epoch in 1..=40 {
+            let mut buffer = RowBuffer::new(schema.clone());
+            for meter in (0..METERS).filter(|_| epoch <= 22) {
+                let mut row = buffer.upsert();
+                row.integer(meter << 24).integer(epoch as i64 + meter % 2).integer(meter % 7).finish().unwrap();
+            }
+            client.ledger.prepare(id(1, epoch, 0), &[buffer]).await.unwrap();
+            client.commit(&describe(epoch, epoch - 1, &[id(1, epoch, 0)])).await;
+            simulation.sleep(10 * SECOND).await;
+        }
+        let snapshot = client.reader.snapshot().await;
+        assert_eq!(snapshot.count(&Scan::of("usage")).unwrap(), Bounds::only(22 * METERS as u64));
+        let bytes = async |scan: Scan| {
+            snapshot.plan(&scan).await.unwrap().reads.concat().iter().map(|it| it.length).sum::<u64>()
+        };
+        let all = bytes(Scan::of("usage")).await;
+        assert!(bytes(Scan { projection: Some(vec![2]), ..Scan::of("usage") }).await < all / 4);
+        assert!(bytes(Scan { ranges: vec![(1, Bounds::only(23))], ..Scan::of("usage") }).await < all / 2);
+        assert_eq!(bytes(Scan { ranges: vec![(2, Bounds::only(7))], ..Scan::of("usage") }).await, 0);
+    });
+}
+
 #[test]
 fn a_clock_that_leaps_ahead_and_back_expires_nothing_early_and_stops_nothing() {
     const TEN_DAYS_MS: i64 = 10 * 86_400_000;
@@ -175,6 +206,7 @@ pub async fn overtaken_merge(simulation: Simulation) {
         rewrite(&simulation, &client, epoch).await;
     }
     let inputs = [7, 8, 9].map(|epoch| RunId { epochs: Bounds::only(Epoch(epoch)), merged: false }).into();
-    let stale = InstallMerge { table: "totals".into(), inputs, files: vec![], indexes: vec![], written: vec![] };
+    let stale =
+        InstallMerge { table: "totals".into(), inputs, files: vec![], indexes: vec![], added: None, written: vec![] };
     assert_eq!(client.meta.execute(stale).await, Err(Refusal::Overtaken), "a stale merge was installed");
 }

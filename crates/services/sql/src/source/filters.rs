@@ -4,8 +4,9 @@
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use weir_catalog::ledger::Bounds;
 use weir_dialect::MOST_KEYS;
-use weir_ledger::{ColumnSchema, Epoch, EpochFilter, Value};
+use weir_ledger::{ColumnSchema, ColumnType, Epoch, EpochFilter, Relation, Value};
 
 use super::columns::key_value;
 
@@ -20,6 +21,17 @@ pub(super) struct Range {
 pub(super) fn epochs(condition: &Expr) -> EpochFilter {
     let (Range { from, through }, epoch) = (range(condition, "epoch"), |it: i64| Epoch(it.try_into().unwrap_or(0)));
     EpochFilter { from: from.map(epoch), through: through.map(epoch) }
+}
+
+/// The ranges of the columns of `relation`, but for `epoch`, outside which `condition` is never true.
+pub(super) fn ranges(condition: &Expr, relation: &Relation) -> Vec<(usize, Bounds<i64>)> {
+    let of_column = |(position, column): (usize, &ColumnSchema)| {
+        let is_integer = matches!(column.kind, ColumnType::BigInt | ColumnType::Timestamp);
+        let Range { from, through } = range(condition, &column.name);
+        let bounds = Bounds { first: from.unwrap_or(i64::MIN), last: through.unwrap_or(i64::MAX) };
+        (is_integer && position != relation.epoch_column && from.or(through).is_some()).then_some((position, bounds))
+    };
+    relation.columns.iter().enumerate().filter_map(of_column).collect()
 }
 
 /// The range of a `bigint` or a `timestamptz` outside which `condition` is never true.

@@ -1,5 +1,7 @@
 //! Reads the rows of a scan.
 
+use std::sync::Arc;
+
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, ScalarValue};
@@ -20,21 +22,24 @@ const ROWS_OF_A_KEY: u64 = 10;
 /// The node lists the files of this many slices at a time, so that no list is as long as the table.
 const SLICES_AT_ONCE: u32 = 256;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Rows {
     scan: Scan,
     relation: Relation,
     schema: SchemaRef,
     /// Those of all keys.
     most_rows: u64,
+    /// How many of its rows the ledger knows of without reading any.
+    counted_rows: u64,
     loan: Loan,
 }
 
 impl Rows {
     /// Fails if reading would, for example because changes have expired.
     pub async fn survey(scan: Scan, relation: Relation, schema: SchemaRef, loan: Loan) -> Result<Self> {
-        let most_rows = loan.count(Scan { keys: None, ..scan.clone() }).await?.last;
-        Ok(Self { scan, relation, schema, most_rows, loan })
+        let count = loan.count(Scan { keys: None, ..scan.clone() }).await?;
+        let counted_rows = if scan.keys.is_none() { count.first } else { 0 };
+        Ok(Self { scan, relation, schema, most_rows: count.last, counted_rows, loan })
     }
 
     pub fn threads_worth_having(&self) -> usize {
@@ -62,6 +67,13 @@ impl Source for Rows {
 
     fn rows(&self) -> u64 {
         self.scan.keys.as_ref().map_or(self.most_rows, |keys| self.most_rows.min(keys.len() as u64 * ROWS_OF_A_KEY))
+    }
+
+    fn count(&self) -> Option<(u64, Arc<dyn Source>)> {
+        let (scan, most_rows) =
+            (Scan { only_uncounted: true, ..self.scan.clone() }, self.most_rows - self.counted_rows);
+        let rest = || Arc::new(Self { scan, most_rows, counted_rows: 0, ..self.clone() }) as _;
+        (self.counted_rows > 0).then(|| (self.counted_rows, rest()))
     }
 
     fn key(&self) -> Option<usize> {

@@ -80,7 +80,8 @@ impl Table {
         let condition = conjunction(conditions.iter().cloned()).unwrap_or_else(|| lit(true));
         let epochs = self.around_gaps(self.epochs(&condition, session), &condition, session);
         let keys = relation.lookup_column.and_then(|column| filters::keys(&condition, &relation.columns[column]));
-        Scan { projection: projection.cloned(), epochs, keys, ..Scan::of(&relation.name) }
+        let ranges = filters::ranges(&condition, relation);
+        Scan { projection: projection.cloned(), epochs, keys, ranges, ..Scan::of(&relation.name) }
     }
 
     /// The ledger refuses a range of changes that includes an expired epoch. This leaves them out only where it may.

@@ -11,7 +11,7 @@ use weir_catalog::extents::{AllocateExtent, ConfirmSpan, ExtentId, JoinAsStore, 
 use weir_catalog::job::{BeginGeneration, Checkpoint, ClaimJob, CompleteCheckpoint, Epoch, Generation};
 use weir_catalog::ledger::{
     Bounds, ColumnType, Commit, Declare, EpochDescription, File, Offset, Prepare, ReadView, TableFiles, TableSchema,
-    TransactionId, Version,
+    TransactionId,
 };
 use weir_catalog::sessions::{NodeId, Role, SessionId};
 use weir_catalog::{Catalog, Command, Context, Query};
@@ -139,6 +139,7 @@ impl Durable {
             tokens: Bounds::only(writer),
             epochs: Bounds::default(),
             is_index: false,
+            ranks: None,
             first_rank: 0,
             last_rank: 0,
             string_bytes: 0,

@@ -39,8 +39,17 @@ impl Books {
     fn stage(&mut self, id: TransactionId, schema: &TableSchema, [first, last]: [u32; 2]) -> Prepare {
         let span = Span { extent: self.execute(AllocateExtent::default()).unwrap().extent, offset: 0, length: 100 };
         let (tokens, epochs) = (Bounds { first, last }, Bounds::default());
-        let file =
-            File { span, rows: 10, tokens, first_rank: 0, last_rank: 0, string_bytes: 0, epochs, is_index: false };
+        let file = File {
+            span,
+            rows: 10,
+            tokens,
+            first_rank: 0,
+            last_rank: 0,
+            string_bytes: 0,
+            epochs,
+            is_index: false,
+            ranks: None,
+        };
         Prepare { id, tables: vec![TableFiles::new(schema, vec![file])], written: vec![span] }
     }
 
