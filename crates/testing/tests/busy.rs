@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::counted::Counted;
 use weir::ledger::Ledger;
-use weir::{Current, Interrupt, Operator, Output, Pipeline, State};
+use weir::{Current, Interrupt, Operator, Output, Pipeline, Settings, State};
 use weir_simulator::{Process, Simulation, check_seeds};
 use weir_testing::TestCluster;
 
@@ -160,6 +160,42 @@ fn a_worker_that_is_behind_because_it_computes_is_kept() {
         let lag = run_beside_a_slow_worker(&simulation, Simulation::keep_busy).await;
         assert!(lag > Duration::from_secs(20) && simulation.times_reached("machine-is-left-out") == 0, "{lag:?}");
     });
+}
+
+/// It is stopped too briefly to be late for a beat, and never within a call of the job's code.
+#[test]
+fn the_job_goes_on_without_a_worker_that_runs_only_for_moments() {
+    for (victim, stopped_ms) in [(0, 90), (1, 60), (3, 20)] {
+        let interval = Duration::from_secs(1);
+        let settings = Settings { workers: 5, partitions: 5, interval, batch_records: 1, ..Settings::default() };
+        let job = |pipeline: &Pipeline| {
+            let read = weir::log::read(pipeline, "numbers", |record| record.offset as u64);
+            read.filter(|offset| offset % 1000 == 0).map(|_| Counted(0, 1)).write_to(Ledger::new(pipeline).table());
+        };
+        weir_testing::run_with(settings, job, async move |cluster| {
+            let (simulation, machine) = (cluster.simulation(), &cluster.machines()[victim]);
+            cluster.commit().await;
+            simulation.sleep(5 * interval).await;
+            let worker = machine.processes().into_iter().find(|it| it.name().starts_with("worker")).unwrap();
+            // So a run is too short for a second slice of work.
+            machine.set_yield_time(Duration::from_millis(3));
+            let host = simulation.host();
+            let _starving = simulation.host().spawn(async move {
+                loop {
+                    worker.pause();
+                    host.sleep(Duration::from_millis(stopped_ms)).await;
+                    worker.resume();
+                    host.sleep(Duration::from_micros(10)).await;
+                }
+            });
+            for _ in 0..45 {
+                let records = (0..2_000_000 / stopped_ms / 5).map(|number| (number.to_string(), ""));
+                futures::join!(cluster.send_all("numbers", records), simulation.sleep(interval));
+                let lag = cluster.report().await.map_or(Duration::ZERO, |report| report.lag.now);
+                assert!(lag < Duration::from_secs(20), "with stops of {stopped_ms} ms the lag was {lag:?}");
+            }
+        });
+    }
 }
 
 async fn start(simulation: &Simulation) -> (TestCluster, Rc<Work>) {

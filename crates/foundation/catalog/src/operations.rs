@@ -234,8 +234,7 @@ commands! {
     settings::ChangeSettings = 53,
 
     // Progress.
-    health::LeaveOut = 54,
-    health::TakeAllBack = 55,
+    health::Quarantine = 54,
     job::GiveWay = 56,
 
     // Tests.

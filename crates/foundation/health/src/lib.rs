@@ -1,23 +1,22 @@
 //! The one account of which machines are gone or slow. It does no I/O.
 //!
-//! Every machine's *prober* pings the others ([`Rounds`]), and every process says in its beats what it waited for
-//! ([`Report`]). The voters' leader gives all of that to its [`Judge`], which compares each machine with its peers and
-//! puts its verdicts in the catalog. Roles follow those, and use a *suspect* only if nothing else will do. A suspect
-//! returns once it has carried trial traffic about as fast as its peers.
+//! All [`Evidence`] is a wait, between two machines or on one, that was late or was not. The fewest machines that
+//! explain the late waits go into *quarantine*, and roles use such a *suspect* only if nothing else will do. It returns
+//! after its *probation*: a time in which no evidence stands against it.
 //!
-//! A wrong verdict costs time, and never an answer.
+//! The [`Judge`], in the voters' leader, weighs the waits that processes [report](Report), and keeps every probation.
+//! The job's coordinator weighs its own waits, which no ping shows. A wrong verdict costs time, and never an answer.
 
+mod evidence;
 mod judge;
-mod lateness;
 mod presence;
 mod report;
-mod rounds;
 pub mod timeouts;
 
+pub use evidence::{Account, Evidence};
 pub use judge::Judge;
 pub use presence::ConnectionId;
 pub use report::{Orders, Ping, Report, Resource};
-pub use rounds::Rounds;
 
 /// How many times worse than its peers a machine must be, in any respect, to stand out.
-const FACTOR: u32 = 4;
+pub const FACTOR: u32 = 4;

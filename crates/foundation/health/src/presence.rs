@@ -15,6 +15,7 @@ pub(crate) const REPEAT_TICKS: u64 = 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ConnectionId(pub u64);
 
+#[derive(Default)]
 pub(crate) struct Presence {
     pub now: u64,
     signs: BTreeMap<SessionId, Signs>,

@@ -1,24 +1,39 @@
 //! What processes tell the judge, and what it asks of probers.
 
+use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::sessions::SessionId;
 
-/// What a machine can be tried on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What a process can wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Resource {
-    /// Its links to the others. A machine that lacks processor time is slow on these too.
+    /// Its machine's links to the others.
     Network,
+    /// Its turn to run. Trial traffic on the network tries this too.
+    Processor,
     /// Its disk.
     Disk,
+}
+
+impl<T> Index<Resource> for [T; 3] {
+    type Output = T;
+
+    fn index(&self, resource: Resource) -> &T {
+        &self[resource as usize]
+    }
+}
+
+impl<T> IndexMut<Resource> for [T; 3] {
+    fn index_mut(&mut self, resource: Resource) -> &mut T {
+        &mut self[resource as usize]
+    }
 }
 
 /// What one process has seen since its last report.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
-    /// The time that it covers.
-    pub period: Duration,
     /// For how long it may be silent from now on, if that is not the same for all of its role.
     pub longest_silence: Option<Duration>,
     /// The bytes that it sent and received.
@@ -27,16 +42,14 @@ pub struct Report {
     pub disk_bytes: u64,
     /// Its longest wait for its disk, if it waited at all. One that still goes on counts.
     pub disk_wait: Option<Duration>,
-    /// The longest that it waited for the processor: to wake, or for all the computing of a piece of trial traffic.
+    /// Its longest wait for the processor, after a timer was due.
     pub stall: Duration,
-    /// How late it woke from its last nap. Unlike `stall`, this is a fair sample, and not the worst.
-    pub overslept: Option<Duration>,
     /// Whether harm is being done: its small writes held up a producer, or its job falls behind.
     pub is_hurried: bool,
     /// A prober's pings. One that still waits for its answer is in every report.
     pub pings: Vec<Ping>,
-    /// How long a piece of trial traffic took, or would have taken in full.
-    pub transfer: Option<(Resource, Duration)>,
+    /// How long a piece of trial traffic took, or would have taken in full, and its wait for the processor.
+    pub transfer: Option<(Resource, Duration, Duration)>,
     /// The probers that have told this one that they reach most voters, but not the leader.
     pub leaderless: Vec<SessionId>,
 }

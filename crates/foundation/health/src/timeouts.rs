@@ -24,13 +24,12 @@ pub const ROUND: Duration = milliseconds(250);
 pub const SLOT: Duration = milliseconds(300);
 /// A prober with nothing to look into pings each other machine at least this often.
 pub const CYCLE: Duration = seconds(8);
+/// A prober that has met a late answer pings many machines for this long. Rare losses show only in many pings.
+pub const ALERT: Duration = seconds(3);
 /// A ping that takes longer is given up, along with its connection.
 pub const PING: Duration = seconds(1);
 /// A ping to each machine is this often too large for one packet.
 pub const LARGE_PING: Duration = seconds(4);
-/// How long a process sleeps to see how late it wakes. One that is stopped in a rhythm may happen to run at the end of
-/// every whole round.
-pub const NAP: Duration = milliseconds(20);
 /// One piece of trial traffic is given up after this.
 pub const TRANSFER: Duration = seconds(2);
 
@@ -84,7 +83,7 @@ pub const SESSION: Duration = seconds(60);
 
 /// No shorter wait is late, however quick the other machines are.
 pub const HARMLESS_WAIT: Duration = milliseconds(100);
-/// The same for the network, while the job falls behind, or a producer of small batches is held up.
+/// The same for the network and the processor, while the job falls behind, or a producer of small batches is held up.
 pub const HARMLESS_IN_A_HURRY: Duration = milliseconds(30);
 /// How many times longer the voters' leader may keep a ping waiting, with so many `workers`. They all turn to it at each
 /// checkpoint, and any other leader would fare the same.
@@ -96,16 +95,18 @@ pub const SLOW_MACHINE: Duration = milliseconds(1800);
 /// How far back lateness is remembered.
 pub const MEMORY: Duration = seconds(15);
 
-// Coming back.
+// Probation.
 
 /// How long a machine that was silent must carry trial traffic: the first time, and after each relapse.
-pub const TRIALS_AFTER_SILENCE: [Duration; 3] = [seconds(1), seconds(16), seconds(40)];
+pub const PROBATION_AFTER_SILENCE: [Duration; 3] = [seconds(1), seconds(16), seconds(40)];
 /// The same for one that was slow.
-pub const TRIALS_AFTER_SLOWNESS: [Duration; 2] = [seconds(16), seconds(40)];
+pub const PROBATION_AFTER_SLOWNESS: [Duration; 2] = [seconds(16), seconds(40)];
 /// The same for one that did not reach some others, which every ping shows.
-pub const TRIALS_AFTER_CUT: [Duration; 2] = [seconds(10), seconds(40)];
-/// A machine that was only silent also passes by prompt pings alone, however narrow its link, but that takes longer.
-pub const TRIALS_BY_PINGS: [Duration; 3] = [seconds(16), seconds(40), seconds(240)];
+pub const PROBATION_AFTER_CUT: [Duration; 2] = [seconds(10), seconds(40)];
+/// A machine that was only silent also passes by having no late waits, however narrow its link, but that takes longer.
+pub const PROBATION_BY_PINGS: [Duration; 3] = [seconds(16), seconds(40), seconds(240)];
+/// So does one that stalled the job. Only the job can try it, and each try may hold up commits.
+pub const PROBATION_AFTER_STALL: [Duration; 4] = [seconds(20), seconds(50), seconds(120), seconds(240)];
 
 // Choosing the job's workers.
 
@@ -117,7 +118,7 @@ pub const SETTLING: Duration = milliseconds(300);
 pub const FIRST_SETTLING: Duration = milliseconds(1500);
 /// The same before a running job takes in workers that have returned.
 pub const RETURNING: Duration = seconds(4);
-/// The same while others are there, but still on trial.
+/// The same while others are there, but still on probation.
 pub const RETURNING_SUSPECTS: Duration = seconds(20);
 
 // No progress, whatever the judge thinks.
@@ -174,8 +175,8 @@ const _: () = {
     assert!(is_shorter(ROUND.saturating_mul(MISSED_BEATS), SILENT_MACHINE), "one lost packet is no silence");
     assert!(is_shorter(SILENT_MACHINE, SLOW_MACHINE), "a dead machine is not first taken for a slow one");
     assert!(is_shorter(PING, SLOW_MACHINE), "pings that a healed cut has left hanging convict nobody");
-    assert!(is_shorter(CYCLE, TRIALS_AFTER_CUT[0]), "a trial tries every link");
-    assert!(is_shorter(TRIALS_AFTER_SLOWNESS[1], seconds(60)), "a machine that is mended is back within a minute");
+    assert!(is_shorter(CYCLE, PROBATION_AFTER_CUT[0]), "a probation tries every link");
+    assert!(is_shorter(PROBATION_AFTER_SLOWNESS[1], seconds(60)), "a machine that is mended is back within a minute");
     assert!(is_shorter(SLOW_MACHINE.saturating_add(ELECTION), UNANSWERED), "the verdict comes before any backstop");
     assert!(
         is_shorter(UNANSWERED.saturating_mul(2), STALL),
@@ -186,7 +187,7 @@ const _: () = {
     assert!(is_shorter(LOOK.saturating_mul(MISSED_LOOKS + 1), worker_beat(1).saturating_mul(2)), "a busy one stays up");
     assert!(is_shorter(worker_beat(1).saturating_mul(WORKERS_MISSED_BEATS), UNANSWERED), "a paused one is down first");
     assert!(is_shorter(ROUND, SETTLING), "machines that fall silent together cost one generation");
-    assert!(is_shorter(TRIALS_AFTER_SILENCE[0], RETURNING), "and one more when they return together");
-    assert!(is_shorter(TRIALS_AFTER_SILENCE[1], RETURNING_SUSPECTS), "even if one of them has relapsed");
+    assert!(is_shorter(PROBATION_AFTER_SILENCE[0], RETURNING), "and one more when they return together");
+    assert!(is_shorter(PROBATION_AFTER_SILENCE[1], RETURNING_SUSPECTS), "even if one of them has relapsed");
     assert!(is_shorter(poll(4000), ABANDONED), "no worker hangs up on a live coordinator");
 };

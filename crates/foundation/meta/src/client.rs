@@ -338,22 +338,17 @@ impl Shared {
     async fn keep_in_touch(self: Rc<Self>, bookmark: Option<Bookmark>) {
         let witness = async |index, is_moving| drop(self.ask(Ask::Witness { index, is_moving }, Bytes::new()).await);
         let keep_bookmark = bookmark.map(|bookmark| bookmark.follow(&self.vitals, || self.voters.seen.get(), witness));
-        // Commits wait for these. A worker naps on its second thread, and a prober in each of its rounds.
-        let keep_napping =
-            matches!(self.identity.role, Role::Store | Role::Log | Role::Coordinator).then(|| self.keep_napping());
-        futures::future::join4(
-            self.beat(),
-            self.keep_rehearsing(),
-            OptionFuture::from(keep_bookmark),
-            OptionFuture::from(keep_napping),
-        )
-        .await;
+        // Commits wait for these. A worker ticks on its second thread.
+        let is_awaited = matches!(self.identity.role, Role::Store | Role::Log | Role::Coordinator | Role::Prober);
+        let keep_ticking = OptionFuture::from(is_awaited.then(|| self.keep_ticking()));
+        futures::future::join4(self.beat(), self.keep_rehearsing(), OptionFuture::from(keep_bookmark), keep_ticking)
+            .await;
     }
 
     /// Shows the judge if this process alone is kept from running, which no ping to its machine does.
-    async fn keep_napping(&self) {
+    async fn keep_ticking(&self) {
         loop {
-            self.vitals.note_nap(self.host.doze(timeouts::NAP, timeouts::ROUND).await);
+            self.vitals.note_stall(self.host.sleep_watchfully(self.host.about(timeouts::ROUND)).await);
         }
     }
 

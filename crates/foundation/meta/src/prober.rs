@@ -4,7 +4,7 @@
 //! any process is.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::future::ready;
 use std::io;
@@ -15,8 +15,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::health::ListProbers;
 use weir_catalog::sessions::SessionId;
-use weir_health::timeouts::{HARMLESS_WAIT, LARGE_PING, NAP, PING, ROUND, SILENT_MACHINE, TRANSFER};
-use weir_health::{Orders, Ping, Resource, Rounds};
+use weir_health::timeouts::{ALERT, CYCLE, HARMLESS_WAIT, LARGE_PING, PING, ROUND, SILENT_MACHINE, TRANSFER};
+use weir_health::{Orders, Ping, Resource};
 use weir_runtime::rpc::{self, CallError, Client, Service};
 use weir_runtime::{Address, Durability, Host, Moment};
 
@@ -28,6 +28,8 @@ static TRIAL_BYTES: [u8; Orders::TRANSFER_BYTES] = [0; Orders::TRANSFER_BYTES];
 const LARGE_PING_BYTES: usize = 1600;
 /// The computing that goes with a piece of trial traffic.
 const TRIAL_WORK: Duration = Duration::from_millis(16);
+/// How many machines an alert prober pings in a round, besides those that were late.
+const ALERT_PINGS: usize = 8;
 /// Between a session that has ended and the next.
 const REJOINING_PAUSE: Duration = Duration::from_secs(1);
 
@@ -83,14 +85,16 @@ pub async fn probe(host: &Host, identity: Identity) -> io::Error {
 struct Prober {
     host: Host,
     meta: Meta,
-    rounds: RefCell<Rounds>,
-    peers: RefCell<BTreeMap<SessionId, Rc<Peer>>>,
+    /// In the order in which they are next pinged.
+    peers: RefCell<VecDeque<Rc<Peer>>>,
+    alert_until: Cell<Moment>,
     is_suspect: Cell<bool>,
     /// Every prober that was ever a peer. A leader that hears little lists few of them.
     acquaintances: RefCell<BTreeMap<Address, Client<Echo>>>,
 }
 
 struct Peer {
+    session: SessionId,
     pings: Client<Echo>,
     /// A ping must not wait behind trial traffic.
     transfers: Client<Echo>,
@@ -98,14 +102,16 @@ struct Peer {
     pinged_at: Cell<Option<Moment>>,
     /// Whether its last ping was answered, so that the next need not connect first.
     is_connected: Cell<bool>,
+    /// Whether that was late. It is then pinged in every round.
+    is_late: Cell<bool>,
     /// From then on pings are large, until one is answered.
     large_from: Cell<Moment>,
 }
 
 impl Prober {
     fn new(host: &Host, meta: Meta) -> Prober {
-        let (rounds, peers, is_suspect, acquaintances) = Default::default();
-        Prober { host: host.clone(), meta, rounds, peers, is_suspect, acquaintances }
+        let (alert_until, peers, is_suspect, acquaintances) = Default::default();
+        Prober { host: host.clone(), meta, alert_until, peers, is_suspect, acquaintances }
     }
 
     /// Keeps the list of peers up to date.
@@ -113,17 +119,25 @@ impl Prober {
         loop {
             let (revision, mut probers) = self.meta.query(ListProbers).await;
             self.is_suspect.set(probers.remove(&self.meta.session()).is_none());
-            self.rounds.borrow_mut().set_peers(probers.keys().copied().collect(), self.host.random());
-            let mut before = self.peers.take();
-            let peers = probers.into_iter().map(|(session, address)| {
+            let mut before = BTreeMap::from_iter(self.peers.take().into_iter().map(|peer| (peer.session, peer)));
+            let mut peers = VecDeque::from_iter(probers.into_iter().map(|(session, address)| {
                 let client = || Client::new(&self.host, self.meta.realm(), address.clone());
                 self.acquaintances.borrow_mut().entry(address.clone()).or_insert_with(client);
-                let (pinged_at, is_connected, large_from) = Default::default();
-                let new =
-                    || Rc::new(Peer { pings: client(), transfers: client(), pinged_at, is_connected, large_from });
-                (session, before.remove(&session).unwrap_or_else(new))
-            });
-            self.peers.replace(peers.collect());
+                let (pinged_at, is_connected, is_late, large_from) = Default::default();
+                let new = || Peer {
+                    session,
+                    pings: client(),
+                    transfers: client(),
+                    pinged_at,
+                    is_connected,
+                    is_late,
+                    large_from,
+                };
+                before.remove(&session).unwrap_or_else(|| Rc::new(new()))
+            }));
+            // Not all probers ping the same machine at once.
+            peers.rotate_left(self.host.random() as usize % peers.len().max(1));
+            self.peers.replace(peers);
             _ = self.meta.orders().wait_for(|orders| orders.revision > revision).await;
         }
     }
@@ -153,49 +167,31 @@ impl Prober {
 
     async fn keep_pinging(self: &Rc<Self>) -> Infallible {
         loop {
-            let chosen = self.rounds.borrow_mut().begin(self.is_suspect.get() || self.meta.orders().borrow().is_alert);
-            for session in chosen {
-                let peer = self.peers.borrow()[&session].clone();
-                if peer.pinged_at.get().is_none() {
-                    peer.pinged_at.set(Some(self.host.now()));
-                    self.host.spawn(self.clone().ping(session, peer)).detach();
-                }
-            }
-            let due = self.host.now() + ROUND;
-            let overslept = self.nap_until(due).await;
-            let (now, report) = (self.host.now(), &self.meta.vitals().report);
-            let stall = report.borrow().stall.max(now - due);
-            report.borrow_mut().stall = stall;
-            report.borrow_mut().overslept = Some(overslept);
-            for (&session, peer) in self.peers.borrow().iter() {
-                peer.pinged_at.get().inspect(|pinged_at| self.note(session, peer, now - *pinged_at));
+            self.begin_round();
+            self.meta.vitals().note_stall(self.host.sleep_watchfully(ROUND).await);
+            for peer in self.peers.borrow().iter() {
+                peer.pinged_at.get().inspect(|pinged_at| self.note(peer, self.host.now() - *pinged_at));
             }
             self.meta.beat_now();
         }
     }
 
-    /// Says how late it woke. Unlike other threads, a prober has no work that could excuse that.
-    ///
-    /// Of machines that are all stopped in one rhythm, some may miss every stop with their first nap, and would make the
-    /// others stand out. So it naps on to the `end`. The worst of those naps is no fair sample, and counts by half.
-    async fn nap_until(&self, end: Moment) -> Duration {
-        let nap = async |length| {
-            let due = end.min(self.host.now() + length);
-            self.host.sleep_until(due).await;
-            self.host.now() - due
-        };
-        let mut overslept = nap(NAP).await;
-        while self.host.now() < end {
-            let late = nap(HARMLESS_WAIT / 2).await;
-            // A suspect is no measure for others, and the computing of its trial delays it.
-            if !self.is_suspect.get() {
-                overslept = overslept.max(late / 2);
+    /// Pings few machines while all is well, and many once any answer is late.
+    fn begin_round(self: &Rc<Self>) {
+        let (now, mut peers) = (self.host.now(), self.peers.borrow_mut());
+        let is_alert = self.is_suspect.get() || self.meta.orders().borrow().is_alert || now < self.alert_until.get();
+        let calm_pings = peers.len().div_ceil(CYCLE.div_duration_f64(ROUND) as usize);
+        let count = calm_pings.max(if is_alert { ALERT_PINGS } else { 0 }).min(peers.len());
+        for (place, peer) in peers.iter().enumerate() {
+            if (place < count || peer.is_late.get()) && peer.pinged_at.get().is_none() {
+                peer.pinged_at.set(Some(now));
+                self.host.spawn(self.clone().ping(peer.clone())).detach();
             }
         }
-        overslept
+        peers.rotate_left(count);
     }
 
-    async fn ping(self: Rc<Self>, session: SessionId, peer: Rc<Peer>) {
+    async fn ping(self: Rc<Self>, peer: Rc<Peer>) {
         let is_large = self.host.now() >= peer.large_from.get();
         let payload = Vec::from_iter(is_large.then(|| Bytes::from_static(&TRIAL_BYTES[..LARGE_PING_BYTES])));
         let outcome = peer.pings.call(&Leaderless(None), payload, PING).await;
@@ -204,19 +200,22 @@ impl Prober {
         }
         // A prober that refuses is restarting, which says nothing of its machine's speed.
         if let (Some(pinged_at), Ok(_) | Err(CallError::TimedOut(_))) = (peer.pinged_at.take(), &outcome) {
-            self.note(session, &peer, self.host.now() - pinged_at);
+            self.note(&peer, self.host.now() - pinged_at);
         }
         peer.is_connected.set(outcome.is_ok());
     }
 
-    fn note(&self, to: SessionId, peer: &Peer, waited: Duration) {
+    fn note(&self, peer: &Peer, waited: Duration) {
         // Connecting takes two more round trips, or three with TLS.
         let waited = if peer.is_connected.get() { waited } else { waited / 2 };
-        self.rounds.borrow_mut().note(to, waited > self.meta.orders().borrow().late_after);
+        peer.is_late.set(waited > self.meta.orders().borrow().late_after);
+        if peer.is_late.get() {
+            self.alert_until.set(self.host.now() + ALERT);
+        }
         let pings = &mut self.meta.vitals().report.borrow_mut().pings;
-        match pings.iter_mut().find(|ping| ping.to == to) {
+        match pings.iter_mut().find(|ping| ping.to == peer.session) {
             Some(ping) => ping.waited = ping.waited.max(waited),
-            None => pings.push(Ping { to, waited }),
+            None => pings.push(Ping { to: peer.session, waited }),
         }
     }
 
@@ -226,34 +225,31 @@ impl Prober {
             _ = orders.changed().await;
             let Some(resource) = orders.borrow_and_update().transfer else { continue };
             let took = self.transfer(resource).await;
-            self.meta.vitals().report.borrow_mut().transfer = took.map(|took| (resource, took));
+            self.meta.vitals().report.borrow_mut().transfer = took.map(|(took, stall)| (resource, took, stall));
         }
     }
 
-    /// It works up to the whole size, so that it does not itself choke what is narrow.
-    async fn transfer(&self, resource: Resource) -> Option<Duration> {
-        let peer = self.rounds.borrow().prompt_peer(self.host.random()).map(|it| self.peers.borrow()[&it].clone());
-        if resource == Resource::Network {
-            peer.as_ref()?.transfers.call(&Leaderless(None), Vec::new(), PING).await.ok()?;
+    /// Gives its time, and its wait for the processor. It works up to the whole size, so as not to choke what is narrow.
+    async fn transfer(&self, resource: Resource) -> Option<(Duration, Duration)> {
+        let prompt = Vec::from_iter(self.peers.borrow().iter().filter(|peer| !peer.is_late.get()).cloned());
+        let peer = prompt.get(self.host.random() as usize % prompt.len().max(1));
+        if resource != Resource::Disk {
+            peer?.transfers.call(&Leaderless(None), Vec::new(), PING).await.ok()?;
         }
         for parts in [16, 4, 1] {
-            let (began, bytes) = (self.host.now(), Bytes::from_static(&TRIAL_BYTES[..Orders::TRANSFER_BYTES / parts]));
-            match resource {
-                Resource::Network => {
-                    let outcome = peer.as_ref()?.transfers.call(&Leaderless(None), vec![bytes], TRANSFER).await;
-                    (!matches!(outcome, Err(CallError::Disconnected(_)))).then_some(())?
-                }
-                Resource::Disk => self.write(bytes).await.ok()?,
-            }
-            let (took, mut stall) = (self.host.now() - began, Duration::ZERO);
-            if resource == Resource::Network {
+            let (began, bytes) =
+                (self.host.now(), Bytes::from_static(&TRIAL_BYTES[..Orders::TRANSFER_BYTES / parts as usize]));
+            let (took, stall) = if resource == Resource::Disk {
+                self.write(bytes).await.ok()?;
+                (self.host.now() - began, Duration::ZERO)
+            } else {
+                let outcome = peer?.transfers.call(&Leaderless(None), vec![bytes], TRANSFER).await;
+                (!matches!(outcome, Err(CallError::Disconnected(_)))).then_some(())?;
                 // A machine with a small quota of processor time is prompt for as long as it is idle.
-                stall = self.host.wait_for_processor(TRIAL_WORK / parts as u32).await;
-            }
+                (self.host.now() - began, self.host.wait_for_processor(TRIAL_WORK / parts).await)
+            };
             if parts == 1 || took.max(stall) > HARMLESS_WAIT / 2 {
-                let report = &mut self.meta.vitals().report.borrow_mut();
-                report.stall = report.stall.max(stall * parts as u32);
-                return Some(took.max(stall) * parts as u32);
+                return Some((took.max(stall) * parts, stall * parts));
             }
         }
         None

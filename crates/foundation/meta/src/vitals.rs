@@ -40,9 +40,10 @@ impl Vitals {
         self.report.borrow_mut().is_hurried = true;
     }
 
-    /// Notes how late the process woke from a [nap](Host::nap).
-    pub fn note_nap(&self, overslept: Duration) {
-        self.report.borrow_mut().overslept = Some(overslept);
+    /// Notes what [`Host::sleep_watchfully`] gave.
+    pub fn note_stall(&self, stall: Duration) {
+        let longest = &mut self.report.borrow_mut().stall;
+        *longest = stall.max(*longest);
     }
 
     /// When the last report was made, if there is anything for the next.
@@ -54,7 +55,8 @@ impl Vitals {
     pub(crate) fn take(&self) -> Report {
         let (now, report) = (self.host.now(), self.report.take());
         let going_on = self.disk_waits.borrow().values().next().map(|began| now - *began);
-        Report { period: now - self.reported_at.replace(now), disk_wait: report.disk_wait.max(going_on), ..report }
+        self.reported_at.set(now);
+        Report { disk_wait: report.disk_wait.max(going_on), ..report }
     }
 }
 

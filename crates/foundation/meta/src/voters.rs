@@ -248,11 +248,15 @@ impl Voters {
     }
 
     async fn until_leading(&self, slot: usize) -> usize {
+        // A far voter takes longer to connect to. But a cut that heals must soon be noticed.
+        let mut limits = [SEARCH_LIMIT, SEARCH_LIMIT, 3 * SEARCH_LIMIT];
         loop {
-            match self.status_of(slot, SEARCH_LIMIT).await {
+            match self.status_of(slot, limits[0]).await {
                 Some(status) if status.is_leader => return slot,
-                _ => self.host.sleep(self.crowd.get().stretch(SEARCH_PAUSE)).await,
+                Some(_) => limits.sort(),
+                None => limits.rotate_left(1),
             }
+            self.host.sleep(self.crowd.get().stretch(SEARCH_PAUSE)).await;
         }
     }
 

@@ -6,6 +6,8 @@
 
 mod s3_prefix;
 
+use std::time::Duration;
+
 use weir_catalog::Catalog;
 use weir_catalog::log::{ProducerId, RecentBatch, Sequences, Stream, StreamId, UserId};
 
@@ -19,6 +21,7 @@ const STEPS: &[fn(&old::Catalog, &mut Tree)] = &[
     await_rebuilt_program,
     s3_prefix::spell_as_stored,
     hand_streams_to_partitions,
+    merge_quarantines,
 ];
 
 pub(crate) fn catalog(old: &old::Catalog) -> Catalog {
@@ -65,9 +68,39 @@ fn hand_streams_to_partitions(old: &old::Catalog, tree: &mut Tree) {
     }
 }
 
+/// A machine that was left out is a suspect like any other now. Only a verdict on its disk says less.
+fn merge_quarantines(old: &old::Catalog, tree: &mut Tree) {
+    use old::health::{Ailment, Suspect, Verdict};
+    let (mut suspects, zero) = (old.health.suspects.clone(), Duration::ZERO);
+    let verdict = Verdict { ailment: Ailment::Stalls, waited: zero, usual: zero, harmless: zero };
+    for (machine, left_out) in old.health.left_out.iter().filter(|(_, it)| it.is_out) {
+        if suspects.get(machine).is_none_or(|it| it.verdict.ailment == Ailment::Disk) {
+            suspects.insert(machine.clone(), Suspect { verdict, relapses: left_out.relapses });
+        }
+    }
+    tree.each("health", |health| {
+        health.take("left_out");
+        health.set("suspects", &suspects);
+    });
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_machine_that_was_left_out_is_in_quarantine() {
+        let mut old = old::Catalog::default();
+        for (machine, is_out) in [("m1", true), ("m2", false)] {
+            old.health
+                .left_out
+                .insert(machine.to_owned(), old::health::LeftOut { is_out, relapses: 2, ..Default::default() });
+        }
+        let health = catalog(&old).health;
+        let suspect = health.suspect("m1").unwrap();
+        assert_eq!((suspect.verdict.ailment, suspect.relapses), (weir_catalog::health::Ailment::Stalls, 2));
+        assert!(health.suspect("m2").is_none());
+    }
 
     #[test]
     fn an_empty_catalog_converts() {

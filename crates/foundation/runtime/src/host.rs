@@ -66,27 +66,18 @@ impl Host {
         self.0.work_of_other_threads()
     }
 
-    /// Sleeps for `time`, and says how late it woke. Gives zero if this thread was at work for a good part of that: it is
-    /// then busy, and not kept from running.
-    pub async fn nap(&self, time: Duration) -> Duration {
+    /// Sleeps for `time`, and says for how long this thread was then kept from running. Its own work does not count.
+    ///
+    /// A thread that is stopped in a rhythm may always run when a fixed time ends, so callers draw theirs at random.
+    pub async fn sleep_watchfully(&self, time: Duration) -> Duration {
         let (due, before) = (self.now() + time, self.0.work_of_this_thread());
         self.sleep_until(due).await;
-        let (late, work) = (self.now() - due, self.0.work_of_this_thread().saturating_sub(before));
-        if work * 8 > late { Duration::ZERO } else { late }
+        (self.now() - due).saturating_sub(self.0.work_of_this_thread().saturating_sub(before))
     }
 
-    /// Sleeps for `time`, in naps that double from `first`, and says how late it woke.
-    ///
-    /// A thread that is stopped in a rhythm begins as a stop ends, and its first naps may be over before the next.
-    /// The worst of the later ones is no fair sample, and counts by half.
-    pub async fn doze(&self, first: Duration, time: Duration) -> Duration {
-        let end = self.now() + time;
-        let (mut overslept, mut length) = (self.nap(first).await, first);
-        while self.now() < end {
-            length *= 2;
-            overslept = overslept.max(self.nap(length.min(end - self.now())).await / 2);
-        }
-        overslept
+    /// A random time between half of `mean` and half as much again.
+    pub fn about(&self, mean: Duration) -> Duration {
+        mean / 2 + mean * (self.random() % 1024) as u32 / 1024
     }
 
     /// Runs `future` for at most `limit`, and then cancels it.

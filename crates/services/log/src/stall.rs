@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_catalog::health::LeaveOut;
+use weir_catalog::health::Quarantine;
 use weir_catalog::job::LatestCheckpoint;
 use weir_catalog::settings::ReadSettings;
 use weir_health::timeouts::{STALL, STALL_FACTOR};
@@ -35,7 +35,7 @@ pub(crate) async fn watch(broker: Rc<Broker>) {
         } else {
             tracing::warn!("this machine is left out, because its broker cannot write though others can");
             let machines = [meta.identity().machine.clone()].into();
-            meta.execute(LeaveOut { machines, ..LeaveOut::default() }).await;
+            meta.execute(Quarantine { machines, ..Quarantine::default() }).await;
         }
     }
 }

@@ -54,7 +54,9 @@ pub(crate) struct Life {
     pub(crate) hung: RefCell<Option<Vec<Waker>>>,
     /// Since when its main thread has used no processor time, if it hangs or blocks.
     pub(crate) idle_since: Cell<Option<Duration>>,
-    /// For how long its calls have blocked before that.
+    /// Since when it has been paused, if it computed until then.
+    pub(crate) paused_since: Cell<Option<Duration>>,
+    /// For how long its calls have blocked before that, or it has been paused.
     pub(crate) blocked_for: Cell<Duration>,
     is_alive: Cell<bool>,
 }
@@ -170,6 +172,7 @@ impl Process {
             busy: RefCell::default(),
             hung: RefCell::default(),
             idle_since: Cell::default(),
+            paused_since: Cell::default(),
             blocked_for: Cell::default(),
             is_alive: Cell::new(true),
         });
@@ -188,6 +191,7 @@ impl Process {
         if let Some(life) = self.life() {
             tracing::info!("{self} is paused");
             life.paused.borrow_mut().get_or_insert_default();
+            life.paused_since.update(|since| since.or(life.idle_since.get().is_none().then(|| self.world.now())));
         }
     }
 
@@ -206,8 +210,11 @@ impl Process {
             life.idle_since.take();
             sleepers.into_iter().for_each(Waker::wake);
         }
-        if let Some(sleepers) = self.life().and_then(|life| life.paused.take()) {
+        if let Some((sleepers, life)) = self.life().and_then(|life| Some((life.paused.take()?, life))) {
             tracing::info!("{self} resumes");
+            life.paused_since
+                .take()
+                .inspect(|since| life.blocked_for.update(|time| time + (self.world.now() - *since)));
             sleepers.into_iter().for_each(Waker::wake);
         }
     }

@@ -51,6 +51,10 @@ pub struct Replica {
     is_reluctant: bool,
     /// Ticks since it last had a leader, or campaigned. Unlike the library's count, a vote for another does not end it.
     leaderless_ticks: usize,
+    /// The latest term in which it has seen a leader commit.
+    settled_term: u64,
+    /// For how long it has led in this term.
+    leading_ticks: usize,
 }
 
 /// What the replicated state machine must do next.
@@ -95,6 +99,8 @@ impl Replica {
         let log = &mut node.raft.raft_log;
         log.commit_to(reaches[owner.slot].index.min(log.last_index()));
         Ok(Replica {
+            settled_term: ballot.term,
+            leading_ticks: 0,
             owner,
             gate,
             reaches,

@@ -107,3 +107,16 @@ fn a_reluctant_voter_campaigns_though_it_keeps_voting_for_one_that_never_wins() 
     let first = (0..600).find(campaigns);
     assert!(first.is_some_and(|tick| (39..55).contains(&tick)), "it campaigned at {first:?}");
 }
+
+#[test]
+fn a_leader_that_has_made_way_lets_the_reluctant_voters_campaign_first() {
+    let mut replica = open();
+    replica.make_way();
+    let campaigns = |_: &u64| {
+        sent(&mut replica);
+        replica.tick(0);
+        replica.node.raft.state == StateRole::PreCandidate
+    };
+    let first = (0..600).find(campaigns);
+    assert!(first.is_some_and(|tick| (70..90).contains(&tick)), "it campaigned at {first:?}");
+}

@@ -16,8 +16,12 @@ const PATIENCE_TICKS: Range<usize> = LOYAL_TICKS + 1..13;
 const STUCK_TICKS: usize = 15;
 /// A leader whose disk takes this long over a write makes way for another, if there is one.
 const STALLED_DISK_TICKS: u64 = 30;
-/// A reluctant voter, or a leader that has made way, gives the others this long to elect one of themselves.
-const RETIREMENT_TICKS: usize = 40;
+/// A reluctant voter gives the others this long to elect one of themselves.
+const RELUCTANT_TICKS: usize = 40;
+/// A leader that has made way lets the reluctant ones try too.
+const RETIREMENT_TICKS: usize = 2 * RELUCTANT_TICKS;
+/// The patience of a candidate and of a new leader grows with each term in which no leader commits, up to this factor.
+const MOST_PATIENCE: u64 = 6;
 /// After a resignation each voter in turn has this long to be elected.
 const SUCCESSOR_TICKS: u8 = 2;
 
@@ -29,6 +33,7 @@ impl Replica {
         if !self.gate.is_open() {
             return self.probe();
         }
+        self.keep_patience();
         self.node.tick();
         self.leaderless_ticks = match self.node.raft.state {
             StateRole::Leader => 0,
@@ -48,6 +53,22 @@ impl Replica {
         } else if self.leader().is_some() {
             self.redraw_patience(random);
         }
+    }
+
+    /// A new leader must be given the time for its first answers to arrive.
+    fn keep_patience(&mut self) {
+        let (longest, raft) = (LOYAL_TICKS * self.patience_factor(), &mut self.node.raft);
+        self.leading_ticks = if raft.state == StateRole::Leader { self.leading_ticks + 1 } else { 0 };
+        if raft.commit_to_current_term() {
+            self.settled_term = raft.term;
+        } else if (1..=longest - LOYAL_TICKS).contains(&self.leading_ticks) {
+            raft.election_elapsed = 0;
+        }
+    }
+
+    /// A term begins only where a majority is reached, so a voter that is cut off does not grow patient.
+    fn patience_factor(&self) -> usize {
+        self.term().saturating_sub(self.settled_term + 1).clamp(1, MOST_PATIENCE) as usize
     }
 
     fn tick_as_leader(&mut self) {
@@ -99,8 +120,11 @@ impl Replica {
     fn should_campaign(&self) -> bool {
         // The library insists that a new leader's log is already durable.
         let is_settled = self.writes.is_idle() && !self.node.has_ready();
-        let is_willing = !self.is_reluctant || self.leaderless_ticks >= RETIREMENT_TICKS;
-        self.node.raft.election_elapsed >= self.patience && is_willing && self.gate.is_caught_up() && is_settled
+        let is_willing = !self.is_reluctant || self.leaderless_ticks >= RELUCTANT_TICKS;
+        // Only a candidate waits longer. A follower's campaign begins by asking, and disturbs no election that is won.
+        let is_candidate = self.node.raft.state == StateRole::Candidate;
+        let patience = self.patience * if is_candidate { self.patience_factor() } else { 1 };
+        self.node.raft.election_elapsed >= patience && is_willing && self.gate.is_caught_up() && is_settled
     }
 
     fn redraw_patience(&mut self, random: u64) {

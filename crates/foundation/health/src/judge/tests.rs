@@ -91,13 +91,13 @@ impl Cluster {
 
     fn report(&mut self, machine: usize, world: World) {
         let ping = |(peer, &to): (usize, &SessionId)| Ping { to, waited: (world.ping)(machine, peer) };
+        let transfer = self.orders[machine].transfer.map(|it| (it, (world.transfer)(machine), (world.stall)(machine)));
         let report = Report {
-            period: 2 * TICK,
             network_bytes: (world.bytes_per_second)(machine) / 5,
             stall: (world.stall)(machine),
             disk_wait: Some((world.disk)(machine)),
             pings: self.probers.iter().enumerate().filter(|(peer, _)| *peer != machine).map(ping).collect(),
-            transfer: self.orders[machine].transfer.map(|resource| (resource, (world.transfer)(machine))),
+            transfer,
             ..Report::default()
         };
         self.judge.heard(self.probers[machine], ConnectionId(machine as u64));

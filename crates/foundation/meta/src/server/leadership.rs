@@ -23,7 +23,8 @@ use crate::protocol::{Ask, LONGEST_WATCH, Reply, Urgency, digest, encode};
 const CATALOG_TICKS: u64 = 20;
 pub(super) const WATCH_TICKS: u64 = (LONGEST_WATCH.as_millis() / TICK.as_millis()) as u64;
 /// A suspect that was elected all the same may be the only voter that can lead, so it makes way no sooner than this.
-const NEEDED_SUSPECT_TICKS: u64 = 600;
+/// Each time that it is elected again doubles that.
+const NEEDED_SUSPECT_TICKS: u64 = 200;
 /// A leader that has found itself slow tries for this long to have that committed, so that its successor knows at once.
 const LAST_WORD_MS: u64 = 400;
 const _: () = assert!(TICK.as_millis() == timeouts::TICK.as_millis(), "the judge ticks with the voter");
@@ -256,8 +257,7 @@ impl Leadership {
         // Only a serving leader's ticks count, so neither a stop nor a wall clock can make anything expire early.
         state.running_ms = state.running_ms.max(state.catalog.history.running_ms()) + TICK.as_millis() as u64;
         let time_passes = self.ticks.is_multiple_of(CATALOG_TICKS).then_some(Change::Tick);
-        self.judge.note_own_disk(state.replica.disk_wait());
-        self.judge.note_own_nap(overslept);
+        self.judge.take_own_waits(overslept, state.replica.disk_wait());
         for change in self.judge.tick(&state.catalog, took).into_iter().chain(time_passes) {
             if let Change::Judge(verdicts) = &change {
                 verdicts.iter().for_each(|(machine, verdict)| self.announce(machine, verdict));
@@ -269,18 +269,18 @@ impl Leadership {
     fn announce(&mut self, machine: &str, verdict: &Option<Verdict>) {
         match verdict {
             Some(verdict) => tracing::warn!("{machine} {verdict}"),
-            None => tracing::info!("{machine} has passed its trial"),
+            None => tracing::info!("{machine} has passed its probation"),
         }
         if machine == self.machine {
             self.self_judged_at_ms = verdict.map(|_| self.self_judged_at_ms.unwrap_or(self.now_ms));
         }
     }
 
-    /// Whether its own machine is slow. `was_suspect` says that it knew so when it was elected.
-    pub fn should_make_way(&self, state: &State, was_suspect: bool, now_ms: i64) -> bool {
+    /// Whether its own machine is slow. `needed` says how often it had been elected before, if it knew so when it last was.
+    pub fn should_make_way(&self, state: &State, needed: Option<u32>, now_ms: i64) -> bool {
         let is_suspect = state.is_suspect(&self.machine);
         let is_stuck = self.self_judged_at_ms.is_some_and(|at_ms| now_ms.abs_diff(at_ms) >= LAST_WORD_MS);
-        (is_suspect || is_stuck) && (!was_suspect || self.ticks >= NEEDED_SUSPECT_TICKS)
+        (is_suspect || is_stuck) && needed.is_none_or(|times| self.ticks >= NEEDED_SUSPECT_TICKS << times.min(4))
     }
 
     pub fn applied(&mut self, id: LogId, position: Position, outcome: Outcome, stake: Stake) {

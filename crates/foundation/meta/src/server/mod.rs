@@ -242,7 +242,7 @@ impl Server {
         let mut overslept = Duration::ZERO;
         loop {
             self.feed(|voter| voter.tick(self.host.random(), self.host.wall_clock_ms(), overslept));
-            overslept = self.host.nap(TICK).await;
+            overslept = self.host.sleep_watchfully(TICK).await;
         }
     }
 
@@ -327,12 +327,14 @@ impl Server {
 
     /// Envelopes get no reply, so only a call that times out can show that a connection needs replacing.
     async fn check_link(self: Rc<Self>, slot: usize) {
-        let link = &self.links[slot];
+        let (link, mut limit) = (&self.links[slot], LINK_CHECK);
         loop {
             link.is_used.notified().await;
             let backlog = Duration::from_millis(link.unchecked_bytes.take() / SLOWEST_LINK_BYTES_PER_MS);
             let pause = self.host.sleep(LINK_CHECK);
-            let _ = link.client.call(&Request::Status, Vec::new(), LINK_CHECK + backlog).await;
+            let outcome = link.client.call(&Request::Status, Vec::new(), limit + backlog).await;
+            // The next connects first, which takes three round trips more. But a cut that heals must soon be noticed.
+            limit = if outcome.is_err() && limit == LINK_CHECK { 3 * LINK_CHECK } else { LINK_CHECK };
             pause.await;
         }
     }

@@ -29,8 +29,9 @@ impl Stake {
             | FinishRepair(_) | AbandonRepair(_) | ClaimMoves(_) | NarrowJobHold(_) | SpreadLeaders(_) | Declare(_)
             | Prepare(_) | Fence(_) | Abort(_) | Pin(_) | Unpin(_) | Claim(_) | Abandon(_) | InstallMerge(_)
             | InstallArchive(_) | ClaimJob(_) | OfferFirstProgram(_) | WriteDiary(_) | AllocateObject(_)
-            | ClaimObjects(_) | Enact(_) | Restarted(_) | LeaveOut(_) | TakeAllBack(_) | GiveWay(_) | OpenSinks(_)
-            | CloseSinks(_) => Stake::Housekeeping,
+            | ClaimObjects(_) | Enact(_) | Restarted(_) | Quarantine(_) | GiveWay(_) | OpenSinks(_) | CloseSinks(_) => {
+                Stake::Housekeeping
+            }
             DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) => Stake::Housekeeping,
             MarkIdle(_) => Stake::Promise,
             // It gives the checkpoint whose transactions the coordinator will commit.

@@ -24,8 +24,9 @@ pub(super) struct Voter {
     replay: Replay,
     leadership: Option<Leadership>,
     settings: Settings,
-    /// Whether it knew of a verdict on its own machine when it last did not lead, and that still stands.
-    was_suspect: bool,
+    /// If it knew of a verdict on its own machine when it last did not lead, and that still stands: how often it has
+    /// made way since it learnt of that.
+    needed: Option<u32>,
 }
 
 pub(super) struct State {
@@ -71,7 +72,7 @@ impl Voter {
             replay: Replay::default(),
             leadership: None,
             settings,
-            was_suspect: false,
+            needed: None,
         }
     }
 
@@ -130,19 +131,20 @@ impl Voter {
     pub fn tick(&mut self, random: u64, now_ms: i64, overslept: Duration) {
         self.state.replica.tick(random);
         let is_suspect = self.state.is_suspect(&self.settings.machine);
-        self.was_suspect &= is_suspect;
+        self.needed.take_if(|_| !is_suspect);
         if let Some(leadership) = &self.leadership
-            && leadership.should_make_way(&self.state, self.was_suspect, now_ms)
+            && leadership.should_make_way(&self.state, self.needed, now_ms)
         {
             tracing::warn!("making way, because this voter's machine is slower than the others");
             self.state.replica.make_way();
+            self.needed = self.needed.map(|times| times.saturating_add(1));
         }
         self.notice_deposal();
         match &mut self.leadership {
             Some(leadership) => leadership.tick(&mut self.state, now_ms, overslept),
             None => {
-                self.was_suspect = is_suspect;
-                self.state.replica.set_reluctant(self.was_suspect);
+                self.needed = self.needed.or(is_suspect.then_some(0));
+                self.state.replica.set_reluctant(is_suspect);
             }
         }
     }
@@ -252,9 +254,9 @@ impl State {
         self.catalog.history.timelines.latest()
     }
 
-    /// Whether `machine` has a verdict, or is left out.
+    /// Whether `machine` is in quarantine.
     pub fn is_suspect(&self, machine: &str) -> bool {
-        self.catalog.health.suspect(machine).is_some() || self.catalog.health.is_left_out(machine)
+        self.catalog.health.suspect(machine).is_some()
     }
 
     /// The newest run of each voter that this one has heard of.

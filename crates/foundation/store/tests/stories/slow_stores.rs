@@ -1,6 +1,6 @@
 //! Keeping a slow store off the path of writes and reads, without making a busy cluster busier.
 
-use weir_catalog::health::{LeaveOut, ListSuspects};
+use weir_catalog::health::{ListSuspects, Quarantine};
 use weir_catalog::plan::{Duty, PlannedMachine};
 use weir_catalog::settings::Found;
 use weir_health::timeouts::UNANSWERED;
@@ -74,7 +74,7 @@ async fn read_from_suspects(simulation: Simulation) {
     let reader = client_on(&cluster, other).await;
     simulation.block_port(other, &simulation.machine(&holders.remove(0)), SimulatedCluster::PORT);
     for _ in 0..10 {
-        cluster.meta.execute(LeaveOut { machines: holders.iter().cloned().collect(), ..LeaveOut::default() }).await;
+        cluster.meta.execute(Quarantine { machines: holders.iter().cloned().collect(), ..Quarantine::default() }).await;
         simulation.sleep(SECOND / 4).await;
         assert_eq!(cluster.query(ListSuspects).await.len(), 2);
         let limit = if simulation.times_reached("store-hedges") == 0 { UNANSWERED + SECOND } else { SECOND };

@@ -1,18 +1,14 @@
 //! A coordinator that gets nowhere lets another try. That costs the job no machine.
 
 use std::cell::Cell;
-use std::convert::Infallible;
 use std::time::Duration;
 
 use weir_catalog::job::{Epoch, GiveWay, LatestCheckpoint};
-use weir_health::timeouts::{SILENT_MACHINE, STALL};
+use weir_health::timeouts::SILENT_MACHINE;
 use weir_meta::Meta;
 use weir_runtime::faults;
 
-use super::workers::Workers;
 use crate::Environment;
-
-const LOOK: Duration = Duration::from_secs(1);
 
 /// What a process remembers of the coordinators' turns, whether it leads or not.
 #[derive(Default)]
@@ -26,7 +22,7 @@ pub(super) struct GivingWay {
 impl GivingWay {
     /// For how long others may claim the job first.
     pub fn reluctance(&self) -> Duration {
-        LOOK * self.times.get().min(3)
+        Duration::from_secs(self.times.get().min(3).into())
     }
 
     /// Counts one more time, and gives the command for it.
@@ -46,20 +42,6 @@ impl GivingWay {
         let in_vain = self.turns.get().filter(|(epoch, _)| *epoch == latest).map_or(0, |(_, count)| count + 1);
         self.turns.set(Some((latest, in_vain)));
         in_vain
-    }
-
-    /// Gives way if no worker answers. The state machine does not see that, since their answers are its clock.
-    pub async fn watch(&self, environment: &Environment, workers: &Workers) -> Infallible {
-        let mut alone_for = Duration::ZERO;
-        loop {
-            environment.host.sleep(LOOK).await;
-            let is_alone = workers.reaches_none() && has_catalog(environment);
-            alone_for = if is_alone { alone_for + LOOK } else { Duration::ZERO };
-            if alone_for >= STALL * (1 << self.times.get().min(16)) {
-                tracing::warn!("no worker has answered for {alone_for:?}, so another coordinator may try");
-                environment.meta.execute(self.once_more()).await;
-            }
-        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use weir_health::timeouts::STALL;
+use weir_health::FACTOR;
 
 use super::machine::push_bounded;
 use crate::protocol::{Gauges, StageTimes, WorkerIndex};
@@ -15,6 +15,10 @@ const KEPT_GAUGES: usize = 14;
 const GAUGES_FOR_TIMES: usize = 5;
 const GAUGES_FOR_SPEED: usize = 4;
 const KEPT_ANSWERS: usize = 24;
+/// Answers that differ by less show no wait for the processor.
+const UNEVEN_ANSWERS: Duration = Duration::from_millis(10);
+/// A worker that gets less than one part in so many of a processor does not compute.
+const LITTLE: u32 = 8;
 const KEPT_UPLOADS: usize = 2;
 const MOST_HOT_KEYS: usize = 10;
 
@@ -40,27 +44,28 @@ impl History {
 
     pub fn load(&self, parts: &[Part]) -> Load {
         let is_intake = |place: &usize| matches!(parts[*place].kind, PartKind::Source | PartKind::Exchange);
-        let mut answer_times = Vec::from(self.answer_times.clone());
-        answer_times.sort_unstable_by(|one, other| other.cmp(one));
+        let (answer_time, quickest_answer) = self.answer_times();
         Load {
             records_per_second: (0..parts.len()).filter(is_intake).map(|part| self.rate(part)).sum(),
             busy: self.share_of_time(|gauges| gauges.worked),
             backpressure: self.share_of_time(|gauges| times(gauges, 0).held_back),
-            // By the full number, so that the few slow answers of a restore accuse nobody.
-            answer_time: answer_times.get(KEPT_ANSWERS / 4 - 1).copied().unwrap_or_default(),
-            quickest_answer: answer_times.last().copied().unwrap_or_default(),
+            answer_time,
+            quickest_answer,
             upload: self.uploads.iter().min().copied().filter(|_| self.uploads.len() > 1).unwrap_or_default(),
         }
     }
 
-    /// Whether it has been at work most of the time for a while, and has got little of a processor for that.
-    fn is_starving(&self) -> bool {
-        let spans = self.gauges.iter().rev().zip(self.gauges.iter().rev().skip(1)).map_while(|(last, first)| {
-            let (span, worked) = (last.at.saturating_sub(first.at), last.worked.saturating_sub(first.worked));
-            (2 * worked > span && 8 * last.computed.saturating_sub(first.computed) < worked).then_some(span)
-        });
-        // One call that blocks is a single span, however long it is.
-        spans.clone().count() >= GAUGES_FOR_SPEED && spans.sum::<Duration>() >= STALL * 3 / 4
+    /// What the slowest quarter of its answers take, and the quickest.
+    fn answer_times(&self) -> (Duration, Duration) {
+        let mut times = Vec::from(self.answer_times.clone());
+        times.sort_unstable_by(|one, other| other.cmp(one));
+        // By the full number, so that the few slow answers of a restore accuse nobody.
+        (times.get(KEPT_ANSWERS / 4 - 1).copied().unwrap_or_default(), times.last().copied().unwrap_or_default())
+    }
+
+    /// Whether `time` has just grown by only a small part of the time that passed.
+    fn has_little(&self, time: impl Fn(&Gauges) -> Duration) -> bool {
+        self.gauges.len() > 1 && self.growth(2, |gauges| time(gauges).as_secs_f64()) < 1.0 / f64::from(LITTLE)
     }
 
     /// The records in a second of work, if it has had any.
@@ -88,14 +93,23 @@ impl History {
     }
 }
 
-/// The workers that are slow for want of a processor. One that has a costly key computes, and an operator that blocks
-/// does so on the others too.
-pub(super) fn starved(workers: &[History]) -> Vec<WorkerIndex> {
+/// The workers that are slow for want of a processor: they are far slower to answer than the others, and not because
+/// they compute. Nor is it because an operator blocks, which would take the others as long for each record.
+pub(super) fn starved(workers: &[History]) -> impl Iterator<Item = WorkerIndex> {
     let mut speeds = Vec::from_iter(workers.iter().filter_map(History::speed));
+    let mut answers = Vec::from_iter(workers.iter().map(|worker| worker.answer_times().0));
     speeds.sort_by(f64::total_cmp);
-    let usual = speeds.get(speeds.len() / 2).copied().unwrap_or(0.0);
-    let is_starved = |worker: &History| worker.is_starving() && 4.0 * worker.speed().unwrap_or(0.0) < usual;
-    (0..workers.len()).filter(|index| is_starved(&workers[*index])).map(WorkerIndex).collect()
+    answers.sort_unstable();
+    let usual_speed = speeds.get(speeds.len() / 2).copied().unwrap_or(0.0);
+    let usual_answer = answers.get(answers.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    let is_starved = move |worker: &History| {
+        let (slow, quickest) = worker.answer_times();
+        let is_slow_at_work = f64::from(FACTOR) * worker.speed().unwrap_or(0.0) < usual_speed;
+        slow > (usual_answer * FACTOR).max(quickest + UNEVEN_ANSWERS)
+            && worker.has_little(|gauges| gauges.computed)
+            && (is_slow_at_work || worker.has_little(|gauges| gauges.worked))
+    };
+    (0..workers.len()).filter(move |index| is_starved(&workers[*index])).map(WorkerIndex)
 }
 
 /// The graph of `parts`, with the rates and loads of all workers.

@@ -3,7 +3,6 @@
 //! [`machine`] decides, [`commit`] takes the durable steps, and this file joins them to the world. Several
 //! processes stand ready to coordinate. They hold nothing of the job, and the catalog says which one leads.
 
-mod blame;
 mod brokers;
 mod busy;
 mod commit;
@@ -22,14 +21,12 @@ mod workers;
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::future::pending;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use tokio::sync::mpsc;
 use weir_catalog::Command;
-use weir_catalog::health::TakeAllBack;
 use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, ImportProgress, ImportState, ReadDiary, Refusal};
 use weir_catalog::plan::{AssignmentOf, PlanNews, Revision};
 use weir_meta::Meta;
@@ -204,7 +201,6 @@ async fn lead(
     let has_own_log = environment.connections.kafka.is_none();
     let _locating = has_own_log.then(|| host.spawn(brokers::follow(environment.meta.clone(), events.clone())));
     let workers = Workers::new(environment, leading.clone(), events.clone());
-    let mut minding = pin!(giving_way.watch(environment, &workers));
     let _following = host.spawn(workers.clone().follow());
     let _noting = host.spawn(diary::keep(environment.clone(), committer.clone(), leading.clone()));
     let mut shell = Shell {
@@ -230,13 +226,13 @@ async fn lead(
             if !giving_way::has_catalog(environment) {
                 machine.excuse_everyone();
             }
+            machine.stalls.reaches_no_worker = workers.reaches_none();
             shell.workers.patience.set(machine.patience());
             shell.workers.expected.set(machine.expected_workers());
             machine.deadline()
         };
         let event = tokio::select! {
             biased;
-            never = &mut minding => return never,
             event = shell.finish_step() => event,
             Some(event) = inbox.recv() => event,
             () = deadline.map_or_else(|| Box::pin(pending()) as _, |at| host.sleep_until(at)) => Event::Timer,
@@ -270,30 +266,15 @@ impl Shell<'_> {
         let (host, committer) = (&self.environment.host, self.committer);
         let previous = match effect {
             Effect::Send(worker, order) => return self.workers.send(worker, &order),
-            Effect::LeaveOut(command) => return self.execute(command),
+            Effect::Quarantine(command) => return self.execute(command),
             Effect::Probe(probe, suspects) => {
                 let (environment, events) = (self.environment.clone(), self.events.clone());
-                let committer = committer.clone();
                 self.probing = Some(host.spawn(async move {
-                    let try_here = async || {
-                        let is_suspect = suspects.contains(&environment.meta.identity().machine);
-                        if is_suspect && probe.at_any_pace().passes_here(&environment, &committer.job).await {
-                            _ = events.send(Event::ProbedHere).await;
-                        }
-                    };
-                    // Its first try has as long as the others. An outage for all may end before its second.
-                    futures::join!(try_here(), async {
-                        let has_passed = probe.passes_elsewhere(&environment, &suspects).await;
-                        _ = events.send(Event::Probed(has_passed)).await;
-                        if has_passed {
-                            try_here().await;
-                        }
-                    });
+                    _ = events.send(Event::Probed(probe.passes_elsewhere(&environment, &suspects).await)).await;
                 }));
                 return;
             }
             Effect::GiveWay => return self.execute(self.giving_way.once_more()),
-            Effect::TakeAllBack => return self.execute(TakeAllBack),
             Effect::Enact(enact) => {
                 let meta = self.environment.meta.clone();
                 self.enacting = Some(host.spawn(async move {

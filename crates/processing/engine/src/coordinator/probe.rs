@@ -20,18 +20,11 @@ const MOST_ASKED: usize = 5;
 /// What another machine must be able to do.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Probe {
-    /// The time for a small write to the stores, and to the bucket.
+    /// The time for a small write to the stores, and to the bucket. The sources and the sinks must answer too.
     pub limit: Duration,
-    /// Whether the sources and the sinks must answer too.
-    pub has_systems: bool,
 }
 
 impl Probe {
-    /// One that fails only where nothing works.
-    pub(super) fn at_any_pace(self) -> Probe {
-        Probe { limit: self.patience(), ..self }
-    }
-
     /// The first writes may wait for the stores of the machines that are at fault.
     fn patience(self) -> Duration {
         STALL.max(2 * self.limit)
@@ -63,10 +56,8 @@ impl Probe {
         let work = async {
             // Nothing may be written to a bucket that has got further than the catalog.
             environment.check_bucket().await?;
-            if self.has_systems {
-                try_join_all(job.sources.values().map(|source| source.identity())).await?;
-                try_join_all(job.sinks.values().map(|sink| sink.check())).await?;
-            }
+            try_join_all(job.sources.values().map(|source| source.identity())).await?;
+            try_join_all(job.sinks.values().map(|sink| sink.check())).await?;
             loop {
                 let began = host.now();
                 store.probe().await;

@@ -107,8 +107,8 @@ impl Roster {
 
     /// Whether workers that return together have had the time to. A running job is in no hurry to take them.
     pub fn has_gathered(&self, now: Moment) -> bool {
-        let is_any_on_trial = self.suspects.iter().any(|session| self.workers.contains_key(session));
-        let longest_wait = if is_any_on_trial { RETURNING_SUSPECTS } else { RETURNING };
+        let is_any_on_probation = self.suspects.iter().any(|session| self.workers.contains_key(session));
+        let longest_wait = if is_any_on_probation { RETURNING_SUSPECTS } else { RETURNING };
         now >= self.probation_until && (self.is_complete() || now >= self.changed_at + longest_wait)
     }
 
@@ -159,4 +159,9 @@ impl Roster {
         let is_unwanted = self.places.get(&node.machine).is_some_and(|&count| node.index >= count.into());
         (self.suspects.contains(session), is_unwanted)
     }
+}
+
+/// The machines of `members`.
+pub(super) fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> BTreeSet<String> {
+    members.into_iter().map(|member| member.node.machine.clone()).collect()
 }

@@ -5,9 +5,8 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
-use super::blame::Parties;
 use super::loads::History;
-use super::machine::{Setback, Standstill};
+use super::machine::{Link, Setback};
 use super::roster::Member;
 use crate::checkpoint::{Fingerprints, FormerSources, Identities, Manifest, Offsets, WorkerSnapshot};
 use crate::exchange::Routes;
@@ -28,7 +27,6 @@ pub(super) struct Run {
     pub catching_up: BTreeSet<WorkerIndex>,
     pub activities: Vec<Activity>,
     pub histories: Vec<History>,
-    pub standstill: Standstill,
     /// Of all epochs that have been collected, and of the last alone.
     pub counts: Counts,
     pub latest_counts: Counts,
@@ -77,7 +75,6 @@ impl Run {
             places: members.iter().map(|member| member.session).zip(everyone.iter().copied()).collect(),
             activities: vec![Activity::default(); members.len()],
             histories: vec![History::default(); members.len()],
-            standstill: Standstill::default(),
             counts: restored.counts.clone(),
             latest_counts: Counts::default(),
             watermark_ms: None,
@@ -99,9 +96,9 @@ impl Run {
         self.members.get(worker.0).map_or_else(|| worker.to_string(), |member| member.node.to_string())
     }
 
-    /// The machines of some workers.
-    pub fn parties(&self, workers: impl IntoIterator<Item = WorkerIndex>) -> Parties {
-        workers.into_iter().filter_map(|worker| Some(self.members.get(worker.0)?.node.machine.clone())).collect()
+    /// The machines of two workers. The second may be named by a message, and stands for the first if there is none.
+    pub fn link(&self, ends: [WorkerIndex; 2]) -> Link {
+        ends.map(|end| self.members.get(end.0).unwrap_or(&self.members[ends[0].0]).node.machine.clone())
     }
 
     /// The workers that have yet to restore, or to finish their part of the checkpoint.
@@ -169,7 +166,6 @@ impl Run {
     pub fn begin_checkpoint(&mut self, now: Moment) {
         let report = CheckpointReport { epoch: self.epoch, ..CheckpointReport::default() };
         let snapshots = BTreeMap::new();
-        self.standstill.begin_checkpoint();
         self.step = Step::Collecting(Collection {
             injected_at: now,
             is_hurried: false,

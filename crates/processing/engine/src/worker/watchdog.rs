@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 use weir_catalog::sessions::SessionId;
-use weir_health::timeouts::{self, LOOK, MISSED_LOOKS, NAP, TURN};
+use weir_health::timeouts::{self, LOOK, MISSED_LOOKS, TURN};
 use weir_meta::{Identity, Meta, Voters};
 use weir_runtime::{Address, Host, faults, rpc};
 
@@ -27,8 +27,8 @@ pub(crate) struct Watchdog {
     turns: AtomicU64,
     /// The processor time that the process had used at the last look.
     computed: Mutex<Duration>,
-    /// How late the watchdog woke from its last nap. Unlike the main thread, it runs no operator that could block.
-    overslept: Mutex<Option<Duration>>,
+    /// The watchdog's longest wait for the processor. Unlike the main thread, it runs no operator that could block.
+    stall: Mutex<Duration>,
     /// How often the session beats.
     beat: Mutex<Duration>,
     /// Empty outside the job's code. It keeps its buffer, since it is set for every batch.
@@ -57,7 +57,7 @@ impl Watchdog {
         loop {
             self.turns.fetch_add(1, Ordering::Relaxed);
             *lock(&self.beat) = timeouts::worker_beat(meta.crowd().0);
-            lock(&self.overslept).take().inspect(|&overslept| meta.vitals().note_nap(overslept));
+            meta.vitals().note_stall(std::mem::take(&mut lock(&self.stall)));
             host.sleep(TURN).await;
         }
     }
@@ -83,9 +83,12 @@ async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watc
     let (mut turns, mut missed, mut coordinator) = (0, 0, None);
     let mut idle = 0;
     loop {
-        let overslept = host.doze(NAP, LOOK).await;
+        // Two sleeps make one look, and the first ends at random.
+        let (due, stall) = (host.now() + LOOK, host.sleep_watchfully(host.about(LOOK / 2)).await);
+        let stall = stall.max(host.sleep_watchfully(due - host.now()).await);
         let Some(watchdog) = watched.upgrade() else { return };
-        *lock(&watchdog.overslept) = Some(overslept);
+        let longest = stall.max(*lock(&watchdog.stall));
+        *lock(&watchdog.stall) = longest;
         let before = std::mem::replace(&mut turns, watchdog.turns.load(Ordering::Relaxed));
         missed = if turns == before { missed + 1 } else { 0 };
         let computed = host.work_of_other_threads();

@@ -2,38 +2,35 @@
 //!
 //! A barrier is never cancelled. Whatever goes wrong, the answer is the same: a new generation, which fences
 //! the old one and starts from the latest complete checkpoint. It does not judge who is slow or
-//! gone: it follows the workers' sessions, and their machines' verdicts. Where that is not enough, [`progress`] decides.
+//! gone: it follows the workers' sessions, and their machines' verdicts. Where that is not enough, [`stalls`] decides.
 
-mod absences;
+mod blame;
 mod notices;
-mod progress;
 mod recovery;
 mod reporting;
-mod strikes;
+mod stalls;
 mod switch;
 #[cfg(test)]
 mod tests;
-mod wait;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use weir_catalog::health::LeaveOut;
+use weir_catalog::health::Quarantine;
 use weir_catalog::job::Generation;
 use weir_catalog::plan::{Assignment, Enact};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::Moment;
 
-use self::absences::Absences;
-use self::progress::Stalls;
-pub(super) use self::progress::Standstill;
-use self::strikes::Strikes;
+use self::blame::Blame;
+pub(super) use self::blame::Link;
+use self::stalls::{LOOK, Stalls};
 use self::switch::Switch;
 use super::brokers::Brokers;
 use super::busy::Busy;
 use super::freshness::Freshness;
 use super::probe::Probe;
-use super::roster::{Member, Roster};
+use super::roster::{Member, Roster, machines};
 use super::run::{Run, Step};
 use crate::Settings;
 use crate::checkpoint::Manifest;
@@ -57,9 +54,8 @@ pub(super) struct Coordinator {
     crowd: Option<usize>,
     /// Generations that have failed since the last commit.
     failures: u32,
-    progress: Stalls,
-    strikes: Strikes,
-    absences: Absences,
+    pub stalls: Stalls,
+    blame: Blame,
     /// What the wall clock read when the steady clock started, for reports.
     clock_start_ms: i64,
     report: JobReport,
@@ -100,8 +96,6 @@ pub(super) enum Event {
     Obstructed(String),
     /// The outcome of [`Effect::Probe`]: whether it passed.
     Probed(bool),
-    /// The probe has passed on this machine.
-    ProbedHere,
     /// The source of this name has new partitions. It never comes while an effect is under way.
     InputGrew(String),
     /// A savepoint or an upgrade waits for a checkpoint.
@@ -124,9 +118,8 @@ pub(super) enum Effect {
     Complete(Generation, Box<Manifest>),
     /// Tell the catalog that the plan is in force. It replaces one that is under way.
     Enact(Enact),
-    /// Have all roles do without some machines for a while.
-    LeaveOut(LeaveOut),
-    TakeAllBack,
+    /// Have all roles do without some machines, or take them back.
+    Quarantine(Quarantine),
     /// Let another coordinator take over, if there is one.
     GiveWay,
     /// Ask whether a machine apart from these fares better. It replaces one that is under way.
@@ -170,9 +163,8 @@ impl Coordinator {
             switch: None,
             crowd: None,
             failures: 0,
-            progress: Stalls::default(),
-            strikes: Strikes::default(),
-            absences: Absences::default(),
+            stalls: Stalls::default(),
+            blame: Blame::default(),
             clock_start_ms: wall_clock_ms - now.since_start().as_millis() as i64,
             report: JobReport::default(),
             freshness: Freshness::new(wall_clock_ms),
@@ -194,7 +186,7 @@ impl Coordinator {
 
     /// Says which machine it runs on, and how many before it have led `in_vain`. Each of them doubles its patience.
     pub fn on(mut self, machine: &str, in_vain: u32) -> Coordinator {
-        (self.progress.own_machine, self.progress.own_doublings) = (machine.to_owned(), in_vain);
+        (self.stalls.own_machine, self.stalls.own_doublings) = (machine.to_owned(), in_vain);
         self
     }
 
@@ -203,21 +195,20 @@ impl Coordinator {
             _ if matches!(self.phase, Phase::Resigned) => return,
             Event::Planned(assignment) => self.replan(now, assignment),
             Event::Joined(member) => {
-                self.absences.note_joined(now, member.session);
-                self.update_suspects(now);
                 self.roster.join(now, member);
+                self.update_suspects(now);
                 self.leave_suspects(now);
             }
             Event::Suspects(suspects) => {
-                self.progress.suspects = suspects;
+                self.blame.suspects = suspects;
                 self.update_suspects(now);
                 self.leave_suspects(now);
             }
             Event::Left(session, why) => self.handle_left(now, session, why),
             Event::Heard(session, notice) => self.handle_notice(now, session, notice),
-            Event::Brokers(brokers) => self.progress.brokers = *brokers,
+            Event::Brokers(brokers) => self.stalls.brokers = *brokers,
             Event::Recovered(generation, checkpoint) => {
-                self.settle_blame(now, true);
+                self.stalls.note_own_step();
                 let Phase::Preparing { recovered, .. } = &mut self.phase else { panic!("recovered while running") };
                 (self.report.generation, self.report.committed) = (generation, checkpoint.epoch);
                 self.report.counts = checkpoint.counts.clone();
@@ -227,11 +218,10 @@ impl Coordinator {
             }
             Event::Committed { decision, commit } => self.handle_committed(now, decision, commit),
             Event::Obstructed(cause) => {
-                self.settle_blame(now, false);
+                self.stalls.has_own_step_failed = true;
                 self.retreat(now, Setback { cause, fault: Fault::OutsideSystem });
             }
-            Event::Probed(has_passed) => self.note_probe(has_passed),
-            Event::ProbedHere => self.note_own_probe(),
+            Event::Probed(has_passed) => self.stalls.note_probe(has_passed),
             // Waiting for a commit would let the other partitions run further ahead of the new ones.
             Event::InputGrew(source) => self.restart(now, format!("`{source}` has new partitions"), Duration::ZERO),
             Event::CheckpointWanted => {
@@ -254,7 +244,9 @@ impl Coordinator {
 
     /// When [`Event::Timer`] is next due.
     pub fn deadline(&self) -> Option<Moment> {
-        self.step_due().into_iter().chain(self.switch_due()).min()
+        // While a generation runs, the workers' answers keep the looks coming.
+        let look = matches!(self.phase, Phase::Preparing { .. }).then(|| self.stalls.looked_at + LOOK);
+        self.step_due().into_iter().chain(self.switch_due()).chain(look).min()
     }
 
     /// How many workers the cluster is meant to have.
@@ -319,7 +311,7 @@ impl Coordinator {
         // However long a checkpoint takes, the next epoch gets time to read something.
         let interval = self.settings.interval;
         let barrier_at = if *is_hurried { now } else { (*injected_at + interval).max(now + interval / 10) };
-        let failure = failure.take();
+        let (failure, at_work) = (failure.take(), machines(&run.members));
         tell_all(&mut self.effects, run, Order::Completed(run.generation, run.epoch));
         (run.epoch, run.step) = (run.epoch.next(), Step::Open { barrier_at });
 
@@ -331,7 +323,8 @@ impl Coordinator {
             // Just after a commit, a restart has nothing to do twice.
             self.change(now, "more workers are available".to_owned());
         }
-        self.note_progress(now, total);
+        self.stalls.note_commit(total);
+        self.settle_blame(now, &at_work);
     }
 
     fn wall_clock_ms(&self, now: Moment) -> i64 {

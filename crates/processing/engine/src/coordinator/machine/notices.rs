@@ -6,34 +6,32 @@ use std::time::Duration;
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
-use super::{Coordinator, Effect, Fault, Phase, Setback, tell_all};
-use crate::coordinator::blame::Parties;
+use super::{Coordinator, Effect, Fault, Link, Phase, Setback, tell_all};
 use crate::coordinator::roster::Member;
 use crate::coordinator::run::Step;
 use crate::protocol::{Failure, Notice, Order, Progress, WorkerIndex};
 
-/// A machine is left out when it has lost a worker in so many generations without a commit.
-const MOST_LOSSES: usize = 3;
-/// The same for losing touch with another. The first time, a new connection is the likely cure.
-const MOST_BROKEN_LINKS: usize = 2;
 /// However long the interval and the backlog are, commits must resume within a minute.
 const LONGEST_CATCHING_UP: Duration = Duration::from_secs(10);
 
 impl Coordinator {
     pub(super) fn handle_left(&mut self, now: Moment, session: SessionId, why: String) {
+        let node = self.roster.members().find(|member| member.session == session).map(|member| member.node.clone());
+        let was_at_work = matches!(&self.phase, Phase::Running(run) if run.place_of(session).is_some());
         self.roster.leave(now, session);
         self.note_sign_of(now, session);
-        let was_at_work = matches!(&self.phase, Phase::Running(run) if run.place_of(session).is_some());
-        self.absences.note_left(now, session, was_at_work);
-        if let Phase::Running(run) = &self.phase
-            && let Some(worker) = run.place_of(session)
-        {
-            self.fail_between(
-                now,
-                [run.parties([worker])].into(),
-                MOST_LOSSES,
-                format!("lost {}: {why}", run.name(worker)),
-            );
+        self.note_loss(now, session, was_at_work);
+        if let Some(node) = node.filter(|_| was_at_work) {
+            self.strike(now, node.machine.clone());
+            self.fail(now, Setback { cause: format!("lost {node}: {why}"), fault: Fault::Cluster });
+        }
+    }
+
+    /// A worker that speaks, or has gone, hangs no longer.
+    fn note_sign_of(&mut self, now: Moment, session: SessionId) {
+        if self.stalls.hung.remove(&session) {
+            self.busy.forget(session);
+            self.update_suspects(now);
         }
     }
 
@@ -106,9 +104,7 @@ impl Coordinator {
             (Progress::Failed(failure), _) => {
                 let cause = format!("on {}, {failure}", run.name(worker));
                 let machine = run.members[worker.0].node.machine.clone();
-                let awaited_for = run.standstill.awaited_for;
-                self.blame_starved_reader(now, &machine);
-                self.strike(now, machine, awaited_for);
+                self.strike(now, machine);
                 self.fail(now, Setback { cause, fault: Fault::Job });
             }
             (Progress::Running | Progress::Flooded(_) | Progress::Prepared(..), _) => {}
@@ -116,19 +112,23 @@ impl Coordinator {
     }
 
     /// All pairs of machines whose workers wait for each other in vain. Together they show which end is at fault.
-    fn silent_links(&self, now: Moment) -> BTreeSet<Parties> {
+    fn silent_links(&self, now: Moment) -> BTreeSet<Link> {
         let Phase::Running(run) = &self.phase else { return BTreeSet::new() };
         let links = (0..).map(WorkerIndex).zip(&run.activities);
         let links =
             links.flat_map(|(worker, activity)| activity.headway.silent_peers.iter().map(move |peer| [worker, *peer]));
         let is_free = |end: &WorkerIndex| run.members.get(end.0).is_some_and(|it| !self.busy.contains(now, it.session));
-        links.filter(|ends| ends.iter().all(is_free)).map(|ends| run.parties(ends)).collect()
+        links.filter(|ends| ends.iter().all(is_free)).map(|ends| run.link(ends)).collect()
     }
 
-    fn handle_lost_touch(&mut self, now: Moment, ends: [WorkerIndex; 2], mut others: BTreeSet<Parties>, why: &str) {
+    fn handle_lost_touch(&mut self, now: Moment, ends: [WorkerIndex; 2], mut others: BTreeSet<Link>, why: &str) {
         let Phase::Running(run) = &self.phase else { return };
-        others.insert(run.parties(ends));
+        others.insert(run.link(ends));
         let cause = format!("{} lost touch with {}: {why}", run.name(ends[0]), run.name(ends[1]));
-        self.fail_between(now, others, MOST_BROKEN_LINKS, cause);
+        // Many may complain of one failure while a checkpoint completes.
+        if !matches!(run.step, Step::Completing { .. }) {
+            self.note_broken_links(now, others);
+        }
+        self.fail(now, Setback { cause, fault: Fault::Cluster });
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use weir_health::timeouts::SETTLING;
 use weir_runtime::Moment;
 
 use super::{Coordinator, Effect, Fault, KEPT_RECOVERIES, Phase, Setback, push_bounded, tell_all};
@@ -26,6 +27,9 @@ impl Coordinator {
         let is_persistent = setback.fault == Fault::Job || setback.fault == Fault::OutsideSystem && self.failures > 1;
         let first = if is_persistent { 10 * SHORTEST_PAUSE } else { SHORTEST_PAUSE };
         let pause = (first * (1 << (self.failures - 1).min(10))).min(LONGEST_PAUSE);
+        // By then the roster has heard of a quarantine.
+        let is_news = self.blame.blamed.values().any(|at| *at == now);
+        let pause = if is_news { pause.max(SETTLING) } else { pause };
         let cause = abridged(setback.cause);
         self.report.problem = Some(cause.clone());
         self.restart(now, cause, pause);

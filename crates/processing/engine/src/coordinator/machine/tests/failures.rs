@@ -104,8 +104,8 @@ fn the_machine_that_two_failed_links_have_in_common_is_left_out_unless_a_commit_
         assert_eq!(job.hear(0, Progress::Failed(Failure::PeerLost(WorkerIndex(2), "reset".to_owned()))), STOP);
         assert_eq!(job.recover(), NOTHING);
         job.wait(SECOND);
-        assert_eq!(job.hear(1, Progress::PeerSilent(WorkerIndex(2))), STOP);
-        assert_eq!(job.recover(), ["leave out m2"]);
+        assert_eq!(job.hear(1, Progress::PeerSilent(WorkerIndex(2))), ["leave out m2", STOP[0], STOP[1]]);
+        assert_eq!(job.recover(), NOTHING);
         job.wait(20 * SECOND);
         job.commit_first_epoch();
     }

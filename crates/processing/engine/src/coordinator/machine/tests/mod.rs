@@ -72,13 +72,12 @@ impl Harness {
                 Effect::Recover { after } => format!("recover after {after:?}"),
                 Effect::Complete(_, manifest) => format!("complete {}", manifest.epoch.0),
                 Effect::Enact(Enact { hands_over, .. }) => if *hands_over { "hand over" } else { "enact" }.to_owned(),
-                Effect::LeaveOut(LeaveOut { machines, instead_of }) => {
+                Effect::Quarantine(Quarantine { machines, instead_of }) => {
                     let [machines, others] = [machines, instead_of].map(|it| Vec::from_iter(it.clone()).join(" "));
                     format!("leave out {machines}{}{others}", if others.is_empty() { "" } else { " instead of " })
                 }
                 Effect::Probe(..) => "probe".to_owned(),
                 Effect::GiveWay => "give way".to_owned(),
-                Effect::TakeAllBack => "take all back".to_owned(),
             };
             match (effect, sentences.last_mut().filter(|last| last.starts_with(&sentence))) {
                 (Effect::Send(worker, _), Some(last)) => *last += &format!(" {}", worker.0),

@@ -1,13 +1,9 @@
-//! The machines that have been found silent or slow.
+//! The quarantine: the machines that have been found silent or slow, or that hold the job up.
 //!
-//! The voters' leader judges them, and this is where all roles learn of it: each session of such a machine
-//! [is a suspect](crate::sessions::Session::is_suspect). A verdict is only a hint, so nothing is refused because of one.
-//!
-//! A machine that holds the job up is [left out](LeaveOut) in the same way, whatever the judge thinks of it.
+//! This is where all roles learn of it: each session of such a machine [is a suspect](crate::sessions::Session::is_suspect).
+//! A verdict is only a hint, so nothing is refused because of one. The judge of health says when a machine may leave.
 
-mod left_out;
-
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -15,10 +11,9 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 use weir_runtime::faults::reached;
 
-use self::left_out::LeftOut;
-pub use self::left_out::{LeaveOut, TakeAllBack};
+use crate::job::Epoch;
 use crate::sessions::{NodeId, Role, SessionId};
-use crate::{Catalog, Context, Event, Query};
+use crate::{Catalog, Command, Context, Event, Query};
 
 /// A verdict that comes this soon after a return is a relapse.
 const RELAPSE_MS: u64 = 60_000;
@@ -29,9 +24,10 @@ pub struct Verdicts {
     suspects: BTreeMap<String, Suspect>,
     /// When each machine that has lately returned did so, and after how many relapses.
     returns: BTreeMap<String, (u64, u8)>,
+    /// The same after stalls. Their probations grow to minutes, so other ailments add nothing to them.
+    #[serde(default)]
+    returns_after_stalls: BTreeMap<String, (u64, u8)>,
     revision: u64,
-    /// The machines that are left out, or lately were.
-    left_out: BTreeMap<String, LeftOut>,
 }
 
 /// A machine with a verdict against it.
@@ -41,6 +37,9 @@ pub struct Suspect {
     pub verdict: Verdict,
     /// How often in a row it has failed soon after returning.
     pub relapses: u8,
+    /// For how long the cluster had run at the verdict. A new one begins its probation anew.
+    #[serde(default)]
+    pub since_ms: u64,
 }
 
 /// What was found of a machine.
@@ -64,7 +63,7 @@ pub enum Ailment {
     Silent,
     /// It does not reach some of the others.
     Cut,
-    /// The job made no progress with it, so it is [left out](LeaveOut). The judge never finds this.
+    /// The job made no progress with it, for no known reason. Only [`Quarantine`] says this.
     Stalls,
     /// Its links are slow, full, or lose packets.
     Network,
@@ -80,45 +79,74 @@ impl Verdicts {
         self.suspects.get(machine)
     }
 
-    /// Whether `machine` is [left out](LeaveOut).
-    pub fn is_left_out(&self, machine: &str) -> bool {
-        self.left_out.get(machine).is_some_and(|it| it.is_out)
-    }
-
     /// Changes when the answer to [`ListProbers`] does.
     pub fn revision(&self) -> u64 {
         self.revision
     }
 
     pub(crate) fn concern(&self, node: &NodeId) -> bool {
-        // The judge goes on comparing a machine that is left out.
-        self.is_left_out(&node.machine) && node.role != Role::Prober
-            || self
-                .suspect(&node.machine)
-                .is_some_and(|it| it.verdict.ailment != Ailment::Disk || node.role == Role::Store)
+        self.suspect(&node.machine).is_some_and(|it| it.verdict.ailment != Ailment::Disk || node.role == Role::Store)
     }
 
-    fn enter(&mut self, machine: String, verdict: Option<Verdict>, now_ms: u64) {
-        self.returns.retain(|_, (at_ms, _)| now_ms - *at_ms < RELAPSE_MS);
-        let before = self.suspects.remove(&machine).map(|suspect| suspect.relapses);
+    fn enter(&mut self, machine: String, verdict: Option<Verdict>, now_ms: u64, memory_ms: u64) {
+        let before = self.suspects.remove(&machine);
+        let ailment = verdict.or(before.as_ref().map(|it| it.verdict)).map(|it| it.ailment);
+        let returns = if ailment == Some(Ailment::Stalls) { &mut self.returns_after_stalls } else { &mut self.returns };
+        returns.retain(|_, (at_ms, _)| now_ms - *at_ms < memory_ms);
+        let before = before.map(|suspect| suspect.relapses);
         if let Some(verdict) = verdict {
-            reached("machine-becomes-a-suspect");
-            let relapses = before.or(self.returns.remove(&machine).map(|(_, count)| count.saturating_add(1)));
-            self.suspects.insert(machine, Suspect { verdict, relapses: relapses.unwrap_or(0) });
+            reached(if verdict.ailment == Ailment::Stalls {
+                "machine-is-left-out"
+            } else {
+                "machine-becomes-a-suspect"
+            });
+            let relapses = before.or(returns.remove(&machine).map(|(_, count)| count.saturating_add(1)));
+            self.suspects.insert(machine, Suspect { verdict, relapses: relapses.unwrap_or(0), since_ms: now_ms });
         } else if let Some(relapses) = before {
             reached("suspect-returns");
-            self.returns.insert(machine, (now_ms, relapses));
+            returns.insert(machine, (now_ms, relapses));
         }
     }
 }
 
+/// Puts machines that hold the job up into quarantine, or begins their probation anew. No quota applies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quarantine {
+    /// The machines. One whose network or processor already has a verdict keeps that.
+    pub machines: BTreeSet<String>,
+    /// Machines that were put there by this command for what these explain better, or to no avail. They leave at once.
+    pub instead_of: BTreeSet<String>,
+}
+
+impl Command for Quarantine {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) {
+        let (health, zero) = (&mut catalog.health, Duration::ZERO);
+        health
+            .suspects
+            .retain(|machine, it| it.verdict.ailment != Ailment::Stalls || !self.instead_of.contains(machine));
+        let is_open = |it: &Suspect| matches!(it.verdict.ailment, Ailment::Disk | Ailment::Stalls);
+        let verdict = Some(Verdict { ailment: Ailment::Stalls, waited: zero, usual: zero, harmless: zero });
+        let machines = self.machines.into_iter().filter(|machine| health.suspect(machine).is_none_or(is_open));
+        let verdicts = machines.map(|machine| (machine, verdict)).collect();
+        catalog.enter_verdicts(verdicts, *context);
+    }
+}
+
 impl Catalog {
-    pub(crate) fn enter_verdicts(&mut self, verdicts: Vec<(String, Option<Verdict>)>, context: Context) {
-        verdicts.into_iter().for_each(|(machine, verdict)| self.health.enter(machine, verdict, context.running_ms));
-        self.mark_suspects(context);
+    /// That of the job's latest checkpoint.
+    pub fn latest_epoch(&self) -> Option<Epoch> {
+        self.job.latest.map(|latest| latest.epoch)
     }
 
-    fn mark_suspects(&mut self, context: Context) {
+    pub(crate) fn enter_verdicts(&mut self, verdicts: Vec<(String, Option<Verdict>)>, context: Context) {
+        // A machine rejoins the job after one checkpoint, and holds up the next.
+        let interval_ms = self.plan.settings.as_ref().map_or(0, |settings| settings.interval.as_millis() as u64);
+        let memory_ms = RELAPSE_MS.saturating_add(interval_ms.saturating_mul(2));
+        verdicts
+            .into_iter()
+            .for_each(|(machine, verdict)| self.health.enter(machine, verdict, context.running_ms, memory_ms));
         let mut changed = Vec::new();
         for session in self.sessions.open.values_mut() {
             let is_suspect = self.health.concern(&session.node);
@@ -131,15 +159,12 @@ impl Catalog {
     }
 }
 
-pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Context) {
-    if event == Event::Tick {
-        catalog.take_back_when_due(context);
-    }
+pub(crate) fn handle_event(catalog: &mut Catalog, _: Event, context: &Context) {
     let is_of_prober = catalog.sessions.get(context.session).is_some_and(|session| session.node.role == Role::Prober);
     catalog.health.revision += u64::from(is_of_prober);
 }
 
-/// Asks for the suspects, by machine, and with them for those that are left out.
+/// Asks for the suspects, by machine.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListSuspects;
 
@@ -147,9 +172,7 @@ impl Query for ListSuspects {
     type Reply = BTreeMap<String, Suspect>;
 
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
-        let Verdicts { suspects, left_out, .. } = &catalog.health;
-        let left_out = left_out.iter().filter_map(|(machine, it)| Some((machine.clone(), it.as_suspect()?)));
-        left_out.chain(suspects.clone()).collect()
+        catalog.health.suspects.clone()
     }
 }
 
