@@ -12,6 +12,8 @@ from ..history import note, now
 PROGRAM = Path.home() / ".cache/weir-test-tools/bin/go-producer"
 # Whether each is held to storing nothing twice. sarama resends in a new epoch after an error, on any broker.
 PRODUCERS = {"sarama": False, "sarama-idempotent": False, "franz-go": True}
+# The seconds between records. sarama reuses sequence numbers only if many records wait while a leader moves.
+PAUSES = {"sarama-idempotent": 0.002}
 
 
 def build() -> None:
@@ -48,7 +50,7 @@ def produce(world: Any, chance: Random, name: str) -> None:
     listener.start()
     assert program.stdin
     for number in range(1 << 20):
-        if world.stop_writing.wait(0.03):
+        if world.stop_writing.wait(PAUSES.get(name, 0.03)):
             break
         unanswered[number] = (now(), chance.randrange(4))
         print(number, unanswered[number][1], file=program.stdin)
