@@ -19,7 +19,7 @@ pub(crate) struct Programs(RefCell<BTreeMap<Option<String>, Job>>);
 
 impl Default for Programs {
     fn default() -> Programs {
-        Programs(RefCell::new([(None, Job::new(weir_billing::billing))].into()))
+        Programs(RefCell::new([(None, Job::new(crate::workload::billing))].into()))
     }
 }
 

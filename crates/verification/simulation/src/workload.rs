@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 
+use weir_engine::{Hazard, Pipeline};
 use weir_oracle::Topic;
 use weir_simulator::Simulation;
 
 const INTERVAL: i64 = 900;
 const DAY: i64 = 86_400;
-/// Half an hour before February 2007, so that bills fall in two months. The log would refuse timestamps of its future.
+/// Half an hour before February 2007, so that bills fall in two months.
 pub(crate) const START: i64 = 1_170_288_000 - 2 * INTERVAL;
 
 /// Enough to give every worker some. No drawn id is likely to be among them, and it does no harm if one is.
@@ -17,6 +18,12 @@ const BRISK_METERS: Range<i64> = 2000..2040;
 const STEADY_METERS: Range<i64> = 10_000..11_000;
 /// A steady load has far fewer readings than a real one. Their size keeps data well above the protocols' own traffic.
 const STEADY_READING_BYTES: usize = 600;
+
+/// The billing job, for a town whose meters may live through decades in a minute, and so overtake the log's time.
+pub(crate) fn billing(pipeline: &Pipeline) {
+    weir_billing::billing(pipeline);
+    Topic::ALL.iter().for_each(|topic| pipeline.tolerate(topic.name(), Hazard::FutureTimestamps));
+}
 
 /// One record that a producer sends.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -49,7 +49,7 @@ impl<'a> Inspector<'a> {
     async fn check_timestamps(&mut self, topic: &str, batch: &Batch, max_timestamp: i64) -> Result<(), Failure> {
         let clock = &self.broker.clock;
         let latest = || clock.now_ms().saturating_add(TIMESTAMP_AFTER_MAX_MS);
-        if max_timestamp <= latest() {
+        if max_timestamp <= latest() || self.ruling(topic, Hazard::FutureTimestamps) == Ruling::Allowed {
             return Ok(());
         }
         // The voters' clocks may have been set since this broker last asked.
@@ -93,8 +93,12 @@ impl<'a> Inspector<'a> {
         found
     }
 
+    fn ruling(&self, topic: &str, hazard: Hazard) -> Ruling {
+        self.broker.view.borrow().layout.rules.on(topic, hazard)
+    }
+
     fn is_refused(&self, topic: &str, hazard: Hazard) -> Result<bool, Failure> {
-        match self.broker.view.borrow().layout.rules.on(topic, hazard) {
+        match self.ruling(topic, hazard) {
             Ruling::Allowed => Ok(false),
             Ruling::Refused => Ok(true),
             Ruling::Undecided => {

@@ -89,7 +89,7 @@ impl Program {
     }
 
     pub fn lay_out(&self, pipeline: &Pipeline, rules: Rules, stores: &Rc<Stores>) {
-        weir_billing::billing(pipeline);
+        crate::workload::billing(pipeline);
         let writer = Writer::new(&pipeline.environment().host, self, stores);
         for name in self.sinks.iter().copied().chain(self.flaw.map(|_| FAULTY)) {
             pipeline.sink(name, writer.sink(name));
