@@ -13,4 +13,4 @@
 **Left.** A reader can take an id before its intended user does. That user is then refused, and misses nothing in silence.
 
 **Attack.** A reader joined a group, deleted it, and stayed a member. The next user founded it without a refusal, and shared its partitions with that reader in silence. A new member now has those of other users
-checked with the catalog, and dropped. `a_member_of_a_group_that_it_has_deleted_takes_no_partitions_from_the_next_owner` in `cli/tests/operate/doors/kafka.rs` was seen to fail first.
+checked with the catalog, and dropped. `a_member_of_a_group_that_it_has_deleted_takes_no_partitions_from_the_next_owner` in `cli/tests/operate/doors/kafka.rs` was seen to fail first. (A member can no longer delete its group, so that test is now `a_member_of_a_group_that_it_does_not_own_…`.)

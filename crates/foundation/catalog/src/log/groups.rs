@@ -165,6 +165,10 @@ impl Groups {
     fn admit(&self, origin: Origin, id: &str, broker: SessionId, clock_ms: u64) -> Result<Origin, GroupRefusal> {
         let group = self.by_id.get(id);
         origin.check_owns(group)?;
+        // The job is no member of its hold, and a consumer that has strayed into it must not shut the job out.
+        if id == JOB_HOLD {
+            return Ok(origin);
+        }
         let (presence, last_member_index) = group.map_or((None, 0), |it| (it.presence, it.last_member_index));
         match (origin.sender, presence) {
             (Sender::Member { .. }, _) => return Ok(origin),

@@ -112,7 +112,7 @@ async fn claim(broker: &Broker, guest: &Guest, origin: Origin, group_id: &str) -
     }
 }
 
-/// A member may have deleted its group, or have had no room to found it. It would take partitions from the next owner.
+/// A member may have had no room to found its group. It would take partitions from the next owner.
 async fn expel_former_owners(broker: &Broker, guest: &Guest, origin: Origin, group_id: &str) -> Result<(), ErrorCode> {
     let users = with_group(broker, group_id, |group, _| Ok(group.ordinary_users())).unwrap_or_default();
     for user in users.into_iter().filter(|&user| user != origin.user) {

@@ -150,19 +150,23 @@ fn the_room_for_groups_is_divided_among_the_readers() {
     });
 }
 
+/// A user who has no room for a group may still join it, and does not own it. Nor can it get rid of one that it is in.
 #[test]
-fn a_member_of_a_group_that_it_has_deleted_takes_no_partitions_from_the_next_owner() {
+fn a_member_of_a_group_that_it_does_not_own_takes_no_partitions_from_the_next_owner() {
     let cluster = Secured::start(0);
     let password = succeed(cluster.0.dir(), "user add other --rights read");
     block_on(async |_| {
+        let mut other = Wire::stranger(&cluster).await;
+        other.log_in("other", password.trim()).await.unwrap();
+        use_up_room_for_groups(&mut other).await;
         for (user, group) in [("reader", "one"), ("admin", "two")] {
-            let (mut owner, mut other) = (Wire::user(&cluster, user).await, Wire::stranger(&cluster).await);
-            other.log_in("other", password.trim()).await.unwrap();
+            let mut owner = Wire::user(&cluster, user).await;
             let join = JoinGroupRequest::default().with_group_id(GroupId(group.into()));
             let join = join.with_session_timeout_ms(60_000).with_protocols(vec![Default::default()]);
             let first = other.call(4, &join).await.unwrap();
             let delete = DeleteGroupsRequest::default().with_groups_names(vec![GroupId(group.into())]);
-            assert_eq!(other.call(2, &delete).await.unwrap().results[0].error_code, 0);
+            let refusal = other.call(2, &delete).await.unwrap().results[0].error_code;
+            assert_eq!((first.error_code, refusal), (0, ErrorCode::NonEmptyGroup.code()));
 
             let beat = HeartbeatRequest::default().with_group_id(GroupId(group.into()));
             let beat = beat.with_member_id(first.member_id.clone()).with_generation_id(first.generation_id);
@@ -174,6 +178,36 @@ fn a_member_of_a_group_that_it_has_deleted_takes_no_partitions_from_the_next_own
             assert_ne!(again.error_code, 0, "it is a member of the group of {user}");
             assert_eq!(welcome.unwrap().members.len(), 1);
         }
+    });
+}
+
+async fn use_up_room_for_groups(wire: &mut Wire) {
+    let mut large = commit("", 5);
+    large.topics[0].partitions[0].committed_metadata = Some("x".repeat(4096).into());
+    let mut groups = (0..).map(|number| GroupId(format!("filler-{number}").into()));
+    // A negative offset founds a group with nothing in it.
+    for request in [large, commit("", -1)] {
+        let mut code = 0;
+        while code == 0 {
+            let request = request.clone().with_group_id(groups.next().unwrap());
+            code = wire.call(7, &request).await.unwrap().topics[0].partitions[0].error_code;
+        }
+        assert_eq!(code, ErrorCode::InvalidCommitOffsetSize.code());
+    }
+}
+
+/// A consumer that is given the wrong group does just this.
+#[test]
+fn a_consumer_that_joins_the_jobs_hold_does_not_keep_the_job_from_moving_it() {
+    let cluster = Secured::start(0);
+    block_on(async |host| {
+        let mut consumer = Wire::user(&cluster, "admin").await;
+        let join = JoinGroupRequest::default().with_group_id(GroupId("hold:job".into()));
+        let join = join.with_session_timeout_ms(600_000).with_protocols(vec![Default::default()]);
+        assert_eq!(consumer.call(4, &join).await.unwrap().error_code, 0);
+        let (job, partition) = (cluster.target(cluster.as_operator()).log(&host), TopicPartition::new("readings", 0));
+        job.commit_offsets("hold:job", &[(partition.clone(), 1)]).await.unwrap();
+        assert_eq!(job.fetch_offsets("hold:job", &[partition]).await, Ok(vec![Some(1)]));
     });
 }
 
