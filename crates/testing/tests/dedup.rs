@@ -130,6 +130,20 @@ fn an_id_is_kept_for_a_repeat_that_waits_in_a_partition_which_is_read_later() {
 }
 
 #[test]
+fn an_id_that_is_used_again_after_the_horizon_counts_again_though_that_is_read_first() {
+    run(across_keys, async |cluster| {
+        cluster.commit().await;
+        set_workers_running(cluster, false);
+        let ahead = (0..20_000).map(|_| "b 0 filler");
+        cluster.send_all("others", ahead.chain(["b 1 first", "b 1 again"]).map(|event| ("b", event))).await;
+        let_hours_pass(cluster, 100);
+        send(cluster, &["a 1 first", "a 1 again"]).await;
+        set_workers_running(cluster, true);
+        assert_eq!(cluster.rows("lines").await, ["a 1 first", "b 0 filler", "b 1 first"]);
+    });
+}
+
+#[test]
 fn expired_ids_give_their_room_back() {
     run(within_keys, async |cluster| {
         cluster.send_all("events", (0..1000).map(|id| (id.to_string(), format!("{id} {id} old")))).await;

@@ -1,8 +1,9 @@
 //! Dropping records whose ids have been seen.
 //!
-//! Whether a record is a repeat is decided when it comes, from its own append time and that of the record which was kept.
+//! Whether a record is a repeat is decided when it comes, from its own append time and those of the records that were kept.
 //! Forgetting ids only gives memory back, so no result depends on when that happens.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -46,10 +47,10 @@ impl<K: Key, V: Data> Keyed<K, V> {
         let (name, input) = stamped.lead_to(&format!("dedup_by after {origin}"));
         let (pipeline, horizon_ms) = (input.pipeline.clone(), milliseconds(horizon));
         pipeline.want_append_times();
-        let seen = Schedule::<(K, I), bool>::new(&pipeline, &format!("{name}/ids"));
+        let (ids, context) = (Schedule::new(&pipeline, &format!("{name}/ids")), pipeline.context().clone());
+        let seen = Rc::new(Seen::<(K, I)> { ids, horizon_ms, expired_ms: Cell::new(i64::MIN), context });
         let next = Stream { origin: name.clone(), ..input.follower(input.stage) };
-        let forgetting = Forgetting { seen: seen.clone(), horizon_ms, context: pipeline.context().clone() };
-        pipeline.add_node(name.clone(), next.stage, Rc::new(forgetting));
+        pipeline.add_node(name.clone(), next.stage, seen.clone());
 
         let output = next.pipe.clone();
         let counter = pipeline.dataflow().outline.chart.counter("repeats");
@@ -58,7 +59,7 @@ impl<K: Key, V: Data> Keyed<K, V> {
             output.extend(batch.drain(..).filter_map(|(key, (appended_ms, value))| {
                 let Some(id) = id(&value) else { return Some((key, value)) };
                 let key_and_id = (key, id);
-                let is_kept = seen.keep(&key_and_id, appended_ms, horizon_ms);
+                let is_kept = seen.keep(&key_and_id, appended_ms);
                 repeats += u64::from(!is_kept);
                 is_kept.then_some((key_and_id.0, value))
             }));
@@ -114,33 +115,42 @@ impl<T: Data> Timed<T> {
     }
 }
 
-/// Each id is due at the append time of its record that was kept.
-impl<K: Key> Schedule<K, bool> {
+/// The ids that have been seen. Each is due at the latest append time of its records that were kept, and holds the others.
+/// There are others only if it was used again after its horizon.
+struct Seen<K> {
+    ids: Rc<Schedule<K, Option<Box<[i64]>>>>,
+    horizon_ms: i64,
+    /// No record to come is within the horizon of this time, or of an earlier one.
+    expired_ms: Cell<i64>,
+    context: Rc<Context>,
+}
+
+impl<K: Key> Seen<K> {
     /// Notes a record with `id`, unless it is a repeat, and says whether it did.
-    fn keep(&self, id: &K, appended_ms: Option<i64>, horizon_ms: i64) -> bool {
-        let mut table = self.hot.table.borrow_mut();
+    ///
+    /// Partitions are read at their own paces, so a record may come after one that was appended long after it.
+    fn keep(&self, id: &K, appended_ms: Option<i64>) -> bool {
+        let (mut table, time) = (self.ids.hot.table.borrow_mut(), appended_ms.unwrap_or(NEVER));
         let slot = table.entry(id);
-        if slot.value && appended_ms.is_none_or(|now| now.saturating_sub(slot.due) <= horizon_ms) {
+        let kept = slot.value.iter().flat_map(|others| others.iter().copied().chain([slot.due]));
+        let is_near = |other: i64| time.max(other) == NEVER || time.abs_diff(other) <= self.horizon_ms as u64;
+        if kept.clone().any(is_near) {
             return false;
         }
+        let latest = kept.clone().fold(time, i64::max);
+        let others = kept.chain([time]).filter(|&other| self.expired_ms.get() < other && other < latest).collect();
         let slot = slot.into_mut();
-        (slot.value, slot.due) = (true, NEVER);
-        self.bring_forward(id, slot, appended_ms.unwrap_or(NEVER));
+        (slot.value, slot.due) = (Some(others), NEVER);
+        self.ids.bring_forward(id, slot, latest);
         true
     }
 }
 
-/// Forgets the ids whose horizons every record to come will be beyond.
-struct Forgetting<K> {
-    seen: Rc<Schedule<K, bool>>,
-    horizon_ms: i64,
-    context: Rc<Context>,
-}
-
-impl<K: Key> Node for Forgetting<K> {
+impl<K: Key> Node for Seen<K> {
     fn end_epoch(&self) -> anyhow::Result<()> {
         if let Some(reached_ms) = self.context.clock.reading().appended.reached_ms() {
-            self.seen.fire(reached_ms.saturating_sub(self.horizon_ms + SLACK_MS), usize::MAX, |_, _| None);
+            self.expired_ms.set(reached_ms.saturating_sub(self.horizon_ms + SLACK_MS));
+            self.ids.fire(self.expired_ms.get(), usize::MAX, |_, _| None);
         }
         Ok(())
     }
