@@ -174,13 +174,14 @@ fn expect_strays_to_move_nothing(after: i64, strays: Vec<(u32, i64, i64)>) {
             send_times(cluster, &[(partition, start + time)]).await;
         }
         cluster.simulation().sleep(30 * SECOND).await;
-        jump_clocks(cluster, HOUR_MS);
-        for time in punctual(3600..3603) {
+        let now = (start_of(cluster) - start) / 1000;
+        for time in punctual(now..now + 3) {
             send_at(cluster, time).await;
+            cluster.simulation().sleep(SECOND).await;
         }
         cluster.simulation().sleep(30 * SECOND).await;
         let lines = cluster.rows("lines").await;
-        assert!(punctual(3600..3602).all(|time| lines.contains(&format!("1 from {time}"))), "{lines:?}");
+        assert!(punctual(now..now + 2).all(|time| lines.contains(&format!("1 from {time}"))), "{lines:?}");
     });
 }
 

@@ -324,6 +324,20 @@ fn by_default_the_watermark_waits_for_a_producer_that_is_cut_off_but_not_for_a_p
 }
 
 #[test]
+fn unused_partitions_have_their_minute_from_the_jobs_first_record_however_long_it_has_waited_for_that() {
+    run_with(settings(), by_default(), async |cluster| {
+        cluster.simulation().sleep(100 * SECOND).await;
+        tick(cluster, &[0], 0..30).await;
+        assert_eq!(holdups(cluster).await, []);
+        send_times(cluster, &Vec::from_iter((0..30).map(|second| (1, 1000 * second)))).await;
+
+        let mut expected = Vec::from_iter((0..29).map(|second| format!("2 from {}", 1000 * second)));
+        expected.sort();
+        assert_eq!(rows_after(cluster, 40 * SECOND).await, expected);
+    });
+}
+
+#[test]
 fn a_partition_that_an_operator_has_marked_idle_holds_nothing_up_until_it_moves_again() {
     run_with(settings(), by_default(), async |cluster| {
         let watermark = async || cluster.report().await.unwrap().watermark_ms.unwrap();

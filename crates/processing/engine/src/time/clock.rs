@@ -16,7 +16,7 @@ pub(crate) struct Clock {
     /// All that has been heard since the epoch began to close.
     reading: Cell<Reading>,
     has_fired: Cell<bool>,
-    last_fastest: Cell<Option<i64>>,
+    last_reading: Cell<Reading>,
 }
 
 /// What a checkpoint keeps of the clock. It belongs to the job, so it outlives every source and every program.
@@ -43,6 +43,8 @@ pub(crate) struct Reading {
     pub(super) claims: [Option<Claim>; 2],
     /// The first stage that has left timers that are due for a later epoch.
     pub(super) behind_at: Option<Stage>,
+    /// Whether any partition has had a record that was not rejected.
+    pub(super) has_begun: bool,
     /// Those of the sources that lead to a `dedup_by`.
     pub(super) appended: AppendTimes,
 }
@@ -109,6 +111,7 @@ impl Reading {
             slowest: self.slowest.into_iter().chain(other.slowest).min(),
             fastest: self.fastest.max(other.fastest),
             behind_at: self.behind_at.into_iter().chain(other.behind_at).min(),
+            has_begun: self.has_begun || other.has_begun,
             appended: self.appended.merge(other.appended),
         }
     }
@@ -180,7 +183,7 @@ impl Clock {
 
     /// Moves on, after the last stage has heard whether anybody is behind.
     pub fn end_epoch(&self) {
-        self.last_fastest.set(self.reading.get().fastest);
+        self.last_reading.set(self.reading.get());
         let (target, left_at) = (self.target(), self.reading.take().behind_at);
         // An earlier stage may fall behind again, with timers that were set since. What has fired stays fired.
         let mut position = self.position.borrow_mut();
@@ -198,9 +201,9 @@ impl Clock {
         reached.max(offered.unwrap_or(reached))
     }
 
-    /// The highest offer of any partition, at the barrier of the epoch that ended last.
-    pub fn last_fastest(&self) -> Option<i64> {
-        self.last_fastest.get()
+    /// What all partitions offered at the barrier of the epoch that ended last.
+    pub fn last_reading(&self) -> Reading {
+        self.last_reading.get()
     }
 
     pub fn position(&self) -> Position {

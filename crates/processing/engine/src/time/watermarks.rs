@@ -54,7 +54,8 @@ impl Watermarks {
     /// Nor does one that has had only rejected records for so long.
     ///
     /// Its producer may only be cut off, and all that it sends later may then be [`Rejected::Late`]. So by default only a
-    /// partition that has never had a record goes idle, after a minute. With [`Duration::MAX`] not even that does.
+    /// partition that has never had a record goes idle, a minute after the job's first. With [`Duration::MAX`] not even
+    /// that does.
     pub fn idle_after(self, idle_after: Duration) -> Watermarks {
         Watermarks { idle_after: Some(idle_after), ..self }
     }
@@ -219,13 +220,18 @@ impl SourceTimes {
         partitions.retain(|partition, _| offsets.contains_key(partition));
         let (mut quiet, mut holdups) = (self.quiet.borrow_mut(), self.holdups.borrow_mut());
         holdups.clear();
+        let idle_after = self.watermarks.idle_after;
+        // A job may wait for hours before its producers start, and they do not reach all partitions at once.
+        if idle_after.is_none() && !self.context.clock.last_reading().has_begun {
+            quiet.clear();
+        }
         let offers = offsets.into_iter().map(|(partition, offset)| {
             let progress = partitions.entry(partition).or_default();
             let quiet = quiet.entry(partition).or_insert(Quiet::new(now, offset, progress.highest));
-            let (idle_after, is_active) = (self.watermarks.idle_after, std::mem::take(&mut progress.is_active));
+            let (has_begun, is_active) = (progress.has_begun(), std::mem::take(&mut progress.is_active));
             let is_quiet = quiet.at_barrier(now, offset, is_active, idle_after.unwrap_or(PATIENCE));
             let standing = Some(quiet.standing_for(now, progress.highest)).filter(|time| *time >= PATIENCE);
-            let is_excused = is_quiet && (idle_after.is_some() || !progress.has_begun())
+            let is_excused = is_quiet && (idle_after.is_some() || !has_begun)
                 || standing.is_some() && self.is_marked_idle(partition, progress.highest);
             let is_idle = is_excused && input.is_at_end(partition, offset);
             let offer = progress.highest - milliseconds(self.watermarks.lateness);
@@ -239,14 +245,14 @@ impl SourceTimes {
             let (most_ahead, origin) = (milliseconds(self.watermarks.most_ahead), (self.input, partition));
             let claim = progress.is_in_doubt().then_some(Claim { offer, most_ahead, is_idle, origin });
             let (slowest, fastest) = ((!is_idle).then_some(offer), claim.is_none().then_some(offer));
-            Reading { slowest, fastest, claims: [claim, None], ..Reading::default() }
+            Reading { slowest, fastest, claims: [claim, None], has_begun, ..Reading::default() }
         });
         offers.fold(Reading::default(), Reading::merge)
     }
 
     /// The partitions that stood still at the barrier which has just ended an epoch.
     pub fn take_holdups(&self) -> Vec<Holdup> {
-        let (lateness, fastest) = (milliseconds(self.watermarks.lateness), self.context.clock.last_fastest());
+        let (lateness, fastest) = (milliseconds(self.watermarks.lateness), self.context.clock.last_reading().fastest);
         let with_distance = |holdup: Holdup| {
             let behind_ms = fastest.map_or(0, |fastest| fastest - (holdup.highest_ms - lateness));
             Holdup { behind: Duration::from_millis(behind_ms.max(0) as u64), ..holdup }
