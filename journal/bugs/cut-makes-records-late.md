@@ -18,4 +18,4 @@ still for a minute, and the status names those that are a minute behind another.
 **Tests.** `by_default_the_watermark_waits_for_a_producer_that_is_cut_off_but_not_for_a_partition_that_is_unused` and `a_partition_that_an_operator_has_marked_idle_holds_nothing_up_until_it_moves_again`,
 in `testing/tests/event_time/watermarks.rs`.
 
-**Left.** A producer that is cut off from a partition's very first record on, for over a minute, still has records late. `idle_after(Duration::MAX)` waits for those too.
+**Left.** A producer that reaches a partition for the first time over a minute after the job's first record still has records late ([more](attempts-on-safe-defaults.md)). `idle_after(Duration::MAX)` waits for those too.
