@@ -72,6 +72,15 @@ def follow_changes(world: Any, chance: Random, node: str) -> None:
             since, total = epoch, charge
 
 
+def count_the_topic(world: Any, chance: Random, node: str) -> None:
+    facts = plain.Meters.facts
+    query = f"SELECT (SELECT count(*) FROM log.readings), ({facts['counted']}) + ({facts['rejected']})"
+    while not world.stop_reading.wait(chance.uniform(0, 4)):
+        with suppress(psycopg.OperationalError), ledger.connect(world.cluster, node) as link:
+            records, readings = link.execute(query).fetchone()
+            expect("P107", "the records of `log.readings`, against the tables", records, int(readings))
+
+
 class Meters(plain.Meters):  # type: ignore[misc]
     produce = staticmethod(produce)
 
@@ -80,6 +89,7 @@ class Meters(plain.Meters):  # type: ignore[misc]
         world.spawn(world.readers, consume, self.topic)
         for node in world.cluster.founders:
             world.spawn(world.readers, follow_changes, node)
+            world.spawn(world.readers, count_the_topic, node)
 
     def note_output(self, world: Any) -> None:
         query = "SELECT log_partition, first_offset, next_offset FROM log_gaps WHERE topic = %s"
