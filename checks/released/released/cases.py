@@ -29,6 +29,7 @@ STRETCHES_MS = [(-1, 10_000), (10_000, 14_000), (60_000, 70_000)]
 # More than fit the catalog's part of a partition's index, so that some of it lies in pages.
 SINGLE_BATCHES = 300
 SPILLED_METERS = 100_000
+NEXT_BILLING = "examples/billing-next"
 
 
 @dataclass
@@ -194,6 +195,25 @@ def resume_export(site: Site) -> None:
     look(site, "later", BILLING_TOPICS, BILLING_TABLES)
 
 
+def prepare_upgraded(site: Site) -> None:
+    """Has a savepoint of an earlier program, with a state that the job has dropped since."""
+    write_billing_input(site, 100)
+    site.found("--machines 1 --workers 2 --interval 500ms")
+    site.weir(f"upgrade {job(site, NEXT_BILLING)}")
+    send(site, BILLING_TOPICS, "first.tsv")
+    site.settle(BILLING_TOPICS)
+    site.weir("savepoint take earlier")
+    site.weir(f"upgrade {job(site, 'weir')} --drop revisions/count")
+    stop(site)
+
+
+def resume_upgraded(site: Site) -> None:
+    site.weir("up")
+    site.weir(f"savepoint export earlier exported {job(site, NEXT_BILLING)}")
+    site.note("the export", site.run("sha256sum exported/state-*"))
+    go_on(site, BILLING_TOPICS, BILLING_TABLES, "bills_changes")
+
+
 def prepare_secured(site: Site) -> None:
     write_billing_input(site, 500)
     site.found("--machines 3 --workers 2 --interval 500ms --secure")
@@ -346,4 +366,5 @@ CASES = {
     "windows": event_time(7488, "q5", "window_start, auction, bids"),
     "join": event_time(7552, "q8", "id, name, window_start"),
     "sessions": event_time(7616, "q11", "bidder, bids, session_start, session_end"),
+    "upgraded": Case(7680, prepare_upgraded, resume_upgraded),
 }

@@ -8,7 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from .cases import CASES
+from .cases import CASES, NEXT_BILLING
 from .site import Site
 
 STORED = Path(__file__).resolve().parents[1]
@@ -20,7 +20,7 @@ def main() -> None:
     parser = argparse.ArgumentParser()
     parser.add_argument("command", choices=["make", "open"])
     parser.add_argument("release", help="the name of its folder here, such as 0.1.0")
-    parser.add_argument("programs", type=Path, help="the folder with weir, weir-stock and weir-nexmark")
+    parser.add_argument("programs", type=Path, help="the folder with weir, weir-stock, weir-nexmark and examples/")
     parser.add_argument("cases", nargs="*", help=f"by default all: {', '.join(CASES)}")
     options = parser.parse_args()
     for name in options.cases or CASES:
@@ -31,9 +31,9 @@ def main() -> None:
 
 def make(name: str, archive: Path, programs: Path) -> None:
     copies = PROGRAMS.with_name(f"{PROGRAMS.name}-{name}")
-    copies.mkdir(exist_ok=True)
-    for program in ("weir", "weir-stock", "weir-nexmark"):
-        shutil.copy(programs / program, copies)
+    (copies / "examples").mkdir(parents=True, exist_ok=True)
+    for program in ("weir", "weir-stock", "weir-nexmark", NEXT_BILLING):
+        shutil.copy(programs / program, copies / program)
     case = CASES[name]
     with Site(case.ports, copies) as site:
         case.prepare(site)

@@ -16,7 +16,7 @@ use weir_cluster::machine::copy_of;
 use weir_console::Target;
 
 use crate::output::say;
-use crate::program::find;
+use crate::program::{find, rebuilt};
 
 #[derive(Args)]
 pub struct Upgrade {
@@ -69,7 +69,7 @@ pub enum Savepoint {
         savepoint: Named,
         /// The folder
         folder: PathBuf,
-        /// A copy of the program that took it, or of the one that the job runs [default: wherever either was deployed from, or with --dir a machine's copy]
+        /// A copy of the program that took it, or of the one that the job runs. For a savepoint of 0.1.0, either one rebuilt [default: wherever either was deployed from, or with --dir a machine's copy]
         #[arg(long, value_name = "PATH")]
         job: Option<PathBuf>,
         /// Refuse unless it has counted every record that the job's sources have
@@ -126,11 +126,17 @@ fn show_savepoint(name: &str, taken: Option<job::Savepoint>) -> Result<()> {
 }
 
 /// The program that took the savepoint `name`, or else the one that the job runs now. Any other might misread it.
+///
+/// A savepoint of 0.1.0 names no program, since none of that release can run. It takes a rebuilt `file`, which checks that
+/// it reads every state as an upgrade does.
 fn exporter(target: &Target, name: &str, file: Option<&Path>) -> Result<Vouched> {
     let client = target.client()?;
     let mut savepoints: BTreeMap<String, Option<job::Savepoint>> = client.get("/api/savepoints")?;
     let taken = savepoints.remove(name).ok_or_else(|| Refusal::NoSuchSavepoint(name.to_owned()))?;
     let taken = taken.with_context(|| format!("the savepoint `{name}` still waits for a checkpoint"))?;
+    if let (None, Some(file)) = (&taken.program, file) {
+        return rebuilt(file);
+    }
     let release: Release = client.get("/api/release")?;
     let mut programs = Vec::from_iter(taken.program.into_iter().chain(release.program));
     programs.dedup_by(|one, other| (&one.digest, &one.path) == (&other.digest, &other.path));

@@ -63,6 +63,14 @@ pub fn deployed(config: &Config) -> Result<Vouched> {
     find(&program, None)?.with_context(|| format!("nothing was done. {}", advice()))
 }
 
+/// The `file`, in place of a program of 0.1.0. Nothing in the catalog can vouch for it.
+pub fn rebuilt(file: &Path) -> Result<Vouched> {
+    let image = Image::read(file)?;
+    let (path, digest) = (file.to_string_lossy().into(), image.digest().to_owned());
+    let program = image.vouched_by(&Program { path, digest, drops: Default::default() })?;
+    check_versions(program.path()).map(|()| program)
+}
+
 /// `program`, if it is the `file` that is given, or else this very `weir` or still at its path.
 pub fn find(program: &Program, file: Option<&Path>) -> Result<Option<Vouched>> {
     let files = file.map_or(vec![OWN_IMAGE.as_ref(), program.path.as_ref()], |file| vec![file]);

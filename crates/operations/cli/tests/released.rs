@@ -24,4 +24,4 @@ macro_rules! cases {
     };
 }
 
-cases!(billing, spilled, export, secured, bucket, postgres, timers, windows, join, sessions);
+cases!(billing, spilled, export, upgraded, secured, bucket, postgres, timers, windows, join, sessions);
