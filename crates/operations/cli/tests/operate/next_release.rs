@@ -40,6 +40,17 @@ impl Drop for Stop<'_> {
     }
 }
 
+/// Whoever forgets `weir down` must not have a machine converted while the others still run 0.1.0.
+#[test]
+fn up_starts_no_machine_beside_those_of_the_first_release() {
+    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 0, ..Layout::default() }).unwrap();
+    let note = |machine: &str| cluster.dir().join(machine).join("format");
+    cluster.kill("m3").unwrap();
+    cluster.machines().for_each(|machine| fs::write(note(machine), "7\n").unwrap());
+    fail(cluster.dir(), "up --dir .", "m1 still runs Weir 0.1.0");
+    assert_eq!(fs::read_to_string(note("m3")).unwrap(), "7\n");
+}
+
 #[test]
 fn a_cluster_goes_to_the_next_release_and_back_and_forward_again_under_load() {
     let folder = tempfile::tempdir().unwrap();

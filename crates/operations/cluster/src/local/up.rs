@@ -15,6 +15,7 @@ use crate::status::UNSOUND_PROGRAM;
 use crate::{Machine, Role, Status, machine};
 
 const PATIENCE: Duration = Duration::from_secs(120);
+const MARKING_PATIENCE: Duration = Duration::from_secs(5);
 const BILLING_TOPICS: [&str; 3] = ["readings", "contracts", "prices"];
 
 impl LocalCluster {
@@ -78,11 +79,27 @@ impl LocalCluster {
         // Two commands at once must not both find a machine down.
         let lock = File::open(self.dir.join(CONFIG_FILE))?;
         lock.lock()?;
+        self.refuse_first_release()?;
         let running = self.processes();
         let is_down = |machine: &Machine| !running.iter().any(|process| process.machine == machine.name);
         let down: Vec<_> = self.current_config().machines.into_iter().filter(is_down).collect();
         down.iter().try_for_each(|machine| self.start(&machine.name))?;
         Ok(down)
+    }
+
+    /// A machine that this release starts can never go back, and can never join those that still run 0.1.0.
+    fn refuse_first_release(&self) -> Result<()> {
+        let find = || {
+            let mut running = self.processes().into_iter().map(|process| process.machine);
+            running.find(|name| machine::is_of_first_release(&self.dir.join(name)))
+        };
+        // One that another command has only just started has yet to mark its folder.
+        crate::wait_for(MARKING_PATIENCE, || find().is_none().then_some(()));
+        let Some(name) = find() else { return Ok(()) };
+        bail!(
+            "{name} still runs Weir 0.1.0, so nothing was started. Stop the cluster with `weir down` first: see \
+             \"From 0.1.0\" in docs/changing.md"
+        )
     }
 
     fn wait_for_machines(

@@ -35,7 +35,7 @@ pub(crate) use folder::{is_in_use, log_path, open_log};
 pub use gauge::Reading;
 pub use incarnation::{Succession, id_of_folder, reincarnate};
 use ownership::Owner;
-pub(crate) use ownership::is_folder;
+pub(crate) use ownership::{is_folder, is_of_first_release};
 use programs::Programs;
 pub use programs::{PIECE_PATH, Piece, ProgramReport, check_versions, copy_of, digest_of, is_weir};
 pub use requests::{Requests, Unanswered};

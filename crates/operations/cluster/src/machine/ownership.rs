@@ -17,7 +17,8 @@ use crate::Role;
 /// Which files and folders it has, and the form of those that have no version of their own.
 ///
 /// The note is raised at the start, and keeps the first release out. A later change must wait for the cluster version.
-const FORMAT: Format = Format { name: "the machine's folder", oldest: 7, version: 8 };
+const FORMAT: Format = Format { name: "the machine's folder", oldest: FIRST_RELEASE_FORMAT, version: 8 };
+const FIRST_RELEASE_FORMAT: u32 = 7;
 const FORMAT_NOTE: &str = "format";
 const OWNER_NOTE: &str = "owner";
 /// The store's folder may be a disk of its own, so it names its owner too. It holds only copies, any of which may be
@@ -108,6 +109,11 @@ impl Owner {
 /// Whether `dir` is some machine's folder.
 pub(crate) fn is_folder(dir: &Path) -> bool {
     dir.join(OWNER_NOTE).is_file()
+}
+
+/// Whether `dir` was written by 0.1.0, and no later release has started on it.
+pub(crate) fn is_of_first_release(dir: &Path) -> bool {
+    read_note(&dir.join(FORMAT_NOTE)).is_ok_and(|note| note == Some(FIRST_RELEASE_FORMAT.to_string()))
 }
 
 /// Whether `folder` has a voter's journal or a store's copies, of any version.
