@@ -31,6 +31,9 @@ We first used `serde_ignored` for that. It passed on an empty catalog, and faile
   We first forgot that the old coordinator's session still counts as up for a moment. A `weir upgrade` in that moment waited for a checkpoint that nobody would take. The stored cluster `timers` showed it.
 
 One run under the auditor, with 200,000 meters and one day of history on three machines: new readings were billed 4.7 s after `weir down`. Every promise held, and the worst lag was 12.4 s.
+One with ten days of history (9.5 GB in the three folders), at 20,000 records a second, on four cores of a busy computer and with the build `eeed6f0d`: the voters had converted 1.5 s after `weir down`,
+`weir up` returned after 6.7 s, and new readings were billed after 18.6 s. All 21 of the auditor's checks passed, and the worst lag was 23.8 s.
+[Attempts to break it](bugs/attempts-on-conversion.md) are listed apart.
 
 ## The encoding
 

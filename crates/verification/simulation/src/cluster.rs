@@ -260,14 +260,14 @@ impl Cluster {
             let process = own_machine.process(&own_name);
             joined.borrow_mut().insert(process.to_string(), process.starts());
             tokio::select! {
-                            biased;
-                            ended = meta.ended() => {
-                                let is_behind = matches!(ended, Ended::WrongVersion(it) if it.cluster > it.build.newest);
-            assert!(matches!(ended, Ended::Expired(_)) || is_behind, "{ended}");
-                                Err(ended)
-                            }
-                            outcome = serve(host, meta.clone()) => Ok(outcome),
-                        }
+                biased;
+                ended = meta.ended() => {
+                    let is_behind = matches!(ended, Ended::WrongVersion(it) if it.cluster > it.build.newest);
+                    assert!(matches!(ended, Ended::Expired(_)) || is_behind, "{ended}");
+                    Err(ended)
+                }
+                outcome = serve(host, meta.clone()) => Ok(outcome),
+            }
         };
         let entrance = self.entrance(machine);
         machine.run(&name, async move |host| {

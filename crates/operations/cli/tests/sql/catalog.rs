@@ -112,6 +112,8 @@ fn settings_and_temporary_relations_behave_alike() {
         "SHOW my.own; BEGIN; SELECT set_config('timezone', 'asia/tokyo', false); ROLLBACK; SHOW timezone",
         "SELECT set_config('my.own', 'd', false); SELECT 1 / 0",
         "SHOW my.own; RESET my.own; SHOW my.own",
+        // It is a client's own setting, and never reaches the engine.
+        "SET datafusion.execution.batch_size = 0; SELECT n FROM generate_series(1, 3) n ORDER BY -n",
         "SET application_name = 'other'",
         "LISTEN a; LISTEN \"B\"",
         "BEGIN; UNLISTEN a; ROLLBACK; RESET ALL; SELECT * FROM pg_listening_channels()",
