@@ -77,6 +77,8 @@ The birth time is compared only for equality, so no clock's order matters. A cop
 - The generation first jumped at once, always. But generation 0 means that a job can still take an import, so a cluster that was founded again began empty and refused its history. That one now jumps at the first claim.
 - The first test of a consumer passed with 0.1.0 too: kcat came back before any new record, was told "out of range", and went to the end just in time. It is now paused until the log has grown past its offset.
 
+An independent check found more, and mended it: [attempts-on-incarnations.md](bugs/attempts-on-incarnations.md).
+
 ## What is left
 
 All are in [the guarantees](../docs/guarantees.md#what-no-system-can-promise).

@@ -233,7 +233,7 @@ impl Catalog {
                 self.begin_timeline(runs);
                 self.begin_incarnation(succession, folders, context);
             }
-            Change::NoteFolders(folders) => self.incarnations.note_folders(folders),
+            Change::NoteFolders(folders) => self.incarnations.note_folders(folders, self.plan.settings.as_ref()),
             Change::Halt(rewound) => {
                 self.history.halted = Some(rewound);
                 return Outcome::Halted(rewound);

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::job::{Epoch, Generation};
 use crate::sessions::Role;
+use crate::settings::Settings;
 use crate::timelines::VoterRuns;
 use crate::{Catalog, Context, Query};
 
@@ -36,7 +37,8 @@ pub struct Incarnations {
     number: u64,
     losses: Vec<Loss>,
     folders: Folders,
-    is_copy: bool,
+    /// The settings with which the folders were last copied, unless an incarnation has begun since.
+    copied_with: Option<Settings>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,7 +76,7 @@ impl Catalog {
     /// The timeline has begun already, and gives the random number.
     pub(crate) fn begin_incarnation(&mut self, succession: Succession, folders: Folders, context: Context) {
         let incarnations = &mut self.incarnations;
-        (incarnations.count, incarnations.folders, incarnations.is_copy) = (incarnations.count + 1, folders, false);
+        (incarnations.count, incarnations.folders, incarnations.copied_with) = (incarnations.count + 1, folders, None);
         let kept = self.job.latest.map_or(Epoch(0), |latest| latest.epoch).max(self.ledger.head());
         let ends = self.log.ends();
         let number = self.next_number(kept, &ends, context.now_ms);
@@ -149,10 +151,12 @@ impl Incarnations {
     }
 
     /// One voter at a time may get another folder. If none has the one on record, all of them were copied.
-    pub(crate) fn note_folders(&mut self, Folders(mut heard): Folders) {
+    pub(crate) fn note_folders(&mut self, Folders(mut heard): Folders, settings: Option<&Settings>) {
         let known = &self.folders.0;
         let is_original = heard.iter().zip(known).any(|(heard, known)| heard.is_some() && heard == known);
-        self.is_copy |= !is_original && known.iter().any(Option::is_some);
+        if !is_original && known.iter().any(Option::is_some) {
+            self.copied_with = settings.cloned();
+        }
         heard.iter_mut().zip(known).for_each(|(heard, known)| *heard = heard.or(*known));
         self.folders = Folders(heard);
     }
@@ -160,13 +164,14 @@ impl Incarnations {
 
 /// Asks whether the voters run from copies of their folders, and no operator has said that those replace the originals.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct IsCopy;
+pub struct CopiedWith;
 
-impl Query for IsCopy {
-    type Reply = bool;
+impl Query for CopiedWith {
+    /// If so, the settings that the original had.
+    type Reply = Option<Settings>;
 
-    fn answer(&self, catalog: &Catalog) -> bool {
-        catalog.incarnations.is_copy
+    fn answer(&self, catalog: &Catalog) -> Option<Settings> {
+        catalog.incarnations.copied_with.clone()
     }
 }
 
@@ -272,8 +277,9 @@ mod tests {
     fn only_voters_that_all_have_other_folders_are_a_copy() {
         let mut incarnations = Incarnations::default();
         let mut note = |folders: [u64; 3]| {
-            incarnations.note_folders(Folders(folders.map(|folder| (folder > 0).then_some(folder)).into()));
-            incarnations.is_copy
+            let folders = Folders(folders.map(|folder| (folder > 0).then_some(folder)).into());
+            incarnations.note_folders(folders, Some(&Settings::default()));
+            incarnations.copied_with.is_some()
         };
         let seen = [[1, 2, 0], [1, 0, 3], [4, 2, 0], [0, 5, 3], [6, 7, 0], [6, 7, 8]].map(&mut note);
         assert_eq!(seen, [false, false, false, false, true, true]);

@@ -316,6 +316,6 @@ queries! {
     intents::LastIntent = 47,
 
     // Incarnations.
-    incarnations::IsCopy = 80,
+    incarnations::CopiedWith = 80,
     incarnations::ListGaps = 81,
 }

@@ -64,6 +64,11 @@ impl Partition {
         Partition { bounds: Bounds { start: 0, end: offset }, ..Partition::default() }
     }
 
+    /// The offset after its last record. That is its end, unless offsets have jumped since.
+    pub fn end_of_records(&self) -> i64 {
+        self.entries.last().map_or(self.bounds.start, |last| last.next_offset)
+    }
+
     /// Adds a piece at the end, and gives its offset.
     pub fn push(&mut self, span: Span, records: u32, max_timestamp: i64) -> i64 {
         let base_offset = self.bounds.end;

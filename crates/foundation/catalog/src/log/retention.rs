@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::Log;
+use super::{Log, index::Partition};
 use crate::extents::{ExtentId, Extents, Span};
 
 /// How many marks span the retained log. Records outstay their time by about one such part.
@@ -105,7 +105,8 @@ impl Log {
             // Marks pile up behind a hold. With fewer, records only stay longer.
             history.marks = history.marks.drain(..).skip(1).step_by(2).collect();
         }
-        let (ends, history) = (self.ends(), &mut self.history);
+        // A reader in a gap has missed nothing, so no cut passes a gap before a record follows it.
+        let ends = self.partitions.iter().map(Partition::end_of_records).collect();
         history.marks.push_back(Mark {
             command_index,
             clock_ms: self.clock_ms,

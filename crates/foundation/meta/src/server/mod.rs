@@ -154,6 +154,7 @@ struct Server {
     slot: usize,
     has_heard_stranger: Cell<bool>,
     has_heard_former: Cell<bool>,
+    has_heard_left_out: Cell<bool>,
     /// It is alone, yet other voters keep a catalog under its cluster's id. What it took would be missing from theirs.
     has_rival: Cell<bool>,
     /// It was formatted, and tells only its status until it has made sure that the cluster is new.
@@ -195,6 +196,7 @@ impl Server {
             slot: settings.slot,
             has_heard_stranger: Cell::new(false),
             has_heard_former: Cell::new(false),
+            has_heard_left_out: Cell::new(false),
             has_rival: Cell::new(false),
             is_held_back,
             voter: RefCell::new(voter),
@@ -225,6 +227,15 @@ impl Server {
             tracing::warn!(
                 "ignoring voter {slot}, whose folder is of a former incarnation of the cluster. Stop its machine, move \
                  the folder away, and start it with an empty one"
+            );
+        }
+    }
+
+    fn warn_of_left_out(&self, slot: usize) {
+        if !self.has_heard_left_out.replace(true) {
+            tracing::warn!(
+                "ignoring voter {slot} for now: its folder is newer than this one, and `weir reincarnate` was not run on \
+                 it. If a restore has left it out, stop its machine, move the folder away, and start it with an empty one"
             );
         }
     }
@@ -356,8 +367,10 @@ impl Visitor {
             Request::Peer { roster, from, to, seen, folder }
                 if (roster, to) == (self.server.roster, self.server.slot) =>
             {
-                voter.note_folder(from, folder);
-                voter.receive(seen, &payload)
+                match voter.note_folder(from, folder, seen) {
+                    true => voter.receive(seen, &payload),
+                    false => self.server.warn_of_left_out(from),
+                }
             }
             Request::Peer { .. } => self.server.warn_of_stranger(),
             Request::Status => drop(responder.send(Reply::Status(voter.status()))),

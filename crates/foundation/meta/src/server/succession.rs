@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::incarnations::{Folders, Succession};
-use weir_catalog::timelines::VoterRuns;
+use weir_catalog::timelines::{Position, VoterRuns};
 
 /// The name of the empty file that says so. A store's folder takes the one for a loss too.
 pub const fn file_of(succession: Succession) -> &'static str {
@@ -20,23 +20,61 @@ pub const fn file_of(succession: Succession) -> &'static str {
 pub(crate) struct FolderReport {
     pub id: Option<u64>,
     pub succession: Option<Succession>,
+    /// Where its log ended when this run began, if it then found a loss accepted.
+    pub kept_up_to: Option<u64>,
+    pub leads: bool,
 }
 
-/// The latest report of each voter.
-pub(super) struct FolderReports(pub Vec<FolderReport>);
+/// What each voter has said last.
+pub(super) struct FolderReports {
+    pub reports: Vec<FolderReport>,
+    /// The incarnation that its catalog was in.
+    incarnations: Vec<Option<u64>>,
+}
 
 impl FolderReports {
+    pub fn new(voters: usize, slot: usize, own: FolderReport) -> FolderReports {
+        let mut reports = vec![FolderReport::default(); voters];
+        reports[slot] = own;
+        FolderReports { reports, incarnations: vec![None; voters] }
+    }
+
+    pub fn note(&mut self, slot: usize, report: FolderReport, seen: Position) {
+        if slot < self.reports.len() {
+            (self.reports[slot], self.incarnations[slot]) = (report, Some(seen.incarnation));
+        }
+    }
+
+    /// Whether the voter `slot` was left out of a restore, as it looks to one that was told, and whose log ends at `last`.
+    ///
+    /// It knows of a change beyond the folders that were chosen. So it would show that those have gone back, and none
+    /// of them could lead. But the one that was told may just lag behind a cluster that has gone on, or be the only one.
+    pub fn is_left_out(&self, slot: usize, seen: Position, last: u64) -> bool {
+        let kept_up_to = self.reports.iter().filter_map(|report| report.kept_up_to).fold(last, u64::max);
+        let heard = self.reports.iter().zip(&self.incarnations);
+        let company =
+            heard.filter(|(_, incarnation)| **incarnation == Some(seen.incarnation)).map(|(report, _)| report);
+        let (told, untold): (Vec<&FolderReport>, Vec<_>) = company.partition(|report| report.kept_up_to.is_some());
+        let has_gone_on = told.iter().any(|report| report.succession.is_none())
+            || untold.iter().any(|report| report.leads)
+            || 2 * untold.len() > self.reports.len();
+        self.reports.get(slot).is_some_and(|report| report.kept_up_to.is_none())
+            && seen.index > kept_up_to
+            && !has_gone_on
+    }
+
     pub fn folders(&self) -> Folders {
-        Folders(self.0.iter().map(|report| report.id).collect())
+        Folders(self.reports.iter().map(|report| report.id).collect())
     }
 
     /// What most voters were told, of those whose `runs` are newer than the timeline, which began `with` others.
     pub fn succession(&self, runs: impl Fn() -> VoterRuns, with: &VoterRuns) -> Option<Succession> {
         let is_new = |slot| runs().0.get(slot) != with.0.get(slot);
-        let told = self.0.iter().enumerate().filter_map(|(slot, report)| report.succession.filter(|_| is_new(slot)));
+        let told =
+            self.reports.iter().enumerate().filter_map(|(slot, report)| report.succession.filter(|_| is_new(slot)));
         let told = Vec::from_iter(told);
         let succession =
             if told.contains(&Succession::AfterLoss) { Succession::AfterLoss } else { Succession::NothingLost };
-        (2 * told.len() > self.0.len()).then_some(succession)
+        (2 * told.len() > self.reports.len()).then_some(succession)
     }
 }

@@ -65,8 +65,9 @@ impl Voter {
             tracing::warn!("the operator has accepted that the voters' disks may have gone back");
             replica.accept_loss();
         }
-        let mut folders = FolderReports(vec![FolderReport::default(); settings.voters.len()]);
-        folders.0[settings.slot] = FolderReport { id: settings.folder, succession };
+        let kept_up_to = (succession == Some(Succession::AfterLoss)).then(|| replica.last().index);
+        let own = FolderReport { id: settings.folder, succession, kept_up_to, leads: false };
+        let folders = FolderReports::new(settings.voters.len(), settings.slot, own);
         Voter {
             state: State { replica, catalog: Catalog::default(), applied: 0, running_ms: 0, folders },
             replay: Replay::default(),
@@ -77,11 +78,14 @@ impl Voter {
     }
 
     pub fn folder(&self) -> FolderReport {
-        self.state.folders.0[self.settings.slot]
+        FolderReport { leads: self.leadership.is_some(), ..self.state.folders.reports[self.settings.slot] }
     }
 
-    pub fn note_folder(&mut self, slot: usize, report: FolderReport) {
-        self.state.folders.0.get_mut(slot).into_iter().for_each(|known| *known = report);
+    /// Says whether to listen to that voter, whose catalog is at `seen`.
+    pub fn note_folder(&mut self, slot: usize, report: FolderReport, seen: Position) -> bool {
+        self.state.folders.note(slot, report, seen);
+        self.folder().succession != Some(Succession::AfterLoss)
+            || !self.state.folders.is_left_out(slot, seen, self.state.replica.last().index)
     }
 
     /// Whether `seen` is of a history that the operator has given up.
@@ -182,7 +186,7 @@ impl Voter {
             leadership.answer(&mut self.state);
         }
         if self.folder().succession.is_some() && self.state.has_timeline_with(self.settings.slot) {
-            self.state.folders.0[self.settings.slot].succession = None;
+            self.state.folders.reports[self.settings.slot].succession = None;
         }
         let State { replica, catalog, .. } = &mut self.state;
         let is_due = replica.is_worth_compacting(self.settings.compact_after_bytes);

@@ -7,7 +7,8 @@ use weir_meta::{Identity, Meta, Voters};
 use weir_simulator::{Machine, MachineImage, Simulation, check_seeds};
 use weir_store::{SimulatedCluster, Store};
 
-use crate::{MINUTE, SECOND, delete_bookmark, pattern, write_alone};
+use crate::old_disks::accept_loss;
+use crate::{MINUTE, SECOND, pattern, write_alone};
 
 /// A cluster of which no process outside its machines knows anything.
 struct Site {
@@ -86,8 +87,7 @@ fn a_store_that_has_only_the_history_that_was_given_up_serves_none_of_it() {
         site.machines[stray].restore(&other[stray]);
         site.machines[stray].process("meta").disk().wipe();
         for machine in &site.machines {
-            delete_bookmark(machine);
-            ["meta", "store"].into_iter().for_each(|role| machine.process(role).disk().plant("accept-loss"));
+            accept_loss(machine);
             machine.start();
         }
         // Readers begin with different copies.
@@ -179,10 +179,7 @@ fn no_power_cut_loses_the_operators_word_and_a_late_voter_begins_no_second_incar
     check_seeds(0..30, async |simulation| {
         let site = Site::of(&simulation, 5).await;
         site.back_up();
-        for machine in &site.machines {
-            delete_bookmark(machine);
-            ["meta", "store"].into_iter().for_each(|role| machine.process(role).disk().plant("accept-loss"));
-        }
+        site.machines.iter().for_each(accept_loss);
         for _ in 0..simulation.pick(&[0, 1, 3]) {
             site.machines[1..].iter().for_each(Machine::start);
             simulation.sleep(SECOND * simulation.pick(&[1, 5, 20, 50, 100, 150, 200]) / 100).await;
@@ -218,5 +215,65 @@ fn disks_that_go_back_within_an_incarnation_or_to_before_it_still_stop_the_clust
         site.machines.iter().for_each(Machine::start);
         let count = simulation.within(MINUTE, "an answer", site.client().query(Count)).await;
         assert!(count.is_err_and(|rewound| !rewound.is_given_up));
+    });
+}
+
+/// The restore forgets one machine, which is started with the others. Three voters cannot start until it has been emptied.
+#[test]
+fn a_machine_that_was_not_put_back_neither_stops_a_restore_nor_undoes_it() {
+    check_seeds(0..30, async |simulation| {
+        let size = simulation.pick(&[3, 5, 5]);
+        let site = Site::of(&simulation, size).await;
+        let backup = site.back_up();
+        if simulation.chance(0.5) {
+            site.machines.iter().for_each(accept_loss);
+        }
+        site.machines.iter().for_each(Machine::start);
+        let meta = site.join().await;
+        for _ in 0..10 {
+            meta.execute(Increment).await;
+        }
+        meta.leave().await;
+        simulation.sleep(2 * SECOND).await;
+        let (later, stray) = (site.back_up(), simulation.pick(&Vec::from_iter(0..size)));
+        site.restore(&backup);
+        site.machines.iter().for_each(accept_loss);
+        site.machines[stray].restore(&later[stray]);
+        site.machines.iter().for_each(Machine::start);
+        if size == 3 {
+            simulation.sleep(20 * SECOND).await;
+            site.machines[stray].cut_power();
+            ["meta", "store"].into_iter().for_each(|role| site.machines[stray].process(role).disk().wipe());
+            site.machines[stray].start();
+        }
+        for _ in 0..2 {
+            assert_eq!(simulation.within(MINUTE, "the count", site.client().query(Count)).await, Ok(0));
+            simulation.sleep(20 * SECOND).await;
+        }
+        assert_eq!(site.client().query(ListGaps).await.unwrap().epochs.len(), 1);
+    });
+}
+
+/// However many were told, and whoever comes late or restarts, no voter is left out for good.
+#[test]
+fn voters_of_one_backup_all_go_on_though_only_some_have_the_operators_word() {
+    check_seeds(0..250, async |simulation| {
+        let size = simulation.pick(&[3, 5]);
+        let mut site = Site::of(&simulation, size).await;
+        site.back_up();
+        simulation.shuffle(&mut site.machines);
+        let (told, late) = (simulation.pick(&Vec::from_iter(1..=size)), simulation.pick(&[0, 1]));
+        site.machines[..told].iter().for_each(accept_loss);
+        site.machines[late..].iter().for_each(Machine::start);
+        for machine in site.machines[late..].iter().filter(|_| simulation.chance(0.5)) {
+            simulation.sleep(10 * SECOND).await;
+            machine.process("meta").crash();
+        }
+        simulation.sleep(10 * SECOND).await;
+        site.machines.iter().for_each(Machine::start);
+        simulation.sleep(20 * SECOND).await;
+        let gaps = simulation.within(MINUTE, "the gaps", site.client().query(ListGaps)).await.unwrap();
+        assert!(2 * (told - late) <= size || !gaps.epochs.is_empty(), "the cluster serves without a jump");
+        assert!(site.machines.iter().all(|machine| machine.process("meta").disk().contents("accept-loss").is_none()));
     });
 }

@@ -216,12 +216,14 @@ fn a_cluster_that_stopped_goes_on_from_old_disks_only_once_the_loss_is_accepted(
             let expected = (is_accepted == Some(true)).then_some(if old_voters == 5 { 0 } else { 10 });
             assert_eq!(outage.count().await.and_then(Result::ok), expected);
         }
+        // A follower deletes the file once it has heard that the incarnation has begun.
+        simulation.sleep(SECOND).await;
         assert!(outage.machines.iter().all(|machine| machine.process("meta").disk().contents("accept-loss").is_none()));
     });
 }
 
 /// As docs/guarantees.md has it, under "Accepting a loss".
-fn accept_loss(machine: &Machine) {
+pub fn accept_loss(machine: &Machine) {
     delete_bookmark(machine);
     ["meta", "store"].into_iter().for_each(|role| machine.process(role).disk().plant("accept-loss"));
 }
@@ -552,7 +554,8 @@ async fn lose_unwitnessed_checkpoint(simulation: Simulation, wait: Duration, cap
         machines.iter().for_each(|machine| machine.process("store").disk().set_faults(faults));
     };
     // This keeps each store busy with an earlier bookmark, while it could delete a copy at once.
-    set_delay(600 * MINUTE);
+    // A delay is drawn from zero up. So this is so long that none moves by chance, which would rightly stop the cluster.
+    set_delay(1_000_000 * MINUTE);
     try_to_count(&simulation, &meta, SECOND).await;
     set_delay(Duration::ZERO);
     let faults = DiskFaults { capacity, ..DiskFaults::default() };

@@ -185,6 +185,26 @@ fn readers_that_outlive_two_restores_from_one_copy_skip_nothing_in_silence() {
     }
 }
 
+/// librdkafka commits no offset for a batch without records, so a group stays before the gap for as long as it is the end.
+#[test]
+fn retention_leaves_a_quiet_partitions_reader_in_range() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {SHAPE} --retention 2s"));
+    site.send("live", "kept", 5);
+    site.weir("down --dir live");
+    site.weir("reincarnate --dir live");
+    site.weir("up --dir live");
+    let in_contracts = |arguments: &str| site.kcat("live", &format!("-t contracts {arguments}"));
+    let mut other = in_contracts("-P -X enable.idempotence=true").stdin(Stdio::piped()).spawn().unwrap();
+    other.stdin.take().unwrap().write_all(b"elsewhere\n").unwrap();
+    assert!(other.wait().unwrap().success());
+    until("retention", || in_contracts("-C -e -o beginning").output().unwrap().stdout.is_empty());
+
+    site.weir("set retention 1h --dir live");
+    site.send("live", "new", 2);
+    assert_eq!(site.kcat("live", "-C -e -o 5").output().unwrap().stdout, b"new\nnew\n");
+}
+
 #[test]
 fn a_copy_without_a_database_or_a_bucket_starts_and_nothing_jumps() {
     let site = Site::new();
@@ -195,6 +215,22 @@ fn a_copy_without_a_database_or_a_bucket_starts_and_nothing_jumps() {
     site.bill("copy");
     let is_dense = "SELECT count(*) = max(epoch), (SELECT count(*) FROM log_gaps) FROM epochs";
     assert_eq!(site.ask("copy", is_dense).unwrap(), "t|0");
+}
+
+#[test]
+fn a_cluster_that_was_moved_by_copying_can_be_given_a_bucket_which_its_own_copy_leaves_alone() {
+    let (server, site) = (S3Server::start(), Site::new());
+    site.weir(&format!("up --dir first {SHAPE}"));
+    site.weir("down --dir first");
+    site.copy("first", "original");
+    site.weir("up --dir original");
+    let bucket = server.section().trim().replace(" = ", "=").replace("[s3]\n", "").replace('\n', ",");
+    site.weir(&format!("set s3 {{{bucket}}} --dir original"));
+    site.bill("original");
+    site.weir("down --dir original");
+    site.copy("original", "copy");
+    site.start("copy");
+    site.await_problem("copy", "runs from a copy of its folders");
 }
 
 fn with_connections(sections: &str) -> Site {
@@ -348,6 +384,8 @@ fn a_cluster_that_is_founded_again_still_awaits_its_import() {
     site.weir(&format!("up --dir live {SHAPE} --awaits-import"));
     site.weir("down --dir live");
     site.weir("reincarnate --dir live");
+    site.weir("reincarnate --dir live");
+    fail(&site.0, "reincarnate --dir live --nothing-lost", "cannot be taken back");
     site.weir("up --dir live");
     fs::write(site.path("meters"), "1\n2\n").unwrap();
     let history = "7,1796082300,2 --history-meters meters";
@@ -370,4 +408,9 @@ fn a_file_that_lists_fewer_voters_than_were_configured_founds_nothing() {
     }
     site.weir("configure --config one.toml --hosts 127.0.0.1");
     site.weir("format --config one.toml --name m1 --dir m1");
+
+    // Whoever formats a second time, from a file with no count, must not be told to add one and try again.
+    let one = fs::read_to_string(site.path("one.toml")).unwrap();
+    fs::write(site.path("one.toml"), one.replace("voters = 1", "")).unwrap();
+    fail(&site.0, "format --config one.toml --name m1 --dir m1", "already holds a voter");
 }

@@ -8,7 +8,7 @@ use weir_oracle::Topic;
 use crate::Ledger;
 
 /// For each partition: the first offset of each gap, and the offset after its last.
-pub(super) struct Gaps(BTreeMap<(Topic, i32), BTreeMap<i64, i64>>);
+pub(super) struct Gaps(pub BTreeMap<(Topic, i32), BTreeMap<i64, i64>>);
 
 impl Gaps {
     /// Reads `log_gaps`.

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -102,7 +101,8 @@ struct Cursor {
     last_end: i64,
     /// Only these offsets may lack a record, and they must.
     gaps: BTreeMap<i64, i64>,
-    passed_gap: Range<i64>,
+    /// The consumer has given all that lies before this.
+    fetched_to: i64,
     reader: BatchReader,
 }
 
@@ -116,15 +116,19 @@ impl Cursor {
             next_offset: 0,
             last_end,
             gaps: gaps.of(partition),
-            passed_gap: 0..0,
+            fetched_to: 0,
             reader,
         }
     }
 
     async fn read_until(&mut self, end: i64, source: &Source, sink: &RefCell<impl Sink>) -> Result<()> {
         while self.next_offset < end {
-            if let Some(next) = self.gaps.remove(&self.next_offset) {
-                (self.passed_gap, self.next_offset) = (self.next_offset..next, next);
+            // The log itself must show that a gap is empty. The ledger's word would also excuse records that the job skipped.
+            let gap_end = self.gaps.get(&self.next_offset).copied();
+            if let Some(next) = gap_end.filter(|&next| !self.fetched.is_empty() || self.fetched_to >= next) {
+                let first = self.fetched.front().map_or(next, Batch::base_offset).max(self.next_offset);
+                ensure!(first >= next, "the log has a record at offset {first}, which log_gaps lists");
+                self.next_offset = next;
             } else if self.fetched.is_empty() {
                 let (topic, partition) = self.partition;
                 self.fetch(source).await.with_context(|| {
@@ -145,7 +149,11 @@ impl Cursor {
         });
         match source.host.timeout(source.patience, consumer.next()).await? {
             Err(Error::OffsetOutOfRange { .. }) => return Err(expired(self.partition)),
-            fetched => self.fetched.extend(fetched?.batches),
+            fetched => {
+                let fetched = fetched?;
+                self.fetched_to = fetched.next_offset;
+                self.fetched.extend(fetched.batches.into_iter().filter(|batch| batch.record_count() > 0));
+            }
         }
         Ok(())
     }
@@ -153,10 +161,8 @@ impl Cursor {
     /// Leaves the batch where it is if it reaches beyond `end`.
     fn take_from_batch(&mut self, end: i64, sink: &mut impl Sink) -> Result<()> {
         let (topic, partition) = self.partition;
-        let batch = &self.fetched[0];
-        let is_in_gap = batch.record_count() > 0 && self.passed_gap.contains(&batch.base_offset());
-        ensure!(!is_in_gap, "the log has a record at offset {}, which log_gaps lists", batch.base_offset());
-        for record in self.reader.records(batch, self.next_offset)? {
+        let end = self.gaps.range(self.next_offset..).next().map_or(end, |(&first, _)| first.min(end));
+        for record in self.reader.records(&self.fetched[0], self.next_offset)? {
             let record = record?;
             let position = Position { topic, partition, offset: self.next_offset };
             ensure!(record.offset == self.next_offset, "the log has no record at {position:?}");
@@ -168,5 +174,38 @@ impl Cursor {
         }
         self.fetched.pop_front();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_kafka::{BatchBuilder, Compression};
+
+    use super::*;
+
+    /// The partition has the offsets 0 to 2. They have been fetched, so no broker is needed.
+    fn read_with_gap(first: i64) -> Result<()> {
+        let mut builder = BatchBuilder::default();
+        (0..3).for_each(|_| builder.push(0, None, None));
+        let (partition, end) = ((Topic::Readings, 0), 1000);
+        let target =
+            Target { kafka: Vec::new(), ledger: Vec::new(), patience: Duration::ZERO, access: Default::default() };
+        let gaps = Gaps([(partition, [(first, end)].into())].into());
+        crate::block_on(async |host| {
+            let mut reader = Reader::new(&host, &target, vec![partition], &[(partition, end)].into(), &gaps);
+            let cursor = &mut reader.cursors[0];
+            cursor.fetched.push_back(builder.finish(Compression::None, None));
+            cursor.fetched_to = end;
+            cursor.read_until(end, &reader.source, &RefCell::new(|_, _, _: Option<&[u8]>| {})).await
+        })
+    }
+
+    #[test]
+    fn a_gap_is_believed_only_if_the_log_has_no_record_in_it() {
+        read_with_gap(3).unwrap();
+        for first in 0..3 {
+            let expected = format!("the log has a record at offset {first}, which log_gaps lists");
+            assert_eq!(read_with_gap(first).unwrap_err().to_string(), expected);
+        }
     }
 }

@@ -25,6 +25,14 @@ pub fn reincarnate(dir: &Path, succession: Succession) -> Result<Vec<PathBuf>> {
         dir.display()
     );
     let _locks = folders.iter().map(|folder| lock_stopped(folder)).collect::<Result<Vec<_>>>()?;
+    let has_loss =
+        |folder: &PathBuf| folder.join(Role::Meta.name()).join(weir_meta::file_of(Succession::AfterLoss)).exists();
+    ensure!(
+        succession == Succession::AfterLoss || !folders.iter().any(has_loss),
+        "a loss has been accepted in {} already, and that cannot be taken back. Nothing was changed. Leave out \
+         --nothing-lost: epochs and offsets then jump, which loses nothing by itself",
+        dir.display()
+    );
     // No store gives anything up before every voter here has been told.
     for folder in &folders {
         mark(&folder.join(Role::Meta.name()), succession)?;

@@ -172,8 +172,12 @@ fn removed(name: &str) -> anyhow::Error {
 /// that lacks committed changes.
 pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
     config.check_survival()?;
-    config.check_founding_voters()?;
     let machine = config.machine(name)?;
+    // What is wrong with a folder that has been used matters more, and a wrong file makes none.
+    Owner::new(config.id, name).check(dir)?;
+    if !is_folder(dir) {
+        config.check_founding_voters()?;
+    }
     let folder = Folder::take(dir, config, machine)?;
     ensure!(
         !remembered_plan(dir).is_founded(),
@@ -188,6 +192,7 @@ pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
          Only if the cluster has never run, empty the folder and format it again",
         dir.display()
     );
+    config.check_founding_voters()?;
     remember_founding(dir, &config.founding()?)?;
     real::run(&home, async |host| weir_meta::format(&host, &voter).await)
         .with_context(|| format!("cannot format {}", dir.display()))

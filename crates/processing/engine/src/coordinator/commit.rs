@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use weir_catalog::extents::ExtentId;
-use weir_catalog::incarnations::{IsCopy, ListGaps};
+use weir_catalog::incarnations::{CopiedWith, ListGaps};
 use weir_catalog::job::{
     BeginGeneration, Checkpoint, CloseSinks, CompleteCheckpoint, Epoch, Generation, JobRelease, JobState, LastOpened,
     OpenSinks, SinksToClose,
@@ -114,8 +114,10 @@ impl Committer {
         let Environment { meta, connections, bucket, .. } = &self.environment;
         let shared = connections.postgres.as_ref().map(|_| "database").or(bucket.as_ref().map(|_| "bucket"));
         let Some(shared) = shared else { return Ok(()) };
+        // A bucket that the cluster was given after it had moved is its own.
+        let original = meta.query(CopiedWith).await.map(|settings| crate::Settings::from_catalog(&settings).1);
         ensure!(
-            !meta.query(IsCopy).await,
+            original.is_none_or(|original| original.postgres.is_none() && original.s3.is_none()),
             "cannot open the {shared}: the cluster runs from a copy of its folders, and the original may still need it. \
              Nothing was changed there. If this copy is to replace the original, stop both, and run `weir reincarnate` \
              on the copy. Add --nothing-lost if the original has not run since it was copied"

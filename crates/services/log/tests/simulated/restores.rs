@@ -60,6 +60,29 @@ fn a_consumer_that_outlives_a_restore_skips_nothing() {
     });
 }
 
+// Expected to fail: a limit in docs/guarantees.md. Without the operator's word, this looks like a cluster that was moved.
+#[test]
+#[should_panic(expected = "new records are skipped")]
+fn a_consumer_that_outlives_a_restore_of_which_nobody_tells_skips_nothing() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let machines = &world.cluster.machines;
+        world.cluster.meta.clone().leave().await;
+        let backup = Vec::from_iter(machines.iter().map(Machine::image));
+        let append = async |value| write(&mut world.connect().await, produce(batch(value, 0, None))).await.unwrap();
+        let read_to = append("lost").await + 1;
+
+        machines.iter().for_each(Machine::cut_power);
+        machines.iter().zip(&backup).for_each(|(machine, image)| machine.restore(image));
+        machines.iter().for_each(Machine::start);
+        simulation.sleep(seconds(20)).await;
+        let first_new = append("new").await;
+        append("newer").await;
+        let answer = world.connect().await.call(&fetch(read_to)).await.unwrap();
+        assert!(first_new >= read_to || answer.responses[0].partitions[0].error_code != 0, "new records are skipped");
+    });
+}
+
 #[test]
 fn a_producer_that_outlives_an_incarnation_is_not_doubled_and_hears_of_what_was_lost() {
     check_seeds(0..5, async |simulation| {
@@ -78,9 +101,12 @@ fn a_producer_that_outlives_an_incarnation_is_not_doubled_and_hears_of_what_was_
         simulation.sleep(seconds(20)).await;
 
         assert_eq!(send("kept", producer).await, Ok(0));
-        // A broker may first ask for the batches that came before it.
-        let next = send("next", producer.after(2)).await;
-        assert!(matches!(next, Err(ErrorCode::OutOfOrderSequenceNumber | ErrorCode::NotEnoughReplicas)), "{next:?}");
+        // For five tries and five seconds, a broker asks for the batches that came before it.
+        for _ in 0..5 {
+            assert_eq!(send("next", producer.after(2)).await, Err(ErrorCode::NotEnoughReplicas));
+            simulation.sleep(seconds(2)).await;
+        }
+        assert_eq!(send("next", producer.after(2)).await, Err(ErrorCode::OutOfOrderSequenceNumber));
         let again = send("lost", producer.after(1)).await;
         assert!(again.is_ok_and(|offset| offset > 1), "{again:?}");
         assert_eq!(send("lost", producer.after(1)).await, again);
