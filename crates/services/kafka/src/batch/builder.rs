@@ -21,7 +21,8 @@ impl BatchBuilder {
 
     /// Adds all records of a valid `batch`, with their headers and timestamps.
     ///
-    /// Fails if it has a flag, or a timestamp whose distance from another might not fit. Some may have been added by then.
+    /// Fails if it has a flag, or a timestamp before 1970 or after about 2248. Some may have been added by then. sarama
+    /// would misread the neighbours of such a record: it takes a negative base for none, and counts distances in nanoseconds.
     pub fn push_all(&mut self, reader: &mut BatchReader, batch: &Batch) -> Result<(), BatchError> {
         const ODD: BatchError = BatchError::Invalid("its records cannot be put in another batch");
         if batch.attributes() & !CODEC_MASK != 0 {
@@ -29,7 +30,7 @@ impl BatchBuilder {
         }
         reader.open(batch, i64::MIN)?;
         let mut push = |record: Record<'_>, extras: Extras<'_>| {
-            let is_plain = record.timestamp.unsigned_abs() < 1 << 62;
+            let is_plain = (0..1 << 43).contains(&record.timestamp);
             is_plain
                 .then(|| self.push_with_headers(record.timestamp, record.key, record.value, extras.headers))
                 .ok_or(ODD)

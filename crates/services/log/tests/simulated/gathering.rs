@@ -50,7 +50,9 @@ fn gathered_records_keep_their_keys_values_headers_timestamps_and_order() {
             let mut answer = world.connect().await.call(&fetch(read.len() as i64)).await.unwrap();
             let mut bytes = answer.responses[0].partitions[0].records.take().unwrap();
             while !bytes.is_empty() {
-                read.extend(RecordBatchDecoder::decode(&mut bytes).unwrap().records);
+                let records = RecordBatchDecoder::decode(&mut bytes).unwrap().records;
+                assert!(records[0].timestamp >= 0 || records.len() == 1, "sarama would misread the later timestamps");
+                read.extend(records);
                 batches += 1;
             }
         }
