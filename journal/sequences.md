@@ -68,7 +68,7 @@ The cost in CPU has not been measured.
 ## What it costs, and what is left
 
 - A partition's first write after a move waits for one query and up to two rounds of reads. A producer's first batch at a broker waits for a query, to see that its id was given out.
-- Writes now depend on old bytes. If every copy of a note or a run is lost, which is beyond the faults that Weir rides out, the partition refuses the batches that need it, and no command gives it up.
+- Writes now depend on old bytes. If every copy of a note or a run is lost, which is beyond the faults that Weir rides out, the partition refuses the batches that need it, until [`weir reincarnate` gives it up](bugs/attempts-on-sequences.md).
 - Sequence numbers are never deleted, so a flood of producers leaves its 15 to 50 bytes a pair on the stores.
 - Each producer id is still one command, though it takes no room.
 - 0.1.0 knew which of its older producers it had not forgotten. Now any that is older than a forgotten one may be. If such a producer's very first batch for a partition is overtaken, it gets `UNKNOWN_PRODUCER_ID`, and not a gap.

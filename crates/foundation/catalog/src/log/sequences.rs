@@ -6,7 +6,8 @@
 //! - Each piece of a flush begins with a *note*, which says whose batches it has. So a note commits with its records.
 //! - Every few seconds the leader merges the notes into a sorted *run*, and small runs into larger ones.
 //!
-//! Both keep their extents alive, whatever retention does. So no stream is ever forgotten.
+//! Both keep their extents alive, whatever retention does. So no stream is ever forgotten, short of a loss that an
+//! operator has accepted.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -98,11 +99,12 @@ impl Sequences {
         let mut replaced = Vec::new();
         match merge.into {
             MergedInto::Inline(streams) => self.inline = streams,
-            MergedInto::Run { bytes: 0, .. } => return false,
             MergedInto::Run { kept_runs, directory_bytes, .. } => {
                 replaced.extend(self.runs.drain(kept_runs.min(self.runs.len())..).map(|run| run.span));
-                extents.retain(span.extent);
-                self.runs.push(Run { span, directory_bytes });
+                if span.length > 0 {
+                    extents.retain(span.extent);
+                    self.runs.push(Run { span, directory_bytes });
+                }
                 (self.runs_end, self.inline) = (merge.end, Vec::new());
             }
         }
@@ -145,7 +147,7 @@ pub enum MergedInto {
     Run {
         /// It also covers all runs but so many of the oldest.
         kept_runs: usize,
-        /// Its size.
+        /// Its size. With 0 there is no run, and all that it would cover is given up.
         bytes: u32,
         /// The size of its directory.
         directory_bytes: u32,

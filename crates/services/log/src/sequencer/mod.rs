@@ -25,7 +25,9 @@ use std::{rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use tokio::sync::Notify;
+use weir_catalog::log::{Merge, MergeSequences, MergedInto};
 use weir_catalog::log::{PartitionId, Producers, Provenance, ReadSequences, Sequences, StreamId};
+use weir_catalog::{extents::Span, incarnations::ListGaps};
 use weir_runtime::{Moment, Sampler, faults::reached};
 use weir_store::ReadError;
 
@@ -144,13 +146,20 @@ async fn load_some(broker: Rc<Broker>, misses: Misses) {
         sequencer.producers.borrow_mut().absorb(producers);
         stored.extend(closed.into_iter().zip(sequences));
     }
-    let load_one = async |(partition, ids, stored)| {
+    let load_one = async |(partition, ids, stored): (_, _, Option<(i64, Sequences)>)| {
+        let opened_at = stored.as_ref().map(|(end, sequences)| (*end, sequences.version));
         match fill(&broker, partition, ids, stored).await {
             Ok(()) => {}
             // A merge has replaced what was to be read.
             Err(ReadError::Gone(_)) => sequencer.discard(partition),
+            Err(ReadError::Corrupt { .. })
+                if let Some((end, version)) = opened_at
+                    && follows_loss(&broker, end).await =>
+            {
+                give_up(&broker, partition, end, version).await;
+            }
             Err(error) => {
-                tracing::error!(%error, "cannot read producers' sequence numbers, so a partition takes no batch that needs them");
+                tracing::error!(%error, "cannot read producers' sequence numbers, so a partition takes no batch that needs them. If they are gone for good, `weir reincarnate` gives them up");
                 broker.host.sleep(RETRY_PAUSE).await;
             }
         }
@@ -159,6 +168,19 @@ async fn load_some(broker: Rc<Broker>, misses: Misses) {
     };
     join_all(misses.into_iter().map(|(partition, ids)| (partition, ids, stored.remove(&partition))).map(load_one))
         .await;
+}
+
+/// Whether a partition that ends at `end` has had no record since an operator accepted a loss.
+async fn follows_loss(broker: &Broker, end: i64) -> bool {
+    broker.meta.query(ListGaps).await.offsets.last().is_some_and(|gap| gap.next_offset == end)
+}
+
+/// Drops all of the partition's streams. A producer that carries on in one is then told of a gap.
+async fn give_up(broker: &Broker, partition: PartitionId, end: i64, version: u64) {
+    tracing::warn!(?partition, "producers' sequence numbers are part of the loss that was accepted, and are given up");
+    let into = MergedInto::Run { kept_runs: 0, bytes: 0, directory_bytes: 0 };
+    let merges = vec![Merge { partition, version, end, into }];
+    _ = broker.meta.execute(MergeSequences { chunk: Span::default(), merges }).await;
 }
 
 /// Opens the partition's table from `stored`, if that is given, and has it learn `ids`.

@@ -113,6 +113,47 @@ fn a_producer_that_outlives_an_incarnation_is_not_doubled_and_hears_of_what_was_
     });
 }
 
+#[test]
+fn a_partition_whose_sequence_numbers_are_lost_waits_until_the_loss_is_accepted() {
+    check_seeds(0..6, async |simulation| {
+        // They lie in a note, or else in a run.
+        let merge_interval = seconds([600, 1][simulation.seed() as usize % 2]);
+        let adjust = |it: &mut weir_log::Settings| (it.inline_streams, it.merge_interval) = (0, merge_interval);
+        let world = World::start(&simulation, 1, adjust).await;
+        world.cluster.meta.clone().leave().await;
+        let machines = &world.cluster.machines;
+        let send = async |sequence| write(&mut world.connect().await, produce(batch("", 0, sequence))).await;
+        let restart = async |change: &dyn Fn(&Machine)| {
+            machines.iter().for_each(Machine::cut_power);
+            machines.iter().for_each(change);
+            simulation.sleep(seconds(20)).await;
+        };
+        let survivor = world.new_producer().await;
+        assert_eq!(send(Some(survivor)).await, Ok(0));
+        // What an earlier loss has spared is not given up with it.
+        restart(&|machine| accept_loss(std::slice::from_ref(machine))).await;
+        assert!(send(Some(survivor.after(1))).await.is_ok());
+        simulation.sleep(seconds(3)).await;
+
+        restart(&|machine| {
+            machine.process("store").disk().wipe();
+            machine.start();
+        })
+        .await;
+        assert_eq!(send(Some(survivor)).await, Err(ErrorCode::RequestTimedOut), "it might be stored twice");
+        simulation.sleep(seconds(10)).await;
+
+        restart(&|machine| accept_loss(std::slice::from_ref(machine))).await;
+        let newcomer = world.new_producer().await;
+        let offset = send(Some(newcomer)).await.expect("the partition is shut for good");
+        world.expect_gap(&mut world.connect().await, produce(batch("", 0, Some(survivor.after(2))))).await;
+        assert_eq!(send(Some(Sequence { epoch: 1, ..survivor })).await, Ok(offset + 1));
+        restart(&Machine::start).await;
+        assert_eq!(send(Some(newcomer)).await, Ok(offset));
+        assert_eq!(send(None).await, Ok(offset + 2));
+    });
+}
+
 /// Starts machines whose stores are no newer than their voters, as after `weir reincarnate`.
 fn accept_loss(machines: &[Machine]) {
     for machine in machines {
