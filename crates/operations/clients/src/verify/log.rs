@@ -188,8 +188,13 @@ mod tests {
         let mut builder = BatchBuilder::default();
         (0..3).for_each(|_| builder.push(0, None, None));
         let (partition, end) = ((Topic::Readings, 0), 1000);
-        let target =
-            Target { kafka: Vec::new(), ledger: Vec::new(), patience: Duration::ZERO, access: Default::default() };
+        let silent = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let target = Target {
+            kafka: vec![silent.local_addr()?.to_string().parse().unwrap()],
+            ledger: Vec::new(),
+            patience: Duration::ZERO,
+            access: Default::default(),
+        };
         let gaps = Gaps([(partition, [(first, end)].into())].into());
         crate::block_on(async |host| {
             let mut reader = Reader::new(&host, &target, vec![partition], &[(partition, end)].into(), &gaps);
