@@ -40,13 +40,15 @@ Five machines on one overloaded computer, 16 partitions, no job. Each client was
 | | | kafkajs | 164,838 | **234** | **281** |
 | new | `weir restart`, three times | kafkajs | 113,648 | **465** | **561** |
 | 0.1.0, then new | all processes killed under load, conversion, `weir restart` | Java, franz-go, 20 of librdkafka | 70,700 each | 0 | 0 |
+| new, with both mends | kills, `weir restart` | sarama | 27,310 | 0 | 0 |
+| | | Java, franz-go, 20 of librdkafka | 89,000 each | 0 | 0 |
 
 Every offset that a client was given was right. Java, librdkafka and franz-go reported no error, and none of their records was out of order.
 
 **kafkajs loses records by itself.** In the run of three restarts its requests were logged too. No broker had acknowledged any of the 465, and it had sent each of the 561 under two sequence numbers.
 The relay spares it only moves for balance. A broker that stops must fail some request, so `docs/log.md` now warns of it.
 
-**sarama fares badly, as it did with 0.1.0.** After a fault it fails 2,000 to 31,000 records, of which up to 14 were stored, and had up to two records a run out of order. Then it sends 20 to 30 a second, and had not caught up when it was stopped, 35 to 70 s after the last record.
+**sarama fares badly, as it did with 0.1.0.** After a fault it fails 2,000 to 31,000 records, of which up to 35 were stored, and had up to two records a run out of order. Then it sends 16 to 32 a second, and had not caught up when it was stopped, 35 to 70 s after the last record.
 By its source it begins a new epoch for each failed record, and sends each queued record of an older epoch as a batch of its own. It was not tried on Apache Kafka.
 
 ## Raw batches
