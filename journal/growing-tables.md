@@ -35,12 +35,22 @@ The last column is what each query can use. The six were not built apart, so onl
 The ledger nodes took 2.4 and 2.2 CPU seconds to merge while loading in the first two, and 2.9 in the last: counting keys costs about a quarter more.
 The median of seven lookups of one meter was 13, 4 and 7 ms, which at that load shows nothing either way.
 
+The policy's model, with 10 s epochs and some rows a day late in each:
+
+| intervals | most runs | rewrites for each row | most rows that the last hour lies among |
+| --- | --- | --- | --- |
+| 5 | 14 | 1.1 | 21 million |
+| 50 | 27 | 1.8 | 38 million |
+| a month | 53 | 3.7, where the old policy had 6.1 | 38 million |
+
+So the aim that a row is rewritten no more often at 50 intervals than at 5 is missed.
+
 ## Options that were not built
 
 | | why not |
 | --- | --- |
 | Order each run by time first, and then by key | A lookup of one meter would open a file for every quarter hour: 2,880 a month. Runs follow time anyway, since they follow epochs |
-| Never merge settled runs | 4,400 runs a year, in the catalog and in every lookup. With 24 at a time the model has under 80 after a month, where the old policy had 25 |
+| Never merge settled runs | 4,400 runs a year, in the catalog and in every lookup. With 24 at a time the model has 53 after a month, where the old policy had 25 |
 | Sums for each file in the index | It would answer one shape of query |
 | Ranges of all columns in the catalog | A writer's files are listed there, for every epoch. They get only the ranks |
 
@@ -52,6 +62,6 @@ The median of seven lookups of one meter was 13, 4 and 7 ms, which at that load 
 
 - **Late rows.** One row that is a day late makes its run's ranks meet a day of older runs. Those are then sorted as before, though files are still skipped by their ranks, and the run may stay uncounted.
   The workload above has no late rows, so real meters will gain less. Keeping late rows in files of their own would mend it.
-- A lookup of one meter's whole history opens a file in each run, so up to three times as many as before on an old table. With a range of `start` it opens few.
+- A lookup of one meter's whole history opens a file in each run, so twice as many as before after a month. With a range of `start` it opens few.
 - All bytes still pass through the node's one thread.
 - A slice of a table with hundreds of runs takes several passes, each of which reads its files again.
