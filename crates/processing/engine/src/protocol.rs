@@ -181,6 +181,8 @@ pub(crate) struct Gauges {
     pub worked: Duration,
     /// The processor time that its process has used. Only its growth means anything.
     pub computed: Duration,
+    /// How late its watchdog has woken, added up. Only its growth means anything.
+    pub stalled: Duration,
     /// For each part of the job's graph.
     pub records: Vec<u64>,
     pub stages: Vec<StageTimes>,

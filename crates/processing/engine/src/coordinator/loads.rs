@@ -68,6 +68,11 @@ impl History {
         self.gauges.len() > 1 && self.growth(2, |gauges| time(gauges).as_secs_f64()) < 1.0 / f64::from(LITTLE)
     }
 
+    /// By how much its timers are late in a second.
+    fn stalls(&self) -> f64 {
+        self.growth(GAUGES_FOR_SPEED, |gauges| gauges.stalled.as_secs_f64())
+    }
+
     /// The records in a second of work, if it has had any.
     fn speed(&self) -> Option<f64> {
         let records = self.growth(GAUGES_FOR_SPEED, |gauges| gauges.records.iter().sum::<u64>() as f64);
@@ -95,19 +100,24 @@ impl History {
 
 /// The workers that are slow for want of a processor: they are far slower to answer than the others, and not because
 /// they compute. Nor is it because an operator blocks, which would take the others as long for each record.
+/// One that hardly works must have late timers too, since an uneven network delays its answers just the same.
 pub(super) fn starved(workers: &[History]) -> impl Iterator<Item = WorkerIndex> {
     let mut speeds = Vec::from_iter(workers.iter().filter_map(History::speed));
     let mut answers = Vec::from_iter(workers.iter().map(|worker| worker.answer_times().0));
+    let mut stalls = Vec::from_iter(workers.iter().map(History::stalls));
     speeds.sort_by(f64::total_cmp);
+    stalls.sort_by(f64::total_cmp);
     answers.sort_unstable();
     let usual_speed = speeds.get(speeds.len() / 2).copied().unwrap_or(0.0);
     let usual_answer = answers.get(answers.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    let usual_stalls = stalls.get(stalls.len().saturating_sub(1) / 2).copied().unwrap_or(0.0);
     let is_starved = move |worker: &History| {
         let (slow, quickest) = worker.answer_times();
         let is_slow_at_work = f64::from(FACTOR) * worker.speed().unwrap_or(0.0) < usual_speed;
+        let is_kept_from_running = worker.stalls() > f64::from(FACTOR) * usual_stalls;
         slow > (usual_answer * FACTOR).max(quickest + UNEVEN_ANSWERS)
             && worker.has_little(|gauges| gauges.computed)
-            && (is_slow_at_work || worker.has_little(|gauges| gauges.worked))
+            && if worker.has_little(|gauges| gauges.worked) { is_kept_from_running } else { is_slow_at_work }
     };
     (0..workers.len()).filter(move |index| is_starved(&workers[*index])).map(WorkerIndex)
 }
@@ -153,4 +163,39 @@ pub(super) fn hot_keys(parts: &[Part], workers: &[History], name: impl Fn(usize)
 
 fn times(gauges: &Gauges, stage: usize) -> StageTimes {
     gauges.stages.get(stage).copied().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A worker with next to no work, of whose answers every second one takes `slow_ms`.
+    fn idle_worker(slow_ms: u64, stalled_ms_per_second: u64, records_per_second: u64) -> History {
+        let mut history = History::default();
+        for second in 0..KEPT_ANSWERS as u64 {
+            let gauges = Gauges {
+                at: Duration::from_secs(second),
+                worked: Duration::from_millis(second),
+                computed: Duration::from_millis(second),
+                stalled: Duration::from_millis(second * stalled_ms_per_second),
+                records: vec![second * records_per_second],
+                stages: Vec::new(),
+                hottest_keys: Vec::new(),
+            };
+            history.note_answer(Duration::from_millis(1 + second % 2 * slow_ms), Some(gauges));
+        }
+        history
+    }
+
+    #[test]
+    fn uneven_answers_accuse_an_idle_worker_only_if_its_timers_are_late() {
+        for records in [0, 100] {
+            let starved_beside_two = |worker| {
+                let workers = [idle_worker(0, 4, 100), idle_worker(0, 4, 100), worker];
+                Vec::from_iter(starved(&workers).map(|worker| worker.0))
+            };
+            assert_eq!(starved_beside_two(idle_worker(16, 4, records)), [0; 0]);
+            assert_eq!(starved_beside_two(idle_worker(16, 40, records)), [2]);
+        }
+    }
 }

@@ -84,6 +84,11 @@ impl Context {
         self.watchdog.get().map_or(Duration::ZERO, |watchdog| watchdog.computed())
     }
 
+    /// How late the worker's watchdog has woken, added up.
+    pub fn stalled(&self) -> Duration {
+        self.watchdog.get().map_or(Duration::ZERO, |watchdog| watchdog.stalled())
+    }
+
     fn set_running(&self, operator: Option<Rc<str>>) -> Option<Rc<str>> {
         self.watchdog.get().inspect(|watchdog| watchdog.note_operator(operator.as_deref()));
         self.running.replace(operator)

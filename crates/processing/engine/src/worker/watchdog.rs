@@ -29,6 +29,8 @@ pub(crate) struct Watchdog {
     computed: Mutex<Duration>,
     /// The watchdog's longest wait for the processor. Unlike the main thread, it runs no operator that could block.
     stall: Mutex<Duration>,
+    /// The sum of those waits.
+    stalled: Mutex<Duration>,
     /// How often the session beats.
     beat: Mutex<Duration>,
     /// Empty outside the job's code. It keeps its buffer, since it is set for every batch.
@@ -70,6 +72,10 @@ impl Watchdog {
         *lock(&self.computed)
     }
 
+    pub fn stalled(&self) -> Duration {
+        *lock(&self.stalled)
+    }
+
     /// Notes whose code runs from now on.
     pub fn note_operator(&self, operator: Option<&str>) {
         let mut noted = lock(&self.operator);
@@ -87,6 +93,7 @@ async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watc
         let (due, stall) = (host.now() + LOOK, host.sleep_watchfully(host.about(LOOK / 2)).await);
         let stall = stall.max(host.sleep_watchfully(due - host.now()).await);
         let Some(watchdog) = watched.upgrade() else { return };
+        *lock(&watchdog.stalled) += stall;
         let longest = stall.max(*lock(&watchdog.stall));
         *lock(&watchdog.stall) = longest;
         let before = std::mem::replace(&mut turns, watchdog.turns.load(Ordering::Relaxed));

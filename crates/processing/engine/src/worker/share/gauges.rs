@@ -39,6 +39,7 @@ impl Share {
             at: now.since_start(),
             worked: self.meter.worked.get(),
             computed: self.context.computed(),
+            stalled: self.context.stalled(),
             records: dataflow.outline.chart.records(),
             stages: self.paces.iter().map(|pace| pace.borrow().times(now)).collect(),
             hottest_keys: hottest.collect(),
