@@ -17,7 +17,12 @@ ones to quote.
 | [slow-copies](slow-copies.md) | moving away from a slow store, hedging, and repairs that make no queue |
 | [balance](balance.md) | moving copies back to an emptied store |
 | [s3](s3.md) | snapshots in a bucket, and deleting from it with no clock and no fence |
+| [incarnations](incarnations.md) | restores, copies and new foundings: how far numbers jump, and how a copy is told |
+| [formats](formats.md) | replaying old journals with a frozen catalog, converting by names, and six encodings |
+| [cluster-version](cluster-version.md) | one version that is raised by hand, a stand-in for the next release, and stored samples |
 | **The log and the ledger** | |
+| [sequences](sequences.md) | sequence numbers leave Raft, and a partition's end is the only fence |
+| [topic-rules](topic-rules.md) | where a topic's rules live, and how upgraded clusters get them |
 | [log](log.md) | a sequencer in the catalog, and an index that leaves it |
 | [ledger](ledger.md) | whole epochs, and what a row costs |
 | [sql](sql.md) | what was taken from libraries, and what could not be |
@@ -26,7 +31,13 @@ ones to quote.
 | [expired-changes](expired-changes.md) | a scan of changes fails unless it is proved to need none that expired |
 | [sql-times-and-text](sql-times-and-text.md) | zones, locales and regular expressions: where PostgreSQL has no one answer |
 | [sql-optimizer](sql-optimizer.md) | the rewrites of DataFusion that change answers, and how drawn queries found them |
+| [sql-clients](sql-clients.md) | a true catalog in place of known queries, and what other clients still needed |
+| [large-queries](large-queries.md) | slices, buckets and spilling, and why not DataFusion's own |
+| [growing-tables](growing-tables.md) | skipping files, and laying tables out so that it works |
+| [topics-as-tables](topics-as-tables.md) | the log's records in SQL |
+| [named-epochs](named-epochs.md) | how a name keeps an epoch, and what room that takes |
 | **The engine** | |
+| [views](views.md) | a planner and four operators for views in SQL, before the engine can run them |
 | [engine](engine.md) | one thread, one graph, one way back |
 | [alignment](alignment.md) | queues bounded in time. Unaligned barriers lost: they are in `9b12f5d` |
 | [event-time](event-time.md) | time moves only at barriers, and a storm of timers spreads over epochs |
@@ -39,6 +50,7 @@ ones to quote.
 | [measuring-slow-machines](measuring-slow-machines.md) | what each slow fault cost before the redesign and after, and what pings show of it |
 | [shorter-recovery](shorter-recovery.md) | where a dead machine's seven seconds went: timers, one after another |
 | [health](health.md) | one judge in place of eleven mechanisms, and why not finding a slow machine is the hard part |
+| [one-quarantine](one-quarantine.md) | health as one mechanism, and why it is only a sixth smaller |
 | [scale](scale.md) | what broke between 120 workers and 1,000. A relay for commands lost: it is in `7480400` |
 | [new-job](new-job.md) | `weir new`, what its builds cost, and a tutorial that is a test |
 | **Is it right?** | |
@@ -93,6 +105,7 @@ ones to quote.
 | [cost](cost.md) | the workers' bottlenecks, in turn |
 | [cost-of-durability](cost-of-durability.md) | those of the log, the stores, the voters and the ledger |
 | [backlog](backlog.md) | catching up: finding state, JSON, and fresh pages |
+| [build-time](build-time.md) | fewer test programs, and less of DataFusion |
 | [memory](memory.md) | three allocators by size, and what else was resident for nothing |
 | [cost-of-mending](cost-of-mending.md) | what closing the known defects cost the standard run, and how often a fix needed fixing |
 | [cost-of-output](cost-of-output.md) | the sink, merges and readers, and where the other roles' CPU goes |

@@ -2,7 +2,7 @@
 
 Independent checks reproduced these. Part A is losses and wrong answers, B the ledger's SQL, C security and harmful input, D commits that do not
 resume, and E commands and reports that break their word. Each file says how the bug showed, what caused it, how it was fixed, which test shows it, what the fix
-cost, and what somebody else did to break it. What is left of those that are not "fixed" is in the [known issues](../../README.md#known-issues).
+cost, and what somebody else did to break it. What is left of those that are not "fixed" is in the [known issues](../../README.md#known-issues) or [the guarantees](../../docs/guarantees.md#what-no-system-can-promise).
 
 | | what happened | state |
 | --- | --- | --- |
@@ -19,7 +19,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A11](A11-damaged-bookmark.md) | one flipped bit in a bookmark halted the cluster for good | fixed |
 | [A12](A12-lone-voters-journal.md) | a lone voter took damage for a torn tail | fixed |
 | [A13](A13-journals-never-scrubbed.md) | journals were never scrubbed | fixed |
-| [A14](A14-lone-voter-file.md) | one file that named a single voter founded a catalog of its own | fixed in part; for the rest no fix is possible |
+| [A14](A14-lone-voter-file.md) | one file that named a single voter founded a catalog of its own | fixed: `weir format` refuses such a file |
 | [A15](A15-swapped-store-folders.md) | stores that were given each other's folders deleted every copy | fixed |
 | [A16](A16-acknowledged-on-two.md) | a record was acknowledged on two machines of five | fixed |
 | [A17](A17-wrong-clock.md) | two records from a wrong clock made all later records late | fixed in part; no fix is possible for the rest |
@@ -30,15 +30,15 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A22](A22-upgrade-during-timers.md) | an upgrade while timers were behind committed short windows | fixed |
 | [A23](A23-upgrade-loses-broadcast.md) | an upgrade lost a broadcast table without `--drop` | fixed |
 | [A24](A24-batch-hides-records.md) | one odd batch in Apache Kafka hid other producers' records | fixed |
-| [A25](A25-old-copy-rolls-back-epoch.md) | an old copy of the cluster rolled back a decided epoch in PostgreSQL | fixed in part; for the rest no fix is possible |
-| [A26](A26-sweep-with-old-disks.md) | with old disks, the sweep deleted what the right disks need | fixed in part; for the rest no fix is possible |
+| [A25](A25-old-copy-rolls-back-epoch.md) | an old copy of the cluster rolled back a decided epoch in PostgreSQL | fixed for copies of folders; a limit for images of disks |
+| [A26](A26-sweep-with-old-disks.md) | with old disks, the sweep deleted what the right disks need | fixed for copies of folders; a limit for images of disks |
 | [A27](A27-worker-on-old-server.md) | checkpoints completed though a worker wrote to the bucket's old server | fixed |
 | [A28](A28-impostor-broker.md) | the job believed whoever listened on a broker's port | fixed |
 | [A29](A29-import-mixes-exports.md) | an import took a file of another export | fixed |
 | [A30](A30-savepoint-outlives-its-program.md) | an upgrade deleted the only program that could export a savepoint | fixed |
 | [A31](A31-command-on-a-copy.md) | a command for a copy of a folder changed the original | fixed |
 | [A32](A32-stored-retry-is-refused.md) | a stored batch's retry got a final refusal | fixed |
-| [A33](A33-clock-jumps-and-stopped-time.md) | jumps of the clock, and stopped time, counted towards expiry | fixed; no fix is possible for a retry that really comes a day late |
+| [A33](A33-clock-jumps-and-stopped-time.md) | jumps of the clock, and stopped time, counted towards expiry | fixed |
 | [A34](A34-fetch-gives-old-end.md) | a fetch gave an old end of a partition | fixed |
 | [A35](A35-restore-of-kafka.md) | a restore of Apache Kafka that was not noticed skipped records | fixed in part; no fix is possible for the rest |
 | [A36](A36-edited-copy.md) | a copy of PostgreSQL with edited values was accepted | fixed |
@@ -91,7 +91,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D8](D8-all-workers-in-one-zone.md) | nobody took over from the only zone with workers | fixed |
 | [D9](D9-lost-program.md) | the job did not start once its program was replaced, damaged or gone | fixed |
 | [D10](D10-vacuum-full-deadlock.md) | `VACUUM FULL` and `REINDEX` deadlocked with the job | fixed |
-| [D11](D11-compaction-and-new-replica.md) | compaction and a new replica of Apache Kafka stopped the job | fixed in part; no fix is possible for the rest |
+| [D11](D11-compaction-and-new-replica.md) | compaction and a new replica of Apache Kafka stopped the job | fixed, by a command to go on |
 | [D12](D12-fixed-time-limits.md) | fixed time limits stopped the job for good | fixed |
 | [D13](D13-foreign-kafka.md) | another Kafka at a retired address captured the job | fixed |
 | [D14](D14-group-role-and-worker-count.md) | no eviction under a group role, and a stale count of workers | fixed |
@@ -133,11 +133,11 @@ cost, and what somebody else did to break it. What is left of those that are not
 | --- | --- | --- |
 | [A stray `END` cut a query short, and two names were wrong](stray-end-and-names.md) | a tester | fixed |
 | [An upgrade misread plain, derived types](upgrade-misreads-derived-types.md) | a tester | fixed |
-| [A refusal made an idempotent producer store other records twice](new-epoch-doubles-records.md) | a tester | fixed in part; no broker can fix the rest |
+| [A refusal made an idempotent producer store other records twice](new-epoch-doubles-records.md) | a tester | fixed for records with [an id](repeats-need-ids.md) |
 | [A producer that outlived a restore had its records acknowledged and dropped](producer-ids-given-out-again.md) | a tester | fixed |
 | [After a loss was accepted, the other history's bytes were served](bytes-of-another-history.md) | a tester | fixed |
-| [A consumer that outlived a restore skipped records in silence](offsets-given-out-again.md) | a tester | open; a fix was tried and undone, since it broke sound clients |
-| [One machine of a former founding stopped the new cluster for good](former-founding-halts-the-new.md) | a tester | open; two fixes let an empty cluster serve, and none can be safe |
+| [A consumer that outlived a restore skipped records in silence](offsets-given-out-again.md) | a tester | fixed, by [incarnations](../incarnations.md) |
+| [One machine of a former founding stopped the new cluster for good](former-founding-halts-the-new.md) | a tester | fixed, by [incarnations](../incarnations.md) |
 | [Moving to a new cluster as documented left acknowledged records behind](savepoint-lacks-records.md) | a tester | fixed |
 | [A command that hung on a cut-off machine was carried out after later ones](late-command-undoes-a-later-one.md) | a tester | fixed |
 | [`weir set s3` accepted a copy with an object that was cut short](copy-with-a-cut-object.md) | a tester | fixed |
@@ -176,3 +176,36 @@ Also:
 - [The windows that old disks leave](old-disks-windows.md)
 - [What the fixes cost the standard run](what-the-fixes-cost.md)
 - [What testers suspected from reading the code](leads-of-testers.md)
+
+## The bugs of 0.1.0
+
+Each file says what is left, if anything. [Sequences](../sequences.md) and [incarnations](../incarnations.md) have files of their own.
+
+- [Records were acknowledged whose only copies were on drained machines](all-copies-on-drained-machines.md)
+- [A producer that was cut off from one broker had its records left out of their windows](cut-makes-records-late.md)
+- [librdkafka at its defaults was counted twice](default-producer-counted-twice.md)
+- [Adding partitions reordered a key's records](growing-a-topic-reorders.md)
+- [An empty file was imported without a word](import-of-an-empty-file.md)
+- [Records of formats 0 and 1 in Apache Kafka stopped the job for good](kafka-old-record-formats.md)
+- [A stranger could reset and delete a group that had members, and not one that had stopped](live-group-is-reset.md)
+- [Moving a job by savepoint left records and rows behind, at default settings](move-leaves-records-and-rows-behind.md)
+- [Moves for balance failed requests](moves-for-balance-failed-requests.md)
+- [New records were acknowledged as duplicates, and dropped](new-records-called-duplicates.md)
+- [One record that was 50 minutes ahead made punctual ones late](one-record-moves-the-watermark.md)
+- [One reading from a clock that was a year ahead ended its meter's billing](one-wrong-clock-ends-billing.md)
+- [The certificates of PostgreSQL's manual were refused with a name from inside rustls](postgres-certificates-of-the-manual.md)
+- [PostgreSQL 17's `transaction_timeout` blocked a decided epoch](postgres-transaction-timeout.md)
+- [S3's credentials file was read otherwise than Amazon's tools read it](s3-credentials-file.md)
+- [A listing that failed under the status 200 was taken for an empty folder](s3-failed-listing-is-taken-for-empty.md)
+- [A prefix with `ä` or `~` was percent-encoded in the bucket](s3-prefix-is-percent-encoded.md)
+- [Files as Windows and spreadsheets save them were refused for a false cause](saved-files-are-refused.md)
+- [The API added a second zone that `weir add` refused](second-zone-by-the-api.md)
+- [A starved worker held the job, a far leader held the log, and far voters elected nobody](starved-worker-and-far-leader.md)
+- [A value that did not read back made results depend on recoveries](value-does-not-read-back.md)
+
+Independent attempts to break those fixes:
+
+- [Attempts to break the fixes to connectors and imports](attempts-on-connectors-and-imports.md)
+- [Attempts to break the conversion of 0.1.0](attempts-on-conversion.md)
+- [Attempts on the incarnations](attempts-on-incarnations.md)
+- [Attempts to break the fixes that made the defaults safe](attempts-on-safe-defaults.md)
