@@ -1,6 +1,7 @@
 //! How a job's program becomes a worker or a coordinator.
 
 use std::convert::Infallible;
+use std::io::{Write, stderr};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -155,7 +156,7 @@ pub fn main_with_import(
     let Err(error) = outcome else {
         return ExitCode::SUCCESS;
     };
-    eprintln!("error: {error:#}");
+    _ = writeln!(stderr(), "error: {error:#}");
     ExitCode::FAILURE
 }
 

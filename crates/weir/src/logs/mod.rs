@@ -67,7 +67,8 @@ pub fn tell_of_failure(error: &anyhow::Error) {
     flush();
     match IS_JSON.load(Ordering::Relaxed) {
         true => tracing::error!("{error:#}"),
-        false => eprintln!("error: {error:#}"),
+        // `eprintln!` would panic if the log lies on the full disk that is the cause.
+        false => _ = writeln!(stderr(), "error: {error:#}"),
     }
 }
 
