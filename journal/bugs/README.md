@@ -207,5 +207,7 @@ Independent attempts to break those fixes:
 
 - [Attempts to break the fixes to connectors and imports](attempts-on-connectors-and-imports.md)
 - [Attempts to break the conversion of 0.1.0](attempts-on-conversion.md)
+- [Attempts on the one quarantine](attempts-on-health.md)
 - [Attempts on the incarnations](attempts-on-incarnations.md)
 - [Attempts to break the fixes that made the defaults safe](attempts-on-safe-defaults.md)
+- [Attempts to break the sequencing in the brokers](attempts-on-sequences.md)
