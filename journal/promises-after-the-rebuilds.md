@@ -8,14 +8,14 @@ health had become one mechanism, and there were safe defaults, incarnations and 
 | build | has |
 | --- | --- |
 | `b3f16ceb` | release 0.1.0. It shows that the check can see the loss that was mended |
-| `c99caaa0`, `5e87f3c4` | the new defaults, incarnations and kept epochs. The first was not fully optimised |
+| `c99caaa0`, `5e87f3c4` | the new defaults, incarnations and kept epochs. The first was a development build, from about that commit |
 | `eeed6f0d` | also the new sequencer, with relaying and gathering |
 | `99496b4f` | also the new health, and topics as tables |
 
 ## What it found
 
-**P97: a machine that a restore had left out stopped the cluster** (`restores`, seeds 7002 and 7003). Four machines were restored and marked with `weir reincarnate`. The fifth kept its later folder, and all started together.
-Nothing was served for as long as we waited, 130 s and 65 s. Emptying the fifth did not help until the others had restarted too. A voter forgot how far the disks had got only as it started,
+**P97: a machine that a restore had left out stopped the cluster** (`restores`, seeds 7002, 7003 and 7102). Four machines were restored and marked with `weir reincarnate`. The fifth kept its later folder, and all started together.
+Nothing was served for as long as we waited, 130 s once and 65 s twice. The same wait is what breaks P34, P39 and P94 in those runs. Emptying the fifth did not help until the others had restarted too. A voter forgot how far the disks had got only as it started,
 and learnt it again from the fifth. The tests had started such a machine only after the incarnation had begun, and that order held here too. `c0353b88` is the mend. The check has not yet run on it.
 
 **P46: a voter on a full disk panics as it exits** (`disks`, seed 7101, 29 times). It is about to end with status 1, and `eprintln!` in `weir/src/logs/mod.rs` panics since its log is on the same disk.
@@ -70,15 +70,25 @@ Up to seven ran at once, on 32 cores that other work shared. The load is the com
 | `eeed6f0d` | within | 7101 | 77 to 111 | 9.6 | passed, 1,943,998 | 45 |  |
 | `99496b4f` | bookmarks | 7102 | 133 to 84 | 4.5 | passed, 387,998 | 46 |  |
 | `99496b4f` | careless | 7102 | 84 to 113 | 5.8 | passed, 965,998 | 47 |  |
+| `99496b4f` | changes | 7102 | 85 to 62 | 7.4 | passed, 2,031,498 | 50 |  |
+| `99496b4f` | crashes | 7102 | 76 to 82 | 7.4 | passed, 2,553,998 | 47 |  |
+| `99496b4f` | cuts | 7102 | 81 to 83 | 12.2 | passed, 2,756,998 | 45 |  |
 | `99496b4f` | firewalls | 7102 | 79 to 81 | 36.3 | passed, 2,456,498 | 43 |  |
+| `99496b4f` | kafka | 7102 | 113 to 87 | 12.2 |  | 28 |  |
 | `99496b4f` | limping-workers | 7102 | 79 to 103 | 6.5 | passed, 2,056,998 | 41 |  |
+| `99496b4f` | postgres | 7102 | 103 to 62 | 33.3 |  | 26 |  |
+| `99496b4f` | refusals | 7102 | 83 to 65 | 3.4 |  | 24 |  |
+| `99496b4f` | restores | 7102 | 75 to 92 | 65.1 |  | 26 | P39, P94, P97 |
+| `99496b4f` | s3 | 7102 | 88 to 75 | 15.5 |  | 27 |  |
 | `99496b4f` | slow | 7102 | 79 to 76 | 15.3 | passed, 2,740,998 | 45 |  |
+| `99496b4f` | storm, secured | 7102 | 125 to 75 | 9.6 | passed, 2,077,498 | 49 |  |
+| `99496b4f` | within | 7102 | 84 to 71 | 9.8 | passed, 1,878,498 | 45 |  |
 
 One more run, `restores` with seed 7002 on `c99caaa0`, was stopped by hand in the stall.
 
 ## What was not checked
 
-On `eeed6f0d` and later, 76 promises held in every run that had evidence for them. These had none: P6, P7, P23, P43, P50, P51, P52, P76, P77, P82, P84, P85, P86, P87, P89, P90, P91, P93, P94, P95, P96, P97, P98, P99, P101, P103, P104, P105, P106, P107, P108, P109.
+On `eeed6f0d` and later, 86 promises held in every run that had evidence for them. These had none: P6, P7, P23, P43, P50, P51, P52, P76, P77, P82, P93, P98, P101, P103, P104, P105, P106, P108, P109.
 
 `calm`, `skew`, `full` and `hostile` need a quiet computer, so nothing here judges lag. No scenario that is missing from the table was run, and each ran at most once on a build.
 No scenario strikes P93, P98, P101, P103 to P106, P108 or P109. Killing a process leaves the page cache, so no run shows that anything is synced. None of this is the final code.
