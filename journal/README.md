@@ -73,6 +73,7 @@ ones to quote.
 | [promises-after-third-fixes](promises-after-third-fixes.md) | once more, now with faults that leave a machine or a zone half working |
 | [promises-before-last-fixes](promises-before-last-fixes.md) | once more, now with power cuts, overflows, a long call and an idle day, so that none is unchecked |
 | [promises-after-last-fixes](promises-after-last-fixes.md) | once more, after those fixes and with a new seed |
+| [promises-after-the-rebuilds](promises-after-the-rebuilds.md) | 109 promises, after sequencing, health and restores were rebuilt |
 | [known-bugs-run-again](known-bugs-run-again.md) | the first reproductions, `weir chaos` and the promises of time, on the fixed code |
 | [reading](reading.md) | the code as a newcomer found it, and how to find unused public items |
 | **Running it** | |

@@ -42,7 +42,7 @@ fn cost_of_an_epoch(workers: usize) -> Cost {
         let voters = cluster.base.voters.tool().voters;
         simulation.tap_requests(move |to, frame| {
             if voters.contains(&to) {
-                tally.update(|count| count + frame.windows(SOURCE.len()).filter(|bytes| *bytes == SOURCE).count());
+                tally.update(|count| count + mentions_in(frame));
             }
         });
         cluster.next_commit(workers).await;
@@ -51,4 +51,17 @@ fn cost_of_an_epoch(workers: usize) -> Cost {
         Cost { descriptions: mentions.get() / workers, voters_bytes: voters, coordinator_bytes: coordinator }
     })
     .value
+}
+
+/// Long commands are compressed: a mark, a length, and a block of LZ4 (`weir_runtime::tagged`). So it looks into those too.
+fn mentions_in(frame: &[u8]) -> usize {
+    let count = |bytes: &[u8]| bytes.windows(SOURCE.len()).filter(|bytes| *bytes == SOURCE).count();
+    let expanded = (0..frame.len()).filter_map(|start| {
+        let (length, block) = lz4_flex::block::uncompressed_size(frame[start..].strip_prefix(&[0xc1])?).ok()?;
+        let mut plain = (length < 1 << 20).then(|| vec![0; length])?;
+        // It fails on whatever follows the block in the frame, by which time it has written all of it.
+        _ = lz4_flex::decompress_into(block, &mut plain);
+        Some(count(&plain))
+    });
+    count(frame) + expanded.sum::<usize>()
 }
