@@ -13,7 +13,7 @@ The catalog was the sequencer ([log.md](log.md)). Each batch was 26 bytes of a c
 How far each producer has got in a partition follows from that partition's records, and from nothing else. So the partition's end names that state exactly.
 
 1. The leader decides on each batch from a table in its memory, and sends the catalog one range for each partition, with the end that its table has.
-2. The catalog takes a range only if the partition still ends there. No batch is answered before that, not even with a refusal: those send an empty range.
+2. The catalog takes a range only if the partition still ends there. No batch is answered before that, not even with a refusal: those send an empty range. Only [a retry of what is already committed](bugs/retries-waited-for-a-flush.md) is answered at once.
 3. Each piece of a range begins with a *note* of whose batches it has, at 10 bytes for each. So sequence numbers commit with their records, in the same write.
 4. Every 5 s, off the path of writes, the leader merges notes into sorted *runs* on the stores. The catalog lists each partition's unmerged notes and its runs, and keeps their extents alive.
 5. A new leader reads the notes and the runs' directories. It looks any other producer up in one block of each run that may have it, and only that producer waits.

@@ -195,6 +195,7 @@ Each file says what is left, if anything. [Sequences](../sequences.md) and [inca
 - [One reading from a clock that was a year ahead ended its meter's billing](one-wrong-clock-ends-billing.md)
 - [The certificates of PostgreSQL's manual were refused with a name from inside rustls](postgres-certificates-of-the-manual.md)
 - [PostgreSQL 17's `transaction_timeout` blocked a decided epoch](postgres-transaction-timeout.md)
+- [On very slow links, retries timed out for ever](retries-waited-for-a-flush.md)
 - [S3's credentials file was read otherwise than Amazon's tools read it](s3-credentials-file.md)
 - [A listing that failed under the status 200 was taken for an empty folder](s3-failed-listing-is-taken-for-empty.md)
 - [A prefix with `ä` or `~` was percent-encoded in the bucket](s3-prefix-is-percent-encoded.md)

@@ -115,8 +115,12 @@ fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -
         let offers = batches.iter().map(|pending| offer(&pending.batch, max_record_bytes));
         let (draft, fates) = Sequencer::decide(broker, partition, offers, has_room).unzip();
         let (mut fates, mut decided) = (fates.into_iter().flatten(), Vec::new());
+        // The view's end is one that the voters have given out, so a record below it is in the log whoever leads now.
+        let sure_end = broker.view.borrow().bounds(partition).end.min(draft.as_ref().map_or(0, |it| it.base_offset));
         for pending in batches {
             match fates.next().flatten() {
+                // On slow links its producer would time out again during the flush, and never get past this batch.
+                Some(fate @ Fate::Repeated(offset)) if offset < sure_end => pending.settle(fate),
                 Some(fate) => decided.push((pending, fate)),
                 None if now - pending.taken_at >= LONGEST_WAIT => pending.settle(Fate::Unsequenced),
                 None => {
