@@ -109,7 +109,10 @@ pub struct Load {
 impl Load {
     pub fn run(self) -> Result<()> {
         ensure!(self.speed == 0.0 || self.speed >= 0.001, "--speed must be 0, or at least 0.001");
-        let town = Town::starting_now(self.meters.into(), self.seconds.into(), self.seed);
+        let mut town = Town::starting_now(self.meters.into(), self.seconds.into(), self.seed);
+        // The log refuses timestamps that are an hour ahead, so a town that outruns the clock by much starts earlier.
+        let real_seconds = if self.speed == 0.0 { 0 } else { (town.seconds as f64 / self.speed) as u64 };
+        town.start = town.start.saturating_sub(town.seconds.saturating_sub(real_seconds).saturating_sub(1800));
         let workload = self.workload.map_or(Workload::Town(town), Workload::Program);
         let plan = Plan { workload, part: Part::WHOLE, producers: self.producers.into(), speed: self.speed };
 

@@ -46,6 +46,7 @@ impl Clients {
     pub fn start(target: &Target, recorder: &Recorder, meters: u64, seed: u64) -> Clients {
         let (mut producers, mut watchers) = (Crew::default(), Crew::default());
         let town = weir_clients::load::Town::starting_now(meters, producer::CHAPTER_SECONDS, seed);
+        let town = weir_clients::load::Town { start: town.start.saturating_sub(producer::HEAD_START_SECONDS), ..town };
         let settled: Vec<Arc<AtomicU64>> = (0..PRODUCERS).map(|_| Arc::default()).collect();
         for (shard, settled) in (0..).zip(settled.clone()) {
             producers.hire(target, recorder, async move |post| producer::produce(post, town, shard, settled).await);

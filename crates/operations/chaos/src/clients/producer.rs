@@ -19,6 +19,8 @@ use crate::history::{Digest, Event, Fate, Micros, Partition, Recorder, Sent, dig
 /// holds and releases readings.
 pub(super) const CHAPTER_SECONDS: u64 = 40;
 const CHAPTER_STRIDE_SECONDS: u64 = 1800;
+/// The log refuses timestamps that are ahead, so the town starts this long ago. It catches up in a run of eight days.
+pub(super) const HEAD_START_SECONDS: u64 = 360 * 86_400;
 /// Waking for every millisecond's records would cost more than sending them.
 const TICK_MS: u64 = 20;
 
