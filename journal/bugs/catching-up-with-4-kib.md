@@ -12,3 +12,6 @@ The promise is that commits resume, which they did, and docs/deploying.md says t
 
 **Review.** Somebody else agreed that the test was wrong, but found the first replacement weaker: it shifted the timing, counted empty epochs, and loosened the other seeds too. All three were mended as they proposed.
 For seed 0 it still demands less than the old one did. The checker's "no record waits through 60 s" has no exception for a job that is slower than its input, and docs/guarantees.md now says so.
+
+**Since then.** At `23d0b48e`, seed 198 of `seeds_in_which_nearly_all_state_spills_pass` waited over 60 s for a new record. With two machines in quarantine and one cut off, one worker of 16 KiB ran the whole job against a bucket,
+and an epoch took 16 s and then over 43 s. Nothing was done about it. The next commit, which was for [another cause](retries-waited-for-a-flush.md), shifted its timing, and it passes again.

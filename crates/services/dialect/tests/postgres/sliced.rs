@@ -197,6 +197,15 @@ fn many_rows_get_the_same_answer_on_disk() {
         let before = pair.cramped_room.written_bytes();
         assert_eq!(pair.compare_sliced(sql, true), Verdict::Same, "{sql}");
         assert!(pair.cramped_room.written_bytes() > before, "{sql}");
-        assert_eq!(pair.cramped_room.disk_bytes(), 0, "{sql}");
+        assert!(frees_its_disk(&pair), "{sql}");
     }
+}
+
+/// The tasks that a `LIMIT` cancels end on other threads, a moment after the answer.
+#[allow(clippy::disallowed_methods, reason = "those are real threads")]
+fn frees_its_disk(pair: &Pair) -> bool {
+    for _ in (0..1000).take_while(|_| pair.cramped_room.disk_bytes() > 0) {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    pair.cramped_room.disk_bytes() == 0
 }
