@@ -10,7 +10,15 @@ The aims were two thirds of the time and half of the size, without slowing the j
   Its crates still turn most of the functions on for each other, so this saves little more than the Parquet source.
 - **`opt-level = "s"` for the crates that parse and plan.** Those that touch rows keep the full level.
 
-The last two were not timed apart. Together, on the code of 0.1.0 and a busy computer, `cargo build --release` took 63 minutes of CPU, and `weir` was 163 MB.
+The last two were not timed apart. Together, on the code of 0.1.0 and another computer, `cargo build --release` took 63 minutes of CPU, and `weir` was 163 MB.
+New code then took much of that back. One clean build of each, in turn, on one quiet computer:
+
+| | 0.1.0 | `8dbccb5f` with these changes | the aim |
+| --- | --- | --- | --- |
+| minutes of CPU | 89 | 74 | 60 |
+| `weir`, MB | 188 | 192 | 94 |
+
+The standard run is no slower. Planning a query was not timed.
 
 ## What was not
 

@@ -72,3 +72,17 @@ The cost in CPU has not been measured.
 - Sequence numbers are never deleted, so a flood of producers leaves its 15 to 50 bytes a pair on the stores.
 - Each producer id is still one command, though it takes no room.
 - 0.1.0 knew which of its older producers it had not forgotten. Now any that is older than a forgotten one may be. If such a producer's very first batch for a partition is overtaken, it gets `UNKNOWN_PRODUCER_ID`, and not a gap.
+
+## Measured: many producers are served worse
+
+1,000 producers that behave as Java's does by default sent 400,000 readings a second to 64 partitions for 45 s. Three runs of each build, in turn, on a quiet computer of 32 cores:
+
+| | 0.1.0 | this design, at `8dbccb5f` |
+| --- | --- | --- |
+| cores | 3.43; 4.86; 4.15 | 5.81; 4.48; 5.02 |
+| acknowledgements, p99, ms | 722; 617; 1,033 | 5,078; 5,649; 5,655 |
+| refused, with errors that clients retry | most of the first run, as `NOT_LEADER`; none; none | 143,714; 6,141; 24,545, as `NOT_ENOUGH_REPLICAS` or `REQUEST_TIMED_OUT` |
+
+The aim was half the CPU with a p99 that is no worse, so this is a regression, and its cause has not been found. The 5 s and the first error match `LONGEST_WAIT`, for which a batch waits until its producer's sequence numbers are read.
+Two guesses: each first batch of a producer in a partition waits for a read, and a partition has one reader at a time; or frequent merges make reads fail, which discards the table.
+One quiet producer's median was 42 ms, against 51, in one run each.
