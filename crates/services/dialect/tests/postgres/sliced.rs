@@ -203,7 +203,7 @@ fn many_rows_get_the_same_answer_on_disk() {
 
 /// The tasks that a `LIMIT` cancels end on other threads, a moment after the answer.
 #[allow(clippy::disallowed_methods, reason = "those are real threads")]
-fn frees_its_disk(pair: &Pair) -> bool {
+fn frees_its_disk(pair: &crate::pair::Pair) -> bool {
     for _ in (0..1000).take_while(|_| pair.cramped_room.disk_bytes() > 0) {
         std::thread::sleep(std::time::Duration::from_millis(10));
     }
