@@ -1,0 +1,146 @@
+//! A column of integers, in blocks of 512. A block is:
+//!
+//! | | |
+//! | --- | --- |
+//! | 1 byte | the width in bits, and two flags. Or [`UNCODED`], and then only 8 bytes for each value |
+//! | varints | the base, and the factor if its flag is set |
+//! | bits | a code for each value: see [`Plan`] |
+//! | varints | for each *exception*, a value that its code does not give: how far it is from the last, and what to add to it |
+//! | 0 | the end |
+//!
+//! All arithmetic wraps, so any plan codes any values exactly.
+
+use crate::bits::{self, MOST_WIDTH};
+use crate::plan::Plan;
+use crate::{Error, narrow, put_signed, put_varint, take_signed, take_varint};
+
+const BLOCK: usize = 512;
+
+const WIDTH: u8 = 0x3f;
+const HAS_DIFFERENCES: u8 = 0x40;
+const HAS_FACTOR: u8 = 0x80;
+const UNCODED: u8 = WIDTH;
+
+/// Appends `values` to `out`, without their count. That takes at most 8 bytes for each, and one more for each 512.
+pub fn pack(values: &[i64], out: &mut Vec<u8>) {
+    // Clearing room for a whole block would be most of the work for a short column.
+    if values.len() <= 64 { pack_with(values, &mut [0; 64], out) } else { pack_with(values, &mut [0; BLOCK], out) }
+}
+
+fn pack_with(values: &[i64], codes: &mut [i64], out: &mut Vec<u8>) {
+    let mut previous = 0;
+    for block in values.chunks(BLOCK) {
+        let start = out.len();
+        if let Some(plan) = Plan::choose(block, previous) {
+            put_block(plan, block, previous, &mut codes[..block.len()], out);
+        }
+        if !(1..=size_of_val(block)).contains(&(out.len() - start)) {
+            out.resize(start + 1 + size_of_val(block), 0);
+            out[start] = UNCODED;
+            out[start + 1..].as_chunks_mut().0.iter_mut().zip(block).for_each(|(to, value)| *to = value.to_le_bytes());
+        }
+        previous = block[block.len() - 1];
+    }
+}
+
+/// Takes `count` values from the front of `bytes`, and appends them to `out`. They must be all that one call packed.
+pub fn unpack(bytes: &mut &[u8], count: usize, out: &mut Vec<i64>) -> Result<(), Error> {
+    if count.div_ceil(BLOCK) > bytes.len() / 3 {
+        return Err(Error::Truncated);
+    }
+    let (start, mut previous) = (out.len(), 0);
+    out.resize(start + count, 0);
+    let outcome = out[start..].chunks_mut(BLOCK).try_for_each(|block| {
+        take_block(bytes, previous, block)?;
+        previous = block[block.len() - 1];
+        Ok(())
+    });
+    outcome.inspect_err(|_| out.truncate(start))
+}
+
+fn put_block(plan: Plan, values: &[i64], previous: i64, codes: &mut [i64], out: &mut Vec<u8>) {
+    let Plan { has_differences, base, factor, width } = plan;
+    out.push(width as u8 | if has_differences { HAS_DIFFERENCES } else { 0 } | if factor > 1 { HAS_FACTOR } else { 0 });
+    put_signed(base, out);
+    if has_differences {
+        codes[0] = values[0].wrapping_sub(previous).wrapping_sub(base);
+        for ((code, value), before) in codes[1..].iter_mut().zip(&values[1..]).zip(values) {
+            *code = value.wrapping_sub(*before).wrapping_sub(base);
+        }
+    } else {
+        codes.iter_mut().zip(values).for_each(|(code, value)| *code = value.wrapping_sub(base));
+    }
+    let twos = factor.trailing_zeros();
+    if factor > 1 {
+        put_varint(factor, out);
+        // This divides a multiple of the factor, and makes anything else too wide for a code. It can be undone.
+        let inverse = inverse_of_odd(factor >> twos);
+        codes.iter_mut().for_each(|code| *code = code.wrapping_mul(inverse as i64).rotate_right(twos));
+    }
+    bits::put(codes, width, out);
+
+    let (mask, mut after_last) = ((1 << width) - 1, 0);
+    let mut put_exceptions = |group: &[i64], first: usize| {
+        let mut flags = group.iter().rfold(0u32, |flags, code| flags << 1 | u32::from(code & !mask != 0));
+        while flags != 0 {
+            let index = flags.trailing_zeros() as usize;
+            let wanted = group[index].rotate_left(twos).wrapping_mul((factor >> twos) as i64);
+            let given = (group[index] & mask).wrapping_mul(factor as i64);
+            put_varint((first + index + 1 - after_last) as u64, out);
+            put_signed(wanted.wrapping_sub(given) >> exception_shift(plan), out);
+            (flags, after_last) = (flags & (flags - 1), first + index + 1);
+        }
+    };
+    let (groups, rest) = codes.as_chunks::<16>();
+    for (number, group) in groups.iter().enumerate() {
+        if group.iter().fold(0, |all, code| all | code) & !mask != 0 {
+            put_exceptions(group, 16 * number);
+        }
+    }
+    put_exceptions(rest, 16 * groups.len());
+    out.push(0);
+}
+
+fn take_block(bytes: &mut &[u8], mut previous: i64, values: &mut [i64]) -> Result<(), Error> {
+    let header = *bytes.split_off_first().ok_or(Error::Truncated)?;
+    if header == UNCODED {
+        let words = bytes.split_off(..size_of_val(values)).ok_or(Error::Truncated)?.as_chunks().0;
+        values.iter_mut().zip(words).for_each(|(value, word)| *value = i64::from_le_bytes(*word));
+        return Ok(());
+    }
+    let plan = Plan {
+        has_differences: header & HAS_DIFFERENCES != 0,
+        width: Some(u32::from(header & WIDTH)).filter(|&width| width <= MOST_WIDTH).ok_or(Error::Invalid)?,
+        base: take_signed(bytes)?,
+        factor: if header & HAS_FACTOR != 0 { take_varint(bytes)? } else { 1 },
+    };
+    let codes = bytes.split_off(..bits::bytes_for(values.len(), plan.width)).ok_or(Error::Truncated)?;
+    bits::get(codes, plan.width, values);
+    if plan.factor != 1 {
+        values.iter_mut().for_each(|value| *value = value.wrapping_mul(plan.factor as i64));
+    }
+    let mut rest = &mut *values;
+    while let distance @ 1.. = narrow(take_varint(bytes)?)? {
+        let value = &mut rest.split_off_mut(..distance).ok_or(Error::Invalid)?[distance - 1];
+        *value = value.wrapping_add(take_signed(bytes)? << exception_shift(plan));
+    }
+    if plan.has_differences {
+        for value in values {
+            previous = previous.wrapping_add(value.wrapping_add(plan.base));
+            *value = previous;
+        }
+    } else if plan.base != 0 {
+        values.iter_mut().for_each(|value| *value = value.wrapping_add(plan.base));
+    }
+    Ok(())
+}
+
+/// Without a factor, an exception's code gives its lowest bits.
+fn exception_shift(plan: Plan) -> u32 {
+    if plan.factor == 1 { plan.width } else { 0 }
+}
+
+/// What gives 1 when it is multiplied by `odd`, modulo 2^64. Each step of Newton's method doubles the right bits, from 3.
+fn inverse_of_odd(odd: u64) -> u64 {
+    (0..5).fold(odd, |inverse, _| inverse.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(inverse))))
+}

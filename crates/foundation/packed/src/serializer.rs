@@ -1,0 +1,225 @@
+//! Turns a value into *cells*: one integer for each number, flag, tag and length.
+
+use serde::ser::{self, Serialize, Serializer};
+
+use crate::Error;
+use crate::layout::Place;
+
+type Done = Result<(), Error>;
+
+/// Where cells go.
+pub(crate) trait Target {
+    fn put(&mut self, cell: i64);
+
+    fn put_bytes(&mut self, bytes: &[u8]) -> Done;
+
+    /// Puts `tag`, and goes on in the chain of `arm`. Gives the place to come back to.
+    fn enter(&mut self, tag: i64, arm: u32) -> Result<Place, Error>;
+
+    /// The column that was last used.
+    fn place(&self) -> Place;
+
+    fn go_to(&mut self, place: Place);
+
+    /// Goes back to the `start` of a chain, after one of the values that share it. Each takes at least one cell, so that a
+    /// few bytes cannot stand for any number of them.
+    #[inline(always)]
+    fn end_item(&mut self, start: Place) {
+        if self.place() == start {
+            self.put(0);
+        }
+        self.go_to(start);
+    }
+}
+
+pub(crate) struct Splitter<'a, T>(pub &'a mut T);
+
+/// The parts of a variant, a list or a map.
+pub(crate) struct Arm<'a, T> {
+    target: &'a mut T,
+    fork: Place,
+    start: Place,
+}
+
+impl<'a, T: Target> Splitter<'a, T> {
+    #[inline(always)]
+    fn cell(self, cell: i64) -> Done {
+        self.0.put(cell);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn arm(self, tag: i64, arm: u32) -> Result<Arm<'a, T>, Error> {
+        Ok(Arm { fork: self.0.enter(tag, arm)?, start: self.0.place(), target: self.0 })
+    }
+
+    #[inline(always)]
+    fn wrapped<V: Serialize + ?Sized>(self, variant: u32, value: &V) -> Done {
+        let arm = self.arm(variant.into(), variant)?;
+        value.serialize(Splitter(&mut *arm.target)).map(|()| arm.target.go_to(arm.fork))
+    }
+}
+
+macro_rules! forward {
+    ($($method:ident($value:ident: $type:ty) => $target:ident($($argument:expr)?);)*) => {$(
+        #[inline(always)]
+        fn $method(self, $value: $type) -> Done {
+            self.$target($($argument)?)
+        }
+    )*};
+}
+
+impl<'a, T: Target> Serializer for Splitter<'a, T> {
+    type Ok = ();
+    type Error = Error;
+    type SerializeSeq = Arm<'a, T>;
+    type SerializeTuple = Self;
+    type SerializeTupleStruct = Self;
+    type SerializeTupleVariant = Arm<'a, T>;
+    type SerializeMap = Arm<'a, T>;
+    type SerializeStruct = Self;
+    type SerializeStructVariant = Arm<'a, T>;
+
+    forward! {
+        serialize_bool(value: bool) => cell(value.into());
+        serialize_u8(value: u8) => cell(value.into());
+        serialize_u16(value: u16) => cell(value.into());
+        serialize_u32(value: u32) => cell(value.into());
+        serialize_u64(value: u64) => cell(value as i64);
+        serialize_u128(value: u128) => serialize_i128(value as i128);
+        serialize_i8(value: i8) => cell(value.into());
+        serialize_i16(value: i16) => cell(value.into());
+        serialize_i32(value: i32) => cell(value.into());
+        serialize_i64(value: i64) => cell(value);
+        serialize_f32(value: f32) => serialize_u32(value.to_bits());
+        serialize_f64(value: f64) => serialize_u64(value.to_bits());
+        serialize_char(value: char) => serialize_u32(value.into());
+        serialize_str(value: &str) => serialize_bytes(value.as_bytes());
+        serialize_unit_struct(_name: &'static str) => serialize_unit();
+    }
+
+    /// The second cell is zero if the value fits the first.
+    #[inline(always)]
+    fn serialize_i128(self, value: i128) -> Done {
+        let [low, high] = crate::split_wide(value);
+        self.0.put(low);
+        self.cell(high)
+    }
+
+    #[inline(always)]
+    fn serialize_bytes(self, value: &[u8]) -> Done {
+        self.0.put_bytes(value)
+    }
+
+    #[inline(always)]
+    fn serialize_none(self) -> Done {
+        self.cell(0)
+    }
+
+    #[inline(always)]
+    fn serialize_some<V: Serialize + ?Sized>(self, value: &V) -> Done {
+        self.wrapped(1, value)
+    }
+
+    #[inline(always)]
+    fn serialize_unit(self) -> Done {
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn serialize_unit_variant(self, _: &'static str, index: u32, _: &'static str) -> Done {
+        self.serialize_u32(index)
+    }
+
+    #[inline(always)]
+    fn serialize_newtype_struct<V: Serialize + ?Sized>(self, _: &'static str, value: &V) -> Done {
+        value.serialize(self)
+    }
+
+    #[inline(always)]
+    fn serialize_newtype_variant<V: Serialize + ?Sized>(self, _: &str, index: u32, _: &str, value: &V) -> Done {
+        self.wrapped(index, value)
+    }
+
+    #[inline(always)]
+    fn serialize_seq(self, length: Option<usize>) -> Result<Arm<'a, T>, Error> {
+        self.arm(length.ok_or(Error::Unsupported)? as i64, 0)
+    }
+
+    #[inline(always)]
+    fn serialize_tuple(self, _: usize) -> Result<Self, Error> {
+        Ok(self)
+    }
+
+    #[inline(always)]
+    fn serialize_tuple_struct(self, _: &'static str, _: usize) -> Result<Self, Error> {
+        Ok(self)
+    }
+
+    #[inline(always)]
+    fn serialize_tuple_variant(self, _: &str, index: u32, _: &str, _: usize) -> Result<Arm<'a, T>, Error> {
+        self.arm(index.into(), index)
+    }
+
+    #[inline(always)]
+    fn serialize_map(self, length: Option<usize>) -> Result<Arm<'a, T>, Error> {
+        self.serialize_seq(length)
+    }
+
+    #[inline(always)]
+    fn serialize_struct(self, _: &'static str, _: usize) -> Result<Self, Error> {
+        Ok(self)
+    }
+
+    #[inline(always)]
+    fn serialize_struct_variant(self, _: &str, index: u32, _: &str, _: usize) -> Result<Arm<'a, T>, Error> {
+        self.arm(index.into(), index)
+    }
+
+    fn is_human_readable(&self) -> bool {
+        false
+    }
+}
+
+macro_rules! compounds {
+    ($this:ident; $($compound:ident for $type:ident($target:expr) {
+        $($method:ident($($name:ident)?) $(then $after:expr)?),*; $(refuse $skip:ident;)? $(end $end:expr)?
+    })*) => {$(
+        impl<T: Target> ser::$compound for $type<'_, T> {
+            type Ok = ();
+            type Error = Error;
+
+            $(#[inline(always)]
+            fn $method<V: Serialize + ?Sized>(&mut $this, $($name: &'static str,)? value: &V) -> Done {
+                value.serialize(Splitter(&mut *$target))$(.map(|()| $after))?
+            })*
+
+            // Fields have no names, so one that is left out would shift all that follow.
+            $(fn $skip(&mut self, _name: &'static str) -> Done {
+                Err(Error::Unsupported)
+            })?
+
+            #[inline(always)]
+            fn end($this) -> Done {
+                $($end;)?
+                Ok(())
+            }
+        }
+    )*};
+}
+
+compounds! { self;
+    SerializeTuple for Splitter(self.0) { serialize_element(); }
+    SerializeTupleStruct for Splitter(self.0) { serialize_field(); }
+    SerializeStruct for Splitter(self.0) { serialize_field(_name); refuse skip_field; }
+    SerializeTupleVariant for Arm(self.target) { serialize_field(); end self.target.go_to(self.fork) }
+    SerializeStructVariant for Arm(self.target) {
+        serialize_field(_name); refuse skip_field; end self.target.go_to(self.fork)
+    }
+    SerializeSeq for Arm(self.target) {
+        serialize_element() then self.target.end_item(self.start); end self.target.go_to(self.fork)
+    }
+    SerializeMap for Arm(self.target) {
+        serialize_key(), serialize_value() then self.target.end_item(self.start); end self.target.go_to(self.fork)
+    }
+}
