@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
@@ -14,9 +15,11 @@ use weir_cluster::{LocalCluster, Process, Role, Usage, UsageMeter};
 use weir_engine::report::{CheckpointReport, RecoveryReport};
 use weir_oracle::Oracle;
 
+use crate::billed::{measured_time, readings_in};
 use crate::fault::{Fault, victim};
 use crate::lag::Sighting;
 use crate::readers::{Readers, StopOnDrop};
+use crate::sent::{Purpose, Sent, SentMeter};
 use crate::tiling::Tiling;
 use crate::{Options, Report};
 
@@ -72,6 +75,8 @@ pub(crate) struct Record {
     pub sightings: Vec<Sighting>,
     /// From the start of the measured time to its end.
     pub samples: Vec<Sample>,
+    /// How many readings were billed in the measured time, if there is a job.
+    pub billed: Option<u64>,
     /// Those that committed in the measured time.
     pub checkpoints: BTreeMap<u64, CheckpointReport>,
     pub recoveries: BTreeMap<i64, RecoveryReport>,
@@ -85,7 +90,10 @@ pub(crate) struct Record {
 pub(crate) struct Sample {
     pub at: Duration,
     pub epoch: u64,
+    /// Whether that epoch had only just appeared, or is the one that the run starts from.
+    pub is_at_commit: bool,
     pub usage: BTreeMap<Role, Usage>,
+    pub sent: BTreeMap<Purpose, Sent>,
     pub loopback_bytes: u64,
 }
 
@@ -94,7 +102,10 @@ struct Run<'a> {
     target: &'a Target,
     options: &'a Options,
     meter: UsageMeter,
+    sent: SentMeter,
     readers: Arc<Readers>,
+    /// The newest that sampling has noticed.
+    epoch: u64,
     record: Record,
 }
 
@@ -116,19 +127,22 @@ impl<'a> Run<'a> {
             batches: Vec::new(),
             sightings: Vec::new(),
             samples: Vec::new(),
+            billed: None,
             checkpoints: BTreeMap::new(),
             recoveries: BTreeMap::new(),
             lookups: Vec::new(),
             tail: Vec::new(),
             victim: None,
         };
-        Ok(Run { cluster, target, options, meter: UsageMeter::default(), readers: Arc::default(), record })
+        let (meter, sent, readers) = Default::default();
+        Ok(Run { cluster, target, options, meter, sent, readers, epoch: 0, record })
     }
 
     fn measure(mut self, load: Load) -> Result<Record> {
         let (target, options, readers) = (self.target, self.options, &*self.readers.clone());
         if !options.has_job() {
             self.keep_pace(load)?;
+            self.record.samples.retain(|sample| sample.at >= options.traffic.warmup());
             return Ok(self.record);
         }
         let sightings = thread::scope(|scope| {
@@ -157,18 +171,44 @@ impl<'a> Run<'a> {
             self.options.traffic.duration(),
             self.options.traffic.warmup()
         );
+        self.sample(true)?;
         let running = load.start(self.record.start);
         for (time, step) in schedule(self.options) {
-            thread::sleep(time.saturating_sub(self.record.start.elapsed()));
+            let start = self.record.start;
+            self.sample_until(|| start.elapsed() >= time)?;
             match step {
-                Step::Sample => self.sample(),
+                Step::Sample => self.sample(false)?,
                 Step::Strike(fault) => self.strike(fault)?,
                 Step::Mend(fault) => fault.mend(self.cluster, self.record.victim.as_deref().unwrap_or_default())?,
             }
         }
-        running.finish()?;
-        if self.options.has_job() {
-            block_on(async |host| self.target.drain(&host).await)?;
+        if self.options.has_job() { self.drain(|| running.finish().map(drop)) } else { running.finish().map(drop) }
+    }
+
+    /// Samples until `finish` has returned, and all of the log is billed.
+    fn drain(&mut self, finish: impl FnOnce() -> Result<()> + Send) -> Result<()> {
+        let (target, readers) = (self.target, self.readers.clone());
+        let last = thread::scope(|scope| {
+            let draining = scope.spawn(|| finish().and_then(|()| block_on(async |host| target.drain(&host).await)));
+            self.sample_until(|| draining.is_finished())?;
+            joined(draining)
+        })?;
+        self.sample(true)?;
+        self.record.samples.last_mut().expect("one was just taken").epoch = last.max(readers.newest.load(Relaxed));
+        Ok(())
+    }
+
+    /// Samples as an epoch appears, but at most twice a second, and otherwise every second.
+    fn sample_until(&mut self, is_done: impl Fn() -> bool) -> Result<()> {
+        while !is_done() {
+            thread::sleep(SAMPLE_INTERVAL / 100);
+            let (now, samples) = (self.record.start.elapsed(), &self.record.samples);
+            let since = |sample: Option<&Sample>| sample.map_or(Duration::MAX, |sample| now - sample.at);
+            let is_new = std::mem::replace(&mut self.epoch, self.readers.newest.load(Relaxed)) != self.epoch;
+            let is_at_commit = is_new && since(samples.iter().rfind(|it| it.is_at_commit)) >= SAMPLE_INTERVAL / 2;
+            if is_at_commit || since(samples.last()) >= SAMPLE_INTERVAL {
+                self.sample(is_at_commit)?;
+            }
         }
         Ok(())
     }
@@ -189,32 +229,21 @@ impl<'a> Run<'a> {
         load.start(self.record.start).finish()?;
 
         eprintln!("Catching up.");
-        self.sample();
+        self.sample(true)?;
         job.iter().for_each(Process::kill);
-        let target = self.target;
-        thread::scope(|scope| {
-            let draining = scope.spawn(|| block_on(async |host| target.drain(&host).await));
-            let mut sampled = Instant::now();
-            while !draining.is_finished() {
-                thread::sleep(SAMPLE_INTERVAL / 50);
-                if sampled.elapsed() >= SAMPLE_INTERVAL {
-                    self.sample();
-                    sampled = Instant::now();
-                }
-            }
-            self.sample();
-            self.record.samples.last_mut().expect("one was just taken").epoch = joined(draining)?;
-            Ok(())
-        })
+        self.drain(|| Ok(()))
     }
 
-    fn sample(&mut self) {
+    fn sample(&mut self, is_at_commit: bool) -> Result<()> {
         self.record.samples.push(Sample {
             at: self.record.start.elapsed(),
-            epoch: self.readers.newest.load(std::sync::atomic::Ordering::Relaxed),
+            epoch: self.readers.newest.load(Relaxed),
+            is_at_commit,
             usage: self.meter.sample(self.cluster),
             loopback_bytes: loopback_bytes().unwrap_or(0),
+            sent: self.sent.sample(self.cluster)?,
         });
+        Ok(())
     }
 
     /// A coordinator's history dies with it, so this is done before a fault as well as at the end.
@@ -228,12 +257,19 @@ impl<'a> Run<'a> {
 
     fn conclude(mut self, sightings: &[(u64, Instant)]) -> Result<Record> {
         self.note_job_report();
-        let mut record = self.record;
+        let (mut record, Options { traffic, interval, backlog, .. }) = (self.record, self.options);
+        if !backlog {
+            let commits = Vec::from_iter(record.samples.iter().filter(|it| it.is_at_commit).map(|it| it.at));
+            let time = measured_time(&commits, traffic.warmup()..=traffic.duration(), *interval);
+            record.samples.retain(|sample| time.contains(&sample.at));
+        }
         let epochs: Vec<_> = record.samples.iter().map(|sample| sample.epoch).collect();
         record.checkpoints.retain(|epoch, _| epochs.first() < Some(epoch) && Some(epoch) <= epochs.last());
 
         let last = sightings.last().map_or(0, |&(epoch, _)| epoch);
         let mut offsets = block_on(async |_| offsets_by_epoch(&mut Ledger::new(self.target, 0), 0, last).await)?;
+        let billed_by = |epoch: Option<&u64>| epoch.and_then(|epoch| offsets.get(epoch)).map_or(0, readings_in);
+        record.billed = Some(billed_by(epochs.last()) - billed_by(epochs.first()));
         for (epoch, at) in sightings {
             record
                 .sightings
@@ -244,8 +280,7 @@ impl<'a> Run<'a> {
 }
 
 fn schedule(options: &Options) -> Vec<(Duration, Step)> {
-    let seconds = options.traffic.warmup().as_secs()..=options.traffic.duration().as_secs();
-    let mut steps: Vec<_> = seconds.map(|second| (Duration::from_secs(second), Step::Sample)).collect();
+    let mut steps = vec![(options.traffic.warmup(), Step::Sample), (options.traffic.duration(), Step::Sample)];
     if let Some(fault) = options.fault {
         steps.push((options.fault_time(), Step::Strike(fault)));
         steps.extend(options.fault_for.map(|length| (options.fault_time() + length, Step::Mend(fault))));

@@ -1,14 +1,17 @@
 //! The benchmark and the demo: a local cluster under load, measured and checked. Also the measuring of a real one.
 
 mod bench;
+mod billed;
 mod demo;
 mod fault;
 mod history;
 mod lag;
 mod measure;
 mod options;
+mod price;
 mod readers;
 mod report;
+mod sent;
 mod tiling;
 mod traffic;
 

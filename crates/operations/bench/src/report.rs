@@ -14,13 +14,15 @@ use weir_oracle::Topic;
 use crate::Options;
 use crate::bench::Record;
 use crate::lag::{Spread, lags, timeline};
+use crate::price::Price;
+use crate::sent::{Purpose, Sent};
 
 /// The result of a benchmark, to be printed as JSON. Unless a field says otherwise, it is of the measured time.
 #[derive(Serialize)]
 pub struct Report {
     options: Options,
     measured_seconds: f64,
-    /// Records of the topic `readings`, valid or not.
+    /// Records of the topic `readings`, valid or not, that were billed. Without a job, those that were acknowledged.
     readings: u64,
     readings_per_second: u64,
     roles: BTreeMap<Role, Cost>,
@@ -30,11 +32,24 @@ pub struct Report {
     fault_machine: Option<String>,
     #[serde(flatten)]
     job: Option<JobFigures>,
-    /// Includes the clients' traffic, and that of all else on this computer.
+    sent_by_purpose: BTreeMap<Purpose, SentPerReading>,
+    /// Includes the traffic of all else on this computer.
     loopback_bytes_per_reading: f64,
+    #[serde(flatten)]
+    sent: SentPerReading,
+    /// With its copies. The log is kept as the brokers wrote it.
+    log_kept_bytes_per_reading: f64,
+    dollars_per_billion_readings: Price,
     /// All of the cluster's processes together.
     #[serde(flatten)]
     total: Cost,
+}
+
+/// By the cluster and its clients.
+#[derive(Clone, Copy, Default, Serialize)]
+struct SentPerReading {
+    sent_bytes_per_reading: f64,
+    bytes_between_zones_per_reading: f64,
 }
 
 #[derive(Serialize)]
@@ -99,8 +114,25 @@ impl Report {
             |due: &Duration| options.backlog || (options.traffic.warmup()..options.traffic.duration()).contains(due);
         let timed = || record.batches.iter().filter_map(|(batch, at)| Some((batch, *batch.due.as_ref()?.start(), *at)));
         let measured = || timed().filter(|(_, due, _)| is_measured(due));
-        let of_readings = measured().filter(|(batch, ..)| batch.partition.0 == Topic::Readings);
-        let scale = Scale { readings: of_readings.map(|(batch, ..)| size(batch)).sum(), time: last.at - first.at };
+        let of_readings = timed().filter(|(batch, ..)| batch.partition.0 == Topic::Readings);
+        let acknowledged =
+            of_readings.filter(|(.., at)| (first.at..last.at).contains(at)).map(|(batch, ..)| size(batch));
+        let scale = Scale { readings: record.billed.unwrap_or_else(|| acknowledged.sum()), time: last.at - first.at };
+
+        let sent_for = |is_wanted: &dyn Fn(Purpose) -> bool| {
+            let per_reading = |part: fn(&Sent) -> f64| {
+                let [before, after] = [first, last]
+                    .map(|it| it.sent.iter().filter(|(why, _)| is_wanted(**why)).map(|(_, it)| part(it)).sum::<f64>());
+                scale.per_reading((after - before) as u64)
+            };
+            SentPerReading {
+                sent_bytes_per_reading: per_reading(|sent| sent.bytes),
+                bytes_between_zones_per_reading: per_reading(|sent| sent.between_zones),
+            }
+        };
+        let (sent, kept) = (sent_for(&|_| true), sent_for(&|why| why == Purpose::LogWrites).sent_bytes_per_reading);
+        let total = scale.cost(&record.samples, |sample| sample.usage.values().copied().sum());
+        let cpu_seconds = 1.0 / total.readings_per_cpu_second as f64;
 
         let job = verdict.map(|verified| {
             anyhow::Ok(JobFigures {
@@ -130,7 +162,11 @@ impl Report {
             fault_machine: record.victim.clone(),
             job: job.transpose()?,
             loopback_bytes_per_reading: scale.per_reading(last.loopback_bytes.saturating_sub(first.loopback_bytes)),
-            total: scale.cost(&record.samples, |sample| sample.usage.values().copied().sum()),
+            sent_by_purpose: last.sent.keys().map(|&purpose| (purpose, sent_for(&|why| why == purpose))).collect(),
+            sent,
+            log_kept_bytes_per_reading: kept,
+            dollars_per_billion_readings: Price::of(cpu_seconds, kept, sent.bytes_between_zones_per_reading),
+            total,
         })
     }
 }

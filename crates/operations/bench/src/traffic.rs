@@ -33,6 +33,12 @@ pub(crate) struct Traffic {
     /// How many producers [default: 2, or 8 for a backlog]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub producers: Option<u16>,
+    /// Delay each record by up to 2 s, so that meters do not report in one order. Quote bytes only with this
+    #[arg(long)]
+    pub jitter: bool,
+    /// Make each round of readings a new quarter of an hour, as with real meters. For at most 300 seconds
+    #[arg(long)]
+    pub quarter_hourly: bool,
     /// The program that prints the workloads [default: checks/workloads/run, here or in Weir's source]
     #[arg(long, value_name = "PATH")]
     #[serde(skip)]
@@ -51,6 +57,9 @@ pub(crate) enum Shape {
 impl Traffic {
     pub fn check(&self) -> Result<()> {
         ensure!(self.warmup() < self.duration(), "--warmup leaves nothing to measure: make it less than --seconds");
+        ensure!(!self.quarter_hourly || self.seconds <= 300, "--quarter-hourly lasts for at most 300 --seconds");
+        let is_varied = self.jitter || self.quarter_hourly;
+        ensure!(!is_varied || !matches!(self.workload, Shape::Town), "`town` takes no --jitter or --quarter-hourly");
         Ok(())
     }
 
@@ -86,7 +95,10 @@ impl Traffic {
             program.exists(),
             "cannot find checks/workloads/run: give its path with --workloads, or use --workload town"
         );
-        let quoted = program.to_string_lossy().replace('\'', r"'\''");
-        Ok(Workload::Program(format!("'{quoted}' {name} --meters {meters} --seconds {seconds} --seed {seed}")))
+        let quoted = |path: &Path| format!("'{}' ", path.to_string_lossy().replace('\'', r"'\''"));
+        let beside = |is_wanted: bool, name| is_wanted.then(|| quoted(&program.with_file_name(name)));
+        let jitter = beside(self.jitter, "jitter").unwrap_or_default();
+        let program = beside(self.quarter_hourly, "quarter-hourly").unwrap_or_else(|| quoted(&program));
+        Ok(Workload::Program(format!("{jitter}{program}{name} --meters {meters} --seconds {seconds} --seed {seed}")))
     }
 }
