@@ -84,15 +84,22 @@ impl Allowance {
 
     /// Comes before each piece of work, which is then [charged](Self::charge).
     ///
-    /// A user's connections wait here in line, and not in the thread's queue. So however many they are, heartbeats and
-    /// other users wait for only one slice.
+    /// It waits only once the slice is used up. Otherwise a request of 8,000 small batches would wait in line 8,000 times.
     pub async fn take_turn(&self) {
-        if self.work.get() >= SLICE_WORK || self.turns.try_lock().is_err() {
-            let _first_in_line = self.turns.lock().await;
-            if self.work.get() >= SLICE_WORK {
-                self.host.yield_now().await;
-                self.work.set(0);
-            }
+        if self.work.get() >= SLICE_WORK {
+            self.wait_in_line().await;
+        }
+    }
+
+    /// Like [`Self::take_turn`], but lets all go first who wait already. It comes between a connection's requests.
+    ///
+    /// A user's connections wait here, and not in the thread's queue. So however many they are, heartbeats and other
+    /// users wait for only one slice.
+    pub async fn wait_in_line(&self) {
+        let _first_in_line = self.turns.lock().await;
+        if self.work.get() >= SLICE_WORK {
+            self.host.yield_now().await;
+            self.work.set(0);
         }
     }
 

@@ -81,7 +81,7 @@ async fn read<'a>(
         reading.has_caught_up.set(false);
         let (line, held) = (reading.line.get(), guest.memory.hold(REQUEST_OVERHEAD + frame.len()));
         let room = (backlog.acquire_many(frame.len() as u32).await?, allowed, held);
-        guest.allowance.take_turn().await;
+        guest.allowance.wait_in_line().await;
         guest.allowance.charge(REQUEST_OVERHEAD);
         let answer = api::begin(broker, guest, pace, line, frame).await?;
         assert!(size_of_val(&*answer) <= REQUEST_OVERHEAD, "a waiting request takes more than it is charged");

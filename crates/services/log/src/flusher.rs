@@ -170,7 +170,6 @@ async fn flush(
 ) -> Vec<Decision> {
     let Chunk { bytes, ranges, batches, pages: staged_pages, .. } = assemble(broker, &decisions, pages);
     let bytes = Bytes::from(bytes.into_boxed_slice());
-    broker.load.add_bytes(bytes.len());
     // They came in once, and go out to two other machines.
     broker.meta.vitals().carry(3 * bytes.len());
     if planted("log-acknowledges-early") {

@@ -8,6 +8,8 @@ use weir_catalog::log::SpreadLeaders;
 use crate::broker::Broker;
 
 const WINDOW: Duration = Duration::from_secs(1);
+/// What a produce request counts for beyond its size. Small requests keep a broker busy with few bytes.
+const REQUEST_BYTES: usize = 512;
 
 /// What this broker has done since the window began.
 #[derive(Default)]
@@ -18,7 +20,12 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    /// Counts records that came from a producer or went to a consumer.
+    /// Counts a produce request as it was sent. What is stored of it may be far smaller.
+    pub fn add_request(&self, bytes: usize) {
+        self.add_bytes(REQUEST_BYTES + bytes);
+    }
+
+    /// Counts records that went to a consumer.
     pub fn add_bytes(&self, bytes: usize) {
         if self.bytes.replace(self.bytes.get() + bytes as u64) == 0 {
             self.began.notify_waiters();

@@ -32,6 +32,7 @@ pub(super) async fn begin<'a>(
     frame: Bytes,
 ) -> Result<Answer<'a>> {
     let (host, frame_bytes) = (&broker.host, frame.len());
+    broker.load.add_request(frame_bytes);
     let (mut request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
     let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
     let (asked_at, streams) = (host.now(), doubt::streams_of(&request));

@@ -19,4 +19,5 @@ mod repeats;
 mod restores;
 mod rules;
 mod slow_links;
+mod small_requests;
 mod world;
