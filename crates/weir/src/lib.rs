@@ -56,7 +56,7 @@
 //!
 //! | to | see |
 //! | --- | --- |
-//! | read records | [`log::read`], [`json::object`] |
+//! | read records | [`log::read_json`], [`log::read`], [`json::object`] |
 //! | change, filter and group them | [`Stream`], [`Keyed`] |
 //! | remember things for each key | [`Operator`], [`State`], [`Spilling`] for keys that may not fit in memory, and [`Archive`] for history |
 //! | drop records that were sent twice | [`Keyed::dedup_by`], [`Stream::dedup_by`] |

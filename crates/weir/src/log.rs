@@ -1,21 +1,25 @@
 //! Topics as sources, read over the Kafka protocol.
 
+mod decode;
 mod kept;
 mod topic;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::marker::PhantomData;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anyhow::Context as _;
+use serde::de::DeserializeOwned;
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_engine::{Appended, Arrival, Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
-use weir_kafka::{Batch, Client, Consumer, ConsumerSettings, Progress, Salvager, TopicPartition};
+use weir_kafka::{Batch, Client, Consumer, ConsumerSettings, Progress, TopicPartition};
 
 pub use weir_kafka::UNREADABLE;
 
+use self::decode::{BatchDecoder, Decoder, Json, Origin};
 pub use self::topic::Topic;
 
 /// One partition may fill a fetch: each one of old records costs the broker a query of the catalog.
@@ -38,6 +42,21 @@ pub struct Record<'a> {
     pub value: Option<&'a [u8]>,
 }
 
+/// One record of a topic, with its value parsed as JSON.
+#[derive(Clone, Copy, Debug)]
+pub struct Parsed<Fields> {
+    /// The partition that holds it.
+    pub partition: u32,
+    /// Its place there.
+    pub offset: i64,
+    /// Its producer's timestamp, in milliseconds since 1970.
+    pub timestamp_ms: i64,
+    /// When the log appended it, as in [`Record::appended_ms`].
+    pub appended_ms: Option<i64>,
+    /// What [`json::object`](crate::json::object) makes of the value. It is `None` if that is null, or is no such object.
+    pub value: Option<Fields>,
+}
+
 /// The records of `topic`, each as `decode` reads it. Partitions that are added later are read too.
 ///
 /// The topic is in Apache Kafka if the cluster has the setting `kafka`. Otherwise it is in Weir's own log, where it is
@@ -46,6 +65,8 @@ pub struct Record<'a> {
 /// A record of Apache Kafka that is malformed, or longer than 64 MiB, comes with no key and the value [`UNREADABLE`].
 ///
 /// A record that cannot be decoded must not stop the job: return a `Result`, and see [`Stream::divert_errors`].
+///
+/// If the values are JSON and the job needs no keys, [`read_json`] is quicker.
 ///
 /// ```
 /// #[derive(serde::Deserialize)]
@@ -61,20 +82,47 @@ pub struct Record<'a> {
 /// }
 /// ```
 pub fn read<T: 'static>(pipeline: &Pipeline, topic: &str, decode: impl Fn(Record<'_>) -> T + 'static) -> Stream<T> {
-    let environment = pipeline.environment();
+    source(pipeline, topic, decode)
+}
+
+/// Like [`read`], for a topic whose values are JSON objects.
+///
+/// Weir's log stores such records as columns, from which this fills `Fields` with no text to parse, and without
+/// unpacking the fields that it lacks. Each value is exactly what [`json::object`](crate::json::object) gives for the record's bytes.
+///
+/// ```
+/// #[derive(serde::Deserialize)]
+/// struct Click {
+///     page: i64,
+/// }
+///
+/// fn clicks(pipeline: &weir::Pipeline) -> weir::Stream<Result<Click, (u32, i64)>> {
+///     weir::log::read_json(pipeline, "clicks", |record| record.value.ok_or((record.partition, record.offset)))
+/// }
+/// ```
+pub fn read_json<Fields: DeserializeOwned + 'static, T: 'static>(
+    pipeline: &Pipeline,
+    topic: &str,
+    decode: impl Fn(Parsed<Fields>) -> T + 'static,
+) -> Stream<T> {
+    source(pipeline, topic, Json(decode, PhantomData))
+}
+
+fn source<Decode: Decoder>(pipeline: &Pipeline, topic: &str, decode: Decode) -> Stream<Decode::Output> {
+    let (environment, ignore) = (pipeline.environment(), |_: Record<'_>| ());
     let source = match &environment.connections.kafka {
         Some(kafka) => {
             let (prefix, cluster) =
                 (kafka.group.as_deref().unwrap_or("weir"), environment.meta.cluster().fingerprint());
-            Topic::outside(&environment.host, kafka, topic, decode)
+            Topic::outside(&environment.host, kafka, topic, ignore)
                 .sharing_brokers_with(
                     environment.outside_kafka.get_or_init(|| Client::outside(&environment.host, kafka)),
                 )
                 .witnessed_by(format!("{prefix}-witness-{cluster:016x}"))
         }
-        None => Topic::built_in(built_in_client(environment), topic, environment.settings.partitions, decode),
+        None => Topic::built_in(built_in_client(environment), topic, environment.settings.partitions, ignore),
     };
-    pipeline.source(topic, source)
+    pipeline.source(topic, source.decoded_by(decode))
 }
 
 /// A process is told of the brokers that there were when its machine first started it. The catalog knows the rest.
@@ -113,17 +161,29 @@ pub fn read_timed<T: 'static, E: 'static>(
     watermarks: Watermarks,
     decode: impl Fn(Record<'_>) -> Result<(i64, T), E> + 'static,
 ) -> (Timed<T>, Stream<Rejected<T, E>>) {
-    // Producers that give a record no timestamp write -1 or 0.
-    let arrival = |record: Record<'_>| Arrival {
-        partition: record.partition,
-        timestamp_ms: Some(record.timestamp_ms).filter(|&it| it > 0),
-        appended_ms: record.appended_ms,
-    };
-    read(pipeline, topic, move |record| (arrival(record), decode(record))).with_watermarks(watermarks)
+    let decode = move |it: Record<'_>| (arrival(it.partition, it.timestamp_ms, it.appended_ms), decode(it));
+    read(pipeline, topic, decode).with_watermarks(watermarks)
 }
 
-impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode> {
-    type Record = T;
+/// Like [`read_timed`], for a topic whose values are JSON objects. See [`read_json`].
+pub fn read_json_timed<Fields: DeserializeOwned + 'static, T: 'static, E: 'static>(
+    pipeline: &Pipeline,
+    topic: &str,
+    watermarks: Watermarks,
+    decode: impl Fn(Parsed<Fields>) -> Result<(i64, T), E> + 'static,
+) -> (Timed<T>, Stream<Rejected<T, E>>) {
+    let decode = move |it: Parsed<Fields>| (arrival(it.partition, it.timestamp_ms, it.appended_ms), decode(it));
+    read_json(pipeline, topic, decode).with_watermarks(watermarks)
+}
+
+#[inline]
+fn arrival(partition: u32, timestamp_ms: i64, appended_ms: Option<i64>) -> Arrival {
+    // Producers that give a record no timestamp write -1 or 0.
+    Arrival { partition, timestamp_ms: Some(timestamp_ms).filter(|&it| it > 0), appended_ms }
+}
+
+impl<Decode: Decoder> Source for Topic<Decode> {
+    type Record = Decode::Output;
     type Reader = TopicReader<Decode>;
 
     fn insist_on(&self, identity: &str) {
@@ -140,6 +200,7 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
             max_bytes: FETCH_BYTES,
             max_partition_bytes: FETCH_BYTES,
             topic_ids: self.id.get().map(|id| (self.name.clone(), id)).into_iter().collect(),
+            takes_columns: self.is_built_in(),
             witness_group: self.witness_group.clone(),
             ..Default::default()
         };
@@ -150,7 +211,7 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
         }
         TopicReader {
             consumer: Consumer::new(&self.client, settings, self.locate(&offsets)),
-            batches: Salvager::default(),
+            batches: BatchDecoder::default(),
             stretch: None,
             latest_read: (0, Vec::new()),
             latest_batches: Vec::new(),
@@ -164,7 +225,7 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
 /// Reads some partitions of a [`Topic`].
 pub struct TopicReader<Decode> {
     consumer: Consumer,
-    batches: Salvager,
+    batches: BatchDecoder,
     stretch: Option<Stretch>,
     /// The place in `offsets` of the partition that was read last, and the offset of each record that it gave.
     latest_read: (usize, Vec<i64>),
@@ -194,7 +255,7 @@ struct Stretch {
 const ENOUGH_RECORDS: usize = 512;
 const ENOUGH_WORK: usize = 256 << 10;
 
-impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode> {
+impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
     fn poll_read(&mut self, task: &mut Context<'_>, records: &mut Vec<T>) -> Poll<anyhow::Result<()>> {
         let mut stretch = match self.stretch.take() {
             Some(stretch) => stretch,
@@ -220,18 +281,9 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
             if !stretch.is_begun {
                 self.batches.open(batch, *next_offset).with_context(unreadable)?;
             }
-            let appended_ms = (self.append_time)(batch);
-            let progress = self.batches.step(|weir_kafka::Record { offset, timestamp, key, value }| {
-                self.latest_read.1.push(offset);
-                records.push((self.decode)(Record {
-                    partition: *partition,
-                    offset,
-                    timestamp_ms: timestamp,
-                    appended_ms,
-                    key,
-                    value,
-                }));
-            });
+            let origin = Origin { partition: *partition, appended_ms: (self.append_time)(batch) };
+            let progress =
+                self.batches.step(&*self.decode, origin, records, &mut self.latest_read.1).with_context(unreadable)?;
             self.latest_batches.push(batch.clone());
             stretch.is_begun = progress == Progress::Unfinished;
             work += self.batches.work() - work_before;

@@ -30,9 +30,9 @@ pub type Bills = Keyed<BillKey, BillRow>;
 pub fn billing_with(pipeline: &Pipeline, last_stage: fn(Bills) -> Bills) {
     let (rejects, intervals, held) = (pipeline.side_output(), pipeline.side_output(), pipeline.side_output());
 
-    let readings = weir::log::read(pipeline, "readings", validate::reading).divert_errors(&rejects);
-    let contracts = weir::log::read(pipeline, "contracts", validate::contract).divert_errors(&rejects);
-    let prices = weir::log::read(pipeline, "prices", validate::price).divert_errors(&rejects);
+    let readings = weir::log::read_json(pipeline, "readings", validate::reading).divert_errors(&rejects);
+    let contracts = weir::log::read_json(pipeline, "contracts", validate::contract).divert_errors(&rejects);
+    let prices = weir::log::read_json(pipeline, "prices", validate::price).divert_errors(&rejects);
     // A record that comes again is rejected as `duplicate` or `overlap`. And where a meter's records lie in several
     // partitions, any interleaving of those is a right answer.
     for topic in ["readings", "contracts", "prices"] {

@@ -1,8 +1,7 @@
 //! Stage 1: each record becomes either something that the later stages can trust, or a reject.
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use weir::log::Record;
+use weir::log::Parsed;
 
 use crate::periods::Period;
 use crate::tables::{Reason, Reject};
@@ -38,45 +37,50 @@ pub type Price = i32;
 
 type Validated<K, T> = Result<(K, Logged<T>), Reject>;
 
-pub fn reading(record: Record<'_>) -> Validated<Meter, Reading> {
-    #[derive(Deserialize)]
-    struct Fields {
-        meter: i64,
-        at: u32,
-        milli_wh: i64,
-    }
-    validate("readings", record, |Fields { meter, at, milli_wh }| {
+#[derive(Deserialize)]
+pub struct ReadingFields {
+    meter: i64,
+    at: u32,
+    milli_wh: i64,
+}
+
+#[derive(Deserialize)]
+pub struct ContractFields {
+    meter: i64,
+    from: u32,
+    until: u32,
+    account: i64,
+    tariff: i64,
+}
+
+#[derive(Deserialize)]
+pub struct PriceFields {
+    tariff: i64,
+    from: u32,
+    until: u32,
+    price: i64,
+}
+
+#[inline]
+pub fn reading(record: Parsed<ReadingFields>) -> Validated<Meter, Reading> {
+    let timestamp_ms = record.timestamp_ms;
+    validate("readings", record, |ReadingFields { meter, at, milli_wh }| {
         require(meter >= 0 && at % 10 == 0, Reason::Malformed)?;
         require(milli_wh.unsigned_abs() <= MOST_MILLI_WH, Reason::OutOfRange)?;
-        require(i64::from(at) * 1000 - CLOCK_SLACK_MS <= record.timestamp_ms, Reason::Future)?;
+        require(i64::from(at) * 1000 - CLOCK_SLACK_MS <= timestamp_ms, Reason::Future)?;
         Ok((Meter(meter), Reading { at, milli_wh: milli_wh as i32 }))
     })
 }
 
-pub fn contract(record: Record<'_>) -> Validated<Meter, Period<Contract>> {
-    #[derive(Deserialize)]
-    struct Fields {
-        meter: i64,
-        from: u32,
-        until: u32,
-        account: i64,
-        tariff: i64,
-    }
-    validate("contracts", record, |Fields { meter, from, until, account, tariff }| {
+pub fn contract(record: Parsed<ContractFields>) -> Validated<Meter, Period<Contract>> {
+    validate("contracts", record, |ContractFields { meter, from, until, account, tariff }| {
         require(meter >= 0 && account >= 0 && tariff >= 0, Reason::Malformed)?;
         Ok((Meter(meter), period(from, until, Contract { account: Account(account), tariff: Tariff(tariff) })?))
     })
 }
 
-pub fn price(record: Record<'_>) -> Validated<Tariff, Period<Price>> {
-    #[derive(Deserialize)]
-    struct Fields {
-        tariff: i64,
-        from: u32,
-        until: u32,
-        price: i64,
-    }
-    validate("prices", record, |Fields { tariff, from, until, price }| {
+pub fn price(record: Parsed<PriceFields>) -> Validated<Tariff, Period<Price>> {
+    validate("prices", record, |PriceFields { tariff, from, until, price }| {
         require(tariff >= 0, Reason::Malformed)?;
         let period = period(from, until, price as Price)?;
         require(price.unsigned_abs() <= HIGHEST_PRICE, Reason::OutOfRange)?;
@@ -91,12 +95,12 @@ impl<T> Logged<T> {
 }
 
 #[inline]
-fn validate<Fields: DeserializeOwned, K, T>(
+fn validate<Fields, K, T>(
     topic: &'static str,
-    Record { partition, offset, value, .. }: Record<'_>,
+    Parsed { partition, offset, value, .. }: Parsed<Fields>,
     check: impl FnOnce(Fields) -> Result<(K, T), Reason>,
 ) -> Validated<K, T> {
-    match value.and_then(weir::json::object).ok_or(Reason::Malformed).and_then(check) {
+    match value.ok_or(Reason::Malformed).and_then(check) {
         Ok((key, value)) => Ok((key, Logged { partition, offset, value })),
         Err(reason) => Err(Reject { topic, partition, offset, reason }),
     }

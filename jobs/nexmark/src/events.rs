@@ -14,10 +14,11 @@ const LATENESS: Duration = Duration::from_secs(4);
 
 /// The events, by their own times. Those that are late or unreadable go to the table `rejected`.
 pub fn read(pipeline: &Pipeline, ledger: &Ledger) -> Timed<Event> {
-    let (events, rejected) = weir::log::read_timed(pipeline, TOPIC, Watermarks::with_lateness(LATENESS), |record| {
-        let event = record.value.and_then(weir::json::object).and_then(Fields::into_event);
-        event.ok_or_else(|| format!("offset {} of partition {}", record.offset, record.partition))
-    });
+    let (events, rejected) =
+        weir::log::read_json_timed(pipeline, TOPIC, Watermarks::with_lateness(LATENESS), |record| {
+            let event = record.value.and_then(Fields::into_event);
+            event.ok_or_else(|| format!("offset {} of partition {}", record.offset, record.partition))
+        });
     rejected.map(Rejection).write_to(ledger.table());
     events
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
-use weir::log::Record;
+use weir::log::Parsed;
 use weir::{Current, Emitter, Interrupt, Operator, Output, Pipeline, Setup, SideOutput, State};
 
 /// The longest name of an item, and the longest id, in bytes.
@@ -22,7 +22,7 @@ const HORIZON: Duration = Duration::from_secs(7 * 86_400);
 /// Lays out the job.
 pub fn stock(pipeline: &Pipeline) {
     let (ledger, refusals) = (Ledger::new(pipeline), pipeline.side_output());
-    weir::log::read(pipeline, "movements", decode)
+    weir::log::read_json(pipeline, "movements", decode)
         .divert_errors(&refusals)
         .key_by(|pair| pair)
         .dedup_by(|movement| movement.id.clone(), HORIZON)
@@ -41,21 +41,23 @@ struct Movement {
     offset: i64,
 }
 
-fn decode(Record { value, partition, offset, .. }: Record<'_>) -> Result<(String, Movement), Refusal> {
-    #[derive(Deserialize)]
-    struct Fields {
-        item: String,
-        change: i32,
-        id: Option<Id>,
-    }
-    #[derive(Deserialize)]
-    #[serde(untagged)]
-    enum Id {
-        Text(String),
-        Number(i64),
-    }
+#[derive(Deserialize)]
+struct Fields {
+    item: String,
+    change: i32,
+    id: Option<Id>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Id {
+    Text(String),
+    Number(i64),
+}
+
+fn decode(Parsed { value, partition, offset, .. }: Parsed<Fields>) -> Result<(String, Movement), Refusal> {
     let unreadable = Refusal { partition, offset, reason: "unreadable" };
-    let Some(Fields { item, change, id }) = value.and_then(weir::json::object) else { return Err(unreadable) };
+    let Some(Fields { item, change, id }) = value else { return Err(unreadable) };
     let id = id.map(|id| match id {
         Id::Text(text) => text,
         Id::Number(number) => number.to_string(),

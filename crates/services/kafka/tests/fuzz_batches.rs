@@ -5,7 +5,8 @@
 use bytes::Bytes;
 use weir_fuzz::{Limit, Target};
 use weir_kafka::{
-    Batch, BatchBuilder, BatchError, BatchReader, Compression, HEADER_BYTES, Progress, Record, Validation,
+    Batch, BatchBuilder, BatchError, BatchReader, Coder, Compression, HEADER_BYTES, Progress, Record, Restorer,
+    Validation,
 };
 
 /// A batch may expand without end, so time and memory must be in proportion to the work that its reader reports. This
@@ -25,17 +26,48 @@ fn batches() {
             Ok((progress == Progress::Finished).then(|| validation.finish()))
         });
 
+        if batch.has_columns() {
+            return assert!(verdict.is_err(), "only a broker may make columns");
+        }
         let mut stepped = Vec::new();
         let reading = reader.open(&batch, i64::MIN).and_then(|()| {
             within_price(&mut reader, &batch, passes, |reader| reader.step(|record| stepped.push(summary(record))))
         });
-        if let Ok(Some(stored)) = verdict {
+        if let Ok(Some(valid)) = verdict {
             assert_eq!(reading, Ok(Progress::Finished), "what a broker accepts, a worker can read");
             assert_eq!(stepped.len(), batch.record_count() as usize);
-            for batch in [&batch, &stored] {
-                let records = reader.records(batch, i64::MIN).unwrap();
-                assert!(records.map(|record| summary(record.unwrap())).eq(stepped.iter().copied()));
+            let (mut stored, mut restored) = (Vec::new(), Vec::new());
+            Coder::default().store(&[&valid], batch.base_offset(), batch.max_timestamp(), &mut stored);
+            for batch in Batch::all_in(stored.clone().into()) {
+                Restorer::default().restore(&batch, &mut restored).unwrap();
             }
+            for bytes in [batch.bytes().clone(), stored.into(), restored.into()] {
+                let mut read = Vec::new();
+                for batch in Batch::all_in(bytes) {
+                    read.extend(reader.records(&batch, i64::MIN).unwrap().map(|record| summary(record.unwrap())));
+                }
+                assert_eq!(read, stepped);
+            }
+        }
+    });
+}
+
+/// These come only from the log. Still, nothing in one may harm its reader.
+#[test]
+fn batches_of_columns() {
+    let stored = seeds().into_iter().filter_map(|seed| {
+        let (mut reader, mut bytes) = (BatchReader::default(), Vec::new());
+        let mut validation = Validation::begin(&mut reader, &sealed(&seed)?, 1 << 20).ok()?;
+        while validation.step(&mut reader).ok()? == Progress::Unfinished {}
+        Coder::default().store(&[&validation.finish()], 0, 0, &mut bytes);
+        Some(bytes)
+    });
+    Target::new("kafka-columns").limit(Limit { memory_bytes: 16 << 20, ..Limit::DEFAULT }).seeds(stored).run(|input| {
+        let (Some(batch), mut restored) = (sealed(input).filter(Batch::has_columns), Vec::new()) else { return };
+        if Restorer::default().restore(&batch, &mut restored).is_ok() {
+            assert!(restored.len() <= batch.restored_size());
+            let count = |batch| BatchReader::default().records(&batch, i64::MIN).unwrap().flatten().count() as i32;
+            assert_eq!(Batch::all_in(restored.into()).map(count).sum::<i32>(), batch.record_count());
         }
     });
 }

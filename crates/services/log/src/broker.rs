@@ -8,7 +8,7 @@ use futures::future::OptionFuture;
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::Command;
 use weir_catalog::log::{Glance, LayoutVersion, Survey, UserId};
-use weir_kafka::BatchReader;
+use weir_kafka::{BatchReader, Restorer};
 use weir_meta::Meta;
 use weir_runtime::faults::reached;
 use weir_runtime::{Host, Moment, TimedOut};
@@ -46,6 +46,7 @@ pub(crate) struct Broker {
     pub dismissal: Notify,
     /// Kept for the sake of its buffer.
     pub spare_reader: Cell<Option<BatchReader>>,
+    pub restorer: RefCell<Restorer>,
     /// Whether the catalog may have given out offsets that this broker has yet to hear of.
     pub is_sequencing: Cell<bool>,
     /// Tells that it has heard.
@@ -86,6 +87,7 @@ impl Broker {
             glances_begun: Cell::new(0),
             latest_glance: Cell::new(0),
             spare_reader: Cell::new(None),
+            restorer: RefCell::default(),
             host,
             meta,
             store,

@@ -3,7 +3,7 @@
 //! The cluster's machines, its users and strangers each have room of their own, so no flood of the last two keeps the
 //! job from reading.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::{convert::Infallible, rc::Rc, sync::Arc, time::Duration};
 
@@ -25,12 +25,21 @@ pub(crate) struct Guest {
     pub allowance: Rc<Allowance>,
     pub memory: Memory,
     pub doubt: RefCell<Doubt>,
+    /// By how many times the batches of its last fetch could grow, from columns to what it was sent.
+    pub growth: Cell<usize>,
     _seat: OwnedSemaphorePermit,
 }
 
 impl Guest {
     fn new(caller: Caller, allowance: Rc<Allowance>, seat: OwnedSemaphorePermit) -> Guest {
-        Guest { caller, memory: allowance.memory.join(), allowance, doubt: RefCell::default(), _seat: seat }
+        Guest {
+            caller,
+            memory: allowance.memory.join(),
+            allowance,
+            doubt: RefCell::default(),
+            growth: Cell::new(1),
+            _seat: seat,
+        }
     }
 }
 

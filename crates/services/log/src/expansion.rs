@@ -6,7 +6,7 @@ use crate::allowance::Work;
 use crate::{broker::Broker, door::Guest};
 
 /// Each byte of a batch pays for this much work. Ordinary records stay well below it, with any codec.
-const WORK_PER_BYTE: usize = 64;
+pub(crate) const WORK_PER_BYTE: usize = 64;
 
 /// Lends a reader for one batch, and has the client pay for each step.
 ///

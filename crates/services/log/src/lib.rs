@@ -29,6 +29,7 @@ mod pace;
 mod refusals;
 mod relay;
 mod repeats;
+mod restoring;
 mod sequencer;
 #[cfg(feature = "simulator")]
 mod simulated;

@@ -68,7 +68,8 @@ impl Round {
     /// Gives `pending` back if its request is full. It then does so for all later batches of that user too.
     pub fn add(&mut self, leader: log::BrokerId, pending: Pending) -> Option<Pending> {
         let user = pending.batch.claim.map_or(UserId::TRUSTED, |claim| claim.stream.user);
-        let ((batches, bytes), size) = (self.0.entry((leader, user)).or_default(), pending.batch.bytes.len());
+        let ((batches, bytes), size) =
+            (self.0.entry((leader, user)).or_default(), pending.batch.storable.sent().bytes().len());
         *bytes += size;
         if !batches.is_empty() && (*bytes > MOST_BYTES || batches.len() == MOST_BATCHES) {
             return Some(pending);
@@ -145,7 +146,9 @@ fn request(broker: &Broker, user: UserId, batches: &[Pending]) -> ProduceRequest
             topics.push(TopicProduceData::default().with_name(TopicName(name.to_owned().into())));
         }
         let data = |it: &Pending| {
-            PartitionProduceData::default().with_index(number).with_records(Some(it.batch.bytes.clone()))
+            PartitionProduceData::default()
+                .with_index(number)
+                .with_records(Some(it.batch.storable.sent().bytes().clone()))
         };
         topics.last_mut().expect("there is one").partition_data.extend(batches.iter().map(data));
     }

@@ -89,16 +89,25 @@ impl Resent<'_> {
     async fn is_stored_at(&self, offset: i64) -> Option<bool> {
         let want = Want { partition: self.partition, offset, timestamp: i64::MIN, bytes: 1 };
         let (stretches, _held) = history::read(self.broker, self.guest, &[want], 1).await.ok()?;
-        let (stored, count) = (stretches[0].first()?, self.batch.record_count() as u32);
-        let place = u32::try_from(offset - stored.base_offset()).ok()?;
-        Some(self.content(&stored, place..place + count).await? == self.content(&self.batch, 0..count).await?)
+        let place = u32::try_from(offset - stretches[0].first()?.base_offset()).ok()?;
+        let count = self.batch.record_count() as u32;
+        // A large batch is stored as several, which are in one entry of the index.
+        let stored = self.content(stretches[0].batches(), place..place + count).await?;
+        Some(stored == self.content([self.batch.clone()], 0..count).await?)
     }
 
-    async fn content(&self, batch: &Batch, places: Range<u32>) -> Option<u64> {
-        let (mut expansion, mut content) = (Expansion::new(self.broker, self.guest, batch), Content::of(places));
-        expansion.reader.open(batch, i64::MIN).ok()?;
-        expansion.run(|reader| content.step(reader)).await.ok()?;
-        Some(content.finish())
+    /// The inner `None` says that the batches end too soon.
+    async fn content(&self, batches: impl IntoIterator<Item = Batch>, places: Range<u32>) -> Option<Option<u64>> {
+        let mut content = Content::of(places);
+        for batch in batches {
+            let mut expansion = Expansion::new(self.broker, self.guest, &batch);
+            expansion.reader.open(&batch, i64::MIN).ok()?;
+            expansion.run(|reader| content.step(reader)).await.ok()?;
+            if content.checksum().is_some() {
+                break;
+            }
+        }
+        Some(content.checksum())
     }
 }
 

@@ -7,9 +7,9 @@
 use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, rc::Rc};
 
-use bytes::Bytes;
 use tokio::sync::{Notify, oneshot};
 use weir_catalog::log::PartitionId;
+use weir_kafka::Storable;
 use weir_runtime::Moment;
 
 use crate::sequencer::{Claim, Fate};
@@ -55,9 +55,7 @@ pub(crate) struct ValidBatch {
     /// Whether another broker has passed it on. It then goes no further.
     pub is_relayed: bool,
     pub max_timestamp: i64,
-    pub bytes: Bytes,
-    /// The memory that its records take in a consumer.
-    pub footprint: u32,
+    pub storable: Storable,
 }
 
 /// The batches of one produce request.

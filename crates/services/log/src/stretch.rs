@@ -96,7 +96,6 @@ impl Stretch {
 
 impl Buffer {
     fn batches(&self) -> impl Iterator<Item = Batch> {
-        let mut rest = self.rest.clone();
-        std::iter::from_fn(move || Batch::split_from(&mut rest).expect("the batch was validated"))
+        Batch::all_in(self.rest.clone())
     }
 }

@@ -70,6 +70,11 @@ impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
 }
 
 impl<Decode> Topic<Decode> {
+    pub(super) fn decoded_by<Other>(self, decode: Other) -> Topic<Other> {
+        let Topic { client, name, home, id, fingerprints, witness_group, decode: _ } = self;
+        Topic { client, name, home, id, fingerprints, witness_group, decode: Rc::new(decode) }
+    }
+
     pub(super) fn locate<T: Copy>(&self, by_number: &BTreeMap<u32, T>) -> Vec<(TopicPartition, T)> {
         by_number.iter().map(|(&number, &value)| (TopicPartition::new(&self.name, number as i32), value)).collect()
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
-use weir::log::Record;
+use weir::log::Parsed;
 use weir::{Current, Interrupt, Operator, Output, Pipeline, Setup, State};
 
 #[global_allocator]
@@ -31,7 +31,7 @@ fn main() -> std::process::ExitCode {
 fn job(pipeline: &Pipeline) {
     let ledger = Ledger::new(pipeline);
     let rejects = pipeline.side_output();
-    weir::log::read(pipeline, "payments", decode)
+    weir::log::read_json(pipeline, "payments", decode)
         .divert_errors(&rejects)
         .key_by(|payment| (payment.account, (payment.id, payment.cents)))
         .dedup_by(|(id, _)| id.clone(), WEEK)
@@ -53,9 +53,9 @@ struct Payment {
 }
 
 /// A panic here would come back after every recovery, so a bad record must be an `Err`.
-fn decode(record: Record<'_>) -> Result<Payment, Reject> {
+fn decode(record: Parsed<Payment>) -> Result<Payment, Reject> {
     let fits = |text: &String| text.len() <= LONGEST_TEXT;
-    match record.value.and_then(weir::json::object::<Payment>) {
+    match record.value {
         Some(payment) if fits(&payment.account) && payment.id.iter().all(fits) => Ok(payment),
         _ => Err(Reject {
             partition: record.partition,

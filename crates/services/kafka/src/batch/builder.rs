@@ -1,7 +1,8 @@
 use bytes::BufMut;
+use weir_columns::Parts;
 
-use super::{ATTRIBUTES, Batch, CHECKSUM, Compression, HEADER_BYTES, LEADER_EPOCH, LENGTH, Sequence, checksum, varint};
-use super::{BatchError, BatchReader, CODEC_MASK, Progress, Record, records::Extras};
+use super::records::{self, FRAMING_BYTES};
+use super::{ATTRIBUTES, Batch, CHECKSUM, Compression, HEADER_BYTES, LEADER_EPOCH, LENGTH, Sequence, checksum};
 
 /// Gathers records into a [`Batch`]. It keeps its buffer from one batch to the next.
 #[derive(Default)]
@@ -16,54 +17,20 @@ impl BatchBuilder {
     /// Adds a record.
     #[inline]
     pub fn push(&mut self, timestamp: i64, key: Option<&[u8]>, value: Option<&[u8]>) {
-        self.push_with_headers(timestamp, key, value, &[0]);
+        self.push_parts(timestamp, Parts { key, value, headers: None });
     }
 
-    /// Adds all records of a valid `batch`, with their headers and timestamps.
-    ///
-    /// Fails if it has a flag, or a timestamp before 1970 or after about 2248. Some may have been added by then. sarama
-    /// would misread the neighbours of such a record: it takes a negative base for none, and counts distances in nanoseconds.
-    pub fn push_all(&mut self, reader: &mut BatchReader, batch: &Batch) -> Result<(), BatchError> {
-        const ODD: BatchError = BatchError::Invalid("its records cannot be put in another batch");
-        if batch.attributes() & !CODEC_MASK != 0 {
-            return Err(ODD);
-        }
-        reader.open(batch, i64::MIN)?;
-        let mut push = |record: Record<'_>, extras: Extras<'_>| {
-            let is_plain = (0..1 << 43).contains(&record.timestamp);
-            is_plain
-                .then(|| self.push_with_headers(record.timestamp, record.key, record.value, extras.headers))
-                .ok_or(ODD)
-        };
-        while reader.step_with_extras(&mut push)? == Progress::Unfinished {}
-        Ok(())
-    }
-
-    /// `headers` are encoded, with their count.
+    /// The headers are encoded, with their count.
     #[inline(always)]
-    fn push_with_headers(&mut self, timestamp: i64, key: Option<&[u8]>, value: Option<&[u8]>, headers: &[u8]) {
+    pub(super) fn push_parts(&mut self, timestamp: i64, parts: Parts<'_>) {
         if self.count == 0 {
             (self.base_timestamp, self.max_timestamp) = (timestamp, timestamp);
         }
         self.max_timestamp = self.max_timestamp.max(timestamp);
-        let (time_delta, offset_delta) = (timestamp.wrapping_sub(self.base_timestamp), i64::from(self.count));
-        let size = 1
-            + headers.len()
-            + varint::size(time_delta)
-            + varint::size(offset_delta)
-            + field_size(key)
-            + field_size(value);
-
-        let output = &mut self.records;
-        varint::write(output, size as i64);
-        output.push(0); // No attributes.
-        varint::write(output, time_delta);
-        varint::write(output, offset_delta);
-        for field in [key, value] {
-            varint::write(output, field.map_or(-1, |bytes| bytes.len() as i64));
-            output.extend_from_slice(field.unwrap_or_default());
-        }
-        output.extend_from_slice(headers);
+        let (time_delta, start) = (timestamp.wrapping_sub(self.base_timestamp), self.records.len());
+        self.records.resize(start + parts.size() + FRAMING_BYTES, 0);
+        let (_, _, end) = records::write(&mut self.records, start, time_delta, self.count.into(), parts);
+        self.records.truncate(end);
         self.count += 1;
     }
 
@@ -84,14 +51,37 @@ impl BatchBuilder {
     }
 
     fn encode(&mut self, compression: Compression, sequence: Option<Sequence>) -> Batch {
-        let sequence = sequence.unwrap_or(Sequence { producer: -1, epoch: -1, first: -1 });
+        let BatchBuilder { count, base_timestamp, max_timestamp, .. } = *self;
         let mut bytes = Vec::with_capacity(HEADER_BYTES);
+        Header { attributes: compression as i16, count, base_timestamp, max_timestamp, sequence }.write(&mut bytes);
+        compression.compress(&self.records, &mut bytes);
+        seal(&mut bytes);
+
+        self.records.clear();
+        self.count = 0;
+        Batch(bytes.into_boxed_slice().into())
+    }
+}
+
+/// What a new batch says of itself.
+pub(super) struct Header {
+    pub attributes: i16,
+    pub count: i32,
+    pub base_timestamp: i64,
+    pub max_timestamp: i64,
+    pub sequence: Option<Sequence>,
+}
+
+impl Header {
+    /// The batch must be [sealed](seal) once its records follow.
+    pub fn write(self, bytes: &mut Vec<u8>) {
+        let sequence = self.sequence.unwrap_or(Sequence { producer: -1, epoch: -1, first: -1 });
         bytes.put_i64(0); // The base offset.
-        bytes.put_i32(0); // The length, set below.
+        bytes.put_i32(0); // The length.
         bytes.put_i32(-1); // No leader epoch.
         bytes.put_u8(2); // The format.
-        bytes.put_u32(0); // The checksum, set below.
-        bytes.put_i16(compression as i16);
+        bytes.put_u32(0); // The checksum.
+        bytes.put_i16(self.attributes);
         bytes.put_i32((self.count - 1).max(0));
         bytes.put_i64(self.base_timestamp);
         bytes.put_i64(self.max_timestamp);
@@ -99,12 +89,6 @@ impl BatchBuilder {
         bytes.put_i16(sequence.epoch);
         bytes.put_i32(sequence.first);
         bytes.put_i32(self.count);
-        compression.compress(&self.records, &mut bytes);
-        seal(&mut bytes);
-
-        self.records.clear();
-        self.count = 0;
-        Batch(bytes.into())
     }
 }
 
@@ -122,9 +106,4 @@ pub(super) fn seal(batch: &mut [u8]) {
     batch[LENGTH..LEADER_EPOCH].copy_from_slice(&length.to_be_bytes());
     let checksum = checksum(batch);
     batch[CHECKSUM..ATTRIBUTES].copy_from_slice(&checksum.to_be_bytes());
-}
-
-#[inline]
-fn field_size(field: Option<&[u8]>) -> usize {
-    field.map_or(1, |bytes| varint::size(bytes.len() as i64) + bytes.len())
 }

@@ -6,7 +6,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 
 use super::{BatchError, BatchReader, Progress};
 
-/// A checksum of the keys, values and headers of some records of a batch, made in steps like its reading.
+/// A checksum of the keys, values and headers of some records of one batch or several, made in steps like their reading.
 ///
 /// It leaves timestamps out, because kafkajs and sarama stamp a record anew each time that they send it.
 pub struct Content {
@@ -16,7 +16,7 @@ pub struct Content {
 }
 
 impl Content {
-    /// For the records at `places` in the batch that a reader has open. The first record's place is 0.
+    /// For the records at `places` among those that a reader is about to give. The first record's place is 0.
     pub fn of(places: Range<u32>) -> Content {
         Content { places, next_place: 0, digest: Box::new(Digest::new(CrcAlgorithm::Crc64Nvme)) }
     }
@@ -36,8 +36,8 @@ impl Content {
         Ok(if self.next_place >= self.places.end { Progress::Finished } else { progress })
     }
 
-    /// The checksum, once the steps have finished.
-    pub fn finish(self) -> u64 {
-        self.digest.finalize()
+    /// The checksum, unless the records go on in another batch.
+    pub fn checksum(&self) -> Option<u64> {
+        (self.next_place >= self.places.end).then(|| self.digest.finalize())
     }
 }

@@ -8,10 +8,11 @@ use std::io::{self, BufRead, Read};
 use bytes::{Buf, Bytes};
 use flate2::bufread::GzDecoder;
 use twox_hash::XxHash32;
+use weir_columns::{Block, Printer};
 use zstd::zstd_safe::{DCtx, InBuffer, OutBuffer};
 
 use super::compression::{BLOCK_BYTES, JAVA_SNAPPY_HEADER, LZ4_MAGIC, LZ4_STORED, lz4_header_checksum};
-use super::{BatchError, Compression, lz4};
+use super::{BatchError, Compression, columns, lz4};
 
 const DAMAGED: BatchError = BatchError::Invalid("its records cannot be decompressed");
 /// Neither format can say more than this with one byte, so a block that claims to needs no room.
@@ -29,6 +30,7 @@ pub(super) enum Expander {
     JavaSnappy(Bytes),
     Lz4(Bytes, Lz4Frame),
     Zstd(Bytes, DCtx<'static>),
+    Columns(Box<Block>),
     Finished,
 }
 
@@ -44,20 +46,21 @@ pub(super) struct Output {
 
 impl Expander {
     /// Gives none if `input` is not compressed.
-    pub fn new(compression: Compression, mut input: Bytes) -> Result<Option<Expander>, BatchError> {
+    pub fn new(compression: Compression, input: &Bytes) -> Result<Option<Expander>, BatchError> {
         Ok(Some(match compression {
             Compression::None => return Ok(None),
-            Compression::Gzip => Expander::Gzip(Box::new(GzDecoder::new(Sips { input, allowed: 0 }))),
+            Compression::Gzip => Expander::Gzip(Box::new(GzDecoder::new(Sips { input: input.clone(), allowed: 0 }))),
             Compression::Snappy if input.starts_with(&JAVA_SNAPPY_HEADER[..8]) => {
-                take(&mut input, JAVA_SNAPPY_HEADER.len())?;
-                Expander::JavaSnappy(input)
+                require(input.len() >= JAVA_SNAPPY_HEADER.len())?;
+                Expander::JavaSnappy(input.slice(JAVA_SNAPPY_HEADER.len()..))
             }
-            Compression::Snappy => Expander::Snappy(input),
+            Compression::Snappy => Expander::Snappy(input.clone()),
             Compression::Lz4 => {
-                let frame = Lz4Frame::read(&mut input)?;
-                Expander::Lz4(input, frame)
+                let mut blocks = input.clone();
+                let frame = Lz4Frame::read(&mut blocks)?;
+                Expander::Lz4(blocks, frame)
             }
-            Compression::Zstd => Expander::Zstd(input, DCtx::create()),
+            Compression::Zstd => Expander::Zstd(input.clone(), DCtx::create()),
         }))
     }
 
@@ -83,6 +86,10 @@ impl Expander {
             Expander::Snappy(input) => expand_snappy(&std::mem::take(input), output).map(|()| false),
             Expander::JavaSnappy(input) => expand_java_snappy(input, output),
             Expander::Lz4(input, frame) => frame.expand_block(input, output),
+            Expander::Columns(block) => {
+                let write = |room: &mut [u8]| columns::write_records(block, &mut Printer::default(), room).ok();
+                output.fill(columns::room_for(block), write).map(|_| false)
+            }
             Expander::Finished => Ok(false),
         };
         *work += before.0 - self.work_to_read() + output.length - before.1;
@@ -97,7 +104,7 @@ impl Expander {
             Expander::Gzip(decoder) => TABLE_WORK * decoder.get_ref().input.len(),
             Expander::Zstd(input, _) => TABLE_WORK * input.len(),
             Expander::Snappy(input) | Expander::JavaSnappy(input) | Expander::Lz4(input, _) => input.len(),
-            Expander::Finished => 0,
+            Expander::Columns(_) | Expander::Finished => 0,
         }
     }
 }
@@ -247,9 +254,9 @@ impl Lz4Frame {
         require(!self.has_block_checksums || input.try_get_u32_le() == Ok(XxHash32::oneshot(0, block)))?;
         let content = if word & LZ4_STORED == 0 {
             let (room, is_strict) = (self.max_block_bytes.min(HIGHEST_LZ4_RATIO * block.len()), output.is_strict);
-            let content = output.fill(room, |room| lz4_flex::block::decompress_into(block, room).ok())?;
-            require(!is_strict || lz4::ends_properly(block, content.len(), self.max_block_bytes))?;
-            content
+            let is_readable = |ending: &lz4::Ending| !is_strict || ending.is_proper(self.max_block_bytes);
+            output
+                .fill(room + lz4::SLACK, |room| Some(lz4::decompress(block, room).filter(is_readable)?.content_bytes))?
         } else {
             output.fill(block.len(), |room| block.read(room).ok())?
         };

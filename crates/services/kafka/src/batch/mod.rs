@@ -1,6 +1,7 @@
 //! Kafka's record batches (format version 2): a 61-byte header, then records that may be compressed.
 
 mod builder;
+mod columns;
 mod compression;
 mod content;
 mod expander;
@@ -10,6 +11,7 @@ mod reader;
 mod recompressor;
 mod records;
 mod salvage;
+mod storing;
 #[cfg(test)]
 mod tests;
 mod validation;
@@ -18,12 +20,14 @@ mod varint;
 use bytes::Bytes;
 
 pub use builder::BatchBuilder;
+pub use columns::{COLUMNS_TAG, Restorer};
 pub use compression::Compression;
 pub use content::Content;
 pub(crate) use old_formats::OldMessage;
 pub use reader::{BatchReader, Progress};
 pub use records::{Record, Records};
 pub use salvage::{Salvager, UNREADABLE};
+pub use storing::{Coder, Storable};
 pub use validation::{MOST_FOOTPRINT, Validation};
 
 /// The size of a batch's header.
@@ -99,6 +103,11 @@ impl Batch {
         }
         let size = Batch::size_of_first(bytes).ok_or(BatchError::Corrupt("it is shorter than a header"))?;
         Ok((size <= bytes.len()).then(|| Batch(bytes.split_to(size))))
+    }
+
+    /// The batches of `bytes`, which are from the log and so whole and valid.
+    pub fn all_in(mut bytes: Bytes) -> impl Iterator<Item = Batch> {
+        std::iter::from_fn(move || Batch::split_from(&mut bytes).expect("the batches were validated"))
     }
 
     /// The size that the batch which starts `bytes` claims, if that is a possible one.

@@ -88,7 +88,7 @@ impl<'a> Fields<'a> {
             let checksum = lz4_header_checksum(input.get(4..end).ok_or(MALFORMED)?);
             *input.get_mut(end).ok_or(MALFORMED)? = checksum;
         }
-        let mut expander = Expander::new(compression, input.into())?.ok_or(MALFORMED)?;
+        let mut expander = Expander::new(compression, &input.into())?.ok_or(MALFORMED)?;
         let mut output = Output { limit: MOST_EXPANDED_BYTES, ..Output::default() };
         while !expander.is_finished() {
             expander.expand_block(&mut output, &mut 0)?;

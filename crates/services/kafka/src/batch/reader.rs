@@ -2,7 +2,7 @@ use bytes::Bytes;
 
 use super::expander::{Expander, Output};
 use super::records::{Cursor, Extras, MALFORMED, is_cut_short};
-use super::{Batch, BatchError, HEADER_BYTES, Record, Records};
+use super::{Batch, BatchError, Coder, HEADER_BYTES, Record, Records};
 
 /// A step ends after about this much [work](BatchReader::work), or with the block or record that passes it.
 pub(super) const STEP_WORK: usize = 256 << 10;
@@ -46,6 +46,8 @@ pub struct BatchReader {
     pub(super) work: usize,
     /// The memory that the open batch's validation takes.
     pub(super) validation_bytes: usize,
+    /// Validations borrow this, for its buffers.
+    pub(super) coder: Option<Box<Coder>>,
 }
 
 /// Whether a batch needs another step.
@@ -80,6 +82,7 @@ impl BatchReader {
             expanded_bytes,
             work,
             validation_bytes,
+            coder: None,
         }
     }
 
@@ -110,7 +113,10 @@ impl BatchReader {
         self.close();
         let body = batch.0.slice(HEADER_BYTES..);
         self.cursor = Cursor::new(batch, from_offset)?;
-        self.expander = Expander::new(batch.compression()?, body.clone())?;
+        self.expander = match batch.columns()? {
+            Some(block) => Some(Expander::Columns(Box::new(block))),
+            None => Expander::new(batch.compression()?, &body)?,
+        };
         match self.expander {
             Some(_) => (self.work, self.is_drained) = (OPENING_WORK, true),
             None => self.plain = body,
@@ -120,9 +126,12 @@ impl BatchReader {
 
     /// Lets go of the open batch.
     pub fn close(&mut self) {
-        let buffer = Some(std::mem::take(&mut self.output.buffer)).filter(|it| it.len() <= LARGEST_KEPT_BUFFER);
-        *self = BatchReader::with_limit(self.output.limit);
-        self.output.buffer = buffer.unwrap_or_default();
+        if self.output.buffer.len() > LARGEST_KEPT_BUFFER {
+            self.output.buffer = Vec::new();
+        }
+        (self.plain, self.expander, self.cursor, self.is_drained, self.output.is_strict) = Default::default();
+        (self.output.length, self.position, self.stepped_bytes, self.expanded_bytes) = (0, 0, 0, 0);
+        (self.work, self.validation_bytes) = (0, 0);
     }
 
     /// Gives `visit` the next records of the open batch: a few thousand at most, and perhaps none.
@@ -142,10 +151,7 @@ impl BatchReader {
         &mut self,
         mut visit: impl FnMut(Record<'_>, Extras<'_>) -> Result<(), BatchError>,
     ) -> Result<Progress, BatchError> {
-        if self.is_drained {
-            self.discard_what_was_read();
-            self.expand(STEP_WORK)?;
-        }
+        self.refill()?;
         let (mut cursor, mut input) = (self.cursor, self.unread());
         let (before, last) = (input.len(), cursor.remaining.saturating_sub(STEP_RECORDS));
         let (mut outcome, mut is_drained) = (Ok(()), false);
@@ -164,6 +170,17 @@ impl BatchReader {
         self.work += if self.expander.is_some() { 0 } else { read };
         outcome?;
         Ok(if cursor.remaining > 0 || self.has_more_to_expand() { Progress::Unfinished } else { Progress::Finished })
+    }
+
+    /// Decompresses what the next step will read, unless that has been done.
+    #[inline]
+    pub(super) fn refill(&mut self) -> Result<(), BatchError> {
+        if self.is_drained {
+            self.discard_what_was_read();
+            self.expand(STEP_WORK)?;
+            self.is_drained = false;
+        }
+        Ok(())
     }
 
     /// The records that the last step of a compressed batch read, as they were before they were compressed.

@@ -11,7 +11,7 @@ use zstd::zstd_safe::zstd_sys::ZSTD_EndDirective::{ZSTD_e_continue, ZSTD_e_end};
 use zstd::zstd_safe::{CCtx, CParameter, InBuffer, OutBuffer};
 
 use super::compression::{IN_MEMORY, JAVA_SNAPPY_HEADER};
-use super::{Batch, Compression, HEADER_BYTES, builder::seal};
+use super::{Compression, HEADER_BYTES, builder::seal};
 
 /// The quickest level that fits its codes to the data.
 const GZIP_LEVEL: u32 = 2;
@@ -19,20 +19,62 @@ const GZIP_STATE_BYTES: usize = 400 << 10;
 const ZSTD_LEVEL: i32 = 1;
 /// As Java's producer has it.
 const SNAPPY_BLOCK_BYTES: usize = 32 << 10;
+/// The work of setting up a compressor, and for each byte that it puts out. Each byte that it takes in costs one more.
+const OPENING_WORK: usize = 4 << 10;
+const OUTPUT_WORK: usize = 16;
 
-/// A batch that is being written. Each variant has its bytes so far, header included.
-pub(super) enum Recompressor {
+/// A batch that is being written.
+pub(super) struct Recompressor {
+    encoder: Encoder,
+    content_bytes: usize,
+}
+
+impl Recompressor {
+    /// Begins a batch with the header that starts `sent`. Gives none if `compression` [needs none](Compression::is_stored_as_sent).
+    pub fn new(sent: &[u8], compression: Compression) -> Option<Recompressor> {
+        Some(Recompressor { encoder: Encoder::new(sent, compression)?, content_bytes: 0 })
+    }
+
+    /// Adds the next `records`, and gives the work that this took.
+    pub fn write(&mut self, records: &[u8], are_last: bool) -> usize {
+        let size_before = self.encoder.bytes().len();
+        self.encoder.write(records, are_last);
+        self.content_bytes += records.len();
+        records.len() + OUTPUT_WORK * (self.encoder.bytes().len() - size_before) + OPENING_WORK * usize::from(are_last)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let state_bytes = match &self.encoder {
+            Encoder::Gzip(_) => GZIP_STATE_BYTES,
+            Encoder::Snappy(_) => 0,
+            Encoder::Zstd(_, context) => context.sizeof(),
+        };
+        state_bytes + self.encoder.bytes().capacity()
+    }
+
+    /// The batch, once the last of its records have been written.
+    pub fn finish(self) -> Vec<u8> {
+        let mut bytes = match self.encoder {
+            Encoder::Gzip(encoder) => encoder.finish().expect(IN_MEMORY),
+            Encoder::Snappy(bytes) => bytes,
+            Encoder::Zstd(bytes, _) => with_zstd_content_size(&bytes, self.content_bytes),
+        };
+        seal(&mut bytes);
+        bytes
+    }
+}
+
+/// Each variant has the batch's bytes so far, header included.
+enum Encoder {
     Gzip(Box<GzEncoder<Vec<u8>>>),
     Snappy(Vec<u8>),
     Zstd(Vec<u8>, CCtx<'static>),
 }
 
-impl Recompressor {
-    /// Begins a batch with the header and the codec of `sent`. Gives none if that can be stored as it is.
-    pub fn new(sent: &Batch, compression: Compression) -> Option<Recompressor> {
-        let header = || sent.0[..HEADER_BYTES].to_vec();
+impl Encoder {
+    fn new(sent: &[u8], compression: Compression) -> Option<Encoder> {
+        let header = || sent[..HEADER_BYTES].to_vec();
         Some(match compression {
-            // lz4 is simple enough to be checked in full, and is what busy producers use.
             Compression::None | Compression::Lz4 => return None,
             Compression::Gzip => Self::Gzip(Box::new(GzEncoder::new(header(), flate2::Compression::new(GZIP_LEVEL)))),
             Compression::Snappy => Self::Snappy([&header()[..], JAVA_SNAPPY_HEADER].concat()),
@@ -46,8 +88,7 @@ impl Recompressor {
         })
     }
 
-    /// Adds the next `records`.
-    pub fn write(&mut self, records: &[u8], are_last: bool) {
+    fn write(&mut self, records: &[u8], are_last: bool) {
         match self {
             Self::Gzip(encoder) => {
                 encoder.write_all(records).expect(IN_MEMORY);
@@ -58,31 +99,6 @@ impl Recompressor {
             Self::Snappy(bytes) => write_snappy(records, bytes),
             Self::Zstd(bytes, context) => write_zstd(records, are_last, context, bytes),
         }
-    }
-
-    /// The size of the batch so far.
-    pub fn size(&self) -> usize {
-        self.bytes().len()
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        let state_bytes = match self {
-            Self::Gzip(_) => GZIP_STATE_BYTES,
-            Self::Snappy(_) => 0,
-            Self::Zstd(_, context) => context.sizeof(),
-        };
-        state_bytes + self.bytes().capacity()
-    }
-
-    /// The batch, once the last of its records, which have `content_bytes` in all, have been written.
-    pub fn finish(self, content_bytes: usize) -> Batch {
-        let mut bytes = match self {
-            Self::Gzip(encoder) => encoder.finish().expect(IN_MEMORY),
-            Self::Snappy(bytes) => bytes,
-            Self::Zstd(bytes, _) => with_zstd_content_size(&bytes, content_bytes),
-        };
-        seal(&mut bytes);
-        Batch(bytes.into_boxed_slice().into())
     }
 
     fn bytes(&self) -> &Vec<u8> {

@@ -1,8 +1,14 @@
 //! The records inside a batch, once they are decompressed.
 
+use weir_columns::Parts;
+
 use super::{BASE_TIMESTAMP, Batch, BatchError, field, varint};
 
 pub(super) const MALFORMED: BatchError = BatchError::Invalid("a record is malformed or missing");
+/// Headers begin with their count.
+pub(super) const NO_HEADERS: &[u8] = &[0];
+/// A record's length, attributes, timestamp and offset, the lengths of its key and value, and [`NO_HEADERS`] take at most this.
+pub(super) const FRAMING_BYTES: usize = 32;
 
 /// One record, borrowed from its batch or from the reader's buffer. Its headers are passed over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +91,36 @@ impl Cursor {
         let record = Record { offset, timestamp: self.append_time.unwrap_or(timestamp), key, value };
         Some((record, Extras { attributes, headers: body, is_odd }))
     }
+}
+
+/// Writes a record at `at`. Gives where its key starts, where its value starts, and where it ends.
+#[inline(always)]
+pub(super) fn write(
+    room: &mut [u8],
+    at: usize,
+    time_delta: i64,
+    offset_delta: i64,
+    parts @ Parts { key, value, headers }: Parts<'_>,
+) -> (usize, usize, usize) {
+    let length = |field: Option<&[u8]>| field.map_or(-1, |bytes| bytes.len() as i64);
+    let numbers =
+        varint::size(time_delta) + varint::size(offset_delta) + varint::size(length(key)) + varint::size(length(value));
+    let size = 1 + numbers + parts.size() + usize::from(headers.is_none());
+    let at = varint::put(room, at, size as i64);
+    room[at] = 0; // No attributes.
+    let at = varint::put(room, at + 1, time_delta);
+    let at = varint::put(room, at, offset_delta);
+    let key_start = varint::put(room, at, length(key));
+    let at = put(room, key_start, key.unwrap_or_default());
+    let value_start = varint::put(room, at, length(value));
+    let at = put(room, value_start, value.unwrap_or_default());
+    (key_start, value_start, headers.map(|it| put(room, at, it)).unwrap_or_else(|| put(room, at, NO_HEADERS)))
+}
+
+#[inline(always)]
+fn put(room: &mut [u8], at: usize, bytes: &[u8]) -> usize {
+    room[at..][..bytes.len()].copy_from_slice(bytes);
+    at.wrapping_add(bytes.len())
 }
 
 /// Whether `input` is only the beginning of a record.

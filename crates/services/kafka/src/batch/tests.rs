@@ -199,12 +199,15 @@ fn a_reader_owns_up_to_the_window_that_a_batch_asks_for() {
     assert!(reader.memory_bytes() > 64 << 20);
 }
 
-/// What a broker would store.
+/// What a consumer would get, of a batch that is stored as one.
 fn stored(batch: &Batch) -> Result<Batch, BatchError> {
     let mut reader = BatchReader::default();
     let mut validation = Validation::begin(&mut reader, batch, MAX_RECORD_BYTES)?;
     while validation.step(&mut reader)? == Progress::Unfinished {}
-    Ok(validation.finish())
+    let (mut stored, mut restored) = (Vec::new(), Vec::new());
+    Coder::default().store(&[&validation.finish()], 0, batch.max_timestamp(), &mut stored);
+    Restorer::default().restore(&Batch(stored.into()), &mut restored)?;
+    Ok(Batch(restored.into()))
 }
 
 /// As it was sent, each of these stops some other client for good.

@@ -1,33 +1,47 @@
 //! All that a broker must check before it stores a producer's batch, so that no consumer can choke on it.
+//!
+//! The same walk through the records brings them into the [form in which they are stored](super::storing).
+
+use weir_columns::Parts;
 
 use super::recompressor::Recompressor;
-use super::records::{Extras, nullable_bytes};
-use super::{Batch, BatchError, BatchReader, Progress, Record, varint};
+use super::records::{Extras, FRAMING_BYTES, nullable_bytes};
+use super::storing::{Form, parts_of, suits_columns};
+use super::{Batch, BatchError, BatchReader, CODEC_MASK, Compression, Progress, Record, Storable, varint};
 
 /// The largest [footprint](Validation::footprint) of a batch, and of all the batches in the answer to a fetch.
 pub const MOST_FOOTPRINT: usize = 128 << 20;
 /// Roughly what a consumer allocates for each record and each header, besides their bytes.
 const RECORD_FOOTPRINT: usize = 128;
 const HEADER_FOOTPRINT: usize = 32;
-/// A record's length, attributes, timestamp and offset, and the lengths of its key and value, take at most this.
-const FRAMING_BYTES: usize = 32;
 /// The work for each byte of headers, which can be little but lengths.
 const HEADER_WORK: usize = 3;
-/// The work of setting up a compressor, and for each byte that it puts out. Each byte that it takes in costs one more.
-const RECOMPRESSOR_WORK: usize = 4 << 10;
-const RECOMPRESSED_BYTE_WORK: usize = 16;
+/// A batch is small if its records have fewer bytes than this, and at most so many times its size. That bounds a flush's work.
+const SMALL_BYTES: usize = 16 << 10;
+const SMALL_EXPANSION: usize = 8;
 const MALFORMED_HEADERS: BatchError = BatchError::Invalid("a record's headers are malformed, or a name is not UTF-8");
 
 /// The check of one batch, in steps like its reading. It [gives](Self::finish) the batch to store.
 pub struct Validation {
     sent: Batch,
-    recompressor: Option<Recompressor>,
-    recompressed_content_bytes: usize,
+    codec: Compression,
+    course: Course,
+    /// Whether all records so far can go into columns, and gain from that.
+    suits_columns: bool,
     footprint: usize,
     max_record_bytes: usize,
     largest_record_bytes: usize,
     next_offset: i64,
     max_timestamp: i64,
+}
+
+/// What is being made of the records.
+enum Course {
+    Undecided,
+    /// With the batches of columns so far.
+    Splitting(Vec<u8>),
+    Recompressing(Box<Recompressor>),
+    Keeping(Form),
 }
 
 impl Validation {
@@ -36,14 +50,15 @@ impl Validation {
     pub fn begin(reader: &mut BatchReader, batch: &Batch, max_record_bytes: usize) -> Result<Validation, BatchError> {
         batch.verify_checksum()?;
         check_header(batch)?;
+        // This refuses a batch of columns, which a reader would open.
+        let codec = batch.compression()?;
         reader.open(batch, i64::MIN)?;
         reader.output.is_strict = true;
-        let recompressor = Recompressor::new(batch, batch.compression()?);
-        reader.work += recompressor.as_ref().map_or(0, |_| RECOMPRESSOR_WORK);
         Ok(Validation {
             sent: batch.clone(),
-            recompressor,
-            recompressed_content_bytes: 0,
+            codec,
+            course: Course::Undecided,
+            suits_columns: batch.attributes() & !CODEC_MASK == 0,
             footprint: 0,
             max_record_bytes,
             largest_record_bytes: 0,
@@ -54,15 +69,91 @@ impl Validation {
 
     /// Whether the records are compressed again, which about doubles the work.
     pub fn recompresses(&self) -> bool {
-        self.recompressor.is_some()
+        !self.codec.is_stored_as_sent()
     }
 
     /// Checks the next records. The batch is valid once this has finished.
     pub fn step(&mut self, reader: &mut BatchReader) -> Result<Progress, BatchError> {
+        if matches!(self.course, Course::Undecided) {
+            reader.refill()?;
+            self.course = self.choose_course(reader);
+        }
+        let footprint_before = self.footprint;
+        let progress = match self.course {
+            Course::Splitting(_) => self.split(reader)?,
+            _ => self.walk(reader, |_, _| true)?,
+        };
+        if !self.suits_columns && matches!(self.course, Course::Splitting(_) | Course::Keeping(Form::Small(_))) {
+            self.course = self.course_without_columns();
+            if self.recompresses() && footprint_before > 0 {
+                return self.begin_again(reader);
+            }
+        }
+        if let Course::Recompressing(recompressor) = &mut self.course {
+            reader.work += recompressor.write(reader.stepped_records(), progress == Progress::Finished);
+            reader.validation_bytes = recompressor.memory_bytes();
+        }
+        Ok(progress)
+    }
+
+    fn choose_course(&self, reader: &BatchReader) -> Course {
+        let records = reader.unread();
+        if reader.has_more_to_expand() || records.len() >= SMALL_BYTES.min(SMALL_EXPANSION * self.sent.0.len()) {
+            return Course::Splitting(Vec::new());
+        }
+        Course::Keeping(Form::Small((self.codec != Compression::None).then(|| records.into())))
+    }
+
+    fn course_without_columns(&self) -> Course {
+        let recompressor = Recompressor::new(&self.sent.0, self.codec);
+        recompressor.map_or(Course::Keeping(Form::AsSent), |it| Course::Recompressing(Box::new(it)))
+    }
+
+    /// Goes back for the records of earlier steps, which the compressor has not seen.
+    fn begin_again(&mut self, reader: &mut BatchReader) -> Result<Progress, BatchError> {
+        let work = reader.work;
+        reader.open(&self.sent, i64::MIN)?;
+        (reader.work, reader.output.is_strict) = (work, true);
+        (self.footprint, self.next_offset) = (0, self.sent.base_offset());
+        Ok(Progress::Unfinished)
+    }
+
+    /// Makes one batch of columns of a step's records.
+    fn split(&mut self, reader: &mut BatchReader) -> Result<Progress, BatchError> {
+        let (mut coder, footprint_before) = (reader.coder.take().unwrap_or_default(), self.footprint);
+        let outcome = self.walk(reader, |timestamp, parts| {
+            coder.push(timestamp, parts);
+            !coder.splitter.is_futile()
+        });
+        if let Course::Splitting(batches) = &mut self.course {
+            if outcome.is_ok() && self.suits_columns && !coder.splitter.is_empty() {
+                let earlier = self.next_offset.wrapping_sub(self.sent.base_offset()) as usize - coder.splitter.len();
+                let sequence = self.sent.sequence().map(|first| first.after(earlier as i32));
+                reader.work += coder.finish(self.codec, sequence, (self.footprint - footprint_before) as u32, batches);
+                self.suits_columns = batches.len() < self.sent.0.len();
+            }
+            reader.validation_bytes = batches.capacity() + coder.splitter.memory_bytes();
+        }
+        reader.work += coder.splitter.clear();
+        reader.coder = Some(coder);
+        outcome
+    }
+
+    /// Checks a step's records. `take` gets each, for as long as they suit columns, and says whether they still do.
+    #[inline(always)]
+    fn walk(
+        &mut self,
+        reader: &mut BatchReader,
+        mut take: impl FnMut(i64, Parts<'_>) -> bool,
+    ) -> Result<Progress, BatchError> {
         let (mut header_bytes, first_offset) = (0, self.next_offset);
         let progress = reader.step_with_extras(|record, extras| {
             header_bytes += extras.headers.len();
-            self.check(record, extras)
+            let parts = parts_of(record, extras.headers);
+            self.check(record, parts, extras)?;
+            self.suits_columns =
+                self.suits_columns && suits_columns(record.timestamp, parts) && take(record.timestamp, parts);
+            Ok(())
         });
         reader.work += HEADER_WORK * header_bytes;
         let progress = progress?;
@@ -77,13 +168,23 @@ impl Validation {
             let what = "the memory that a consumer needs for a batch's records and headers";
             return Err(BatchError::TooLarge { what, limit: MOST_FOOTPRINT });
         }
-        self.recompress(reader, progress);
         Ok(progress)
     }
 
-    /// The batch to store, once the steps have finished. Its header's fields and its records are those that were sent.
-    pub fn finish(self) -> Batch {
-        self.recompressor.map_or(self.sent, |recompressor| recompressor.finish(self.recompressed_content_bytes))
+    /// What to store, once the steps have finished.
+    pub fn finish(self) -> Storable {
+        let footprint = self.footprint();
+        let form = match self.course {
+            Course::Undecided => panic!("the steps have not begun"),
+            Course::Splitting(batches) => Form::Recoded(batches.into()),
+            Course::Recompressing(recompressor) => {
+                let mut batch = recompressor.finish();
+                Batch::note_footprint(&mut batch, footprint);
+                Form::Recoded(batch.into())
+            }
+            Course::Keeping(form) => form,
+        };
+        Storable { sent: self.sent, form, footprint }
     }
 
     /// The highest timestamp of the records so far.
@@ -101,20 +202,12 @@ impl Validation {
         self.footprint as u32
     }
 
-    fn recompress(&mut self, reader: &mut BatchReader, progress: Progress) {
-        let Some(recompressor) = &mut self.recompressor else { return };
-        let (records, size_before) = (reader.stepped_records(), recompressor.size());
-        recompressor.write(records, progress == Progress::Finished);
-        self.recompressed_content_bytes += records.len();
-        reader.work += records.len() + RECOMPRESSED_BYTE_WORK * (recompressor.size() - size_before);
-        reader.validation_bytes = recompressor.memory_bytes();
-    }
-
     #[inline(always)]
     fn check(
         &mut self,
         record: Record<'_>,
-        Extras { attributes, headers, is_odd }: Extras<'_>,
+        parts: Parts<'_>,
+        Extras { attributes, is_odd, .. }: Extras<'_>,
     ) -> Result<(), BatchError> {
         if attributes != 0 {
             return Err(BatchError::Invalid("a record has attributes, of which none is defined"));
@@ -125,11 +218,8 @@ impl Validation {
         if record.offset != self.next_offset {
             return Err(BatchError::Invalid("its records' offsets are not consecutive"));
         }
-        let payload_bytes = record.key.map_or(0, <[u8]>::len) + record.value.map_or(0, <[u8]>::len);
-        if headers == [0] {
-            self.check_size(payload_bytes)?;
-        } else {
-            self.check_size(payload_bytes + headers.len())?;
+        self.check_size(parts.size())?;
+        if let Some(headers) = parts.headers {
             self.footprint += HEADER_FOOTPRINT * count_headers(headers).ok_or(MALFORMED_HEADERS)?;
         }
         self.next_offset = self.next_offset.wrapping_add(1);

@@ -33,14 +33,28 @@ fn read_long<'a>(input: &'a [u8], is_odd: &mut bool) -> Option<(u64, &'a [u8])> 
     None
 }
 
-#[inline]
-pub(super) fn write(output: &mut Vec<u8>, value: i64) {
+/// [`put`] may overwrite so many bytes after its field.
+pub(super) const SLACK: usize = 1;
+
+/// Writes a field at `at`, and gives its end.
+#[inline(always)]
+pub(super) fn put(room: &mut [u8], mut at: usize, value: i64) -> usize {
     let mut raw = zigzag(value);
-    while raw >= 0x80 {
-        output.push(raw as u8 | 0x80);
-        raw >>= 7;
+    while raw >= 1 << 14 {
+        room[at] = raw as u8 | 0x80;
+        (raw, at) = (raw >> 7, at + 1);
     }
-    output.push(raw as u8);
+    // With no branch, since lengths often lie around 64, where the second byte begins.
+    let is_long = raw >= 0x80;
+    room[at..][..2].copy_from_slice(&[raw as u8 | u8::from(is_long) << 7, (raw >> 7) as u8]);
+    at.wrapping_add(1 + usize::from(is_long))
+}
+
+#[cfg(test)]
+pub(super) fn write(output: &mut Vec<u8>, value: i64) {
+    let mut room = [0; 10 + SLACK];
+    let size = put(&mut room, 0, value);
+    output.extend(&room[..size]);
 }
 
 #[inline]
@@ -48,6 +62,7 @@ pub(super) fn size(value: i64) -> usize {
     (zigzag(value) | 1).ilog2() as usize / 7 + 1
 }
 
+#[inline(always)]
 fn zigzag(value: i64) -> u64 {
     ((value << 1) ^ (value >> 63)) as u64
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kafka_protocol::messages::{
     FetchRequest, FetchResponse,
     fetch_request::{FetchPartition, FetchTopic},
@@ -22,9 +23,12 @@ use crate::batch::OldMessage;
 use crate::client::{RETRY_PAUSE, by_topic};
 use crate::routing::{DueAt, Lanes, route};
 use crate::{
-    Batch, BatchError, Client, Connection, Error, ErrorCode, LeaderEpoch, Metadata, TopicPartition, Versioned,
+    Batch, BatchError, COLUMNS_TAG, Client, Connection, Error, ErrorCode, LeaderEpoch, Metadata, TopicPartition,
+    Versioned,
 };
 
+/// The first version of a fetch that can have tagged fields.
+const FETCH_WITH_TAGS: i16 = 12;
 /// The first version of a fetch that names topics by their ids.
 const FETCH_BY_ID: i16 = 13;
 /// As a leader's epoch, this asks the broker to check nothing.
@@ -219,7 +223,8 @@ impl Fetcher {
         };
         let cursors = order.iter().map(|&index| (index, self.cursors[index].get().0));
         let mut lines = self.witness.open(cursors, &note_answer).await?;
-        let version = if self.settings.topic_ids.is_empty() { FetchRequest::VERSION } else { FETCH_BY_ID };
+        let by_name = if self.settings.takes_columns { FETCH_WITH_TAGS } else { FetchRequest::VERSION };
+        let version = if self.settings.topic_ids.is_empty() { by_name } else { FETCH_BY_ID };
         let wanted = |&index: &usize| Some((index, Proof::Wanted(self.last_read[index].borrow().clone()?)));
         let mut unproven: Unproven = order.iter().filter_map(wanted).collect();
         order.iter().for_each(|&index| self.unknown_epochs[index].set(None));
@@ -312,6 +317,9 @@ impl Fetcher {
             .with_max_bytes(narrow(self.settings.max_bytes))
             .with_isolation_level(READ_COMMITTED)
             .with_topics(topics.collect())
+            .with_unknown_tagged_fields(
+                self.settings.takes_columns.then_some((COLUMNS_TAG, Bytes::new())).into_iter().collect(),
+            )
     }
 
     /// Gives the news in `response`, what it shows of logs that are proven, and the last error in it.

@@ -65,6 +65,8 @@ pub struct ConsumerSettings {
     pub witness_group: Option<String>,
     /// What [`Consumer::testimony`] gave for the offset to start at.
     pub testimonies: BTreeMap<TopicPartition, Testimony>,
+    /// Whether Weir's log may send batches that [have columns](Batch::has_columns), which costs both sides far less.
+    pub takes_columns: bool,
 }
 
 impl Default for ConsumerSettings {
@@ -79,6 +81,7 @@ impl Default for ConsumerSettings {
             fingerprints: BTreeMap::new(),
             witness_group: None,
             testimonies: BTreeMap::new(),
+            takes_columns: false,
         }
     }
 }

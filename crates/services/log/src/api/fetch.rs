@@ -9,11 +9,11 @@ use futures::FutureExt;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use weir_catalog::log::{PartitionId, Want};
-use weir_kafka::{Batch, ErrorCode, MOST_FOOTPRINT};
+use weir_kafka::{Batch, COLUMNS_TAG, ErrorCode, MOST_FOOTPRINT};
 use weir_runtime::faults::{planted, reached};
 
 use crate::allowance::{Allowance, LOOKUP_WORK};
-use crate::{broker::Broker, door::Guest, history, stretch::Stretch};
+use crate::{broker::Broker, door::Guest, history, restoring::restore, stretch::Stretch};
 
 const LARGEST_RESPONSE: usize = 16 << 20;
 const LONGEST_WAIT_MS: i32 = 30_000;
@@ -25,12 +25,31 @@ struct Cursor {
     partition: PartitionId,
     offset: i64,
     max_bytes: usize,
+    /// The most that a batch takes in the answer.
+    size_of: fn(&Batch) -> usize,
 }
 
 type Cursors = Vec<Result<Cursor, ErrorCode>>;
 
 /// There are no fetch sessions: the response's session id of 0 tells clients to send whole requests.
 pub(super) async fn fetch(broker: &Rc<Broker>, guest: &Guest, request: FetchRequest) -> Result<FetchResponse> {
+    let takes_columns = takes_columns(&request);
+    let mut response = fetch_as_stored(broker, guest, request).await?;
+    if !takes_columns {
+        restore(broker, guest, &mut response).await?;
+    }
+    let partitions = response.responses.iter().flat_map(|topic| &topic.partitions);
+    let bytes = partitions.flat_map(|partition| &partition.records).map(|records| records.len()).sum();
+    broker.load.add_bytes(bytes);
+    broker.meta.vitals().carry(bytes);
+    Ok(response)
+}
+
+fn takes_columns(request: &FetchRequest) -> bool {
+    request.unknown_tagged_fields.contains_key(&COLUMNS_TAG)
+}
+
+async fn fetch_as_stored(broker: &Rc<Broker>, guest: &Guest, request: FetchRequest) -> Result<FetchResponse> {
     let allowance = &guest.allowance;
     let max_wait = Duration::from_millis(request.max_wait_ms.clamp(0, LONGEST_WAIT_MS) as u64);
     let waiting = broker.host.timeout(max_wait, wait_for_records(broker, allowance, &request));
@@ -51,9 +70,9 @@ pub(super) async fn fetch(broker: &Rc<Broker>, guest: &Guest, request: FetchRequ
         cursors = resolve(broker, &request);
     }
     let max_bytes = (request.max_bytes.max(1) as usize).min(LARGEST_RESPONSE);
-    let wants = plan_read(broker, allowance, &cursors, max_bytes);
+    let wants = plan_read(broker, guest, &cursors, max_bytes);
     if wants.is_empty() {
-        return Ok(respond(broker, allowance, request, cursors, BTreeMap::new(), max_bytes));
+        return Ok(respond(broker, guest, request, cursors, BTreeMap::new(), max_bytes));
     }
     let partitions = wants.iter().map(|want| want.partition);
     let (stretches, _held) = match history::read(broker, guest, &wants, 2 * max_bytes as u64).await {
@@ -62,19 +81,19 @@ pub(super) async fn fetch(broker: &Rc<Broker>, guest: &Guest, request: FetchRequ
     };
     // Many waits can end at once. Connections that one answer gets evicted must be gone before the next is made.
     allowance.take_turn().await;
-    Ok(respond(broker, allowance, request, cursors, stretches, max_bytes))
+    Ok(respond(broker, guest, request, cursors, stretches, max_bytes))
 }
 
 /// This must not wait: nobody pays for the handles that it takes, nor for what they keep in memory.
 fn respond(
     broker: &Broker,
-    allowance: &Allowance,
+    Guest { allowance, growth, .. }: &Guest,
     request: FetchRequest,
     cursors: Cursors,
     mut stretches: BTreeMap<PartitionId, Result<Stretch, ErrorCode>>,
     max_bytes: usize,
 ) -> FetchResponse {
-    let mut room = Room { bytes: max_bytes, footprint: MOST_FOOTPRINT, is_untouched: true };
+    let mut room = Room { bytes: max_bytes, footprint: MOST_FOOTPRINT, is_untouched: true, taken: (0, 0) };
     let mut answers = cursors.into_iter().map(|cursor| {
         let answered = cursor.and_then(|cursor| {
             let stretch = stretches.remove(&cursor.partition).transpose()?;
@@ -88,8 +107,9 @@ fn respond(
         FetchableTopicResponse::default().with_partitions(answers.collect()).with_topic(topic.topic)
     });
     let response = FetchResponse::default().with_responses(topics.collect());
-    broker.load.add_bytes(max_bytes - room.bytes);
-    broker.meta.vitals().carry(max_bytes - room.bytes);
+    if let Some(ratio) = room.taken.1.checked_div(room.taken.0) {
+        growth.set(ratio.max(1));
+    }
     response
 }
 
@@ -101,6 +121,7 @@ fn named_in(request: &FetchRequest) -> Vec<(&str, i32)> {
 fn resolve(broker: &Broker, request: &FetchRequest) -> Cursors {
     let (view, mut named) = (broker.view.borrow(), BTreeSet::new());
     let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.topic, asked)));
+    let size_of = if takes_columns(request) { |batch: &Batch| batch.bytes().len() } else { Batch::restored_size };
     let cursors = asked.map(|(topic, asked)| {
         let partition = view.find_led(topic, asked.partition)?;
         if !named.insert(partition) {
@@ -111,7 +132,7 @@ fn resolve(broker: &Broker, request: &FetchRequest) -> Cursors {
             return Err(ErrorCode::OffsetOutOfRange);
         }
         let max_bytes = (asked.partition_max_bytes.max(0) as usize).min(LARGEST_RESPONSE);
-        Ok(Cursor { partition, offset: asked.fetch_offset, max_bytes })
+        Ok(Cursor { partition, offset: asked.fetch_offset, max_bytes, size_of })
     });
     cursors.collect()
 }
@@ -148,7 +169,7 @@ impl Cursor {
                 break;
             }
             allowance.charge(LOOKUP_WORK);
-            (bytes, reached) = (bytes + batch.bytes().len(), batch.next_offset());
+            (bytes, reached) = (bytes + (self.size_of)(batch), batch.next_offset());
         }
         (bytes, reached >= broker.view.borrow().bounds(self.partition).end)
     }
@@ -163,7 +184,12 @@ impl Cursor {
 }
 
 /// What to read from the stores. What is at hand now may be gone afterwards, and is then left for the next fetch.
-fn plan_read(broker: &Broker, allowance: &Allowance, cursors: &Cursors, max_bytes: usize) -> Vec<Want> {
+fn plan_read(
+    broker: &Broker,
+    Guest { allowance, growth, .. }: &Guest,
+    cursors: &Cursors,
+    max_bytes: usize,
+) -> Vec<Want> {
     let (mut behind, mut room) = (Vec::new(), max_bytes);
     for cursor in cursors.iter().flatten() {
         // Partitions are served in the order asked, so none that comes after the response is full needs reading.
@@ -176,11 +202,11 @@ fn plan_read(broker: &Broker, allowance: &Allowance, cursors: &Cursors, max_byte
     }
     // Equal shares keep neighbouring partitions in step, and so the stores' reads long.
     let share = SMALLEST_SHARE + room / behind.len().max(1);
-    let want = |&Cursor { partition, offset, max_bytes }: &Cursor| Want {
+    let want = |&Cursor { partition, offset, max_bytes, .. }: &Cursor| Want {
         partition,
         offset,
         timestamp: i64::MIN,
-        bytes: max_bytes.min(share) as u64,
+        bytes: max_bytes.min(share).div_ceil(growth.get()) as u64,
     };
     behind.into_iter().map(want).collect()
 }
@@ -192,21 +218,24 @@ struct Room {
     footprint: usize,
     /// The first batch is sent whatever its size, or a consumer could never pass it.
     is_untouched: bool,
+    /// The size of the batches so far: as they are stored, and as they count here.
+    taken: (usize, usize),
 }
 
 impl Room {
     /// Takes the first of `batches`, as far as they fit.
-    fn fill(&mut self, batches: impl Iterator<Item = Batch>, partition_limit: usize) -> Vec<Batch> {
+    fn fill(&mut self, batches: impl Iterator<Item = Batch>, cursor: &Cursor) -> Vec<Batch> {
         let (mut taken, mut bytes) = (Vec::new(), 0);
         for batch in batches {
-            let (size, footprint) = (batch.bytes().len(), batch.noted_footprint());
+            let (size, footprint) = ((cursor.size_of)(&batch), batch.noted_footprint());
             let fits =
-                size <= self.bytes && footprint <= self.footprint && (bytes == 0 || bytes + size <= partition_limit);
+                size <= self.bytes && footprint <= self.footprint && (bytes == 0 || bytes + size <= cursor.max_bytes);
             if !std::mem::take(&mut self.is_untouched) && !fits {
                 break;
             }
             (self.bytes, self.footprint) = (self.bytes.saturating_sub(size), self.footprint.saturating_sub(footprint));
             bytes += size;
+            self.taken = (self.taken.0 + batch.bytes().len(), self.taken.1 + size);
             taken.push(batch);
         }
         taken
@@ -217,7 +246,7 @@ impl Room {
 fn answer(
     broker: &Broker,
     allowance: &Allowance,
-    &Cursor { partition, offset, max_bytes }: &Cursor,
+    cursor @ &Cursor { partition, offset, .. }: &Cursor,
     stretch: Option<Stretch>,
     room: &mut Room,
 ) -> Result<PartitionData, ErrorCode> {
@@ -228,9 +257,9 @@ fn answer(
     let is_in_stores = |offset| offset < bounds.end && tail.read(partition, offset).next().is_none();
     let mut surplus = broker.surplus.borrow_mut();
     let batches = match stretch.or_else(|| is_in_stores(offset).then(|| surplus.take(partition, offset))?) {
-        None => room.fill(tail.read(partition, offset).cloned(), max_bytes),
+        None => room.fill(tail.read(partition, offset).cloned(), cursor),
         Some(mut stretch) => {
-            let batches = room.fill(stretch.batches(), max_bytes);
+            let batches = room.fill(stretch.batches(), cursor);
             let next = batches.last().map_or(offset, Batch::next_offset);
             if is_in_stores(next) {
                 stretch.skip_to(next);

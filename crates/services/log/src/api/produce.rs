@@ -81,8 +81,8 @@ struct ValidBatches<'a> {
     batches: Vec<ValidBatch>,
     /// Their size, which may be more than the request's, but not more than the largest request's.
     bytes: usize,
-    /// The memory of those that are not slices of the request.
-    recompressed: Vec<Held<'a>>,
+    /// The memory that they take besides the request.
+    recoded: Vec<Held<'a>>,
 }
 
 /// Where a valid batch goes, and what to answer if it [breaks a rule](Fate::BreaksRule). Or else what is wrong with it.
@@ -96,13 +96,12 @@ async fn stage(
     frame_bytes: usize,
     is_urgent: bool,
 ) -> Result<Option<oneshot::Receiver<Vec<Fate>>>, Failure> {
-    let ValidBatches { batches, recompressed, .. } = valid;
+    let ValidBatches { batches, recoded, .. } = valid;
     if batches.is_empty() {
         return Ok(None);
     }
-    // A slice keeps the whole request in memory.
-    let sliced_bytes = if recompressed.len() < batches.len() { frame_bytes } else { 0 };
-    let memory_bytes = sliced_bytes + recompressed.iter().map(Held::bytes).sum::<usize>();
+    // Each has a slice of the request, which keeps all of that in memory.
+    let memory_bytes = frame_bytes + recoded.iter().map(Held::bytes).sum::<usize>();
     let pushed = broker.staging.push(&guest.allowance, batches, memory_bytes, is_urgent);
     broker.host.timeout(STUCK, pushed).await.map(Some).map_err(|_| refuse_while_stuck())
 }
@@ -201,15 +200,14 @@ async fn validate<'a>(
     guest.allowance.charge(batch.bytes().len());
     let mut expansion = Expansion::new(broker, guest, &batch);
     let mut validation = Validation::begin(&mut expansion.reader, &batch, largest_record(broker, &batch))?;
-    let is_recompressed = validation.recompresses();
-    if is_recompressed {
+    if validation.recompresses() {
         expansion.allow_recompression();
     }
     expansion.run(|reader| validation.step(reader)).await?;
     drop(expansion);
     let (largest_record_bytes, checksum) = (validation.largest_record_bytes(), batch.checksum());
-    let (max_timestamp, footprint, batch) = (validation.max_timestamp(), validation.footprint(), validation.finish());
-    let (bytes, limit) = (batch.bytes().len(), broker.settings.max_batch_bytes);
+    let (max_timestamp, storable) = (validation.max_timestamp(), validation.finish());
+    let (bytes, limit) = (storable.size().max(storable.own_bytes()), broker.settings.max_batch_bytes);
     if bytes > limit {
         return Err(BatchError::TooLarge { what: "a batch, once compressed again,", limit }.into());
     } else if valid.bytes + bytes > limit {
@@ -217,11 +215,11 @@ async fn validate<'a>(
                        stored. Send it again";
         return Err(Failure::new(ErrorCode::RequestTimedOut, message));
     }
-    let held = is_recompressed.then(|| guest.memory.hold(bytes));
+    let held = (storable.own_bytes() > 0).then(|| guest.memory.hold(storable.own_bytes()));
     let breach = inspect(&batch, max_timestamp).await?;
     valid.bytes += bytes;
-    valid.recompressed.extend(held);
-    let (records, bytes, breaks_rule) = (batch.record_count() as u32, batch.bytes().clone(), breach.is_some());
+    valid.recoded.extend(held);
+    let (records, breaks_rule) = (batch.record_count() as u32, breach.is_some());
     let claim = batch.sequence().map(|sent| {
         let stream =
             StreamId { user: relayed_for.unwrap_or(guest.allowance.user), producer: ProducerId(sent.producer) };
@@ -235,8 +233,7 @@ async fn validate<'a>(
         breaks_rule,
         is_relayed: relayed_for.is_some(),
         max_timestamp,
-        bytes,
-        footprint,
+        storable,
     };
     valid.batches.push(batch);
     Ok(breach)

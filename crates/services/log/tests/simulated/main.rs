@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod chaos;
+mod columns;
 mod crowd;
 mod failover;
 mod gathering;

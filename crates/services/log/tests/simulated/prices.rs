@@ -20,10 +20,10 @@ fn zeros(compression: Compression, mebibytes: usize) -> Bytes {
     builder.finish(compression, None).bytes().clone()
 }
 
-/// A valid batch of `count` records without key or value.
+/// A valid batch of `count` records without key, value or timestamp. It is stored as one batch, and not as columns.
 fn empty_records(count: usize) -> Bytes {
     let mut builder = BatchBuilder::default();
-    (0..count).for_each(|_| builder.push(0, None, None));
+    (0..count).for_each(|_| builder.push(-1, None, None));
     builder.finish(Compression::Zstd, None).bytes().clone()
 }
 

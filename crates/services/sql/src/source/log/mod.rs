@@ -86,7 +86,13 @@ impl Log {
     pub async fn fetch(&self, mut stretch: Stretch) -> Result<(Vec<Bytes>, Stretch)> {
         let client = self.client.get().expect("a stretch is located before it is fetched");
         let (max_wait, max_bytes) = (Duration::ZERO, FETCH_BYTES);
-        let settings = ConsumerSettings { max_wait, max_bytes, max_partition_bytes: max_bytes, ..Default::default() };
+        let settings = ConsumerSettings {
+            max_wait,
+            max_bytes,
+            max_partition_bytes: max_bytes,
+            takes_columns: true,
+            ..Default::default()
+        };
         let mut consumer = Consumer::new(client, settings, vec![(stretch.place(), stretch.offsets.start)]);
         loop {
             match consumer.next().await {

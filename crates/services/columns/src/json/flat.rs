@@ -3,10 +3,15 @@
 //! It takes fields in any order and with any spacing, and declines all else: nesting, fractions, escapes, text
 //! beyond ASCII, and every mistake. It never gives the last word on a record, except to accept it.
 
+#[cfg(test)]
+mod tests;
+
 use std::marker::PhantomData;
 
+use crate::{digits, lexer::plain_length};
 use serde::de::{Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, MapAccess, Visitor};
-use wide::{CmpEq, CmpLt, i8x16};
+
+use super::Declined;
 
 pub(super) fn object<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
     let mut text = Text { rest: value, last_word: u64::from_le_bytes(*value.last_chunk()?), has_ended: false };
@@ -15,10 +20,6 @@ pub(super) fn object<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
     text.skip_space();
     (text.has_ended && text.rest.is_empty()).then_some(object)
 }
-
-/// This is for a full parser to judge.
-#[derive(Debug)]
-struct Declined;
 
 struct Text<'de> {
     rest: &'de [u8],
@@ -76,52 +77,12 @@ impl<'de> Text<'de> {
 
 /// The number that `text` starts with and its length, which is more than the text's if there is none.
 ///
-/// How many digits a field has varies from record to record, so there is a branch only for every eight.
 /// Apart, this leaves its callers small enough to be inlined, and their [`Text`] in registers.
 #[inline(never)]
 fn leading_number(text: &[u8], last_word: u64) -> (u64, usize) {
-    const POWERS: [u64; 8] = [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000];
-    let mut value = 0u64;
-    for skipped in [0, 8, 16] {
-        let digits = word(text, skipped, last_word) ^ (EACH * 0x30);
-        let others = (digits | digits.wrapping_add(EACH * 6)) & (EACH * 0xf0);
-        if others == 0 {
-            value = value.wrapping_mul(100_000_000).wrapping_add(eight_digits(digits));
-            continue;
-        }
-        let count = others.trailing_zeros() as usize / 8;
-        let longest = if text.first() == Some(&b'0') { 1 } else { 19 };
-        if !(1..=longest).contains(&(skipped + count)) {
-            break;
-        }
-        let last = eight_digits(digits << 8 << (56 - 8 * count));
-        return (value.wrapping_mul(POWERS[count]).wrapping_add(last), skipped + count);
-    }
-    (0, usize::MAX)
-}
-
-/// How many of the bytes that `text` starts with are [plain](IS_PLAIN), if any follows that is not.
-#[inline(never)]
-fn plain_length(text: &[u8]) -> Option<usize> {
-    let mut skipped = 0;
-    while let Some(bytes) = text[skipped..].first_chunk() {
-        if let Some(place) = first_not_plain(*bytes) {
-            return Some(skipped + place);
-        }
-        skipped += 16;
-    }
-    // The end is looked at along with some bytes before it, which are known to be plain.
-    let Some(bytes) = text.last_chunk() else { return text.iter().position(|&byte| !IS_PLAIN[usize::from(byte)]) };
-    first_not_plain(*bytes).map(|place| text.len() - 16 + place)
-}
-
-#[inline(always)]
-fn first_not_plain(bytes: [u8; 16]) -> Option<usize> {
-    // As signed numbers, bytes beyond ASCII are below a space too.
-    let bytes = i8x16::from(bytes.map(u8::cast_signed));
-    let equal = |byte: u8| bytes.cmp_eq(i8x16::splat(byte.cast_signed()));
-    let marks = (bytes.cmp_lt(i8x16::splat(0x20)) | equal(0x7f) | equal(b'"') | equal(b'\\')).move_mask();
-    (marks != 0).then(|| marks.trailing_zeros() as usize)
+    let (value, count) = digits::leading(|skipped| word(text, skipped, last_word));
+    let longest = if text.first() == Some(&b'0') { 1 } else { 19 };
+    if (1..=longest).contains(&count) { (value, count) } else { (0, usize::MAX) }
 }
 
 /// The eight bytes of `text` after the first `skipped`, with zeros for those past its end.
@@ -134,9 +95,6 @@ fn word(text: &[u8], skipped: usize, last_word: u64) -> u64 {
     }
 }
 
-/// A one in each byte of a word.
-const EACH: u64 = 0x0101_0101_0101_0101;
-
 const IS_PLAIN: [bool; 256] = {
     let (mut table, mut byte) = ([false; 256], b' ');
     while byte < 0x7f {
@@ -145,14 +103,6 @@ const IS_PLAIN: [bool; 256] = {
     }
     table
 };
-
-/// Converts all at once: digits are joined into pairs, the pairs into fours, and those into one.
-#[inline(always)]
-fn eight_digits(digits: u64) -> u64 {
-    let pairs = digits.wrapping_mul(10 << 8 | 1) >> 8 & 0x00ff_00ff_00ff_00ff;
-    let fours = pairs.wrapping_mul(100 << 16 | 1) >> 16 & 0x0000_ffff_0000_ffff;
-    fours.wrapping_mul(10_000 << 32 | 1) >> 32
-}
 
 struct Object<'a, 'de>(&'a mut Text<'de>);
 
@@ -225,6 +175,12 @@ impl<'de> Object<'_, 'de> {
 struct Scalar<'a, 'de>(&'a mut Text<'de>);
 
 impl<'de> Scalar<'_, 'de> {
+    /// An error leaves no text. Otherwise a type that swallows it would go on from the middle of a token.
+    #[inline(always)]
+    fn read<T>(self, read: impl FnOnce(Scalar<'_, 'de>) -> Result<T, Declined>) -> Result<T, Declined> {
+        read(Scalar(self.0)).inspect_err(|_| self.0.rest = &[])
+    }
+
     #[inline(always)]
     fn integer<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Declined> {
         let Some(rest) = self.0.rest.strip_prefix(b"-") else { return visitor.visit_u64(self.0.magnitude()?) };
@@ -244,7 +200,7 @@ macro_rules! read_as {
     ($reader:ident: $($method:ident)*) => {$(
         #[inline(always)]
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Declined> {
-            self.$reader(visitor)
+            self.read(|it| it.$reader(visitor))
         }
     )*};
 }
@@ -258,9 +214,9 @@ impl<'de> Deserializer<'de> for Scalar<'_, 'de> {
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Declined> {
         if self.0.rest.first() == Some(&b'"') {
-            self.0.long_string().and_then(|_| visitor.visit_unit())
+            self.read(|it| it.0.long_string().and_then(|_| visitor.visit_unit()))
         } else {
-            self.integer(visitor)
+            self.deserialize_i64(visitor)
         }
     }
 
@@ -272,8 +228,10 @@ impl<'de> Deserializer<'de> for Scalar<'_, 'de> {
 
     #[inline(always)]
     fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value, Declined> {
-        let variant = str::from_utf8(self.0.string()?).map_err(|_| Declined)?;
-        visitor.visit_enum(serde::de::value::BorrowedStrDeserializer::new(variant))
+        self.read(|it| {
+            let variant = str::from_utf8(it.0.string()?).map_err(|_| Declined)?;
+            visitor.visit_enum(serde::de::value::BorrowedStrDeserializer::new(variant))
+        })
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Declined> {
@@ -286,19 +244,5 @@ impl<'de> Deserializer<'de> for Scalar<'_, 'de> {
 
     serde::forward_to_deserialize_any! {
         bool i128 u128 f32 f64 char bytes byte_buf unit unit_struct seq tuple tuple_struct map struct identifier
-    }
-}
-
-impl std::fmt::Display for Declined {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("not a flat object")
-    }
-}
-
-impl std::error::Error for Declined {}
-
-impl serde::de::Error for Declined {
-    fn custom<T: std::fmt::Display>(_: T) -> Declined {
-        Declined
     }
 }

@@ -1,6 +1,6 @@
 use serde::Deserialize;
 
-use super::{any_object, flat};
+use crate::json::{any_object, flat};
 
 #[derive(Debug, PartialEq, Deserialize)]
 struct Fields {

@@ -1,9 +1,5 @@
 //! Records whose values are JSON.
 
-mod flat;
-#[cfg(test)]
-mod tests;
-
 use serde::de::DeserializeOwned;
 
 /// Reads `value` as exactly one JSON object (RFC 8259), or gives `None`.
@@ -19,12 +15,5 @@ use serde::de::DeserializeOwned;
 /// ```
 #[inline]
 pub fn object<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
-    flat::object(value).or_else(|| any_object(value))
-}
-
-#[inline(never)]
-fn any_object<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
-    // Left alone, serde would take an array for a struct, and overlook bad UTF-8 in fields that it ignores.
-    let text = str::from_utf8(value).ok().filter(|text| text.trim_ascii_start().starts_with('{'))?;
-    serde_json::from_str(text).ok()
+    weir_columns::json::object(value)
 }

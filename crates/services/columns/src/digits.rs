@@ -1,0 +1,91 @@
+//! Decimal digits, eight at a time.
+
+/// A one in each byte of a word.
+const EACH: u64 = 0x0101_0101_0101_0101;
+const ZEROS: u64 = EACH * b'0' as u64;
+const EIGHT_DIGITS: u64 = 100_000_000;
+
+/// The number with which a text starts, and how many digits it has. `word` gives the eight bytes after so many.
+///
+/// The number is right only if there are at most 19. How many digits a field has varies from record to record, so there
+/// is a branch only for every eight.
+#[inline(always)]
+pub(crate) fn leading(word: impl Fn(usize) -> u64) -> (u64, usize) {
+    const POWERS: [u64; 8] = [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000];
+    let mut value = 0u64;
+    for skipped in [0, 8, 16] {
+        let digits = word(skipped) ^ ZEROS;
+        let others = (digits | digits.wrapping_add(EACH * 6)) & (EACH * 0xf0);
+        if others != 0 {
+            let count = others.trailing_zeros() as usize / 8;
+            let last = join(digits << 8 << (56 - 8 * count));
+            return (value.wrapping_mul(POWERS[count]).wrapping_add(last), skipped + count);
+        }
+        value = value.wrapping_mul(EIGHT_DIGITS).wrapping_add(join(digits));
+    }
+    (value, 24)
+}
+
+/// Digits are joined into pairs, the pairs into fours, and those into one.
+#[inline(always)]
+fn join(digits: u64) -> u64 {
+    let pairs = digits.wrapping_mul(10 << 8 | 1) >> 8 & 0x00ff_00ff_00ff_00ff;
+    let fours = pairs.wrapping_mul(100 << 16 | 1) >> 16 & 0x0000_ffff_0000_ffff;
+    fours.wrapping_mul(10_000 << 32 | 1) >> 32
+}
+
+/// Undoes [`join`]. Each multiplication and shift divides all parts of the word at once, by 100 and then by 10.
+#[inline(always)]
+fn part(number: u64) -> u64 {
+    let fours = (number / 10_000) | (number % 10_000) << 32;
+    let hundreds = fours.wrapping_mul(10_486) >> 20 & 0x0000_007f_0000_007f;
+    let pairs = hundreds | fours.wrapping_sub(hundreds.wrapping_mul(100)) << 16;
+    let tens = pairs.wrapping_mul(103) >> 10 & 0x000f_000f_000f_000f;
+    tens | pairs.wrapping_sub(tens.wrapping_mul(10)) << 8
+}
+
+/// Writes `number` at the start of `room`, and gives its length. The bytes after it may be overwritten.
+#[inline(always)]
+pub(crate) fn write(number: u64, room: &mut [u8; 24]) -> usize {
+    let (upper, low) = (number / EIGHT_DIGITS, number % EIGHT_DIGITS);
+    if upper == 0 {
+        return write_first(low, room);
+    }
+    let length = if upper < EIGHT_DIGITS {
+        write_first(upper, room)
+    } else {
+        write_eight(upper % EIGHT_DIGITS, write_first(upper / EIGHT_DIGITS, room), room)
+    };
+    write_eight(low, length, room)
+}
+
+#[inline(always)]
+fn write_first(number: u64, room: &mut [u8; 24]) -> usize {
+    let digits = part(number);
+    let zeros = (digits | 1 << 56).trailing_zeros() as usize / 8;
+    room[..8].copy_from_slice(&((digits | ZEROS) >> (8 * zeros)).to_le_bytes());
+    8 - zeros
+}
+
+#[inline(always)]
+fn write_eight(number: u64, at: usize, room: &mut [u8; 24]) -> usize {
+    room[at..at + 8].copy_from_slice(&(part(number) | ZEROS).to_le_bytes());
+    at + 8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_group_of_four_digits_is_written_and_read_in_every_place() {
+        let groups = (0..10_000u64).flat_map(|group| (0..16).map(move |place| group * 10u64.pow(place)));
+        for number in groups.flat_map(|number| [number, number.saturating_sub(1)]) {
+            let mut room = [0; 24];
+            let length = write(number, &mut room);
+            assert_eq!(&room[..length], number.to_string().as_bytes());
+            room[length] = b',';
+            assert_eq!(leading(|at| u64::from_le_bytes(*room[at..].first_chunk().unwrap())), (number, length));
+        }
+    }
+}

@@ -1,0 +1,316 @@
+//! Sorts records by their shapes, and packs them into a block.
+
+use std::ops::Range;
+
+use weir_packed::pack;
+use weir_runtime::faults::planted;
+
+use crate::cell::{ABSENT, Cell, QUOTED, REPEATED, VERBATIM, is_text, range};
+use crate::column::ColumnWriter;
+use crate::lexer::Text;
+use crate::template::Template;
+use crate::wire::put_count;
+use crate::{FIRST_SLOT, FORMAT, HEADERS, KEYS, LARGEST_RECORD, MOST_BYTES, MOST_RECORDS, MOST_SHAPES, Parts, SLACK};
+
+/// So many records may be unlike all before them, and then one in four, before splitting counts as futile.
+const FREE_MISFITS: usize = 12;
+/// So many of a block's first shapes are tried on a value, before its own template is worked out.
+const TRIED_SHAPES: usize = 4;
+/// The work of cutting and packing a cell, of planning a column, and of cutting a byte whose template is not known.
+const CELL_WORK: usize = 8;
+const COLUMN_WORK: usize = 256;
+const STRANGE_BYTE_WORK: usize = 4;
+
+/// Takes any records, and packs them into a [`Block`](crate::Block).
+///
+/// It keeps its buffers from one block to the next. What it writes depends on nothing but the block's records.
+#[derive(Default)]
+pub struct Splitter {
+    timestamps: Vec<i64>,
+    shape_numbers: Vec<i64>,
+    /// The first `shape_count` are this block's.
+    shapes: Vec<Rows>,
+    shape_count: usize,
+    /// The shape to try first.
+    latest: Option<usize>,
+    texts: Texts,
+    content_bytes: usize,
+    misfits: usize,
+    work: usize,
+    /// The last value that was one piece of text.
+    last_whole: Range<usize>,
+    /// The last record that did not have the shape which was tried.
+    stranger: Rows,
+    writer: ColumnWriter,
+}
+
+/// The records of one shape.
+#[derive(Default)]
+struct Rows {
+    template: Template,
+    /// The slot whose token the first record's key repeats.
+    key_slot: Option<usize>,
+    /// Row by row.
+    cells: Vec<Cell>,
+}
+
+/// The bytes to which cells refer.
+#[derive(Default)]
+struct Texts {
+    buffer: Vec<u8>,
+    used: usize,
+}
+
+impl Splitter {
+    /// Adds a record. Panics if the block would pass one of the limits: [`MOST_RECORDS`], [`MOST_BYTES`] or [`LARGEST_RECORD`].
+    #[inline]
+    pub fn push(&mut self, timestamp: i64, parts: Parts<'_>) {
+        assert!(parts.size() <= LARGEST_RECORD && self.has_room(1, parts.size()), "the block is too small");
+        self.content_bytes += parts.size();
+        let headers = parts.headers.map_or(Cell::of(ABSENT), |bytes| Cell::text(VERBATIM, self.texts.add(bytes)));
+        let value = parts.value.map(|bytes| self.texts.add(bytes));
+        let (number, Fit { has_text, has_key }) = if let (Some(value), Some(latest)) = (&value, self.latest)
+            && let Some(fit) = self.shapes[latest].add(self.texts.text(), value.start, parts.key, headers)
+        {
+            (latest, fit)
+        } else {
+            self.add_stranger(value.clone(), parts.key, headers)
+        };
+        if let Some(value) = value.filter(|_| !has_text) {
+            self.texts.used = value.start;
+        }
+        if !has_key {
+            self.add_key(number, parts.key.unwrap_or_default());
+        }
+        self.timestamps.push(timestamp);
+        self.shape_numbers.push(number as i64);
+    }
+
+    /// Whether the block can take so many more records, with so many bytes in all.
+    #[inline]
+    pub fn has_room(&self, records: usize, bytes: usize) -> bool {
+        self.len() + records <= MOST_RECORDS && self.content_bytes + bytes <= MOST_BYTES
+    }
+
+    /// How many records the block has.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.timestamps.len()
+    }
+
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.timestamps.is_empty()
+    }
+
+    /// Whether the values so far have too little in common to gain from columns, as with random bytes or prose.
+    #[inline]
+    pub fn is_futile(&self) -> bool {
+        self.misfits > FREE_MISFITS + self.len() / 4
+    }
+
+    /// Appends the block to `output`, and [starts afresh](Self::clear).
+    pub fn finish(&mut self, output: &mut Vec<u8>) -> usize {
+        output.push(FORMAT);
+        put_count(self.len(), output);
+        put_count(self.content_bytes, output);
+        pack(&self.timestamps, output);
+        put_count(self.shape_count, output);
+        if self.shape_count > 1 {
+            pack(&self.shape_numbers, output);
+        }
+        for rows in &self.shapes[..self.shape_count] {
+            put_count(rows.template.slots(), output);
+            put_count(rows.key_slot.map_or(0, |slot| slot + 1), output);
+            rows.template.write(output);
+            for column in 0..rows.width() {
+                let cells = rows.cells.chunks_exact(rows.width()).map(|row| row[column]);
+                self.work += COLUMN_WORK + self.writer.write(cells, &self.texts.buffer, output);
+            }
+        }
+        self.clear()
+    }
+
+    /// Forgets the records so far. Gives the work that they took, in units of about a nanosecond.
+    pub fn clear(&mut self) -> usize {
+        let cells: usize = self.shapes[..self.shape_count].iter().map(|rows| rows.cells.len()).sum();
+        self.timestamps.clear();
+        self.shape_numbers.clear();
+        // Or each of them would keep room for the largest block that it ever had.
+        self.shapes.truncate(3);
+        (self.shape_count, self.latest, self.texts.used, self.content_bytes, self.misfits) = (0, None, 0, 0, 0);
+        self.last_whole = 0..0;
+        std::mem::take(&mut self.work) + CELL_WORK * cells
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn memory_bytes(&self) -> usize {
+        let cells = self.shapes.iter().map(|rows| rows.cells.capacity()).sum::<usize>() + self.timestamps.capacity();
+        cells * size_of::<Cell>() + self.texts.buffer.capacity() + self.writer.memory_bytes()
+    }
+
+    /// Adds a record that does not have the latest shape, and gives the number of its own.
+    #[inline(never)]
+    fn add_stranger(&mut self, value: Option<Range<usize>>, key: Option<&[u8]>, headers: Cell) -> (usize, Fit) {
+        let Some(value) = value else { return self.add_bare(Cell::of(ABSENT), key, headers) };
+        for (number, rows) in self.shapes[..self.shape_count.min(TRIED_SHAPES)].iter_mut().enumerate() {
+            if Some(number) != self.latest
+                && !rows.template.is_bare()
+                && let Some(fit) = rows.add(self.texts.text(), value.start, key, headers)
+            {
+                self.latest = Some(number);
+                return (number, fit);
+            }
+        }
+        let is_futile = self.is_futile();
+        self.work += if is_futile { 0 } else { STRANGE_BYTE_WORK * value.len() };
+        let (Rows { template, cells, .. }, text) = (&mut self.stranger, self.texts.text());
+        cells.clear();
+        if is_futile || template.learn(text, value.start, cells).is_none() {
+            return self.add_bare(Cell::text(VERBATIM, value), key, headers);
+        } else if template.is_bare() && is_text(cells[0].kind) {
+            let cell = cells[0];
+            return self.add_bare(cell, key, headers);
+        }
+        let number = match self.find_shape() {
+            Some(number) => number,
+            // The last place is kept for the bare template.
+            None if self.shape_count + 1 >= MOST_SHAPES => {
+                return self.add_bare(Cell::text(VERBATIM, value), key, headers);
+            }
+            None => {
+                self.misfits += 1;
+                self.add_shape(key.and_then(|key| find_key(&self.stranger.template, text, value.start, key)))
+            }
+        };
+        self.latest = Some(number);
+        let fit = self.shapes[number].add(self.texts.text(), value.start, key, headers);
+        (number, fit.expect("a value fits its own template"))
+    }
+
+    /// Adds a record whose value is one token.
+    fn add_bare(&mut self, value: Cell, key: Option<&[u8]>, headers: Cell) -> (usize, Fit) {
+        if is_text(value.kind) {
+            let last = std::mem::replace(&mut self.last_whole, range(value.content));
+            let [last, own] = [last, range(value.content)].map(|range| &self.texts.buffer[range]);
+            self.misfits += usize::from(self.is_futile() || !crate::texts::are_alike(last, own));
+        }
+        let known = self.shapes[..self.shape_count].iter().position(|rows| rows.template.is_bare());
+        let number = known.unwrap_or_else(|| {
+            self.stranger.template.make_bare();
+            self.add_shape(None)
+        });
+        self.shapes[number].cells.extend([Cell::of(ABSENT), headers, value]);
+        (number, Fit { has_text: true, has_key: key.is_none() })
+    }
+
+    fn find_shape(&self) -> Option<usize> {
+        self.shapes[..self.shape_count].iter().position(|rows| rows.template == self.stranger.template)
+    }
+
+    fn add_shape(&mut self, key_slot: Option<usize>) -> usize {
+        if self.shape_count == self.shapes.len() {
+            self.shapes.push(Rows::default());
+        }
+        let rows = &mut self.shapes[self.shape_count];
+        std::mem::swap(&mut rows.template, &mut self.stranger.template);
+        rows.key_slot = key_slot;
+        rows.cells.clear();
+        self.shape_count += 1;
+        self.shape_count - 1
+    }
+
+    /// Gives the last row of a shape a key that its value does not have.
+    #[inline(never)]
+    fn add_key(&mut self, number: usize, key: &[u8]) {
+        let key = self.texts.add(key);
+        let token = self.texts.text().token(key.start).filter(|&(_, end)| end == key.end);
+        let rows = &mut self.shapes[number];
+        let row = rows.cells.len() - rows.width();
+        rows.cells[row + KEYS] = token.map_or(Cell::text(VERBATIM, key), |(cell, _)| cell);
+    }
+}
+
+/// What came of adding a row.
+struct Fit {
+    /// Whether a cell refers to the value's bytes.
+    has_text: bool,
+    /// Whether the row already says what its key is.
+    has_key: bool,
+}
+
+impl Rows {
+    #[inline(always)]
+    fn width(&self) -> usize {
+        FIRST_SLOT + self.template.slots()
+    }
+
+    /// Adds a row, if the value that starts at `start` has this template.
+    #[inline(always)]
+    fn add(&mut self, value: Text<'_>, start: usize, key: Option<&[u8]>, headers: Cell) -> Option<Fit> {
+        let before = self.cells.len();
+        let mut first = [Cell::of(if key.is_some() { REPEATED } else { ABSENT }); FIRST_SLOT];
+        first[HEADERS] = headers;
+        self.cells.extend(first);
+        let Some((has_text, repeated)) = self.add_tokens(value, start) else {
+            self.cells.truncate(before);
+            return None;
+        };
+        let is_repeated =
+            |key: &[u8]| self.key_slot.is_some() && (value.buffer[repeated] == *key || planted("columns-trust-keys"));
+        Some(Fit { has_text, has_key: key.is_none_or(is_repeated) })
+    }
+
+    /// Says whether any is text, and where the one in the key's slot lies.
+    #[inline(always)]
+    fn add_tokens(&mut self, value: Text<'_>, mut at: usize) -> Option<(bool, Range<usize>)> {
+        let (last, literals) = self.template.literals.split_last()?;
+        let (mut has_text, mut repeated, key_slot) = (false, 0..0, self.key_slot.unwrap_or(usize::MAX));
+        for (slot, literal) in literals.iter().enumerate() {
+            let start = self.template.pass(literal, value, at)?;
+            let cell;
+            (cell, at) = value.token(start)?;
+            if slot == key_slot {
+                repeated = unquoted(cell, start..at);
+            }
+            has_text |= is_text(cell.kind);
+            self.cells.push(cell);
+        }
+        (self.template.pass(last, value, at)? == value.end).then_some((has_text, repeated))
+    }
+}
+
+/// The first slot in which the value that starts at `at` has `key`.
+fn find_key(template: &Template, value: Text<'_>, mut at: usize, key: &[u8]) -> Option<usize> {
+    template.literals[..template.slots()].iter().position(|literal| {
+        let (start, cell) = (at + literal.size, &mut Cell::default());
+        (*cell, at) = value.token(start).expect("a value fits its own template");
+        value.buffer[unquoted(*cell, start..at)] == *key
+    })
+}
+
+#[inline(always)]
+fn unquoted(cell: Cell, token: Range<usize>) -> Range<usize> {
+    if cell.kind == QUOTED { range(cell.content) } else { token }
+}
+
+impl Texts {
+    #[inline(always)]
+    fn add(&mut self, bytes: &[u8]) -> Range<usize> {
+        let (start, end) = (self.used, self.used + bytes.len());
+        if self.buffer.len() < end + SLACK {
+            self.buffer.resize(2 * (end + SLACK), 0);
+        }
+        let (text, slack) = self.buffer[start..end + SLACK].split_at_mut(bytes.len());
+        text.copy_from_slice(bytes);
+        slack[..SLACK].fill(0);
+        self.used = end;
+        start..end
+    }
+
+    /// It ends with what was added last.
+    #[inline(always)]
+    fn text(&self) -> Text<'_> {
+        Text { buffer: &self.buffer[..self.used + SLACK], end: self.used }
+    }
+}
