@@ -81,6 +81,8 @@ mod s3;
 
 pub use anyhow::{Error, Result};
 pub use launch::{Launch, main, main_with_import};
+#[doc(hidden)]
+pub use s3::S3Objects;
 pub use weir_allocator::Allocator;
 pub use weir_catalog::job::{Epoch, Generation};
 pub use weir_catalog::{Key, Token, Tokenizer};

@@ -107,6 +107,8 @@ pub enum Outcome {
     Overtaken,
     /// The process gets no session.
     WrongVersion(WrongVersion),
+    /// The cluster is [closed](crate::backups), so the command was not applied. It may be sent again.
+    Closed,
 }
 
 /// The catalog has lost changes that it once committed.
@@ -233,7 +235,7 @@ impl Catalog {
                 self.begin_timeline(runs);
                 self.begin_incarnation(succession, folders, context);
             }
-            Change::NoteFolders(folders) => self.incarnations.note_folders(folders, self.plan.settings.as_ref()),
+            Change::NoteFolders(folders) => self.incarnations.note_folders(folders),
             Change::Halt(rewound) => {
                 self.history.halted = Some(rewound);
                 return Outcome::Halted(rewound);
@@ -300,6 +302,10 @@ impl Catalog {
         if let Some(reply) = sender.replies.get(&sequence).filter(|_| !planted("meta-applies-twice")) {
             reached("meta-command-repeated");
             return Outcome::Replied(reply.clone());
+        }
+        if self.is_closed_to(&command) {
+            reached("closed-cluster-holds-command-back");
+            return Outcome::Closed;
         }
         match intent {
             Some(intent) if !intent.may_follow(self.history.last_intent) => return Outcome::Overtaken,

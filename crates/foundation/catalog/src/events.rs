@@ -40,4 +40,6 @@ const LISTENERS: &[fn(&mut Catalog, Event, &Context)] = &[
 
     // The plan.
     crate::plan::handle_event,
+    // Backups.
+    crate::backups::handle_event,
 ];

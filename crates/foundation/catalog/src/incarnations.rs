@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::job::{Epoch, Generation};
 use crate::sessions::Role;
-use crate::settings::Settings;
 use crate::timelines::VoterRuns;
 use crate::{Catalog, Context, Query};
 
@@ -37,8 +36,9 @@ pub struct Incarnations {
     number: u64,
     losses: Vec<Loss>,
     folders: Folders,
-    /// The settings with which the folders were last copied, unless an incarnation has begun since.
-    copied_with: Option<Settings>,
+    /// The voters run from copies of their folders, and no operator has said what has become of the originals.
+    #[serde(default)]
+    pub(crate) is_copy: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,8 +76,8 @@ impl Catalog {
     /// The timeline has begun already, and gives the random number.
     pub(crate) fn begin_incarnation(&mut self, succession: Succession, folders: Folders, context: Context) {
         let incarnations = &mut self.incarnations;
-        (incarnations.count, incarnations.folders, incarnations.copied_with) = (incarnations.count + 1, folders, None);
-        let kept = self.job.latest.map_or(Epoch(0), |latest| latest.epoch).max(self.ledger.head());
+        (incarnations.count, incarnations.folders, incarnations.is_copy) = (incarnations.count + 1, folders, false);
+        let kept = self.decided_epoch();
         let ends = self.log.ends();
         let number = self.next_number(kept, &ends, context.now_ms);
         self.incarnations.number = number;
@@ -88,6 +88,7 @@ impl Catalog {
         if succession == Succession::NothingLost {
             return;
         }
+        self.backups.reopen();
         self.history.timelines.leave_behind(number);
         self.incarnations.losses.push(Loss { epochs: EpochGap { after: kept, next: Epoch(number) }, ends });
         self.log.jump_to(first_offset(Epoch(number)));
@@ -140,9 +141,18 @@ fn first_offset(first_epoch: Epoch) -> i64 {
 }
 
 impl Incarnations {
+    /// The number of the present one. That of the first is 0.
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
     /// A sink's fence is a generation, so this is what shuts a former incarnation out of PostgreSQL.
     pub(crate) fn first_generation(&self) -> Generation {
         Generation(self.number)
+    }
+
+    pub(crate) fn forget_folders(&mut self) {
+        self.folders = Folders::default();
     }
 
     /// Whether `heard` names a folder that is not on record.
@@ -151,27 +161,12 @@ impl Incarnations {
     }
 
     /// One voter at a time may get another folder. If none has the one on record, all of them were copied.
-    pub(crate) fn note_folders(&mut self, Folders(mut heard): Folders, settings: Option<&Settings>) {
+    pub(crate) fn note_folders(&mut self, Folders(mut heard): Folders) {
         let known = &self.folders.0;
         let is_original = heard.iter().zip(known).any(|(heard, known)| heard.is_some() && heard == known);
-        if !is_original && known.iter().any(Option::is_some) {
-            self.copied_with = settings.cloned();
-        }
+        self.is_copy |= !is_original && known.iter().any(Option::is_some);
         heard.iter_mut().zip(known).for_each(|(heard, known)| *heard = heard.or(*known));
         self.folders = Folders(heard);
-    }
-}
-
-/// Asks whether the voters run from copies of their folders, and no operator has said that those replace the originals.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CopiedWith;
-
-impl Query for CopiedWith {
-    /// If so, the settings that the original had.
-    type Reply = Option<Settings>;
-
-    fn answer(&self, catalog: &Catalog) -> Option<Settings> {
-        catalog.incarnations.copied_with.clone()
     }
 }
 
@@ -278,8 +273,8 @@ mod tests {
         let mut incarnations = Incarnations::default();
         let mut note = |folders: [u64; 3]| {
             let folders = Folders(folders.map(|folder| (folder > 0).then_some(folder)).into());
-            incarnations.note_folders(folders, Some(&Settings::default()));
-            incarnations.copied_with.is_some()
+            incarnations.note_folders(folders);
+            incarnations.is_copy
         };
         let seen = [[1, 2, 0], [1, 0, 3], [4, 2, 0], [0, 5, 3], [6, 7, 0], [6, 7, 8]].map(&mut note);
         assert_eq!(seen, [false, false, false, false, true, true]);

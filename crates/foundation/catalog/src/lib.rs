@@ -4,6 +4,7 @@
 //! every voter computes the same one by applying the same [`Command`]s in the same order. It does no I/O,
 //! and reads no clock but the one that comes with each command.
 
+pub mod backups;
 pub mod changes;
 pub mod counter;
 mod events;
@@ -55,6 +56,9 @@ pub struct Catalog {
     /// Which numbers were passed over after losses, and whether the voters run from copies of their folders.
     #[serde(default)]
     pub incarnations: incarnations::Incarnations,
+    /// Which backup is running, and whether a final one has closed the cluster.
+    #[serde(default)]
+    pub backups: backups::Backups,
     /// The field that is new in the version which stands for the next release.
     #[serde(default)]
     rehearsals: u64,

@@ -8,8 +8,8 @@ use weir_runtime::version::ClusterVersion;
 
 use crate::sessions::SessionId;
 use crate::{
-    Catalog, changes, counter, extents, health, incarnations, intents, job, ledger, log, plan, references, sessions,
-    settings, versions,
+    Catalog, backups, changes, counter, extents, health, incarnations, intents, job, ledger, log, plan, references,
+    sessions, settings, versions,
 };
 
 /// A change to the catalog.
@@ -237,6 +237,11 @@ commands! {
     health::Quarantine = 54,
     job::GiveWay = 56,
 
+    // Backups.
+    backups::SpareExtents = 190,
+    backups::CloseCluster = 191,
+    backups::ReopenCluster = 192,
+
     // Tests.
     versions::Rehearse = 59 since 1000,
     counter::Increment = 57,
@@ -316,6 +321,9 @@ queries! {
     intents::LastIntent = 47,
 
     // Incarnations.
-    incarnations::CopiedWith = 80,
     incarnations::ListGaps = 81,
+
+    // Backups.
+    backups::CopyCatalog = 190,
+    backups::ReadClosure = 191,
 }

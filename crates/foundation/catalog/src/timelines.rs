@@ -19,6 +19,7 @@ pub struct Position {
     /// The timeline that it was on.
     pub timeline: u64,
     /// The number of the latest [incarnation](crate::incarnations) that had followed a loss by then, or 0.
+    /// Each restore since adds one.
     #[serde(default)]
     pub incarnation: u64,
 }

@@ -95,6 +95,13 @@ pub fn founding_journal(owner: Owner) -> Bytes {
     whole(owner, &Ballot { term: 0, vote: 0, gate: Memory::founding(owner.voters) }, &Log::new(owner.voters)).into()
 }
 
+/// The journal with which a voter of a restored cluster starts. `snapshot` is the state at `index`.
+pub fn restored_journal(owner: Owner, index: u64, snapshot: Bytes) -> Bytes {
+    let mut log = Log::new(owner.voters);
+    log.restore(LogId { term: 1, index }, snapshot);
+    whole(owner, &Ballot { term: 1, vote: 0, gate: Memory::founding(owner.voters) }, &log).into()
+}
+
 /// Whether `journal` is still the [`founding_journal`], of this version or an earlier one.
 pub fn is_founding(owner: Owner, journal: &[u8]) -> bool {
     after_format(journal) == after_format(&founding_journal(owner))

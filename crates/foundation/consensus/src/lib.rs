@@ -16,7 +16,9 @@ mod writes;
 
 use serde::{Deserialize, Serialize};
 
-pub use journal::{Condition, ForeignJournal, Owner, founding_journal, is_founding, seal, sound_length};
+pub use journal::{
+    Condition, ForeignJournal, Owner, founding_journal, is_founding, restored_journal, seal, sound_length,
+};
 pub use outbox::Envelope;
 pub use replica::{Event, Replica, TICK};
 pub use writes::Write;

@@ -26,6 +26,12 @@ pub fn is_bookmark(file_name: &str) -> bool {
     file_name.ends_with(NAMES.0)
 }
 
+/// The name of the bookmark of the store that has this [mark](mark_of_store), at a position.
+pub fn bookmark_name(mark: &str, Position { index, timeline, incarnation }: Position) -> String {
+    let incarnation = if incarnation == 0 { String::new() } else { format!("-{incarnation}") };
+    NAMES.name(&format!("{mark}-{timeline:016x}-{index}{incarnation}"))
+}
+
 pub(crate) struct Bookmark {
     host: Host,
     disk: Rc<dyn Disk>,
@@ -121,9 +127,8 @@ impl Bookmark {
         Ok(())
     }
 
-    fn name(&self, Position { index, timeline, incarnation }: Position) -> String {
-        let incarnation = if incarnation == 0 { String::new() } else { format!("-{incarnation}") };
-        NAMES.name(&format!("{}-{timeline:016x}-{index}{incarnation}", self.mark))
+    fn name(&self, position: Position) -> String {
+        bookmark_name(&self.mark, position)
     }
 
     fn parse(&self, name: &str) -> Option<Position> {

@@ -25,6 +25,8 @@ use crate::{Crowd, Identity, Urgency, Vitals, Voters};
 
 /// How many commands a session may have under way. This bounds the replies that the catalog keeps for it.
 const MOST_COMMANDS: usize = 64;
+/// How often a command is offered to a cluster that is [closed](weir_catalog::backups).
+const CLOSED_PAUSE: Duration = Duration::from_secs(1);
 
 /// A process's session with the voters. Clones share it, and it is kept alive until the last is dropped.
 ///
@@ -146,6 +148,11 @@ impl Meta {
     /// Answers `query` from a catalog that holds every command which had been applied when the call began.
     pub async fn query<Q: Query>(&self, query: Q) -> Q::Reply {
         decode(self.shared.ask(Ask::Query, encode(&query.into())).await)
+    }
+
+    /// The whole catalog, in [pieces](weir_catalog::Catalog::pieces). It is as new as the one that answers a query.
+    pub async fn copy_catalog(&self) -> Vec<Bytes> {
+        self.query(weir_catalog::backups::CopyCatalog).await
     }
 
     /// Waits until the answer to `query` is something other than `unlike`, and returns it.
@@ -301,7 +308,12 @@ impl Shared {
             Some(intent) => Change::SubmitFor(intent, submission),
             None => Change::Submit(submission),
         };
-        self.ask(Ask::Change(urgency), encode(&change)).await
+        loop {
+            match self.ask(Ask::Change(urgency), encode(&change)).await {
+                Outcome::Closed => self.host.sleep(CLOSED_PAUSE).await,
+                outcome => return outcome,
+            }
+        }
     }
 
     /// What the build that stands for the next release does, and no other.

@@ -16,14 +16,14 @@ mod simulated;
 mod vitals;
 mod voters;
 
-pub use bookmark::is_bookmark;
+pub use bookmark::{bookmark_name, is_bookmark};
 pub use client::{Ended, Meta, Overtaken};
 pub use crowd::Crowd;
 pub use identity::Identity;
 pub use names::{CheckedNames, is_of_another_store, mark_of_store};
 pub use prober::probe;
 pub use protocol::{Roster, Urgency, VoterStatus, show_formats};
-pub use server::{ServeError, Settings, file_of, format, serve};
+pub use server::{ServeError, Settings, file_of, format, format_restored, serve};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedVoters;
 pub use vitals::Vitals;

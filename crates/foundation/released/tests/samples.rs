@@ -95,6 +95,7 @@ fn no_format_changes_without_its_version() {
     weir_log::show_formats(&mut samples);
     weir_ledger::show_formats(&mut samples);
     weir_engine::show_formats(&mut samples);
+    weir_backup::show_formats(&mut samples);
     assert!(samples.problems.is_empty(), "{}", samples.problems.join("\n"));
 
     let (version, lines) = (ClusterVersion::NEWEST.0, samples.lines);

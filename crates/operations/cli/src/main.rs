@@ -1,5 +1,6 @@
 //! The `weir` command.
 
+mod backup;
 mod change;
 mod clients;
 mod cluster;
@@ -58,6 +59,10 @@ enum Command {
     Lookup(job::Lookup),
     /// Let the watermark go on without partitions that hold it back. See docs/event-time.md.
     Idle(idle::Idle),
+    /// Copy a running cluster to a folder or a bucket, or what that still lacks. See docs/backups.md.
+    Backup(backup::Backup),
+    /// Found a cluster from a backup, on any number of machines. On this computer, also start it.
+    Restore(backup::Restore),
     /// Stop a cluster on this computer, and keep its data.
     Down(cluster::Down),
     /// Send the readings of simulated meters, or a workload program's records, to the log.
@@ -136,6 +141,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Epoch(epoch) => epoch.run(),
         Command::Lookup(lookup) => lookup.run(),
         Command::Idle(idle) => idle.run(),
+        Command::Backup(backup) => backup.run(),
+        Command::Restore(restore) => restore.run(),
         Command::Down(down) => down.run(),
         Command::Load(load) => load.run(),
         Command::Verify(verify) => verify.run(),

@@ -14,6 +14,7 @@ use weir::Launch;
 use weir::ask::{Changes, Question};
 pub use weir::ask::{Found, Lookup};
 use weir::program::Vouched;
+use weir_catalog::backups::ReadClosure;
 use weir_catalog::intents::Intent;
 use weir_catalog::job::{
     DeleteSavepoint, Epoch, Generation, ImportProgress, ImportState, JobRelease, LatestCheckpoint, ListSavepoints,
@@ -261,6 +262,7 @@ impl Site {
         intent: Option<Intent>,
         work: impl AsyncFnOnce(&Meta) -> Result<T>,
     ) -> Result<T> {
+        refuse_if_closed(self).await?;
         self.in_session(async |meta| meta.pursue(self.intent_or_new(intent), work).await?).await
     }
 
@@ -275,6 +277,11 @@ impl Site {
         self.host.spawn(meta.leave()).detach();
         outcome.ok().context(UNANSWERED)?
     }
+}
+
+/// A closed cluster would only keep the operator waiting.
+pub(crate) async fn refuse_if_closed(site: &Site) -> Result<()> {
+    query(site, ReadClosure).await?.map_or(Ok(()), Err).context("nothing was changed")
 }
 
 const NO_QUORUM: &str = "the voters or most stores do not answer, and nothing was changed: see `weir status`";

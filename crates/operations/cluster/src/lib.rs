@@ -16,6 +16,7 @@
 //!
 //! It needs Linux, for `/proc` and for children that die with their parent.
 
+pub mod backups;
 pub mod changes;
 mod config;
 pub mod epochs;
@@ -37,7 +38,7 @@ use std::time::{Duration, Instant};
 
 pub use config::{Config, Machine, Node, Ports, Role, Security, Settings, Spread};
 pub use http::{Peers, console_client, send_with_proof};
-pub use local::{Backup, Layout, LocalCluster};
+pub use local::{Backup, Layout, LocalCluster, RestoredLayout};
 pub use monitor::{MachineUsage, Monitor, Observation};
 pub use overview::{Diagnosis, Level, MachineOverview, Overview};
 pub use private::make_new_files_private;

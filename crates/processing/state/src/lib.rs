@@ -24,7 +24,7 @@ pub use archive::{
     Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
     check_archive, scan_archive, scan_archive_in_steps,
 };
-pub use bucket::{Bucket, ObjectError, Objects};
+pub use bucket::{Bucket, ObjectError, Objects, object_name};
 pub use depot::{Depot, DepotWriter};
 pub use encoding::{
     Assurance, EncodingError, Unfit, check_noted, check_type, decode, encode, encode_checked, try_decode,

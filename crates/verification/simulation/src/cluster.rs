@@ -43,7 +43,7 @@ pub struct Cluster {
     pub(crate) programs: Rc<Programs>,
     simulation: Simulation,
     id: ClusterId,
-    observer: Voters,
+    observer: RefCell<Rc<Voters>>,
     /// For each process by its full name, which of its runs last began a session.
     joined: Rc<RefCell<BTreeMap<String, u64>>>,
     /// The newcomers whose processes do nothing yet.
@@ -76,7 +76,7 @@ impl Cluster {
             programs: Rc::default(),
             simulation: simulation.clone(),
             id,
-            observer,
+            observer: RefCell::new(Rc::new(observer)),
             joined: Rc::default(),
             waiting: Rc::new(RefCell::new(waiting)),
         };
@@ -299,8 +299,18 @@ impl Cluster {
     }
 
     /// Asks the catalog, for as long as it takes.
-    pub async fn query<Q: Query>(&self, query: Q) -> Q::Reply {
-        self.observer.query(query).await.unwrap_or_else(|rewound| panic!("{rewound}"))
+    pub async fn query<Q: Query + Clone>(&self, query: Q) -> Q::Reply {
+        let mut answer = self.observer().query(query.clone()).await;
+        // A restored cluster turns away whoever has heard from the former one since its backup.
+        if answer.as_ref().is_err_and(|rewound| rewound.is_given_up) {
+            self.observer.replace(Rc::new(Voters::new(&self.simulation.host(), self.id, &self.tool().voters)));
+            answer = self.observer().query(query).await;
+        }
+        answer.unwrap_or_else(|rewound| panic!("{rewound}"))
+    }
+
+    fn observer(&self) -> Rc<Voters> {
+        self.observer.borrow().clone()
     }
 
     /// What the job's coordinator has to say, if there is one and it answers within a second.
@@ -311,7 +321,7 @@ impl Cluster {
 
     /// The voter that leads, if one says so soon.
     pub async fn leading_voter(&self) -> Option<Process> {
-        let statuses = self.observer.status(STATUS_LIMIT).await;
+        let statuses = self.observer().status(STATUS_LIMIT).await;
         let slot = statuses.iter().position(|status| status.as_ref().is_some_and(|status| status.is_leader))?;
         Some(self.machines[slot].process("meta"))
     }
@@ -335,7 +345,7 @@ impl Cluster {
         if runs.contains(&None) || !members.iter().all(|machine| has_joined(machine.process("store"))) {
             return false;
         }
-        let voters = self.observer.status(STATUS_LIMIT).await;
+        let voters = self.observer().status(STATUS_LIMIT).await;
         let Ok(health) = self.simulation.host().timeout(STATUS_LIMIT, self.query(Census)).await else { return false };
         tracing::debug!("{health:?}");
         voters.iter().all(|status| status.as_ref().is_some_and(|status| !status.is_catching_up))

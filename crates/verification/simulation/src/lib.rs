@@ -13,6 +13,7 @@
 //! ```
 
 mod ailment;
+mod backups;
 mod bucket;
 mod builds;
 mod cluster;
@@ -35,6 +36,7 @@ mod upgrades;
 mod workload;
 
 pub use ailment::{Ailment, Symptom};
+pub use backups::story_with_backups;
 pub use bucket::SimulatedBucket;
 pub use cluster::Cluster;
 pub use hindrance::{Hindrance, Port};

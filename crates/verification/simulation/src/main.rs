@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use clap::{Parser, ValueEnum};
 use weir_simulation::{
-    PLANTED_BUGS, story, story_with_bucket, story_with_changes, story_with_few_zones, story_with_growth,
-    story_with_import, story_with_import_in_parts, story_with_little_memory, story_with_next_release,
+    PLANTED_BUGS, story, story_with_backups, story_with_bucket, story_with_changes, story_with_few_zones,
+    story_with_growth, story_with_import, story_with_import_in_parts, story_with_little_memory,
+    story_with_next_release,
 };
 use weir_simulator::{Campaign, Counts, Failure, Simulation, Summary, try_simulate};
 
@@ -74,6 +75,8 @@ enum Story {
     Growth,
     /// The machines go to the next release of Weir and back, and the cluster version is raised.
     NextRelease,
+    /// Backups are taken during the storm, and the cluster is then restored from a final one.
+    Backups,
     /// The job's history is imported.
     Import,
     /// Several machines each import a part.
@@ -90,6 +93,7 @@ impl Story {
             Story::Plain => story(simulation).await,
             Story::Changes => story_with_changes(simulation).await,
             Story::FewZones => story_with_few_zones(simulation).await,
+            Story::Backups => story_with_backups(simulation).await,
             Story::NextRelease => story_with_next_release(simulation).await,
             Story::Growth => story_with_growth(simulation).await,
             Story::Import => story_with_import(simulation).await,

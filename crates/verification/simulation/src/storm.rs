@@ -237,6 +237,10 @@ impl Storm {
         let visits = RefCell::new(BTreeMap::new());
         self.simulation.on_crash_point(move |name, victim| {
             let Some(storm) = storm.upgrade().filter(|storm| storm.is_raging.get()) else { return };
+            // A backup runs outside the cluster, and has faults of its own.
+            if name.starts_with("backup-") {
+                return;
+            }
             let mut visits = visits.borrow_mut();
             let count = visits.entry(name).or_insert_with(|| storm.simulation.chance(share).then_some(2.0));
             let Some(count) = count else { return };

@@ -40,6 +40,7 @@ pub struct S3Objects {
 }
 
 impl S3Objects {
+    /// Connects to nothing yet.
     pub fn new(settings: &S3) -> S3Objects {
         let location = format!("s3://{}/{}", settings.bucket, settings.prefix);
         S3Objects { location, client: client(AmazonS3Builder::from_env(), settings) }

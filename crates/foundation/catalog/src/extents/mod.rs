@@ -16,6 +16,7 @@
 //! }
 //! ```
 
+mod backups;
 mod balance;
 mod drain;
 mod duties;
@@ -77,6 +78,8 @@ pub struct Extents {
     /// The objects that were named after that one, alive or not.
     unclaimed_objects: BTreeSet<ExtentId>,
     last_copy: CopyId,
+    #[serde(default)]
+    spared: backups::Spared,
 }
 
 /// Why a command may not name some bytes.
@@ -189,6 +192,9 @@ impl Extents {
     /// # Panics
     /// If the extent is gone, which means that it was released more often than it was retained.
     pub fn release(&mut self, id: ExtentId) {
+        if self.extent_mut(id).references == 1 && self.spared.adopts(id) {
+            return;
+        }
         let extent = self.extent_mut(id);
         extent.references -= 1;
         if extent.references == 0 {
@@ -201,7 +207,8 @@ impl Extents {
 
     pub(crate) fn references_besides_holds(&self) -> impl Iterator<Item = (ExtentId, i64)> {
         let held: BTreeSet<ExtentId> = self.holds.iter().map(|(_, extent)| *extent).collect();
-        self.extents.iter().map(move |(id, extent)| (*id, extent.references as i64 - i64::from(held.contains(id))))
+        let holds = move |id| i64::from(held.contains(&id)) + i64::from(self.spared.contains(id));
+        self.extents.iter().map(move |(id, extent)| (*id, extent.references as i64 - holds(*id)))
     }
 
     /// A block's checksum covers the last 32 bits of its extent's id. So after a random `step`, a copy that another

@@ -27,7 +27,7 @@ impl ExtentId {
 }
 
 impl Extents {
-    fn newest_object(&self, random: u64) -> ExtentId {
+    pub(super) fn newest_object(&self, random: u64) -> ExtentId {
         ExtentId(OBJECT_MARK | self.last_object << RANDOM_BITS | random & RANDOM_PART)
     }
 

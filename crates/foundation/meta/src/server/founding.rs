@@ -6,13 +6,16 @@
 //! rest to catch up from.
 
 use std::io;
+use std::rc::Rc;
 use std::time::Duration;
 
-use weir_consensus::TICK;
-use weir_runtime::Host;
+use weir_catalog::Catalog;
+use weir_catalog::incarnations::Succession;
+use weir_consensus::{TICK, restored_journal};
+use weir_runtime::{Disk, Host};
 
-use super::Settings;
 use super::journal::Journal;
+use super::{Settings, file_of, replay};
 use crate::Voters;
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -41,4 +44,17 @@ pub(super) async fn check_founding(host: &Host, settings: &Settings, journal: &J
         }
         host.sleep(TICK).await;
     }
+}
+
+/// Makes an empty folder that of a voter which starts from `catalog`, and begins an incarnation.
+pub async fn format_restored(
+    disk: Rc<dyn Disk>,
+    settings: &Settings,
+    catalog: &Catalog,
+    succession: Succession,
+) -> io::Result<()> {
+    disk.create(file_of(succession)).await?;
+    disk.sync_names().await?;
+    let (owner, index) = (settings.owner(), catalog.history.timelines.latest().index);
+    Journal::new(disk, owner).found(restored_journal(owner, index, replay::snapshot_of(catalog))).await
 }

@@ -26,6 +26,7 @@ use weir_runtime::version::WrongVersion;
 use weir_runtime::{Address, Host, rpc};
 
 use self::founding::check_founding;
+pub use self::founding::format_restored;
 use self::journal::Journal;
 pub(crate) use self::succession::FolderReport;
 pub use self::succession::file_of;

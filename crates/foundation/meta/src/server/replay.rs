@@ -38,6 +38,10 @@ pub(super) fn entry(stamp_ms: i64, running_ms: u64, change: &[u8]) -> Vec<u8> {
     [&stamp_ms.to_le_bytes(), &running_ms.to_le_bytes(), change].concat()
 }
 
+pub(super) fn snapshot_of(catalog: &Catalog) -> Bytes {
+    [SNAPSHOT_MARK, &catalog.plan.version.0.to_be_bytes(), &tagged::encode(catalog)].concat().into()
+}
+
 /// The change that `bytes` hold, if every voter would read them so.
 pub(super) fn change(bytes: &[u8]) -> Option<Change> {
     tagged::decode(bytes).ok().filter(|_| !ReleasedCatalog::is_its_change(bytes))
@@ -89,8 +93,7 @@ impl Replay {
     /// A snapshot of `catalog`, if one `is_due` or would finish a conversion. None is taken while old entries may follow.
     pub fn snapshot(&mut self, catalog: &Catalog, is_due: bool) -> Option<Bytes> {
         let is_wanted = self.released.is_none() && (std::mem::take(&mut self.has_leftovers) || is_due);
-        is_wanted
-            .then(|| [SNAPSHOT_MARK, &catalog.plan.version.0.to_be_bytes(), &tagged::encode(catalog)].concat().into())
+        is_wanted.then(|| snapshot_of(catalog))
     }
 
     fn released(&mut self) -> &mut ReleasedCatalog {

@@ -34,6 +34,8 @@ impl Stake {
             }
             DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) => Stake::Housekeeping,
             MarkIdle(_) => Stake::Promise,
+            SpareExtents(_) => Stake::Housekeeping,
+            CloseCluster(_) | ReopenCluster(_) => Stake::Promise,
             // It gives the checkpoint whose transactions the coordinator will commit.
             BeginGeneration(_) => Stake::Telling,
             AddPartitions(_)
@@ -70,6 +72,7 @@ impl Stake {
             Glance(glance) if glance.0.is_empty() => Stake::Housekeeping,
             CommittedOffsets(_) | FindRecords(_) | Glance(_) | ReadView(_) | LatestCheckpoint(_)
             | ListSavepoints(_) | ListNamedEpochs(_) | DeadObjects(_) | Count(_) => Stake::Telling,
+            CopyCatalog(_) => Stake::Telling,
             // Those who only look on, as the status does, ask these without a session.
             Survey(_) | Head(_) | JobState(_) if has_session => Stake::Telling,
             _ => Stake::Housekeeping,

@@ -7,17 +7,21 @@ use async_trait::async_trait;
 use super::file::OpenFile;
 use crate::{Disk, File};
 
-pub(super) struct Folder(pub(super) PathBuf);
+pub(super) struct Folder {
+    pub path: PathBuf,
+    /// Whether a file that is opened can be appended to, and not only one that is created.
+    pub reopens_to_write: bool,
+}
 
 impl Folder {
     /// A relative one follows the working folder when that is renamed, and fails once that is deleted.
     fn path(&self) -> io::Result<PathBuf> {
-        std::path::absolute(&self.0)
+        std::path::absolute(&self.path)
     }
 
     async fn open_with(&self, name: &str, create: bool) -> io::Result<Rc<dyn File>> {
-        let path = self.path()?.join(name);
-        Ok(Rc::new(off_thread(move || OpenFile::open(&path, create)).await?))
+        let (path, write) = (self.path()?.join(name), create || self.reopens_to_write);
+        Ok(Rc::new(off_thread(move || OpenFile::open(&path, create, write)).await?))
     }
 }
 

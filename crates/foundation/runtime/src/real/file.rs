@@ -36,8 +36,8 @@ struct Handles {
 }
 
 impl OpenFile {
-    pub(super) fn open(path: &Path, create: bool) -> io::Result<OpenFile> {
-        let cached = fs::File::options().read(true).write(true).create_new(create).open(path)?;
+    pub(super) fn open(path: &Path, create: bool, write: bool) -> io::Result<OpenFile> {
+        let cached = fs::File::options().read(true).write(write).create_new(create).open(path)?;
         let length = Cell::new(cached.metadata()?.len());
         let direct = if create { system::open_direct(path) } else { None };
         Ok(OpenFile { handles: Arc::new(Handles { cached, direct }), length })

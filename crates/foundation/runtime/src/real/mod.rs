@@ -61,6 +61,11 @@ pub fn run_as<T>(folder: &Path, credentials: Option<Credentials>, main: impl Asy
     value
 }
 
+/// Another folder than the host's own. Its files are written only as they are created, so it may be read-only.
+pub fn folder(path: &Path) -> Rc<dyn Disk> {
+    Rc::new(disk::Folder { path: path.to_owned(), reopens_to_write: false })
+}
+
 /// The usual soft limit of 1,024 is too few for a store's files, or for a socket to each of 1,000 workers.
 fn allow_many_files() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -172,7 +177,7 @@ impl Platform for OperatingSystem {
     }
 
     fn disk(&self) -> Rc<dyn Disk> {
-        Rc::new(disk::Folder(self.folder.clone()))
+        Rc::new(disk::Folder { path: self.folder.clone(), reopens_to_write: true })
     }
 }
 

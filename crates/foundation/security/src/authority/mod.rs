@@ -80,6 +80,16 @@ impl Authority {
         Ok(Authority { root: root.to_owned(), key, lifetime: Authority::LIFETIME })
     }
 
+    /// The same authority and users in `root`, with no holder yet.
+    pub fn copy_to(&self, root: &Path) -> Result<Authority> {
+        make_folder(&root.join(PASSWORDS_FOLDER))?;
+        [KEY_FILE, Credentials::AUTHORITY_FILE, USERS_FILE].iter().try_for_each(|file| self.copy(file, root))?;
+        let passwords =
+            [Authority::ADMIN, Authority::PRODUCER, Authority::READER].map(|it| format!("{PASSWORDS_FOLDER}/{it}"));
+        passwords.iter().filter(|file| self.root.join(file).exists()).try_for_each(|file| self.copy(file, root))?;
+        Authority::open(root)
+    }
+
     /// Where the password of the first user `name` was put.
     pub fn password_file(root: &Path, name: &str) -> PathBuf {
         root.join(PASSWORDS_FOLDER).join(name)

@@ -4,11 +4,16 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
+use weir_cluster::backups::Location;
 use weir_cluster::machine::Succession;
 use weir_cluster::{Config, Role, Settings, machine};
 
 use super::options::{Options, zones_of};
 use crate::output::say;
+
+/// The options that say what a cluster does, and not which machines it has.
+const SETTINGS: [&str; 8] =
+    ["partitions", "interval", "job", "retention", "kept_changes", "worker_memory_mib", "awaits_import", "connections"];
 
 #[derive(Args)]
 pub struct Configure {
@@ -18,6 +23,9 @@ pub struct Configure {
     /// The machines' names or IP addresses, each perhaps with @zone. They are called m1, m2 and so on, in this order
     #[arg(long, required = true, value_delimiter = ',')]
     hosts: Vec<String>,
+    /// Describe the machines on which this backup is to be restored. The cluster keeps its id, its job and its settings
+    #[arg(long, value_name = "PLACE", conflicts_with_all = SETTINGS)]
+    from: Option<PathBuf>,
     #[command(flatten)]
     options: Options,
 }
@@ -28,6 +36,9 @@ impl Configure {
         let mut config =
             Config::spread(&self.hosts, workers, self.options.spread(), self.options.settings(Settings::default())?)?;
         config.connections = self.options.connections()?.unwrap_or_default();
+        if let Some(from) = &self.from {
+            config.id = Location::parse(from)?.read(async |backup| Ok(backup.cluster()))?;
+        }
         let survival = config.check_survival()?;
         config.save(&self.config)?;
         let (path, machines, zones) = (self.config.display(), self.hosts.len(), zones_of(&config));
@@ -40,7 +51,10 @@ impl Configure {
         say!("Make its certificates and first users:")?;
         say!("  weir credentials create --config {path}")?;
         say!("Then copy it to each machine, with that machine's credentials, and there:")?;
-        say!("  weir format  --config {path} --name mN --dir DATA    # once, to found the cluster")?;
+        match self.from {
+            Some(_) => say!("  weir restore --config {path} --name mN --dir DATA --from PLACE    # once")?,
+            None => say!("  weir format  --config {path} --name mN --dir DATA    # once, to found the cluster")?,
+        }
         say!("  weir machine --config {path} --name mN --dir DATA    # at every boot")?;
         say!("Once it runs, change its settings with `weir set`, and not in this file.")?;
         Ok(())

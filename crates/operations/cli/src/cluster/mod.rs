@@ -12,7 +12,7 @@ use clap::Args;
 use weir_cluster::{Config, LocalCluster};
 
 pub use self::machines::{Configure, Format, Machine, Reincarnate};
-pub use self::up::Up;
+pub use self::up::{Up, tell_addresses};
 use crate::output::say;
 
 #[derive(Args)]

@@ -1,12 +1,12 @@
 //! `weir up`: a cluster on this computer.
 
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use weir_cluster::machine::own_command;
-use weir_cluster::{Config, Layout, LocalCluster, Role, Settings};
+use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, Status};
 
 use super::options::{Options, zones_of};
 use crate::import::Origin;
@@ -54,21 +54,9 @@ impl Up {
             Some(_) => say!("The job has its state already, so nothing was imported.")?,
             None => {}
         }
-        let (broker, ledger) = (&status.kafka[0], &status.ledger[0]);
-        say!("The cluster in {} is up.", self.dir.display())?;
-        say!("  log      kcat -b {broker} -L")?;
-        let postgres = cluster.config().connections.postgres.as_ref();
-        let reader = if cluster.config().security.is_some() { weir_security::Authority::READER } else { "weir" };
-        let (user, database) = postgres.map_or((reader, "weir"), |postgres| (&postgres.user, &postgres.database));
-        say!("  ledger   psql -h {} -p {} -U {user} {database}", ledger.host, ledger.port)?;
-        say!("  console  {}", status.console)?;
+        tell_addresses(&cluster, &self.dir, &status)?;
         if cluster.config().workers() > 0 && cluster.config().settings.job.is_none() {
             say!("It was founded with the billing job. For one of your own, give --job and a new --dir.")?;
-        }
-        if let Some(security) = &cluster.config().security {
-            let root = security.credentials.display();
-            say!("It is secured. Clients must trust {root}/authority.pem, and log in with")?;
-            say!("one of the passwords in {root}/passwords. docs/security.md shows how.")?;
         }
         status
             .problems
@@ -116,4 +104,22 @@ impl Up {
             && self.options.connections()?.is_none_or(|connections| connections == config.connections)
             && self.options.settings(config.settings.clone())? == config.settings)
     }
+}
+
+/// Says how clients reach `cluster`, which has just come up in `dir`.
+pub fn tell_addresses(cluster: &LocalCluster, dir: &Path, status: &Status) -> Result<()> {
+    let (broker, ledger) = (&status.kafka[0], &status.ledger[0]);
+    say!("The cluster in {} is up.", dir.display())?;
+    say!("  log      kcat -b {broker} -L")?;
+    let postgres = cluster.config().connections.postgres.as_ref();
+    let reader = if cluster.config().security.is_some() { weir_security::Authority::READER } else { "weir" };
+    let (user, database) = postgres.map_or((reader, "weir"), |postgres| (&postgres.user, &postgres.database));
+    say!("  ledger   psql -h {} -p {} -U {user} {database}", ledger.host, ledger.port)?;
+    say!("  console  {}", status.console)?;
+    if let Some(security) = &cluster.config().security {
+        let root = security.credentials.display();
+        say!("It is secured. Clients must trust {root}/authority.pem, and log in with")?;
+        say!("one of the passwords in {root}/passwords. docs/security.md shows how.")?;
+    }
+    Ok(())
 }

@@ -15,28 +15,28 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const SHAPE: &str = "--machines 3 --workers 2 --partitions 1 --interval 300ms";
 
 /// A folder with clusters in it, which are stopped at the end.
-struct Site(tempfile::TempDir);
+pub struct Site(pub tempfile::TempDir);
 
 impl Site {
-    fn new() -> Site {
+    pub fn new() -> Site {
         Site(tempfile::tempdir().unwrap())
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }
 
-    fn weir(&self, arguments: &str) -> String {
+    pub fn weir(&self, arguments: &str) -> String {
         succeed(&self.0, arguments)
     }
 
-    fn status(&self, dir: &str) -> serde_json::Value {
+    pub fn status(&self, dir: &str) -> serde_json::Value {
         let output = Command::new(WEIR).args(["status", "--json", "--dir"]).arg(self.path(dir)).output().unwrap();
         serde_json::from_slice(&output.stdout).unwrap_or_default()
     }
 
     /// Starts a cluster, whether or not its job can run.
-    fn start(&self, dir: &str) {
+    pub fn start(&self, dir: &str) {
         Command::new(WEIR).args(["up", "--dir"]).arg(self.path(dir)).output().unwrap();
     }
 
@@ -45,7 +45,7 @@ impl Site {
     }
 
     /// Sends more input, and checks all output.
-    fn bill(&self, dir: &str) {
+    pub fn bill(&self, dir: &str) {
         if fs::read_to_string(self.path("connections.toml")).is_ok_and(|text| text.contains("[postgres]")) {
             // `weir verify` reads only the built-in ledger.
             self.send(dir, "bad", 5);
@@ -63,7 +63,7 @@ impl Site {
         copy(&self.path(from), &self.path(to));
     }
 
-    fn ask(&self, dir: &str, sql: &str) -> Result<String, String> {
+    pub fn ask(&self, dir: &str, sql: &str) -> Result<String, String> {
         let address = self.status(dir)["ledger"][0].as_str().unwrap().to_owned();
         let mut psql = Command::new("psql");
         psql.arg(format!("postgresql://weir@{address}/weir")).args(["-XqAt", "-v", "VERBOSITY=verbose", "-c", sql]);
@@ -72,7 +72,7 @@ impl Site {
         if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
     }
 
-    fn head(&self, dir: &str) -> u64 {
+    pub fn head(&self, dir: &str) -> u64 {
         self.ask(dir, "SELECT max(epoch) FROM epochs").unwrap().parse().unwrap()
     }
 
@@ -81,15 +81,22 @@ impl Site {
         assert!(answer.as_ref().is_err_and(|error| error.contains("72000")), "{condition} gives {answer:?}");
     }
 
-    fn kcat(&self, dir: &str, arguments: &str) -> Command {
+    pub fn kcat(&self, dir: &str, arguments: &str) -> Command {
         let mut kcat = Command::new("kcat");
         kcat.args(["-b", self.status(dir)["kafka"].as_str().unwrap(), "-t", "readings", "-p", "0"]);
         kcat.args(["-X", "reconnect.backoff.max.ms=200"]).args(arguments.split(' ')).stderr(Stdio::null());
         kcat
     }
 
+    /// Sends one record, and goes on trying for as long as that takes.
+    pub fn offer(&self, dir: &str, word: &str) -> Background {
+        let mut kcat = self.kcat(dir, "-P -E -X enable.idempotence=true").stdin(Stdio::piped()).spawn().unwrap();
+        writeln!(kcat.stdin.take().unwrap(), "{word}").unwrap();
+        Background(kcat)
+    }
+
     /// The job rejects these records.
-    fn send(&self, dir: &str, word: &str, count: usize) {
+    pub fn send(&self, dir: &str, word: &str, count: usize) {
         let mut kcat = self.kcat(dir, "-P -X enable.idempotence=true").stdin(Stdio::piped()).spawn().unwrap();
         kcat.stdin.take().unwrap().write_all(format!("{word}\n").repeat(count).as_bytes()).unwrap();
         assert!(kcat.wait().unwrap().success());
@@ -105,7 +112,7 @@ impl Drop for Site {
 }
 
 /// A process that is killed at the end.
-struct Background(Child);
+pub struct Background(pub Child);
 
 impl Background {
     fn signal(&self, signal: &str) {
@@ -124,7 +131,7 @@ fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
-fn until(goal: &str, condition: impl Fn() -> bool) {
+pub fn until(goal: &str, condition: impl Fn() -> bool) {
     let began = Instant::now();
     while !condition() {
         assert!(began.elapsed() < PATIENCE, "waited in vain for: {goal}");
@@ -206,11 +213,16 @@ fn retention_leaves_a_quiet_partitions_reader_in_range() {
 }
 
 #[test]
-fn a_copy_without_a_database_or_a_bucket_starts_and_nothing_jumps() {
+fn a_copy_is_closed_until_it_is_told_that_nothing_was_lost_and_then_nothing_jumps() {
     let site = Site::new();
     site.weir(&format!("up --dir original {SHAPE}"));
     site.weir("down --dir original");
     site.copy("original", "copy");
+    for command in ["up --dir copy", "set retention 1h --dir copy", "backup --dir copy --to backup --final"] {
+        fail(&site.0, command, "runs from a copy of its folders");
+    }
+    site.weir("down --dir copy");
+    site.weir("reincarnate --dir copy --nothing-lost");
     site.weir("up --dir copy");
     site.bill("copy");
     let is_dense = "SELECT count(*) = max(epoch), (SELECT count(*) FROM log_gaps) FROM epochs";
@@ -218,22 +230,30 @@ fn a_copy_without_a_database_or_a_bucket_starts_and_nothing_jumps() {
 }
 
 #[test]
-fn a_cluster_that_was_moved_by_copying_can_be_given_a_bucket_which_its_own_copy_leaves_alone() {
-    let (server, site) = (S3Server::start(), Site::new());
-    site.weir(&format!("up --dir first {SHAPE}"));
-    site.weir("down --dir first");
-    site.copy("first", "original");
-    site.weir("up --dir original");
-    let bucket = server.section().trim().replace(" = ", "=").replace("[s3]\n", "").replace('\n', ",");
-    site.weir(&format!("set s3 {{{bucket}}} --dir original"));
-    site.bill("original");
-    site.weir("down --dir original");
-    site.copy("original", "copy");
-    site.start("copy");
-    site.await_problem("copy", "runs from a copy of its folders");
+fn old_files_that_are_copied_into_the_same_folders_give_out_no_offset_again() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {SHAPE}"));
+    site.weir("down --dir live");
+    site.copy("live", "old");
+    site.weir("up --dir live");
+    site.send("live", "lost", 5);
+    site.weir("down --dir live");
+    let mut put_back = Command::new("sh");
+    put_back.args(["-c", "find live -type f -delete && cp -a old/. live"]).current_dir(&site.0);
+    assert!(put_back.status().unwrap().success());
+
+    fail(&site.0, "up --dir live", "runs from a copy of its folders");
+    let mut producer = site.offer("live", "new");
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(producer.0.try_wait().unwrap().is_none(), "the copy has answered a producer");
+    site.weir("down --dir live");
+    site.weir("reincarnate --dir live");
+    site.weir("up --dir live");
+    assert!(producer.0.wait().unwrap().success());
+    assert_eq!(site.kcat("live", "-C -e -o 5").output().unwrap().stdout, b"new\n");
 }
 
-fn with_connections(sections: &str) -> Site {
+pub fn with_connections(sections: &str) -> Site {
     let site = Site::new();
     fs::write(site.path("connections.toml"), sections).unwrap();
     site.weir(&format!("up --dir first {SHAPE} --connections connections.toml"));
@@ -247,7 +267,7 @@ fn with_connections(sections: &str) -> Site {
     site
 }
 
-fn with_database() -> (Server, Site) {
+pub fn with_database() -> (Server, Site) {
     let server = Server::start("max_prepared_transactions = 4");
     let section = format!("[postgres]\nhost = '127.0.0.1'\nport = {}\ndatabase = 'weir'\nuser = 'weir'\n", server.port);
     (server, with_connections(&section))

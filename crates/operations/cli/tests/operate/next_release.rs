@@ -17,7 +17,7 @@ use crate::command::{WEIR, fail, succeed};
 use crate::operate::upgrade::{layout, wait_until};
 
 /// A copy of `weir` that stands for one so many releases on.
-fn later_release(files: &Path, releases_on: u8) -> PathBuf {
+pub fn later_release(files: &Path, releases_on: u8) -> PathBuf {
     let (path, stamp) = (files.join(format!("weir-{releases_on}")), b"weir-releases-on: 0");
     let place = fs::read(WEIR).unwrap().windows(stamp.len()).position(|bytes| bytes == stamp).unwrap();
     // This process must never have it open for writing while another thread starts a program.

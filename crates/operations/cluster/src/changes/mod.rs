@@ -19,7 +19,7 @@ pub use weir_meta::Overtaken;
 use weir_meta::{Identity, Meta};
 use weir_runtime::version::{ClusterVersion, Versions};
 
-use crate::job::{UNANSWERED, check_systems, query};
+use crate::job::{UNANSWERED, check_systems, query, refuse_if_closed};
 use crate::machine::{PROSPECTS_PATH, Prospects, Site};
 use crate::status::{PROBE_PATIENCE, QUORUM_PATIENCE, ask_coordinators};
 use crate::{Config, Machine, Role};
@@ -104,6 +104,7 @@ pub async fn submit(site: &Site, intent: Option<Intent>, request: Request) -> Re
     let plan = plan.ok().context("the voters do not answer, and nothing was changed: see `weir status`")??;
     let settings = plan.settings.as_ref().context("the cluster is only just being founded: try again")?;
     let config = site.config().following(&plan);
+    refuse_if_closed(site).await?;
     if let Request::Add(machine) = &request {
         check_zone(machine, &plan).context("nothing was changed")?;
     }

@@ -71,7 +71,10 @@ impl Config {
 
     /// Makes an authority, the first users, and the folders of all machines and of the operator, in `root`.
     pub fn create_credentials(&self, root: &Path) -> Result<()> {
-        let authority = Authority::create(root)?;
+        self.issue_credentials(&Authority::create(root)?)
+    }
+
+    pub(crate) fn issue_credentials(&self, authority: &Authority) -> Result<()> {
         for machine in &self.machines {
             authority.issue_to_machine(&machine.name, &machine.host)?;
         }

@@ -6,16 +6,47 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 
-use super::CONFIG_FILE;
-use crate::Config;
+use super::{CONFIG_FILE, HOST, Layout, LocalCluster, ports};
 use crate::config::remembered_plan;
+use crate::{Config, Machine, Security, Spread};
 
 const DRAFT_FILE: &str = "cluster.toml.unfinished";
 
+/// Makes `dir` ready for a new cluster. Gives its real path, and a lock that keeps other commands out.
+pub(super) fn take_folder(dir: &Path) -> Result<(PathBuf, fs::File)> {
+    crate::private::adopt_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    // Another command's draft must not be taken for one that was given up.
+    let turn = fs::File::open(dir)?;
+    turn.lock()?;
+    ensure!(!LocalCluster::exists(dir), "{} already holds a cluster: choose another folder", dir.display());
+    discard(dir)?;
+    let dir = dir.canonicalize()?;
+    crate::sync_parent(&dir)?;
+    Ok((dir, turn))
+}
+
+/// A new cluster in `dir`, on ports that are free, and that none of the `avoided` machines has.
+pub(super) fn describe(dir: &Path, layout: &Layout, spread: Spread, avoided: &[Machine]) -> Result<Config> {
+    let hosts = vec![HOST.to_owned(); layout.machines.into()];
+    let mut config = Config::spread(&hosts, layout.workers, spread, layout.settings.clone())?;
+    config.connections = layout.connections.clone();
+    for mut machine in std::mem::take(&mut config.machines) {
+        ports::assign(dir, &mut machine, &[&config.machines, avoided].concat())?;
+        config.machines.push(machine);
+    }
+    config.check_survival()?;
+
+    config.security = layout.is_secure.then(Security::default);
+    if let Some(used) = folders(&config, dir).find(|dir| dir.exists()) {
+        bail!("{} exists, but {CONFIG_FILE} does not: put that back, or choose another folder", used.display());
+    }
+    Ok(config)
+}
+
 /// All that is made in `dir` for `config`.
-pub(super) fn folders(config: &Config, dir: &Path) -> impl Iterator<Item = PathBuf> {
+fn folders(config: &Config, dir: &Path) -> impl Iterator<Item = PathBuf> {
     let machines = config.machines.iter().map(|machine| dir.join(&machine.name));
     machines.chain(config.security.iter().map(|security| dir.join(&security.credentials)))
 }

@@ -4,6 +4,7 @@ mod copies;
 mod draft;
 mod levers;
 mod ports;
+mod restore;
 mod up;
 
 use std::fs;
@@ -13,16 +14,17 @@ use std::process::Child;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use weir_engine::Connections;
 use weir_runtime::Address;
 
 pub use levers::Backup;
+pub use restore::RestoredLayout;
 
 use crate::config::{founding_in, remembered_plan};
 use crate::process::ProcessTable;
-use crate::{Config, Machine, Process, Role, Security, Settings, Spread, Status, machine};
+use crate::{Config, Machine, Process, Role, Settings, Spread, Status, machine};
 
 const CONFIG_FILE: &str = "cluster.toml";
 const HOST: &str = "127.0.0.1";
@@ -105,28 +107,8 @@ impl LocalCluster {
 
     /// Like [`LocalCluster::create`], with a choice of zones, brokers and ledger nodes.
     pub fn create_spread(weir: impl AsRef<Path>, dir: &Path, layout: &Layout, spread: Spread) -> Result<LocalCluster> {
-        crate::private::adopt_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        // Another command's draft must not be taken for one that was given up.
-        let turn = fs::File::open(dir)?;
-        turn.lock()?;
-        ensure!(!LocalCluster::exists(dir), "{} already holds a cluster: choose another folder", dir.display());
-        draft::discard(dir)?;
-        let dir = dir.canonicalize()?;
-        crate::sync_parent(&dir)?;
-
-        let hosts = vec![HOST.to_owned(); layout.machines.into()];
-        let mut config = Config::spread(&hosts, layout.workers, spread, layout.settings.clone())?;
-        config.connections = layout.connections.clone();
-        for mut machine in std::mem::take(&mut config.machines) {
-            ports::assign(&dir, &mut machine, &config.machines)?;
-            config.machines.push(machine);
-        }
-        config.check_survival()?;
-
-        config.security = layout.is_secure.then(Security::default);
-        if let Some(used) = draft::folders(&config, &dir).find(|dir| dir.exists()) {
-            bail!("{} exists, but {CONFIG_FILE} does not: put that back, or choose another folder", used.display());
-        }
+        let (dir, _turn) = draft::take_folder(dir)?;
+        let config = draft::describe(&dir, layout, spread, &[])?;
         let file = Config { settings: Settings::default(), connections: Connections::default(), ..config.clone() };
         draft::begin(&file, &dir)?;
         for machine in &config.machines {

@@ -23,7 +23,7 @@ pub(super) fn assign(dir: &Path, machine: &mut Machine, others: &[Machine]) -> R
     let count = (u32::from(Ports::FIXED) + 2 * u32::from(machine.workers)).next_multiple_of(BLOCK_PORTS);
     let blocks_of = |other: &Machine| {
         let end = u32::from(other.address(Role::Worker).port) + u32::from(other.most_workers.unwrap_or(other.workers));
-        u32::from(other.ports.kafka) / BLOCK_PORTS..end.div_ceil(BLOCK_PORTS)
+        (u32::from(other.ports.internal) / BLOCK_PORTS..end.div_ceil(BLOCK_PORTS)).chain([block_for_clients(other)])
     };
     machine.ports = Ports::starting_at(claim(dir, count, &others.iter().flat_map(blocks_of).collect())?);
     machine.most_workers.get_or_insert(count as u16 - Ports::FIXED);
@@ -32,13 +32,8 @@ pub(super) fn assign(dir: &Path, machine: &mut Machine, others: &[Machine]) -> R
 
 /// Claims `count` consecutive ports, outside the `taken` blocks, and returns the first.
 fn claim(dir: &Path, count: u32, taken: &BTreeSet<u32>) -> Result<u16> {
-    let claims = PathBuf::from(format!("/tmp/weir-ports-{}", rustix::process::getuid().as_raw()));
-    fs::create_dir_all(&claims).with_context(|| format!("cannot create {}", claims.display()))?;
-    let lock = File::open(&claims)?;
-    lock.lock()?;
-
-    let link = |block: u32| claims.join((block * BLOCK_PORTS).to_string());
-    let is_unclaimed = |block| !taken.contains(&block) && !link(block).canonicalize().is_ok_and(|owner| owner != dir);
+    let claims = Claims::lock()?;
+    let is_unclaimed = |block| !taken.contains(&block) && claims.owner(block).is_none_or(|owner| owner == dir);
     // A random start makes it rare that clients of a deleted cluster reach a new one.
     let usable = usable_blocks(&fs::read_to_string(OUTGOING_PORTS).unwrap_or_default());
     let start = rand::random_range(usable.clone());
@@ -50,13 +45,58 @@ fn claim(dir: &Path, count: u32, taken: &BTreeSet<u32>) -> Result<u16> {
             format!("there are no {count} free ports in a row: delete some clusters, or use fewer workers")
         })?;
 
-    for block in blocks.clone() {
-        if link(block).is_symlink() {
-            fs::remove_file(link(block))?;
-        }
-        std::os::unix::fs::symlink(dir, link(block))?;
-    }
+    blocks.clone().try_for_each(|block| claims.give(block, dir))?;
     Ok((blocks.start * BLOCK_PORTS) as u16)
+}
+
+/// Gives `machines` the ports on which clients reached the `original` ones, which lay in `former`, if all of those are free.
+///
+/// The internal ports stay new. A process of the original that is still about knows the same secret, and must find nobody.
+pub(super) fn inherit(dir: &Path, machines: &mut [Machine], former: &Path, original: &[Machine]) -> Result<()> {
+    let claims = Claims::lock()?;
+    let is_free = |block| is_unused(block) && claims.owner(block).is_none_or(|owner| owner == former || owner == dir);
+    if original.iter().map(block_for_clients).all(is_free) {
+        for (machine, original) in machines.iter_mut().zip(original) {
+            claims.give(block_for_clients(original), dir)?;
+            machine.ports = Ports { internal: machine.ports.internal, ..original.ports };
+        }
+    }
+    Ok(())
+}
+
+fn block_for_clients(machine: &Machine) -> u32 {
+    u32::from(machine.ports.kafka) / BLOCK_PORTS
+}
+
+/// The folder of links, which one command uses at a time.
+struct Claims {
+    folder: PathBuf,
+    _lock: File,
+}
+
+impl Claims {
+    fn lock() -> Result<Claims> {
+        let folder = PathBuf::from(format!("/tmp/weir-ports-{}", rustix::process::getuid().as_raw()));
+        fs::create_dir_all(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
+        let lock = File::open(&folder)?;
+        lock.lock()?;
+        Ok(Claims { folder, _lock: lock })
+    }
+
+    fn owner(&self, block: u32) -> Option<PathBuf> {
+        self.link(block).canonicalize().ok()
+    }
+
+    fn give(&self, block: u32, dir: &Path) -> std::io::Result<()> {
+        if self.link(block).is_symlink() {
+            fs::remove_file(self.link(block))?;
+        }
+        std::os::unix::fs::symlink(dir, self.link(block))
+    }
+
+    fn link(&self, block: u32) -> PathBuf {
+        self.folder.join((block * BLOCK_PORTS).to_string())
+    }
 }
 
 fn is_unused(block: u32) -> bool {

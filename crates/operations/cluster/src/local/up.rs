@@ -116,6 +116,9 @@ impl LocalCluster {
             if let Err(error) = check(&status) {
                 return Some(Err(error));
             }
+            if let Some(closure) = &status.closed {
+                return Some(Err(anyhow!("the machines are up, but {closure}")));
+            }
             if let Some(refusal) = lasting_refusal(&status) {
                 return Some(Err(anyhow!(
                     "the cluster is up, but its job {refusal}\nIt keeps trying: see `weir status`"

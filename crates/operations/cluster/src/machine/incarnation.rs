@@ -1,6 +1,7 @@
 //! Telling a machine's folder that it is the cluster's from now on, and telling a folder from its copies.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
@@ -11,6 +12,8 @@ pub use weir_catalog::incarnations::Succession;
 use super::folder::lock_stopped;
 use super::is_folder;
 use crate::Role;
+
+const BIRTH_NOTE: &str = "birth";
 
 /// Marks the folder of a stopped machine, or those of all machines in `dir`, so that the cluster's next start begins an
 /// incarnation. Returns them. It can be interrupted, and run again.
@@ -63,12 +66,54 @@ fn paths_in(dir: &Path) -> Result<Vec<PathBuf>> {
     paths.with_context(|| format!("cannot read {}", dir.display()))
 }
 
-/// A number that `folder` keeps when it is renamed or mounted elsewhere, and that no copy of its files has.
+/// A number that a voter's `folder` keeps when it is renamed or mounted elsewhere, and that no copy of its files has.
 ///
-/// It is the time of its birth, which no program can set. Inodes are the second choice, since some file systems number
-/// them afresh at each mount, and a new disk gives out the same ones as the old.
+/// Old files may also be copied into the very same folder. So each start makes a new note, which has the time of its own
+/// birth. One that was put back has another's, and the number then changes.
 pub fn id_of_folder(folder: &Path) -> Result<u64> {
-    let metadata = fs::metadata(folder).with_context(|| format!("cannot read {}", folder.display()))?;
+    let renew = || {
+        let (note, draft) = (folder.join(BIRTH_NOTE), folder.join(BIRTH_NOTE).with_extension("new"));
+        _ = fs::remove_file(&draft);
+        let (mut file, birth) = (File::create(&draft)?, birth_of(&draft)?);
+        let salt = match fs::read_to_string(&note).unwrap_or_default().trim().split_once(' ') {
+            None => 0,
+            Some((noted, salt)) if noted.parse() == Ok(birth_of(&note)?) => salt.parse().unwrap_or(birth),
+            Some(_) => birth,
+        };
+        writeln!(file, "{birth} {salt}")?;
+        file.sync_all()?;
+        fs::rename(&draft, &note)?;
+        crate::sync_parent(&note)?;
+        anyhow::Ok(birth_of(folder)? ^ salt)
+    };
+    renew().context("cannot use the voter's folder")
+}
+
+/// No program can set the time of a file's birth. Inodes are the second choice, since some file systems number them
+/// afresh at each mount, and a new disk gives out the same ones as the old.
+fn birth_of(path: &Path) -> Result<u64> {
+    let metadata = fs::metadata(path)?;
     let birth = metadata.created().ok().and_then(|birth| birth.duration_since(UNIX_EPOCH).ok());
     Ok(birth.filter(|birth| !birth.is_zero()).map_or(metadata.ino(), |birth| birth.as_nanos() as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_keeps_its_id_until_old_files_are_copied_into_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = || {
+            // The time of a birth is only as fine as the kernel's tick.
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            id_of_folder(folder.path()).unwrap()
+        };
+        let (original, note) = (start(), folder.path().join(BIRTH_NOTE));
+        let old = fs::read(&note).unwrap();
+        assert_eq!(start(), original);
+        fs::write(note, old).unwrap();
+        let restored = start();
+        assert!(restored != original && start() == restored);
+    }
 }

@@ -12,6 +12,7 @@ mod ownership;
 mod programs;
 mod requests;
 mod restart;
+mod restore;
 mod site;
 mod supervisor;
 
@@ -37,9 +38,11 @@ pub use incarnation::{Succession, id_of_folder, reincarnate};
 use ownership::Owner;
 pub(crate) use ownership::{is_folder, is_of_first_release};
 use programs::Programs;
+pub(crate) use programs::download_program;
 pub use programs::{PIECE_PATH, Piece, ProgramReport, check_versions, copy_of, digest_of, is_weir};
 pub use requests::{Requests, Unanswered};
 pub use restart::own_command;
+pub use restore::restore;
 pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Site, USAGE_PATH};
 use supervisor::{Code, Program};
 
@@ -77,6 +80,7 @@ pub fn run(
     crate::private::warn_if_readable(config_path);
     // Another's folder holds another's plan.
     Owner::new(file.id, name).check(dir)?;
+    restore::refuse_unfinished(dir)?;
     let plan = first_plan(&file, name, dir)?;
     let config = file.following(&plan);
     let machine = config.machine(name)?;
@@ -196,6 +200,11 @@ pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
     remember_founding(dir, &config.founding()?)?;
     real::run(&home, async |host| weir_meta::format(&host, &voter).await)
         .with_context(|| format!("cannot format {}", dir.display()))
+}
+
+/// Makes `dir` the folder of `machine`, with an empty one for each of its processes.
+pub(crate) fn make_folder(config: &Config, machine: &Machine, dir: &Path) -> Result<()> {
+    Folder::take(dir, config, machine).map(drop)
 }
 
 /// What this machine was started from.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use weir_catalog::backups::{Closure, ReadClosure};
 use weir_catalog::changes::Rewound;
 use weir_catalog::extents::{Census, Health};
 use weir_catalog::health::{ListSuspects, Suspect};
@@ -27,6 +28,7 @@ pub(super) struct Catalog {
     pub(super) plan: Plan,
     pub(super) release: Release,
     pub(super) suspects: BTreeMap<String, Suspect>,
+    pub(super) closure: Option<Closure>,
 }
 
 impl Catalog {
@@ -52,7 +54,7 @@ impl Catalog {
 }
 
 pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
-    let (sessions, stores, log, refusals, epoch, import, diary, plan, release, suspects) = tokio::join!(
+    let (sessions, stores, log, refusals, epoch, import, diary, plan, release, suspects, closure) = tokio::join!(
         voters.query(ListSessions::default()),
         voters.query(Census),
         voters.query(Survey),
@@ -62,7 +64,8 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         voters.query(ReadDiary),
         voters.query(ReadPlan),
         voters.query(JobRelease),
-        voters.query(ListSuspects)
+        voters.query(ListSuspects),
+        voters.query(ReadClosure)
     );
     Ok(Catalog {
         sessions: sessions?,
@@ -75,5 +78,6 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         plan: plan?,
         release: release?,
         suspects: suspects?,
+        closure: closure?,
     })
 }

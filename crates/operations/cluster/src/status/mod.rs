@@ -39,6 +39,8 @@ pub(crate) const SLOW_CHECKPOINT: &str = "A checkpoint is slow";
 pub(crate) const UNSOUND_PROGRAM: &str = "The job's program";
 /// Begins the problem of voters that have a quorum, and refuse to answer. The reason follows, and then the advice.
 pub(crate) const VOTERS_REFUSE: &str = "Nothing can be written or read: ";
+/// Begins the problem of a cluster that is closed. The reason follows, and then the advice.
+pub(crate) const CLOSED: &str = "Nothing can be written: ";
 /// Begins the problem of a report whose credentials are of no use, and which therefore knows nothing.
 pub(crate) const UNASKED: &str = "No machine can be asked: ";
 /// Begins the problem of a report that reaches most voters, but not their leader. The cluster may well be serving.
@@ -70,6 +72,8 @@ pub struct Status {
     pub epoch: Option<u64>,
     /// Whether the job has not started, because it waits for `weir import`.
     pub awaits_import: bool,
+    /// Why it takes no writes, if it is closed.
+    pub closed: Option<String>,
     /// The job's program, unless it is the built-in one. Unknown without a quorum.
     pub program: Option<Program>,
     /// The machines that were found silent or slow, and have not yet passed their trials.
@@ -199,6 +203,7 @@ impl Status {
             epoch: catalog.as_ref().map(|catalog| catalog.epoch),
             awaits_import: config.settings.awaits_import
                 && catalog.as_ref().is_some_and(|it| it.import != ImportProgress::Over),
+            closed: catalog.as_ref().and_then(|catalog| catalog.closure.as_ref().map(ToString::to_string)),
             program: catalog.as_ref().and_then(|catalog| catalog.release.program.clone()),
             problems: problem.into_iter().chain(host.credentials().and_then(|it| it.warning())).collect(),
             processes: lists.concat(),
@@ -227,7 +232,9 @@ impl Status {
         status.problems.extend(unsound_programs(&prospects).chain(warnings(&prospects)));
         status.is_copying = status.program.is_some() && prospects.values().any(|it| it.is_copying);
         status.problems.extend(stale_files(&files));
-        if status.awaits_import {
+        if let Some(closure) = &status.closed {
+            status.problems.insert(0, format!("{CLOSED}{closure}."));
+        } else if status.awaits_import {
             status.problems.extend(catalog.as_ref().map(|catalog| explain_waiting(&catalog.import)));
         } else if config.workers() > 0 {
             status.examine_job(job);

@@ -8,9 +8,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use weir_catalog::extents::ExtentId;
-use weir_catalog::incarnations::{CopiedWith, ListGaps};
+use weir_catalog::incarnations::ListGaps;
 use weir_catalog::job::{
     BeginGeneration, Checkpoint, CloseSinks, CompleteCheckpoint, Epoch, Generation, JobRelease, JobState, LastOpened,
     OpenSinks, SinksToClose,
@@ -59,7 +59,6 @@ impl Committer {
         let (generation, latest) = begun?;
         self.inputs.holdups.take();
         faults::crash_point("coordinator-after-new-generation");
-        self.refuse_copy().await?;
         self.environment.check_bucket().await?;
         let mut manifest = match latest {
             Some(checkpoint) => self.read(checkpoint).await?,
@@ -107,22 +106,6 @@ impl Committer {
         self.open_sinks(generation, &mut manifest).await?;
         self.inputs.resume(&mut manifest, async || self.drops().await).await?;
         Ok(Event::Recovered(generation, Box::new(manifest)))
-    }
-
-    /// The original may still run, or be started again. It would find its database or its bucket taken over.
-    async fn refuse_copy(&self) -> anyhow::Result<()> {
-        let Environment { meta, connections, bucket, .. } = &self.environment;
-        let shared = connections.postgres.as_ref().map(|_| "database").or(bucket.as_ref().map(|_| "bucket"));
-        let Some(shared) = shared else { return Ok(()) };
-        // A bucket that the cluster was given after it had moved is its own.
-        let original = meta.query(CopiedWith).await.map(|settings| crate::Settings::from_catalog(&settings).1);
-        ensure!(
-            original.is_none_or(|original| original.postgres.is_none() && original.s3.is_none()),
-            "cannot open the {shared}: the cluster runs from a copy of its folders, and the original may still need it. \
-             Nothing was changed there. If this copy is to replace the original, stop both, and run `weir reincarnate` \
-             on the copy. Add --nothing-lost if the original has not run since it was copied"
-        );
-        Ok(())
     }
 
     /// Takes `sink` over, unless it shows that `manifest` is not the job's newest checkpoint.

@@ -18,6 +18,7 @@ use async_trait::async_trait;
 use bytes::{Buf, Bytes};
 use tokio::sync::Semaphore;
 use weir_catalog::extents::{ExtentId, LastObject, Span};
+use weir_catalog::sessions::ClusterId;
 use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_runtime::faults::crash_point;
@@ -56,6 +57,15 @@ pub trait Objects {
 #[error("{0}")]
 pub struct ObjectError(pub String);
 
+/// The name of an object of `cluster` in its bucket.
+pub fn object_name(cluster: ClusterId, object: ExtentId) -> String {
+    format!("{}/{:016x}", folder_of(cluster), object.0)
+}
+
+fn folder_of(cluster: ClusterId) -> String {
+    format!("weir-{:016x}", cluster.fingerprint())
+}
+
 /// A process's way to its cluster's objects. Clones are cheap.
 #[derive(Clone)]
 pub struct Bucket {
@@ -77,7 +87,7 @@ pub struct Bucket {
 impl Bucket {
     /// A client whose objects are held by the session of `meta`.
     pub fn new(host: Host, meta: Meta, store: Store, objects: Rc<dyn Objects>) -> Bucket {
-        let folder = format!("weir-{:016x}", meta.cluster().fingerprint()).into();
+        let folder = folder_of(meta.cluster()).into();
         let reads = Rc::new(Semaphore::new(READS_IN_FLIGHT));
         let check_patience = Rc::new(Cell::new(retry::LEAST_PATIENCE));
         let (troubles, is_shared, check_straggler) = Default::default();
@@ -138,7 +148,7 @@ impl Bucket {
 
     /// The name of an object in the bucket.
     pub fn name_of(&self, object: ExtentId) -> String {
-        format!("{}/{:016x}", self.folder, object.0)
+        object_name(self.meta.cluster(), object)
     }
 
     fn object_called(&self, name: &str) -> Option<ExtentId> {

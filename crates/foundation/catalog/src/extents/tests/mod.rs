@@ -1,3 +1,4 @@
+mod backups;
 mod balance;
 mod fitness;
 mod plan;

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use weir::program::{Image, OWN_IMAGE, Vouched};
 use weir_catalog::job::Program;
+use weir_runtime::Host;
 
 use super::{FOLDER, Site};
-use crate::{Machine, Role};
+use crate::{Machine, Peers, Role};
 
 /// Where a machine gives out its copies. Only those who may administer can ask, since a program may hold secrets.
 pub const PIECE_PATH: &str = "/api/programs/piece";
@@ -171,14 +172,38 @@ impl Site {
     async fn take_piece(&self, source: &Source, piece: Piece) -> Result<(u64, Vec<u8>)> {
         let answer = match source {
             Source::File(file) => read_piece(file.clone(), &piece).await?,
-            Source::Machine(machine) => {
-                let answer = self.host.timeout(PIECE_PATIENCE, self.peers.fetch(machine, PIECE_PATH, &piece)).await;
-                answer.ok().flatten().with_context(|| format!("{} has stopped sending it", machine.name))?
-            }
+            Source::Machine(machine) => fetch_piece(&self.host, &self.peers, machine, &piece).await?,
         };
-        let (size, bytes) = answer.split_first_chunk().context("the answer is too short")?;
-        Ok((u64::from_le_bytes(*size), bytes.to_vec()))
+        split_answer(&answer)
     }
+}
+
+/// The whole file of `program`, from `machine`, and not yet verified.
+pub(crate) async fn download_program(
+    host: &Host,
+    peers: &Peers,
+    machine: &Machine,
+    program: &Program,
+) -> Result<Vec<u8>> {
+    let mut file = Vec::new();
+    loop {
+        let piece = Piece { program: program.clone(), offset: file.len() as u64, length: PIECE_BYTES };
+        let (size, bytes) = split_answer(&fetch_piece(host, peers, machine, &piece).await?)?;
+        file.extend(&bytes);
+        if bytes.is_empty() || file.len() as u64 >= size {
+            return Ok(file);
+        }
+    }
+}
+
+async fn fetch_piece(host: &Host, peers: &Peers, machine: &Machine, piece: &Piece) -> Result<Vec<u8>> {
+    let answer = host.timeout(PIECE_PATIENCE, peers.fetch(machine, PIECE_PATH, piece)).await;
+    answer.ok().flatten().with_context(|| format!("{} has stopped sending it", machine.name))
+}
+
+fn split_answer(answer: &[u8]) -> Result<(u64, Vec<u8>)> {
+    let (size, bytes) = answer.split_first_chunk().context("the answer is too short")?;
+    Ok((u64::from_le_bytes(*size), bytes.to_vec()))
 }
 
 async fn read_piece(path: PathBuf, &Piece { offset, length, .. }: &Piece) -> Result<Vec<u8>> {

@@ -29,10 +29,11 @@ use weir_catalog::job::{JobRelease, ListSavepoints, OfferFirstProgram, Program, 
 use weir_meta::Voters;
 
 pub use self::build::{check_versions, is_weir};
+pub(crate) use self::copies::download_program;
 pub use self::copies::{PIECE_PATH, Piece, copy_of};
 use super::Site;
 
-const FOLDER: &str = "programs";
+pub(super) const FOLDER: &str = "programs";
 /// A catalog that has stopped stays so until it is restarted.
 const HALTED_PAUSE: Duration = Duration::from_secs(5);
 /// How often, and how many times, a machine asks after an upgrade that it has been told to expect.

@@ -45,6 +45,11 @@ pub(super) fn unknown(overview: &Overview) -> Option<Finding> {
     Finding::new(problem(LEADER_UNHEARD).filter(|_| names(overview, is_full).is_empty())?, advice)
 }
 
+pub(super) fn closed(overview: &Overview) -> Option<Finding> {
+    let closure = overview.problems.iter().find_map(|problem| problem.strip_prefix(crate::status::CLOSED))?;
+    Finding::new(closure.split_once(". ")?.0.into(), "`weir status` says what to do. See docs/runbook.md.")
+}
+
 pub(super) fn no_quorum(overview: &Overview) -> Option<Finding> {
     (!overview.has_quorum).then_some(())?;
     let refusal = overview.problems.iter().find_map(|problem| problem.strip_prefix(crate::status::VOTERS_REFUSE));

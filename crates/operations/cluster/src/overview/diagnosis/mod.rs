@@ -93,6 +93,9 @@ impl Diagnosis {
         if let Some(finding) = causes::unavailable_files(overview) {
             return finding.after(Level::Critical, "Some data cannot be read, because");
         }
+        if let Some(finding) = causes::closed(overview) {
+            return finding.after(Level::Critical, "Nothing can be written, because");
+        }
         if let Some(finding) = causes::awaited_import(overview) {
             return finding.after(Level::Warning, "The job has not started, because");
         }

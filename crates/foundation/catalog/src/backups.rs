@@ -1,0 +1,266 @@
+//! What a backup needs of the catalog: a copy of it, time to copy the extents that it names, and a way to stop all change.
+//!
+//! A *closed* cluster applies no command that anybody outside could see the effect of. Their senders wait, as they do
+//! without a quorum. So a backup that is taken then stays all that the cluster ever had, and its restore need not jump.
+//! A copy of a cluster's folders is closed too, until the operator begins an [incarnation](crate::incarnations).
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+use weir_runtime::faults::planted;
+use weir_runtime::{Address, tagged};
+
+use crate::changes::{Change, Outcome, Registration};
+use crate::extents::{ExtentId, JoinAsStore, Layout, Span};
+use crate::job::Epoch;
+use crate::plan::Blueprint;
+use crate::sessions::{NodeId, Role, SessionId};
+use crate::settings::Found;
+use crate::timelines::VoterRuns;
+use crate::{AnyCommand, Catalog, Command, Context, Event, Query};
+
+/// What the catalog knows of backups.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Backups {
+    /// The session of the one that is running.
+    running: Option<SessionId>,
+    closing: Option<Closing>,
+}
+
+/// A final backup has closed the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closing {
+    /// Tells it from the cluster's other closings.
+    pub number: u64,
+    /// The id of the one place whose backup is final. It records whether that has been restored.
+    pub place: u64,
+    /// Where that is, for people.
+    pub location: String,
+}
+
+/// Why a cluster is closed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Closure {
+    /// A final backup has closed it.
+    #[error(
+        "the cluster was closed for a final backup to {location}. Restore that backup, or open this \
+         cluster again with `weir backup --reopen --to {location}`",
+        location = .0.location
+    )]
+    Final(Closing),
+    /// The original may have gone on, and then this would give out its offsets and epochs again.
+    #[error(
+        "the cluster runs from a copy of its folders. Stop it, and run `weir reincarnate`. Add --nothing-lost only if \
+         the original has not run since it was copied, and never will"
+    )]
+    Copy,
+}
+
+/// Why a backup's command changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Another session is backing the cluster up.
+    #[error("another backup of this cluster is running. Stop that one, or wait until it has finished")]
+    Busy,
+    /// The cluster is closed already, for another reason.
+    #[error(transparent)]
+    Closed(Closure),
+}
+
+/// Which extents are not to be deleted, even if nothing else needs them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SpareExtents {
+    /// All, even those that are yet to be made.
+    All,
+    /// Of those that are spared and exist now, this one and the higher ones.
+    From(ExtentId),
+    /// None.
+    Nothing,
+}
+
+impl Command for SpareExtents {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        catalog.admit_backup(context.session)?;
+        catalog.extents.spare(self);
+        Ok(())
+    }
+}
+
+/// Closes the cluster, for a final backup to one place.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseCluster {
+    /// As in [`Closing`].
+    pub place: u64,
+    /// As in [`Closing`].
+    pub location: String,
+}
+
+impl Command for CloseCluster {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        catalog.admit_backup(context.session)?;
+        let CloseCluster { place, location } = self;
+        match catalog.closure() {
+            Some(Closure::Final(closing)) if closing.place == place => Ok(()),
+            Some(closure) => Err(Refusal::Closed(closure)),
+            None => {
+                catalog.backups.closing = Some(Closing { number: context.index, place, location });
+                // Its processes then let go of outside systems, and wait to claim the job.
+                catalog.restart_job("the cluster was closed for a final backup".to_owned());
+                Ok(())
+            }
+        }
+    }
+}
+
+/// Ends the closing with this number. The sender has made sure that its backup will not be restored as a final one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReopenCluster(pub u64);
+
+impl Command for ReopenCluster {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, _: &Context) {
+        catalog.backups.closing.take_if(|closing| closing.number == self.0);
+    }
+}
+
+/// Asks why the cluster is closed, if it is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadClosure;
+
+impl Query for ReadClosure {
+    type Reply = Option<Closure>;
+
+    fn answer(&self, catalog: &Catalog) -> Option<Closure> {
+        catalog.closure()
+    }
+}
+
+/// Asks for the whole catalog, in [pieces](Catalog::pieces).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CopyCatalog;
+
+impl Query for CopyCatalog {
+    type Reply = Vec<Bytes>;
+
+    fn answer(&self, catalog: &Catalog) -> Vec<Bytes> {
+        catalog.pieces().collect()
+    }
+}
+
+impl Catalog {
+    /// Its encoding.
+    pub fn pieces(&self) -> impl Iterator<Item = Bytes> {
+        std::iter::once(tagged::encode(self).into())
+    }
+
+    /// The catalog that has these [pieces](Catalog::pieces).
+    pub fn from_pieces(pieces: &[Bytes]) -> Result<Catalog, tagged::Undecodable> {
+        tagged::decode(&pieces.concat())
+    }
+}
+
+pub(crate) fn handle_event(Catalog { backups, extents, .. }: &mut Catalog, event: Event, _: &Context) {
+    if backups.running.take_if(|running| event == Event::SessionEnded(*running)).is_some() {
+        extents.spare(SpareExtents::Nothing);
+    } else if event == Event::Tick {
+        extents.release_spared();
+    }
+}
+
+impl Backups {
+    pub(crate) fn reopen(&mut self) {
+        self.closing = None;
+    }
+}
+
+impl Catalog {
+    fn admit_backup(&mut self, session: SessionId) -> Result<(), Refusal> {
+        if self.backups.running.is_some_and(|running| running != session && self.sessions.is_up(running)) {
+            return Err(Refusal::Busy);
+        }
+        self.backups.running = Some(session);
+        Ok(())
+    }
+
+    fn closure(&self) -> Option<Closure> {
+        self.incarnations.is_copy.then_some(Closure::Copy).or_else(|| self.backups.closing.clone().map(Closure::Final))
+    }
+
+    /// Whether `command` must wait. A closed cluster still repairs its extents, and serves its readers.
+    pub(crate) fn is_closed_to(&self, command: &AnyCommand) -> bool {
+        use AnyCommand::*;
+        match command {
+            Doubt(_) | AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) | JoinAsStore(_) | StoreReady(_) => false,
+            GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_) | FinishRepair(_) | AbandonRepair(_) => false,
+            ClaimMoves(_) | Unpin(_) | SpareExtents(_) | CloseCluster(_) | ReopenCluster(_) => false,
+            // A copy's newest epoch may be older than one that its readers have seen.
+            Pin(_) => self.incarnations.is_copy,
+            Append(_) if planted("closed-cluster-takes-records") => false,
+            _ => self.closure().is_some(),
+        }
+    }
+
+    /// Leaves what a restore keeps: no session, and so no extent that only its writer or a backup needed.
+    pub fn end_sessions(&mut self) {
+        for session in Vec::from_iter(self.sessions.iter().map(|session| session.id)) {
+            self.apply_in_place(Change::End(session));
+        }
+        while self.extents.release_spared() {}
+    }
+
+    /// The confirmed bytes of each extent that has any, and each object, in order. The length of an object is not known.
+    pub fn contents(&self) -> impl Iterator<Item = Span> {
+        self.extents.contents()
+    }
+
+    /// The newest epoch, once the latest checkpoint's output has been committed.
+    pub fn decided_epoch(&self) -> Epoch {
+        self.job.latest.map_or(Epoch(0), |latest| latest.epoch).max(self.ledger.head())
+    }
+
+    /// Makes this the first catalog of the cluster that `founding` describes, whose stores listen on `stores`, and deals the extents to those.
+    ///
+    /// Each machine works it out for itself. It begins a timeline that is named after all that went into it, so machines
+    /// that were given different backups or descriptions find that they do not share a history.
+    pub fn move_to(&mut self, founding: Found, stores: &BTreeMap<String, Address>) {
+        let latest = self.history.timelines.latest();
+        let seal = SipHasher13::new().hash(&tagged::encode(&(latest, &founding)));
+        self.end_sessions();
+        self.apply(latest.index + 1, 0, Change::BeginTimeline(VoterRuns(vec![seal])));
+        // Even a closed cluster counts on. Its processes must be turned away, and not pass for proof of a loss.
+        self.history.timelines.leave_behind(latest.incarnation + 1);
+        (self.backups, self.health) = Default::default();
+        self.incarnations.forget_folders();
+        self.extents.forget_stores();
+        self.plan.wanted = Blueprint { machines: founding.machines, resting: None };
+        self.plan.settings = Some(founding.settings);
+        (self.plan.in_force, self.plan.restart) = (self.plan.wanted.clone(), None);
+        self.revise_plan();
+
+        for machine in self.plan.wanted.machines.clone() {
+            let Some(address) = stores.get(&machine.name).cloned() else { continue };
+            let node = NodeId { machine: machine.name, role: Role::Store, index: 0 };
+            let build = weir_runtime::version::Versions { oldest: self.plan.version, newest: self.plan.version };
+            let store =
+                Registration { node, zone: machine.zone, address: Some(address), nonce: 0, replaces: None, build };
+            if let Outcome::Registered(session) = self.apply_in_place(Change::Register(store)) {
+                let running_ms = self.history.running_ms();
+                let context = Context { session, index: latest.index + 1, now_ms: 0, running_ms };
+                JoinAsStore { layout: Layout::default() }.apply(self, &context);
+            }
+        }
+        self.end_sessions();
+        self.extents.deal_copies();
+    }
+
+    fn apply_in_place(&mut self, change: Change) -> Outcome {
+        self.apply(self.history.timelines.latest().index, 0, change)
+    }
+}

@@ -1,0 +1,157 @@
+//! The four things that `weir backup` does, each made of [passes](crate::pass).
+
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use async_trait::async_trait;
+use bytes::Bytes;
+use weir_catalog::backups::{CloseCluster, Closure, ReadClosure, ReopenCluster, SpareExtents};
+use weir_catalog::job::Program;
+use weir_catalog::plan::Plan;
+use weir_meta::{Ended, Identity, Meta};
+use weir_runtime::Host;
+use weir_runtime::faults::crash_point;
+use weir_state::Objects;
+
+use crate::claims::REOPENED;
+use crate::listing::Claim;
+use crate::pass::Passes;
+use crate::point::final_closing;
+use crate::{Circumstances, Pass, Place, Refused};
+
+/// How often a pass begins, when following.
+const PERIOD: Duration = Duration::from_secs(10);
+const JOINING_PATIENCE: Duration = Duration::from_secs(15);
+/// Long enough for the voters to notice that a backup was killed.
+const SHORT_WAIT: Duration = Duration::from_secs(3);
+/// A final backup catches up in at most so many passes before it closes the cluster.
+const MOST_OPEN_PASSES: usize = 5;
+
+/// The cluster that is backed up, and how to reach what its stores do not have.
+#[async_trait(?Send)]
+pub trait Origin {
+    /// That of a tool.
+    fn identity(&self) -> Identity;
+
+    /// How it runs.
+    fn circumstances(&self) -> Circumstances;
+
+    /// The bucket that the settings in `plan` name.
+    fn bucket(&self, plan: &Plan) -> Option<Rc<dyn Objects>>;
+
+    /// The file of `program`, from any of the machines in `plan`. The caller verifies it.
+    async fn program(&self, plan: &Plan, program: &Program) -> Result<Bytes>;
+}
+
+/// Backs one cluster up to one place. Every call may be interrupted, and made again.
+pub struct Copier {
+    pub(crate) host: Host,
+    pub(crate) origin: Box<dyn Origin>,
+    pub(crate) place: Place,
+}
+
+impl Copier {
+    /// Does nothing yet.
+    pub fn new(origin: impl Origin + 'static, place: Place) -> Copier {
+        Copier { host: place.host.clone(), origin: Box::new(origin), place }
+    }
+
+    /// Copies what the place lacks.
+    pub async fn once(&self) -> Result<Pass> {
+        self.in_session(async |passes| passes.next().await).await
+    }
+
+    /// Does that again and again, and tells of each pass. Once it has begun, it waits out whatever failure may pass.
+    pub async fn follow(&self, mut tell: impl FnMut(Pass)) -> anyhow::Error {
+        let mut has_begun = false;
+        loop {
+            let following = self.in_session(async |passes| -> Result<Infallible> {
+                has_begun = true;
+                loop {
+                    let rest = self.host.sleep(PERIOD);
+                    tell(passes.next().await?);
+                    rest.await;
+                }
+            });
+            let Err(error) = following.await;
+            if !has_begun || error.is::<Refused>() {
+                return error;
+            }
+            tracing::warn!("the backup is falling behind, and will try again: {error:#}");
+            self.host.sleep(SHORT_WAIT).await;
+        }
+    }
+
+    /// Catches up, closes the cluster, and copies the rest. So writes wait only for that last pass.
+    pub async fn close_and_copy(&self, mut tell: impl FnMut(&Pass)) -> Result<Pass> {
+        self.in_session(async |passes| {
+            let closure = passes.ask(passes.meta.query(ReadClosure)).await?;
+            if let Some(closure) = closure.filter(|it| final_closing(Some(it.clone()), &passes.listing).is_none()) {
+                bail!("nothing was changed: {closure}");
+            }
+            for _ in 0..MOST_OPEN_PASSES {
+                let pass = passes.next().await?;
+                tell(&pass);
+                if pass.took < PERIOD {
+                    break;
+                }
+            }
+            let place = passes.listing.labels().next().expect("a pass labels its place").place;
+            passes.ask(passes.meta.execute(CloseCluster { place, location: self.place.location() })).await??;
+            crash_point("backup-after-closing");
+            passes.next().await.context("the cluster is closed, and its backup is not final yet: run this again")
+        })
+        .await
+    }
+
+    /// Opens the cluster again, unless its final backup has been restored. Says whether it was closed.
+    pub async fn reopen(&self) -> Result<bool> {
+        self.in_session(async |passes| {
+            let Some(closure) = passes.ask(passes.meta.query(ReadClosure)).await? else { return Ok(false) };
+            let location = self.place.location();
+            let way_out = "Nothing was changed. To go on with this cluster all the same, stop it and run `weir \
+                           reincarnate`: its offsets and epochs then jump";
+            let Some(closing) = final_closing(Some(closure.clone()), &passes.listing) else {
+                match closure {
+                    Closure::Copy => bail!("nothing was changed: {closure}"),
+                    Closure::Final(it) => bail!("the final backup is in {}, not in {location}. {way_out}", it.location),
+                }
+            };
+            let claim = Claim { closing: closing.number, successor: REOPENED, part: self.host.random() };
+            ensure!(claim.make(&self.place).await?, "the final backup in {location} has been restored. {way_out}");
+            crash_point("backup-before-reopening");
+            passes.ask(passes.meta.execute(ReopenCluster(closing.number))).await.map(|()| true)
+        })
+        .await
+    }
+
+    /// Does `work` as the cluster's one backup. The end of the session lets go of all that was spared.
+    async fn in_session<T>(&self, work: impl AsyncFnOnce(&mut Passes) -> Result<T>) -> Result<T> {
+        let joining = self.host.timeout(JOINING_PATIENCE, Meta::join(&self.host, self.origin.identity()));
+        let meta = joining.await.ok().context("cannot reach the cluster: see `weir status`")?;
+        let working = async {
+            let mut passes = Passes::begin(self, meta.clone()).await?;
+            let gives_up_at = self.host.now() + SHORT_WAIT;
+            while let Err(refusal) = passes.ask(meta.execute(SpareExtents::Nothing)).await? {
+                ensure!(self.host.now() < gives_up_at, "nothing was changed: {refusal}");
+                self.host.sleep(SHORT_WAIT / 10).await;
+            }
+            work(&mut passes).await
+        };
+        let outcome = tokio::select! {
+            biased;
+            ended = meta.ended() => match ended {
+                Ended::Expired(_) => Err(anyhow!(ended)),
+                Ended::Rewound(rewound) if rewound.is_given_up => {
+                    Err(anyhow!(Refused("the cluster has been restored, so it needs a new backup".to_owned())))
+                }
+                _ => Err(anyhow!(Refused(ended.to_string()))),
+            },
+            outcome = working => outcome,
+        };
+        _ = self.host.timeout(SHORT_WAIT, meta.leave()).await;
+        outcome
+    }
+}

@@ -1,0 +1,265 @@
+//! One pass: a copy of the catalog, the pieces that the place lacks, the point, and then what is no longer needed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_catalog::Catalog;
+use weir_catalog::backups::SpareExtents;
+use weir_catalog::extents::{BLOCK_BYTES, ExtentId, Span};
+use weir_catalog::timelines::Position;
+use weir_meta::Meta;
+use weir_runtime::Moment;
+use weir_runtime::faults::{crash_point, planted};
+use weir_runtime::version::Versions;
+use weir_store::{Store, blocks};
+
+use crate::listing::{Label, Listing, Name, Piece};
+use crate::place::{Flaw, MOST_BLOCKS, PAGE, PARALLEL_FILES};
+use crate::point::{Point, explain_flaw, programs_of, summarize};
+use crate::{Copier, Place, Refused, Summary, sha256};
+
+/// How long the voters, or the stores that have a block, may be away before a pass is given up.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// How often a long pass lets go of the extents that it has copied.
+const RELEASE_PERIOD: Duration = Duration::from_secs(5);
+/// However large the backup is, listing it costs about a request a second at most.
+const REST_PER_PAGE: Duration = Duration::from_secs(1);
+/// How many messages of one piece are asked of the stores at once.
+const READ_AHEAD: usize = 2;
+const LABEL: &[u8] =
+    b"This is a backup of a Weir cluster. `weir restore --check --from PLACE` says what it has. Keep it \
+    private: it has all of the cluster's data, and its secret id.\n";
+
+/// What a pass has done.
+#[derive(Clone, Debug)]
+pub struct Pass {
+    /// What the backup has now.
+    pub summary: Summary,
+    /// What it has written.
+    pub copied_bytes: u64,
+    /// From the copy of the catalog until the point was durable.
+    pub took: Duration,
+}
+
+/// The passes of one session.
+pub(crate) struct Passes<'a> {
+    copier: &'a Copier,
+    pub meta: Meta,
+    store: Store,
+    pub listing: Listing,
+    list_again_at: Moment,
+    /// That of the newest point.
+    position: Option<Position>,
+    copied_bytes: u64,
+}
+
+impl<'a> Passes<'a> {
+    pub async fn begin(copier: &'a Copier, meta: Meta) -> Result<Passes<'a>> {
+        let (store, list_again_at) = (Store::new(copier.host.clone(), meta.clone()), copier.host.now());
+        let mut passes =
+            Passes { copier, meta, store, listing: Listing::default(), list_again_at, position: None, copied_bytes: 0 };
+        passes.survey().await?;
+        Ok(passes)
+    }
+
+    /// Waits for the voters, but not for ever.
+    pub async fn ask<T>(&self, request: impl Future<Output = T>) -> Result<T> {
+        self.copier.host.timeout(PATIENCE, request).await.ok().context("the cluster does not answer: see `weir status`")
+    }
+
+    pub async fn next(&mut self) -> Result<Pass> {
+        let Copier { host, origin, place } = self.copier;
+        // Before the catalog is copied. So a listed piece whose extent that lacks is not too new, but gone for ever.
+        if host.now() >= self.list_again_at {
+            self.survey().await?;
+        }
+        self.spare(SpareExtents::All).await?;
+        let (began, taken_at_ms) = (host.now(), host.wall_clock_ms());
+        let mut catalog = self.copy_catalog().await?;
+        self.spare(SpareExtents::From(ExtentId(0))).await?;
+        self.make_own(&catalog).await?;
+
+        let is_dead = |name: &&Name| matches!(name, Name::Piece(piece) if !catalog.extents.contains(piece.extent));
+        let dead_pieces = Vec::from_iter(self.listing.names.iter().filter(is_dead).cloned());
+        if planted("backup-deletes-before-its-point") {
+            place.delete(&dead_pieces).await?;
+        }
+        catalog.end_sessions();
+        let programs = self.copy_programs(&catalog).await?;
+        self.copy_extents(&catalog).await?;
+        self.spare(SpareExtents::Nothing).await?;
+
+        let (cluster, version, circumstances) = (self.meta.cluster().0, catalog.plan.version, origin.circumstances());
+        let (position, encoded) = (catalog.history.timelines.latest(), catalog.pieces().collect());
+        let point = Point { cluster, version, position, taken_at_ms, circumstances, programs, catalog: encoded };
+        crash_point("backup-before-point");
+        self.add(Name::Point(position.index), point.encode()).await?;
+        crash_point("backup-after-point");
+        self.position = Some(position);
+        let took = host.now() - began;
+
+        let is_replaced = |name: &&Name| match name {
+            Name::Point(index) => *index < position.index,
+            Name::Program(digest) => !point.programs.contains(digest),
+            Name::Draft(_) => true,
+            Name::Label(_) | Name::Claim(_) | Name::Piece(_) => false,
+        };
+        let unneeded = Vec::from_iter(self.listing.names.iter().filter(is_replaced).cloned().chain(dead_pieces));
+        place.delete(&unneeded).await?;
+        unneeded.iter().for_each(|name| _ = self.listing.names.remove(name));
+        let copied_bytes = std::mem::take(&mut self.copied_bytes);
+        Ok(Pass { summary: summarize(&catalog, &self.listing, taken_at_ms), copied_bytes, took })
+    }
+
+    async fn copy_catalog(&self) -> Result<Catalog> {
+        let refuse = |cause: String| Refused(format!("back the cluster up with the `weir` that it runs: {cause}"));
+        let encoded = self.ask(self.meta.copy_catalog()).await?;
+        let catalog = Catalog::from_pieces(&encoded).map_err(|error| refuse(error.to_string()))?;
+        Versions::own().check(catalog.plan.version).map_err(|wrong| refuse(wrong.to_string()))?;
+        Ok(catalog)
+    }
+
+    async fn spare(&self, extents: SpareExtents) -> Result<()> {
+        Ok(self.ask(self.meta.execute(extents)).await??)
+    }
+
+    async fn survey(&mut self) -> Result<()> {
+        let Copier { host, place, .. } = self.copier;
+        self.listing = place.list().await?;
+        self.list_again_at = host.now() + REST_PER_PAGE * (1 + self.listing.names.len() / PAGE) as u32;
+        let Some(name) = self.listing.newest_point() else { return Ok(()) };
+        if self.position.is_none_or(|known| Name::Point(known.index) != *name) {
+            // One that is missing has just been replaced, by a backup that was still ending.
+            let explain = |error: anyhow::Error| match error.downcast_ref() {
+                Some(Flaw::Missing(_)) => error,
+                _ => explain_flaw(place, error),
+            };
+            self.position = Some(Point::read(place, name).await.map_err(explain)?.position);
+        }
+        Ok(())
+    }
+
+    /// Labels an empty place, and fails if it is another's. Of two clusters that label it at once, at least one gives way.
+    async fn make_own(&mut self, catalog: &Catalog) -> Result<()> {
+        let Copier { host, place, .. } = self.copier;
+        let (cluster, incarnation) = (self.meta.cluster().fingerprint(), catalog.incarnations.number());
+        let foreign = |listing: &Listing| match listing
+            .labels()
+            .find(|it| (it.cluster, it.incarnation) != (cluster, incarnation))?
+        {
+            label if label.cluster != cluster => Some("the backup of another cluster".to_owned()),
+            _ => Some("a backup of another incarnation of this cluster".to_owned()),
+        };
+        let mut contents = foreign(&self.listing);
+        if self.position.is_some_and(|position| catalog.history.timelines.check(position).is_err()) {
+            contents.get_or_insert("a backup with changes that this cluster lacks".to_owned());
+        }
+        if contents.is_none() && self.listing.labels().next().is_none() {
+            let unlabelled = self.listing.names.iter().find(|name| !matches!(name, Name::Draft(_)));
+            let other = self.listing.stray.clone().or(unlabelled.map(Name::to_string));
+            contents = other.map(|file| format!("other files, such as {file}"));
+            if contents.is_none() {
+                let label = Name::Label(Label { cluster, incarnation, place: host.random() });
+                self.add(label.clone(), vec![LABEL.into()]).await?;
+                contents = foreign(&place.list().await?);
+                place.delete(contents.as_ref().map(|_| label).as_slice()).await?;
+            }
+        }
+        let Some(contents) = contents else { return Ok(()) };
+        bail!(Refused(format!("{} holds {contents}. Nothing was changed. Choose an empty place", place.location())))
+    }
+
+    async fn add(&mut self, name: Name, contents: Vec<Bytes>) -> Result<()> {
+        self.copied_bytes += contents.iter().map(|part| part.len() as u64).sum::<u64>();
+        self.copier.place.add(&name, contents).await?;
+        self.listing.names.insert(name);
+        Ok(())
+    }
+
+    /// Gives the digests of those that the place then has.
+    async fn copy_programs(&mut self, catalog: &Catalog) -> Result<BTreeSet<String>> {
+        let mut digests = BTreeSet::new();
+        for (program, is_needed) in programs_of(catalog) {
+            let name = Name::Program(program.digest.clone());
+            if !self.listing.names.contains(&name) {
+                let file = self.copier.origin.program(&catalog.plan, &program).await.and_then(|file| {
+                    ensure!(sha256(&file) == program.digest, "a machine has sent another file");
+                    Ok(file)
+                });
+                match file.with_context(|| format!("cannot copy the program {}", program.path)) {
+                    Err(error) if !is_needed => {
+                        tracing::warn!("{error:#}. The job no longer runs it, so the backup does without");
+                        continue;
+                    }
+                    file => self.add(name, vec![file?]).await?,
+                }
+            }
+            digests.insert(program.digest);
+        }
+        Ok(digests)
+    }
+
+    /// They go in the order of their ids, so the oldest log, which retention is about to delete, is let go first.
+    async fn copy_extents(&mut self, catalog: &Catalog) -> Result<()> {
+        let Copier { host, origin, place } = self.copier;
+        let bucket = origin.bucket(&catalog.plan).map(|objects| Place::bucket(host, objects));
+        let copy = async |piece: Piece| {
+            let (piece, stored) = match piece.extent.is_object() {
+                true => self.read_object(bucket.as_ref(), piece.extent).await?,
+                false => (piece, self.read_blocks(piece).await?),
+            };
+            place.add(&Name::Piece(piece), stored).await.map(|()| piece)
+        };
+        let lacking = catalog.contents().flat_map(|span| lacking_pieces(&self.listing, span));
+        let mut copies = stream::iter(lacking).map(copy).buffered(PARALLEL_FILES);
+        let (mut copied, mut released_at) = (Vec::new(), host.now());
+        while let Some(piece) = copies.try_next().await? {
+            crash_point("backup-after-piece");
+            copied.push(piece);
+            if host.now() - released_at >= RELEASE_PERIOD {
+                self.spare(SpareExtents::From(piece.extent)).await?;
+                released_at = host.now();
+            }
+        }
+        drop(copies);
+        self.copied_bytes += blocks::stored_bytes(copied.iter().map(|piece| piece.end - piece.first).sum());
+        self.listing.names.extend(copied.into_iter().map(Name::Piece));
+        Ok(())
+    }
+
+    async fn read_blocks(&self, Piece { extent, first, end }: Piece) -> Result<Vec<Bytes>> {
+        let read = async |wanted: std::ops::Range<u64>| {
+            let count = wanted.end - wanted.start;
+            let span = Span { extent, offset: wanted.start * BLOCK_BYTES, length: count * BLOCK_BYTES };
+            let data = self.copier.host.timeout(PATIENCE, self.store.read(span)).await.ok();
+            let mut data = data.with_context(|| format!("no store that has {extent} answers: see `weir status`"))??;
+            Ok(blocks::encode(extent, wanted.start, count, &mut data))
+        };
+        stream::iter(blocks::pieces(first..end)).map(read).buffered(READ_AHEAD).try_collect().await
+    }
+
+    async fn read_object(&self, bucket: Option<&Place>, extent: ExtentId) -> Result<(Piece, Vec<Bytes>)> {
+        let bucket = bucket.context("the job has state in a bucket, but its settings name none")?;
+        let count = |stored: &[u8]| stored.len() as u64 / blocks::stored_bytes(1);
+        let is_sound = |stored: &[u8]| blocks::are_sound(extent, 0..count(stored), stored);
+        let stored = bucket.read(&weir_state::object_name(self.meta.cluster(), extent), is_sound).await;
+        let stored = stored.with_context(|| format!("cannot copy the job's state from {}", bucket.location()))?;
+        Ok((Piece { extent, first: 0, end: count(&stored) }, vec![stored]))
+    }
+}
+
+/// The pieces to write for `span`. The end of an object is not known until it has been read.
+fn lacking_pieces(listing: &Listing, span: Span) -> Vec<Piece> {
+    let extent = span.extent;
+    if extent.is_object() {
+        return Vec::from_iter((!listing.cover(span).1).then_some(Piece { extent, first: 0, end: 0 }));
+    }
+    let cut = |gap: std::ops::Range<u64>| {
+        let end = gap.end;
+        gap.step_by(MOST_BLOCKS as usize).map(move |first| Piece { extent, first, end: end.min(first + MOST_BLOCKS) })
+    };
+    listing.gaps(span).into_iter().flat_map(cut).collect()
+}

@@ -1,0 +1,203 @@
+//! The file that makes a backup count, and what can be told from it.
+//!
+//! It is a line with the SHA-256 of the rest, a line with its format, and then a [`Point`]. The two lines never change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, anyhow, bail};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_catalog::backups::{Closing, Closure, ReadClosure};
+use weir_catalog::job::{JobRelease, ListSavepoints, Program};
+use weir_catalog::log::Survey;
+use weir_catalog::sessions::ClusterId;
+use weir_catalog::timelines::Position;
+use weir_catalog::{Catalog, Query};
+use weir_runtime::version::{ClusterVersion, Versions};
+use weir_runtime::{Format, Sampler, tagged};
+
+use crate::listing::{Listing, Name};
+use crate::place::Flaw;
+use crate::{Place, Refused, sha256};
+
+/// It covers the names and the contents of all files.
+const FORMAT: Format = Format { name: "the backup", oldest: 1, version: 1 };
+
+/// Names what a backup stores.
+pub fn show_formats(sampler: &mut impl Sampler) {
+    sampler.tagged::<Point>("point of a backup");
+}
+
+/// The newest point of a place.
+pub struct Backup {
+    pub(crate) place: Place,
+    pub(crate) listing: Listing,
+    pub(crate) point: Point,
+    pub(crate) catalog: Catalog,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Point {
+    /// The id of the cluster, which is a secret.
+    pub cluster: u128,
+    pub version: ClusterVersion,
+    pub position: Position,
+    pub taken_at_ms: i64,
+    pub circumstances: Circumstances,
+    /// The digests of the programs that it has.
+    pub programs: BTreeSet<String>,
+    /// With no sessions. It is encoded apart, so that the version can be checked first.
+    pub catalog: Vec<Bytes>,
+}
+
+/// What a restore must know of the cluster, and the catalog does not.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Circumstances {
+    /// Whether it had credentials.
+    pub is_secured: bool,
+    /// Its folder, if it ran on one computer.
+    pub folder: Option<String>,
+}
+
+/// What a backup has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Summary {
+    /// It has all that was acknowledged before this time, in milliseconds since 1970.
+    pub taken_at_ms: i64,
+    /// The newest epoch.
+    pub epoch: u64,
+    /// For each topic, the offset after the last record of each partition.
+    pub end_offsets: BTreeMap<String, Vec<i64>>,
+    /// The size of its extents and objects, counted once.
+    pub bytes: u64,
+    /// Whether the cluster was closed for it, and nobody has gone on from it yet.
+    pub is_final: bool,
+}
+
+impl Point {
+    pub fn encode(&self) -> Vec<Bytes> {
+        let body = [format!("{}\n", FORMAT.version).into_bytes(), tagged::encode(self)].concat();
+        vec![format!("{}\n", sha256(&body)).into(), body.into()]
+    }
+
+    pub async fn read(place: &Place, name: &Name) -> Result<Point> {
+        let is_sound = |bytes: &[u8]| first_line(bytes).is_some_and(|(digest, body)| digest == sha256(body));
+        let bytes = place.read(&place.path(name), is_sound).await?;
+        Point::decode(&bytes).map_err(|error| anyhow!(Refused(format!("cannot use {}: {error}", place.location()))))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Point> {
+        let (format, body) = first_line(bytes).and_then(|(_, rest)| first_line(rest)).context("it names no format")?;
+        FORMAT.check(format)?;
+        Ok(tagged::decode(body)?)
+    }
+}
+
+fn first_line(bytes: &[u8]) -> Option<(&str, &[u8])> {
+    let (line, rest) = bytes.split_at(bytes.iter().position(|byte| *byte == b'\n')?);
+    Some((str::from_utf8(line).ok()?, &rest[1..]))
+}
+
+impl Backup {
+    /// Reads the newest point of `place`. Its pieces are not looked at yet.
+    pub async fn open(place: &Place) -> Result<Backup> {
+        let (location, mut listing) = (place.location(), place.list().await?);
+        let point = loop {
+            let Some(name) = listing.newest_point().cloned() else {
+                match listing.labels().next() {
+                    Some(_) => bail!("the backup in {location} was never finished. Run `weir backup` again"),
+                    None => bail!("there is no backup in {location}"),
+                }
+            };
+            let point = Point::read(place, &name).await;
+            // A listing takes time, so only one that began after the point was there has all of its pieces.
+            listing = place.list().await?;
+            match point {
+                Err(_) if listing.newest_point() != Some(&name) => {}
+                point => break point.map_err(|error| explain_flaw(place, error))?,
+            }
+        };
+        Versions::own().check(point.version).with_context(|| format!("cannot use the backup in {location}"))?;
+        let catalog = Catalog::from_pieces(&point.catalog).context("the backup's catalog cannot be read")?;
+        Ok(Backup { place: place.clone(), listing, point, catalog })
+    }
+
+    /// The id of its cluster.
+    pub fn cluster(&self) -> ClusterId {
+        ClusterId(self.point.cluster)
+    }
+
+    /// The catalog, with no sessions.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// How the cluster ran.
+    pub fn circumstances(&self) -> &Circumstances {
+        &self.point.circumstances
+    }
+
+    /// What it has.
+    pub fn summary(&self) -> Summary {
+        summarize(&self.catalog, &self.listing, self.point.taken_at_ms)
+    }
+
+    /// The programs that it has: the job's, and those that took its savepoints.
+    pub fn programs(&self) -> impl Iterator<Item = Program> {
+        let all = programs_of(&self.catalog).into_iter().map(|(program, _)| program);
+        all.filter(|program| self.point.programs.contains(&program.digest))
+    }
+
+    /// The file of one of its [programs](Backup::programs), verified.
+    pub async fn read_program(&self, Program { digest, .. }: &Program) -> Result<Bytes> {
+        let path = self.place.path(&Name::Program(digest.clone()));
+        self.place.read(&path, |bytes| sha256(bytes) == *digest).await.map_err(|it| explain_flaw(&self.place, it))
+    }
+}
+
+/// Says what to do about `error`, if that is a [`Flaw`] of the backup in `place`.
+pub(crate) fn explain_flaw(place: &Place, error: anyhow::Error) -> anyhow::Error {
+    if !error.is::<Flaw>() {
+        return error;
+    }
+    error.context(Refused(format!(
+        "the backup in {} is not whole. If `weir backup` is writing there, stop it and try again. Otherwise delete the \
+         damaged files, which `weir restore --check` lists, and `weir backup` copies them again",
+        place.location()
+    )))
+}
+
+/// The closing for which the backup in the place of `listing` is the final one.
+pub(crate) fn final_closing(closure: Option<Closure>, listing: &Listing) -> Option<Closing> {
+    match closure? {
+        Closure::Final(closing) if listing.labels().any(|label| label.place == closing.place) => Some(closing),
+        _ => None,
+    }
+}
+
+pub(crate) fn summarize(catalog: &Catalog, listing: &Listing, taken_at_ms: i64) -> Summary {
+    let (layout, bounds) = Survey.answer(catalog);
+    let end_offsets = layout.topics.into_iter().map(|(name, topic)| {
+        let partitions = (0..).map_while(|number| topic.partition(number));
+        (name, partitions.map(|id| bounds[id.0 as usize].end).collect())
+    });
+    let blocks = catalog.contents().flat_map(|span| listing.cover(span).0).map(|(_, it)| it.end - it.start).sum();
+    let closing = final_closing(ReadClosure.answer(catalog), listing);
+    Summary {
+        taken_at_ms,
+        epoch: catalog.decided_epoch().0,
+        end_offsets: end_offsets.collect(),
+        bytes: weir_store::blocks::stored_bytes(blocks),
+        is_final: closing.is_some_and(|closing| listing.claims(closing.number).next().is_none()),
+    }
+}
+
+/// Each program that `catalog` names, and whether the job needs it in order to run.
+pub(crate) fn programs_of(catalog: &Catalog) -> Vec<(Program, bool)> {
+    let release = JobRelease.answer(catalog);
+    let needed = release.program.into_iter().chain(release.next).map(|program| (program, true));
+    let kept = ListSavepoints.answer(catalog).into_values().flatten().filter_map(|savepoint| savepoint.program);
+    let mut seen = BTreeSet::new();
+    let all = needed.chain(kept.chain(release.outdated).map(|program| (program, false)));
+    all.filter(|(program, _)| seen.insert((program.digest.clone(), program.path.clone()))).collect()
+}

@@ -1,0 +1,185 @@
+//! `weir backup` and `weir restore`.
+
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use serde_json::json;
+use weir_cluster::backups::{Location, Pass, RestoreOptions, Restored, Summary};
+use weir_cluster::machine::{self, Succession, own_command};
+use weir_cluster::{Config, LocalCluster, RestoredLayout};
+
+use crate::cluster::tell_addresses;
+use crate::output::say;
+
+#[derive(Args)]
+pub struct Backup {
+    /// The folder of a cluster on this computer
+    #[arg(long, required_unless_present = "config")]
+    dir: Option<PathBuf>,
+    /// The cluster.toml of real machines
+    #[arg(long, conflicts_with = "dir")]
+    config: Option<PathBuf>,
+    /// A folder, or s3://BUCKET/PREFIX. It must be empty, or hold this cluster's backup
+    #[arg(long, value_name = "PLACE")]
+    to: PathBuf,
+    /// Bring the backup up to date every ten seconds, until stopped
+    #[arg(long, group = "mode")]
+    follow: bool,
+    /// Close the cluster to writes and leave nothing behind, so that the restored one goes on without a jump
+    #[arg(long = "final", group = "mode")]
+    is_final: bool,
+    /// Undo --final, unless that backup has been restored
+    #[arg(long, group = "mode", conflicts_with = "json")]
+    reopen: bool,
+    /// Print a line of JSON each time that the backup is up to date
+    #[arg(long)]
+    json: bool,
+}
+
+impl Backup {
+    pub fn run(self) -> Result<()> {
+        let config = match &self.dir {
+            Some(dir) => LocalCluster::open(own_command()?, dir)?.config().clone(),
+            None => Config::load_for_command(self.config.as_ref().context("give --dir or --config")?)?,
+        };
+        Location::parse(&self.to)?.back_up(&config, self.dir.as_deref(), async |copier| {
+            if self.reopen {
+                return Ok(match copier.reopen().await? {
+                    true => say!("The cluster takes writes again, and its backup is no longer final."),
+                    false => say!("The cluster is not closed, so nothing was changed."),
+                }?);
+            }
+            // The backup goes on even if nobody reads this.
+            let tell = |pass: &Pass| _ = self.tell(pass);
+            let pass = match (self.follow, self.is_final) {
+                (true, _) => return Err(copier.follow(|pass| tell(&pass)).await),
+                (_, true) => copier.close_and_copy(tell).await?,
+                _ => copier.once().await?,
+            };
+            self.tell(&pass)?;
+            if self.json { Ok(()) } else { describe(&pass.summary).and_then(|()| tell_if_final(&pass.summary)) }
+        })
+    }
+
+    fn tell(&self, Pass { summary, copied_bytes, took }: &Pass) -> Result<()> {
+        let seconds = took.as_secs_f64();
+        if self.json {
+            let mut line = json!(summary);
+            (line["copied_bytes"], line["seconds"]) = (json!(copied_bytes), json!(seconds));
+            return Ok(say!("{line}")?);
+        }
+        let (copied, time, epoch) = (*copied_bytes as f64 / 1e6, time_of(summary), summary.epoch);
+        Ok(say!("Copied {copied:.1} MB in {seconds:.1} s, up to {time} and epoch {epoch}.")?)
+    }
+}
+
+#[derive(Args)]
+pub struct Restore {
+    /// An empty folder for the new cluster, or with --config for one real machine
+    #[arg(long, required_unless_present = "check")]
+    dir: Option<PathBuf>,
+    /// The backup's folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    from: PathBuf,
+    /// Only read every byte of the backup, and say what it has
+    #[arg(long)]
+    check: bool,
+    /// Print what the backup has as JSON
+    #[arg(long, requires = "check")]
+    json: bool,
+    /// How many machines to simulate [default: as many as the original had]
+    #[arg(long, conflicts_with = "config", value_parser = clap::value_parser!(u16).range(1..))]
+    machines: Option<u16>,
+    /// How many workers in all [default: as many as the original had, and one a machine if the cluster grows]
+    #[arg(long, conflicts_with = "config")]
+    workers: Option<u16>,
+    /// Give the new cluster certificates and users, even if the original had none
+    #[arg(long, conflicts_with = "config")]
+    secure: bool,
+    /// The original's folder `credentials`, so that clients keep their authority.pem and passwords
+    #[arg(long, value_name = "FOLDER", conflicts_with = "config")]
+    credentials: Option<PathBuf>,
+    /// The new cluster.toml of real machines, from `weir configure --from`
+    #[arg(long, requires = "name")]
+    config: Option<PathBuf>,
+    /// This machine's name in it
+    #[arg(long, requires = "config")]
+    name: Option<String>,
+    /// Where the job's Kafka, PostgreSQL or S3 is now: a TOML file with a section for each that differs
+    #[arg(long, value_name = "FILE")]
+    connections: Option<PathBuf>,
+    /// The original is gone for good, so the new cluster may have its bucket and its database
+    #[arg(long)]
+    take_over: bool,
+    /// Let offsets and epochs jump even though the backup is final, as a rehearsal should. It then stays final
+    #[arg(long)]
+    jump: bool,
+}
+
+impl Restore {
+    pub fn run(self) -> Result<()> {
+        let from = Location::parse(&self.from)?;
+        let Some(dir) = self.dir.filter(|_| !self.check) else {
+            let summary = from.check()?;
+            if self.json {
+                return Ok(say!("{}", json!(summary))?);
+            }
+            describe(&summary).and_then(|()| tell_if_final(&summary))?;
+            return Ok(say!("Every byte of it is sound. Nothing was changed.")?);
+        };
+        let connections = self.connections.as_deref().map(Config::load_connections).transpose()?.unwrap_or_default();
+        let options = RestoreOptions { connections, takes_over: self.take_over, jumps: self.jump };
+        if let Some((config, name)) = self.config.zip(self.name) {
+            let restored = machine::restore(&Config::load(&config)?, &name, &dir, &from, &options)?;
+            tell_outcome(&restored)?;
+            let mark = restored.mark;
+            return Ok(say!(
+                "{name} is restored, with the mark {mark:016x}. Start the machines once all have that mark."
+            )?);
+        }
+        let Restore { machines, workers, secure: is_secure, credentials, .. } = self;
+        let layout = RestoredLayout { machines, workers, is_secure, credentials };
+        let (cluster, restored) = LocalCluster::restore_from(own_command()?, &dir, &from, &layout, &options)?;
+        tell_outcome(&restored)?;
+        let status = cluster.up().with_context(|| format!("{} is restored, but does not serve", dir.display()))?;
+        tell_addresses(&cluster, &dir, &status)
+    }
+}
+
+fn tell_outcome(Restored { summary, succession, .. }: &Restored) -> Result<()> {
+    describe(summary)?;
+    match succession {
+        Some(Succession::NothingLost) => say!("It is final, so nothing is lost, and no offset or epoch jumps.")?,
+        Some(Succession::AfterLoss) => say!(
+            "All that came later is given up, and offsets and epochs jump. Have the producers send again what lay at or \
+             after those offsets."
+        )?,
+        None => {}
+    }
+    Ok(())
+}
+
+fn describe(summary: &Summary) -> Result<()> {
+    let (size, time) = (summary.bytes as f64 / 1e6, time_of(summary));
+    say!("The backup is of {time}, and has {size:.1} MB. Its newest epoch is {}.", summary.epoch)?;
+    if !summary.end_offsets.is_empty() {
+        say!("Its partitions end before these offsets:")?;
+    }
+    for (topic, ends) in &summary.end_offsets {
+        say!("  {topic}  {}", Vec::from_iter(ends.iter().map(i64::to_string)).join(" "))?;
+    }
+    Ok(())
+}
+
+fn tell_if_final(summary: &Summary) -> Result<()> {
+    if summary.is_final {
+        say!("It is final: the cluster takes no more writes, and the first that is restored goes on without a jump.")?;
+    }
+    Ok(())
+}
+
+fn time_of(summary: &Summary) -> impl std::fmt::Display {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(summary.taken_at_ms.try_into().unwrap_or(0)))
+}

@@ -1,0 +1,86 @@
+//! Founding a local cluster from a backup.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use weir_backup::Backup;
+use weir_catalog::plan::Duty;
+use weir_security::Authority;
+
+use super::{HOST, Layout, LocalCluster, draft, ports};
+use crate::backups::{Filling, Location, RestoreOptions, Restored};
+use crate::{Machine, Spread, machine};
+
+/// The shape of a local cluster that is restored.
+#[derive(Clone, Debug, Default)]
+pub struct RestoredLayout {
+    /// How many machines. Without it, as many as the original had.
+    pub machines: Option<u16>,
+    /// How many workers in all. Without it, as many as the original had, and one for each machine if there are more now.
+    pub workers: Option<u16>,
+    /// Whether it is secured even if the original was not.
+    pub is_secure: bool,
+    /// The original's folder of credentials, whose authority and users it keeps. Without it they are new.
+    pub credentials: Option<PathBuf>,
+}
+
+impl LocalCluster {
+    /// Makes a cluster in `dir` from a backup. It starts nothing.
+    pub fn restore_from(
+        weir: impl AsRef<Path>,
+        dir: &Path,
+        from: &Location,
+        layout: &RestoredLayout,
+        options: &RestoreOptions,
+    ) -> Result<(LocalCluster, Restored)> {
+        let is_new = !dir.exists();
+        let restored = from.read(async |backup| {
+            let (dir, _turn) = draft::take_folder(dir)?;
+            make(backup, &dir, layout, options).await.inspect_err(|_| {
+                _ = draft::discard(&dir);
+                _ = is_new.then(|| std::fs::remove_dir(&dir));
+            })
+        })?;
+        Ok((LocalCluster::open_any(weir, dir)?, restored))
+    }
+}
+
+async fn make(backup: &Backup, dir: &Path, wanted: &RestoredLayout, options: &RestoreOptions) -> Result<Restored> {
+    let shape = &backup.catalog().plan.wanted;
+    let original = shape.machines.iter().filter(|machine| machine.duty != Duty::Removed);
+    let original = Vec::from_iter(original.map(Machine::described_in));
+    let machines = wanted.machines.unwrap_or(original.len().try_into()?);
+    let workers = match u16::try_from(shape.workers())? {
+        workers if workers > 0 && usize::from(machines) > original.len() => workers.max(machines),
+        workers => workers,
+    };
+    let is_secure = wanted.is_secure || wanted.credentials.is_some() || backup.circumstances().is_secured;
+    let layout = Layout { machines, workers: wanted.workers.unwrap_or(workers), is_secure, ..Layout::default() };
+    let mut config = draft::describe(dir, &layout, Spread::default(), &original)?;
+    config.id = backup.cluster();
+    if let Some(former) = replaced_folder(backup, &original, options) {
+        ports::inherit(dir, &mut config.machines, former, &original)?;
+    }
+
+    let machines = config.machines.iter().map(|machine| (machine, dir.join(&machine.name))).collect();
+    let filling = Filling::plan(backup, &config, machines, options).await?;
+    draft::begin(&config, dir)?;
+    if let Some(root) = config.security.as_ref().map(|security| dir.join(&security.credentials)) {
+        let kept = wanted.credentials.as_ref().map(|original| Authority::open(original)?.copy_to(&root));
+        config.issue_credentials(&kept.unwrap_or_else(|| Authority::create(&root))?)?;
+    }
+    for machine in &config.machines {
+        machine::make_folder(&config, machine, &dir.join(&machine.name))?;
+    }
+    let restored = filling.fill().await?;
+    draft::finish(dir)?;
+    Ok(restored)
+}
+
+/// The folder of the original, if that ran on this computer and will not take writes again. Its clients may then be led
+/// to the new cluster. Those of one that is only stopped must not write to a rehearsal.
+fn replaced_folder<'a>(backup: &'a Backup, original: &[Machine], options: &RestoreOptions) -> Option<&'a Path> {
+    let folder = Path::new(backup.circumstances().folder.as_ref()?);
+    let is_gone = original.iter().all(|it| it.host == HOST && !machine::is_folder(&folder.join(&it.name)));
+    (is_gone || options.takes_over || backup.summary().is_final && !options.jumps).then_some(folder)
+}

@@ -1,0 +1,65 @@
+//! Filling a real machine's folder from a backup.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+
+use super::folder::Folder;
+use super::ownership::holds_data;
+use super::programs;
+use crate::backups::{Filling, Location, RestoreOptions, Restored};
+use crate::config::remembered_plan;
+use crate::{Config, Role};
+
+/// Is there until the folder has all that it needs. No machine starts from it until then.
+const UNFINISHED_FILE: &str = "restore.unfinished";
+
+/// Makes `dir` the folder of the machine `name`, in a cluster that is founded from a backup. It stands in for
+/// [`format`](super::format), on every machine.
+pub fn restore(config: &Config, name: &str, dir: &Path, from: &Location, options: &RestoreOptions) -> Result<Restored> {
+    config.check_survival()?;
+    config.check_founding_voters()?;
+    let (machine, unfinished) = (config.machine(name)?, dir.join(UNFINISHED_FILE));
+    let check_unused = || {
+        let is_used = holds_data(&dir.join(Role::Meta.name()))?
+            || holds_data(&dir.join(Role::Store.name()))?
+            || remembered_plan(dir).is_founded();
+        let dir = dir.display();
+        ensure!(!is_used || unfinished.exists(), "{dir} holds a machine. Nothing was changed. Choose an empty folder");
+        Ok(())
+    };
+    check_unused()?;
+    from.read(async |backup| {
+        let filling = Filling::plan(backup, config, vec![(machine, dir.to_owned())], options).await?;
+        let _folder = Folder::take(dir, config, machine)?;
+        check_unused()?;
+        File::create(&unfinished)?;
+        crate::sync_parent(&unfinished)?;
+        empty(dir)?;
+        let restored = filling.fill().await.inspect_err(|_| _ = empty(dir))?;
+        fs::remove_file(&unfinished)?;
+        crate::sync_parent(&unfinished)?;
+        Ok(restored)
+    })
+}
+
+/// Deletes what a restore has written. The folders stay, since a disk may be mounted on one.
+fn empty(dir: &Path) -> Result<()> {
+    for folder in [Role::Meta.name(), Role::Store.name()].map(|name| dir.join(name)).iter().filter(|it| it.exists()) {
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            if path.is_file() {
+                fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+            }
+        }
+    }
+    let programs = dir.join(programs::FOLDER);
+    if programs.exists() { Ok(fs::remove_dir_all(programs)?) } else { Ok(()) }
+}
+
+pub(super) fn refuse_unfinished(dir: &Path) -> Result<()> {
+    let is_unfinished = dir.join(UNFINISHED_FILE).exists();
+    ensure!(!is_unfinished, "the restore of {} was not finished: run `weir restore` again", dir.display());
+    Ok(())
+}
