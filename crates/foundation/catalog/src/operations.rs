@@ -180,6 +180,10 @@ commands! {
     log::Append = 13,
     log::CommitOffsets = 14,
     log::CreateTopic = 15,
+    log::ConfigureTopic = 200,
+    log::DeleteTopic = 201,
+    log::DeleteRecords = 202,
+    log::Rewrite = 203,
     log::DeleteGroup = 16,
     log::NarrowJobHold = 17,
     log::NewProducer = 18,
@@ -266,6 +270,10 @@ queries! {
 
     // The log.
     log::CommittedOffsets = 12,
+    log::ListGroups = 200,
+    log::PartitionSizes = 201,
+    log::DueRewrites = 202,
+    log::ReadLogPolicy = 203,
     log::FindRecords = 13,
     log::Glance = 14,
     log::LayoutVersion = 15,

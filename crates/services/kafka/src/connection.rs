@@ -1,9 +1,10 @@
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::{
-    CreatePartitionsRequest, CreateTopicsRequest, DeleteGroupsRequest, FetchRequest, FindCoordinatorRequest,
-    HeartbeatRequest, InitProducerIdRequest, JoinGroupRequest, LeaveGroupRequest, ListOffsetsRequest, MetadataRequest,
-    OffsetCommitRequest, OffsetFetchRequest, ProduceRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest,
-    SaslHandshakeRequest, SyncGroupRequest,
+    CreatePartitionsRequest, CreateTopicsRequest, DeleteGroupsRequest, DeleteRecordsRequest, DeleteTopicsRequest,
+    DescribeConfigsRequest, DescribeGroupsRequest, FetchRequest, FindCoordinatorRequest, HeartbeatRequest,
+    IncrementalAlterConfigsRequest, InitProducerIdRequest, JoinGroupRequest, LeaveGroupRequest, ListGroupsRequest,
+    ListOffsetsRequest, MetadataRequest, OffsetCommitRequest, OffsetFetchRequest, ProduceRequest, RequestHeader,
+    ResponseHeader, SaslAuthenticateRequest, SaslHandshakeRequest, SyncGroupRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use weir_runtime::{Address, Host, Realm, Tls};
@@ -35,12 +36,18 @@ versions! {
     CreatePartitionsRequest => 1,
     CreateTopicsRequest => 4,
     DeleteGroupsRequest => 1,
+    DeleteRecordsRequest => 1,
+    DeleteTopicsRequest => 3,
+    DescribeConfigsRequest => 2,
+    DescribeGroupsRequest => 4,
     FetchRequest => 11,
     FindCoordinatorRequest => 2,
-    HeartbeatRequest => 2,
+    HeartbeatRequest => 3,
+    IncrementalAlterConfigsRequest => 0,
     InitProducerIdRequest => 1,
-    JoinGroupRequest => 4,
+    JoinGroupRequest => 5,
     LeaveGroupRequest => 2,
+    ListGroupsRequest => 2,
     ListOffsetsRequest => 4,
     MetadataRequest => 10,
     OffsetCommitRequest => 7,
@@ -48,7 +55,7 @@ versions! {
     ProduceRequest => 8,
     SaslAuthenticateRequest => 1,
     SaslHandshakeRequest => 1,
-    SyncGroupRequest => 2,
+    SyncGroupRequest => 3,
 }
 
 impl Connection {

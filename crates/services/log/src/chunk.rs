@@ -13,7 +13,7 @@ use crate::sequencer::{Placed, note};
 use crate::staging::ValidBatch;
 
 /// A read takes whole pieces, so batches stop being added to one at this size.
-const FULL_PIECE_BYTES: usize = 256 << 10;
+pub(crate) const FULL_PIECE_BYTES: usize = 256 << 10;
 
 /// One flush's bytes, and what they are.
 #[derive(Default)]

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use tokio::sync::Notify;
 use weir_catalog::log::UserId;
 use weir_kafka::ErrorCode;
@@ -14,7 +14,7 @@ use weir_runtime::Moment;
 
 /// How long a new group waits for more members, as in Apache Kafka.
 const FIRST_WAIT: Duration = Duration::from_secs(3);
-const MOST_MEMBERS: usize = 1000;
+pub(crate) const MOST_MEMBERS: usize = 1000;
 /// What a member takes besides its subscriptions, even if it has a group to itself.
 const MEMBER_BYTES: usize = 4 << 10;
 
@@ -22,6 +22,9 @@ const MEMBER_BYTES: usize = 4 << 10;
 pub(crate) struct Group {
     generation: i32,
     phase: Phase,
+    /// The way of sharing partitions that this generation has agreed on, and the member that shares them.
+    protocol: String,
+    leader: String,
     members: BTreeMap<String, Member>,
     /// Tells members that wait for others to look again.
     pub news: Rc<Notify>,
@@ -45,6 +48,13 @@ enum Phase {
 pub(crate) struct Applicant {
     pub user: UserId,
     pub is_administrator: bool,
+    pub client_id: String,
+    /// A *static* member keeps this name when it restarts.
+    pub instance: Option<String>,
+    /// `consumer`, or another kind of client that forms groups.
+    pub protocol_type: String,
+    /// How many partitions had ever been made when it asked.
+    pub partition_ids: u32,
     /// The ways of sharing partitions that it knows, best first, each with its subscription.
     pub protocols: Vec<(String, Bytes)>,
     pub session_timeout: Duration,
@@ -67,10 +77,58 @@ pub(crate) struct Welcome {
     pub protocol: String,
     pub leader: String,
     /// Every member's subscription, for the leader alone.
-    pub subscriptions: Vec<(String, Bytes)>,
+    pub subscribers: Vec<Subscriber>,
+}
+
+/// What the leader learns of a member.
+pub(crate) struct Subscriber {
+    pub id: String,
+    pub instance: Option<String>,
+    pub subscription: Bytes,
 }
 
 impl Group {
+    pub const EMPTY: &str = "Empty";
+
+    /// Kafka's name for what it is doing.
+    pub fn state(&self) -> &'static str {
+        match self.phase {
+            _ if self.is_empty() => Group::EMPTY,
+            Phase::Joining { .. } => "PreparingRebalance",
+            Phase::Assigning => "CompletingRebalance",
+            Phase::Stable => "Stable",
+        }
+    }
+
+    pub fn protocol_type(&self) -> Option<&str> {
+        self.members.values().next().map(|member| member.applicant.protocol_type.as_str())
+    }
+
+    pub fn protocol(&self) -> &str {
+        &self.protocol
+    }
+
+    /// Each with its client's id and its assignment.
+    pub fn members(&self) -> impl Iterator<Item = (Subscriber, &str, Bytes)> {
+        self.members.iter().map(|(id, Member { applicant, assignment, .. })| {
+            let subscription = applicant.subscription(&self.protocol).cloned().unwrap_or_default();
+            let subscriber = Subscriber { id: id.clone(), instance: applicant.instance.clone(), subscription };
+            (subscriber, applicant.client_id.as_str(), assignment.clone())
+        })
+    }
+
+    /// The id that the static member `instance` has now.
+    pub fn id_of(&self, instance: &str) -> Option<&str> {
+        let found = self.members.iter().find(|(_, member)| member.applicant.instance.as_deref() == Some(instance));
+        found.map(|(id, _)| id.as_str())
+    }
+
+    /// Refuses a static member whose name a later one has taken, so that the two do not push each other out for ever.
+    pub fn check_not_fenced(&self, id: &str, instance: Option<&str>) -> Result<(), ErrorCode> {
+        let is_fenced = !self.has_member(id) && instance.and_then(|instance| self.id_of(instance)).is_some();
+        if is_fenced { Err(ErrorCode::FencedInstanceId) } else { Ok(()) }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.members.is_empty()
     }
@@ -112,14 +170,18 @@ impl Group {
 
     /// Starts a round of joining, unless one is under way. [`Group::take_welcome`] gives the outcome.
     pub fn join(&mut self, id: &str, applicant: Applicant, now: Moment) -> Result<(), ErrorCode> {
-        let others = || self.members.iter().filter(|(other, _)| *other != id).map(|(_, member)| member);
-        if !applicant.protocols.iter().any(|(name, _)| others().all(|member| member.subscription(name).is_some())) {
+        let former = applicant.instance.as_deref().and_then(|instance| self.id_of(instance)).unwrap_or(id).to_owned();
+        let others = || {
+            let others = self.members.iter().filter(|(other, _)| ![id, &former].contains(&other.as_str()));
+            others.map(|(_, member)| &member.applicant)
+        };
+        if !applicant.protocols.iter().any(|(name, _)| others().all(|other| other.subscription(name).is_some())) {
             return Err(ErrorCode::InconsistentGroupProtocol);
         } else if others().count() >= MOST_MEMBERS {
             return Err(ErrorCode::GroupMaxSizeReached);
         }
         let wait = if self.is_empty() { FIRST_WAIT } else { Duration::ZERO };
-        let member = Member {
+        let mut member = Member {
             applicant,
             last_heard: now,
             is_joining: true,
@@ -127,9 +189,31 @@ impl Group {
             assignment: Bytes::new(),
             assigned_bytes: 0,
         };
+        let former = self.members.remove_entry(&former).filter(|(former, _)| former != id && !self.has_member(id));
+        let may_skip_round = self.phase == Phase::Stable && !self.is_empty();
+        let Some((former_id, former)) = former.filter(|(_, it)| may_skip_round && self.wants_same(it, &member)) else {
+            self.members.insert(id.to_owned(), member);
+            self.start_joining(now + wait);
+            return Ok(());
+        };
+        // A static member has restarted. It gets its partitions back, and the others notice nothing.
+        (member.is_joining, member.assignment, member.assigned_bytes) =
+            (false, former.assignment, former.assigned_bytes);
         self.members.insert(id.to_owned(), member);
-        self.start_joining(now + wait);
+        if self.leader == former_id {
+            id.clone_into(&mut self.leader);
+        }
+        self.welcome(id, now);
         Ok(())
+    }
+
+    /// Whether a member that has restarted can have no other partitions to read than before.
+    fn wants_same(&self, former: &Member, new: &Member) -> bool {
+        let [former, new] = [former, new].map(|Member { applicant, .. }| {
+            let topics = applicant.subscription(&self.protocol).map(|it| subscribed_topics(it).ok_or(it));
+            (topics, applicant.partition_ids)
+        });
+        former == new
     }
 
     /// `known_index` says how far the catalog has got.
@@ -149,7 +233,7 @@ impl Group {
         now: Moment,
     ) -> Result<Option<Bytes>, ErrorCode> {
         self.heartbeat(id, generation, now)?;
-        if self.phase == Phase::Assigning && self.members.keys().next().is_some_and(|leader| leader == id) {
+        if self.phase == Phase::Assigning && self.leader == id {
             self.phase = Phase::Stable;
             for (id, assignment) in assignments {
                 self.members.get_mut(id).into_iter().for_each(|member| member.assignment = assignment.clone());
@@ -205,32 +289,43 @@ impl Group {
         self.generation = self.generation.wrapping_add(1) & i32::MAX;
         self.phase = Phase::Assigning;
         let Some((leader, first)) = self.members.first_key_value() else { return };
-        let subscriptions_to = |protocol: &str| -> Option<Vec<_>> {
-            self.members.iter().map(|(id, member)| Some((id.clone(), member.subscription(protocol)?))).collect()
-        };
-        let mut shared =
-            first.applicant.protocols.iter().filter_map(|(name, _)| Some((name.clone(), subscriptions_to(name)?)));
-        let (protocol, mut subscriptions) = shared.next().expect("joining checks that a protocol is shared");
-        let (generation, leader) = (self.generation, leader.clone());
-        for member in self.members.values_mut() {
-            // The leader is the first member.
-            let subscriptions = std::mem::take(&mut subscriptions);
-            member.welcome =
-                Some(Welcome { generation, protocol: protocol.clone(), leader: leader.clone(), subscriptions });
-            (member.is_joining, member.last_heard) = (false, now);
-        }
+        let is_shared = |name: &&String| self.members.values().all(|it| it.applicant.subscription(name).is_some());
+        let shared = first.applicant.protocols.iter().map(|(name, _)| name).find(is_shared);
+        (self.protocol, self.leader) = (shared.expect("joining checks that one is shared").clone(), leader.clone());
+        Vec::from_iter(self.members.keys().cloned()).iter().for_each(|id| self.welcome(id, now));
+    }
+
+    fn welcome(&mut self, id: &str, now: Moment) {
+        let (generation, protocol, leader) = (self.generation, self.protocol.clone(), self.leader.clone());
+        let subscribers = if leader == id { self.members().map(|(it, ..)| it).collect() } else { Vec::new() };
+        let member = self.members.get_mut(id).expect("only members are welcomed");
+        member.welcome = Some(Welcome { generation, protocol, leader, subscribers });
+        (member.is_joining, member.last_heard) = (false, now);
     }
 }
 
 impl Member {
     fn bytes(&self) -> usize {
-        let welcome_bytes = self.welcome.as_ref().map_or(0, |it| it.protocol.len() + size(&it.subscriptions));
+        let subscribers = self.welcome.iter().flat_map(|welcome| &welcome.subscribers);
+        let welcome_bytes: usize = subscribers.map(|it| size_of::<Subscriber>() + it.subscription.len()).sum();
         MEMBER_BYTES + size(&self.applicant.protocols) + welcome_bytes + self.assigned_bytes
     }
+}
 
-    fn subscription(&self, protocol: &str) -> Option<Bytes> {
-        self.applicant.protocols.iter().find(|(name, _)| name == protocol).map(|(_, bytes)| bytes.clone())
+impl Applicant {
+    fn subscription(&self, protocol: &str) -> Option<&Bytes> {
+        self.protocols.iter().find(|(name, _)| name == protocol).map(|(_, bytes)| bytes)
     }
+}
+
+/// A consumer's subscription begins with a version and these. The rest says what it had before, which a restart changes.
+fn subscribed_topics(mut subscription: &[u8]) -> Option<BTreeSet<&[u8]>> {
+    let (_version, count) = (subscription.try_get_i16().ok()?, subscription.try_get_i32().ok()?);
+    let topics = (0..count).map(|_| {
+        let length = subscription.try_get_u16().ok()?;
+        subscription.split_off(..usize::from(length))
+    });
+    topics.collect()
 }
 
 pub(crate) fn size(entries: &[(String, Bytes)]) -> usize {

@@ -114,6 +114,22 @@ async fn read_once(
     Ok(stretches.collect())
 }
 
+/// The first whole pieces for `want` that begin before `end`, for the broker's own use.
+pub(crate) async fn pieces(broker: &Broker, want: Want, end: i64) -> Result<Vec<(Entry, Stretch)>, ReadError> {
+    let (bounds, entries) = broker.meta.query(FindRecords(vec![want])).await.remove(0);
+    let (wants, mut selections) = ([Want { offset: want.offset.max(bounds.start), ..want }], [entries]);
+    while selections[0].iter().any(|entry| entry.level > 0) {
+        descend(broker, &wants, &mut selections).await?;
+    }
+    let entries = selections[0].iter().filter(|entry| entry.base_offset < end);
+    let buffers = broker.store.read_many(&Vec::from_iter(entries.clone().map(|entry| entry.span))).await?;
+    Ok(Vec::from_iter(entries.zip(buffers).map(|(entry, bytes)| {
+        let mut piece = Stretch::default();
+        piece.push(entry, bytes);
+        (*entry, piece)
+    })))
+}
+
 /// Replaces each page among `selections` with those of its entries that are needed.
 async fn descend(broker: &Broker, wants: &[Want], selections: &mut [Vec<Entry>]) -> Result<(), ReadError> {
     reached("log-reads-pages");
@@ -124,7 +140,7 @@ async fn descend(broker: &Broker, wants: &[Want], selections: &mut [Vec<Entry>])
         for &entry in selection.iter() {
             match entry.level {
                 0 => entries.push(entry),
-                _ => entries.extend(decode_page(&pages.next().expect("each page was read"))),
+                _ => entries.extend(entry.children(decode_page(&pages.next().expect("each page was read")))),
             }
         }
         *selection = want.select(entries);

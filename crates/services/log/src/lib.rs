@@ -30,6 +30,7 @@ mod refusals;
 mod relay;
 mod repeats;
 mod restoring;
+mod rewriter;
 mod sequencer;
 #[cfg(feature = "simulator")]
 mod simulated;
@@ -74,6 +75,12 @@ pub struct Settings {
     pub inline_streams: usize,
     /// When to move on to a new extent, which is the unit of deletion.
     pub extents: AppenderOptions,
+    /// How often it looks for records to compact, or to copy because their topic keeps them for long.
+    pub rewrite_interval: Duration,
+    /// The size of the extents that it writes them to.
+    pub segment_bytes: u64,
+    /// The memory for the keys of one compaction.
+    pub compaction_bytes: usize,
     /// How long the broker may be out of touch with the catalog before it turns its clients away.
     pub isolation_limit: Duration,
     /// Further connections are closed at once. In a secured cluster this is for the machines: users have half as many
@@ -102,6 +109,9 @@ impl Settings {
             cached_streams: 1_000_000,
             inline_streams: weir_catalog::log::MOST_INLINE_STREAMS,
             extents: AppenderOptions { roll_bytes: 256 << 20, roll_age: Duration::from_secs(3600) },
+            rewrite_interval: Duration::from_secs(10),
+            segment_bytes: weir_catalog::log::FULL_SEGMENT_BYTES,
+            compaction_bytes: 64 << 20,
             isolation_limit: Duration::from_secs(2),
             max_connections: 10_000,
             trusted_bytes: 1 << 30,
@@ -126,6 +136,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _guarding = host.spawn(broker.clone().guard_against_isolation());
     let _flushing = host.spawn(flusher::run(broker.clone()));
     let _merging = host.spawn(sequencer::merger::run(broker.clone()));
+    let _rewriting = host.spawn(rewriter::run(broker.clone()));
     let _minding = host.spawn(stall::watch(broker.clone()));
     let _measuring = host.spawn(load::watch(broker.clone()));
     let _reporting = host.spawn(broker.clone().keep_time_and_refusals());

@@ -107,7 +107,8 @@ impl Round {
 /// Settles `batches` by the answer of `leader`, and gives those of the partitions that it does not lead after all.
 async fn relay(broker: &Broker, leader: log::Broker, user: UserId, batches: Vec<Pending>) -> Vec<Pending> {
     reached("log-relays");
-    let (request, version) = (request(broker, user, &batches), broker.view.borrow().layout.version);
+    let Some(request) = request(broker, user, &batches) else { return batches };
+    let version = broker.view.borrow().layout.version;
     let leaders_end = async {
         while broker.view.borrow().layout.serving().any(|it| it.session == leader.session) {
             broker.news.notified().await;
@@ -138,10 +139,11 @@ async fn relay(broker: &Broker, leader: log::Broker, user: UserId, batches: Vec<
     returned
 }
 
-fn request(broker: &Broker, user: UserId, batches: &[Pending]) -> ProduceRequest {
+/// There is none if one of the topics has just been deleted.
+fn request(broker: &Broker, user: UserId, batches: &[Pending]) -> Option<ProduceRequest> {
     let (view, mut topics) = (broker.view.borrow(), Vec::<TopicProduceData>::new());
     for batches in batches.chunk_by(|a, b| a.batch.partition == b.batch.partition) {
-        let (name, number) = view.layout.name_of(batches[0].batch.partition).expect("the partition exists");
+        let (name, number) = view.layout.name_of(batches[0].batch.partition)?;
         if topics.last().is_none_or(|topic| topic.name.as_str() != name) {
             topics.push(TopicProduceData::default().with_name(TopicName(name.to_owned().into())));
         }
@@ -153,7 +155,8 @@ fn request(broker: &Broker, user: UserId, batches: &[Pending]) -> ProduceRequest
         topics.last_mut().expect("there is one").partition_data.extend(batches.iter().map(data));
     }
     let request = ProduceRequest::default().with_acks(-1).with_timeout_ms(PATIENCE.as_millis() as i32);
-    request.with_topic_data(topics).with_unknown_tagged_field(USER_TAG, Bytes::copy_from_slice(&user.0.to_be_bytes()))
+    let user = Bytes::copy_from_slice(&user.0.to_be_bytes());
+    Some(request.with_topic_data(topics).with_unknown_tagged_field(USER_TAG, user))
 }
 
 async fn call(broker: &Broker, leader: &log::Broker, request: &ProduceRequest) -> Option<ProduceResponse> {

@@ -86,7 +86,7 @@ impl View {
     }
 
     pub fn leads_any(&self) -> bool {
-        self.leaders.contains(&self.own_id)
+        self.own_id.is_some() && self.leaders.contains(&self.own_id)
     }
 
     pub fn is_up(&self) -> bool {

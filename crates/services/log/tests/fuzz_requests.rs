@@ -156,6 +156,33 @@ fn seeds() -> Vec<Vec<u8>> {
         in_every_version(DeleteGroupsRequest::default().with_groups_names(vec![group()])),
         in_every_version(CreateTopicsRequest::default().with_topics(created)),
         in_every_version(CreatePartitionsRequest::default().with_topics(grown)),
+        seeds_of_tools(),
+    ];
+    requests.concat()
+}
+
+fn seeds_of_tools() -> Vec<Vec<u8>> {
+    use {alter_configs_request as whole, incremental_alter_configs_request as partial};
+    let (topic, group) = (|| TopicName("topic".into()), || GroupId("group".into()));
+    let described = one!(describe_configs_request::DescribeConfigsResource, resource_type: 2, resource_name: topic().0);
+    let configs = one!(whole::AlterableConfig, name: "retention.ms".into(), value: Some("1".into()));
+    let replaced = one!(whole::AlterConfigsResource, resource_type: 2, resource_name: topic().0, configs: configs);
+    let configs = one!(partial::AlterableConfig, name: "cleanup.policy".into(), value: Some("compact".into()));
+    let changed = one!(partial::AlterConfigsResource, resource_type: 2, resource_name: topic().0, configs: configs);
+    let cuts = one!(delete_records_request::DeleteRecordsPartition, offset: 1);
+    let cut = one!(delete_records_request::DeleteRecordsTopic, name: topic(), partitions: cuts);
+    let forgotten =
+        one!(offset_delete_request::OffsetDeleteRequestTopic, name: topic(), partitions: vec![Default::default()]);
+    let requests = [
+        in_every_version(DescribeConfigsRequest::default().with_resources(described)),
+        in_every_version(AlterConfigsRequest::default().with_resources(replaced)),
+        in_every_version(IncrementalAlterConfigsRequest::default().with_resources(changed)),
+        in_every_version(DeleteRecordsRequest::default().with_topics(cut)),
+        in_every_version(OffsetDeleteRequest::default().with_group_id(group()).with_topics(forgotten)),
+        in_every_version(ListGroupsRequest::default()),
+        in_every_version(DescribeGroupsRequest::default().with_groups(vec![group()])),
+        in_every_version(DescribeLogDirsRequest::default().with_topics(None)),
+        in_every_version(DeleteTopicsRequest::default().with_topic_names(vec![TopicName("new".into())])),
     ];
     requests.concat()
 }

@@ -21,8 +21,8 @@ pub struct ReadView {
     pub version: Version,
     /// Its latest epoch, or 0.
     pub head: Epoch,
-    /// How many of the log's topics it has. They are never deleted.
-    pub topics: usize,
+    /// Its [`ViewUpdate::topics_version`].
+    pub topics_version: usize,
 }
 
 /// What turns a reader's view into the current one.
@@ -30,6 +30,8 @@ pub struct ReadView {
 pub struct ViewUpdate {
     /// The current version.
     pub version: Version,
+    /// Grows whenever one of the log's topics is made or deleted.
+    pub topics_version: usize,
     /// The latest visible epoch.
     pub head: Epoch,
     /// The latest epoch whose changes are gone.
@@ -69,9 +71,11 @@ impl Query for ReadView {
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
         let ledger = &catalog.ledger;
         let first_new = || ledger.visible.partition_point(|visible| visible.epoch <= self.head.max(ledger.expired));
-        let topics = Some(catalog.log.topic_names()).filter(|names| names.len() != self.topics);
+        let topics_version = catalog.log.topics_version();
+        let topics = (topics_version != self.topics_version).then(|| catalog.log.topic_names());
         (ledger.version != self.version || topics.is_some()).then(|| ViewUpdate {
             topics: topics.map(|names| names.cloned().collect()),
+            topics_version,
             version: ledger.version,
             head: ledger.head(),
             expired: ledger.expired,

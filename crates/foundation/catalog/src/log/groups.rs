@@ -186,12 +186,16 @@ impl Groups {
         Ok(Origin { sent_after: origin.sent_after.max(last_member_index), ..origin })
     }
 
-    /// Whether a hold is in the way of making `starts` the partitions' oldest offsets.
-    pub fn hold_back(&self, starts: &[i64]) -> bool {
+    /// The offsets of all holds.
+    pub fn holds(&self) -> impl Iterator<Item = (PartitionId, i64)> {
         let holds = self.by_id.range(HOLD_PREFIX.to_owned()..).take_while(|(id, _)| id.starts_with(HOLD_PREFIX));
-        let mut offsets = holds.flat_map(|(_, group)| &group.offsets);
-        let is_passed = |partition: &PartitionId, held| starts.get(partition.0 as usize).is_some_and(|&it| held < it);
-        offsets.any(|(partition, held)| is_passed(partition, held.committed.offset))
+        holds.flat_map(|(_, group)| &group.offsets).map(|(&partition, held)| (partition, held.committed.offset))
+    }
+
+    /// Forgets every group's offsets in the partitions that are gone.
+    pub fn forget(&mut self, is_gone: impl Fn(PartitionId) -> bool) {
+        let gone = self.by_id.values_mut().flat_map(|group| group.offsets.extract_if(.., |&id, _| is_gone(id)));
+        gone.for_each(|(_, offset)| refund(&mut self.used_bytes, offset.payer, offset.committed.bytes()));
     }
 
     pub fn has_offset(&self, group: &str, partition: PartitionId) -> bool {
@@ -415,5 +419,22 @@ impl Query for CommittedOffsets {
             return Err(GroupTooLarge { bytes });
         }
         Ok(offsets.map(|(&partition, offset)| (partition, offset.committed.clone())).collect())
+    }
+}
+
+/// Asks for the ids of the groups, in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListGroups {
+    /// The lowest of interest.
+    pub from: String,
+    /// How many at most.
+    pub most: usize,
+}
+
+impl Query for ListGroups {
+    type Reply = Vec<String>;
+
+    fn answer(&self, catalog: &Catalog) -> Vec<String> {
+        catalog.log.groups.by_id.range(self.from.clone()..).take(self.most).map(|(id, _)| id.clone()).collect()
     }
 }

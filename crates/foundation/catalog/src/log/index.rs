@@ -5,9 +5,11 @@
 //! takes their place. So the catalog's share grows with the logarithm of the log's length.
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::faults::planted;
 
+use super::segments::Segments;
 use super::{BrokerId, PartitionId, Sequences, StagedPage};
-use crate::extents::{BLOCK_BYTES, Span};
+use crate::extents::{BLOCK_BYTES, Extents, Span};
 use crate::{Catalog, Query};
 
 /// The most that an entry takes in a page.
@@ -18,7 +20,10 @@ pub(super) struct Partition {
     pub leader: Option<BrokerId>,
     pub bounds: Bounds,
     /// In order of offset, with gaps only where offsets have [jumped](super::gaps). Levels never rise from one to the next.
-    entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
+    /// Its records before those.
+    #[serde(default)]
+    pub segments: Segments,
     #[serde(default)]
     pub sequences: Sequences,
 }
@@ -66,7 +71,34 @@ impl Partition {
 
     /// The offset after its last record. That is its end, unless offsets have jumped since.
     pub fn end_of_records(&self) -> i64 {
-        self.entries.last().map_or(self.bounds.start, |last| last.next_offset)
+        self.entries.last().map_or(self.start_of_flushes(), |last| last.next_offset)
+    }
+
+    /// The first offset that is still read from where it was flushed.
+    pub fn start_of_flushes(&self) -> i64 {
+        self.bounds.start.max(self.segments.end)
+    }
+
+    /// The entries that may have records from `offset` on.
+    fn entries_from(&self, offset: i64) -> impl DoubleEndedIterator<Item = &Entry> {
+        let segments = &self.segments.entries;
+        segments[segments.partition_point(|entry| entry.next_offset <= offset)..].iter().chain(&self.entries)
+    }
+
+    /// About how many bytes the records between two offsets take.
+    pub fn bytes_between(&self, from: i64, to: i64) -> u64 {
+        self.entries_from(from).map(|entry| entry.bytes_between(from, to)).sum()
+    }
+
+    /// Where it can start, and still have `bytes`.
+    pub fn start_for_keeping(&self, bytes: u64) -> Option<i64> {
+        let mut kept = 0;
+        let mut newest_first = self.entries_from(self.bounds.start).rev();
+        let unneeded = newest_first.find(|entry| {
+            kept += entry.bytes;
+            kept - entry.bytes >= bytes
+        });
+        unneeded.map(|entry| entry.next_offset)
     }
 
     /// Adds a piece at the end, and gives its offset.
@@ -95,20 +127,64 @@ impl Partition {
         let Some(folded @ [oldest, .., newest]) = self.entries.get(first..end) else { return };
         let (base_offset, next_offset) = (oldest.base_offset, newest.next_offset);
         if (newest.level, base_offset, next_offset) == (page.level, page.base_offset, page.next_offset) {
-            let max_timestamp = folded.iter().map(|entry| entry.max_timestamp).fold(i64::MIN, i64::max);
-            let bytes = folded.iter().map(|entry| entry.bytes).sum();
-            let entry = Entry { level: page.level + 1, span, base_offset, next_offset, max_timestamp, bytes };
-            self.entries.splice(first..end, [entry]);
+            self.entries.splice(first..end, [Entry::of_page(folded, span)]);
         }
     }
 
-    pub fn trim(&mut self, start: i64) {
-        self.bounds.start = start;
-        self.entries.retain(|entry| entry.next_offset > start);
+    pub fn trim(&mut self, extents: &mut Extents, start: i64) {
+        if start > self.bounds.start {
+            self.bounds.start = start;
+            self.entries.retain(|entry| entry.next_offset > start);
+            self.segments.trim(extents, start);
+        }
+    }
+
+    /// Lets go of all that it has, for good.
+    pub fn clear(&mut self, extents: &mut Extents) {
+        self.trim(extents, self.bounds.end);
+        self.sequences.clear(extents);
     }
 }
 
+/// Takes out what `entries` have before `offset`, which no piece goes across. Gives those that went whole.
+pub(super) fn cut_before(entries: &mut Vec<Entry>, offset: i64) -> Vec<Entry> {
+    let gone = Vec::from_iter(entries.drain(..entries.partition_point(|entry| entry.next_offset <= offset)));
+    if let Some(first) = entries.first_mut() {
+        *first = first.starting_at(offset);
+    }
+    gone
+}
+
 impl Entry {
+    /// The one that stands for the page at `span`, which has at least one entry.
+    pub fn of_page(page: &[Entry], span: Span) -> Entry {
+        let (Entry { level, base_offset, .. }, next_offset) = (page[0], page[page.len() - 1].next_offset);
+        let max_timestamp = page.iter().map(|entry| entry.max_timestamp).fold(i64::MIN, i64::max);
+        let bytes = page.iter().map(|entry| entry.bytes).sum();
+        Entry { level: level + 1, span, base_offset, next_offset, max_timestamp, bytes }
+    }
+
+    /// Those of the entries of its `page` that still count. The first ones may have been [rewritten](super::Rewrite) since.
+    pub fn children(self, page: Vec<Entry>) -> impl Iterator<Item = Entry> {
+        let start = if planted("log-reads-rewritten-pieces") { i64::MIN } else { self.base_offset };
+        page.into_iter().filter(move |child| child.next_offset > start).map(move |child| child.starting_at(start))
+    }
+
+    /// A piece's batches take their offsets from its entry, so only that of a page can be cut.
+    fn starting_at(self, offset: i64) -> Entry {
+        match self.level > 0 && self.base_offset < offset {
+            true => Entry { base_offset: offset, bytes: self.bytes_between(offset, self.next_offset), ..self },
+            false => self,
+        }
+    }
+
+    /// Takes its records to be of one size.
+    fn bytes_between(&self, from: i64, to: i64) -> u64 {
+        let count = |from: i64, to: i64| to.saturating_sub(from).max(0) as u128;
+        let within = count(from.max(self.base_offset), to.min(self.next_offset));
+        (u128::from(self.bytes) * within).div_ceil(count(self.base_offset, self.next_offset).max(1)) as u64
+    }
+
     /// What it takes at least to read all of it: its batches' size, but a block for each entry of level 0.
     ///
     /// So whoever limits this also limits how many entries and pages there are, however small the batches.
@@ -159,7 +235,7 @@ impl Query for FindRecords {
         let locate = |want: &Want| {
             let partition = log.partitions.get(want.partition.0 as usize)?;
             let want = Want { offset: want.offset.max(partition.bounds.start), ..*want };
-            Some((partition.bounds, want.select(partition.entries.iter().copied())))
+            Some((partition.bounds, want.select(partition.entries_from(want.offset).copied())))
         };
         self.0.iter().map(|want| locate(want).unwrap_or_default()).collect()
     }

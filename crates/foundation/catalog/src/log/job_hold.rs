@@ -18,17 +18,23 @@ impl Log {
         self.promised_topics = topics;
     }
 
-    /// Whether the job would lose a record of a partition that it has yet to learn of, if `starts` became the partitions'
-    /// oldest offsets.
+    /// Whether the job reads `topic`, is about to, or may yet go back to a program that does.
+    pub(super) fn feeds_job(&self, topic: &str) -> bool {
+        let is_held = |topic: &Topic| topic.ids().take(1).any(|first| self.groups.has_offset(JOB_HOLD, first));
+        self.layout.rules.is_input(topic)
+            || self.promised_topics.contains(topic)
+            || self.layout.topics.get(topic).is_some_and(is_held)
+    }
+
+    /// The partitions that the job needs whole, because it has yet to learn of them.
     ///
     /// The job holds topics and not partitions. So one that is added is held from that very command on.
-    pub(super) fn would_lose_unknown_partition(&self, starts: &[i64]) -> bool {
+    pub(super) fn partitions_unknown_to_job(&self) -> impl Iterator<Item = PartitionId> {
         let has_offset = |partition| self.groups.has_offset(JOB_HOLD, partition);
-        let held = self.layout.topics.values().filter(|topic| topic.ids().any(has_offset));
-        let added = held.flat_map(Topic::ids).filter(|&partition| !has_offset(partition));
+        let held = self.layout.topics.values().filter(move |topic| topic.ids().any(has_offset));
+        let added = held.flat_map(Topic::ids).filter(move |&partition| !has_offset(partition));
         let added = added.filter(|_| !planted("log-leaves-added-partition-unheld"));
-        let mut places = self.partitions_of(&self.promised_topics).chain(added).map(|partition| partition.0 as usize);
-        places.any(|place| starts.get(place).is_some_and(|&start| self.partitions[place].bounds.start < start))
+        self.partitions_of(&self.promised_topics).chain(added)
     }
 
     fn partitions_of(&self, topics: &BTreeSet<String>) -> impl Iterator<Item = PartitionId> {

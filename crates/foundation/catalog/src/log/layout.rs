@@ -6,15 +6,11 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 
 use super::index::Partition;
-use super::{Bounds, Hazard, Log, LogLimits, Rules, Ruling};
+use super::{Bounds, Log, LogLimits, Rules, TopicConfig};
 use crate::plan::Blueprint;
 use crate::sessions::{Session, SessionId, Sessions};
-use crate::{Catalog, Command, Context, Event, Query};
+use crate::{Catalog, Event, Query};
 
-const MOST_PARTITIONS: usize = 100_000;
-/// One worker may have to name all of a topic's partitions in one request, and `weir verify` those of three topics. A
-/// broker reads no request that names over about 15,000.
-pub const MOST_TOPIC_PARTITIONS: u32 = 4096;
 /// One would cost less. But a client whose only connection goes silent may wait long before it asks another broker.
 const FEWEST_HOMES: usize = 2;
 
@@ -25,7 +21,7 @@ pub struct Layout {
     pub version: u64,
     /// The brokers whose sessions have not ended, in order of id.
     pub brokers: Vec<Broker>,
-    /// The topics, by name. They are never deleted.
+    /// The topics, by name.
     pub topics: BTreeMap<String, Topic>,
     /// Whether the load is such that all brokers lead.
     pub is_spread: bool,
@@ -36,6 +32,9 @@ pub struct Layout {
     /// What each topic takes.
     #[serde(default)]
     pub rules: Rules,
+    /// How many ids belong to no partition any more.
+    #[serde(default)]
+    pub deleted_partitions: u32,
 }
 
 /// One run of a broker.
@@ -63,13 +62,16 @@ pub struct BrokerId(pub i32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartitionId(pub u32);
 
-/// The partitions of one topic.
+/// The partitions and settings of one topic.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topic {
     /// The number and the id at which each run of consecutive ids starts. Every growth adds one.
     runs: Vec<(u32, PartitionId)>,
     /// How many it has.
     pub partitions: u32,
+    /// Its own settings.
+    #[serde(default)]
+    pub config: TopicConfig,
 }
 
 impl Topic {
@@ -89,7 +91,7 @@ impl Topic {
 }
 
 impl Layout {
-    /// The leader of every partition, indexed by [`PartitionId`]. There is none only while no broker is up.
+    /// The leader of every partition, indexed by [`PartitionId`]. There is none while no broker is up, or if it is deleted.
     ///
     /// Each of the first [`Layout::homes`] brokers is home to an equal, contiguous range of each topic, so that a reader
     /// of neighbouring partitions needs few brokers. While one is down or slow, its range is split among all the others,
@@ -99,7 +101,7 @@ impl Layout {
         let least = self.brokers.iter().filter_map(reluctance).min();
         let can_lead = |broker: &Broker| broker.is_up && reluctance(broker) == least;
         let up: Vec<_> = self.brokers.iter().filter(|broker| can_lead(broker)).collect();
-        let mut leaders = vec![None; self.topics.values().map(|topic| topic.partitions as usize).sum()];
+        let mut leaders = vec![None; self.partition_ids() as usize];
         if up.is_empty() {
             return leaders;
         }
@@ -113,6 +115,11 @@ impl Layout {
             }
         }
         leaders
+    }
+
+    /// How many partitions have ever been made.
+    pub fn partition_ids(&self) -> u32 {
+        self.deleted_partitions + self.topics.values().map(|topic| topic.partitions).sum::<u32>()
     }
 
     /// The topic of `partition`, and its number there.
@@ -171,7 +178,7 @@ impl Log {
     }
 
     /// Gives the topic `count` partitions in all.
-    fn grow_topic(&mut self, name: String, count: u32) {
+    pub(super) fn grow_topic(&mut self, name: String, count: u32) {
         let (topic, first) = (self.layout.topics.entry(name).or_default(), self.partitions.len());
         self.partitions.resize(first + (count - topic.partitions) as usize, Partition::beginning_at(self.first_offset));
         topic.runs.push((topic.partitions, PartitionId(first as u32)));
@@ -184,101 +191,6 @@ impl Log {
         for (partition, leader) in self.partitions.iter_mut().zip(self.layout.leaders()) {
             partition.leader = leader;
         }
-    }
-}
-
-/// Creates a topic.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CreateTopic {
-    /// Its name.
-    pub name: String,
-    /// How many partitions it is to have.
-    pub partitions: u32,
-    /// Only says whether it could be created.
-    pub is_trial: bool,
-}
-
-/// Why a topic was not created, or did not grow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum TopicRefusal {
-    #[error("the topic already exists")]
-    Exists,
-    #[error("a topic's name must be 1 to 249 letters, digits, dots, hyphens and underscores")]
-    BadName,
-    #[error("a topic may have 1 to {MOST_TOPIC_PARTITIONS} partitions, and all topics together {MOST_PARTITIONS}")]
-    BadPartitionCount,
-    #[error("there is no such topic")]
-    Unknown,
-    #[error("the topic already has {0} partitions; ask for more than that")]
-    NoGrowth(u32),
-    #[error(
-        "the topic feeds a job, and more partitions would reorder a key's records. Stop its producers, let the job catch \
-         up, and upgrade to one that tolerates `Hazard::Reordering`: see \"Adding partitions\" in docs/log.md"
-    )]
-    FeedsJob,
-    #[error("the job has yet to start, and to say whether it tolerates more partitions; try again once it has")]
-    AwaitsJob,
-}
-
-impl Command for CreateTopic {
-    type Reply = Result<(), TopicRefusal>;
-
-    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
-        check_topic_name(&self.name)?;
-        let total = log.partitions.len() + self.partitions as usize;
-        if log.layout.topics.contains_key(&self.name) {
-            return Err(TopicRefusal::Exists);
-        } else if !(1..=MOST_TOPIC_PARTITIONS).contains(&self.partitions) || total > MOST_PARTITIONS {
-            return Err(TopicRefusal::BadPartitionCount);
-        }
-        if !self.is_trial {
-            log.grow_topic(self.name, self.partitions);
-        }
-        Ok(())
-    }
-}
-
-/// Refuses a name that no topic may have.
-pub fn check_topic_name(name: &str) -> Result<(), TopicRefusal> {
-    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
-    if is_plain && name.len() <= 249 && !matches!(name, "" | "." | "..") { Ok(()) } else { Err(TopicRefusal::BadName) }
-}
-
-/// Gives a topic more partitions.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AddPartitions {
-    /// Its name.
-    pub name: String,
-    /// How many it is to have in all.
-    pub partitions: u32,
-    /// Only says whether it could grow.
-    pub is_trial: bool,
-}
-
-impl Command for AddPartitions {
-    type Reply = Result<(), TopicRefusal>;
-
-    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
-        let present = log.layout.topics.get(&self.name).ok_or(TopicRefusal::Unknown)?.partitions;
-        if self.partitions <= present {
-            return Err(TopicRefusal::NoGrowth(present));
-        } else if self.partitions > MOST_TOPIC_PARTITIONS
-            || log.partitions.len() + (self.partitions - present) as usize > MOST_PARTITIONS
-        {
-            return Err(TopicRefusal::BadPartitionCount);
-        }
-        match (log.layout.rules.on(&self.name, Hazard::Reordering), self.is_trial) {
-            (Ruling::Allowed, true) => {}
-            (Ruling::Allowed, false) => log.grow_topic(self.name, self.partitions),
-            (Ruling::Refused, true) => return Err(TopicRefusal::FeedsJob),
-            (Ruling::Refused, false) => {
-                log.count_refusals(self.name, Hazard::Reordering, 1);
-                return Err(TopicRefusal::FeedsJob);
-            }
-            (Ruling::Undecided, _) => return Err(TopicRefusal::AwaitsJob),
-        }
-        Ok(())
     }
 }
 

@@ -4,19 +4,24 @@
 //! them with one [`Append`] for a whole flush. The catalog keeps where each partition ends, the edge of its index, and
 //! where its [`Sequences`] lie. None of that grows with the number of producers or batches.
 
+mod aging;
 mod append;
+mod config;
 mod gaps;
 mod groups;
+mod holds;
 mod index;
 mod job_hold;
 mod layout;
 mod producers;
 mod retention;
 mod rules;
+mod segments;
 mod sequences;
 mod spread;
 #[cfg(test)]
 mod tests;
+mod topics;
 mod user;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,23 +31,27 @@ use serde::{Deserialize, Serialize};
 use crate::sessions::{NodeId, Role};
 use crate::{Catalog, Context, Event};
 pub use append::{Append, Appended, StagedPage, StagedPiece, StagedRange};
+pub use config::TopicConfig;
 pub use groups::{
-    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, Origin, Sender,
+    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, ListGroups,
+    Origin, Sender,
 };
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};
-pub use layout::{
-    AddPartitions, Broker, BrokerId, CreateTopic, Glance, Layout, LayoutVersion, MOST_TOPIC_PARTITIONS, PartitionId,
-    Survey, Topic, TopicRefusal, check_topic_name,
-};
+pub use layout::{Broker, BrokerId, Glance, Layout, LayoutVersion, PartitionId, Survey, Topic};
 pub use producers::{NewProducer, ProducerId, Producers, Provenance};
 pub use retention::Retention;
 pub use rules::{CountRefusals, DeclareInputs, Hazard, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS};
+pub use segments::{Compaction, DueRewrites, FULL_SEGMENT_BYTES, Rewrite, Rewriting};
 pub use sequences::{
     DueMerges, MOST_INLINE_STREAMS, Merge, MergeSequences, MergedInto, ReadSequences, RecentBatch, Run, Sequences,
     Stream, StreamId,
 };
 pub use spread::SpreadLeaders;
+pub use topics::{
+    AddPartitions, ConfigureTopic, CreateTopic, DeleteRecords, DeleteTopic, MOST_TOPIC_PARTITIONS, PartitionSizes,
+    ReadLogPolicy, TopicRefusal, check_topic_name,
+};
 pub use user::{Sharers, UserId};
 
 /// Everything about the log but its records and the older pages of its index.
@@ -66,6 +75,9 @@ pub struct Log {
     first_offset: i64,
     #[serde(default)]
     refusals: rules::RefusalCounts,
+    /// For each topic with settings of its own.
+    #[serde(default)]
+    aging: BTreeMap<String, aging::Aging>,
 }
 
 /// The settings by which the catalog keeps the log.
@@ -103,8 +115,13 @@ impl Default for LogLimits {
 }
 
 impl Log {
-    pub(crate) fn topic_names(&self) -> impl ExactSizeIterator<Item = &String> {
+    pub(crate) fn topic_names(&self) -> impl Iterator<Item = &String> {
         self.layout.topics.keys()
+    }
+
+    /// Grows whenever a topic is made or deleted.
+    pub(crate) fn topics_version(&self) -> usize {
+        self.layout.topics.len() + 2 * self.layout.deleted_partitions as usize
     }
 
     pub(crate) fn follow_settings(&mut self, policy: LogPolicy, limits: LogLimits) {
@@ -118,15 +135,16 @@ impl Log {
 }
 
 pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Context) {
-    let Catalog { log, sessions, extents, job, plan, .. } = catalog;
+    let Catalog { log, sessions, plan, .. } = catalog;
     log.expect_job(plan.wanted.workers() > 0);
     match event {
         Event::Tick => {
             log.clock_ms = context.running_ms;
             log.groups.expire(log.clock_ms, log.policy.group_idle_ms);
             log.gather_leaders_if_calm();
-            // Until the job has run, nobody knows which topics it reads.
-            log.apply_retention(extents, context.index, plan.wanted.workers() > 0 && !job.has_run());
+            let held = catalog.held_offsets();
+            catalog.log.age_topics(&mut catalog.extents, &held);
+            catalog.log.apply_retention(&mut catalog.extents, context.index, &held);
         }
         Event::SessionStarted(id)
         | Event::SessionDown(id)

@@ -4,6 +4,9 @@
 //! notes where every partition ends, as a *mark*. Once a mark is old enough and no hold is behind it, the partitions
 //! start there, and the extents that were last written before it are let go. This needs no I/O.
 //!
+//! A topic with a retention of its own is [cut by itself](super::aging). A mark waits until the records that such a topic
+//! still needs have been [copied](super::segments).
+//!
 //! Marks can be hours apart, so two *spare* ones follow the holds closely. Otherwise shortening the retention, to make
 //! room for a job that is stuck, would free nothing of those hours.
 
@@ -12,11 +15,13 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::{Log, index::Partition};
+use super::{Log, PartitionId, Topic, holds::HeldOffsets, index::Partition};
 use crate::extents::{ExtentId, Extents, Span};
 
 /// How many marks span the retained log. Records outstay their time by about one such part.
 const MARKS: u64 = 128;
+/// A copy drops the notes by which a late retry is found.
+const EARLIEST_COPY_MS: u64 = 300_000;
 
 /// How much of the log, over all topics, is kept at least. A record goes once it is beyond either limit and no hold
 /// needs it.
@@ -53,7 +58,18 @@ struct Mark {
     is_spare: bool,
 }
 
+impl Mark {
+    fn end_of(&self, partition: PartitionId) -> i64 {
+        self.ends.get(partition.0 as usize).copied().unwrap_or(0)
+    }
+}
+
 impl History {
+    /// The time of each mark, and where the partitions of `topic` ended then.
+    pub fn marks_of(&self, topic: &Topic) -> impl Iterator<Item = (u64, Vec<i64>)> {
+        self.marks.iter().map(|mark| (mark.clock_ms, topic.ids().map(|id| mark.end_of(id)).collect()))
+    }
+
     /// Of `chunk`, `wasted_bytes` are of ranges that were not taken. They are no newer data, so they push no records out.
     pub fn note_write(&mut self, extents: &mut Extents, chunk: Span, wasted_bytes: u64, command_index: u64) {
         // Each write counts for something, or no mark would follow it, and its extent could never expire.
@@ -67,15 +83,18 @@ impl History {
 impl Log {
     pub(crate) fn references(&self) -> impl Iterator<Item = ExtentId> {
         let of_sequences = self.partitions.iter().flat_map(|partition| partition.sequences.references());
-        self.history.last_writes.keys().copied().chain(of_sequences)
+        let of_segments = self.partitions.iter().flat_map(|partition| partition.segments.references());
+        self.history.last_writes.keys().copied().chain(of_sequences).chain(of_segments)
     }
 
-    pub(super) fn apply_retention(&mut self, extents: &mut Extents, command_index: u64, is_all_held: bool) {
-        self.mark_if_due(command_index);
-        while !is_all_held && let Some(mark) = self.take_expired_mark() {
+    pub(super) fn apply_retention(&mut self, extents: &mut Extents, command_index: u64, held: &HeldOffsets) {
+        self.mark_if_due(command_index, held);
+        while !held.is_all_held
+            && let Some(mark) = self.take_expired_mark(held)
+        {
             reached("log-trims");
-            for (partition, &start) in self.partitions.iter_mut().zip(&mark.ends) {
-                partition.trim(start);
+            for id in Vec::from_iter(self.partitions_with_own_retention(false)) {
+                self.partitions[id.0 as usize].trim(extents, mark.end_of(id));
             }
             // A page is written after all that it covers, so its extent never goes too early.
             let unneeded = self.history.last_writes.extract_if(.., |_, last_write| *last_write <= mark.command_index);
@@ -83,12 +102,12 @@ impl Log {
         }
     }
 
-    fn mark_if_due(&mut self, command_index: u64) {
+    fn mark_if_due(&mut self, command_index: u64, held: &HeldOffsets) {
         let (Retention { age_ms, bytes }, history) = (self.policy.retention, &self.history);
         let (elapsed_ms, written) =
             (self.clock_ms - history.last_marked.0, history.bytes_written - history.last_marked.1);
         let is_spare = elapsed_ms < age_ms / MARKS && written < bytes / MARKS;
-        let is_outrun = |newest: &Mark| newest.bytes_written < history.bytes_written && !self.is_held(newest);
+        let is_outrun = |newest: &Mark| newest.bytes_written < history.bytes_written && !self.is_held(newest, held);
         if written == 0 || (is_spare && !history.marks.back().is_none_or(is_outrun)) {
             return;
         }
@@ -116,15 +135,37 @@ impl Log {
         });
     }
 
-    fn is_held(&self, mark: &Mark) -> bool {
-        self.groups.hold_back(&mark.ends) || self.would_lose_unknown_partition(&mark.ends)
+    fn partitions_with_own_retention(&self, has_own: bool) -> impl Iterator<Item = PartitionId> {
+        let topics = self.layout.topics.values().filter(move |topic| topic.config.age_ms().is_some() == has_own);
+        topics.flat_map(Topic::ids)
     }
 
-    fn take_expired_mark(&mut self) -> Option<Mark> {
-        let (Retention { age_ms, bytes }, history) = (self.policy.retention, &self.history);
-        let mark = history.marks.front()?;
-        let is_old = self.clock_ms - mark.clock_ms >= age_ms || history.bytes_written - mark.bytes_written >= bytes;
-        let may_go = is_old && (!self.is_held(mark) || planted("log-ignores-holds"));
+    /// Whether a hold is behind `mark`, or a topic that keeps its records for longer has yet to copy them.
+    fn is_held(&self, mark: &Mark, held: &HeldOffsets) -> bool {
+        let is_unread = |id| held.named(id).is_some_and(|held| held < mark.end_of(id));
+        let is_uncopied = |id: PartitionId| self.partitions[id.0 as usize].start_of_flushes() < mark.end_of(id);
+        self.partitions_with_own_retention(false).any(is_unread)
+            || (self.partitions_with_own_retention(true).any(is_uncopied) && !planted("log-frees-before-copying"))
+    }
+
+    fn is_old(&self, mark: &Mark) -> bool {
+        let Retention { age_ms, bytes } = self.policy.retention;
+        self.clock_ms - mark.clock_ms >= age_ms || self.history.bytes_written - mark.bytes_written >= bytes
+    }
+
+    fn take_expired_mark(&mut self, held: &HeldOffsets) -> Option<Mark> {
+        let mark = self.history.marks.front()?;
+        let may_go = self.is_old(mark) && !self.is_held(mark, held);
         self.history.marks.pop_front_if(|_| may_go)
+    }
+
+    /// Up to where a partition that keeps its records for `age_ms` should copy them out of the shared extents.
+    ///
+    /// One that is sure to outlast them does so early. Once the disks are full, no copy could be made to free them.
+    pub(super) fn end_to_copy(&self, partition: PartitionId, age_ms: u64) -> Option<i64> {
+        let outlasts = age_ms > self.policy.retention.age_ms;
+        let is_settled = |mark: &Mark| !mark.is_spare && self.clock_ms - mark.clock_ms >= EARLIEST_COPY_MS;
+        let is_due = |mark: &&Mark| self.is_old(mark) || (outlasts && is_settled(mark));
+        self.history.marks.iter().rfind(is_due).map(|mark| mark.end_of(partition))
     }
 }

@@ -55,6 +55,10 @@ pub enum Ruling {
 }
 
 impl Rules {
+    pub(super) fn is_input(&self, topic: &str) -> bool {
+        self.by_topic.get(topic).is_some_and(|rules| rules.job_tolerates.is_some())
+    }
+
     /// What `topic` does about `hazard`.
     pub fn on(&self, topic: &str, hazard: Hazard) -> Ruling {
         match self.by_topic.get(topic).and_then(|rules| rules.job_tolerates.as_ref()) {

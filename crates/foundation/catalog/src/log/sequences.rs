@@ -87,6 +87,12 @@ impl Sequences {
         self.notes.push((offset, span));
     }
 
+    /// Forgets every stream. A merge that is under way is then refused.
+    pub(super) fn clear(&mut self, extents: &mut Extents) {
+        self.references().for_each(|extent| extents.release(extent));
+        *self = Sequences { version: self.version + 1, ..Sequences::default() };
+    }
+
     pub(super) fn references(&self) -> impl Iterator<Item = ExtentId> {
         self.runs.iter().map(|run| run.span.extent).chain(self.notes.iter().map(|(_, span)| span.extent))
     }

@@ -32,7 +32,7 @@ impl Fixture {
         fixture.apply(JoinAsStore { layout: extents::Layout { machines: 1, zones: 1 } });
         fixture.apply(StoreReady { is_full: false });
         fixture.context.session = fixture.join("m1", Role::Log);
-        fixture.apply(CreateTopic { name: "topic".into(), partitions, is_trial: false }).unwrap();
+        fixture.apply(CreateTopic { name: "topic".into(), partitions, ..Default::default() }).unwrap();
         fixture.roll();
         fixture
     }

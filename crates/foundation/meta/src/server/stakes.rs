@@ -32,8 +32,8 @@ impl Stake {
             | ClaimObjects(_) | Enact(_) | Restarted(_) | Quarantine(_) | GiveWay(_) | OpenSinks(_) | CloseSinks(_) => {
                 Stake::Housekeeping
             }
-            DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) => Stake::Housekeeping,
-            MarkIdle(_) => Stake::Promise,
+            DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) | Rewrite(_) => Stake::Housekeeping,
+            MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) => Stake::Promise,
             SpareExtents(_) => Stake::Housekeeping,
             CloseCluster(_) | ReopenCluster(_) => Stake::Promise,
             // It gives the checkpoint whose transactions the coordinator will commit.
@@ -72,7 +72,7 @@ impl Stake {
             Glance(glance) if glance.0.is_empty() => Stake::Housekeeping,
             CommittedOffsets(_) | FindRecords(_) | Glance(_) | ReadView(_) | LatestCheckpoint(_)
             | ListSavepoints(_) | ListNamedEpochs(_) | DeadObjects(_) | Count(_) => Stake::Telling,
-            CopyCatalog(_) => Stake::Telling,
+            CopyCatalog(_) | ListGroups(_) => Stake::Telling,
             // Those who only look on, as the status does, ask these without a session.
             Survey(_) | Head(_) | JobState(_) if has_session => Stake::Telling,
             _ => Stake::Housekeeping,

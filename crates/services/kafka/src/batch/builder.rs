@@ -2,13 +2,17 @@ use bytes::BufMut;
 use weir_columns::Parts;
 
 use super::records::{self, FRAMING_BYTES};
-use super::{ATTRIBUTES, Batch, CHECKSUM, Compression, HEADER_BYTES, LEADER_EPOCH, LENGTH, Sequence, checksum};
+use super::{
+    ATTRIBUTES, Batch, CHECKSUM, Compression, HEADER_BYTES, LAST_OFFSET_DELTA, LEADER_EPOCH, LENGTH, Sequence, checksum,
+};
 
 /// Gathers records into a [`Batch`]. It keeps its buffer from one batch to the next.
 #[derive(Default)]
 pub struct BatchBuilder {
     records: Vec<u8>,
     count: i32,
+    /// How many offsets have no record, since compaction has taken it out.
+    skipped: i32,
     base_timestamp: i64,
     max_timestamp: i64,
 }
@@ -20,6 +24,11 @@ impl BatchBuilder {
         self.push_parts(timestamp, Parts { key, value, headers: None });
     }
 
+    /// Gives the next record this distance from the batch's first offset.
+    pub(super) fn skip_to(&mut self, offset_delta: i32) {
+        self.skipped = offset_delta - self.count;
+    }
+
     /// The headers are encoded, with their count.
     #[inline(always)]
     pub(super) fn push_parts(&mut self, timestamp: i64, parts: Parts<'_>) {
@@ -29,7 +38,8 @@ impl BatchBuilder {
         self.max_timestamp = self.max_timestamp.max(timestamp);
         let (time_delta, start) = (timestamp.wrapping_sub(self.base_timestamp), self.records.len());
         self.records.resize(start + parts.size() + FRAMING_BYTES, 0);
-        let (_, _, end) = records::write(&mut self.records, start, time_delta, self.count.into(), parts);
+        let (_, _, end) =
+            records::write(&mut self.records, start, time_delta, (self.count + self.skipped).into(), parts);
         self.records.truncate(end);
         self.count += 1;
     }
@@ -54,11 +64,14 @@ impl BatchBuilder {
         let BatchBuilder { count, base_timestamp, max_timestamp, .. } = *self;
         let mut bytes = Vec::with_capacity(HEADER_BYTES);
         Header { attributes: compression as i16, count, base_timestamp, max_timestamp, sequence }.write(&mut bytes);
+        if self.skipped > 0 {
+            bytes[LAST_OFFSET_DELTA..][..4].copy_from_slice(&(count - 1 + self.skipped).to_be_bytes());
+        }
         compression.compress(&self.records, &mut bytes);
         seal(&mut bytes);
 
         self.records.clear();
-        self.count = 0;
+        (self.count, self.skipped) = (0, 0);
         Batch(bytes.into_boxed_slice().into())
     }
 }

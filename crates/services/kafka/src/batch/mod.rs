@@ -11,6 +11,7 @@ mod reader;
 mod recompressor;
 mod records;
 mod salvage;
+mod sieve;
 mod storing;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ pub(crate) use old_formats::OldMessage;
 pub use reader::{BatchReader, Progress};
 pub use records::{Record, Records};
 pub use salvage::{Salvager, UNREADABLE};
+pub use sieve::Sieve;
 pub use storing::{Coder, Storable};
 pub use validation::{MOST_FOOTPRINT, Validation};
 

@@ -12,8 +12,8 @@ use super::{Batch, BatchError, BatchReader, CODEC_MASK, Compression, Progress, R
 /// The largest [footprint](Validation::footprint) of a batch, and of all the batches in the answer to a fetch.
 pub const MOST_FOOTPRINT: usize = 128 << 20;
 /// Roughly what a consumer allocates for each record and each header, besides their bytes.
-const RECORD_FOOTPRINT: usize = 128;
-const HEADER_FOOTPRINT: usize = 32;
+pub(super) const RECORD_FOOTPRINT: usize = 128;
+pub(super) const HEADER_FOOTPRINT: usize = 32;
 /// The work for each byte of headers, which can be little but lengths.
 const HEADER_WORK: usize = 3;
 /// A batch is small if its records have fewer bytes than this, and at most so many times its size. That bounds a flush's work.
@@ -260,7 +260,7 @@ fn check_header(batch: &Batch) -> Result<(), BatchError> {
 }
 
 /// Gives nothing if they are malformed.
-fn count_headers(mut input: &[u8]) -> Option<usize> {
+pub(super) fn count_headers(mut input: &[u8]) -> Option<usize> {
     let mut is_odd = false;
     let count = usize::try_from(varint::read_short(&mut input, &mut is_odd)?).ok()?;
     for _ in 0..count {

@@ -70,11 +70,11 @@ impl Reader {
 impl Shared {
     async fn refresh(&self) -> Rc<View> {
         let known = Rc::clone(&self.latest.borrow());
-        let question = ReadView { version: known.version, head: known.head, topics: known.topics.len() };
+        let question = ReadView { version: known.version, head: known.head, topics_version: known.topics_version };
         let update = self.meta.query(question).await;
         // Another call may have learnt of a later version meanwhile, and the pin may have followed it.
         let mut latest = self.latest.borrow_mut();
-        let age = |view: &View| (view.version, view.topics.len());
+        let age = |view: &View| (view.version, view.topics_version);
         if let Some(view) = update.map(|update| known.updated(update)).filter(|view| age(view) > age(&latest)) {
             *latest = Rc::new(view);
             let mut given = self.given.borrow_mut();

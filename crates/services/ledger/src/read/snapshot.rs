@@ -126,9 +126,14 @@ impl Snapshot {
         &self.view.relations
     }
 
-    /// The names of the log's topics. Those too are only ever added.
+    /// The names of the log's topics.
     pub fn topics(&self) -> &Arc<[String]> {
         &self.view.topics
+    }
+
+    /// Grows whenever those change.
+    pub fn topics_version(&self) -> usize {
+        self.view.topics_version
     }
 
     /// The relation with this name.

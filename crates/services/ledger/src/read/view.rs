@@ -26,6 +26,7 @@ pub(crate) struct View {
     pub last_retirement: Version,
     /// The log's topics.
     pub topics: Arc<[String]>,
+    pub topics_version: usize,
     /// These can be read as of too.
     pub names: BTreeMap<String, Epoch>,
     pub gaps: Gaps,
@@ -60,6 +61,7 @@ impl View {
             relations,
             last_retirement: update.last_retirement,
             topics: update.topics.map_or_else(|| Arc::clone(&self.topics), Into::into),
+            topics_version: update.topics_version,
             names: update.names,
             gaps: update.gaps,
         }

@@ -4,33 +4,42 @@ use std::{cmp::Reverse, time::Duration};
 
 use bytes::Bytes;
 use kafka_protocol::messages::{
-    HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse,
-    SyncGroupRequest, SyncGroupResponse, join_group_response::JoinGroupResponseMember,
+    ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, HeartbeatRequest, HeartbeatResponse,
+    JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
+    join_group_response::JoinGroupResponseMember, leave_group_request::MemberIdentity,
+    leave_group_response::MemberResponse,
 };
 use weir_catalog::log::{CommitOffsets, GroupRefusal, Origin, Sender};
 use weir_kafka::ErrorCode;
 use weir_runtime::Moment;
 
 use super::{Line, code_of, text};
-use crate::group::{Applicant, Group, Welcome, size};
+use crate::group::{Applicant, Group, MOST_MEMBERS, Subscriber, Welcome, size};
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest};
 
 /// Each member's protocols are compared with every other's. Clients know of about four.
 const MOST_PROTOCOLS: usize = 16;
-const LONGEST_PROTOCOL_NAME: usize = 255;
+const LONGEST_NAME: usize = 255;
 const LARGEST_SUBSCRIPTIONS: usize = 256 << 10;
 const LONGEST_TIMEOUT_MS: i32 = 1_800_000;
 /// How often a member that waits for others looks whether their time is up.
 const RECHECK: Duration = Duration::from_millis(500);
 
-pub(super) async fn join(broker: &Broker, guest: &Guest, line: Line, request: JoinGroupRequest) -> JoinGroupResponse {
+pub(super) async fn join(
+    broker: &Broker,
+    guest: &Guest,
+    line: Line,
+    client_id: &str,
+    request: JoinGroupRequest,
+) -> JoinGroupResponse {
     let is_new = request.member_id.is_empty();
     let id = if is_new { format!("member-{:016x}", broker.host.random()) } else { request.member_id.to_string() };
     let response = JoinGroupResponse::default();
-    match welcome(broker, guest, line, &request, &id).await {
-        Ok(Welcome { generation, protocol, leader, subscriptions }) => {
-            let members = subscriptions.into_iter().map(|(id, subscription)| {
-                JoinGroupResponseMember::default().with_member_id(text(id)).with_metadata(subscription)
+    match welcome(broker, guest, line, client_id, &request, &id).await {
+        Ok(Welcome { generation, protocol, leader, subscribers }) => {
+            let members = subscribers.into_iter().map(|Subscriber { id, instance, subscription }| {
+                let member = JoinGroupResponseMember::default().with_member_id(text(id));
+                member.with_group_instance_id(instance.map(text)).with_metadata(subscription)
             });
             (response.with_member_id(text(id)).with_generation_id(generation))
                 .with_protocol_name(Some(text(protocol)))
@@ -45,6 +54,7 @@ async fn welcome(
     broker: &Broker,
     guest: &Guest,
     line: Line,
+    client_id: &str,
     request: &JoinGroupRequest,
     id: &str,
 ) -> Result<Welcome, ErrorCode> {
@@ -53,7 +63,9 @@ async fn welcome(
     }
     super::offsets::check_group_id(&request.group_id)?;
     let protocols = Vec::from_iter(request.protocols.iter().map(|one| (one.name.to_string(), copy(&one.metadata))));
-    let has_long_name = protocols.iter().any(|(name, _)| name.len() > LONGEST_PROTOCOL_NAME);
+    let instance = request.group_instance_id.as_deref();
+    let names = protocols.iter().map(|(name, _)| name.as_str()).chain(instance).chain([&*request.protocol_type]);
+    let has_long_name = names.map(str::len).max() > Some(LONGEST_NAME);
     if protocols.len() > MOST_PROTOCOLS || has_long_name || size(&protocols) > LARGEST_SUBSCRIPTIONS {
         return Err(ErrorCode::InvalidRequest);
     }
@@ -62,6 +74,10 @@ async fn welcome(
     let applicant = Applicant {
         user: origin.user,
         is_administrator: origin.is_administrator,
+        client_id: client_id.chars().take(LONGEST_NAME).collect(),
+        instance: instance.map(str::to_owned),
+        protocol_type: request.protocol_type.to_string(),
+        partition_ids: broker.view.borrow().layout.partition_ids(),
         protocols,
         session_timeout,
         rebalance_timeout: Duration::from_millis(
@@ -78,12 +94,16 @@ async fn welcome(
     found_unless_it_has_members(broker, group_id);
     let joined = with_group(broker, group_id, |group, now| match is_new || group.has_member(id) {
         true => group.join(id, applicant, now),
-        false => Err(ErrorCode::UnknownMemberId),
+        false => group.check_not_fenced(id, instance).and(Err(ErrorCode::UnknownMemberId)),
     });
     make_room(broker, guest);
     joined?;
     let mut newcomer = Newcomer { broker, group_id, id: is_new.then_some(id) };
-    let welcome = wait_for(broker, group_id, |group, _| group.take_welcome(id, broker.meta.known_index())).await;
+    let welcome = wait_for(broker, group_id, |group, _| {
+        group.check_not_fenced(id, instance)?;
+        group.take_welcome(id, broker.meta.known_index())
+    });
+    let welcome = welcome.await;
     newcomer.id = None;
     welcome
 }
@@ -146,7 +166,10 @@ pub(super) async fn sync(broker: &Broker, guest: &Guest, request: SyncGroupReque
     let assignments = request.assignments.iter().map(|one| (one.member_id.to_string(), copy(&one.assignment)));
     let assignments: Vec<_> = assignments.collect();
     let _held = guest.memory.hold(size(&assignments));
-    let sync = |group: &mut Group, now| group.sync(&request.member_id, request.generation_id, &assignments, now);
+    let sync = |group: &mut Group, now| {
+        group.check_not_fenced(&request.member_id, request.group_instance_id.as_deref())?;
+        group.sync(&request.member_id, request.generation_id, &assignments, now)
+    };
     let outcome = wait_for(broker, &request.group_id, sync).await;
     if !assignments.is_empty() {
         make_room(broker, guest);
@@ -162,6 +185,7 @@ pub(super) async fn heartbeat(
 ) -> HeartbeatResponse {
     let (mut is_renewal_due, mut session_timeout) = (false, Duration::ZERO);
     let outcome = with_group(broker, &request.group_id, |group, now| {
+        group.check_not_fenced(&request.member_id, request.group_instance_id.as_deref())?;
         group.heartbeat(&request.member_id, request.generation_id, now)?;
         session_timeout = group.session_timeout_of(&request.member_id);
         is_renewal_due = now - group.renewed_at >= broker.settings.group_renewal;
@@ -178,14 +202,42 @@ pub(super) async fn leave(
     broker: &Broker,
     guest: &Guest,
     line: Line,
-    request: LeaveGroupRequest,
+    mut request: LeaveGroupRequest,
+    version: i16,
 ) -> LeaveGroupResponse {
-    let outcome = with_group(broker, &request.group_id, |group, now| group.leave(&request.member_id, now));
-    if let (Ok(()), sender @ Sender::Alone { .. }) = (outcome, outsider(broker, &request.group_id)) {
+    let names_one = version < 3;
+    request.members.extend(names_one.then(|| MemberIdentity::default().with_member_id(request.member_id)));
+    if request.members.len() > MOST_MEMBERS {
+        return LeaveGroupResponse::default().with_error_code(ErrorCode::InvalidRequest.code());
+    }
+    let outcomes =
+        Vec::from_iter(request.members.iter().map(|MemberIdentity { member_id, group_instance_id, .. }| {
+            with_group(broker, &request.group_id, |group, now| {
+                // A tool removes a static member by its name alone.
+                let named = group_instance_id.as_ref().filter(|_| member_id.is_empty()).and_then(|it| group.id_of(it));
+                let id = named.unwrap_or(member_id).to_owned();
+                group.check_not_fenced(&id, group_instance_id.as_deref())?;
+                group.leave(&id, now)
+            })
+        }));
+    if let (true, sender @ Sender::Alone { .. }) = (outcomes.contains(&Ok(())), outsider(broker, &request.group_id)) {
         // Otherwise the next coordinator would wait for members that have gone.
         _ = claim(broker, guest, line.origin(guest, sender), &request.group_id).await;
     }
-    LeaveGroupResponse::default().with_error_code(code_of(&outcome))
+    if names_one || outcomes.contains(&Err(ErrorCode::NotCoordinator)) {
+        return LeaveGroupResponse::default().with_error_code(code_of(&outcomes[0]));
+    }
+    let members = request.members.into_iter().zip(outcomes).map(|(member, outcome)| {
+        let response = MemberResponse::default().with_member_id(member.member_id);
+        response.with_group_instance_id(member.group_instance_id).with_error_code(code_of(&outcome))
+    });
+    LeaveGroupResponse::default().with_members(members.collect())
+}
+
+pub(super) fn refuse_new_protocol(_: ConsumerGroupHeartbeatRequest) -> ConsumerGroupHeartbeatResponse {
+    let response = ConsumerGroupHeartbeatResponse::default().with_error_code(ErrorCode::UnsupportedVersion.code());
+    response
+        .with_error_message(Some("Weir has only the classic protocol for groups; set group.protocol=classic".into()))
 }
 
 /// Brings a group up to date and acts on it, if this broker is its coordinator.

@@ -1,10 +1,14 @@
 //! Kafka's requests. An `Err` from here closes the connection, which is the protocol's only answer to some things.
 
+mod configs;
+mod deleting;
 mod fetch;
 mod groups;
 mod list_offsets;
+mod listing;
 mod login;
 mod offsets;
+mod options;
 mod produce;
 mod rationed;
 mod rights;
@@ -18,7 +22,8 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::future::{FutureExt, LocalBoxFuture, ready};
 use kafka_protocol::messages::produce_response::BatchIndexAndErrorMessage;
 use kafka_protocol::messages::{
-    ApiKey, ApiVersionsRequest, ApiVersionsResponse, RequestHeader, ResponseHeader, api_versions_response::ApiVersion,
+    ApiKey, ApiVersionsRequest, ApiVersionsResponse, JoinGroupRequest, RequestHeader, ResponseHeader,
+    api_versions_response::ApiVersion,
 };
 use kafka_protocol::protocol::{Encodable, HeaderVersion, Request, StrBytes};
 use weir_kafka::ErrorCode;
@@ -42,16 +47,26 @@ const VERSIONS: &[(ApiKey, i16, i16)] = &[
     (ApiKey::OffsetCommit, 2, 8),
     (ApiKey::OffsetFetch, 1, 7),
     (ApiKey::FindCoordinator, 0, 3),
-    // Later versions of these four bring static membership.
-    (ApiKey::JoinGroup, 0, 4),
-    (ApiKey::Heartbeat, 0, 2),
-    (ApiKey::LeaveGroup, 0, 2),
-    (ApiKey::SyncGroup, 0, 2),
+    (ApiKey::JoinGroup, 0, 5),
+    (ApiKey::Heartbeat, 0, 3),
+    (ApiKey::LeaveGroup, 0, 3),
+    (ApiKey::SyncGroup, 0, 3),
     (ApiKey::ApiVersions, 0, 4),
     (ApiKey::CreateTopics, 2, 7),
     (ApiKey::CreatePartitions, 0, 3),
     (ApiKey::InitProducerId, 0, 4),
     (ApiKey::DeleteGroups, 0, 2),
+    (ApiKey::OffsetDelete, 0, 0),
+    (ApiKey::ListGroups, 0, 5),
+    (ApiKey::DescribeGroups, 0, 5),
+    (ApiKey::DeleteTopics, 1, 5),
+    (ApiKey::DeleteRecords, 0, 2),
+    (ApiKey::DescribeConfigs, 1, 4),
+    (ApiKey::AlterConfigs, 0, 2),
+    (ApiKey::IncrementalAlterConfigs, 0, 1),
+    (ApiKey::DescribeLogDirs, 1, 3),
+    // It is only ever refused. If it were not listed, librdkafka would wait in silence.
+    (ApiKey::ConsumerGroupHeartbeat, 0, 1),
 ];
 
 /// The rest of a request's work, which gives the response unless the client wants none.
@@ -89,14 +104,27 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
         ApiKey::CreateTopics => asked.serve(async |it| topics::create(broker, guest, it).await).await,
         ApiKey::CreatePartitions => asked.serve(async |it| topics::grow(broker, guest, it).await).await,
         ApiKey::InitProducerId => asked.serve(async |it| Ok(produce::new_producer(broker, guest, it).await)).await,
-        ApiKey::FindCoordinator => asked.serve(async |it| Ok(offsets::find_coordinator(broker, it))).await,
+        ApiKey::FindCoordinator => asked.serve(async |it| Ok(offsets::find_coordinator(broker, it, version))).await,
         ApiKey::OffsetCommit => asked.serve(async |it| offsets::commit(broker, guest, line, it).await).await,
         ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, guest, it).await).await,
         ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, guest, line, it).await).await,
-        ApiKey::JoinGroup => asked.serve(async |it| Ok(groups::join(broker, guest, line, it).await)).await,
+        ApiKey::OffsetDelete => asked.serve(async |it| offsets::delete(broker, guest, line, it).await).await,
+        ApiKey::JoinGroup => {
+            let client_id = asked.client_id::<JoinGroupRequest>()?;
+            asked.serve(async |it| Ok(groups::join(broker, guest, line, &client_id, it).await)).await
+        }
         ApiKey::SyncGroup => asked.serve(async |it| Ok(groups::sync(broker, guest, it).await)).await,
         ApiKey::Heartbeat => asked.serve(async |it| Ok(groups::heartbeat(broker, guest, line, it).await)).await,
-        ApiKey::LeaveGroup => asked.serve(async |it| Ok(groups::leave(broker, guest, line, it).await)).await,
+        ApiKey::LeaveGroup => asked.serve(async |it| Ok(groups::leave(broker, guest, line, it, version).await)).await,
+        ApiKey::ConsumerGroupHeartbeat => asked.serve(async |it| Ok(groups::refuse_new_protocol(it))).await,
+        ApiKey::ListGroups => asked.serve(async |it| listing::groups(broker, guest, it).await).await,
+        ApiKey::DescribeGroups => asked.serve(async |it| listing::members(broker, guest, it).await).await,
+        ApiKey::DescribeLogDirs => asked.serve(async |it| listing::sizes(broker, guest, it).await).await,
+        ApiKey::DeleteTopics => asked.serve(async |it| deleting::topics(broker, guest, it).await).await,
+        ApiKey::DeleteRecords => asked.serve(async |it| deleting::records(broker, guest, it).await).await,
+        ApiKey::DescribeConfigs => asked.serve(async |it| configs::describe(broker, guest, it).await).await,
+        ApiKey::AlterConfigs => asked.serve(async |it| configs::replace(broker, guest, it).await).await,
+        ApiKey::IncrementalAlterConfigs => asked.serve(async |it| configs::change(broker, guest, it).await).await,
         _ => bail!("{key:?} is not supported"),
     }
 }
@@ -109,6 +137,11 @@ struct Asked<'a> {
 }
 
 impl Asked<'_> {
+    fn client_id<R: Request>(&self) -> Result<StrBytes> {
+        let header: RequestHeader = Rationed::new(self.frame.clone()).decode(R::header_version(self.call.version))?;
+        Ok(header.client_id.unwrap_or_default())
+    }
+
     async fn serve<R: Guarded>(self, work: impl AsyncFnOnce(R) -> Result<R::Response>) -> Result<Option<Bytes>> {
         self.guest.allowance.take_turn().await;
         let (request, _held) = self.call.decode_for::<R>(self.guest, self.frame)?;
@@ -202,8 +235,13 @@ impl From<ErrorCode> for Failure {
     }
 }
 
+/// The code and the message that a client gets.
+fn told<T>(outcome: &Result<T, Failure>) -> (i16, Option<StrBytes>) {
+    outcome.as_ref().err().map_or((0, None), |failure| (failure.code.code(), failure.message.clone()))
+}
+
 fn check_commands(count: usize) -> Result<()> {
-    ensure!(count <= MOST_COMMANDS, "a request may name at most {MOST_COMMANDS} topics or groups to change");
+    ensure!(count <= MOST_COMMANDS, "a request may name at most {MOST_COMMANDS} topics, partitions or groups");
     Ok(())
 }
 

@@ -5,11 +5,13 @@ use std::rc::Rc;
 
 use anyhow::Result;
 use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic};
+use kafka_protocol::messages::offset_delete_response::{OffsetDeleteResponsePartition, OffsetDeleteResponseTopic};
 use kafka_protocol::messages::offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic};
 use kafka_protocol::messages::{
     BrokerId, DeleteGroupsRequest, DeleteGroupsResponse, FindCoordinatorRequest, FindCoordinatorResponse,
-    OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, TopicName,
-    delete_groups_response::DeletableGroupResult, offset_commit_request::OffsetCommitRequestPartition,
+    OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse, OffsetFetchRequest,
+    OffsetFetchResponse, TopicName, delete_groups_response::DeletableGroupResult,
+    offset_commit_request::OffsetCommitRequestPartition,
 };
 use weir_catalog::log::{
     CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, JOB_HOLD, Origin,
@@ -83,11 +85,18 @@ fn tell<T>(outcome: Result<T, GroupRefusal>, if_it_has_members: ErrorCode) -> Re
     }
 }
 
-pub(super) fn find_coordinator(broker: &Broker, request: FindCoordinatorRequest) -> FindCoordinatorResponse {
+pub(super) fn find_coordinator(
+    broker: &Broker,
+    request: FindCoordinatorRequest,
+    version: i16,
+) -> FindCoordinatorResponse {
     let response = FindCoordinatorResponse::default().with_error_message(None).with_node_id(BrokerId(-1));
     if request.key_type != 0 {
         let message = text("Weir does not support Kafka transactions; leave transactional.id unset");
-        return response.with_error_code(ErrorCode::UnsupportedVersion.code()).with_error_message(Some(message));
+        // librdkafka speaks version 2, and asks again for minutes after any other error. Java hides this one's message.
+        let code =
+            if version < 3 { ErrorCode::TransactionalIdAuthorizationFailed } else { ErrorCode::UnsupportedVersion };
+        return response.with_error_code(code.code()).with_error_message(Some(message));
     } else if request.key.len() > LONGEST_GROUP_ID {
         // The key is hashed once for each broker.
         return response.with_error_code(ErrorCode::InvalidGroupId.code());
@@ -166,6 +175,7 @@ fn check_committer(broker: &Broker, request: &OffsetCommitRequest) -> Result<(Se
         return Ok((outsider, 0));
     }
     with_group(broker, &request.group_id, |group, now| {
+        group.check_not_fenced(id, request.group_instance_id.as_deref())?;
         group.hear_from(id, generation, now)?;
         if group.is_assigning() {
             return Err(ErrorCode::RebalanceInProgress);
@@ -254,6 +264,40 @@ async fn committed_offsets<'a>(
     }
 }
 
+/// Forgets some offsets of a group that has no members.
+pub(super) async fn delete(
+    broker: &Broker,
+    guest: &Guest,
+    line: Line,
+    OffsetDeleteRequest { group_id: group, topics, .. }: OffsetDeleteRequest,
+) -> Result<OffsetDeleteResponse> {
+    broker.refresh_layout().await?;
+    let mut offsets = BTreeMap::new();
+    let topics = Vec::from_iter(topics.into_iter().map(|topic| {
+        let answers = topic.partitions.iter().map(|asked| {
+            let found = broker.view.borrow().find(&topic.name, asked.partition_index);
+            offsets.extend(found.map(|partition| (partition, Committed { offset: -1, note: String::new() })));
+            let answer = OffsetDeleteResponsePartition::default().with_partition_index(asked.partition_index);
+            answer.with_error_code(code_of(&found))
+        });
+        OffsetDeleteResponseTopic::default().with_partitions(answers.collect()).with_name(topic.name)
+    }));
+    let outcome = match check_may_delete(broker, &group) {
+        Ok(()) => {
+            let origin = line.origin(guest, outsider(broker, &group));
+            let command = CommitOffsets { origin, group: group.to_string(), offsets: Vec::from_iter(offsets) };
+            tell(broker.execute_for(guest, command).await?, ErrorCode::NonEmptyGroup)?
+        }
+        refusal => refusal,
+    };
+    let topics = if outcome.is_ok() { topics } else { Vec::new() };
+    Ok(OffsetDeleteResponse::default().with_error_code(code_of(&outcome)).with_topics(topics))
+}
+
+fn check_may_delete(broker: &Broker, group: &str) -> Result<(), ErrorCode> {
+    if is_reserved(broker, group) { Err(ErrorCode::GroupAuthorizationFailed) } else { check_group_id(group) }
+}
+
 pub(super) async fn delete_groups(
     broker: &Broker,
     guest: &Guest,
@@ -265,9 +309,7 @@ pub(super) async fn delete_groups(
     let rights = rights::rights_of(guest)?;
     for group in request.groups_names {
         rights::confirm(guest, rights)?;
-        let code = if is_reserved(broker, &group) {
-            ErrorCode::GroupAuthorizationFailed.code()
-        } else if let Err(code) = check_group_id(&group) {
+        let code = if let Err(code) = check_may_delete(broker, &group) {
             code.code()
         } else {
             let command =

@@ -47,6 +47,10 @@ fn may_change(group: &str, rights: Rights) -> bool {
     rights.allow(Right::Administer) || rights.allow(Right::Read) && !group.starts_with(HOLD_PREFIX)
 }
 
+fn may_look(rights: Rights) -> bool {
+    rights.allow(Right::Read) || rights.allow(Right::Administer)
+}
+
 fn lacks(right: Right) -> String {
     format!("this user lacks the right to {right}; see `weir user list`")
 }
@@ -70,7 +74,13 @@ macro_rules! open_to_all_users {
     )*};
 }
 
-open_to_all_users!(ApiVersionsRequest, MetadataRequest, FindCoordinatorRequest);
+open_to_all_users!(
+    ApiVersionsRequest,
+    MetadataRequest,
+    FindCoordinatorRequest,
+    DescribeConfigsRequest,
+    ConsumerGroupHeartbeatRequest
+);
 
 macro_rules! for_members {
     ($($request:ty),*) => {$(
@@ -82,7 +92,7 @@ macro_rules! for_members {
     )*};
 }
 
-for_members!(JoinGroupRequest, SyncGroupRequest, HeartbeatRequest, LeaveGroupRequest);
+for_members!(JoinGroupRequest, SyncGroupRequest, HeartbeatRequest, LeaveGroupRequest, OffsetDeleteRequest);
 
 impl Guarded for InitProducerIdRequest {
     fn refusal(&self, rights: Rights) -> Option<InitProducerIdResponse> {
@@ -132,8 +142,8 @@ impl Guarded for OffsetFetchRequest {
             let answers = topic.partition_indexes.iter().map(|&number| answer.clone().with_partition_index(number));
             OffsetFetchResponseTopic::default().with_name(topic.name.clone()).with_partitions(answers.collect())
         });
-        let may_look = rights.allow(Right::Read) || rights.allow(Right::Administer);
-        (!may_look).then(|| OffsetFetchResponse::default().with_error_code(for_group()).with_topics(topics.collect()))
+        (!may_look(rights))
+            .then(|| OffsetFetchResponse::default().with_error_code(for_group()).with_topics(topics.collect()))
     }
 }
 
@@ -162,5 +172,67 @@ impl Guarded for CreatePartitionsRequest {
         let result = CreatePartitionsTopicResult::default().with_error_code(for_topic()).with_error_message(message);
         let results = self.topics.iter().map(|topic| result.clone().with_name(topic.name.clone()));
         (!rights.allow(Right::Administer)).then(|| CreatePartitionsResponse::default().with_results(results.collect()))
+    }
+}
+
+impl Guarded for DeleteTopicsRequest {
+    fn refusal(&self, rights: Rights) -> Option<DeleteTopicsResponse> {
+        let result = delete_topics_response::DeletableTopicResult::default().with_error_code(for_topic());
+        let result = result.with_error_message(Some(text(lacks(Right::Administer))));
+        let results = self.topic_names.iter().map(|name| result.clone().with_name(Some(name.clone())));
+        (!rights.allow(Right::Administer)).then(|| DeleteTopicsResponse::default().with_responses(results.collect()))
+    }
+}
+
+impl Guarded for DeleteRecordsRequest {
+    fn refusal(&self, rights: Rights) -> Option<DeleteRecordsResponse> {
+        use delete_records_response::{DeleteRecordsPartitionResult, DeleteRecordsTopicResult};
+        let topics = self.topics.iter().map(|topic| {
+            let answer = DeleteRecordsPartitionResult::default().with_error_code(for_topic()).with_low_watermark(-1);
+            let answers = topic.partitions.iter().map(|it| answer.clone().with_partition_index(it.partition_index));
+            DeleteRecordsTopicResult::default().with_name(topic.name.clone()).with_partitions(answers.collect())
+        });
+        (!rights.allow(Right::Administer)).then(|| DeleteRecordsResponse::default().with_topics(topics.collect()))
+    }
+}
+
+macro_rules! for_changes_of_settings {
+    ($($request:ty => $module:ident),*) => {$(
+        impl Guarded for $request {
+            fn refusal(&self, rights: Rights) -> Option<Self::Response> {
+                let result = $module::AlterConfigsResourceResponse::default().with_error_code(for_topic());
+                let result = result.with_error_message(Some(text(lacks(Right::Administer))));
+                let results = self.resources.iter().map(|it| {
+                    result.clone().with_resource_type(it.resource_type).with_resource_name(it.resource_name.clone())
+                });
+                (!rights.allow(Right::Administer)).then(|| Self::Response::default().with_responses(results.collect()))
+            }
+        }
+    )*};
+}
+
+for_changes_of_settings!(
+    AlterConfigsRequest => alter_configs_response,
+    IncrementalAlterConfigsRequest => incremental_alter_configs_response
+);
+
+impl Guarded for ListGroupsRequest {
+    fn refusal(&self, rights: Rights) -> Option<ListGroupsResponse> {
+        (!may_look(rights)).then(|| ListGroupsResponse::default().with_error_code(for_group()))
+    }
+}
+
+impl Guarded for DescribeGroupsRequest {
+    fn refusal(&self, rights: Rights) -> Option<DescribeGroupsResponse> {
+        let result = describe_groups_response::DescribedGroup::default().with_error_code(for_group());
+        let results = self.groups.iter().map(|group| result.clone().with_group_id(group.clone()));
+        (!may_look(rights)).then(|| DescribeGroupsResponse::default().with_groups(results.collect()))
+    }
+}
+
+impl Guarded for DescribeLogDirsRequest {
+    fn refusal(&self, rights: Rights) -> Option<DescribeLogDirsResponse> {
+        let code = ErrorCode::ClusterAuthorizationFailed.code();
+        (!may_look(rights)).then(|| DescribeLogDirsResponse::default().with_error_code(code))
     }
 }

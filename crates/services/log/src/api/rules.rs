@@ -33,7 +33,7 @@ impl<'a> Inspector<'a> {
         }
         self.broker.clock.confirm_if_in_doubt().await;
         if batch.sequence().is_some() {
-            return Ok(self.check_timestamps(topic, batch, max_timestamp).await.err());
+            return Ok(self.check_records(topic, batch, max_timestamp).await.err());
         }
         if self.is_refused(topic, Hazard::Repeats)? {
             self.broker.refusals.count(topic, Hazard::Repeats);
@@ -43,7 +43,16 @@ impl<'a> Inspector<'a> {
             );
             return Err(Failure::new(ErrorCode::InvalidRecord, message));
         }
-        self.check_timestamps(topic, batch, max_timestamp).await.map(|()| None)
+        self.check_records(topic, batch, max_timestamp).await.map(|()| None)
+    }
+
+    async fn check_records(&mut self, topic: &str, batch: &Batch, max_timestamp: i64) -> Result<(), Failure> {
+        let limit = self.broker.view.borrow().layout.topics.get(topic).and_then(|topic| topic.config.batch_bytes());
+        if let Some(limit) = limit.filter(|&limit| batch.bytes().len() as u64 > limit) {
+            let message = format!("the batch is over the topic's `max.message.bytes` of {limit}; nothing was stored");
+            return Err(Failure::new(ErrorCode::MessageTooLarge, message));
+        }
+        self.check_timestamps(topic, batch, max_timestamp).await
     }
 
     async fn check_timestamps(&mut self, topic: &str, batch: &Batch, max_timestamp: i64) -> Result<(), Failure> {

@@ -10,9 +10,10 @@ use kafka_protocol::messages::{
     create_partitions_response::CreatePartitionsTopicResult, create_topics_request::CreatableTopic,
     create_topics_response::CreatableTopicResult,
 };
-use weir_catalog::log::{AddPartitions, CreateTopic, TopicRefusal, check_topic_name};
+use weir_catalog::log::{AddPartitions, CreateTopic, TopicConfig, TopicRefusal, check_topic_name};
 use weir_kafka::ErrorCode;
 
+use super::configs::{checked, current_options};
 use super::{Failure, check_commands, text};
 use crate::{broker::Broker, door::Guest, view::View};
 
@@ -87,9 +88,16 @@ pub(super) async fn create(
 /// Gives the number of partitions. The replication factor is ignored: everything has three copies.
 async fn create_topic(broker: &Broker, guest: &Guest, topic: CreatableTopic, is_trial: bool) -> Result<i32, Failure> {
     check_topic_name(&topic.name).map_err(refuse)?;
-    check_options(&topic)?;
+    if !topic.assignments.is_empty() {
+        return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, NO_ASSIGNMENTS));
+    }
+    let mut config = TopicConfig::default();
+    if !topic.configs.is_empty() {
+        let options = current_options(broker).await.map_err(|_| ErrorCode::RequestTimedOut)?;
+        config = checked(&options, topic.configs.iter().map(|it| (&*it.name, it.value.as_deref())))?;
+    }
     let count = if topic.num_partitions == -1 { 1 } else { topic.num_partitions };
-    let command = CreateTopic { name: topic.name.to_string(), partitions: count.max(0) as u32, is_trial };
+    let command = CreateTopic { name: topic.name.to_string(), partitions: count.max(0) as u32, is_trial, config };
     let outcome = broker.execute_for(guest, command).await.map_err(|_| ErrorCode::RequestTimedOut)?;
     outcome.map(|()| count).map_err(refuse)
 }
@@ -126,34 +134,16 @@ async fn grow_topic(
     broker.execute_for(guest, command).await.map_err(|_| ErrorCode::RequestTimedOut)?.map_err(refuse)
 }
 
-fn refuse(refusal: TopicRefusal) -> Failure {
+pub(super) fn refuse(refusal: TopicRefusal) -> Failure {
     let code = match refusal {
         TopicRefusal::Exists => ErrorCode::TopicAlreadyExists,
         TopicRefusal::BadName => ErrorCode::InvalidTopicException,
         TopicRefusal::BadPartitionCount | TopicRefusal::NoGrowth(_) => ErrorCode::InvalidPartitions,
-        TopicRefusal::FeedsJob => ErrorCode::PolicyViolation,
+        TopicRefusal::FeedsJob | TopicRefusal::JobNeedsIt | TopicRefusal::Held => ErrorCode::PolicyViolation,
+        TopicRefusal::OutOfRange => ErrorCode::OffsetOutOfRange,
         // Clients ask again after this one.
         TopicRefusal::AwaitsJob => ErrorCode::NotController,
         TopicRefusal::Unknown => ErrorCode::UnknownTopicOrPartition,
     };
     Failure::new(code, refusal)
-}
-
-/// Ignoring a setting such as `retention.ms` could lose records, so only those that already hold are accepted.
-fn check_options(topic: &CreatableTopic) -> Result<(), Failure> {
-    if !topic.assignments.is_empty() {
-        return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, NO_ASSIGNMENTS));
-    }
-    topic.configs.iter().try_for_each(|config| match (config.name.as_str(), config.value.as_deref()) {
-        ("cleanup.policy", Some("delete"))
-        | ("compression.type", Some("producer"))
-        | ("message.timestamp.after.max.ms", Some("3600000"))
-        | ("message.timestamp.type", Some("CreateTime"))
-        | ("min.insync.replicas", Some("1" | "2")) => Ok(()),
-        (name, _) => {
-            let message =
-                format!("`{name:.100}` cannot be set so for one topic; leave it out. `weir settings` shows the limits");
-            Err(Failure::new(ErrorCode::InvalidConfig, message))
-        }
-    })
 }

@@ -90,7 +90,9 @@ impl Setting {
         let (store, context) = (join(Role::Store), join(Role::Log));
         JoinAsStore { layout: Layout { machines: 1, zones: 1 } }.apply(&mut catalog, &store);
         StoreReady { is_full: false }.apply(&mut catalog, &store);
-        CreateTopic { name: "topic".into(), partitions: 1, is_trial: false }.apply(&mut catalog, &context).unwrap();
+        CreateTopic { name: "topic".into(), partitions: 1, ..Default::default() }
+            .apply(&mut catalog, &context)
+            .unwrap();
         let extent = AllocateExtent::default().apply(&mut catalog, &context).unwrap().extent;
         let [one, other] = [(); 2].map(|()| NewProducer.apply(&mut catalog, &context));
         let claim = |producer: ProducerId, first, checksum| Claim {

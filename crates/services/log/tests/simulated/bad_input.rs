@@ -55,13 +55,14 @@ fn a_bad_topic_or_a_transaction_is_refused() {
     check_seeds(0..1, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
         let topic = |name, count| CreatableTopic::default().with_name(topic_name(name)).with_num_partitions(count);
-        let for_ever = CreatableTopicConfig::default().with_name("retention.ms".into()).with_value(Some("-1".into()));
+        let deadline =
+            CreatableTopicConfig::default().with_name("max.compaction.lag.ms".into()).with_value(Some("1".into()));
         let cases = [
             (topic(TOPIC, 1), ErrorCode::TopicAlreadyExists),
             (topic("a/b", 1), ErrorCode::InvalidTopicException),
             (topic("none", 0), ErrorCode::InvalidPartitions),
             (topic("huge", i32::MAX), ErrorCode::InvalidPartitions),
-            (topic("kept", 1).with_configs(vec![for_ever]), ErrorCode::InvalidConfig),
+            (topic("kept", 1).with_configs(vec![deadline]), ErrorCode::InvalidConfig),
         ];
         let mut connection = world.connect().await;
         for (topic, code) in cases {

@@ -96,7 +96,7 @@ impl View {
     pub fn version(&self) -> Version {
         Version {
             catalog: self.snapshot.version(),
-            topics: self.snapshot.topics().len(),
+            topics: self.snapshot.topics_version(),
             epoch: self.snapshot.epoch(),
             skips_expired: self.skips_expired,
         }

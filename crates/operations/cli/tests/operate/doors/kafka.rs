@@ -224,6 +224,40 @@ fn a_first_request_that_is_held_up_undoes_no_later_commit() {
     });
 }
 
+#[test]
+fn only_administrators_change_topics_and_only_they_and_readers_see_groups() {
+    let cluster = Secured::start(0);
+    let keeper = succeed(cluster.0.dir(), "user add keeper --rights administer");
+    block_on(async |_| {
+        assert_eq!(try_tools(Wire::user(&cluster, "producer").await).await, "");
+        assert_eq!(try_tools(Wire::user(&cluster, "reader").await).await, "groups members sizes");
+        let mut administrator = Wire::stranger(&cluster).await;
+        administrator.log_in("keeper", keeper.trim()).await.unwrap();
+        assert_eq!(try_tools(administrator).await, "cut delete replace change forget groups members sizes");
+    });
+}
+
+/// Names the tools' requests that were not refused for want of a right.
+async fn try_tools(mut wire: Wire) -> String {
+    let cut = delete_records_request::DeleteRecordsTopic::default().with_partitions(vec![Default::default()]);
+    let cut = DeleteRecordsRequest::default().with_topics(vec![cut]);
+    let delete = DeleteTopicsRequest::default().with_topic_names(vec![TopicName("none".into())]);
+    let replace = AlterConfigsRequest::default().with_resources(vec![Default::default()]);
+    let change = IncrementalAlterConfigsRequest::default().with_resources(vec![Default::default()]);
+    let forget = OffsetDeleteRequest::default().with_group_id(GroupId("hold:audit".into()));
+    let members = DescribeGroupsRequest::default().with_groups(vec![GroupId("group".into())]);
+    not_refused([
+        ("cut", wire.call(1, &cut).await.unwrap().topics[0].partitions[0].error_code),
+        ("delete", wire.call(3, &delete).await.unwrap().responses[0].error_code),
+        ("replace", wire.call(1, &replace).await.unwrap().responses[0].error_code),
+        ("change", wire.call(0, &change).await.unwrap().responses[0].error_code),
+        ("forget", wire.call(0, &forget).await.unwrap().error_code),
+        ("groups", wire.call(2, &ListGroupsRequest::default()).await.unwrap().error_code),
+        ("members", wire.call(4, &members).await.unwrap().groups[0].error_code),
+        ("sizes", wire.call(3, &DescribeLogDirsRequest::default()).await.unwrap().error_code),
+    ])
+}
+
 async fn stored(host: &Host, cluster: &Secured) -> i64 {
     let client = cluster.target(cluster.as_operator()).log(host);
     client.list_offsets(&[TopicPartition::new("readings", 0)], Position::Latest).await.unwrap()[0]
@@ -236,13 +270,17 @@ async fn allowed(mut wire: Wire) -> String {
     codes.push(("offsets".to_owned(), wire.call(5, &request).await.unwrap().error_code));
     codes.extend(try_group(&mut wire, "group", "").await);
     codes.extend(try_group(&mut wire, "hold:job", "-hold").await);
+    not_refused(codes.iter().map(|(name, code)| (name.as_str(), *code)))
+}
+
+fn not_refused<'a>(codes: impl IntoIterator<Item = (&'a str, i16)>) -> String {
     let refusals = [
         ErrorCode::TopicAuthorizationFailed,
         ErrorCode::GroupAuthorizationFailed,
         ErrorCode::ClusterAuthorizationFailed,
     ];
-    codes.retain(|(_, code)| refusals.iter().all(|refusal| refusal.code() != *code));
-    Vec::from_iter(codes.into_iter().map(|(name, _)| name)).join(" ")
+    let allowed = codes.into_iter().filter(|(_, code)| refusals.iter().all(|refusal| refusal.code() != *code));
+    Vec::from_iter(allowed.map(|(name, _)| name)).join(" ")
 }
 
 async fn try_topics(wire: &mut Wire) -> Vec<(String, i16)> {

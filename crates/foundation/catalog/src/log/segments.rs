@@ -1,0 +1,175 @@
+//! The old part of a partition, where it has been written again by itself.
+//!
+//! A flush mixes all of a broker's partitions in one extent, which goes when the cluster's retention says so. Records that
+//! must outlast it are first copied to *segments*, each in an extent of its own. Compaction is the same copy, but leaves
+//! out the records that later ones have replaced. The partition's leader does both, as [`DueRewrites`] tells it.
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::{planted, reached};
+
+use super::index::{Partition, cut_before};
+use super::{BrokerId, Entry, Log, PartitionId, TopicConfig};
+use crate::extents::{ExtentId, Extents};
+use crate::{Catalog, Command, Context, Query};
+
+/// A segment takes no more records at this size.
+pub const FULL_SEGMENT_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Segments {
+    /// Grows with each [`Rewrite`].
+    version: u64,
+    /// The partition's records before this offset are here, or are gone.
+    pub end: i64,
+    /// In order of offset. Each is a page, whose pieces lie in the same extent.
+    pub entries: Vec<Entry>,
+    /// The records before this offset are old enough to be compacted.
+    pub ripe_end: i64,
+    /// No two records before this offset have the same key.
+    clean_end: i64,
+    /// An earlier `clean_end` with tombstones before it, and when it was reached.
+    tombstones: Option<(i64, u64)>,
+}
+
+impl Segments {
+    pub fn references(&self) -> impl Iterator<Item = ExtentId> {
+        self.entries.iter().map(|entry| entry.span.extent)
+    }
+
+    fn compaction_end(&self) -> i64 {
+        self.ripe_end.max(self.clean_end)
+    }
+
+    /// Lets go of those that lie wholly before `start`.
+    pub fn trim(&mut self, extents: &mut Extents, start: i64) {
+        let count = self.entries.partition_point(|entry| entry.next_offset <= start);
+        self.entries.drain(..count).for_each(|entry| extents.release(entry.span.extent));
+    }
+}
+
+/// Asks which of the partitions that a broker leads have records to copy or to compact.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DueRewrites(pub BrokerId);
+
+/// Records to write again. That may take several steps, each with its [`Rewrite`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rewriting {
+    /// Whose they are.
+    pub partition: PartitionId,
+    /// How many steps the partition has had.
+    pub version: u64,
+    /// The first offset.
+    pub from: i64,
+    /// The offset after the last. No piece goes across it.
+    pub to: i64,
+    /// Without this, all are kept.
+    pub compaction: Option<Compaction>,
+}
+
+/// Which records a [`Rewriting`] may leave out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compaction {
+    /// The records from here to `end` replace earlier ones with their keys.
+    pub clean_end: i64,
+    /// No record from here on is touched.
+    pub end: i64,
+    /// Tombstones before this offset have been seen for long enough.
+    pub tombstones_end: i64,
+}
+
+impl Query for DueRewrites {
+    type Reply = Vec<Rewriting>;
+
+    fn answer(&self, catalog: &Catalog) -> Vec<Rewriting> {
+        let (log, held) = (&catalog.log, catalog.held_offsets());
+        let topics = log.layout.topics.iter().filter(|(_, topic)| !topic.config.0.is_empty());
+        let partitions = topics.flat_map(|(name, topic)| topic.ids().map(move |id| (name, &topic.config, id)));
+        let due = partitions.filter_map(|(name, config, id)| {
+            let partition = Some(&log.partitions[id.0 as usize]).filter(|it| it.leader == Some(self.0))?;
+            let may_compact = log.may_compact(name) && held.allow(id, partition.segments.compaction_end());
+            let compacting = may_compact.then(|| partition.due_compaction(id, config, log.clock_ms)).flatten();
+            compacting.or_else(|| partition.due_copy(id, log.end_to_copy(id, config.age_ms()?)?))
+        });
+        due.collect()
+    }
+}
+
+impl Log {
+    /// A job counts every record, and may go back to a savepoint to do so again.
+    fn may_compact(&self, topic: &str) -> bool {
+        self.layout.topics.get(topic).is_some_and(|topic| topic.config.compacts()) && !self.feeds_job(topic)
+    }
+}
+
+impl Partition {
+    fn due_copy(&self, partition: PartitionId, to: i64) -> Option<Rewriting> {
+        let mut from = Some(self.start_of_flushes()).filter(|&from| from < to)?;
+        // Small segments are taken in, so that their sizes double, and a topic that grows slowly has few.
+        let mut bytes = self.bytes_between(from, to);
+        for last in self.segments.entries.iter().rev() {
+            if last.bytes > 2 * bytes || last.bytes + bytes > FULL_SEGMENT_BYTES {
+                break;
+            }
+            (from, bytes) = (last.base_offset.max(self.bounds.start), bytes + last.bytes);
+        }
+        Some(Rewriting { partition, version: self.segments.version, from, to, compaction: None })
+    }
+
+    fn due_compaction(&self, partition: PartitionId, config: &TopicConfig, clock_ms: u64) -> Option<Rewriting> {
+        let (segments, from) = (&self.segments, self.bounds.start);
+        let (clean_end, end) = (segments.clean_end.max(from), segments.compaction_end());
+        let expired = segments.tombstones.filter(|&(_, since_ms)| clock_ms - since_ms >= config.tombstone_ms());
+        let (dirty, all) = (self.bytes_between(clean_end, end) as f64, self.bytes_between(from, end) as f64);
+        let is_due = expired.is_some() || (clean_end < end && dirty >= all * config.dirty_ratio());
+        let across = segments.entries.iter().find(|entry| entry.base_offset < end && end < entry.next_offset);
+        let compaction = Some(Compaction { clean_end, end, tombstones_end: expired.map_or(0, |(end, _)| end) });
+        let to = across.map_or(end, |entry| entry.next_offset);
+        (is_due && from < end).then_some(Rewriting { partition, version: segments.version, from, to, compaction })
+    }
+}
+
+/// Puts a segment in the place of some of a partition's records. Replies whether it did.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rewrite {
+    /// The records. Nothing changes if the partition has had another step since they were read.
+    pub step: Rewriting,
+    /// What is left of them, if anything is. It must be confirmed.
+    pub segment: Option<Entry>,
+    /// If this step ends a compaction, whether that has left any tombstone.
+    pub leaves_tombstones: Option<bool>,
+}
+
+impl Command for Rewrite {
+    type Reply = bool;
+
+    fn apply(self, catalog: &mut Catalog, _: &Context) -> bool {
+        let (Rewriting { partition: id, version, from, to, compaction }, held) = (self.step, catalog.held_offsets());
+        let Catalog { log, extents, .. } = catalog;
+        let Some((name, _)) = log.layout.name_of(id) else { return false };
+        let may_compact = |it: Compaction| log.may_compact(name) && held.allow(id, it.end);
+        let is_allowed = compaction.is_none_or(may_compact) || planted("log-compacts-past-holds");
+        let partition = &mut log.partitions[id.0 as usize];
+        let is_current = version == partition.segments.version && from <= partition.start_of_flushes();
+        if !is_allowed || !is_current || self.segment.is_some_and(|it| extents.check(it.span).is_err()) {
+            reached("log-refuses-rewrite");
+            return false;
+        }
+
+        self.segment.iter().for_each(|segment| extents.retain(segment.span.extent));
+        cut_before(&mut partition.entries, to);
+        let segments = &mut partition.segments;
+        let mut later = segments.entries.split_off(segments.entries.partition_point(|it| it.next_offset <= from));
+        cut_before(&mut later, to).into_iter().for_each(|entry| extents.release(entry.span.extent));
+        segments.entries.extend(self.segment.into_iter().chain(later));
+        (segments.version, segments.end) = (version + 1, segments.end.max(to));
+        // Retention may have passed it meanwhile.
+        segments.trim(extents, partition.bounds.start);
+
+        if let Some((Compaction { end, tombstones_end, .. }, has_any)) = compaction.zip(self.leaves_tombstones) {
+            let waiting = segments.tombstones.filter(|&(end, _)| end > tombstones_end);
+            segments.tombstones = has_any.then(|| waiting.unwrap_or((end, log.clock_ms)));
+            segments.clean_end = end;
+        }
+        true
+    }
+}

@@ -1,0 +1,87 @@
+//! Members of a group that keep their name when they restart, and what tools see of groups.
+
+use bytes::Bytes;
+use kafka_protocol::messages::leave_group_request::MemberIdentity;
+use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
+use kafka_protocol::messages::*;
+use weir_kafka::ErrorCode;
+use weir_simulator::{Simulation, check_seeds};
+
+use crate::groups::{GROUP, commit_as, join_request};
+use crate::world::*;
+
+/// `subscription` is as a consumer writes it: a version, its topics, and what it had before.
+async fn join(world: &World, instance: &'static str, subscription: &'static [u8]) -> JoinGroupResponse {
+    let mut request = join_request().with_group_instance_id(Some(instance.into()));
+    request.protocols[0].metadata = Bytes::from_static(subscription);
+    let welcome = world.connect_to_coordinator(GROUP).await.call(&request).await.unwrap();
+    assert_eq!(welcome.error_code, 0);
+    welcome
+}
+
+/// A leader gives each member its id of that moment as its assignment.
+async fn sync(world: &World, member: &JoinGroupResponse) -> Bytes {
+    let assignments = member.members.iter().map(|it| {
+        let assignment = SyncGroupRequestAssignment::default().with_member_id(it.member_id.clone());
+        assignment.with_assignment(it.member_id.clone().into_bytes())
+    });
+    let request = SyncGroupRequest::default().with_group_id(GroupId(GROUP.into()));
+    let request = request.with_member_id(member.member_id.clone()).with_generation_id(member.generation_id);
+    let request = request.with_assignments(assignments.collect());
+    world.connect_to_coordinator(GROUP).await.call(&request).await.unwrap().assignment
+}
+
+async fn heartbeat(world: &World, instance: &'static str, member: &JoinGroupResponse) -> Option<ErrorCode> {
+    let request = HeartbeatRequest::default().with_group_id(GroupId(GROUP.into()));
+    let request = request.with_member_id(member.member_id.clone()).with_generation_id(member.generation_id);
+    let request = request.with_group_instance_id(Some(instance.into()));
+    ErrorCode::try_from_code(world.connect_to_coordinator(GROUP).await.call(&request).await.unwrap().error_code)
+}
+
+async fn start(simulation: &Simulation) -> (World, JoinGroupResponse, JoinGroupResponse) {
+    let world = World::start(simulation, 1, |_| {}).await;
+    let (one, two) = futures::join!(join(&world, "one", b"\0\0\0\0\0\x01\0\x01thad"), join(&world, "two", b""));
+    futures::join!(sync(&world, &one), sync(&world, &two));
+    (world, one, two)
+}
+
+#[test]
+fn a_restart_gets_the_same_partitions_disturbs_nobody_and_fences_the_former_run() {
+    check_seeds(0..6, async |simulation| {
+        let (world, one, two) = start(&simulation).await;
+        let again = join(&world, "one", b"\0\0\0\0\0\x01\0\x01t").await;
+        assert_eq!(sync(&world, &again).await, one.member_id.as_bytes());
+        assert_eq!((heartbeat(&world, "one", &again).await, heartbeat(&world, "two", &two).await), (None, None));
+        assert_eq!(heartbeat(&world, "one", &one).await, Some(ErrorCode::FencedInstanceId));
+        let mut connection = world.connect_to_coordinator(GROUP).await;
+        let late = connection.call(&commit_as(&one, 5).with_group_instance_id(Some("one".into()))).await.unwrap();
+        assert_eq!(late.topics[0].partitions[0].error_code, ErrorCode::FencedInstanceId.code());
+
+        let request = DescribeGroupsRequest::default().with_groups(vec![GroupId(GROUP.into())]);
+        let described = connection.call(&request).await.unwrap().groups.remove(0);
+        assert_eq!((described.group_state.as_str(), described.members.len()), ("Stable", 2));
+        let mut listed = Vec::new();
+        for machine in &world.cluster.machines {
+            listed.extend(world.connect_to(machine).await.call(&ListGroupsRequest::default()).await.unwrap().groups);
+        }
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| it.group_id.as_str())), [GROUP]);
+
+        let by_name = MemberIdentity::default().with_group_instance_id(Some("one".into()));
+        let request = LeaveGroupRequest::default().with_group_id(GroupId(GROUP.into())).with_members(vec![by_name]);
+        assert_eq!(connection.call_in(3, &request).await.unwrap().members[0].error_code, 0);
+        assert_eq!(heartbeat(&world, "two", &two).await, Some(ErrorCode::RebalanceInProgress));
+    });
+}
+
+#[test]
+fn a_restart_with_other_topics_or_more_partitions_shares_them_out_again() {
+    check_seeds(0..6, async |simulation| {
+        let (world, _, two) = start(&simulation).await;
+        let subscription = simulation.pick(&[b"\0\0\0\0\0\x01\0\x01t", b"\0\0\0\0\0\x01\0\x01u"]);
+        if subscription.ends_with(b"t") {
+            world.client.create_topic("t", 1).await.unwrap();
+            simulation.sleep(seconds(1)).await;
+        }
+        assert!(join(&world, "one", subscription).await.generation_id > two.generation_id);
+    });
+}
