@@ -123,7 +123,16 @@ pub struct TestCluster {
 impl TestCluster {
     /// The cluster of [`run`] in a simulation of the caller's, for a test under many seeds.
     pub async fn on(simulation: Simulation, lay_out: impl Fn(&Pipeline) + 'static) -> TestCluster {
-        TestCluster::start(simulation, usual_settings(), Retention::default(), Job::new(lay_out)).await
+        TestCluster::on_with(simulation, usual_settings(), lay_out).await
+    }
+
+    /// Like [`TestCluster::on`], with other settings.
+    pub async fn on_with(
+        simulation: Simulation,
+        settings: Settings,
+        lay_out: impl Fn(&Pipeline) + 'static,
+    ) -> TestCluster {
+        TestCluster::start(simulation, settings, Retention::default(), Job::new(lay_out)).await
     }
 
     async fn start(simulation: Simulation, settings: Settings, retention: Retention, job: Job) -> TestCluster {

@@ -12,5 +12,6 @@ mod number;
 mod retention;
 mod scale;
 mod sinks;
+mod sorted_state;
 mod sources;
 mod upgrades;

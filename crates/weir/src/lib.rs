@@ -59,6 +59,7 @@
 //! | read records | [`log::read_json`], [`log::read`], [`json::object`] |
 //! | change, filter and group them | [`Stream`], [`Keyed`] |
 //! | remember things for each key | [`Operator`], [`State`], [`Spilling`] for keys that may not fit in memory, and [`Archive`] for history |
+//! | keep many sorted values for each key | [`OrderedMap`] |
 //! | drop records that were sent twice | [`Keyed::dedup_by`], [`Stream::dedup_by`] |
 //! | let the log take what it refuses by default | [`Pipeline::tolerate`] |
 //! | look things up in a small table | [`Broadcast`] |
@@ -88,8 +89,9 @@ pub use weir_catalog::job::{Epoch, Generation};
 pub use weir_catalog::{Key, Token, Tokenizer};
 pub use weir_engine::connections::{self, Connections};
 pub use weir_engine::{
-    Appended, Archive, Arrival, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Environment, Expiring,
-    Hazard, HeapSize, Interrupt, Job, Keyed, Offsets, Operator, Output, Partitions, Pipeline, ProgramId, QueueBound,
-    Reader, Recovery, Rejected, Replica, Settings, Setup, SideOutput, Sink, Skip, Source, Spilling, SpillingBroadcast,
-    SpillingReplica, State, Stream, Timed, Timers, Transaction, Watermarks, Window, Windows,
+    Appended, Archive, Arrival, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Entries, Environment,
+    Expiring, Hazard, HeapSize, Interrupt, Job, Keyed, Name, Offsets, Operator, OrderedMap, Output, Partitions,
+    Pipeline, ProgramId, QueueBound, Reader, Recovery, Rejected, Replica, Settings, Setup, SideOutput, Sink, Skip,
+    Source, Spilling, SpillingBroadcast, SpillingReplica, State, Stream, Timed, Timers, Transaction, Watermarks,
+    Window, Windows,
 };

@@ -28,14 +28,14 @@ pub use coordinator::coordinate;
 pub use exchange::QueueBound;
 pub use formats::show_formats;
 pub use pipeline::{
-    Appended, Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, HeapSize, Interrupt, Job, Keyed,
-    Operator, Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink, Skip, Source, Spilling,
-    SpillingBroadcast, SpillingReplica, State, Stream,
+    Appended, Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Entries, HeapSize, Interrupt,
+    Job, Keyed, Operator, OrderedMap, Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink,
+    Skip, Source, Spilling, SpillingBroadcast, SpillingReplica, State, Stream,
 };
 pub use settings::{Environment, ProgramId, Settings};
 pub use time::{Arrival, Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};
 pub use weir_catalog::log::Hazard;
-pub use weir_state::{ObjectError, Objects};
+pub use weir_state::{Name, ObjectError, Objects};
 #[doc(hidden)]
 pub use worker::parse_as_every_message;
 pub use worker::work;

@@ -21,8 +21,8 @@ mod storage;
 mod table;
 
 pub use archive::{
-    Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
-    check_archive, scan_archive, scan_archive_in_steps,
+    Archive, ArchiveKind, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
+    Miss, Name, NameRange, check_archive, check_maps, scan_archive, scan_archive_in_steps, split_name,
 };
 pub use bucket::{Bucket, ObjectError, Objects, object_name};
 pub use depot::{Depot, DepotWriter};
@@ -37,4 +37,4 @@ pub use table::{Entry, Table, TableManifest, TableSnapshot, Turn};
 
 /// The encoding of keys and values, of tables' deltas, of archives' runs and of their manifests. A checkpoint builds on
 /// files of those before it, so its own manifest names this version for all of them.
-pub const FORMAT: weir_runtime::Format = weir_runtime::Format { name: "the job's saved state", oldest: 3, version: 3 };
+pub const FORMAT: weir_runtime::Format = weir_runtime::Format { name: "the job's saved state", oldest: 3, version: 4 };

@@ -8,8 +8,13 @@ use weir_simulator::{Simulation, check_seeds};
 use weir_state::{Archive, ArchiveOptions, ArchiveSnapshot, Lookup, Storage, Table, TableManifest};
 use weir_store::{AppenderOptions, SimulatedCluster};
 
-const OPTIONS: ArchiveOptions =
-    ArchiveOptions { memory_bytes: 20_000, retention: None, compaction_bytes_per_second: 1 << 20, part_bytes: 6000 };
+const OPTIONS: ArchiveOptions = ArchiveOptions {
+    kind: weir_state::ArchiveKind::Slots,
+    memory_bytes: 20_000,
+    retention: None,
+    compaction_bytes_per_second: 1 << 20,
+    part_bytes: 6000,
+};
 
 #[test]
 fn counts_survive_a_crashed_machine_and_then_a_destroyed_one() {

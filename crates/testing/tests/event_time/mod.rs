@@ -37,7 +37,7 @@ impl Row for Line {
     }
 }
 
-fn settings() -> Settings {
+pub fn settings() -> Settings {
     Settings { workers: 5, interval: SECOND, partitions: PARTITIONS, ..Settings::default() }
 }
 
@@ -61,7 +61,7 @@ fn read(pipeline: &Pipeline, topic: &str, watermarks: Watermarks) -> (Timed<Even
     (events, lines)
 }
 
-fn write(pipeline: &Pipeline, streams: impl IntoIterator<Item = Stream<String>>) {
+pub fn write(pipeline: &Pipeline, streams: impl IntoIterator<Item = Stream<String>>) {
     streams.into_iter().reduce(Stream::merge).unwrap().map(Line).write_to(Ledger::new(pipeline).table());
 }
 
@@ -82,7 +82,7 @@ async fn advance(cluster: &TestCluster, topic: &str, time: i64) {
 }
 
 /// Stops or starts workers until there are so many.
-fn rescale(cluster: &TestCluster, alive: usize) {
+pub fn rescale(cluster: &TestCluster, alive: usize) {
     let processes = cluster.machines().iter().flat_map(|machine| machine.processes());
     let workers: Vec<_> = processes.filter(|process| process.name().contains("worker")).collect();
     workers[alive..].iter().for_each(|worker| worker.stop());

@@ -5,12 +5,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange, Tokenizer};
-use weir_state::{
-    ArchiveManifest, Shape, Table, TableManifest, Unfit, check_archive, check_noted, check_type, decode,
-    encode_checked, scan_archive,
-};
+use weir_state::{Shape, Table, TableManifest, Unfit, check_noted, check_type, decode, encode_checked};
 
-use super::{Cold, Context, Hot, decode_all};
+use super::{Context, Hot, decode_all};
 use crate::Data;
 use crate::layout::StateLayout;
 
@@ -98,47 +95,6 @@ impl<K: Key, V: Data> Contents for Hot<K, V> {
     }
 }
 
-#[async_trait(?Send)]
-impl<K: Key, V: Data> Contents for Cold<K, V> {
-    fn layout(&self) -> StateLayout {
-        StateLayout::of::<K, V>("an archive")
-    }
-
-    fn check_types(&self) -> Result<(), Unfit> {
-        check_type::<K>().and(check_type::<V>()).map(drop)
-    }
-
-    async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
-        Ok(check_archive::<K, V>(&self.context.storage, self.context.tokens(), &decode_all(descriptions)?).await?)
-    }
-
-    fn check_entry(&self, entry: Entry<'_>) -> Result<()> {
-        check_entry::<K, V>(entry)
-    }
-
-    fn locate(&self, key: &Value) -> Option<Token> {
-        locate::<K>(key, &self.context.tokenizer)
-    }
-
-    async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()> {
-        let manifests: Vec<ArchiveManifest> = decode_all(descriptions)?;
-        let visit = |key: &[u8], slot, value: &[u8]| visit(Entry { key, slot: Some(slot), value });
-        scan_archive(&self.context.storage, range, &manifests, visit).await
-    }
-
-    fn show(&self, entry: Entry<'_>) -> Result<(Value, String)> {
-        show::<K, V>(entry)
-    }
-
-    fn load(&self, mut entry: Entry<'_>) -> Result<()> {
-        let key: K = decode(&mut entry.key)?;
-        if owns(&self.context, &key) {
-            self.archive.borrow_mut().put(&key, entry.slot.unwrap_or(0), &decode(&mut entry.value)?);
-        }
-        Ok(())
-    }
-}
-
 pub(super) const ENTRIES_BETWEEN_YIELDS: usize = 8192;
 
 pub(super) async fn visit_table<K: Key, V: Data>(
@@ -161,17 +117,17 @@ pub(super) async fn visit_table<K: Key, V: Data>(
     Ok(())
 }
 
-fn check_entry<K: Key, V: Data>(entry: Entry<'_>) -> Result<()> {
+pub(super) fn check_entry<K: Key, V: Data>(entry: Entry<'_>) -> Result<()> {
     Ok(check_noted::<K>(entry.key).and(check_noted::<V>(entry.value))?)
 }
 
-fn owns(context: &Context, key: &impl Key) -> bool {
+pub(super) fn owns(context: &Context, key: &impl Key) -> bool {
     context.tokens().contains(key.token(&context.tokenizer))
 }
 
 /// A pair is placed by its first part, so any value will do for the rest. A job's own type of key may be placed by more,
 /// and then that part alone does not say where to look.
-fn locate<K: Key>(wanted: &Value, tokenizer: &Tokenizer) -> Option<Token> {
+pub(super) fn locate<K: Key>(wanted: &Value, tokenizer: &Tokenizer) -> Option<Token> {
     if let Ok(key) = K::deserialize(wanted) {
         return Some(key.token(tokenizer));
     }
@@ -191,7 +147,7 @@ fn beginning_with<K: Key>(sample: &K, wanted: &Value) -> Option<K> {
     })
 }
 
-fn show<K: Key, V: Data>(mut entry: Entry<'_>) -> Result<(Value, String)> {
+pub(super) fn show<K: Key, V: Data>(mut entry: Entry<'_>) -> Result<(Value, String)> {
     let (key, value): (K, V) = (decode(&mut entry.key)?, decode(&mut entry.value)?);
     let unshowable = |error| Value::from(format!("this value cannot be written as JSON: {error}")).to_string();
     Ok((serde_json::to_value(key)?, serde_json::to_string(&value).unwrap_or_else(unshowable)))

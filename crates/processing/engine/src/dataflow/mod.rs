@@ -1,6 +1,7 @@
 //! One worker's instance of a job: what the pipeline API builds, and what the worker drives.
 
 mod chart;
+mod cold;
 mod combiner;
 mod contents;
 mod context;
@@ -22,6 +23,7 @@ use weir_catalog::job::Epoch;
 use weir_catalog::log::Hazard;
 
 pub(crate) use self::chart::{Chart, Outlet, Trace};
+pub(crate) use self::cold::Cold;
 pub(crate) use self::combiner::Combiner;
 pub use self::contents::Entry;
 pub(crate) use self::contents::{Contents, Visit};
@@ -33,7 +35,7 @@ pub(crate) use self::keyed::{Fetch, KeyedNode, Prefetch};
 pub(crate) use self::pipe::{Flush, Pipe};
 pub(crate) use self::restatement::Restatement;
 pub(crate) use self::revisit::{Revisit, Revisiting};
-pub(crate) use self::saved::{Cold, Durable, Hot, Saved, SavedState, Snapshot, States, decode_all, encode, save};
+pub(crate) use self::saved::{Durable, Hot, Saved, SavedState, Snapshot, States, decode_all, encode, save};
 pub(crate) use self::spill::{Misses, Spill};
 use crate::Environment;
 use crate::layout::{Layout, StateLayout};

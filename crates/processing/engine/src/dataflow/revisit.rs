@@ -127,7 +127,7 @@ impl Read {
     }
 
     /// Passes on every entry of `snapshot` once, and ends when all have been visited.
-    pub async fn fill_from<K, V>(&self, spill: &Spill<K, V>, snapshot: ArchiveSnapshot) {
+    pub async fn fill_from<K: Key, V>(&self, spill: &Spill<K, V>, snapshot: ArchiveSnapshot) {
         let (context, manifests, mut passed_on) = (&spill.hot.context, std::slice::from_ref(&snapshot.manifest), 0u64);
         loop {
             // After an error the scan begins again, and gives the same entries in the same order.
@@ -148,7 +148,7 @@ impl Read {
                     self.emptied.notified().await;
                 }
             };
-            match scan_archive_in_steps(&context.storage, spill.hot.tokens, manifests, pass_on, wait).await {
+            match scan_archive_in_steps::<K>(&context.storage, spill.hot.tokens, manifests, pass_on, wait).await {
                 Ok(()) => return,
                 Err(error) => tracing::warn!(%error, "waiting to read spilled state"),
             }

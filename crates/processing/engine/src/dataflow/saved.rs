@@ -1,7 +1,7 @@
 //! Each kind of state, as a checkpoint sees it.
 
 use std::any::Any;
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use async_trait::async_trait;
@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::extents::Span;
 use weir_catalog::{Key, TokenRange};
-use weir_state::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, DepotWriter, Holds, Table, TableManifest};
+use weir_state::{DepotWriter, Holds, Table, TableManifest};
 
 use super::{Contents, Context};
 use crate::checkpoint::{StatePart, furthest};
@@ -191,76 +191,6 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Hot<K, V> {
             let (description, spans) = (encode(&manifest), manifest.spans());
             Box::pin(std::future::ready(Durable { tokens, description, spans, holds: Holds::default() }))
         }))
-    }
-}
-
-pub(crate) struct Cold<K, V> {
-    pub archive: RefCell<Archive<K, V>>,
-    pub context: Rc<Context>,
-    /// Slots that were asked for while they were not in memory.
-    pub misses: RefCell<Vec<(K, u64)>>,
-    pub options: ArchiveOptions,
-    frozen: Cell<Option<LocalBoxFuture<'static, ArchiveSnapshot>>>,
-}
-
-impl<K: Key, V: Serialize + DeserializeOwned + 'static> Cold<K, V> {
-    pub fn new(context: &Rc<Context>, retention: Option<u64>) -> Cold<K, V> {
-        let options = ArchiveOptions { retention, ..ArchiveOptions::default() };
-        let archive = RefCell::new(Archive::open(&context.storage, context.tokens(), options, []));
-        Cold { archive, context: context.clone(), misses: RefCell::default(), options, frozen: Cell::new(None) }
-    }
-
-    /// Starts again from what `manifests` describe.
-    pub fn reopen<'a>(&self, options: ArchiveOptions, manifests: impl IntoIterator<Item = &'a ArchiveManifest>) {
-        self.archive.replace(Archive::open(&self.context.storage, self.context.tokens(), options, manifests));
-    }
-}
-
-#[async_trait(?Send)]
-impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Cold<K, V> {
-    fn contents(&self) -> &dyn Contents {
-        self
-    }
-
-    async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()> {
-        let manifests: Vec<ArchiveManifest> = decode_all(&descriptions)?;
-        manifests.iter().try_for_each(|manifest| manifest.check_tokens::<K>(&self.context.tokenizer))?;
-        self.reopen(ArchiveOptions { memory_bytes: memory, ..self.options }, &manifests);
-        Ok(())
-    }
-
-    fn freeze(&self) {
-        self.frozen.set(Some(Box::pin(self.archive.borrow_mut().snapshot())));
-    }
-
-    fn snapshot(&self, _bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
-        let (snapshot, tokens) = (self.frozen.take().expect("the archive is frozen"), self.context.tokens());
-        Some(Box::new(move |_| {
-            Box::pin(async move {
-                let ArchiveSnapshot { manifest, holds } = snapshot.await;
-                Durable { tokens, description: encode(&manifest), spans: manifest.spans(), holds }
-            })
-        }))
-    }
-
-    fn is_archive(&self) -> bool {
-        true
-    }
-
-    fn archived(&self) -> ArchiveReport {
-        self.archive.borrow().usage().into()
-    }
-
-    fn congestion(&self) -> Option<LocalBoxFuture<'static, ()>> {
-        let archive = self.archive.borrow();
-        archive.is_full().then(|| Box::pin(archive.room()) as _)
-    }
-}
-
-impl From<weir_state::ArchiveUsage> for ArchiveReport {
-    fn from(usage: weir_state::ArchiveUsage) -> ArchiveReport {
-        let weir_state::ArchiveUsage { runs, stored_bytes: bytes, unmerged_bytes, .. } = usage;
-        ArchiveReport { runs: runs as u64, bytes, unmerged_bytes, spilled_bytes: 0 }
     }
 }
 

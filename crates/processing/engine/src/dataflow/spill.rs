@@ -406,7 +406,7 @@ impl<K: Key, V: Data + HeapSize> Contents for Spill<K, V> {
             encode_checked(&value, &mut bytes);
             visit(Entry { key, slot: None, value: &bytes })
         };
-        scan_archive(&self.hot.context.storage, range, &archives, visit_spilled).await
+        scan_archive::<K, _>(&self.hot.context.storage, range, &archives, visit_spilled).await
     }
 
     fn show(&self, entry: Entry<'_>) -> Result<(Value, String)> {

@@ -3,6 +3,7 @@
 mod connector;
 mod keyed;
 mod operator;
+mod ordered_map;
 mod restating;
 mod spilling;
 mod state;
@@ -21,6 +22,7 @@ pub(crate) use self::connector::held_topics;
 pub use self::connector::{Appended, Commit, Destination, Partitions, Reader, Recovery, Sink, Skip, Source};
 pub use self::keyed::{Either, Keyed};
 pub use self::operator::{Current, Interrupt, Operator, Output, Setup};
+pub use self::ordered_map::{Entries, OrderedMap};
 pub use self::spilling::{HeapSize, Spilling, SpillingBroadcast, SpillingReplica};
 pub use self::state::{Archive, Broadcast, Replica, State};
 pub use self::stream::{Emitter, SideOutput, Stream};

@@ -2,11 +2,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use weir_catalog::Key;
-use weir_state::Turn;
+use weir_state::{ArchiveKind, Turn};
 
 use super::restating::Restate;
 use super::{Archive, Broadcast, Data, Emitter, Pipeline, Replica, SideOutput, State};
-use crate::dataflow::{Cold, Fetch, Hot, Node, Prefetch, Revisit};
+use crate::dataflow::{Fetch, Hot, Node, Prefetch, Revisit};
 use crate::protocol::Stage;
 use crate::time::PendingTimers;
 
@@ -174,14 +174,7 @@ impl<O: Operator> Setup<O> {
     ///
     /// With a `retention`, a slot that lies further than that below its key's highest may be forgotten.
     pub fn archive<V: Data>(&mut self, name: &str, retention: Option<u64>) -> Archive<O::Key, V> {
-        let state = Rc::new(Cold::new(self.pipeline.context(), retention));
-        self.pipeline.add_state(&format!("{}/{name}", self.operator), state.clone());
-        let missed = state.clone();
-        self.fetches.push(Box::new(move || {
-            let misses = missed.misses.take();
-            Some(missed.archive.borrow_mut().fetch_some_to_keep(misses.iter().map(|(key, slot)| (key, *slot))))
-        }));
-        Archive(state)
+        Archive::new(self, name, ArchiveKind::Slots, retention)
     }
 
     /// Lets the operator emit into `side_output`.

@@ -1,10 +1,10 @@
-use std::cell::{Ref, RefMut};
+use std::cell::{Ref, RefCell, RefMut};
 use std::rc::Rc;
 
 use weir_catalog::Key;
-use weir_state::Lookup;
+use weir_state::{ArchiveKind, Lookup};
 
-use super::{Current, Data, Interrupt};
+use super::{Current, Data, Interrupt, Operator, Setup};
 use crate::dataflow::{Cold, Hot};
 use crate::protocol::Stage;
 
@@ -109,20 +109,36 @@ impl<K: Key, V> State<K, V> {
 ///     days_of_visits.process("daily", |setup| Daily(setup.archive("visits", Some(365))))
 /// }
 /// ```
-pub struct Archive<K, V>(pub(super) Rc<Cold<K, V>>);
+pub struct Archive<K, V> {
+    pub(crate) cold: Rc<Cold<K, V>>,
+    /// Slots that were asked for while they were not in memory.
+    misses: Rc<RefCell<Vec<(K, u64)>>>,
+}
 
 impl<K: Key, V: Data> Archive<K, V> {
+    /// `K` is the operator's key, or a pair that begins with it.
+    pub(crate) fn new(setup: &mut Setup<impl Operator>, name: &str, kind: ArchiveKind, retention: Option<u64>) -> Self {
+        let cold = Rc::new(Cold::new(setup.pipeline.context(), kind, retention));
+        setup.pipeline.add_state(&format!("{}/{name}", setup.operator), cold.clone());
+        let archive = Archive { cold: cold.clone(), misses: Rc::default() };
+        let misses = archive.misses.clone();
+        setup.fetches.push(Box::new(move || {
+            Some(cold.archive.borrow_mut().fetch_some_to_keep(misses.take().iter().map(|(key, slot)| (key, *slot))))
+        }));
+        archive
+    }
+
     /// The value of `key` at `slot`.
     ///
     /// If only the store knows, this returns an interrupt. Pass it on with `?`: the record is set aside, with
     /// the later ones of its key, and is processed again from the start when the answer has come. Other keys
     /// go on meanwhile. So read archives before writing any state or emitting anything, or the job fails.
     pub fn get(&self, key: Current<'_, K>, slot: u64) -> Result<Option<V>, Interrupt> {
-        match self.0.archive.borrow_mut().get(&key, slot) {
+        match self.cold.archive.borrow_mut().get(&key, slot) {
             Lookup::Found(value) => Ok(Some(value)),
             Lookup::Absent => Ok(None),
             Lookup::NotInMemory => {
-                self.0.misses.borrow_mut().push((K::clone(&key), slot));
+                self.misses.borrow_mut().push((K::clone(&key), slot));
                 Err(Interrupt::WAITING)
             }
         }
@@ -130,8 +146,8 @@ impl<K: Key, V: Data> Archive<K, V> {
 
     /// Sets the value of `key` at `slot`. It never waits.
     pub fn put(&mut self, key: Current<'_, K>, slot: u64, value: &V) {
-        self.0.context.note_effect();
-        self.0.archive.borrow_mut().put(&key, slot, value);
+        self.cold.context.note_effect();
+        self.cold.archive.borrow_mut().put(&key, slot, value);
     }
 }
 

@@ -1,20 +1,25 @@
 //! Dropping records whose ids have been seen.
 //!
 //! Whether a record is a repeat is decided when it comes, from its own append time and those of the records that were kept.
-//! Forgetting ids only gives memory back, so no result depends on when that happens.
+//! Ids lie whole in sorted files, whose filters answer for nearly all new ones. An id counts as forgotten from a barrier on,
+//! whenever a merge gives its room back.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
 use std::rc::Rc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use weir_catalog::Key;
+use weir_runtime::faults::planted;
+use weir_state::{ArchiveKind, try_decode};
 
-use super::schedule::{NEVER, Schedule};
 use super::{Timed, milliseconds};
-use crate::dataflow::{Context, Node};
 use crate::report::Counts;
-use crate::{Data, Keyed, Stream};
+use crate::{Archive, Current, Data, Interrupt, Keyed, Operator, Output, Stream};
 
+const NEVER: i64 = i64::MAX;
 /// An id is kept for this much longer than its horizon. A batch gets its append time before it is stored, so it can
 /// appear after others that have later ones.
 const SLACK_MS: i64 = 600_000;
@@ -44,31 +49,18 @@ impl<K: Key, V: Data> Keyed<K, V> {
     /// it by its source's name.
     pub fn dedup_by<I: Key>(self, mut id: impl FnMut(&V) -> Option<I> + 'static, horizon: Duration) -> Keyed<K, V> {
         let (stamped, origin) = self.with_append_times();
-        let (name, input) = stamped.lead_to(&format!("dedup_by after {origin}"));
-        let (pipeline, horizon_ms) = (input.pipeline.clone(), milliseconds(horizon));
-        pipeline.want_append_times();
-        let (ids, context) = (Schedule::new(&pipeline, &format!("{name}/ids")), pipeline.context().clone());
-        let seen = Rc::new(Seen::<(K, I)> { ids, horizon_ms, expired_ms: Cell::new(i64::MIN), context });
-        let next = Stream { origin: name.clone(), ..input.follower(input.stage) };
-        pipeline.add_node(name.clone(), next.stage, seen.clone());
-
-        let output = next.pipe.clone();
-        let counter = pipeline.dataflow().outline.chart.counter("repeats");
-        input.attach(name, move |batch| {
-            let mut repeats = 0;
-            output.extend(batch.drain(..).filter_map(|(key, (appended_ms, value))| {
-                let Some(id) = id(&value) else { return Some((key, value)) };
-                let key_and_id = (key, id);
-                let is_kept = seen.keep(&key_and_id, appended_ms);
-                repeats += u64::from(!is_kept);
-                is_kept.then_some((key_and_id.0, value))
-            }));
-            if repeats > 0 {
-                Counts::add_label(&mut counter.borrow_mut(), &origin, repeats);
-            }
-            Ok(())
+        let sighted = stamped.map_values(move |(appended_ms, value)| Sighting {
+            id: id(&value),
+            appended_ms: appended_ms.unwrap_or(NEVER),
+            value: Cell::new(Some(value)),
         });
-        Keyed::in_place(next)
+        sighted.process(&format!("dedup_by after {origin}"), |setup| {
+            setup.pipeline.want_append_times();
+            let kind = ArchiveKind::Expiring(|mut kept| try_decode(&mut kept).expect("`Kept` begins with `last`"));
+            let (ids, horizon_ms) = (Archive::new(setup, "ids", kind, None), milliseconds(horizon));
+            let repeats = setup.pipeline.dataflow().outline.chart.counter("repeats");
+            Dedup { ids, horizon_ms, repeats, origin, values: PhantomData }
+        })
     }
 }
 
@@ -115,42 +107,70 @@ impl<T: Data> Timed<T> {
     }
 }
 
-/// The ids that have been seen. Each is due at the latest append time of its records that were kept, and holds the others.
-/// There are others only if it was used again after its horizon.
-struct Seen<K> {
-    ids: Rc<Schedule<K, Option<Box<[i64]>>>>,
+struct Dedup<K, I, V> {
+    ids: Archive<(K, I), Kept>,
     horizon_ms: i64,
-    /// No record to come is within the horizon of this time, or of an earlier one.
-    expired_ms: Cell<i64>,
-    context: Rc<Context>,
+    repeats: Rc<RefCell<BTreeMap<String, u64>>>,
+    origin: Rc<str>,
+    values: PhantomData<V>,
 }
 
-impl<K: Key> Seen<K> {
+struct Sighting<I, V> {
+    id: Option<I>,
+    appended_ms: i64,
+    /// An operator only borrows its input, in case it has to wait. This one takes the value once it need not.
+    value: Cell<Option<V>>,
+}
+
+/// The records with one id that were kept. There are several only if it was used again after its horizon.
+#[derive(Serialize, Deserialize)]
+struct Kept {
+    /// The latest of their append times. The id is forgotten once no record to come is within the horizon of this.
+    last: i64,
+    /// All of their append times, unless `last` is the only one.
+    all: Vec<i64>,
+}
+
+impl<K: Key, I: Key, V> Dedup<K, I, V> {
     /// Notes a record with `id`, unless it is a repeat, and says whether it did.
     ///
     /// Partitions are read at their own paces, so a record may come after one that was appended long after it.
-    fn keep(&self, id: &K, appended_ms: Option<i64>) -> bool {
-        let (mut table, time) = (self.ids.hot.table.borrow_mut(), appended_ms.unwrap_or(NEVER));
-        let slot = table.entry(id);
-        let kept = slot.value.iter().flat_map(|others| others.iter().copied().chain([slot.due]));
-        let is_near = |other: i64| time.max(other) == NEVER || time.abs_diff(other) <= self.horizon_ms as u64;
-        if kept.clone().any(is_near) {
-            return false;
+    fn keep(&mut self, id: Current<(K, I)>, time: i64) -> Result<bool, Interrupt> {
+        let mut all = match self.ids.get(id, 0) {
+            Err(_) if planted("dedup-trusts-a-hash") => return Ok(false),
+            kept => kept?.map_or_else(Vec::new, |kept| if kept.all.is_empty() { vec![kept.last] } else { kept.all }),
+        };
+        if all.iter().any(|&other| time.max(other) == NEVER || time.abs_diff(other) <= self.horizon_ms as u64) {
+            return Ok(false);
         }
-        let latest = kept.clone().fold(time, i64::max);
-        let others = kept.chain([time]).filter(|&other| self.expired_ms.get() < other && other < latest).collect();
-        let slot = slot.into_mut();
-        (slot.value, slot.due) = (Some(others), NEVER);
-        self.ids.bring_forward(id, slot, latest);
-        true
+        let expired_ms = self.ids.cold.archive.borrow().now();
+        all.retain(|&other| other > expired_ms);
+        // If the source's clock has been set far back, ids are kept until it has caught up, and not forgotten at once.
+        let last = all.iter().copied().fold(time.max(expired_ms + 1), i64::max);
+        all.extend((last != time || !all.is_empty()).then_some(time));
+        self.ids.put(id, 0, &Kept { last, all });
+        Ok(true)
     }
 }
 
-impl<K: Key> Node for Seen<K> {
-    fn end_epoch(&self) -> anyhow::Result<()> {
-        if let Some(reached_ms) = self.context.clock.reading().appended.reached_ms() {
-            self.expired_ms.set(reached_ms.saturating_sub(self.horizon_ms + SLACK_MS));
-            self.ids.fire(self.expired_ms.get(), usize::MAX, |_, _| None);
+impl<K: Key, I: Key, V: 'static> Operator for Dedup<K, I, V> {
+    type Key = K;
+    type Input = Sighting<I, V>;
+    type Output = V;
+
+    fn process(&mut self, key: Current<K>, seen: &Sighting<I, V>, output: &mut Output<Self>) -> Result<(), Interrupt> {
+        let id = seen.id.clone().map(|id| (K::clone(&key), id));
+        if id.map_or(Ok(true), |id| self.keep(Current::new(&id), seen.appended_ms))? {
+            output.emit(key, seen.value.take().expect("a record is finished once"));
+        } else {
+            Counts::add_label(&mut self.repeats.borrow_mut(), &self.origin, 1);
+        }
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, _: &mut Output<Self>) -> anyhow::Result<()> {
+        if let Some(reached_ms) = self.ids.cold.context.clock.reading().appended.reached_ms() {
+            self.ids.cold.archive.borrow_mut().expire(reached_ms.saturating_sub(self.horizon_ms + SLACK_MS));
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use weir_catalog::{Key, Token, TokenRange};
 
 use super::position::Position;
+use super::schema::Schema;
 use super::writer::RunWriter;
 use super::{ArchiveOptions, ArchiveSnapshot};
 use crate::Storage;
@@ -40,10 +41,11 @@ struct Entry {
 impl<K: Key, V: Serialize + DeserializeOwned + 'static> BulkWriter<K, V> {
     /// A writer for the keys in `range`.
     pub fn new(storage: &Storage, range: TokenRange, options: ArchiveOptions) -> BulkWriter<K, V> {
+        let schema = Rc::new(Schema::of::<K, V>(storage.tokenizer, options.kind));
         BulkWriter {
             storage: storage.clone(),
             range,
-            writer: RunWriter::new(storage.files.writer().into(), options.part_bytes, None),
+            writer: RunWriter::new(&schema, storage.files.writer().into(), options.part_bytes, None),
             token: range.first,
             entries: Vec::new(),
             bytes: Vec::new(),

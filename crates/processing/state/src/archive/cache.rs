@@ -5,7 +5,8 @@
 use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
 
-use super::part::{Block, PartIndex};
+use super::block::Block;
+use super::part::PartIndex;
 use super::run::Run;
 
 #[derive(Default)]
@@ -27,11 +28,10 @@ impl Cache {
         self.indexes.push_back(index);
     }
 
-    /// Keeps a copy of a block, since `bytes` may be a sliver of a large reply.
-    pub fn add_block(&mut self, index: &PartIndex, number: usize, bytes: &[u8]) -> Rc<Block> {
-        let block = Rc::new(Block(bytes.into()));
+    pub fn add_block(&mut self, index: &PartIndex, number: usize, block: Block) -> Rc<Block> {
+        let block = Rc::new(block);
         index.cached(number).replace(Rc::downgrade(&block));
-        self.block_bytes += bytes.len();
+        self.block_bytes += block.memory_bytes();
         self.blocks.push_back(block.clone());
         block
     }
@@ -44,7 +44,7 @@ impl Cache {
         self.indexes.retain(|index| gone.binary_search(&Rc::as_ptr(index)).is_err());
         self.index_bytes = self.indexes.iter().map(|index| index.memory_bytes()).sum();
         self.blocks.retain(|block| Rc::weak_count(block) > 0);
-        self.block_bytes = self.blocks.iter().map(|block| block.0.len()).sum();
+        self.block_bytes = self.blocks.iter().map(|block| block.memory_bytes()).sum();
     }
 
     /// Evicts down to `limit` bytes, of which `block_limit` may be blocks. An index is worth far more than a block.
@@ -52,16 +52,20 @@ impl Cache {
         while (self.block_bytes > block_limit || self.memory_bytes() > limit)
             && let Some(block) = self.blocks.pop_front()
         {
-            self.block_bytes -= block.0.len();
+            self.block_bytes -= block.memory_bytes();
         }
+        let mut spared = Vec::new();
         while self.index_bytes > limit
-            && let Some(index) = self.indexes.pop_front()
+            && let Some(mut evicted) = self.indexes.pop_front().or_else(|| spared.pop())
         {
-            if index.was_used.replace(false) {
-                self.indexes.push_back(index);
-            } else {
-                self.index_bytes -= index.memory_bytes();
+            // Sorted lookups use all indexes in turn, so evicting them in turn would keep none until its next use.
+            if evicted.was_used.replace(false)
+                && let Some(newest) = self.indexes.pop_back()
+            {
+                spared.push(std::mem::replace(&mut evicted, newest));
             }
+            self.index_bytes -= evicted.memory_bytes();
         }
+        self.indexes.extend(spared);
     }
 }

@@ -1,8 +1,10 @@
 //! Chooses runs to merge, and merges them in the background.
 //!
 //! Neighbouring runs with no token in common count as one *layer*, since a lookup tries only one of them. Layers of
-//! like size are merged once there are [`FAN_IN`], and all are merged once the newer ones come to a third of the
-//! oldest. Only a merge that takes in the oldest drops expired slots; any other could uncover an older value.
+//! like size are merged once there are [`FAN_IN`], so an entry is rewritten once for each eightfold growth. Beyond that,
+//! the oldest layers are merged only if their [summaries](super::summary) show that much of them is dead.
+//!
+//! Only a merge that takes in the oldest layer drops deletes and expired entries. Any other could uncover an older value.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -14,13 +16,18 @@ use weir_runtime::faults::{planted, reached};
 use super::merge::Merge;
 use super::position::{OwnedPosition, Position};
 use super::run::Run;
+use super::summary::{Summary, deadline_of_slot, replaced_share};
 use super::tree::Tree;
 use super::writer::{Caching, RunWriter};
 use crate::{FileWriter, StateError};
 
 /// Small merges go on while a large one takes its minutes.
 pub const LANES: usize = 2;
-const FAN_IN: usize = 6;
+const FAN_IN: usize = 8;
+/// A lookup may ask every layer. From this many on, half as many of like size are merged.
+const MANY_LAYERS: usize = 22;
+/// Layers are merged once this share of their entries has been replaced or deleted, as when three have the same keys.
+const MOST_REPLACED: f64 = 0.6;
 const ENTRIES_BETWEEN_YIELDS: usize = 8192;
 /// Output of this many parts has extents to itself, since it will outlive whatever would lie beside it.
 const LONG_LIVED_PARTS: u64 = 16;
@@ -37,6 +44,7 @@ pub async fn run(tree: Rc<Tree>) {
     loop {
         // Waiting first leaves a restored worker to its catching up.
         tree.runs_changed.notified().await;
+        drop_dead_runs(&tree);
         while let Some(plan) = plan(&tree) {
             let inputs = plan.layers.concat();
             inputs.iter().for_each(|run| run.is_being_merged.set(true));
@@ -54,12 +62,28 @@ pub async fn run(tree: Rc<Tree>) {
     }
 }
 
+/// The oldest runs need not be read if everything in them has expired.
+fn drop_dead_runs(tree: &Tree) {
+    let is_dead = |run: &&Rc<Run>| {
+        !run.is_being_merged.get() && run.saved.directory.summary().is_some_and(|it| it.is_dead(tree.now.get()))
+    };
+    let dead = Vec::from_iter(tree.runs.borrow().iter().take_while(is_dead).cloned());
+    if !dead.is_empty() {
+        reached("archive-drops-a-run-unread");
+        replace(tree, &dead, None);
+    }
+}
+
 fn plan(tree: &Tree) -> Option<Plan> {
     let runs = tree.runs.borrow();
     let first_free = runs.iter().rposition(|run| run.is_being_merged.get()).map_or(0, |busy| busy + 1);
     let layers = layers(&runs[first_free..]);
     let sizes: Vec<u64> = layers.iter().map(|layer| bytes_of(layer)).collect();
-    let chosen = choose(&sizes, first_free == 0, tree.options.part_bytes as u64)?;
+    // Below this, a merge costs its round trips whatever its size.
+    let least_bytes = tree.options.part_bytes as u64 / 32;
+    let may_be_wasteful = first_free == 0 && sizes.iter().sum::<u64>() >= least_bytes.max(1);
+    let wasteful = may_be_wasteful.then(|| wasteful_layers(tree, &layers, &sizes, least_bytes)).flatten();
+    let chosen = wasteful.map(|count| 0..count).or_else(|| alike_layers(&sizes, least_bytes))?;
     Some(Plan { includes_oldest: first_free == 0 && chosen.start == 0, layers: layers[chosen].to_vec() })
 }
 
@@ -80,14 +104,36 @@ pub fn layers(runs: &[Rc<Run>]) -> Vec<Vec<Rc<Run>>> {
     layers
 }
 
-/// Which layers to merge, given their sizes, oldest first.
-fn choose(sizes: &[u64], includes_oldest: bool, part_bytes: u64) -> Option<Range<usize>> {
-    let (&oldest, newer) = sizes.split_first()?;
-    // Below this, a merge costs its round trips whatever its size.
-    let least_bytes = part_bytes / 32;
-    if includes_oldest && newer.iter().sum::<u64>() >= (oldest / 3).max(least_bytes).max(1) {
-        return Some(0..sizes.len());
+/// How many of the oldest layers to merge for the room that it gives back.
+fn wasteful_layers(tree: &Tree, layers: &[Vec<Rc<Run>>], sizes: &[u64], least_bytes: u64) -> Option<usize> {
+    let (runs, all_bytes) = (|| layers.iter().flatten().map(|run| &run.saved), sizes.iter().sum::<u64>());
+    let has_grown = all_bytes - sizes[0] >= (sizes[0] / 3).max(least_bytes).max(1);
+    // Nothing is known of what 0.1.0 wrote.
+    let Some(summaries) = runs().map(|run| run.directory.summary()).collect::<Option<Vec<&Summary>>>() else {
+        return has_grown.then_some(layers.len());
+    };
+    if replaced_share(&summaries) >= MOST_REPLACED {
+        return Some(layers.len());
     }
+    // Each key has a highest slot of its own, so fewer may have expired than this suggests, and none at all.
+    let highest = runs().map(|run| *run.slots.end()).max()?;
+    let by_slots = tree.options.retention.map(|retention| deadline_of_slot(highest.saturating_sub(retention)) - 1);
+    let expired_bytes = |run: &Rc<Run>| {
+        let summary = run.saved.directory.summary().expect("all have one");
+        run.saved.bytes as f64 * summary.expired(by_slots.unwrap_or(tree.now.get())) as f64 / summary.entries as f64
+    };
+    let expired = Vec::from_iter(layers.iter().map(|layer| layer.iter().map(expired_bytes).sum::<f64>()));
+    let share = expired.iter().sum::<f64>() / all_bytes as f64;
+    match by_slots {
+        // The newest layers have the slots that expire the others.
+        Some(_) => (has_grown && share >= 1.0 / 5.0).then_some(layers.len()),
+        None => expired.iter().rposition(|&bytes| bytes > 0.0).filter(|_| share >= 1.0 / 3.0).map(|last| last + 1),
+    }
+}
+
+/// The newest series of enough layers of like size, given the sizes of all, oldest first.
+fn alike_layers(sizes: &[u64], least_bytes: u64) -> Option<Range<usize>> {
+    let fan_in = if sizes.len() >= MANY_LAYERS { FAN_IN / 2 } else { FAN_IN };
     (1..=sizes.len()).rev().find_map(|end| {
         let mut largest = sizes[end - 1].max(least_bytes);
         let is_alike = |&&size: &&u64| {
@@ -96,24 +142,25 @@ fn choose(sizes: &[u64], includes_oldest: bool, part_bytes: u64) -> Option<Range
             is_alike
         };
         let count = sizes[..end].iter().rev().take_while(is_alike).count();
-        (count >= FAN_IN).then(|| end - count..end)
+        (count >= fan_in).then(|| end - count..end)
     })
 }
 
 async fn merge(tree: &Rc<Tree>, plan: &Plan, file: Rc<dyn FileWriter>) -> Result<Option<Run>, StateError> {
     let (host, inputs) = (&tree.storage.host, plan.layers.concat());
     let caching = Caching { tree: tree.clone(), blocks_too: bytes_of(&inputs) <= tree.block_limit() as u64 / 2 };
-    let mut writer = RunWriter::new(file, tree.options.part_bytes, Some(caching));
+    let mut writer = RunWriter::new(&tree.schema, file, tree.options.part_bytes, Some(caching));
     let may_expire = plan.includes_oldest || planted("archive-expires-in-any-merge");
     let mut expiry = Expiry { retention: tree.options.retention.filter(|_| may_expire), highest: None };
-    let mut merge = Merge::open(&tree.storage, &plan.layers).await?;
-    let start = host.now();
+    let mut merge = Merge::open(&tree.storage, &tree.schema, &plan.layers).await?;
+    let (start, keeps_deletes) = (host.now(), !may_expire && !planted("archive-merge-forgets-deletes"));
     while !merge.is_done() {
         merge.take(ENTRIES_BETWEEN_YIELDS, |position, value| {
-            if !expiry.has_expired(position) {
-                writer.push(position, value);
+            let is_dead = tree.schema.is_dead(value, tree.now.get());
+            if (keeps_deletes || !is_dead) && !expiry.has_expired(position) {
+                writer.push(position, if is_dead { &[] } else { value });
             }
-        });
+        })?;
         merge.refill().await?;
         writer.write_if_due().await;
         let due =

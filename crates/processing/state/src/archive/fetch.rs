@@ -3,6 +3,8 @@
 //! A fetch pins *answers*, not blocks, so neither eviction nor compaction can take them away. Its positions are pinned
 //! before it starts, and every put updates a pin. A pin that is still unknown has therefore not been put since, and
 //! any version of the tree gives the right answer for it.
+//!
+//! For a range it pins the indexes and blocks. If a flush or a merge has come in between, the reader asks again.
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -17,6 +19,7 @@ use weir_runtime::faults::{planted, reached};
 use super::Lookup;
 use super::part::PartIndex;
 use super::position::{OwnedPosition, Position};
+use super::range::{self, Listener, Wanted};
 use super::run::{Piece, Run};
 use super::tree::Tree;
 use crate::StateError;
@@ -24,6 +27,11 @@ use crate::encoding::encode;
 
 /// The most slots looked for at once, which bounds the blocks that a fetch keeps in memory.
 const SLOTS_PER_ROUND: usize = 512;
+/// Fewer are, if the indexes that they need come to more than this.
+const INDEX_BYTES_PER_ROUND: u64 = 4 << 20;
+const RANGES_PER_ROUND: usize = 128;
+/// About how much larger a block is once it is unpacked.
+const GROWTH_IN_MEMORY: usize = 4;
 /// To let go of the only copy of so short a value would cost more in reads than it saves.
 const NEVER_LARGE_BYTES: usize = 1 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -33,6 +41,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub struct Fetched {
     tree: Rc<Tree>,
     positions: Vec<OwnedPosition>,
+    kept: Kept,
     /// About how much it may bring, if not all that was asked for.
     most_bytes: Option<usize>,
     /// Whether the caller keeps no value that it has read, and may come back for it.
@@ -44,17 +53,22 @@ struct Quota {
     answer_bytes: usize,
     large_block_bytes: usize,
     has_answer: bool,
+    /// This one begins anew with each round.
+    index_bytes: u64,
 }
 
 /// The pieces to read, by where they lie and whose they are: two runs may be views of the same bytes.
 type Needs = BTreeMap<(ExtentId, u64, Token), (Rc<Run>, Piece)>;
 
+/// The indexes and blocks of ranges, by the range's token and their own addresses.
+type Kept = BTreeMap<(Token, usize), Rc<dyn Any>>;
+
 impl Fetched {
     pub(super) fn new(tree: Rc<Tree>, most_bytes: Option<usize>, is_only_copy: bool) -> Fetched {
-        Fetched { tree, positions: Vec::new(), most_bytes, is_only_copy }
+        Fetched { tree, positions: Vec::new(), kept: BTreeMap::new(), most_bytes, is_only_copy }
     }
 
-    /// Keeps the large values of `key` in memory though this [shrinks](Fetched::shrink), if it is their only copy.
+    /// Keeps the ranges and large values of `key` in memory though this [shrinks](Fetched::shrink), if it is their only copy.
     pub fn keep_for<K: Key>(&self, key: &K) -> Option<Fetched> {
         self.is_only_copy.then_some(())?;
         let mut bytes = Vec::new();
@@ -67,11 +81,14 @@ impl Fetched {
                 kept.add(position);
             }
         }
+        let of_ranges = self.kept.range((first.token, 0)..=(first.token, usize::MAX));
+        kept.kept.extend(of_ranges.map(|(place, piece)| (*place, piece.clone())));
         Some(kept).filter(|kept| !kept.is_empty() && !planted("waiting-record-loses-its-large-values"))
     }
 
-    /// Lets go of what a [partial fetch](super::Archive::fetch_some) has left out, and of its large values.
+    /// Lets go of what a [partial fetch](super::Archive::fetch_some) has left out, of its ranges, and of its large values.
     pub fn shrink(&mut self) {
+        self.kept.clear();
         let (mut pins, limit) = (self.tree.pins.borrow_mut(), self.small_value_limit());
         let is_spare = |pins: &Pins, position: &OwnedPosition| match pins.get(position.get()) {
             Lookup::Found(value) => value.len() > limit,
@@ -87,7 +104,7 @@ impl Fetched {
 
     /// Whether it keeps nothing in memory.
     pub fn is_empty(&self) -> bool {
-        self.positions.is_empty()
+        self.positions.is_empty() && self.kept.is_empty()
     }
 
     fn small_value_limit(&self) -> usize {
@@ -99,13 +116,23 @@ impl Fetched {
         self.positions.push(position.into_owned());
     }
 
-    pub(super) async fn load(mut self) -> Fetched {
+    pub(super) async fn load(mut self, mut ranges: Vec<Wanted>) -> Fetched {
         // Neighbours share indexes and blocks.
         self.positions.sort_unstable();
         let most_bytes = self.most_bytes.unwrap_or(usize::MAX);
-        let mut quota = Quota { answer_bytes: most_bytes, large_block_bytes: most_bytes, has_answer: false };
-        for positions in self.positions.chunks(SLOTS_PER_ROUND) {
-            resolve(&self.tree, positions.iter().map(OwnedPosition::get).collect(), &mut quota).await;
+        let mut quota =
+            Quota { answer_bytes: most_bytes, large_block_bytes: most_bytes, has_answer: false, index_bytes: 0 };
+        let mut rest = &self.positions[..];
+        while !rest.is_empty() {
+            rest = &rest[resolve(&self.tree, &rest[..rest.len().min(SLOTS_PER_ROUND)], &mut quota).await..];
+        }
+        ranges.sort_by_key(|wanted| wanted.token);
+        let mut reading = Reading { needs: Needs::new(), kept: &mut self.kept, token: Token(0), read_bytes: 0 };
+        for ranges in ranges.chunks_mut(RANGES_PER_ROUND) {
+            reading.resolve(&self.tree, ranges).await;
+            if reading.read_bytes * GROWTH_IN_MEMORY >= most_bytes {
+                break;
+            }
         }
         self.tree.count(|usage| usage.fetched_slots += self.positions.len() as u64);
         self
@@ -119,23 +146,69 @@ impl Drop for Fetched {
     }
 }
 
-async fn resolve(tree: &Tree, mut unknown: Vec<Position<'_>>, quota: &mut Quota) {
+/// Settles some of the first `positions`, and says how many.
+async fn resolve(tree: &Tree, positions: &[OwnedPosition], quota: &mut Quota) -> usize {
+    let (mut needs, mut unknown, mut count) = (Needs::new(), Vec::new(), 0);
+    quota.index_bytes = INDEX_BYTES_PER_ROUND;
+    while let Some(position) = positions.get(count).map(OwnedPosition::get).filter(|_| quota.index_bytes > 0) {
+        unknown.extend((!try_to_settle(tree, position, &mut needs, quota)).then_some(position));
+        count += 1;
+    }
     // Whatever was read stays until the end, so that every round gets further, however small the cache is.
-    let mut loaded: Vec<Rc<dyn Any>> = Vec::new();
-    loop {
-        let mut needs = Needs::new();
+    let mut loaded = Vec::new();
+    while !unknown.is_empty() {
+        read_or_pause(tree, std::mem::take(&mut needs), &mut loaded).await;
         unknown.retain(|&position| !try_to_settle(tree, position, &mut needs, quota));
-        if unknown.is_empty() {
-            return;
+    }
+    count
+}
+
+/// What ranges have used so far, and what they lack.
+struct Reading<'a> {
+    needs: Needs,
+    kept: &'a mut Kept,
+    /// That of the range in hand.
+    token: Token,
+    read_bytes: usize,
+}
+
+impl Reading<'_> {
+    async fn resolve(&mut self, tree: &Tree, ranges: &mut [Wanted]) {
+        let (mut unread, mut loaded) = (Vec::from_iter(ranges), Vec::new());
+        loop {
+            unread.retain_mut(|wanted| {
+                self.token = wanted.token;
+                !range::read(tree, wanted, self, |_, _| ())
+            });
+            if unread.is_empty() {
+                return;
+            }
+            read_or_pause(tree, std::mem::take(&mut self.needs), &mut loaded).await;
         }
-        let needs: Vec<_> = needs.into_values().collect();
-        let Err(error) = read(tree, &needs, &mut loaded).await else { continue };
-        if needs.iter().all(|(run, _)| tree.runs.borrow().iter().any(|current| Rc::ptr_eq(current, run))) {
-            tracing::warn!(%error, "waiting to read archived state");
-            tree.storage.host.sleep(RETRY_PAUSE).await;
-        } else {
-            reached("archive-fetch-outlived-its-run");
+    }
+}
+
+impl Listener for Reading<'_> {
+    fn need(&mut self, run: &Rc<Run>, piece: Piece) {
+        let span = run.span_of(&piece);
+        if self.needs.insert((span.extent, span.offset, run.saved.range.first), (run.clone(), piece)).is_none() {
+            self.read_bytes += span.length as usize;
         }
+    }
+
+    fn keep<T: Any>(&mut self, used: &Rc<T>) {
+        self.kept.insert((self.token, Rc::as_ptr(used).addr()), used.clone());
+    }
+}
+
+async fn read_or_pause(tree: &Tree, needs: Needs, loaded: &mut Vec<Rc<dyn Any>>) {
+    let needs: Vec<_> = needs.into_values().collect();
+    let Err(error) = read(tree, &needs, loaded).await else { return };
+    if needs.iter().all(|(run, _)| tree.runs.borrow().iter().any(|current| Rc::ptr_eq(current, run))) {
+        tracing::warn!(%error, "waiting to read archived state");
+        tree.storage.host.sleep(RETRY_PAUSE).await;
+    } else {
+        reached("archive-fetch-outlived-its-run");
     }
 }
 
@@ -152,6 +225,9 @@ fn try_to_settle(tree: &Tree, position: Position<'_>, needs: &mut Needs, quota: 
             if matches!(piece, Piece::Block { .. }) && span.length > BLOCK_BYTES {
                 is_left_out = quota.large_block_bytes == 0 && !may_exceed;
                 quota.large_block_bytes = quota.large_block_bytes.saturating_sub(span.length as usize);
+            }
+            if matches!(piece, Piece::Index { .. }) {
+                quota.index_bytes = quota.index_bytes.saturating_sub(span.length);
             }
             if !is_left_out {
                 need.insert((run.clone(), piece));
@@ -182,7 +258,7 @@ async fn read(tree: &Tree, needs: &[(Rc<Run>, Piece)], loaded: &mut Vec<Rc<dyn A
             Piece::Index { part } => loaded.push(install_index(tree, run, *part, &bytes)),
             Piece::Block { index, block, .. } => {
                 let cached = index.cached(*block).borrow().upgrade();
-                loaded.push(cached.unwrap_or_else(|| tree.cache.borrow_mut().add_block(index, *block, &bytes)));
+                loaded.push(cached.unwrap_or_else(|| tree.cache_block(index, *block, &bytes)));
                 loaded.push(index.clone());
             }
         }

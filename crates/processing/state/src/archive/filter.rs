@@ -37,14 +37,19 @@ impl Filter {
     /// `hash` is the position's own.
     #[inline]
     pub fn may_hold(&self, position: Position<'_>, hash: u64) -> bool {
-        let in_bloom = || bits_of(hash, self.bloom.len()).all(|bit| self.bloom[bit / 8] >> (bit % 8) & 1 == 1);
-        self.is_dense(position.slot()) || !self.bloom.is_empty() && in_bloom()
+        self.is_dense(position.slot()) || self.has_hash(hash)
+    }
+
+    #[inline]
+    pub fn has_hash(&self, hash: u64) -> bool {
+        !self.bloom.is_empty() && bits_of(hash, self.bloom.len()).all(|bit| self.bloom[bit / 8] >> (bit % 8) & 1 == 1)
     }
 
     pub fn memory_bytes(&self) -> usize {
         size_of_val(self.dense.as_slice()) + self.bloom.len()
     }
 
+    #[inline]
     fn is_dense(&self, slot: u64) -> bool {
         let candidate = self.dense.get(self.dense.partition_point(|slots| slots.last < slot));
         candidate.is_some_and(|slots| slot >= slots.first && (slot - slots.first).is_multiple_of(slots.step))
@@ -67,20 +72,29 @@ pub struct FilterBuilder {
     slot_index: Index,
     /// Each entry's hash, and its slot's place in `slots`.
     entries: Vec<(u64, usize)>,
+    /// Those that are remembered whatever is dense.
+    hashes: Vec<u64>,
 }
 
 impl FilterBuilder {
+    /// Adds a position whose slot may turn out to be dense.
     #[inline]
-    pub fn add(&mut self, position: Position<'_>, same_key: bool) {
+    pub fn add_slot(&mut self, slot: u64, hash: u64, same_key: bool) {
         self.keys += usize::from(!same_key);
-        let (slot, slot_hash) = (position.slot(), Hash32::of(position.slot()));
-        let place = self.slot_index.find(slot_hash, |place| self.slots[place].0 == slot).unwrap_or_else(|| {
-            self.slot_index.insert(slot_hash, self.slots.len());
+        let last = self.entries.last().map(|&(_, place)| place).filter(|&place| self.slots[place].0 == slot);
+        let known = last.or_else(|| self.slot_index.find(Hash32::of(slot), |place| self.slots[place].0 == slot));
+        let place = known.unwrap_or_else(|| {
+            self.slot_index.insert(Hash32::of(slot), self.slots.len());
             self.slots.push((slot, 0));
             self.slots.len() - 1
         });
         self.slots[place].1 += 1;
-        self.entries.push((position.hash(), place));
+        self.entries.push((hash, place));
+    }
+
+    #[inline]
+    pub fn add_hash(&mut self, hash: u64) {
+        self.hashes.push(hash);
     }
 
     /// The filter of all that was added. The builder is then empty.
@@ -89,9 +103,10 @@ impl FilterBuilder {
         let is_dense = |count: usize| is_large && count * 2 >= self.keys;
         let dense = self.slots.iter().filter(|&&(_, count)| is_dense(count)).map(|&(slot, _)| slot).collect();
 
-        self.entries.retain(|&(_, place)| !is_dense(self.slots[place].1));
-        let mut bloom = vec![0; (self.entries.len() * BITS_PER_ENTRY / 8).next_multiple_of(LINE_BYTES)];
-        for (hash, _) in self.entries.drain(..) {
+        let sparse = self.entries.drain(..).filter(|&(_, place)| !is_dense(self.slots[place].1));
+        self.hashes.extend(sparse.map(|(hash, _)| hash));
+        let mut bloom = vec![0; (self.hashes.len() * BITS_PER_ENTRY / 8).next_multiple_of(LINE_BYTES)];
+        for hash in self.hashes.drain(..) {
             bits_of(hash, bloom.len()).for_each(|bit| bloom[bit / 8] |= 1 << (bit % 8));
         }
         self.slot_index = Index::with_capacity(self.slots.len());

@@ -10,7 +10,8 @@ use tokio::sync::oneshot;
 
 use super::ArchiveSnapshot;
 use super::buffer::Buffer;
-use super::run::Run;
+use super::position::Position;
+use super::run::{Probe, Run};
 use super::tree::Tree;
 use super::writer::{Caching, RunWriter};
 use crate::FileWriter;
@@ -42,15 +43,27 @@ async fn write(tree: &Rc<Tree>, file: Rc<dyn FileWriter>, buffer: &Buffer) -> Op
         return None;
     }
     let caching = Caching { tree: tree.clone(), blocks_too: true };
-    let mut writer = RunWriter::new(file, tree.options.part_bytes, Some(caching));
-    for (number, (position, value)) in buffer.sorted().enumerate() {
-        writer.push(position, value);
-        if (number + 1) % ENTRIES_BETWEEN_YIELDS == 0 {
-            tree.storage.host.yield_now().await;
+    let mut writer = RunWriter::new(&tree.schema, file, tree.options.part_bytes, Some(caching));
+    let mut entries = 0;
+    for mut pile in buffer.piles() {
+        for (position, value) in buffer.sorted(&mut pile) {
+            if !value.is_empty() || may_be_in_a_run(tree, position) {
+                writer.push(position, value);
+            }
+            entries += 1;
+            if entries % ENTRIES_BETWEEN_YIELDS == 0 {
+                tree.storage.host.yield_now().await;
+            }
         }
     }
     let sequence = tree.runs.borrow().last().map_or(0, |newest| newest.saved.sequence) + 1;
     writer.finish(tree.range, sequence).await
+}
+
+/// If not, a delete has nothing to hide.
+fn may_be_in_a_run(tree: &Tree, position: Position<'_>) -> bool {
+    let hash = position.hash();
+    tree.runs.borrow().iter().any(|run| !matches!(run.probe(position, hash), Probe::Absent))
 }
 
 pub fn snapshot(tree: &Tree) -> impl Future<Output = ArchiveSnapshot> + use<> {

@@ -1,20 +1,24 @@
 //! Reads layers of runs as one sorted series, in which the newest value of each position wins.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use weir_catalog::TokenRange;
+use weir_catalog::{Token, TokenRange};
 
-use super::block::Cursor;
+use super::block::PageReader;
 use super::part::PartIndex;
 use super::position::{OwnedPosition, Position};
+use super::rows::Rows;
 use super::run::{Piece, Run};
+use super::schema::Schema;
 use crate::{StateError, Storage};
 
 #[expect(clippy::vec_box, reason = "readers are large, and change places all the time")]
 pub struct Merge<'a> {
     storage: &'a Storage,
+    schema: &'a Schema,
     /// The layers that are at an entry, with the one to take next at the end.
     ready: Vec<Box<LayerReader>>,
     /// The layers that need their next part. While there are any, nobody knows what comes next.
@@ -24,7 +28,11 @@ pub struct Merge<'a> {
 
 impl<'a> Merge<'a> {
     /// `layers` are oldest first.
-    pub async fn open(storage: &'a Storage, layers: &[Vec<Rc<Run>>]) -> Result<Merge<'a>, StateError> {
+    pub async fn open(
+        storage: &'a Storage,
+        schema: &'a Schema,
+        layers: &[Vec<Rc<Run>>],
+    ) -> Result<Merge<'a>, StateError> {
         let unopened: Vec<_> = layers.iter().flatten().filter(|run| run.parts().is_none()).collect();
         if !unopened.is_empty() {
             let spans: Vec<_> = unopened.iter().map(|run| run.span_of(&Piece::Directory)).collect();
@@ -33,7 +41,7 @@ impl<'a> Merge<'a> {
         }
         let starved =
             layers.iter().rev().enumerate().map(|(age, runs)| Box::new(LayerReader::new(age, runs))).collect();
-        let mut merge = Merge { storage, ready: Vec::new(), starved, last: None };
+        let mut merge = Merge { storage, schema, ready: Vec::new(), starved, last: None };
         merge.refill().await?;
         Ok(merge)
     }
@@ -42,26 +50,27 @@ impl<'a> Merge<'a> {
         self.ready.is_empty() && self.starved.is_empty()
     }
 
-    /// Gives `visit` up to `limit` entries. It stops early when it needs [`Merge::refill`].
-    pub fn take(&mut self, limit: usize, mut visit: impl FnMut(Position<'_>, &[u8])) {
+    /// Gives `visit` up to `limit` entries, deletes included. It stops early when it needs [`Merge::refill`].
+    pub fn take(&mut self, limit: usize, mut visit: impl FnMut(Position<'_>, &[u8])) -> Result<(), StateError> {
         for _ in 0..limit {
-            let Some(reader) = self.ready.last_mut() else { return };
+            let Some(reader) = self.ready.last_mut() else { break };
             let position = reader.position();
             if self.last.as_ref().is_none_or(|last| last.get() != position) {
-                visit(position, reader.cursor.value(&reader.bytes));
+                visit(position, reader.rows.value(reader.place));
                 self.last.get_or_insert_default().set(position);
             }
-            if !reader.advance() {
+            if !reader.advance(self.schema)? {
                 self.starved.extend(self.ready.pop());
-                return;
+                break;
             }
             self.sink_last();
         }
+        Ok(())
     }
 
     /// Reads on in the layers that have run out.
     pub async fn refill(&mut self) -> Result<(), StateError> {
-        let readers = self.starved.drain(..).map(|reader| reader.read_on(self.storage));
+        let readers = self.starved.drain(..).map(|reader| reader.read_on(self.storage, self.schema));
         for reader in try_join_all(readers).await?.into_iter().flatten() {
             self.ready.push(reader);
             self.sink_last();
@@ -74,7 +83,8 @@ impl<'a> Merge<'a> {
     fn sink_last(&mut self) {
         for at in (1..self.ready.len()).rev() {
             let (below, above) = (&self.ready[at - 1], &self.ready[at]);
-            if (above.position(), above.age) < (below.position(), below.age) {
+            let in_full = || (above.position(), above.age).cmp(&(below.position(), below.age));
+            if above.token.cmp(&below.token).then_with(in_full).is_lt() {
                 return;
             }
             self.ready.swap(at - 1, at);
@@ -90,9 +100,13 @@ struct LayerReader {
     /// The tokens that count in the current part.
     range: TokenRange,
     bytes: Bytes,
-    /// Cursors for the current part's remaining blocks, with the next at the end.
-    blocks: Vec<Cursor>,
-    cursor: Cursor,
+    /// The current part's remaining blocks, with the next at the end.
+    blocks: Vec<Range<usize>>,
+    reader: PageReader,
+    /// The current block, and the place and the token of the current entry in it.
+    rows: Rows,
+    place: usize,
+    token: Token,
 }
 
 impl LayerReader {
@@ -103,37 +117,42 @@ impl LayerReader {
         };
         let mut unread: Vec<_> = runs.iter().flat_map(parts).collect();
         unread.sort_by_key(|(run, part)| std::cmp::Reverse((run.saved.range, *part)));
-        let (bytes, blocks, cursor) = Default::default();
-        LayerReader { age, unread, range: TokenRange::ALL, bytes, blocks, cursor }
+        let (bytes, blocks, reader, rows, place, token) = Default::default();
+        LayerReader { age, unread, range: TokenRange::ALL, bytes, blocks, reader, rows, place, token }
     }
 
     #[inline]
     fn position(&self) -> Position<'_> {
-        self.cursor.position(&self.bytes)
+        self.rows.position(self.place)
     }
 
     /// Moves to the next entry of the current part that counts, if there is one.
     #[inline]
-    fn advance(&mut self) -> bool {
+    fn advance(&mut self, schema: &Schema) -> Result<bool, StateError> {
         loop {
-            if !self.cursor.advance(&self.bytes) {
-                let Some(next) = self.blocks.pop() else { return false };
-                self.cursor = next;
-            } else if self.range.contains(self.position().token) {
-                return true;
+            self.place += 1;
+            if self.place >= self.rows.len() {
+                let Some(next) = self.blocks.pop() else { return Ok(false) };
+                self.rows.clear();
+                self.reader.read_block(&self.bytes[next], schema, &mut self.rows)?;
+                self.place = 0;
+            }
+            self.token = self.rows.token(self.place);
+            if self.range.contains(self.token) {
+                return Ok(true);
             }
         }
     }
 
     /// Moves to the first entry of a later part, unless the layer has ended.
-    async fn read_on(mut self: Box<Self>, storage: &Storage) -> Result<Option<Box<Self>>, StateError> {
+    async fn read_on(mut self: Box<Self>, storage: &Storage, schema: &Schema) -> Result<Option<Box<Self>>, StateError> {
         while let Some((run, part)) = self.unread.pop() {
             let saved = &run.part(part).saved;
             self.bytes = storage.files.read_many(&[saved.span]).await?.remove(0);
             let index = PartIndex::decode(&self.bytes[saved.data_bytes as usize..]);
-            self.blocks = (0..index.blocks()).rev().map(|block| Cursor::new(index.block_bytes(block))).collect();
-            (self.range, self.cursor) = (run.saved.range, Cursor::default());
-            if self.advance() {
+            self.blocks = (0..index.blocks()).rev().map(|block| index.block_bytes(block)).collect();
+            self.range = run.saved.range;
+            if self.advance(schema)? {
                 return Ok(Some(self));
             }
         }

@@ -4,20 +4,29 @@
 //! and then the runs, newest first. A run's indexes and blocks are read when first needed and kept in a [`cache`],
 //! and [`compaction`] keeps the runs few. After a change of owners, workers share runs, each seeing its own tokens.
 
+mod alphabet;
 mod block;
 mod buffer;
 mod bulk;
 mod cache;
+mod columns;
 mod compaction;
 mod fetch;
 mod filter;
 mod flush;
 mod manifest;
+mod map;
 mod merge;
+mod name;
 mod part;
 mod position;
+mod range;
+mod released;
+mod rows;
 mod run;
 mod scan;
+mod schema;
+mod summary;
 mod tree;
 mod writer;
 
@@ -33,8 +42,12 @@ use weir_runtime::faults::planted;
 pub use self::bulk::BulkWriter;
 pub use self::fetch::Fetched;
 pub use self::manifest::{ArchiveManifest, ArchiveSnapshot};
+pub use self::map::{Miss, NameRange, split_name};
+pub use self::name::Name;
 use self::position::Position;
-pub use self::scan::{check_archive, scan_archive, scan_archive_in_steps};
+pub use self::scan::{check_archive, check_maps, scan_archive, scan_archive_in_steps};
+pub use self::schema::ArchiveKind;
+use self::schema::Schema;
 use self::tree::Tree;
 use crate::Storage;
 use crate::encoding::{
@@ -47,6 +60,7 @@ const LARGEST_FETCH_BYTES: usize = 8 << 20;
 const WORTH_A_FETCH_BYTES: usize = 128 << 10;
 
 /// A map from a key and a *slot*, which is usually a time, to a value. It may be far larger than memory.
+/// An archive of another [kind](ArchiveKind) has values that expire, or an ordered map for each key.
 ///
 /// Dropping it stops its background work.
 pub struct Archive<K, V> {
@@ -71,9 +85,11 @@ pub enum Lookup<V> {
     NotInMemory,
 }
 
-/// The settings of an [`Archive`]. They may differ after a restore.
+/// The settings of an [`Archive`]. All but its kind may differ after a restore.
 #[derive(Clone, Copy, Debug)]
 pub struct ArchiveOptions {
+    /// How it is used.
+    pub kind: ArchiveKind,
     /// The memory for unwritten puts, indexes, filters and cached blocks. Compaction needs a few MB more.
     pub memory_bytes: usize,
     /// A slot that is more than this below its key's highest may vanish. Until it does, it keeps its newest value.
@@ -87,6 +103,7 @@ pub struct ArchiveOptions {
 impl Default for ArchiveOptions {
     fn default() -> ArchiveOptions {
         ArchiveOptions {
+            kind: ArchiveKind::Slots,
             memory_bytes: 64 << 20,
             retention: None,
             compaction_bytes_per_second: 32 << 20,
@@ -128,7 +145,8 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         options: ArchiveOptions,
         manifests: impl IntoIterator<Item = &'a ArchiveManifest>,
     ) -> Archive<K, V> {
-        let tree = Rc::new(Tree::new(storage.clone(), range, options, manifest::inherit(manifests, range)));
+        let schema = Schema::of::<K, V>(storage.tokenizer, options.kind);
+        let tree = Rc::new(Tree::new(storage.clone(), range, options, schema, manifest::inherit(manifests, range)));
         let mut background = vec![storage.host.spawn(flush::run(tree.clone()))];
         background.extend((0..compaction::LANES).map(|_| storage.host.spawn(compaction::run(tree.clone()))));
         let checks = is_checked_when_saved::<(K, V)>().then(|| (encoder_for_keys(), encoder_for_values()));
@@ -155,12 +173,14 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         self.scratch.clear();
         encode(key, &mut self.scratch);
         let position = Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, slot);
-        let check_rest =
-            |rest: &[u8]| if self.checks.is_some() { expect_end_or_note::<V>(rest) } else { expect_end::<V>(rest) };
-        self.tree.get(position, most_bytes, |mut bytes| {
-            let value = decode(&mut bytes).and_then(|value| check_rest(bytes).map(|()| value));
-            value.unwrap_or_else(|error| panic!("{error}"))
-        })
+        self.tree.get(position, most_bytes, |bytes| self.decode_value(bytes))
+    }
+
+    #[inline]
+    fn decode_value(&self, mut bytes: &[u8]) -> V {
+        let check_rest = if self.checks.is_some() { expect_end_or_note::<V> } else { expect_end::<V> };
+        let value = decode(&mut bytes).and_then(|value| check_rest(bytes).map(|()| value));
+        value.unwrap_or_else(|error| panic!("{error}"))
     }
 
     /// Sets the value of `key` at `slot`. Between batches of puts, see [`Archive::is_full`].
@@ -168,6 +188,24 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     /// # Panics
     /// If the key is outside the archive's range.
     pub fn put(&mut self, key: &K, slot: u64, value: &V) {
+        self.write(key, |_| (), slot, Some(value));
+    }
+
+    /// Makes values whose deadlines are no later than `now` absent, at once and whenever merges give their room back.
+    ///
+    /// Time never goes back. So save [`Archive::now`] with each snapshot, and call this with it after a restore.
+    pub fn expire(&mut self, now: i64) {
+        self.tree.now.update(|before| before.max(now));
+    }
+
+    /// The latest time that [`Archive::expire`] was given.
+    pub fn now(&self) -> i64 {
+        self.tree.now.get()
+    }
+
+    /// Puts or deletes the entry whose key is followed by what `add_name` appends.
+    #[inline]
+    fn write(&mut self, key: &K, add_name: impl FnOnce(&mut Vec<u8>), slot: u64, value: Option<&V>) {
         let token = key.token(&self.tree.storage.tokenizer);
         assert!(self.tree.range.contains(token), "key {key:?} belongs to another worker");
         self.scratch.clear();
@@ -175,10 +213,12 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
             Some((encode_key, _)) => encode_key(key, &mut self.scratch),
             None => encode(key, &mut self.scratch),
         }
+        add_name(&mut self.scratch);
         let key_bytes = self.scratch.len();
-        match self.checks {
-            Some((_, encode_value)) => encode_value(value, &mut self.scratch),
-            None => encode(value, &mut self.scratch),
+        match (value, self.checks) {
+            (Some(value), Some((_, encode_value))) => encode_value(value, &mut self.scratch),
+            (Some(value), None) => encode(value, &mut self.scratch),
+            (None, _) => {}
         }
         let (key, value) = self.scratch.split_at(key_bytes);
         self.tree.put(Position::new(token, key, slot), value);
@@ -220,7 +260,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
             encode(key, &mut self.scratch);
             fetched.add(Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, slot));
         }
-        Box::pin(fetched.load())
+        Box::pin(fetched.load(Vec::new()))
     }
 
     /// Whether puts are so far ahead of the store that the caller should wait for [`Archive::room`].

@@ -9,15 +9,18 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::Token;
 use weir_catalog::extents::BLOCK_BYTES;
 
-use super::block::Encoder;
+use super::block::{Block, PAGE_ENTRIES, PageWriter};
 use super::filter::{Filter, FilterBuilder};
 use super::position::Position;
+use super::schema::Schema;
 use crate::encoding::decode;
 
 const BLOCK: usize = BLOCK_BYTES as usize;
 
-/// A block in memory.
-pub struct Block(pub Box<[u8]>);
+/// About what a page takes beside its entries. With less than twice this left, a block is padded.
+const PAGE_OVERHEAD: usize = 56;
+/// Entries that pack very well are cut into several blocks within one of the store's, since a block may be unpacked whole.
+const MOST_UNPACKED_BYTES: usize = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct PartIndex {
@@ -32,7 +35,7 @@ pub struct PartIndex {
     pub was_used: Cell<bool>,
 }
 
-/// A block's first position, and where the block lies.
+/// The fence of a block's first page, and where the block lies.
 #[derive(Serialize, Deserialize)]
 struct Fence {
     token: Token,
@@ -54,8 +57,17 @@ impl PartIndex {
 
     /// The number of the only block that could hold `position`, which must not lie before the part.
     pub fn block_for(&self, position: Position<'_>) -> usize {
-        let key = |fence: &Fence| &self.keys[fence.key.start as usize..fence.key.end as usize];
-        self.fences.partition_point(|fence| Position::new(fence.token, key(fence), fence.slot) <= position) - 1
+        self.fences.partition_point(|fence| self.position(fence) <= position) - 1
+    }
+
+    /// A position at or before the first of `block`, and after all of earlier blocks.
+    pub fn fence(&self, block: usize) -> Position<'_> {
+        self.position(&self.fences[block])
+    }
+
+    #[inline]
+    fn position(&self, fence: &Fence) -> Position<'_> {
+        Position::new(fence.token, &self.keys[fence.key.start as usize..fence.key.end as usize], fence.slot)
     }
 
     /// Where a block lies in the part.
@@ -74,21 +86,38 @@ impl PartIndex {
 }
 
 /// Cuts sorted entries into blocks at the end of a buffer.
-#[derive(Default)]
 pub struct PartBuilder {
     /// Where the part starts in the buffer.
     start: usize,
     /// Where the store's block, in which ours ends, ends in the buffer.
     block_end: usize,
-    encoder: Encoder,
+    pub entries: usize,
+    /// About what the current block comes to.
+    unpacked_bytes: usize,
+    pub filter: FilterBuilder,
+    pending: PageWriter,
+    page: Vec<u8>,
+    /// The entries of the last page and the bytes that they took, by which the next is made to fit.
+    last_page: (usize, usize),
     fences: Vec<Fence>,
     keys: Vec<u8>,
-    filter: FilterBuilder,
 }
 
 impl PartBuilder {
-    pub fn is_empty(&self) -> bool {
-        self.fences.is_empty()
+    pub fn new(schema: &Schema) -> PartBuilder {
+        let ((filter, page, fences, keys), pending) = (Default::default(), PageWriter::new(schema));
+        PartBuilder {
+            start: 0,
+            block_end: 0,
+            entries: 0,
+            unpacked_bytes: 0,
+            filter,
+            pending,
+            page,
+            last_page: (1, 1),
+            fences,
+            keys,
+        }
     }
 
     pub fn start(&self) -> usize {
@@ -98,41 +127,69 @@ impl PartBuilder {
     /// Adds an entry. `same_key` says that the one before it has its key.
     #[inline]
     pub fn push(&mut self, out: &mut Vec<u8>, position: Position<'_>, same_key: bool, value: &[u8]) {
-        self.filter.add(position, same_key && !self.is_empty());
-        let before = out.len();
-        if !self.is_empty() {
-            self.encoder.push(out, position, same_key, value);
-            if out.len() <= self.block_end {
-                return;
-            }
-            out.truncate(before);
+        if self.entries == 0 {
+            out.resize(out.len().next_multiple_of(BLOCK), 0);
+            (self.start, self.block_end) = (out.len(), out.len());
         }
-        self.start_block(out, position, value);
+        self.entries += 1;
+        self.unpacked_bytes += position.key.len() + value.len();
+        self.pending.push(position, same_key, value);
+        while self.pending.entries() >= PAGE_ENTRIES || self.pending.tail_bytes() >= 2 * BLOCK {
+            self.add_page(out);
+        }
     }
 
-    fn start_block(&mut self, out: &mut Vec<u8>, position: Position<'_>, value: &[u8]) {
-        out.resize(out.len().next_multiple_of(BLOCK), 0);
-        if self.is_empty() {
-            self.start = out.len();
+    fn add_page(&mut self, out: &mut Vec<u8>) {
+        let (fence, room) = (self.pending.fence(), self.block_end - out.len());
+        let fitted = (room >= 2 * PAGE_OVERHEAD).then(|| self.fit_page(fence.get(), room));
+        let fitted = fitted.filter(|_| self.page.len() <= room);
+        let entries = fitted.unwrap_or_else(|| {
+            out.resize(self.block_end, 0);
+            self.fit_page(fence.get(), BLOCK)
+        });
+        if fitted.is_none() || self.unpacked_bytes >= MOST_UNPACKED_BYTES {
+            self.add_fence(fence.get(), out.len() - self.start);
+            self.unpacked_bytes = 0;
         }
-        let key_start = self.keys.len();
-        self.keys.extend_from_slice(position.key);
+        out.extend_from_slice(&self.page);
+        // One large entry may take several of the store's blocks.
+        self.block_end = out.len().next_multiple_of(BLOCK);
+        self.last_page = (entries, self.page.len().saturating_sub(PAGE_OVERHEAD).max(1));
+        self.pending.discard(entries);
+    }
+
+    /// Packs about as many entries as fit `room`, and at least one. Says how many.
+    fn fit_page(&mut self, fence: Position<'_>, room: usize) -> usize {
+        let fitting = |(entries, bytes): (usize, usize)| entries * (room - room / 64 - PAGE_OVERHEAD) / bytes;
+        let mut entries = fitting(self.last_page).clamp(1, self.pending.entries());
+        loop {
+            self.pending.pack(entries, fence, &mut self.page);
+            if self.page.len() <= room || entries == 1 {
+                return entries;
+            }
+            entries = fitting((entries, self.page.len() - PAGE_OVERHEAD)).max(entries / 2);
+        }
+    }
+
+    fn add_fence(&mut self, position: Position<'_>, offset: usize) {
         let narrow = |offset: usize| u32::try_from(offset).expect("a key is under 4 GB");
+        let key = narrow(self.keys.len())..narrow(self.keys.len() + position.key.len());
+        self.keys.extend_from_slice(position.key);
         self.fences.push(Fence {
             token: position.token,
             slot: position.slot(),
-            key: narrow(key_start)..narrow(self.keys.len()),
-            offset: out.len() - self.start,
+            key,
+            offset,
             cached: RefCell::default(),
         });
-        self.encoder = Encoder::default();
-        self.encoder.push(out, position, false, value);
-        // One large entry may take several of the store's blocks.
-        self.block_end = out.len().next_multiple_of(BLOCK);
     }
 
-    /// The index of the blocks so far, which end where `out` does. The builder is then empty.
-    pub fn finish(&mut self, out: &[u8]) -> Rc<PartIndex> {
+    /// Adds the last blocks to `out`, and gives the index of all. The builder is then empty.
+    pub fn finish(&mut self, out: &mut Vec<u8>) -> Rc<PartIndex> {
+        while self.pending.entries() > 0 {
+            self.add_page(out);
+        }
+        self.entries = 0;
         Rc::new(PartIndex {
             fences: std::mem::take(&mut self.fences).into_boxed_slice().into_vec(),
             keys: Bytes::copy_from_slice(&std::mem::take(&mut self.keys)),

@@ -5,7 +5,9 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Token;
 
-/// An encoded key and a slot. A key's highest slot sorts first, so a merge knows at once which slots have expired.
+/// An encoded key, followed in a map by a name, and a slot.
+///
+/// A key's highest slot sorts first, so a merge knows at once which slots have expired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position<'a> {
     pub token: Token,
@@ -37,8 +39,10 @@ impl<'a> Position<'a> {
             (product >> 64) as u64 ^ product as u64
         };
         // The key's bytes count too, since all pairs with the same first part have the same token.
-        let word = |bytes: &[u8]| bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
-        mix(self.key.chunks(8).fold(self.token.0, |hash, bytes| mix(hash, word(bytes))), self.slot())
+        let (words, rest) = self.key.as_chunks();
+        let hash = words.iter().fold(self.token.0, |hash, &word| mix(hash, u64::from_be_bytes(word)));
+        let last_word = rest.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
+        mix(if rest.is_empty() { hash } else { mix(hash, last_word) }, self.slot())
     }
 
     pub fn into_owned(self) -> OwnedPosition {
@@ -66,6 +70,10 @@ impl OwnedPosition {
         (self.token, self.slot) = (position.token, position.slot);
         self.key.clear();
         self.key.extend_from_slice(position.key);
+    }
+
+    pub fn into_key(self) -> Vec<u8> {
+        self.key
     }
 
     #[inline]

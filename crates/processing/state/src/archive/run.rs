@@ -11,8 +11,10 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::TokenRange;
 use weir_catalog::extents::Span;
 
-use super::part::{Block, PartIndex};
+use super::block::Block;
+use super::part::PartIndex;
 use super::position::{OwnedPosition, Position};
+use super::summary::Summary;
 use crate::Holds;
 use crate::encoding::decode;
 
@@ -35,10 +37,14 @@ pub struct SavedRun {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Directory {
+    /// `Inline`, as 0.1.0 wrote it.
+    ReleasedInline(SavedPart),
+    /// `Stored`, as 0.1.0 wrote it.
+    ReleasedStored(Span),
     /// The run has one part, and is not worth a second write.
-    Inline(SavedPart),
+    Inline(SavedPart, Summary),
     /// Where the list of parts lies.
-    Stored(Span),
+    Stored(Span, Summary),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +89,7 @@ pub enum Piece {
 impl Run {
     pub fn new(saved: SavedRun, holds: Holds) -> Run {
         let run = Run { saved, holds, is_being_merged: Cell::new(false), parts: OnceCell::new() };
-        if let Directory::Inline(part) = &run.saved.directory {
+        if let Directory::Inline(part, _) | Directory::ReleasedInline(part) = &run.saved.directory {
             run.set_parts(vec![part.clone()]);
         }
         run
@@ -156,9 +162,14 @@ impl Directory {
     /// Bytes that no other run has.
     pub fn span(&self) -> Span {
         match self {
-            Directory::Inline(part) => part.span,
-            Directory::Stored(span) => *span,
+            Directory::Inline(part, _) | Directory::ReleasedInline(part) => part.span,
+            Directory::Stored(span, _) | Directory::ReleasedStored(span) => *span,
         }
+    }
+
+    pub fn summary(&self) -> Option<&Summary> {
+        let (Directory::Inline(_, summary) | Directory::Stored(_, summary)) = self else { return None };
+        Some(summary)
     }
 }
 

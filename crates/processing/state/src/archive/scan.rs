@@ -11,6 +11,7 @@ use super::manifest::{ArchiveManifest, inherit};
 use super::merge::Merge;
 use super::position::Position;
 use super::run::Run;
+use super::schema::{ArchiveKind, Schema};
 use crate::encoding::{check_noted, decode, is_plain, try_decode};
 use crate::{Holds, StateError, Storage};
 
@@ -18,18 +19,19 @@ const ENTRIES_BETWEEN_YIELDS: usize = 8192;
 
 /// Gives `visit` the encoded key, the slot and the encoded value of all that `manifests` have in `range`. A key's
 /// highest slot comes first, and a value may end in a [note](crate::check_noted).
-/// This writes nothing, and keeps little in memory.
-pub async fn scan_archive<E: From<StateError>>(
+/// Values that have expired may be among them. This writes nothing, and keeps little in memory.
+pub async fn scan_archive<K: Key, E: From<StateError>>(
     storage: &Storage,
     range: TokenRange,
     manifests: &[ArchiveManifest],
     mut visit: impl FnMut(&[u8], u64, &[u8]) -> Result<(), E>,
 ) -> Result<(), E> {
-    scan(storage, range, manifests, |position, value| visit(position.key, position.slot(), value), async || ()).await
+    scan::<K, E>(storage, range, manifests, |position, value| visit(position.key, position.slot(), value), async || ())
+        .await
 }
 
 /// Like [`scan_archive`], for a caller that cannot keep up. It awaits `pause` after each few MB at most, and at the end.
-pub async fn scan_archive_in_steps(
+pub async fn scan_archive_in_steps<K: Key>(
     storage: &Storage,
     range: TokenRange,
     manifests: &[ArchiveManifest],
@@ -40,7 +42,7 @@ pub async fn scan_archive_in_steps(
         visit(position.key, value);
         Ok(())
     };
-    scan(storage, range, manifests, visit, pause).await
+    scan::<K, _>(storage, range, manifests, visit, pause).await
 }
 
 /// Reads all that `manifests` have in `range`, and fails if this program would look for a key in another place, or
@@ -50,13 +52,32 @@ pub async fn check_archive<K: Key, V: Serialize + DeserializeOwned>(
     range: TokenRange,
     manifests: &[ArchiveManifest],
 ) -> Result<(), StateError> {
+    check::<K, V>(storage, range, manifests, false).await
+}
+
+/// The same for an archive of [maps](ArchiveKind::Maps).
+pub async fn check_maps<K: Key, V: Serialize + DeserializeOwned>(
+    storage: &Storage,
+    range: TokenRange,
+    manifests: &[ArchiveManifest],
+) -> Result<(), StateError> {
+    check::<K, V>(storage, range, manifests, true).await
+}
+
+async fn check<K: Key, V: Serialize + DeserializeOwned>(
+    storage: &Storage,
+    range: TokenRange,
+    manifests: &[ArchiveManifest],
+    has_names: bool,
+) -> Result<(), StateError> {
     let (is_plain, mut last) = (is_plain::<(K, V)>(), None::<(_, Vec<u8>)>);
     let check = |position: Position<'_>, value: &[u8]| {
         if last.as_ref().is_none_or(|(token, key)| (*token, &key[..]) != (position.token, position.key)) {
-            if decode::<K>(&mut { position.key })?.token(&storage.tokenizer) != position.token {
+            let mut rest = position.key;
+            if decode::<K>(&mut rest)?.token(&storage.tokenizer) != position.token {
                 return Err(StateError::KeysMoved(std::any::type_name::<K>()));
             }
-            check_noted::<K>(position.key)?;
+            check_noted::<K>(&position.key[..position.key.len() - if has_names { rest.len() } else { 0 }])?;
             last = Some((position.token, position.key.to_vec()));
         }
         // A plain type makes nothing else of a value.
@@ -67,10 +88,10 @@ pub async fn check_archive<K: Key, V: Serialize + DeserializeOwned>(
             check_noted::<V>(value)
         }
     };
-    scan(storage, range, manifests, check, async || ()).await
+    scan::<K, _>(storage, range, manifests, check, async || ()).await
 }
 
-async fn scan<E: From<StateError>>(
+async fn scan<K: Key, E: From<StateError>>(
     storage: &Storage,
     range: TokenRange,
     manifests: &[ArchiveManifest],
@@ -79,14 +100,15 @@ async fn scan<E: From<StateError>>(
 ) -> Result<(), E> {
     let runs: Vec<_> =
         inherit(manifests, range).into_iter().map(|it| Rc::new(Run::new(it, Holds::default()))).collect();
-    let mut merge = Merge::open(storage, &layers(&runs)).await?;
+    let schema = Schema::of::<K, ()>(storage.tokenizer, ArchiveKind::Slots);
+    let mut merge = Merge::open(storage, &schema, &layers(&runs)).await?;
     while !merge.is_done() {
         let mut outcome = Ok(());
         merge.take(ENTRIES_BETWEEN_YIELDS, |position, value| {
-            if outcome.is_ok() {
+            if outcome.is_ok() && !value.is_empty() {
                 outcome = visit(position, value);
             }
-        });
+        })?;
         outcome?;
         pause().await;
         merge.refill().await?;

@@ -7,30 +7,43 @@ use std::rc::Rc;
 use tokio::sync::{Notify, oneshot};
 use weir_catalog::TokenRange;
 use weir_catalog::extents::BLOCK_BYTES;
+use weir_runtime::faults::planted;
 
+use super::block::{Block, PageReader};
 use super::buffer::Buffer;
 use super::cache::Cache;
 use super::fetch::Pins;
+use super::part::PartIndex;
 use super::position::Position;
+use super::range::Gaps;
 use super::run::{Piece, Probe, Run, SavedRun};
-use super::{ArchiveOptions, ArchiveSnapshot, ArchiveUsage, Lookup, block, compaction};
+use super::schema::Schema;
+use super::{ArchiveOptions, ArchiveSnapshot, ArchiveUsage, Lookup, compaction};
 use crate::{Holds, Storage};
 
-/// A buffer is sorted in one go, which must not hold the worker up for more than a few milliseconds.
-const LARGEST_BUFFER_BYTES: usize = 6 << 20;
+/// A buffer that holds a whole epoch saves a merge of its runs. This one holds a million of billing's entries.
+const LARGEST_BUFFER_BYTES: usize = 64 << 20;
+/// A buffer takes a quarter of the memory up to here, and then only an eighth, which leaves more for filters.
+const SMALL_BUFFER_BYTES: usize = 4 << 20;
 
 /// No cell stays borrowed across an `await`.
 pub struct Tree {
     pub storage: Storage,
     pub range: TokenRange,
     pub options: ArchiveOptions,
-    active: RefCell<Buffer>,
+    pub schema: Rc<Schema>,
+    /// Values whose deadlines are no later than this have expired.
+    pub now: Cell<i64>,
+    pub active: RefCell<Buffer>,
     /// Buffers on their way to the store, oldest first.
     pub frozen: RefCell<VecDeque<Frozen>>,
     /// Oldest first, wherever two have a key in common.
     pub runs: RefCell<Vec<Rc<Run>>>,
     pub pins: RefCell<Pins>,
     pub cache: RefCell<Cache>,
+    pub gaps: RefCell<Gaps>,
+    reader: RefCell<PageReader>,
+    cached_blocks: Cell<u64>,
     counters: Cell<ArchiveUsage>,
     pub froze: Notify,
     pub runs_changed: Notify,
@@ -43,16 +56,27 @@ pub struct Frozen {
 }
 
 impl Tree {
-    pub fn new(storage: Storage, range: TokenRange, options: ArchiveOptions, runs: Vec<SavedRun>) -> Tree {
+    pub fn new(
+        storage: Storage,
+        range: TokenRange,
+        options: ArchiveOptions,
+        schema: Schema,
+        runs: Vec<SavedRun>,
+    ) -> Tree {
         Tree {
             storage,
             range,
             options,
-            active: RefCell::default(),
+            now: Cell::new(i64::MIN),
+            active: RefCell::new(Buffer::new(schema.has_maps())),
+            schema: Rc::new(schema),
             frozen: RefCell::default(),
             runs: RefCell::new(runs.into_iter().map(|saved| Rc::new(Run::new(saved, Holds::default()))).collect()),
             pins: RefCell::default(),
             cache: RefCell::default(),
+            gaps: RefCell::default(),
+            reader: RefCell::default(),
+            cached_blocks: Cell::new(0),
             counters: Cell::default(),
             froze: Notify::new(),
             runs_changed: Notify::new(),
@@ -61,20 +85,25 @@ impl Tree {
 
     /// A value of more than `most_bytes` counts as being in memory only if a fetch keeps it there.
     pub fn get<V>(&self, position: Position<'_>, most_bytes: usize, read: impl FnOnce(&[u8]) -> V) -> Lookup<V> {
+        let now = if planted("archive-leaves-expiry-to-merges") { i64::MIN } else { self.now.get() };
+        let judge = |value: &[u8], most_bytes| match value.len() {
+            _ if self.schema.is_dead(value, now) => Lookup::Absent,
+            bytes if bytes > most_bytes => Lookup::NotInMemory,
+            _ => Lookup::Found(read(value)),
+        };
         match self.pins.borrow().get(position) {
-            Lookup::Found(value) => Lookup::Found(read(value)),
+            Lookup::Found(value) => judge(value, usize::MAX),
             Lookup::Absent => Lookup::Absent,
-            Lookup::NotInMemory => {
-                match self.search(position, |value| (value.len() <= most_bytes).then(|| read(value)), |_, _| ()) {
-                    Lookup::Found(Some(value)) => Lookup::Found(value),
-                    Lookup::Absent => Lookup::Absent,
-                    Lookup::Found(None) | Lookup::NotInMemory => Lookup::NotInMemory,
-                }
-            }
+            Lookup::NotInMemory => match self.search(position, |value| judge(value, most_bytes), |_, _| ()) {
+                Lookup::Found(judged) => judged,
+                Lookup::Absent => Lookup::Absent,
+                Lookup::NotInMemory => Lookup::NotInMemory,
+            },
         }
     }
 
     /// Looks in the buffers and the runs, and tells `need` what to read in order to get further.
+    /// What it finds may be a delete, or have expired.
     pub fn search<V>(
         &self,
         position: Position<'_>,
@@ -92,7 +121,7 @@ impl Tree {
         for run in self.runs.borrow().iter().rev() {
             match run.probe(position, hash) {
                 Probe::Absent => {}
-                Probe::Candidate(candidate) => match block::search(&candidate.0, position) {
+                Probe::Candidate(candidate) => match candidate.search(position, &mut self.reader.borrow_mut()) {
                     Some(value) if is_sure => return Lookup::Found(read(value)),
                     Some(_) => break,
                     None => {}
@@ -112,6 +141,9 @@ impl Tree {
 
     pub fn put(&self, position: Position<'_>, value: &[u8]) {
         self.pins.borrow_mut().note_put(position, value);
+        if !value.is_empty() {
+            self.gaps.borrow_mut().note_put(position);
+        }
         let mut active = self.active.borrow_mut();
         active.put(position, position.hash(), value);
         if active.memory_bytes() >= self.buffer_limit() {
@@ -122,15 +154,21 @@ impl Tree {
 
     /// Hands the puts so far to the flusher.
     pub fn freeze(&self, snapshot: Option<oneshot::Sender<ArchiveSnapshot>>) {
-        let mut buffer = self.active.take();
-        buffer.index_all_but(0);
+        let buffer = self.active.borrow_mut().take();
         self.frozen.borrow_mut().push_back(Frozen { buffer: Rc::new(buffer), snapshot });
         self.froze.notify_one();
         self.shrink_cache();
     }
 
     pub fn is_full(&self) -> bool {
-        self.frozen_bytes() > self.options.memory_bytes / 2
+        self.frozen_bytes() > 2 * self.buffer_limit()
+    }
+
+    /// Keeps a copy of a block, since `bytes` may be a sliver of a large reply.
+    pub fn cache_block(&self, index: &PartIndex, number: usize, bytes: &[u8]) -> Rc<Block> {
+        self.cached_blocks.update(|count| count + 1);
+        let block = Block::new(bytes, self.cached_blocks.get(), &self.schema, &mut self.reader.borrow_mut());
+        self.cache.borrow_mut().add_block(index, number, block)
     }
 
     /// Evicts whatever does not fit the budget, beside a full buffer.
@@ -141,7 +179,7 @@ impl Tree {
 
     /// The most memory for blocks. Lookups are spread evenly over history, so more would save few reads.
     pub fn block_limit(&self) -> usize {
-        self.options.memory_bytes / 4
+        self.options.memory_bytes / if self.schema.has_maps() { 1 } else { 4 }
     }
 
     /// A longer value is large: it fills a block, or a batch of its like would fill the memory.
@@ -169,7 +207,9 @@ impl Tree {
 
     #[inline]
     fn buffer_limit(&self) -> usize {
-        LARGEST_BUFFER_BYTES.min(self.options.memory_bytes / 4)
+        (self.options.memory_bytes / 8)
+            .clamp(SMALL_BUFFER_BYTES, LARGEST_BUFFER_BYTES)
+            .min(self.options.memory_bytes / 4)
     }
 
     fn frozen_bytes(&self) -> usize {

@@ -9,13 +9,20 @@ use weir_runtime::faults::crash_point;
 
 use super::part::{PartBuilder, PartIndex};
 use super::position::{OwnedPosition, Position};
+use super::range::key_hash;
 use super::run::{Directory, Run, SavedPart, SavedRun};
+use super::schema::{ArchiveKind, Schema};
+use super::summary::{SummaryBuilder, deadline_of_slot};
 use super::tree::Tree;
 use crate::encoding::encode;
 use crate::storage::cover_by_extent;
 use crate::{FileWriter, Holds};
 
+/// A part ends early if its entries take less than this, so that its filter is made in little memory.
+const LEAST_BYTES_PER_ENTRY: usize = 4;
+
 pub struct RunWriter {
+    schema: Rc<Schema>,
     file: Rc<dyn FileWriter>,
     part_bytes: usize,
     cache: Option<Caching>,
@@ -24,7 +31,10 @@ pub struct RunWriter {
     part: PartBuilder,
     part_first: OwnedPosition,
     last: Option<OwnedPosition>,
+    /// In maps, the key of the part's last entry, without the name.
+    last_key: Vec<u8>,
     slots: (u64, u64),
+    summary: SummaryBuilder,
     /// The finished parts in `out`.
     unwritten: Vec<UnwrittenPart>,
     written: Vec<SavedPart>,
@@ -46,16 +56,19 @@ struct UnwrittenPart {
 }
 
 impl RunWriter {
-    pub fn new(file: Rc<dyn FileWriter>, part_bytes: usize, cache: Option<Caching>) -> RunWriter {
+    pub fn new(schema: &Rc<Schema>, file: Rc<dyn FileWriter>, part_bytes: usize, cache: Option<Caching>) -> RunWriter {
         RunWriter {
+            schema: schema.clone(),
             file,
             part_bytes,
             cache,
             out: Vec::new(),
-            part: PartBuilder::default(),
+            part: PartBuilder::new(schema),
             part_first: OwnedPosition::default(),
             last: None,
+            last_key: Vec::new(),
             slots: (u64::MAX, 0),
+            summary: SummaryBuilder::default(),
             unwritten: Vec::new(),
             written: Vec::new(),
             indexes: Vec::new(),
@@ -68,14 +81,36 @@ impl RunWriter {
     #[inline]
     pub fn push(&mut self, position: Position<'_>, value: &[u8]) {
         let same_key = self.follow(position);
-        if self.part.is_empty() {
+        if self.part.entries == 0 {
             self.part_first.set(position);
         }
         self.slots = (self.slots.0.min(position.slot()), self.slots.1.max(position.slot()));
+        self.describe(position, same_key && self.part.entries > 0, value);
         self.part.push(&mut self.out, position, same_key, value);
-        if self.out.len() - self.part.start() >= self.part_bytes {
+        if (self.out.len() - self.part.start()).max(self.part.entries * LEAST_BYTES_PER_ENTRY) >= self.part_bytes {
             self.finish_part();
         }
+    }
+
+    /// Adds an entry to the filter and to the summary.
+    #[inline]
+    fn describe(&mut self, position: Position<'_>, same_key: bool, value: &[u8]) {
+        let (hash, filter) = (position.hash(), &mut self.part.filter);
+        match self.schema.kind {
+            ArchiveKind::Slots => filter.add_slot(position.slot(), hash, same_key),
+            ArchiveKind::Expiring(_) | ArchiveKind::Maps => filter.add_hash(hash),
+        }
+        // No encoded key is the beginning of another.
+        if self.schema.has_maps() && (self.part.entries == 0 || !position.key.starts_with(&self.last_key)) {
+            self.schema.key_of(position.key).clone_into(&mut self.last_key);
+            filter.add_hash(key_hash(position.token, &self.last_key));
+        }
+        let deadline = || match self.schema.kind {
+            ArchiveKind::Slots => deadline_of_slot(position.slot()),
+            ArchiveKind::Expiring(deadline) => deadline(value),
+            ArchiveKind::Maps => i64::MAX,
+        };
+        self.summary.add(hash, (!value.is_empty()).then(deadline));
     }
 
     /// The size of the run so far.
@@ -94,11 +129,12 @@ impl RunWriter {
     pub async fn finish(mut self, range: TokenRange, sequence: u64) -> Option<Run> {
         let last = self.last.take()?;
         self.write_parts().await;
+        let summary = std::mem::take(&mut self.summary).finish();
         let directory = if let [only] = self.written.as_slice() {
-            Directory::Inline(only.clone())
+            Directory::Inline(only.clone(), summary)
         } else {
             encode(&self.written, &mut self.out);
-            Directory::Stored(self.write().await)
+            Directory::Stored(self.write().await, summary)
         };
         let spans = cover_by_extent(self.written.iter().map(|part| part.span).chain([directory.span()]));
         let slots = self.slots.0..=self.slots.1;
@@ -133,7 +169,7 @@ impl RunWriter {
 
     fn finish_part(&mut self) {
         let start = self.part.start();
-        let index = self.part.finish(&self.out);
+        let index = self.part.finish(&mut self.out);
         encode(&*index, &mut self.out);
         self.unwritten.push(UnwrittenPart {
             first: self.part_first.clone(),
@@ -142,7 +178,7 @@ impl RunWriter {
         });
         let Some(Caching { tree, blocks_too }) = &self.cache else { return };
         for block in (0..index.blocks()).filter(|_| *blocks_too) {
-            tree.cache.borrow_mut().add_block(&index, block, &self.out[start..][index.block_bytes(block)]);
+            tree.cache_block(&index, block, &self.out[start..][index.block_bytes(block)]);
         }
         self.indexes.push(Rc::downgrade(&index));
         tree.cache.borrow_mut().add_index(index);
@@ -150,7 +186,7 @@ impl RunWriter {
     }
 
     async fn write_parts(&mut self) {
-        if !self.part.is_empty() {
+        if self.part.entries > 0 {
             self.finish_part();
         }
         if self.unwritten.is_empty() {

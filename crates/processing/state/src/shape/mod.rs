@@ -105,7 +105,11 @@ impl Shape {
         })
     }
 
-    fn kind(&self) -> &str {
+    pub(crate) fn parts(&self) -> impl Iterator<Item = &Shape> {
+        self.parts.iter().map(|(_, part)| part)
+    }
+
+    pub(crate) fn kind(&self) -> &str {
         if self.kind.is_empty() { "unknown" } else { &self.kind }
     }
 

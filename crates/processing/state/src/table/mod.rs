@@ -18,7 +18,6 @@ use weir_catalog::{Key, TokenRange, Tokenizer};
 use self::bitmap::Bitmap;
 use self::chain::{Chain, Label};
 use self::foresight::Foresight;
-pub(crate) use self::foresight::LOOK_AHEAD_STRIDE;
 pub use self::foresight::Turn;
 use self::snapshot::Frozen;
 pub use self::snapshot::{TableManifest, TableSnapshot};

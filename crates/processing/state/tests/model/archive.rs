@@ -127,6 +127,7 @@ impl Job {
     fn options(&self) -> ArchiveOptions {
         let simulation = &self.world.simulation;
         ArchiveOptions {
+            kind: weir_state::ArchiveKind::Slots,
             memory_bytes: simulation.pick(&[4000, 30_000, 1 << 20]),
             retention: self.retention,
             compaction_bytes_per_second: simulation.pick(&[100_000, 1 << 30]),

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use weir_catalog::{Key, TokenRange};
 use weir_simulator::simulate;
-use weir_state::{Archive, ArchiveOptions, ArchiveSnapshot, BulkWriter, Lookup};
+use weir_state::{Archive, ArchiveKind, ArchiveOptions, ArchiveSnapshot, BulkWriter, Lookup};
 
 use crate::model::{World, shares};
 
 const STEP: u64 = 900;
 const DAY: u64 = 96;
 const OPTIONS: ArchiveOptions = ArchiveOptions {
+    kind: ArchiveKind::Slots,
     memory_bytes: 1 << 20,
     retention: Some(35 * DAY * STEP),
     compaction_bytes_per_second: 32 << 20,

@@ -4,6 +4,7 @@
 
 mod archive;
 mod archive_costs;
+mod maps;
 mod table;
 mod table_costs;
 
