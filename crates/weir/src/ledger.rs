@@ -275,6 +275,6 @@ impl Sink for Tables {
     }
 }
 
-fn identify(&Transaction { generation, epoch, writer }: &Transaction) -> TransactionId {
+pub(crate) fn identify(&Transaction { generation, epoch, writer }: &Transaction) -> TransactionId {
     TransactionId { generation, epoch, writer }
 }

@@ -64,7 +64,7 @@
 //! | let the log take what it refuses by default | [`Pipeline::tolerate`] |
 //! | look things up in a small table | [`Broadcast`] |
 //! | set bad records aside | [`SideOutput`] |
-//! | write results | [`ledger::Ledger`], [`ledger::Row`] |
+//! | write results | [`ledger::Ledger`], [`ledger::Row`], [`topics::Topics`] |
 //! | start from existing state | [`import`] |
 //! | connect another system | [`Source`], [`Sink`] |
 //! | test all that, with crashes | the crate `weir-testing` |
@@ -79,6 +79,7 @@ pub mod log;
 pub mod logs;
 pub mod program;
 mod s3;
+pub mod topics;
 
 pub use anyhow::{Error, Result};
 pub use launch::{Launch, main, main_with_import};

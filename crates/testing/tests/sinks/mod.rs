@@ -4,3 +4,4 @@ mod flawed;
 mod ledger;
 mod out_of_reach;
 mod postgres;
+mod topics;

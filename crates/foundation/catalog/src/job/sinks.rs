@@ -28,6 +28,10 @@ impl Job {
         self.sinks.is_inherited
     }
 
+    pub(crate) fn has_open_sink(&self, name: &str) -> bool {
+        self.sinks.open.contains(name)
+    }
+
     /// The open sinks that keep a waiting program from taking over.
     pub(super) fn sinks_to_close(&self) -> BTreeSet<String> {
         let waits = self.awaits_upgrade() && !planted("upgrade-abandons-dropped-sink");

@@ -123,7 +123,7 @@ impl Command for Append {
 impl Log {
     fn take(&mut self, extents: &mut Extents, range: &StagedRange, mut span: Span, broker: Option<BrokerId>) -> bool {
         // Another broker's range would be safe to take, but the leader's readers would not hear of it.
-        let partition = self.partitions.get_mut(range.partition.0 as usize);
+        let partition = self.partitions.get_mut(range.partition.0 as usize).filter(|partition| !partition.is_output);
         let Some(partition) = partition.filter(|partition| broker.is_some() && partition.leader == broker) else {
             reached("log-append-by-former-leader");
             return false;
@@ -142,7 +142,7 @@ impl Log {
         true
     }
 
-    fn full_pages(&self, partition: PartitionId) -> impl Iterator<Item = Page> {
+    pub(super) fn full_pages(&self, partition: PartitionId) -> impl Iterator<Item = Page> {
         let pages = self.partitions.get(partition.0 as usize).map(|it| it.full_pages(self.policy.page_entries));
         pages.into_iter().flatten().map(move |entries| Page { partition, entries: entries.to_vec() })
     }

@@ -24,6 +24,9 @@ pub(super) struct Partition {
     /// Its records before those.
     #[serde(default)]
     pub segments: Segments,
+    /// As [its topic](super::Topic::is_output) says.
+    #[serde(default)]
+    pub is_output: bool,
     #[serde(default)]
     pub sequences: Sequences,
 }

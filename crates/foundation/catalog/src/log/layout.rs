@@ -72,6 +72,9 @@ pub struct Topic {
     /// Its own settings.
     #[serde(default)]
     pub config: TopicConfig,
+    /// Whether its records are a job's output. No producer can then add any.
+    #[serde(default)]
+    pub is_output: bool,
 }
 
 impl Topic {
@@ -191,6 +194,8 @@ impl Log {
         for (partition, leader) in self.partitions.iter_mut().zip(self.layout.leaders()) {
             partition.leader = leader;
         }
+        let of_output = self.layout.topics.values().filter(|topic| topic.is_output).flat_map(Topic::ids);
+        of_output.for_each(|id| self.partitions[id.0 as usize].is_output = true);
     }
 }
 

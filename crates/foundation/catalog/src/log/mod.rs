@@ -13,6 +13,7 @@ mod holds;
 mod index;
 mod job_hold;
 mod layout;
+mod output;
 mod producers;
 mod retention;
 mod rules;
@@ -39,6 +40,10 @@ pub use groups::{
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};
 pub use layout::{Broker, BrokerId, Glance, Layout, LayoutVersion, PartitionId, Survey, Topic};
+pub use output::{
+    AbortOutput, CanOutput, CommitOutput, FenceOutput, OUTPUT_SINK, OutputChunk, OutputPages, OutputRefusal,
+    PendingOutput, PrepareOutput,
+};
 pub use producers::{NewProducer, ProducerId, Producers, Provenance};
 pub use retention::Retention;
 pub use rules::{CountRefusals, DeclareInputs, Hazard, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS};
@@ -78,6 +83,8 @@ pub struct Log {
     /// For each topic with settings of its own.
     #[serde(default)]
     aging: BTreeMap<String, aging::Aging>,
+    #[serde(default)]
+    output: output::Output,
 }
 
 /// The settings by which the catalog keeps the log.

@@ -84,7 +84,7 @@ impl Log {
     pub(crate) fn references(&self) -> impl Iterator<Item = ExtentId> {
         let of_sequences = self.partitions.iter().flat_map(|partition| partition.sequences.references());
         let of_segments = self.partitions.iter().flat_map(|partition| partition.segments.references());
-        self.history.last_writes.keys().copied().chain(of_sequences).chain(of_segments)
+        self.history.last_writes.keys().copied().chain(of_sequences).chain(of_segments).chain(self.output.references())
     }
 
     pub(super) fn apply_retention(&mut self, extents: &mut Extents, command_index: u64, held: &HeldOffsets) {

@@ -57,19 +57,16 @@ pub enum TopicRefusal {
     Held,
     #[error("the offset is beyond the partition's end, or negative")]
     OutOfRange,
+    #[error("the topic is a job's output. It cannot get more partitions, nor be deleted while the job writes to it")]
+    JobWritesIt,
 }
 
 impl Command for CreateTopic {
     type Reply = Result<(), TopicRefusal>;
 
     fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
-        check_topic_name(&self.name)?;
-        let total = log.partitions.len() + self.partitions as usize;
-        if log.layout.topics.contains_key(&self.name) {
-            return Err(TopicRefusal::Exists);
-        } else if !(1..=MOST_TOPIC_PARTITIONS).contains(&self.partitions) || total > MOST_PARTITIONS {
-            return Err(TopicRefusal::BadPartitionCount);
-        } else if self.config.compacts() && log.feeds_job(&self.name) {
+        log.check_new_topic(&self.name, self.partitions)?;
+        if self.config.compacts() && log.feeds_job(&self.name) {
             return Err(TopicRefusal::JobNeedsIt);
         }
         if !self.is_trial {
@@ -101,8 +98,11 @@ impl Command for AddPartitions {
     type Reply = Result<(), TopicRefusal>;
 
     fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
-        let present = log.layout.topics.get(&self.name).ok_or(TopicRefusal::Unknown)?.partitions;
-        if self.partitions <= present {
+        let &Topic { partitions: present, is_output, .. } =
+            log.layout.topics.get(&self.name).ok_or(TopicRefusal::Unknown)?;
+        if is_output {
+            return Err(TopicRefusal::JobWritesIt);
+        } else if self.partitions <= present {
             return Err(TopicRefusal::NoGrowth(present));
         } else if self.partitions > MOST_TOPIC_PARTITIONS
             || log.partitions.len() + (self.partitions - present) as usize > MOST_PARTITIONS
@@ -173,6 +173,8 @@ impl Command for DeleteTopic {
         let (name, ids) = (name.to_owned(), Vec::from_iter(topic.ids()));
         if catalog.log.feeds_job(&name) {
             return Err(TopicRefusal::JobNeedsIt);
+        } else if catalog.is_written_by_job(&name) {
+            return Err(TopicRefusal::JobWritesIt);
         }
         catalog
             .check_may_delete(&name, ids.iter().map(|&id| (id, catalog.log.partitions[id.0 as usize].bounds.end)))?;
@@ -215,6 +217,17 @@ impl Command for DeleteRecords {
 }
 
 impl Log {
+    pub(super) fn check_new_topic(&self, name: &str, partitions: u32) -> Result<(), TopicRefusal> {
+        check_topic_name(name)?;
+        let total = self.partitions.len() + partitions as usize;
+        if self.layout.topics.contains_key(name) {
+            return Err(TopicRefusal::Exists);
+        } else if !(1..=MOST_TOPIC_PARTITIONS).contains(&partitions) || total > MOST_PARTITIONS {
+            return Err(TopicRefusal::BadPartitionCount);
+        }
+        Ok(())
+    }
+
     fn topic_of(&self, partition: PartitionId) -> Result<(&str, &Topic), TopicRefusal> {
         let (name, _) = self.layout.name_of(partition).ok_or(TopicRefusal::Unknown)?;
         Ok((name, &self.layout.topics[name]))

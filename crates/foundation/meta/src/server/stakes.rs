@@ -36,6 +36,8 @@ impl Stake {
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) => Stake::Promise,
             SpareExtents(_) => Stake::Housekeeping,
             CloseCluster(_) | ReopenCluster(_) => Stake::Promise,
+            FenceOutput(_) | PrepareOutput(_) | AbortOutput(_) => Stake::Housekeeping,
+            CommitOutput(_) => Stake::Promise,
             // It gives the checkpoint whose transactions the coordinator will commit.
             BeginGeneration(_) => Stake::Telling,
             AddPartitions(_)

@@ -27,7 +27,10 @@ impl<'a> Inspector<'a> {
     /// An idempotent one may be the retry of a batch that was stored under other rules, or by another time. So its refusal
     /// comes as `Ok(Some(_))`, and counts only if it turns out to be new.
     pub async fn check(&mut self, topic: &str, batch: &Batch, max_timestamp: i64) -> Result<Option<Failure>, Failure> {
-        if batch.append_time().is_some() {
+        if self.broker.view.borrow().layout.topics.get(topic).is_some_and(|topic| topic.is_output) {
+            let message = format!("only the job writes to the topic `{topic}`; nothing was stored");
+            return Err(Failure::new(ErrorCode::InvalidRecord, message));
+        } else if batch.append_time().is_some() {
             let message = "a producer may not give its batch the timestamp type LogAppendTime; nothing was stored";
             return Err(Failure::new(ErrorCode::InvalidTimestamp, message));
         }

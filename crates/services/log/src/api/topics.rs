@@ -139,7 +139,9 @@ pub(super) fn refuse(refusal: TopicRefusal) -> Failure {
         TopicRefusal::Exists => ErrorCode::TopicAlreadyExists,
         TopicRefusal::BadName => ErrorCode::InvalidTopicException,
         TopicRefusal::BadPartitionCount | TopicRefusal::NoGrowth(_) => ErrorCode::InvalidPartitions,
-        TopicRefusal::FeedsJob | TopicRefusal::JobNeedsIt | TopicRefusal::Held => ErrorCode::PolicyViolation,
+        TopicRefusal::FeedsJob | TopicRefusal::JobNeedsIt | TopicRefusal::JobWritesIt | TopicRefusal::Held => {
+            ErrorCode::PolicyViolation
+        }
         TopicRefusal::OutOfRange => ErrorCode::OffsetOutOfRange,
         // Clients ask again after this one.
         TopicRefusal::AwaitsJob => ErrorCode::NotController,

@@ -3,6 +3,7 @@
 //! No write or read waits for it. Each step is one command, so it can be cut off anywhere, and the next leader goes on.
 
 mod latest;
+mod pages;
 mod segment;
 
 use std::rc::Rc;
@@ -17,10 +18,14 @@ use crate::{broker::Broker, history, stretch::Stretch};
 const READ_BYTES: u64 = 4 << 20;
 
 pub(crate) async fn run(broker: Rc<Broker>) {
+    let appender = broker.store.appender(broker.settings.extents);
     loop {
         broker.host.sleep(broker.settings.rewrite_interval).await;
-        let has_own_settings = broker.view.borrow().layout.topics.values().any(|topic| !topic.config.0.is_empty());
-        let Some(leader) = broker.view.borrow().id_if_leader().filter(|_| has_own_settings) else { continue };
+        let Some(leader) = broker.view.borrow().id_if_leader() else { continue };
+        pages::store(&broker, leader, &appender).await;
+        if broker.view.borrow().layout.topics.values().all(|topic| topic.config.0.is_empty()) {
+            continue;
+        }
         for work in broker.meta.query(DueRewrites(leader)).await {
             if let Err(error) = rewrite(&broker, work).await {
                 tracing::warn!("the records of {:?} stay as they are for now: {error}", work.partition);

@@ -1,0 +1,211 @@
+//! Topics that the job writes, with two-phase commit.
+//!
+//! A worker puts its records on the stores without offsets, and *prepares* them. Once their epoch is decided, one command
+//! gives them their offsets, in all partitions at once. No producer can write to such a topic.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::planted;
+
+use super::{BrokerId, CreateTopic, Log, Page, PartitionId, StagedPiece, TopicRefusal};
+use crate::extents::{self, ExtentId, Span};
+use crate::job::{Epoch, Generation};
+use crate::ledger::TransactionId;
+use crate::{Catalog, Command, Context, Query};
+
+/// The name that the job has for this sink.
+pub const OUTPUT_SINK: &str = "topics";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Output {
+    /// No earlier one may prepare.
+    generation: Generation,
+    /// Those that it writes.
+    topics: BTreeSet<String>,
+    committed: Epoch,
+    prepared: BTreeMap<TransactionId, Vec<OutputChunk>>,
+}
+
+/// One write of a worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutputChunk {
+    /// All of `pieces`, back to back. It must be confirmed.
+    pub span: Span,
+    /// Those of one partition are in order.
+    pub pieces: Vec<(PartitionId, StagedPiece)>,
+}
+
+/// Why the job cannot write to its topics.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum OutputRefusal {
+    #[error("{0} is over")]
+    Fenced(Generation),
+    #[error("cannot make the topic `{0}`: {1}")]
+    Topic(String, TopicRefusal),
+    #[error("producers have written to the topic `{0}`, so it cannot be the job's; delete it, or choose another name")]
+    Foreign(String),
+    #[error("{0} is not prepared in the log")]
+    Missing(TransactionId),
+    #[error(transparent)]
+    Extent(#[from] extents::Refusal),
+}
+
+impl Output {
+    pub fn references(&self) -> impl Iterator<Item = ExtentId> {
+        self.prepared.values().flatten().map(|chunk| chunk.span.extent)
+    }
+
+    fn check_current(&self, generation: Generation) -> Result<(), OutputRefusal> {
+        if generation < self.generation { Err(OutputRefusal::Fenced(generation)) } else { Ok(()) }
+    }
+}
+
+impl Catalog {
+    /// Whether the job writes to `topic` now.
+    pub(super) fn is_written_by_job(&self, topic: &str) -> bool {
+        self.log.output.topics.contains(topic) && self.job.has_open_sink(OUTPUT_SINK)
+    }
+}
+
+/// Asks whether the job could have these topics, each of which would be made with so many partitions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CanOutput(pub BTreeMap<String, u32>);
+
+impl Query for CanOutput {
+    type Reply = Result<(), OutputRefusal>;
+
+    fn answer(&self, Catalog { log, .. }: &Catalog) -> Self::Reply {
+        self.0.iter().try_for_each(|(name, &partitions)| match log.layout.topics.get(name) {
+            None => log.check_new_topic(name, partitions).map_err(|it| OutputRefusal::Topic(name.clone(), it)),
+            Some(topic) => {
+                let is_unused = topic.ids().all(|id| log.partitions[id.0 as usize].end_of_records() == 0);
+                if topic.is_output || is_unused { Ok(()) } else { Err(OutputRefusal::Foreign(name.clone())) }
+            }
+        })
+    }
+}
+
+/// Refuses what earlier generations prepare from now on, and makes the topics the job's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FenceOutput(pub Generation, pub CanOutput);
+
+impl Command for FenceOutput {
+    type Reply = Result<(), OutputRefusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let FenceOutput(generation, topics) = self;
+        catalog.log.output.check_current(generation)?;
+        topics.answer(catalog)?;
+        for (name, &partitions) in &topics.0 {
+            let made = CreateTopic { name: name.clone(), partitions, ..Default::default() }.apply(catalog, context);
+            if let Some(refusal) = made.err().filter(|&refusal| refusal != TopicRefusal::Exists) {
+                return Err(OutputRefusal::Topic(name.clone(), refusal));
+            }
+            let topic = catalog.log.layout.topics.get_mut(name).expect("it exists by now");
+            if !std::mem::replace(&mut topic.is_output, true) {
+                catalog.log.layout_changed();
+            }
+        }
+        let output = &mut catalog.log.output;
+        (output.generation, output.topics) = (generation, topics.0.into_keys().collect());
+        Ok(())
+    }
+}
+
+/// Keeps one worker's records of one epoch, unseen, until they are committed or aborted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrepareOutput(pub TransactionId, pub Vec<OutputChunk>);
+
+impl Command for PrepareOutput {
+    type Reply = Result<(), OutputRefusal>;
+
+    fn apply(self, Catalog { log, extents, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+        let (PrepareOutput(id, mut chunks), output) = (self, &mut log.output);
+        output.check_current(id.generation)?;
+        for chunk in &mut chunks {
+            chunk.span.length = chunk.pieces.iter().map(|(_, piece)| u64::from(piece.bytes)).sum();
+            extents.check(chunk.span)?;
+        }
+        if id.epoch > output.committed && !output.prepared.contains_key(&id) {
+            chunks.iter().for_each(|chunk| extents.retain(chunk.span.extent));
+            output.prepared.insert(id, chunks);
+        }
+        Ok(())
+    }
+}
+
+/// Appends all transactions of a decided epoch, unless that has been done.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitOutput(pub Epoch, pub BTreeSet<TransactionId>);
+
+impl Command for CommitOutput {
+    type Reply = Result<(), OutputRefusal>;
+
+    fn apply(self, Catalog { log, extents, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+        let (CommitOutput(epoch, transactions), Log { output, partitions, history, layout, .. }) = (self, log);
+        if epoch <= output.committed {
+            return Ok(());
+        }
+        let missing = transactions.iter().find(|id| !output.prepared.contains_key(id));
+        if let Some(&missing) = missing.filter(|_| !planted("output-commits-part-of-epoch")) {
+            return Err(OutputRefusal::Missing(missing));
+        }
+        output.committed = epoch;
+        for OutputChunk { mut span, pieces } in
+            transactions.iter().filter_map(|id| output.prepared.remove(id)).flatten()
+        {
+            history.note_write(extents, span, 0, context.index);
+            extents.release(span.extent);
+            for (id, piece) in pieces {
+                let span = span.split_off_front(piece.bytes.into());
+                if let Some(partition) = partitions.get_mut(id.0 as usize) {
+                    partition.push(span, piece.records, piece.max_timestamp);
+                }
+            }
+            // A leader takes it that its partitions' ends move without it only when the layout does.
+            layout.version += 1;
+        }
+        Ok(())
+    }
+}
+
+/// Drops what the generations before this one have prepared.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AbortOutput(pub Generation);
+
+impl Command for AbortOutput {
+    type Reply = ();
+
+    fn apply(self, Catalog { log, extents, .. }: &mut Catalog, _: &Context) {
+        let aborted = log.output.prepared.extract_if(.., |id, _| id.generation < self.0);
+        aborted.flat_map(|(_, chunks)| chunks).for_each(|chunk| extents.release(chunk.span.extent));
+    }
+}
+
+/// Asks how many transactions are prepared.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PendingOutput;
+
+impl Query for PendingOutput {
+    type Reply = usize;
+
+    fn answer(&self, catalog: &Catalog) -> usize {
+        catalog.log.output.prepared.len()
+    }
+}
+
+/// Asks for the pages that can be filled in those of the job's partitions that a broker leads. No flush would store them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OutputPages(pub BrokerId);
+
+impl Query for OutputPages {
+    type Reply = Vec<Page>;
+
+    fn answer(&self, Catalog { log, .. }: &Catalog) -> Vec<Page> {
+        let ids = log.layout.topics.values().filter(|topic| topic.is_output).flat_map(|topic| topic.ids());
+        let led = ids.filter(|id| log.partitions[id.0 as usize].leader == Some(self.0));
+        led.flat_map(|id| log.full_pages(id)).collect()
+    }
+}
