@@ -16,8 +16,11 @@ What gave it away was printing the leaders every 2.5 s: they went from five to t
 0.1.0 had the third fault too, but no request of so many batches.
 
 **Fix.** A request waits in line before it begins, and again only when the user's slice of the thread is used up (`log/src/allowance.rs`).
-A load counts as it was sent, with 512 bytes more for each request (`log/src/load.rs`).
+A load counts as it was sent, with 256 bytes more for each request (`log/src/load.rs`).
 
 At first nobody waited before the slice was used up. One seed of two still failed: each of a hundred flooding connections then took a whole slice.
 
-**Tests.** The first two of `log/tests/simulated/small_requests.rs`. Both were seen to fail.
+**That was not all.** The next run began with two leaders and moved to five, on a computer with slow disks, and had a p99 of 14 s.
+A relay had one request of 8,192 batches under way for each leader, and filled it with the lowest partitions first. Now it sends as many requests as it takes to give each partition at least half of one.
+
+**Tests.** The first three of `log/tests/simulated/small_requests.rs`. The first two were seen to fail.

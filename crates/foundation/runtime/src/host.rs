@@ -45,6 +45,21 @@ impl Host {
         self.0.sleep_until(deadline)
     }
 
+    /// Waits for about `period`, until a [tick](Host::tick_from). Use it for whatever is done over and over.
+    pub fn tick(&self, period: Duration) -> LocalBoxFuture<'static, ()> {
+        self.sleep_until(self.tick_from(self.now() + period / 2, period))
+    }
+
+    /// The first moment, from `earliest` on, at which the wall clock reads a multiple of `period`.
+    ///
+    /// All that waits for such a *tick* shares one wake-up, and so do the messages that other processes send at theirs.
+    /// A wall clock that is wrong or jumps costs only that saving.
+    pub fn tick_from(&self, earliest: Moment, period: Duration) -> Moment {
+        let (now, wall_clock) = (self.now().since_start().as_nanos() as i128, i128::from(self.wall_clock_ms()));
+        let reads = wall_clock * 1_000_000 + earliest.since_start().as_nanos() as i128 - now;
+        earliest + Duration::from_nanos((-reads).rem_euclid(period.as_nanos().max(1) as i128) as u64)
+    }
+
     /// Lets timers, sockets and other tasks have their turn. Long computations call this every few milliseconds.
     pub fn yield_now(&self) -> LocalBoxFuture<'static, ()> {
         self.0.yield_now()
@@ -109,6 +124,15 @@ impl Host {
         F: Future<Output = ()> + 'static,
     {
         self.0.spawn_thread(name, Box::new(|host| Box::pin(main(host))));
+    }
+
+    /// Does `work` on another core, while this thread goes on. It must be pure, and it runs to its end even if cancelled.
+    ///
+    /// Handing it over costs two wake-ups, or about 50 µs.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, result) = oneshot::channel();
+        self.0.compute(Box::new(move || _ = sender.send(work()))).await;
+        result.await.expect("the work has been done")
     }
 
     /// Listens on `address`. A connection that brings a frame of over `largest_frame` bytes fails.
@@ -219,6 +243,11 @@ pub trait Platform {
     fn spawn(&self, future: LocalBoxFuture<'static, ()>);
     /// See [`Host::spawn_thread`].
     fn spawn_thread(&self, name: &str, main: ThreadMain);
+    /// See [`Host::compute`].
+    async fn compute(&self, work: Box<dyn FnOnce() + Send>) {
+        self.yield_now().await;
+        work();
+    }
     /// See [`Host::listen`], and with a `realm` [`Host::listen_within`].
     async fn listen(
         &self,

@@ -74,6 +74,14 @@ pub trait FrameReceiver {
     async fn next_length(&mut self) -> io::Result<usize> {
         Ok(0)
     }
+
+    /// Whether nothing has arrived, not even the connection's end. It may say no although that is so.
+    ///
+    /// This is for a caller that reads many connections in rounds. From now until a call has to wait, a few kilobytes
+    /// that arrive do not wake the process.
+    fn is_drained(&mut self) -> bool {
+        false
+    }
 }
 
 /// A port that takes connections until it is dropped.

@@ -267,3 +267,32 @@ fn each_direction_closes_by_itself() {
         assert_eq!(receiver.receive().await.unwrap(), "still open this way");
     });
 }
+
+#[test]
+fn a_connection_that_is_read_in_rounds_loses_no_frame_and_no_wake_up() {
+    async fn read_in_rounds(host: Host) {
+        let (Connection { mut sender, receiver: _open }, Connection { mut receiver, sender: _kept }) =
+            pair(&host).await;
+        let frames = [1, 3000, 9000, 1].map(|length| Bytes::from(vec![7; length]));
+        for _ in 0..2 {
+            assert!(receiver.is_drained());
+            for frame in &frames {
+                sender.send(vec![vec![frame.clone()]]).await.unwrap();
+            }
+            host.sleep(MOMENT).await;
+            for frame in &frames {
+                assert!(!receiver.is_drained());
+                assert_eq!(receiver.receive().await.unwrap(), frame);
+            }
+            assert!(receiver.is_drained());
+            let later = host.sleep(MOMENT).then(|()| sender.send(vec![vec!["later".into()]]));
+            assert_eq!(futures::try_join!(receiver.receive(), later).unwrap().0, "later");
+        }
+        assert!(receiver.is_drained());
+        drop(sender);
+        host.sleep(MOMENT).await;
+        assert!(!receiver.is_drained() && receiver.receive().await.is_err());
+    }
+    check(async |host, _| read_in_rounds(host).await);
+    real::run(Path::new("."), async |host| host.timeout(PATIENCE, read_in_rounds(host.clone())).await.unwrap());
+}

@@ -31,6 +31,9 @@ pub(crate) struct Broker {
     pub tail: RefCell<Tail>,
     pub surplus: RefCell<Surplus>,
     pub staging: Staging,
+    pub cadence: crate::cadence::Cadence,
+    pub cores: crate::cores::Cores,
+    pub rounds: crate::rounds::Rounds,
     pub sequencer: crate::sequencer::Sequencer,
     pub relay: crate::relay::Relay,
     pub load: Load,
@@ -45,7 +48,7 @@ pub(crate) struct Broker {
     /// Closes every connection.
     pub dismissal: Notify,
     /// Kept for the sake of its buffer.
-    pub spare_reader: Cell<Option<BatchReader>>,
+    pub spare_reader: Cell<Option<Box<BatchReader>>>,
     pub restorer: RefCell<Restorer>,
     /// Whether the catalog may have given out offsets that this broker has yet to hear of.
     pub is_sequencing: Cell<bool>,
@@ -71,6 +74,9 @@ impl Broker {
             tail: RefCell::new(Tail::default()),
             surplus: RefCell::default(),
             staging: Staging::new(settings.flush_bytes),
+            cadence: crate::cadence::Cadence::new(settings.flush_interval),
+            cores: crate::cores::Cores::new(&settings),
+            rounds: Default::default(),
             sequencer: Default::default(),
             relay: Default::default(),
             load: Load::default(),

@@ -12,7 +12,7 @@ use tokio::task::unconstrained;
 use weir_runtime::{Connection, Frame, FrameReceiver, FrameSender};
 
 use crate::api::{self, Answer, Line};
-use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace};
+use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace, pace::WINDOW};
 
 const MOST_UNANSWERED: usize = 1024;
 /// Answers of up to this many bytes wait for each other.
@@ -47,7 +47,7 @@ pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, line: Line, 
     if broker.is_isolated() {
         return;
     }
-    let pace = RefCell::default();
+    let pace = RefCell::new(Pace::new());
     let backlog = Semaphore::new(broker.settings.max_batch_bytes);
     let (queue, answers) = mpsc::channel(MOST_UNANSWERED);
     let reading = Reading { line: Cell::new(line), has_caught_up: Cell::new(false) };
@@ -74,14 +74,31 @@ async fn read<'a>(
     backlog: &'a Semaphore,
     queue: mpsc::Sender<(Answer<'a>, Room<'a>)>,
 ) -> Result<()> {
+    let (mut turn, mut counted_in, mut in_a_row) = (None, None, 0);
     loop {
+        if pace.borrow_mut().take_is_light()
+            && broker.rounds.count(broker.host.now(), &mut counted_in) >= broker.settings.crowd_connections
+        {
+            if receiver.is_drained() {
+                turn.take();
+                (turn, in_a_row) = (broker.rounds.wait_for_next().await, 0);
+                turn.take_if(|_| receiver.is_drained());
+            }
+        } else {
+            turn.take();
+        }
         reading.has_caught_up.set(true);
         // Otherwise Tokio might pause it with requests still unread. The next step lets others have their turn.
         let (frame, allowed) = unconstrained(receive(broker, guest, receiver)).await?;
         reading.has_caught_up.set(false);
         let (line, held) = (reading.line.get(), guest.memory.hold(REQUEST_OVERHEAD + frame.len()));
         let room = (backlog.acquire_many(frame.len() as u32).await?, allowed, held);
-        guest.allowance.wait_in_line().await;
+        if in_a_row == 0 {
+            guest.allowance.wait_in_line().await;
+        } else {
+            guest.allowance.take_turn().await;
+        }
+        in_a_row = (in_a_row + 1) % WINDOW;
         guest.allowance.charge(REQUEST_OVERHEAD);
         let answer = api::begin(broker, guest, pace, line, frame).await?;
         assert!(size_of_val(&*answer) <= REQUEST_OVERHEAD, "a waiting request takes more than it is charged");

@@ -12,7 +12,8 @@ pub(crate) const WORK_PER_BYTE: usize = 64;
 ///
 /// A batch that expands out of proportion may be honest, so it is throttled and not refused.
 pub(crate) struct Expansion<'a> {
-    pub reader: BatchReader,
+    /// Present until this is dropped.
+    reader: Option<Box<BatchReader>>,
     broker: &'a Broker,
     guest: &'a Guest,
     charged_work: usize,
@@ -22,8 +23,12 @@ pub(crate) struct Expansion<'a> {
 impl<'a> Expansion<'a> {
     pub fn new(broker: &'a Broker, guest: &'a Guest, batch: &Batch) -> Expansion<'a> {
         let reader = broker.spare_reader.take();
-        let reader = reader.unwrap_or_else(|| BatchReader::with_limit(broker.settings.max_batch_bytes));
+        let reader = reader.or_else(|| Some(Box::new(BatchReader::with_limit(broker.settings.max_batch_bytes))));
         Expansion { reader, broker, guest, charged_work: 0, paid_work: WORK_PER_BYTE * batch.bytes().len() }
+    }
+
+    pub fn reader(&mut self) -> &mut BatchReader {
+        self.reader.as_mut().expect("it has not been dropped")
     }
 
     /// Lets each byte pay for compressing the records again too, so that no more batches are throttled for that.
@@ -38,10 +43,10 @@ impl<'a> Expansion<'a> {
     ) -> Result<(), BatchError> {
         let Guest { allowance, memory, .. } = self.guest;
         loop {
-            let progress = step(&mut self.reader);
-            let work = self.reader.work();
+            let progress = step(self.reader());
+            let work = self.reader().work();
             allowance.charge(work - std::mem::replace(&mut self.charged_work, work));
-            let _held = memory.hold(self.reader.memory_bytes());
+            let _held = memory.hold(self.reader().memory_bytes());
             if work > self.paid_work {
                 allowance.throttle(Work::Expansion, work - std::mem::replace(&mut self.paid_work, work)).await;
             }
@@ -55,7 +60,7 @@ impl<'a> Expansion<'a> {
 
 impl Drop for Expansion<'_> {
     fn drop(&mut self) {
-        self.reader.close();
-        self.broker.spare_reader.set(Some(std::mem::take(&mut self.reader)));
+        self.reader().close();
+        self.broker.spare_reader.set(self.reader.take());
     }
 }

@@ -37,7 +37,7 @@ struct Decision {
 }
 
 pub(crate) async fn run(broker: Rc<Broker>) {
-    let Broker { host, staging, settings, .. } = &*broker;
+    let Broker { host, staging, cadence, settings, .. } = &*broker;
     let appender = broker.store.appender(settings.extents);
     let (mut pages, mut urgency, mut last_took) = (Vec::new(), Urgency::AtOnce, Duration::ZERO);
     let mut waiting = Waiting::new();
@@ -47,7 +47,11 @@ pub(crate) async fn run(broker: Rc<Broker>) {
         } else {
             _ = host.timeout(LONGEST_WAIT / 5, staging.wait_for_any()).await;
         }
-        let next_flush = host.now() + until_next_beat(host.wall_clock_ms(), settings.flush_interval);
+        // Brokers flush on the same ticks. Then one wake-up of a store, one round of the voters and one sync of a file
+        // system's journal serve several. A timer that fired a little early must not make the same beat count twice.
+        let next_flush = host.tick_from(host.now() + cadence.period() / 16, cadence.period());
+        broker.rounds.wait_for_end(host.now()).await;
+        cadence.on_flush();
         let (began, is_hurried) = (host.now(), staging.is_urgent_below(LARGE_FLUSH_BYTES));
         for pending in staging.take().into_iter().flat_map(|request| request.into_pending(began)) {
             waiting.entry(pending.batch.partition).or_default().push(pending);
@@ -73,20 +77,11 @@ pub(crate) async fn run(broker: Rc<Broker>) {
             host.sleep(usual / GATHERING_DIVISOR).await;
         }
         // A flush costs about the same whatever its size, so gather for as long as nobody is held up.
-        let woken = host.timeout(next_flush - host.now(), staging.wait_for_urgency()).await;
+        let woken = host.timeout(next_flush - host.now(), staging.wait_for_haste()).await;
         // The other leaders flush on this beat too, and one round of the voters can serve all.
         let leaders = broker.view.borrow().layout.homes() as u16;
         urgency = if woken.is_err() && !staging.is_empty() { Urgency::Among(leaders) } else { Urgency::AtOnce };
     }
-}
-
-/// Brokers flush at the same multiples of the wall clock. Then one wake-up of a store, one round of the voters and one
-/// sync of a file system's journal serve several. Clocks that disagree cost only that saving.
-fn until_next_beat(wall_clock_ms: i64, interval: Duration) -> Duration {
-    let interval_ms = interval.as_millis().max(1) as i64;
-    // A timer that fired a little early must not make the same beat count twice.
-    let slack_ms = interval_ms / 16;
-    Duration::from_millis((interval_ms + slack_ms - (wall_clock_ms + slack_ms).rem_euclid(interval_ms)) as u64)
 }
 
 /// Takes from `waiting` the batches that can be decided on, and has read what the others need. It relays those of other leaders.
@@ -95,7 +90,9 @@ fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -
     let has_room = broker.sequencer.has_room(&broker.settings);
     let (mut all, mut round) = (Waiting::new(), relay::Round::default());
     broker.relay.returned.take().into_iter().for_each(|it| all.entry(it.batch.partition).or_default().push(it));
-    std::mem::take(waiting).into_iter().for_each(|(partition, later)| all.entry(partition).or_default().extend(later));
+    for (partition, mut later) in std::mem::take(waiting) {
+        all.entry(partition).and_modify(|returned| returned.append(&mut later)).or_insert(later);
+    }
     for (partition, batches) in all {
         if broker.relay.is_busy_with(partition) {
             waiting.insert(partition, batches);
@@ -114,13 +111,15 @@ fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -
         }
         let offers = batches.iter().map(|pending| offer(&pending.batch, max_record_bytes));
         let (draft, fates) = Sequencer::decide(broker, partition, offers, has_room).unzip();
-        let (mut fates, mut decided) = (fates.into_iter().flatten(), Vec::new());
+        let (mut fates, mut decided) = (fates.into_iter().flatten(), Vec::with_capacity(batches.len()));
         // The view's end is one that the voters have given out, so a record below it is in the log whoever leads now.
         let sure_end = broker.view.borrow().bounds(partition).end.min(draft.as_ref().map_or(0, |it| it.base_offset));
         for pending in batches {
             match fates.next().flatten() {
                 // On slow links its producer would time out again during the flush, and never get past this batch.
-                Some(fate @ Fate::Repeated(offset)) if offset < sure_end => pending.settle(fate),
+                Some(fate @ Fate::Repeated(offset)) if offset < sure_end || planted("log-answers-repeat-early") => {
+                    pending.settle(fate)
+                }
                 Some(fate) => decided.push((pending, fate)),
                 None if now - pending.taken_at >= LONGEST_WAIT => pending.settle(Fate::Unsequenced),
                 None => {

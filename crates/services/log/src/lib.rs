@@ -13,9 +13,12 @@
 mod allowance;
 mod api;
 mod broker;
+mod budget;
+mod cadence;
 mod chunk;
 mod clock;
 mod connection;
+mod cores;
 mod door;
 mod doubt;
 mod errand;
@@ -31,6 +34,7 @@ mod relay;
 mod repeats;
 mod restoring;
 mod rewriter;
+mod rounds;
 mod sequencer;
 #[cfg(feature = "simulator")]
 mod simulated;
@@ -61,10 +65,17 @@ pub struct Settings {
     pub listen: Address,
     /// The largest batch: as sent, once decompressed, and as stored.
     pub max_batch_bytes: usize,
-    /// The time from one flush to the next, unless a client is held up or `flush_bytes` have gathered.
+    /// The longest time from one flush to the next. A short checkpoint interval makes it shorter.
     pub flush_interval: Duration,
     /// The size at which a flush starts at once.
     pub flush_bytes: usize,
+    /// From so many light producers on, their connections are read in rounds.
+    pub crowd_connections: usize,
+    /// A produce request of this size is worth checking on another core.
+    pub parallel_bytes: usize,
+    /// Other cores are used once the checks of such requests have taken half of the broker's thread for this long, or
+    /// over a quarter for longer.
+    pub parallel_after: Duration,
     /// How much of the newest data the leading brokers keep in memory for consumers, between them.
     pub tail_bytes: usize,
     /// How often producers' sequence numbers are merged on the stores. A new leader reads what has come since.
@@ -102,8 +113,11 @@ impl Settings {
         Settings {
             listen,
             max_batch_bytes: 32 << 20,
-            flush_interval: Duration::from_millis(125),
+            flush_interval: Duration::from_millis(200),
             flush_bytes: 4 << 20,
+            crowd_connections: 64,
+            parallel_bytes: 64 << 10,
+            parallel_after: Duration::from_millis(200),
             tail_bytes: 64 << 20,
             merge_interval: Duration::from_secs(5),
             cached_streams: 1_000_000,
@@ -113,7 +127,7 @@ impl Settings {
             segment_bytes: weir_catalog::log::FULL_SEGMENT_BYTES,
             compaction_bytes: 64 << 20,
             isolation_limit: Duration::from_secs(2),
-            max_connections: 10_000,
+            max_connections: 16_000,
             trusted_bytes: 1 << 30,
             users_bytes: 1 << 30,
             member_bytes: 64 << 20,
@@ -135,6 +149,8 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _following = host.spawn(broker.clone().follow_layout());
     let _guarding = host.spawn(broker.clone().guard_against_isolation());
     let _flushing = host.spawn(flusher::run(broker.clone()));
+    let _pacing = host.spawn(cadence::follow_checkpoint_interval(broker.clone()));
+    let _reading = host.spawn(rounds::run(broker.clone()));
     let _merging = host.spawn(sequencer::merger::run(broker.clone()));
     let _rewriting = host.spawn(rewriter::run(broker.clone()));
     let _minding = host.spawn(stall::watch(broker.clone()));

@@ -9,7 +9,7 @@ use crate::broker::Broker;
 
 const WINDOW: Duration = Duration::from_secs(1);
 /// What a produce request counts for beyond its size. Small requests keep a broker busy with few bytes.
-const REQUEST_BYTES: usize = 512;
+const REQUEST_BYTES: usize = 256;
 
 /// What this broker has done since the window began.
 #[derive(Default)]

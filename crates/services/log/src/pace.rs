@@ -2,26 +2,56 @@ use std::time::Duration;
 
 use weir_runtime::Moment;
 
+use crate::budget::Budget;
+
 /// An idempotent producer sends no more than this many requests ahead of its answers.
-const WINDOW: usize = 5;
+pub(crate) const WINDOW: usize = 5;
 /// A request that follows an answer this closely was probably waiting for it.
 const PROMPT: Duration = Duration::from_millis(15);
 /// So many such requests in a row are no accident.
 const LOCKSTEP: u32 = 3;
+/// A client that has waited for so many answers in a row is not expected to send ahead.
+const PATIENT_REQUESTS: u8 = 8;
+/// Half of Java's `batch.size`. A client whose request is smaller has no more to send.
+const SMALL_REQUEST_BYTES: usize = 8 << 10;
+/// A light client sends up to 250 kB a second, of which its socket can hold a round's.
+const LIGHT_BYTE_PRICE: Duration = Duration::from_micros(4);
+const LIGHT_CREDIT: Duration = Duration::from_millis(500);
 
 /// Tells from one connection's timing whether its client can send nothing more until it is answered.
 ///
 /// Waiting for the next flush saves work only if more arrives meanwhile. For such a client it is pure delay.
-#[derive(Default)]
+///
+/// It also tells whether the client is *light*: it sends few bytes, in small requests, ahead of its answers.
 pub(crate) struct Pace {
     unanswered: usize,
     last_answer: Moment,
     prompt_requests: u32,
+    /// How many requests have come since one was sent ahead of an answer.
+    patient_requests: u8,
+    bytes: Budget,
+    is_light: bool,
 }
 
 impl Pace {
+    pub fn new() -> Pace {
+        let (unanswered, last_answer, prompt_requests, is_light) = Default::default();
+        let (patient_requests, bytes) = (PATIENT_REQUESTS, Budget::with_credit(LIGHT_CREDIT));
+        Pace { unanswered, last_answer, prompt_requests, patient_requests, bytes, is_light }
+    }
+
+    /// Whether a request since the last call has shown the client to be light.
+    pub fn take_is_light(&mut self) -> bool {
+        std::mem::take(&mut self.is_light)
+    }
+
     /// Notes a produce request, and says whether the client is now held up.
-    pub fn on_request(&mut self, now: Moment) -> bool {
+    pub fn on_request(&mut self, now: Moment, bytes: usize) -> bool {
+        self.bytes.spend(now, LIGHT_BYTE_PRICE * bytes as u32);
+        self.patient_requests = if self.unanswered > 0 { 0 } else { self.patient_requests.saturating_add(1) };
+        self.is_light =
+            self.patient_requests < PATIENT_REQUESTS && bytes < SMALL_REQUEST_BYTES && !self.bytes.is_spent(now);
+
         let was_waiting = self.unanswered == 0 && now - self.last_answer <= PROMPT;
         self.prompt_requests = if was_waiting { self.prompt_requests.saturating_add(1) } else { 0 };
         self.unanswered += 1;

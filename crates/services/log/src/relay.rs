@@ -42,9 +42,19 @@ pub(crate) struct Relay {
     failed_in: Cell<Option<u64>>,
 }
 
-/// The requests that one flush begins: one for each leader and user.
+/// The requests that one flush begins, for each leader and user. No two of those have batches of one partition.
 #[derive(Default)]
-pub(crate) struct Round(BTreeMap<(log::BrokerId, UserId), (Vec<Pending>, usize)>);
+pub(crate) struct Round(BTreeMap<(log::BrokerId, UserId), Vec<Parcel>>);
+
+/// What one request is to carry.
+#[derive(Default)]
+struct Parcel {
+    batches: Vec<Pending>,
+    /// With those of the batches that did not fit.
+    bytes: usize,
+    /// That of the last batch that was offered.
+    partition: Option<PartitionId>,
+}
 
 /// The user for whom another broker has relayed `request`, if one has.
 pub(crate) fn user_of(request: &ProduceRequest, guest: &Guest) -> Option<UserId> {
@@ -65,12 +75,21 @@ impl Relay {
 }
 
 impl Round {
-    /// Gives `pending` back if its request is full. It then does so for all later batches of that user too.
+    /// Gives `pending` back if its request is full, and then all later batches of that user and partition too.
+    ///
+    /// Each partition's batches must be added in a row. They have at least half of a request, so none starves.
     pub fn add(&mut self, leader: log::BrokerId, pending: Pending) -> Option<Pending> {
         let user = pending.batch.claim.map_or(UserId::TRUSTED, |claim| claim.stream.user);
-        let ((batches, bytes), size) =
-            (self.0.entry((leader, user)).or_default(), pending.batch.storable.sent().bytes().len());
-        *bytes += size;
+        let parcels = self.0.entry((leader, user)).or_default();
+        let is_closed = |Parcel { batches, bytes, partition }: &Parcel| {
+            (2 * bytes > MOST_BYTES || 2 * batches.len() > MOST_BATCHES) && *partition != Some(pending.batch.partition)
+        };
+        if parcels.last().is_none_or(is_closed) {
+            parcels.push(Parcel::default());
+        }
+        let Parcel { batches, bytes, partition } = parcels.last_mut().expect("there is one");
+        *partition = Some(pending.batch.partition);
+        *bytes += pending.batch.storable.sent().bytes().len();
         if !batches.is_empty() && (*bytes > MOST_BYTES || batches.len() == MOST_BATCHES) {
             return Some(pending);
         }
@@ -79,7 +98,8 @@ impl Round {
     }
 
     pub fn begin(self, broker: &Rc<Broker>) {
-        for ((leader, user), (batches, _)) in self.0 {
+        let parcels = self.0.into_iter().flat_map(|(to, parcels)| parcels.into_iter().map(move |it| (to, it.batches)));
+        for ((leader, user), batches) in parcels {
             let partitions = Vec::from_iter(
                 batches.chunk_by(|a, b| a.batch.partition == b.batch.partition).map(|it| it[0].batch.partition),
             );

@@ -101,7 +101,7 @@ impl Resent<'_> {
         let mut content = Content::of(places);
         for batch in batches {
             let mut expansion = Expansion::new(self.broker, self.guest, &batch);
-            expansion.reader.open(&batch, i64::MIN).ok()?;
+            expansion.reader().open(&batch, i64::MIN).ok()?;
             expansion.run(|reader| content.step(reader)).await.ok()?;
             if content.checksum().is_some() {
                 break;

@@ -22,6 +22,17 @@ const BATCH_OVERHEAD_BYTES: usize = 256;
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Place(u64);
 
+/// When a flush should start.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Haste {
+    #[default]
+    OnBeat,
+    /// At once, since little would be saved by waiting.
+    Quiet,
+    /// At once, since a client is held up or enough has gathered.
+    Urgent,
+}
+
 pub(crate) struct Staging {
     flush_bytes: usize,
     /// By place, and then in order of arrival.
@@ -30,8 +41,7 @@ pub(crate) struct Staging {
     /// The place of the last request that a flush took. A user who was idle starts here, and so has saved nothing up.
     front: Cell<Place>,
     bytes: Cell<usize>,
-    /// Whether the next flush should start without waiting for its time.
-    is_urgent: Cell<bool>,
+    haste: Cell<Haste>,
     /// Whether the flusher has batches that it could not yet decide on.
     pub has_leftovers: Cell<bool>,
     /// Wakes the flusher.
@@ -82,7 +92,7 @@ struct Answer {
 
 impl Staging {
     pub fn new(flush_bytes: usize) -> Staging {
-        let (requests, arrivals, front, bytes, is_urgent, has_leftovers, changed, drained, flushing_since) =
+        let (requests, arrivals, front, bytes, haste, has_leftovers, changed, drained, flushing_since) =
             Default::default();
         Staging {
             flush_bytes,
@@ -90,7 +100,7 @@ impl Staging {
             arrivals,
             front,
             bytes,
-            is_urgent,
+            haste,
             has_leftovers,
             changed,
             drained,
@@ -106,7 +116,7 @@ impl Staging {
         allowance: &Allowance,
         batches: Vec<ValidBatch>,
         memory_bytes: usize,
-        is_urgent: bool,
+        haste: Haste,
     ) -> oneshot::Receiver<Vec<Fate>> {
         let mut place = allowance.staging_line.lock().await;
         while *place >= self.front.get().after(4 * self.flush_bytes) {
@@ -118,8 +128,8 @@ impl Staging {
         let was_empty = self.bytes.replace(self.bytes.get() + request.cost()) == 0;
         *place = self.front.get().max(*place).after(request.cost());
         self.requests.borrow_mut().insert((*place, self.arrivals.replace(self.arrivals.get() + 1)), request);
-        self.is_urgent.set(self.is_urgent.get() || is_urgent || self.bytes.get() >= self.flush_bytes);
-        if was_empty || self.is_urgent.get() {
+        let haste = if self.bytes.get() >= self.flush_bytes { Haste::Urgent } else { haste.max(self.haste.get()) };
+        if self.haste.replace(haste) != haste || was_empty {
             self.changed.notify_waiters();
         }
         answer
@@ -128,7 +138,7 @@ impl Staging {
     /// Starts a flush, if the flusher has leftovers. They may now be ready.
     pub fn wake_for_leftovers(&self) {
         if self.has_leftovers.get() {
-            self.is_urgent.set(true);
+            self.haste.set(Haste::Urgent);
             self.changed.notify_waiters();
         }
     }
@@ -139,17 +149,17 @@ impl Staging {
 
     /// Whether a flush is due before its time, although fewer than `bytes` wait. Then a client is held up.
     pub fn is_urgent_below(&self, bytes: usize) -> bool {
-        self.is_urgent.get() && self.bytes.get() < bytes
+        self.haste.get() == Haste::Urgent && self.bytes.get() < bytes
     }
 
     pub async fn wait_for_any(&self) {
-        while self.is_empty() && !self.is_urgent.get() {
+        while self.is_empty() && self.haste.get() == Haste::OnBeat {
             self.changed.notified().await;
         }
     }
 
-    pub async fn wait_for_urgency(&self) {
-        while !self.is_urgent.get() {
+    pub async fn wait_for_haste(&self) {
+        while self.haste.get() == Haste::OnBeat {
             self.changed.notified().await;
         }
     }
@@ -165,7 +175,7 @@ impl Staging {
             taken.push(request);
         }
         self.bytes.set(self.bytes.get() - bytes);
-        self.is_urgent.set(self.bytes.get() > 0);
+        self.haste.set(if self.is_empty() { Haste::OnBeat } else { Haste::Urgent });
         self.drained.notify_waiters();
         taken
     }
@@ -241,7 +251,8 @@ mod tests {
 
     /// Pushes all `requests` at once, and gives what each flush takes.
     async fn flush_all(host: &Host, staging: &Staging, requests: &[(&Allowance, usize)]) -> Vec<Vec<Request>> {
-        let pushes = join_all(requests.iter().map(|&(user, bytes)| staging.push(user, Vec::new(), bytes, false)));
+        let pushes =
+            join_all(requests.iter().map(|&(user, bytes)| staging.push(user, Vec::new(), bytes, Haste::OnBeat)));
         let flushes = async {
             let mut flushes = Vec::new();
             while flushes.iter().map(Vec::len).sum::<usize>() < requests.len() {
@@ -259,7 +270,7 @@ mod tests {
             let (host, staging) = (simulation.host(), Staging::new(10));
             let [hog, other] = ["hog", "other"].map(|name| Allowance::for_user(&host, name, 0));
             let requests = [(&hog, 100), (&hog, 101), (&hog, 102), (&hog, 103), (&other, 50)];
-            let pushes = join_all(requests.map(|(user, bytes)| staging.push(user, Vec::new(), bytes, false)));
+            let pushes = join_all(requests.map(|(user, bytes)| staging.push(user, Vec::new(), bytes, Haste::OnBeat)));
             let flushes = async {
                 let mut taken = Vec::new();
                 while taken.len() < requests.len() {

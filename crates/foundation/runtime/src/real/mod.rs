@@ -29,7 +29,7 @@ pub use redirections::Redirections;
 
 use crate::{Address, Connection, Credentials, Disk, Host, Listener, Moment, Platform, Realm, ThreadMain, Tls, faults};
 
-/// The most threads that wait on the disk at once.
+/// The most threads that wait on the disk, or [compute](Host::compute), at once.
 const DISK_THREADS: usize = 16;
 
 /// Runs `main` on this thread, with `folder` as its disk, and cancels its tasks when it returns.
@@ -127,6 +127,10 @@ impl Platform for OperatingSystem {
         // As a task, its panic stops the process.
         let run = move || run_as(&folder, credentials, async |host| host.spawn(main(host.clone())).await);
         std::thread::Builder::new().name(name.to_owned()).spawn(run).expect("the system has no room for a thread");
+    }
+
+    async fn compute(&self, work: Box<dyn FnOnce() + Send>) {
+        tokio::task::spawn_blocking(work).await.expect("work on another core has panicked");
     }
 
     async fn listen(

@@ -88,7 +88,7 @@ async fn search(
 
 async fn search_batch(broker: &Broker, guest: &Guest, batch: &Batch, from: i64, timestamp: i64) -> Option<(i64, i64)> {
     let (mut expansion, mut found) = (Expansion::new(broker, guest, batch), None);
-    expansion.reader.open(batch, from).ok()?;
+    expansion.reader().open(batch, from).ok()?;
     let searching = expansion.run(|reader| {
         let progress = reader.step(|record| {
             found = found.or((record.timestamp >= timestamp).then_some((record.offset, record.timestamp)));

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::future::{FutureExt, ready};
 use futures::{StreamExt, stream};
+use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse};
 use tokio::sync::oneshot;
@@ -15,7 +16,7 @@ use weir_security::Rights;
 use super::{Answer, Call, Failure, rights, rights::check_producer, rules::Inspector};
 use crate::sequencer::{Claim, Fate};
 use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
-use crate::{relay, repeats::Resent};
+use crate::{cores, cores::Checked, relay, repeats::Resent, staging::Haste};
 
 /// After a flush has taken this long, the stores are full or away, and further writes are refused.
 const STUCK: Duration = Duration::from_secs(5);
@@ -33,15 +34,18 @@ pub(super) async fn begin<'a>(
 ) -> Result<Answer<'a>> {
     let (host, frame_bytes) = (&broker.host, frame.len());
     broker.load.add_request(frame_bytes);
-    let (mut request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
+    let (request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
     let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
     let (asked_at, streams) = (host.now(), doubt::streams_of(&request));
-    let (valid, mut checks) = check_all(broker, guest, rights, &mut request, timeout / 2).await;
+    let (valid, mut checks) = check_all(broker, guest, rights, &request, frame_bytes, timeout / 2).await;
     rights::confirm(guest, rights)?;
     // A relayed batch has waited for a flush already.
     let is_relayed = relay::user_of(&request, guest).is_some();
-    let is_urgent = (request.acks != 0 && pace.borrow_mut().on_request(host.now())) || is_relayed;
-    let flushed = stage(broker, guest, valid, frame_bytes, is_urgent).await.unwrap_or_else(|refusal| {
+    let checked_at = host.now();
+    let is_held_up = request.acks != 0 && pace.borrow_mut().on_request(checked_at, frame_bytes);
+    let usual = if broker.cadence.on_request(checked_at, frame_bytes) { Haste::Quiet } else { Haste::OnBeat };
+    let haste = if is_held_up || is_relayed { Haste::Urgent } else { usual };
+    let flushed = stage(broker, guest, valid, frame_bytes, haste).await.unwrap_or_else(|refusal| {
         checks.iter_mut().filter(|check| check.is_ok()).for_each(|check| *check = Err(refusal.clone()));
         None
     });
@@ -94,7 +98,7 @@ async fn stage(
     guest: &Guest,
     valid: ValidBatches<'_>,
     frame_bytes: usize,
-    is_urgent: bool,
+    haste: Haste,
 ) -> Result<Option<oneshot::Receiver<Vec<Fate>>>, Failure> {
     let ValidBatches { batches, recoded, .. } = valid;
     if batches.is_empty() {
@@ -102,7 +106,7 @@ async fn stage(
     }
     // Each has a slice of the request, which keeps all of that in memory.
     let memory_bytes = frame_bytes + recoded.iter().map(Held::bytes).sum::<usize>();
-    let pushed = broker.staging.push(&guest.allowance, batches, memory_bytes, is_urgent);
+    let pushed = broker.staging.push(&guest.allowance, batches, memory_bytes, haste);
     broker.host.timeout(STUCK, pushed).await.map(Some).map_err(|_| refuse_while_stuck())
 }
 
@@ -120,21 +124,37 @@ async fn check_all<'a>(
     broker: &Broker,
     guest: &'a Guest,
     rights: Rights,
-    request: &mut ProduceRequest,
+    request: &ProduceRequest,
+    frame_bytes: usize,
     patience: Duration,
 ) -> (ValidBatches<'a>, Vec<Check>) {
     let relayed_for = relay::user_of(request, guest);
     let mut inspector = Inspector::new(broker, guest);
     let mut admission = admit(broker, rights, request, relayed_for).await;
-    let (mut valid, mut checks, began) = (ValidBatches::default(), Vec::new(), broker.host.now());
-    for topic in &mut request.topic_data {
-        for data in &mut topic.partition_data {
+    let entries = || request.topic_data.iter().flat_map(|topic| &topic.partition_data);
+    let (began, is_large, mut checked) = (broker.host.now(), frame_bytes >= broker.settings.parallel_bytes, Vec::new());
+    if is_large && admission.is_ok() {
+        let with_limit = |batch: Batch| (batch.clone(), largest_record(broker, &batch));
+        checked = Box::pin(cores::check(broker, entries().map(|data| only_batch(data).ok().map(with_limit)))).await;
+    }
+    let _held = guest.memory.hold(checked.iter().flatten().map(|it| it.storable.own_bytes()).sum());
+
+    let (count, mut checked) = (entries().count(), checked.into_iter());
+    let mut valid = ValidBatches { batches: Vec::with_capacity(count), ..ValidBatches::default() };
+    let mut checks = Vec::with_capacity(count);
+    for topic in &request.topic_data {
+        for data in &topic.partition_data {
+            let checked = checked.next().flatten();
             let check = async {
                 admission.clone()?;
                 let partition = find_writable(broker, &topic.name, data.index, relayed_for)?;
+                guest.allowance.charge(data.records.as_ref().map_or(0, Bytes::len));
+                let checked = match checked {
+                    Some(checked) => checked,
+                    None => validate(broker, guest, &only_batch(data)?).await?,
+                };
                 let inspect = async |batch: &Batch, latest| inspector.check(&topic.name, batch, latest).await;
-                let bytes = data.records.clone().unwrap_or_default();
-                Ok((partition, validate(broker, guest, relayed_for, partition, bytes, inspect, &mut valid).await?))
+                Ok((partition, accept(broker, guest, relayed_for, partition, checked, inspect, &mut valid).await?))
             };
             checks.push(check.await);
             if admission.is_ok() && broker.host.now() - began > patience {
@@ -142,6 +162,9 @@ async fn check_all<'a>(
                 admission = Err(Failure::new(ErrorCode::RequestTimedOut, message));
             }
         }
+    }
+    if is_large {
+        broker.cores.note_checks(began, broker.host.now());
     }
     (valid, checks)
 }
@@ -183,30 +206,32 @@ async fn admit(
     if is_stuck { Err(refuse_while_stuck()) } else { Ok(()) }
 }
 
-/// Adds the batch in `bytes` to `valid`, as it is to be stored, and gives what `inspect` has to say of it.
-async fn validate<'a>(
-    broker: &Broker,
-    guest: &'a Guest,
-    relayed_for: Option<UserId>,
-    partition: PartitionId,
-    mut bytes: Bytes,
-    inspect: impl AsyncFnOnce(&Batch, i64) -> Result<Option<Failure>, Failure>,
-    valid: &mut ValidBatches<'a>,
-) -> Result<Option<Failure>, Failure> {
+fn only_batch(data: &PartitionProduceData) -> Result<Batch, BatchError> {
+    let mut bytes = data.records.clone().unwrap_or_default();
     let batch = Batch::split_from(&mut bytes)?.ok_or(BatchError::Corrupt("it is cut short"))?;
-    if !bytes.is_empty() {
-        return Err(BatchError::Invalid("a request may hold only one batch for a partition").into());
-    }
-    guest.allowance.charge(batch.bytes().len());
-    let mut expansion = Expansion::new(broker, guest, &batch);
-    let mut validation = Validation::begin(&mut expansion.reader, &batch, largest_record(broker, &batch))?;
+    bytes.is_empty().then_some(batch).ok_or(BatchError::Invalid("a request may hold only one batch for a partition"))
+}
+
+async fn validate(broker: &Broker, guest: &Guest, batch: &Batch) -> Result<Checked, BatchError> {
+    let mut expansion = Expansion::new(broker, guest, batch);
+    let mut validation = Validation::begin(expansion.reader(), batch, largest_record(broker, batch))?;
     if validation.recompresses() {
         expansion.allow_recompression();
     }
     expansion.run(|reader| validation.step(reader)).await?;
-    drop(expansion);
-    let (largest_record_bytes, checksum) = (validation.largest_record_bytes(), batch.checksum());
-    let (max_timestamp, storable) = (validation.max_timestamp(), validation.finish());
+    Ok(validation.into())
+}
+
+/// Adds a batch to `valid`, and gives what `inspect` has to say of it.
+async fn accept<'a>(
+    broker: &Broker,
+    guest: &'a Guest,
+    relayed_for: Option<UserId>,
+    partition: PartitionId,
+    Checked { storable, max_timestamp, largest_record_bytes }: Checked,
+    inspect: impl AsyncFnOnce(&Batch, i64) -> Result<Option<Failure>, Failure>,
+    valid: &mut ValidBatches<'a>,
+) -> Result<Option<Failure>, Failure> {
     let (bytes, limit) = (storable.size().max(storable.own_bytes()), broker.settings.max_batch_bytes);
     if bytes > limit {
         return Err(BatchError::TooLarge { what: "a batch, once compressed again,", limit }.into());
@@ -216,14 +241,15 @@ async fn validate<'a>(
         return Err(Failure::new(ErrorCode::RequestTimedOut, message));
     }
     let held = (storable.own_bytes() > 0).then(|| guest.memory.hold(storable.own_bytes()));
-    let breach = inspect(&batch, max_timestamp).await?;
+    let batch = storable.sent();
+    let breach = inspect(batch, max_timestamp).await?;
     valid.bytes += bytes;
     valid.recoded.extend(held);
     let (records, breaks_rule) = (batch.record_count() as u32, breach.is_some());
     let claim = batch.sequence().map(|sent| {
         let stream =
             StreamId { user: relayed_for.unwrap_or(guest.allowance.user), producer: ProducerId(sent.producer) };
-        Claim { stream, epoch: sent.epoch, first: sent.first as u32, records, checksum }
+        Claim { stream, epoch: sent.epoch, first: sent.first as u32, records, checksum: batch.checksum() }
     });
     let batch = ValidBatch {
         partition,

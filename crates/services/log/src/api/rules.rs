@@ -15,11 +15,13 @@ pub(super) struct Inspector<'a> {
     broker: &'a Broker,
     guest: &'a Guest,
     named_records: usize,
+    /// The latest timestamp that was allowed at its first batch. That spares the others reading the clocks.
+    allowed_ms: Option<i64>,
 }
 
 impl<'a> Inspector<'a> {
     pub fn new(broker: &'a Broker, guest: &'a Guest) -> Inspector<'a> {
-        Inspector { broker, guest, named_records: 0 }
+        Inspector { broker, guest, named_records: 0, allowed_ms: None }
     }
 
     /// Refuses a valid `batch` that breaks a rule.
@@ -34,7 +36,10 @@ impl<'a> Inspector<'a> {
             let message = "a producer may not give its batch the timestamp type LogAppendTime; nothing was stored";
             return Err(Failure::new(ErrorCode::InvalidTimestamp, message));
         }
-        self.broker.clock.confirm_if_in_doubt().await;
+        if self.allowed_ms.is_none() {
+            self.broker.clock.confirm_if_in_doubt().await;
+            self.allowed_ms = Some(self.broker.clock.now_ms().saturating_add(TIMESTAMP_AFTER_MAX_MS));
+        }
         if batch.sequence().is_some() {
             return Ok(self.check_records(topic, batch, max_timestamp).await.err());
         }
@@ -61,7 +66,10 @@ impl<'a> Inspector<'a> {
     async fn check_timestamps(&mut self, topic: &str, batch: &Batch, max_timestamp: i64) -> Result<(), Failure> {
         let clock = &self.broker.clock;
         let latest = || clock.now_ms().saturating_add(TIMESTAMP_AFTER_MAX_MS);
-        if max_timestamp <= latest() || self.ruling(topic, Hazard::FutureTimestamps) == Ruling::Allowed {
+        if Some(max_timestamp) <= self.allowed_ms
+            || max_timestamp <= latest()
+            || self.ruling(topic, Hazard::FutureTimestamps) == Ruling::Allowed
+        {
             return Ok(());
         }
         // The voters' clocks may have been set since this broker last asked.
@@ -89,7 +97,7 @@ impl<'a> Inspector<'a> {
     async fn later_than(&mut self, latest: i64, batch: &Batch) -> Vec<(i32, i64)> {
         let (mut expansion, mut found) = (Expansion::new(self.broker, self.guest, batch), Vec::new());
         let room = MOST_NAMED_RECORDS - self.named_records;
-        expansion.reader.open(batch, i64::MIN).expect("the batch was validated");
+        expansion.reader().open(batch, i64::MIN).expect("the batch was validated");
         let search = expansion.run(|reader| {
             reader.step(|record| {
                 if record.timestamp > latest && found.len() <= room {

@@ -83,7 +83,11 @@ fn random_settings(simulation: &Simulation) -> (LogPolicy, LogLimits, impl Fn(&m
     let (busy_bytes, calm_ms) = (simulation.pick(&[0, 0, 2_000, 1 << 30]), simulation.pick(&[100, 6_000]));
     let (inline_streams, cached_streams) = (simulation.pick(&[0, 1, 8]), simulation.pick(&[0, 5, 1000]));
     let merge_interval = Duration::from_millis(simulation.pick(&[200, 5_000]));
+    let is_crowded = simulation.seed() % 4 == 3;
     let adjust = move |settings: &mut Settings| {
+        if is_crowded {
+            (settings.crowd_connections, settings.parallel_bytes, settings.parallel_after) = Default::default();
+        }
         (settings.inline_streams, settings.cached_streams, settings.merge_interval) =
             (inline_streams, cached_streams, merge_interval);
         (settings.tail_bytes, settings.flush_bytes, settings.extents.roll_bytes) =

@@ -5,6 +5,7 @@ mod chaos;
 mod columns;
 mod crowd;
 mod failover;
+mod flushing;
 mod gathering;
 mod groups;
 mod hanging_up;

@@ -358,6 +358,11 @@ impl FrameReceiver for Receiver {
         })
         .await
     }
+
+    fn is_drained(&mut self) -> bool {
+        let end = self.0.end();
+        end.inbox.is_empty() && end.ending.is_none()
+    }
 }
 
 impl Drop for Receiver {

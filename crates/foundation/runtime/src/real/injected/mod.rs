@@ -161,6 +161,10 @@ impl Platform for Afflicted {
         self.sound.spawn_thread(name, main);
     }
 
+    async fn compute(&self, work: Box<dyn FnOnce() + Send>) {
+        self.sound.compute(work).await;
+    }
+
     async fn listen(
         &self,
         address: &Address,

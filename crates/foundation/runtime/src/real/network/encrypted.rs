@@ -8,7 +8,10 @@ use std::task::{Context, Poll, Waker, ready};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedWriteHalf;
 use tokio_rustls::TlsStream;
+
+use super::muffled::{self, Incoming, Source};
 
 /// How much is read from the kernel at once, and how much is encrypted before it is written.
 const BATCH_BYTES: usize = 120 << 10;
@@ -24,6 +27,12 @@ pub(super) fn split(mut stream: TlsStream<Socket>) -> (Reader, Writer) {
 }
 
 pub(super) struct Reader(Rc<RefCell<TlsStream<Socket>>>);
+
+impl Source for Reader {
+    fn set_looking(&mut self, is_looking: bool) {
+        self.0.borrow_mut().get_mut().0.incoming.set_looking(is_looking);
+    }
+}
 
 impl AsyncRead for Reader {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
@@ -65,14 +74,16 @@ impl Drop for Writer {
 
 /// A socket that reads ahead, since rustls asks for as little as 4 KiB at a time. An idle one holds no buffer.
 pub(super) struct Socket {
-    stream: TcpStream,
+    incoming: Incoming,
+    outgoing: OwnedWriteHalf,
     ahead: Vec<u8>,
     taken: usize,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Socket {
-        Socket { stream, ahead: Vec::new(), taken: 0 }
+        let (incoming, outgoing) = muffled::split(stream);
+        Socket { incoming, outgoing, ahead: Vec::new(), taken: 0 }
     }
 }
 
@@ -83,12 +94,12 @@ thread_local! {
 
 impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Socket { stream, ahead, taken } = self.get_mut();
+        let Socket { incoming, ahead, taken, .. } = self.get_mut();
         let mut outcome = Poll::Ready(Ok(()));
         if ahead.is_empty() {
             *ahead = SPARE.take();
             ahead.reserve_exact(BATCH_BYTES);
-            outcome = pin!(stream.read_buf(ahead)).poll(context).map_ok(drop);
+            outcome = pin!(incoming.read_buf(ahead)).poll(context).map_ok(drop);
         }
         let count = buffer.remaining().min(ahead.len() - *taken);
         buffer.put_slice(&ahead[*taken..][..count]);
@@ -112,7 +123,7 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         pieces: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, pieces)
+        Pin::new(&mut self.outgoing).poll_write_vectored(context, pieces)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -124,6 +135,6 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+        Pin::new(&mut self.outgoing).poll_shutdown(context)
     }
 }

@@ -5,8 +5,10 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::{Buf, BufMut, Bytes};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use futures::FutureExt;
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use super::muffled::Source;
 use super::port::Seat;
 use crate::real::file::{LEAST_DIRECT_BYTES, ending_on_page};
 use crate::{Connection, Frame, FrameReceiver, FrameSender};
@@ -17,7 +19,7 @@ const LENGTH_BYTES: usize = 4;
 
 /// A connection over the two halves of a stream. It keeps `seat` for as long as it can be read.
 pub(super) fn connection(
-    (reader, writer): (impl AsyncRead + Unpin + 'static, impl AsyncWrite + Unpin + 'static),
+    (reader, writer): (impl Source + 'static, impl AsyncWrite + Unpin + 'static),
     largest_frame: usize,
     seat: Option<Seat>,
 ) -> Connection {
@@ -61,7 +63,7 @@ struct Receiver<R> {
 }
 
 #[async_trait(?Send)]
-impl<R: AsyncRead + Unpin> FrameReceiver for Receiver<R> {
+impl<R: Source> FrameReceiver for Receiver<R> {
     async fn receive(&mut self) -> io::Result<Bytes> {
         let (frame, place) = match &mut self.partial {
             Some(partial) => partial,
@@ -89,14 +91,29 @@ impl<R: AsyncRead + Unpin> FrameReceiver for Receiver<R> {
             None => self.read_length().await,
         }
     }
+
+    fn is_drained(&mut self) -> bool {
+        if self.partial.is_some() || self.taken < self.ahead.len() {
+            return false;
+        }
+        self.reader.set_looking(true);
+        // After a failure, the next read fails too.
+        let is_drained = self.read_ahead().now_or_never().is_none();
+        self.reader.set_looking(false);
+        is_drained
+    }
 }
 
-impl<R: AsyncRead + Unpin> Receiver<R> {
+impl<R: Source> Receiver<R> {
+    async fn read_ahead(&mut self) -> io::Result<()> {
+        self.ahead.drain(..std::mem::take(&mut self.taken));
+        self.ahead.reserve_exact(READ_AHEAD - self.ahead.len());
+        some_bytes(self.reader.read_buf(&mut self.ahead).await?)
+    }
+
     async fn read_length(&mut self) -> io::Result<usize> {
         while self.ahead.len() - self.taken < LENGTH_BYTES {
-            self.ahead.drain(..std::mem::take(&mut self.taken));
-            self.ahead.reserve_exact(READ_AHEAD - self.ahead.len());
-            some_bytes(self.reader.read_buf(&mut self.ahead).await?)?;
+            self.read_ahead().await?;
         }
         let length = (&self.ahead[self.taken..]).get_u32() as usize;
         if length > self.largest_frame {

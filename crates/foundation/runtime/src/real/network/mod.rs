@@ -4,6 +4,7 @@ mod complaints;
 mod encrypted;
 mod frames;
 mod line;
+mod muffled;
 mod port;
 pub mod secret;
 
@@ -49,14 +50,14 @@ async fn bind(interface: &str, port: u16) -> io::Result<TcpListener> {
 }
 
 pub(super) async fn connect(address: &Address, largest_frame: usize) -> io::Result<Connection> {
-    Ok(frames::connection(dial(address).await?.into_split(), largest_frame, None))
+    Ok(frames::connection(muffled::split(dial(address).await?), largest_frame, None))
 }
 
 /// Connects to another process of an open cluster. Callers only retry, so a refusal is logged here.
 pub(super) async fn connect_within(address: &Address, largest_frame: usize, realm: Realm) -> io::Result<Connection> {
     let mut stream = dial(address).await?;
     secret::call(&mut stream, realm).await.inspect_err(|error| note_wrong_proof(address, error))?;
-    Ok(frames::connection(stream.into_split(), largest_frame, None))
+    Ok(frames::connection(muffled::split(stream), largest_frame, None))
 }
 
 fn note_wrong_proof(address: &Address, error: &io::Error) {

@@ -16,7 +16,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::encrypted::{self, Socket};
 use super::line::Line;
-use super::{complaints, frames, secret};
+use super::{complaints, frames, muffled, secret};
 use crate::{Connection, Credentials, Listener, Realm, Standing};
 
 /// The busiest port, that of the voters' leader, has about one for each process of the cluster.
@@ -166,7 +166,7 @@ impl Admitted {
     fn seated(self, largest_frame: usize, seat: Seat) -> (Connection, Standing) {
         match self {
             Admitted::Bare(stream) => {
-                (frames::connection(stream.into_split(), largest_frame, Some(seat)), Standing::Trusted)
+                (frames::connection(muffled::split(stream), largest_frame, Some(seat)), Standing::Trusted)
             }
             Admitted::Secured(stream) => {
                 let standing = Standing::of(stream.get_ref().1);
