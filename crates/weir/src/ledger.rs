@@ -207,6 +207,10 @@ impl Sink for Tables {
         })
     }
 
+    fn can_overlap(&self) -> bool {
+        true
+    }
+
     fn buffered_bytes(&self) -> u64 {
         self.buffers.borrow().iter().map(|table| table.bytes() as u64).sum()
     }

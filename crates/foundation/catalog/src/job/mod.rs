@@ -252,6 +252,8 @@ pub struct CompleteCheckpoint {
     pub checkpoint: Checkpoint,
     /// Where its state lies.
     pub extents: BTreeSet<ExtentId>,
+    /// Whether the manifest is synced on all copies and waits for this command to confirm it, which saves another.
+    pub is_staged: bool,
 }
 
 impl Command for CompleteCheckpoint {
@@ -260,13 +262,17 @@ impl Command for CompleteCheckpoint {
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let next_epoch = catalog.next_epoch();
         let Catalog { job, extents, .. } = catalog;
-        let CompleteCheckpoint { generation, checkpoint, extents: needed } = self;
+        let CompleteCheckpoint { generation, checkpoint, extents: needed, is_staged } = self;
         if generation != job.generation && !planted("decision-skips-fence") {
             reached("stale-decision-is-refused");
             return Err(Refusal::Fenced(generation));
         }
         if checkpoint.epoch != next_epoch {
             return Err(Refusal::OutOfTurn(checkpoint.epoch));
+        }
+        if is_staged {
+            extents.check_confirm(checkpoint.manifest)?;
+            extents.confirm(checkpoint.manifest);
         }
         job.adopt(checkpoint, needed, extents)?;
         job.pin(Savepoint { checkpoint, taken_at_ms: context.now_ms, program: job.release.program.clone() }, extents);

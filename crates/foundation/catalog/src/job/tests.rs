@@ -1,6 +1,6 @@
 use super::*;
 use crate::changes::Change;
-use crate::extents::DropHold;
+use crate::extents::{AllocateExtent, DropHold};
 use crate::fixture::Fixture;
 use crate::health::{Ailment, Verdict};
 use crate::plan::{Duty, PlannedMachine};
@@ -21,6 +21,7 @@ fn running() -> (Fixture, [SessionId; 2]) {
 fn decision(generation: u64, epoch: u64, manifest: Span, state: &[Span]) -> CompleteCheckpoint {
     let checkpoint = Checkpoint { epoch: Epoch(epoch), manifest };
     CompleteCheckpoint {
+        is_staged: false,
         generation: Generation(generation),
         checkpoint,
         extents: state.iter().map(|it| it.extent).collect(),
@@ -179,4 +180,16 @@ fn offers_are_counted_again_when_the_job_gets_fewer_machines() {
     fixture.catalog.plan.wanted.machines[1].workers = 0;
     fixture.catalog.revise_plan();
     assert_eq!(JobRelease.answer(&fixture.catalog).program, Some(program));
+}
+
+#[test]
+fn a_decision_confirms_its_staged_manifest_unless_the_extent_was_sealed() {
+    let (mut fixture, [first, _]) = running();
+    let extent = fixture.execute(first, AllocateExtent::default()).unwrap().extent;
+    let [early, late] = [0, 5000].map(|offset| Span { extent, offset, length: 100 });
+    let staged = |epoch, manifest| CompleteCheckpoint { is_staged: true, ..decision(2, epoch, manifest, &[]) };
+    assert_eq!(fixture.execute(first, staged(1, early)), Ok(()));
+    fixture.change(Change::End(fixture.stores[0]));
+    assert_eq!(fixture.execute(first, staged(2, late)), Err(extents::Refusal::Unconfirmed(late).into()));
+    assert_eq!((fixture.catalog.extents.check(early), fixture.catalog.job.latest.unwrap().epoch), (Ok(()), Epoch(1)));
 }

@@ -24,14 +24,12 @@ impl Stake {
         };
         // No wildcard, so that a new command must be given its place.
         match submission.command {
-            AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) => Stake::Step,
+            AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) | Prepare(_) => Stake::Step,
             Doubt(_) | JoinAsStore(_) | StoreReady(_) | GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_)
             | FinishRepair(_) | AbandonRepair(_) | ClaimMoves(_) | NarrowJobHold(_) | SpreadLeaders(_) | Declare(_)
-            | Prepare(_) | Fence(_) | Abort(_) | Pin(_) | Unpin(_) | Claim(_) | Abandon(_) | InstallMerge(_)
-            | InstallArchive(_) | ClaimJob(_) | OfferFirstProgram(_) | WriteDiary(_) | AllocateObject(_)
-            | ClaimObjects(_) | Enact(_) | Restarted(_) | Quarantine(_) | GiveWay(_) | OpenSinks(_) | CloseSinks(_) => {
-                Stake::Housekeeping
-            }
+            | Fence(_) | Abort(_) | Pin(_) | Unpin(_) | Claim(_) | Abandon(_) | InstallMerge(_) | InstallArchive(_)
+            | ClaimJob(_) | OfferFirstProgram(_) | WriteDiary(_) | AllocateObject(_) | ClaimObjects(_) | Enact(_)
+            | Restarted(_) | Quarantine(_) | GiveWay(_) | OpenSinks(_) | CloseSinks(_) => Stake::Housekeeping,
             DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) | Rewrite(_) => Stake::Housekeeping,
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) => Stake::Promise,
             SpareExtents(_) => Stake::Housekeeping,

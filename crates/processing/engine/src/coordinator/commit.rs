@@ -9,11 +9,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Context;
-use weir_catalog::extents::ExtentId;
+use weir_catalog::extents::{self, ExtentId};
 use weir_catalog::incarnations::ListGaps;
 use weir_catalog::job::{
     BeginGeneration, Checkpoint, CloseSinks, CompleteCheckpoint, Epoch, Generation, JobRelease, JobState, LastOpened,
-    OpenSinks, SinksToClose,
+    OpenSinks, Refusal, SinksToClose,
 };
 use weir_catalog::log::NarrowJobHold;
 use weir_catalog::plan::AssignmentOf;
@@ -189,7 +189,7 @@ impl Committer {
     pub async fn complete(&self, generation: Generation, mut manifest: Manifest) -> anyhow::Result<Event> {
         manifest.layout = self.layout.clone();
         manifest.brokers = self.environment.known_brokers();
-        let Environment { host, meta, .. } = &self.environment;
+        let host = &self.environment.host;
         let began = host.now();
         // The watermark must not move past the first records of a partition that had no say in it.
         if self.target.replace(manifest.clock.target()) < manifest.clock.target()
@@ -198,14 +198,7 @@ impl Committer {
             return Ok(Event::InputGrew(source));
         }
         faults::crash_point("coordinator-before-manifest");
-        let written = self.manifests.write_parts(&[manifest.encode()]).await;
-        let checkpoint = Checkpoint { epoch: manifest.epoch, manifest: written.span };
-        if faults::planted("coordinator-commits-before-deciding") {
-            self.commit(&manifest).await?;
-        }
-        futures::try_join!(self.check_prepared(&manifest), self.check_state(&manifest))?;
-        faults::crash_point("coordinator-before-decision");
-        meta.execute(CompleteCheckpoint { generation, checkpoint, extents: manifest.extents() }).await?;
+        self.decide(generation, &manifest).await?;
         faults::crash_point("coordinator-after-decision");
         self.inputs.holdups.replace(std::mem::take(&mut manifest.holdups));
 
@@ -213,6 +206,28 @@ impl Committer {
         self.commit(&manifest).await?;
         faults::crash_point("coordinator-after-commit");
         Ok(Event::Committed { decision: decided - began, commit: host.now() - decided })
+    }
+
+    /// Stores the manifest, and makes it the truth with one command.
+    async fn decide(&self, generation: Generation, manifest: &Manifest) -> anyhow::Result<()> {
+        loop {
+            let written = self.manifests.stage(manifest.encode()).await;
+            let checkpoint = Checkpoint { epoch: manifest.epoch, manifest: written.span };
+            if faults::planted("coordinator-commits-before-deciding") {
+                self.commit(manifest).await?;
+            }
+            futures::try_join!(self.check_prepared(manifest), self.check_state(manifest))?;
+            faults::crash_point("coordinator-before-decision");
+            let decision = CompleteCheckpoint { generation, checkpoint, extents: manifest.extents(), is_staged: true };
+            match self.environment.meta.execute(decision).await {
+                // The extent was sealed under this writer, as when one of its stores has gone.
+                Err(Refusal::Extent(extents::Refusal::Unconfirmed(span))) => {
+                    faults::reached("manifest-is-rewritten");
+                    self.manifests.abandon(span.extent);
+                }
+                outcome => return Ok(outcome?),
+            }
+        }
     }
 
     /// The bucket's name may lead a worker, or this process, to another server, whose objects the next recovery would not find.

@@ -20,11 +20,11 @@ mod workers;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
-use std::future::pending;
+use std::future::{pending, ready};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::LocalBoxFuture;
+use futures::future::{FutureExt, LocalBoxFuture};
 use tokio::sync::mpsc;
 use weir_catalog::Command;
 use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, ImportProgress, ImportState, ReadDiary, Refusal};
@@ -138,6 +138,7 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
         let (settings, parts) = (settings.clone(), committer.job.parts());
         let mut machine = Coordinator::new(host.now(), host.wall_clock_ms(), settings, parts, generation, assignment);
         machine.recall(diary);
+        machine.can_overlap = committer.job.sinks.values().all(|sink| sink.can_overlap());
         leading.replace(Some(machine.on(&meta.identity().machine, in_vain)));
         // Being taken for dead counts too: a successor may have come and gone since.
         let replaced = async {
@@ -293,7 +294,11 @@ impl Shell<'_> {
             }
             Effect::Complete(generation, manifest) => {
                 self.completing = Some((generation, manifest.offsets.clone()));
-                self.step.replace(Box::pin(async move { committer.complete(generation, *manifest).await }))
+                // When checkpoints overlap, there may never be a moment between two steps.
+                match self.watching.as_mut().and_then(FutureExt::now_or_never) {
+                    Some(news) => self.step.replace(Box::pin(ready(Ok(news)))),
+                    None => self.step.replace(Box::pin(committer.complete(generation, *manifest))),
+                }
             }
         };
         assert!(previous.is_none(), "two durable steps are under way");

@@ -1,4 +1,4 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use weir_catalog::job::{Epoch, Generation};
@@ -16,7 +16,7 @@ use crate::report::{CheckpointReport, Counts, Delay, Part, Straggler, WorkerRepo
 /// A checkpoint that has taken this long is worth explaining.
 const SLOW: Duration = Duration::from_secs(1);
 
-/// One generation, as its coordinator sees it. At most one checkpoint is under way.
+/// One generation, as its coordinator sees it. The workers may take one checkpoint while it completes the one before.
 #[derive(Debug)]
 pub(super) struct Run {
     pub generation: Generation,
@@ -24,14 +24,15 @@ pub(super) struct Run {
     /// The epoch that the workers are in, or are closing.
     pub epoch: Epoch,
     pub step: Step,
+    /// At most two, of which the first is being completed.
+    pub prepared: VecDeque<Prepared>,
+    /// What has gone wrong during that. It waits for the commit, to save the epoch.
+    pub failure: Option<Setback>,
     pub catching_up: BTreeSet<WorkerIndex>,
     pub activities: Vec<Activity>,
     pub histories: Vec<History>,
-    /// Of all epochs that have been collected, and of the last alone.
-    pub counts: Counts,
-    pub latest_counts: Counts,
-    /// That of the last checkpoint that was collected.
-    pub watermark_ms: Option<i64>,
+    /// Of all epochs that have been collected.
+    counts: Counts,
     places: BTreeMap<SessionId, WorkerIndex>,
     identities: Identities,
     former_sources: FormerSources,
@@ -40,20 +41,23 @@ pub(super) struct Run {
 
 #[derive(Debug)]
 pub(super) enum Step {
-    Restoring {
-        waiting: BTreeSet<WorkerIndex>,
-    },
-    Open {
-        barrier_at: Moment,
-    },
+    Restoring { waiting: BTreeSet<WorkerIndex> },
+    Open { barrier_at: Moment },
     Collecting(Collection),
-    /// The decision and the commits are being made. A failure meanwhile waits for them, to save the epoch.
-    Completing {
-        injected_at: Moment,
-        report: CheckpointReport,
-        is_hurried: bool,
-        failure: Option<Setback>,
-    },
+}
+
+/// A checkpoint of which all workers have made their parts durable.
+#[derive(Debug)]
+pub(super) struct Prepared {
+    pub injected_at: Moment,
+    pub prepared_at: Moment,
+    pub report: CheckpointReport,
+    /// Until its turn to be completed has come.
+    pub manifest: Option<Box<Manifest>>,
+    /// Of all epochs up to this one, and of this one alone.
+    pub counts: Counts,
+    pub latest_counts: Counts,
+    pub watermark_ms: Option<i64>,
 }
 
 /// The workers' parts of a checkpoint, as they come in.
@@ -63,7 +67,7 @@ pub(super) struct Collection {
     pub is_hurried: bool,
     pub is_curtailed: bool,
     snapshots: BTreeMap<WorkerIndex, WorkerSnapshot>,
-    report: CheckpointReport,
+    report: Box<CheckpointReport>,
     longest_busy: Duration,
 }
 
@@ -76,8 +80,8 @@ impl Run {
             activities: vec![Activity::default(); members.len()],
             histories: vec![History::default(); members.len()],
             counts: restored.counts.clone(),
-            latest_counts: Counts::default(),
-            watermark_ms: None,
+            prepared: VecDeque::new(),
+            failure: None,
             members,
             epoch: restored.next_epoch(),
             identities: restored.identities.clone(),
@@ -108,7 +112,7 @@ impl Run {
             Step::Collecting(Collection { snapshots, .. }) => {
                 (0..self.members.len()).map(WorkerIndex).filter(|it| !snapshots.contains_key(it)).collect()
             }
-            Step::Open { .. } | Step::Completing { .. } => Vec::new(),
+            Step::Open { .. } => Vec::new(),
         }
     }
 
@@ -164,7 +168,7 @@ impl Run {
     }
 
     pub fn begin_checkpoint(&mut self, now: Moment) {
-        let report = CheckpointReport { epoch: self.epoch, ..CheckpointReport::default() };
+        let report = Box::new(CheckpointReport { epoch: self.epoch, ..CheckpointReport::default() });
         let snapshots = BTreeMap::new();
         self.step = Step::Collecting(Collection {
             injected_at: now,
@@ -181,17 +185,24 @@ impl Run {
         match &mut self.step {
             Step::Restoring { .. } => {}
             Step::Open { barrier_at } => *barrier_at = now,
-            Step::Collecting(Collection { is_hurried, .. }) | Step::Completing { is_hurried, .. } => *is_hurried = true,
+            Step::Collecting(Collection { is_hurried, .. }) => *is_hurried = true,
         }
     }
 
-    /// Notes that `worker` has made its part durable, and gives the manifest once all have.
-    pub fn collect(&mut self, worker: WorkerIndex, snapshot: WorkerSnapshot, cost: SnapshotCost) -> Option<Manifest> {
+    /// Notes that `worker` has made its part durable, and once all have, sets the next barrier `period` after this one.
+    pub fn collect(
+        &mut self,
+        now: Moment,
+        period: Duration,
+        worker: WorkerIndex,
+        snapshot: WorkerSnapshot,
+        cost: SnapshotCost,
+    ) {
         let slowest = self.name(worker);
         let Step::Collecting(Collection { injected_at, is_hurried, snapshots, report, longest_busy, .. }) =
             &mut self.step
         else {
-            return None;
+            return;
         };
         snapshots.insert(worker, snapshot);
         self.histories[worker.0].note_upload(cost.upload);
@@ -203,21 +214,34 @@ impl Run {
         report.upload = report.upload.max(cost.upload);
         report.state_bytes += cost.state_bytes;
         if snapshots.len() < self.members.len() {
-            return None;
+            return;
         }
         let mut manifest = Manifest::assemble(self.epoch, std::mem::take(snapshots).into_values());
         manifest.identities = self.identities.clone();
         manifest.former_sources = self.former_sources.clone();
         manifest.former_sinks = self.former_sinks.clone();
-        self.watermark_ms = manifest.clock.known_watermark();
         self.counts.add(&manifest.counts);
-        self.latest_counts = std::mem::replace(&mut manifest.counts, self.counts.clone());
+        let latest_counts = std::mem::replace(&mut manifest.counts, self.counts.clone());
         if faults::planted("manifest-leaves-out-a-transaction") {
             manifest.transactions.values_mut().filter(|list| list.len() > 1).for_each(|list| _ = list.pop());
         }
-        let report = CheckpointReport { slowest, ..std::mem::take(report) };
-        self.step = Step::Completing { injected_at: *injected_at, report, is_hurried: *is_hurried, failure: None };
-        Some(manifest)
+        self.prepared.push_back(Prepared {
+            injected_at: *injected_at,
+            prepared_at: now,
+            report: CheckpointReport { slowest, ..std::mem::take(&mut **report) },
+            counts: self.counts.clone(),
+            latest_counts,
+            watermark_ms: manifest.clock.known_watermark(),
+            manifest: Some(Box::new(manifest)),
+        });
+        // However long a checkpoint takes, the next epoch gets time to read something.
+        let barrier_at = if *is_hurried { now } else { (*injected_at + period).max(now + period / 10) };
+        (self.epoch, self.step) = (self.epoch.next(), Step::Open { barrier_at });
+    }
+
+    /// Whether a checkpoint's decision and commits are being made.
+    pub fn is_completing(&self) -> bool {
+        !self.prepared.is_empty()
     }
 
     pub fn note_answer(&mut self, now: Moment, worker: WorkerIndex, activity: Option<Box<Activity>>) {

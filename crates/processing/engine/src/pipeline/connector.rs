@@ -140,10 +140,19 @@ pub struct Appended {
 pub trait Sink: 'static {
     /// On a worker: takes all that was written since the last call, at once, and then makes it durable and
     /// invisible as `transaction`. From then on it must never expire. Fails if the generation is fenced.
-    /// The epoch before it is already visible, or was [skipped](Sink::skip).
+    /// The epoch before it is already visible, or was [skipped](Sink::skip), unless the sink [can overlap](Sink::can_overlap).
     ///
     /// Only this and [`Sink::check_prepared`] may refuse the output. After them, the commit must be able to succeed.
     fn pre_commit(&self, transaction: Transaction) -> LocalBoxFuture<'static, anyhow::Result<()>>;
+
+    /// Whether an epoch may be pre-committed while the one before it is still being committed. If all of a job's sinks
+    /// say so, a slow commit does not delay the next barrier.
+    ///
+    /// Each worker's pre-commits still come one at a time, and commits come in order. A failure may then leave
+    /// transactions of two epochs for [`Sink::abort_before`].
+    fn can_overlap(&self) -> bool {
+        false
+    }
 
     /// On a worker: the memory taken by what was written since the last pre-commit.
     fn buffered_bytes(&self) -> u64;

@@ -67,8 +67,8 @@ struct Uploader {
     is_busy: Cell<bool>,
     /// How many writes the sinks have made since the state was saved, while they are all that is awaited.
     writes_of_sinks: Cell<Option<u64>>,
-    /// Keeps the latest snapshot's files alive until the catalog does.
-    holds: RefCell<Holds>,
+    /// Keep each snapshot's files alive until the catalog does.
+    holds: RefCell<BTreeMap<Epoch, Holds>>,
 }
 
 /// All that was fixed at a barrier.
@@ -125,9 +125,10 @@ impl Snapshots {
         self.uploader.writes_of_sinks.get().unwrap_or(self.uploader.context.environment.store.tally().writes.get())
     }
 
-    /// Lets go of the latest snapshot's files, which its complete checkpoint now references.
-    pub fn release(&self) {
-        self.uploader.holds.take();
+    /// Lets go of the files of `epoch`, which its complete checkpoint now references.
+    pub fn release(&self, epoch: Epoch) {
+        let keeps_later = !faults::planted("worker-releases-later-snapshot");
+        self.uploader.holds.borrow_mut().retain(|&held, _| held > epoch && keeps_later);
     }
 }
 
@@ -170,8 +171,8 @@ impl Uploader {
         let saving = save(&self.context, &self.appender, &states).inspect(|_| self.writes_of_sinks.set(Some(0)));
         let (saved, transactions) = futures::try_join!(saving, pre_commits)?;
         self.writes_of_sinks.take();
-        self.holds.borrow_mut().add(&saved.holds);
-        let sample = if saved.table_bytes == 0 { self.write_sample().await } else { None };
+        self.hold(transaction.epoch, &saved.holds);
+        let sample = if saved.table_bytes == 0 { self.write_sample(transaction.epoch).await } else { None };
         faults::crash_point("worker-after-snapshot");
         Ok((
             WorkerSnapshot { offsets, fingerprints, transactions, state: saved.parts, clock, counts, sample, holdups },
@@ -181,11 +182,15 @@ impl Uploader {
 
     /// Without a new object of this worker's to look for, the coordinator would not notice that they use different
     /// servers. Nor would a copy of the cluster see that an idle job has gone on.
-    async fn write_sample(&self) -> Option<ExtentId> {
+    async fn write_sample(&self, epoch: Epoch) -> Option<ExtentId> {
         let written = self.context.environment.bucket.as_ref()?.write_parts(&[Bytes::from_static(b"a sample")]).await;
         let sample = written.span.extent;
-        self.holds.borrow_mut().add(&Holds::of(written));
+        self.hold(epoch, &Holds::of(written));
         Some(sample)
+    }
+
+    fn hold(&self, epoch: Epoch, holds: &Holds) {
+        self.holds.borrow_mut().entry(epoch).or_default().add(holds);
     }
 }
 

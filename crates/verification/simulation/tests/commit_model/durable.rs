@@ -150,7 +150,7 @@ impl Durable {
 
     pub fn decide(&mut self, manifest: Manifest) -> Option<()> {
         let (generation, checkpoint) = (manifest.generation, manifest.checkpoint());
-        self.execute(CompleteCheckpoint { generation, checkpoint, extents: Default::default() }).ok()
+        self.execute(CompleteCheckpoint { generation, checkpoint, extents: Default::default(), is_staged: false }).ok()
     }
 
     pub fn commit(&mut self, model: &Protocol, manifest: Manifest, batch: u32) -> Option<()> {

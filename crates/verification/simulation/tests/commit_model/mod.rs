@@ -2,7 +2,7 @@
 //!
 //! The durable state is the real catalog, and each step is one of its real commands. Only the coordinators and
 //! the sinks are modelled. A coordinator may give up or die at any step, and the command that it had sent may
-//! then land at any later time. So may any sink's `Prepare`.
+//! then land at any later time. So may any sink's `Prepare`. The next barrier may come while a checkpoint is completed.
 
 mod durable;
 mod protocol;
@@ -15,6 +15,7 @@ const EXACTLY_ONCE: &str = "readers see each record up to the head's offset exac
 const DECIDED_FIRST: &str = "only a complete checkpoint is visible, and it is never taken back";
 const RECOVERABLE: &str = "a new coordinator can finish what was decided, and leaves nothing else pre-committed";
 const NO_LEAK: &str = "once the newest generation runs, no older transaction is pre-committed";
+const IN_TURN: &str = "a sink pre-commits an epoch once the last is visible, or the one before that if it can overlap";
 
 /// The size of the model.
 #[derive(Clone, Copy)]
@@ -23,10 +24,12 @@ struct Protocol {
     epochs: u64,
     /// Each has one transaction in each epoch, and each transaction is committed in a batch of its own.
     writers: u32,
+    /// Whether the sink lets checkpoints overlap.
+    overlaps: bool,
     flaw: Flaw,
 }
 
-const SMALL: Protocol = Protocol { generations: 3, epochs: 2, writers: 2, flaw: Flaw::None };
+const SMALL: Protocol = Protocol { generations: 3, epochs: 2, writers: 2, overlaps: true, flaw: Flaw::None };
 
 impl Model for Protocol {
     type State = State;
@@ -50,6 +53,10 @@ impl Model for Protocol {
             Property::<Self>::always(DECIDED_FIRST, |_, state| state.durable.shows_only_what_is_decided()),
             Property::<Self>::always(RECOVERABLE, |model, state| state.can_be_recovered(model)),
             Property::<Self>::always(NO_LEAK, |_, state| !state.has_leaked()),
+            Property::<Self>::always(IN_TURN, |model, state| state.lead() <= 1 + u64::from(model.overlaps)),
+            Property::<Self>::sometimes("a sink gets that far ahead", |model, state| {
+                state.lead() > model.overlaps.into()
+            }),
             Property::<Self>::sometimes("the last epoch shows", |model, state| state.durable.head().0 == model.epochs),
             Property::<Self>::sometimes("both coordinators commit one epoch", |_, state| {
                 state.coordinators.iter().all(Coordinator::is_committing)
@@ -70,12 +77,18 @@ fn check(model: Protocol) {
 
 #[test]
 fn the_protocol_is_exactly_once() {
-    check(Protocol { generations: 4, epochs: 3, ..SMALL });
+    check(Protocol { generations: 4, epochs: 3, overlaps: false, ..SMALL });
+}
+
+#[test]
+fn so_it_is_when_checkpoints_overlap() {
+    check(Protocol { epochs: 3, ..SMALL });
 }
 
 #[test]
 fn so_it_is_with_three_batches_in_an_epoch() {
-    check(Protocol { writers: 3, ..SMALL });
+    check(Protocol { writers: 3, overlaps: false, ..SMALL });
+    check(Protocol { writers: 3, generations: 2, ..SMALL });
 }
 
 #[test]
@@ -87,11 +100,16 @@ fn each_broken_variant_is_found() {
         (Flaw::ReadsBeforeFencing, RECOVERABLE),
         (Flaw::CommitsBeforeDeciding, DECIDED_FIRST),
         (Flaw::LeavesOutATransaction, EXACTLY_ONCE),
+        (Flaw::DecidesAhead, RECOVERABLE),
+        (Flaw::ForgetsWritersAhead, RECOVERABLE),
+        (Flaw::AbortsOneEpoch, NO_LEAK),
+        (Flaw::OverlapsForEverySink, IN_TURN),
         (Flaw::Planted("decision-skips-fence"), RECOVERABLE),
         (Flaw::Planted("ledger-skips-fence"), NO_LEAK),
         (Flaw::Planted("ledger-shows-partial-epoch"), EXACTLY_ONCE),
     ] {
-        let checker = Protocol { flaw, ..SMALL }.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
+        let model = Protocol { flaw, overlaps: flaw != Flaw::OverlapsForEverySink, ..SMALL };
+        let checker = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
         let path = checker.spawn_bfs().join().discovery(property);
         let steps = path.unwrap_or_else(|| panic!("{flaw:?} was not found")).into_actions().len();
         println!("{flaw:?} is found in {steps} steps");

@@ -22,6 +22,13 @@ pub enum Flaw {
     ReadsBeforeFencing,
     CommitsBeforeDeciding,
     LeavesOutATransaction,
+    /// The later of two checkpoints is decided before the earlier is committed.
+    DecidesAhead,
+    /// The later of two checkpoints is decided as soon as the earlier is committed, whichever writers are done.
+    ForgetsWritersAhead,
+    /// Recovery takes it that only the epoch after the latest checkpoint can be prepared.
+    AbortsOneEpoch,
+    OverlapsForEverySink,
     /// A bug in the catalog itself.
     Planted(&'static str),
 }
@@ -40,6 +47,8 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Step(usize),
+    /// The next barrier is injected while a checkpoint is being decided or committed.
+    InjectAhead(usize),
     GiveUp(usize),
     StrayLands(usize),
     Prepare(Manifest, u32),
@@ -51,6 +60,8 @@ pub struct Coordinator {
     /// The checkpoint that it is finishing or making.
     manifest: Manifest,
     next: Step,
+    /// If the barrier after `manifest` has been injected, how many writers have yet to prepare that epoch.
+    ahead: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -82,6 +93,11 @@ impl State {
                 _ => true,
             };
             actions.extend(may_step.then_some(Action::Step(index)));
+            let may_overlap = (model.overlaps || model.flaw == Flaw::OverlapsForEverySink)
+                && matches!(coordinator.next, Step::Decide | Step::Commit(_))
+                && coordinator.ahead.is_none()
+                && coordinator.manifest.epoch.0 < model.epochs;
+            actions.extend(may_overlap.then_some(Action::InjectAhead(index)));
             actions.extend((may_begin && coordinator.next != Step::Begin).then_some(Action::GiveUp(index)));
         }
         actions.extend((0..self.strays.len()).map(Action::StrayLands));
@@ -92,6 +108,11 @@ impl State {
         plant(model.flaw);
         match action {
             Action::Step(index) => self.coordinators[index] = self.step(model, self.coordinators[index].clone()),
+            Action::InjectAhead(index) => {
+                let Coordinator { generation, manifest, ahead, .. } = &mut self.coordinators[index];
+                self.writers.extend((0..model.writers).map(|writer| (manifest.next(*generation), writer)));
+                *ahead = Some(model.writers);
+            }
             Action::GiveUp(index) => self.give_up(model, index),
             Action::StrayLands(index) => {
                 let stray = self.strays.iter().nth(index).expect("the action names a stray").clone();
@@ -110,7 +131,7 @@ impl State {
             let _ = self.durable.execute(Abort(gone.manifest.transactions(model).collect()));
         }
         if matches!(gone.next, Step::Fence | Step::Finish(_) | Step::Abort(_) | Step::Decide | Step::Commit(_)) {
-            self.strays.insert(gone);
+            self.strays.insert(Coordinator { ahead: None, ..gone });
         }
     }
 
@@ -125,6 +146,11 @@ impl State {
                 other => other,
             };
         }
+        for Coordinator { generation, manifest: before, ahead, .. } in &mut self.coordinators {
+            if let Some(awaited) = ahead.as_mut().filter(|_| is_prepared && before.next(*generation) == manifest) {
+                *awaited -= 1;
+            }
+        }
     }
 
     /// Takes the coordinator's next step. Any refusal sends it back to the start.
@@ -136,7 +162,7 @@ impl State {
     }
 
     fn try_step(&mut self, model: &Protocol, coordinator: &mut Coordinator) -> Option<Step> {
-        let Coordinator { generation, manifest, next } = coordinator;
+        let Coordinator { generation, manifest, next, ahead } = coordinator;
         let (durable, batches) = (&mut self.durable, manifest.transactions(model).count() as u32);
         Some(match next.clone() {
             Step::Begin if model.flaw == Flaw::ReadsBeforeFencing => {
@@ -161,8 +187,11 @@ impl State {
                 if batch + 1 < batches { Step::Finish(batch + 1) } else { Step::List }
             }
             Step::List => {
-                let is_doomed =
-                    |id: &TransactionId| id.generation < *generation || model.flaw == Flaw::AbortsNewerTransactions;
+                let is_doomed = |id: &TransactionId| match model.flaw {
+                    Flaw::AbortsNewerTransactions => true,
+                    Flaw::AbortsOneEpoch if id.epoch > manifest.epoch.next() => false,
+                    _ => id.generation < *generation,
+                };
                 Step::Abort(durable.query(ListPrepared).into_iter().filter(is_doomed).collect())
             }
             Step::Abort(doomed) => durable.execute(Abort(doomed)).ok().map(|()| Step::Inject)?,
@@ -174,8 +203,20 @@ impl State {
             Step::Collect(_) => unreachable!("only writers end the wait"),
             Step::Decide => durable.decide(*manifest).map(|()| Step::Commit(0))?,
             Step::Commit(batch) => {
+                if model.flaw == Flaw::DecidesAhead && *ahead == Some(0) {
+                    durable.decide(manifest.next(*generation));
+                }
                 durable.commit(model, *manifest, batch)?;
-                if batch + 1 < batches { Step::Commit(batch + 1) } else { Step::Inject }
+                if batch + 1 < batches {
+                    return Some(Step::Commit(batch + 1));
+                }
+                let Some(awaited) = ahead.take() else { return Some(Step::Inject) };
+                *manifest = manifest.next(*generation);
+                if awaited == 0 || model.flaw == Flaw::ForgetsWritersAhead {
+                    Step::Decide
+                } else {
+                    Step::Collect(awaited)
+                }
             }
         })
     }
@@ -192,6 +233,12 @@ impl State {
         rescuer.next == Step::Inject
             && state.durable.head() == rescuer.manifest.epoch
             && state.durable.query(ListPrepared).is_empty()
+    }
+
+    /// By how many epochs the newest pre-committed transaction is ahead of what readers see.
+    pub fn lead(&self) -> u64 {
+        let newest = self.durable.query(ListPrepared).iter().map(|id| id.epoch).max().unwrap_or_default();
+        newest.0.saturating_sub(self.durable.head().0)
     }
 
     pub fn has_leaked(&self) -> bool {

@@ -5,6 +5,7 @@
 //! gone: it follows the workers' sessions, and their machines' verdicts. Where that is not enough, [`stalls`] decides.
 
 mod blame;
+mod epochs;
 mod notices;
 mod recovery;
 mod reporting;
@@ -20,7 +21,7 @@ use weir_catalog::health::Quarantine;
 use weir_catalog::job::Generation;
 use weir_catalog::plan::{Assignment, Enact};
 use weir_catalog::sessions::SessionId;
-use weir_runtime::Moment;
+use weir_runtime::{Moment, faults};
 
 use self::blame::Blame;
 pub(super) use self::blame::Link;
@@ -30,15 +31,14 @@ use super::brokers::Brokers;
 use super::busy::Busy;
 use super::freshness::Freshness;
 use super::probe::Probe;
-use super::roster::{Member, Roster, machines};
+use super::roster::{Member, Roster};
 use super::run::{Run, Step};
 use crate::Settings;
 use crate::checkpoint::Manifest;
 use crate::exchange::Routes;
 use crate::protocol::{Notice, Order};
-use crate::report::{CheckpointReport, JobReport};
+use crate::report::JobReport;
 
-const KEPT_CHECKPOINTS: usize = 1024;
 const KEPT_RECOVERIES: usize = 64;
 
 #[derive(Debug)]
@@ -46,6 +46,8 @@ pub(super) struct Coordinator {
     settings: Settings,
     /// What the job consists of.
     parts: BTreeSet<String>,
+    /// Whether all of its sinks [can overlap](crate::Sink::can_overlap).
+    pub can_overlap: bool,
     roster: Roster,
     phase: Phase,
     /// What the plan asks, and has not got yet.
@@ -159,6 +161,7 @@ impl Coordinator {
             roster: Roster::new(settings.workers, is_first_start || is_planned),
             settings,
             parts,
+            can_overlap: false,
             phase: Phase::Preparing { recovered: None, not_before: now },
             switch: None,
             crowd: None,
@@ -257,7 +260,9 @@ impl Coordinator {
     fn step_due(&self) -> Option<Moment> {
         match &self.phase {
             Phase::Preparing { recovered: Some(_), not_before } => Some(self.roster.ready_at()?.max(*not_before)),
-            Phase::Running(Run { step: Step::Open { barrier_at }, .. }) => Some(*barrier_at),
+            Phase::Running(run @ Run { step: Step::Open { barrier_at }, .. }) if self.may_inject(run, *barrier_at) => {
+                Some(*barrier_at)
+            }
             _ => None,
         }
     }
@@ -283,48 +288,14 @@ impl Coordinator {
                 self.phase = Phase::Running(run);
             }
             Phase::Running(run) => {
+                if run.is_completing() {
+                    faults::reached("checkpoints-overlap");
+                }
                 run.begin_checkpoint(now);
                 tell_all(&mut self.effects, run, Order::Inject(run.generation, run.epoch));
             }
             Phase::Resigned => {}
         }
-    }
-
-    fn handle_committed(&mut self, now: Moment, decision: Duration, commit: Duration) {
-        let committed_at_ms = self.wall_clock_ms(now);
-        let Phase::Running(run) = &mut self.phase else { panic!("committed while not running") };
-        let Step::Completing { injected_at, report, is_hurried, failure } = &mut run.step else {
-            panic!("committed {} before it was complete", run.epoch)
-        };
-        let total = now - *injected_at;
-        self.freshness.commit(committed_at_ms, committed_at_ms - total.as_millis() as i64);
-        let covers_ms = self.freshness.covers_ms();
-        let report = CheckpointReport { committed_at_ms, covers_ms, decision, commit, total, ..report.clone() };
-        (self.report.counts, self.report.latest_counts) = (run.counts.clone(), run.latest_counts.clone());
-        self.report.watermark_ms = run.watermark_ms;
-        let took_ms = report.total.as_millis() as u64;
-        tracing::info!(generation = run.generation.0, epoch = run.epoch.0, took_ms, "an epoch is committed");
-        push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
-        (self.report.committed, self.report.problem) = (run.epoch, None);
-        self.failures = 0;
-
-        // However long a checkpoint takes, the next epoch gets time to read something.
-        let interval = self.settings.interval;
-        let barrier_at = if *is_hurried { now } else { (*injected_at + interval).max(now + interval / 10) };
-        let (failure, at_work) = (failure.take(), machines(&run.members));
-        tell_all(&mut self.effects, run, Order::Completed(run.generation, run.epoch));
-        (run.epoch, run.step) = (run.epoch.next(), Step::Open { barrier_at });
-
-        if let Some(setback) = failure {
-            self.retreat(now, setback);
-        } else if self.switch.is_some() {
-            self.switch_after_commit(now);
-        } else if self.roster.has_gathered(now) && self.has_better_workers() {
-            // Just after a commit, a restart has nothing to do twice.
-            self.change(now, "more workers are available".to_owned());
-        }
-        self.stalls.note_commit(total);
-        self.settle_blame(now, &at_work);
     }
 
     fn wall_clock_ms(&self, now: Moment) -> i64 {

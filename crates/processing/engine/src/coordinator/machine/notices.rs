@@ -6,7 +6,8 @@ use std::time::Duration;
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
-use super::{Coordinator, Effect, Fault, Link, Phase, Setback, tell_all};
+use super::epochs::barrier_period;
+use super::{Coordinator, Fault, Link, Phase, Setback, tell_all};
 use crate::coordinator::roster::Member;
 use crate::coordinator::run::Step;
 use crate::protocol::{Failure, Notice, Order, Progress, WorkerIndex};
@@ -88,9 +89,9 @@ impl Coordinator {
                 }
             }
             (Progress::Prepared(epoch, snapshot, cost), _) if epoch == run.epoch => {
-                let Some(manifest) = run.collect(worker, *snapshot, cost) else { return };
-                self.freshness.completing = manifest.offsets.clone();
-                self.effects.push_back(Effect::Complete(run.generation, Box::new(manifest)));
+                let period = barrier_period(self.settings.interval, &self.report.checkpoints);
+                run.collect(now, period, worker, *snapshot, cost);
+                self.complete_next();
             }
             (Progress::PeerSilent(peer), _) => {
                 if !run.members.get(peer.0).is_some_and(|peer| self.busy.contains(now, peer.session)) {
@@ -126,7 +127,7 @@ impl Coordinator {
         others.insert(run.link(ends));
         let cause = format!("{} lost touch with {}: {why}", run.name(ends[0]), run.name(ends[1]));
         // Many may complain of one failure while a checkpoint completes.
-        if !matches!(run.step, Step::Completing { .. }) {
+        if run.failure.is_none() {
             self.note_broken_links(now, others);
         }
         self.fail(now, Setback { cause, fault: Fault::Cluster });

@@ -6,7 +6,6 @@ use weir_health::timeouts::SETTLING;
 use weir_runtime::Moment;
 
 use super::{Coordinator, Effect, Fault, KEPT_RECOVERIES, Phase, Setback, push_bounded, tell_all};
-use crate::coordinator::run::{Run, Step};
 use crate::protocol::Order;
 use crate::report::{RecoveryReport, abridged};
 
@@ -17,7 +16,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 impl Coordinator {
     pub(super) fn fail(&mut self, now: Moment, setback: Setback) {
         match &mut self.phase {
-            Phase::Running(Run { step: Step::Completing { failure, .. }, .. }) => _ = failure.get_or_insert(setback),
+            Phase::Running(run) if run.is_completing() => _ = run.failure.get_or_insert(setback),
             _ => self.retreat(now, setback),
         }
     }

@@ -16,7 +16,6 @@ use crate::coordinator::brokers::{Brokers, Server};
 use crate::coordinator::loads;
 use crate::coordinator::probe::Probe;
 use crate::coordinator::roster::machines;
-use crate::coordinator::run::{Run, Step};
 use crate::protocol::WorkerIndex;
 
 /// How often it looks. Time is counted in looks, so that a coordinator that was paused blames nobody.
@@ -103,11 +102,15 @@ impl Coordinator {
             Phase::Preparing { recovered, .. } => {
                 recovered.is_none() || stalls.has_own_step_failed || stalls.reaches_no_worker
             }
-            phase => matches!(phase, Phase::Running(Run { step: Step::Completing { .. }, .. })),
+            phase => matches!(phase, Phase::Running(run) if run.is_completing()),
         };
         let own = (Work::Own, [(); 2].map(|()| stalls.own_machine.clone()));
         waits.extend(is_own_step.then_some((own, doubled(STALL, stalls.own_doublings))));
         let Phase::Running(run) = &self.phase else { return waits };
+        // The workers may well wait for the one that has failed.
+        if run.failure.is_some() {
+            return waits;
+        }
         let is_busy = |worker: &WorkerIndex| self.busy.contains(now, run.members[worker.0].session);
 
         // One that finishes does not excuse the others.
@@ -195,7 +198,11 @@ impl Coordinator {
         let Phase::Running(run) = &self.phase else { return };
         // With twice the machines, those that are stuck would no longer be most of them.
         if machines(&self.roster.choice()).len() >= 2 * machines(&run.members).len() {
-            self.restart(now, "no worker gets on, and others are available".to_owned(), Duration::ZERO);
+            let cause = "no worker gets on, and others are available".to_owned();
+            match run.is_completing() {
+                true => self.fail(now, Setback { cause, fault: Fault::Cluster }),
+                false => self.restart(now, cause, Duration::ZERO),
+            }
         } else if !self.blame.suspects.is_empty() {
             let instead_of = machines(self.roster.members());
             self.effects.push_back(Effect::Quarantine(Quarantine { instead_of, ..Quarantine::default() }));

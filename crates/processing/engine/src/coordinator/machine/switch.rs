@@ -53,7 +53,12 @@ impl Coordinator {
     /// When the switch stops waiting. A durable step is always waited for.
     pub(super) fn switch_due(&self) -> Option<Moment> {
         let Phase::Running(run) = &self.phase else { return None };
-        self.switch.as_ref().map(|switch| switch.until).filter(|_| !matches!(run.step, Step::Completing { .. }))
+        self.switch.as_ref().map(|switch| switch.until).filter(|_| !run.is_completing())
+    }
+
+    /// Whether the generation ends with its next commit.
+    pub(super) fn is_about_to_switch(&self) -> bool {
+        self.switch.as_ref().is_some_and(|switch| !switch.is_gathering)
     }
 
     /// Takes the switch as far as it can go now.

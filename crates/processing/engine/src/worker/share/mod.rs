@@ -104,8 +104,8 @@ impl Share {
     }
 
     pub fn completed(&self, epoch: Epoch) {
-        assert_eq!(epoch.next(), self.epoch.get(), "a checkpoint completed without this worker");
-        self.snapshots.release();
+        assert!(epoch < self.epoch.get(), "a checkpoint completed without this worker");
+        self.snapshots.release(epoch);
     }
 
     /// Restores, connects, and then works until something fails.

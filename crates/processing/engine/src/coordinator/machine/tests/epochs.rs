@@ -1,6 +1,8 @@
 use weir_health::timeouts::{FIRST_SETTLING, SETTLING};
 
 use super::*;
+use crate::coordinator::machine::epochs::barrier_period;
+use crate::report::CheckpointReport;
 
 #[test]
 fn a_generation_starts_once_it_has_recovered_and_all_workers_are_there() {
@@ -84,4 +86,58 @@ fn notices_of_another_generation_or_epoch_or_of_a_stranger_change_nothing() {
     }
     assert_eq!(job.leave(7), NOTHING);
     assert_eq!(job.commit(), ["completed 2 to 0"]);
+}
+
+/// Epoch 2 is being completed, and the barrier of epoch 3 has just been injected.
+fn overlapping() -> Harness {
+    let mut job = Harness::running(2);
+    job.coordinator.can_overlap = true;
+    job.after(INTERVAL);
+    assert_eq!(job.prepare_all(), ["complete 2"]);
+    assert_eq!(job.handle(Event::CheckpointWanted), ["inject 3 to 0 1"]);
+    job
+}
+
+#[test]
+fn a_barrier_waits_for_the_commit_before_it_unless_all_sinks_can_overlap() {
+    let mut job = Harness::running(2);
+    job.after(INTERVAL);
+    job.prepare_all();
+    assert_eq!([job.handle(Event::CheckpointWanted), job.wait(SECOND)], [NOTHING; 2]);
+    assert_eq!(job.finish_commit(), ["completed 2 to 0 1", "inject 3 to 0 1"]);
+}
+
+#[test]
+fn no_barrier_overlaps_a_commit_that_is_stuck() {
+    let mut job = overlapping();
+    job.finish_commit();
+    assert_eq!([job.prepare_all(), job.wait(3 * INTERVAL)].concat(), ["complete 3", "probe"]);
+    assert_eq!(job.finish_commit(), ["completed 3 to 0 1", "inject 4 to 0 1"]);
+}
+
+#[test]
+fn two_checkpoints_overlap_at_most_and_are_completed_in_order() {
+    let mut job = overlapping();
+    assert_eq!([job.hear_all(|| prepared(Epoch(3))), job.handle(Event::CheckpointWanted)], [NOTHING; 2]);
+    assert_eq!(job.finish_commit(), ["completed 2 to 0 1", "complete 3", "inject 4 to 0 1"]);
+    assert_eq!(job.finish_commit(), ["completed 3 to 0 1"]);
+    assert_eq!(job.commit(), ["completed 4 to 0 1"]);
+}
+
+#[test]
+fn a_failure_saves_the_earlier_of_two_checkpoints_and_gives_up_the_later() {
+    let mut job = overlapping();
+    assert_eq!([job.hear_all(|| prepared(Epoch(3))), job.leave(1)], [NOTHING; 2]);
+    assert_eq!(job.finish_commit(), ["completed 2 to 0 1", "stop 0 1", "recover"]);
+}
+
+#[test]
+fn barriers_come_sooner_only_where_that_keeps_lag_within_two_intervals() {
+    let period = |delays_ms: &[i64]| {
+        let reports =
+            delays_ms.iter().map(|&committed_at_ms| CheckpointReport { committed_at_ms, ..Default::default() });
+        barrier_period(100 * MILLISECOND, &reports.collect()).as_millis()
+    };
+    assert_eq!([period(&[]), period(&[66]), period(&[90, 20]), period(&[150])], [100, 100, 65, 50]);
+    assert_eq!([period(&[150, 5000]), period(&[5000, 90])], [100, 65], "a backlog needs no more checkpoints");
 }

@@ -1,0 +1,84 @@
+//! When barriers are injected, and the order in which checkpoints are completed.
+//!
+//! A checkpoint has two halves. The workers align, take snapshots and pre-commit. Then the coordinator decides and
+//! commits. The first half of one checkpoint may overlap the second half of the one before. No checkpoint is decided
+//! until the one before is committed, so a recovery has only the latest to finish.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use weir_runtime::Moment;
+
+use super::{Coordinator, Effect, Phase, push_bounded, tell_all};
+use crate::coordinator::roster::machines;
+use crate::coordinator::run::{Prepared, Run};
+use crate::protocol::Order;
+use crate::report::CheckpointReport;
+
+const KEPT_CHECKPOINTS: usize = 1024;
+/// The next checkpoint is expected to be as slow as the slowest of so many before it.
+const TELLING_CHECKPOINTS: usize = 16;
+/// A checkpoint that takes longer to complete is in trouble, such as full disks, which another snapshot would add to.
+const LONGEST_OVERLAP: Duration = Duration::from_secs(1);
+
+/// The time from one barrier to the next: the interval, or less if output would otherwise lag by over two intervals.
+///
+/// A record waits for up to one period, and then for its checkpoint. If checkpoints take 90 ms at an interval of
+/// 100 ms, this allows 135 ms for them, and leaves a period of 65 ms. It never more than doubles their number.
+pub(super) fn barrier_period(interval: Duration, checkpoints: &VecDeque<CheckpointReport>) -> Duration {
+    let recent = checkpoints.iter().rev().take(TELLING_CHECKPOINTS);
+    // How old the oldest unread input was at each commit. If that is over two intervals, no period would have helped.
+    let delays = recent.map(|it| Duration::from_millis(it.committed_at_ms.abs_diff(it.covers_ms)));
+    let slowest = delays.take_while(|delay| *delay < 2 * interval).max().unwrap_or_default();
+    (2 * interval).saturating_sub(slowest * 3 / 2).clamp(interval / 2, interval)
+}
+
+impl Coordinator {
+    pub(super) fn may_inject(&self, run: &Run, at: Moment) -> bool {
+        let overlaps = self.can_overlap && run.failure.is_none() && !self.is_about_to_switch();
+        let is_young = |completing: &Prepared| at <= completing.prepared_at + LONGEST_OVERLAP;
+        run.prepared.len() <= usize::from(overlaps) && run.prepared.iter().all(is_young)
+    }
+
+    /// Starts to complete the oldest checkpoint that is prepared, unless that is under way.
+    pub(super) fn complete_next(&mut self) {
+        if let Phase::Running(run) = &mut self.phase
+            && let Some(manifest) = run.prepared.front_mut().and_then(|oldest| oldest.manifest.take())
+        {
+            self.freshness.completing = manifest.offsets.clone();
+            self.effects.push_back(Effect::Complete(run.generation, manifest));
+        }
+    }
+
+    pub(super) fn handle_committed(&mut self, now: Moment, decision: Duration, commit: Duration) {
+        let committed_at_ms = self.wall_clock_ms(now);
+        let Phase::Running(run) = &mut self.phase else { panic!("committed while not running") };
+        let Prepared { injected_at, report, counts, latest_counts, watermark_ms, .. } =
+            run.prepared.pop_front().expect("only a checkpoint that is prepared is committed");
+        let (epoch, total) = (report.epoch, now - injected_at);
+        self.freshness.commit(committed_at_ms, committed_at_ms - total.as_millis() as i64);
+        let covers_ms = self.freshness.covers_ms();
+        let report = CheckpointReport { committed_at_ms, covers_ms, decision, commit, total, ..report };
+        (self.report.counts, self.report.latest_counts, self.report.watermark_ms) =
+            (counts, latest_counts, watermark_ms);
+        let took_ms = total.as_millis() as u64;
+        tracing::info!(generation = run.generation.0, epoch = epoch.0, took_ms, "an epoch is committed");
+        push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
+        (self.report.committed, self.report.problem) = (epoch, None);
+        self.failures = 0;
+
+        let at_work = machines(&run.members);
+        tell_all(&mut self.effects, run, Order::Completed(run.generation, epoch));
+        if let Some(setback) = run.failure.take() {
+            self.retreat(now, setback);
+        } else if self.switch.is_some() {
+            self.switch_after_commit(now);
+        } else if self.roster.has_gathered(now) && self.has_better_workers() {
+            // Just after a commit, a restart has least to do twice.
+            self.change(now, "more workers are available".to_owned());
+        }
+        self.complete_next();
+        self.stalls.note_commit(total);
+        self.settle_blame(now, &at_work);
+    }
+}
