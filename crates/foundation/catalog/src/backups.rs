@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use weir_runtime::faults::planted;
@@ -139,30 +138,6 @@ impl Query for ReadClosure {
 
     fn answer(&self, catalog: &Catalog) -> Option<Closure> {
         catalog.closure()
-    }
-}
-
-/// Asks for the whole catalog, in [pieces](Catalog::pieces).
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct CopyCatalog;
-
-impl Query for CopyCatalog {
-    type Reply = Vec<Bytes>;
-
-    fn answer(&self, catalog: &Catalog) -> Vec<Bytes> {
-        catalog.pieces().collect()
-    }
-}
-
-impl Catalog {
-    /// Its encoding.
-    pub fn pieces(&self) -> impl Iterator<Item = Bytes> {
-        std::iter::once(tagged::encode(self).into())
-    }
-
-    /// The catalog that has these [pieces](Catalog::pieces).
-    pub fn from_pieces(pieces: &[Bytes]) -> Result<Catalog, tagged::Undecodable> {
-        tagged::decode(&pieces.concat())
     }
 }
 

@@ -18,6 +18,8 @@ pub mod job;
 pub mod ledger;
 pub mod log;
 mod operations;
+mod paged;
+pub mod pieces;
 pub mod plan;
 pub mod references;
 pub mod sessions;
@@ -62,4 +64,11 @@ pub struct Catalog {
     /// The field that is new in the version which stands for the next release.
     #[serde(default)]
     rehearsals: u64,
+}
+
+impl Catalog {
+    /// Whether work on many extents is under way. Each [tick](changes::Change::Tick) does a little, so more should come.
+    pub fn has_deferred_work(&self) -> bool {
+        self.extents.is_reviewing() || self.extents.is_releasing_spared() || self.log.is_releasing()
+    }
 }

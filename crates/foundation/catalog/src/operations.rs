@@ -8,8 +8,8 @@ use weir_runtime::version::ClusterVersion;
 
 use crate::sessions::SessionId;
 use crate::{
-    Catalog, backups, changes, counter, extents, health, incarnations, intents, job, ledger, log, plan, references,
-    sessions, settings, versions,
+    Catalog, backups, changes, counter, extents, health, incarnations, intents, job, ledger, log, pieces, plan,
+    references, sessions, settings, versions,
 };
 
 /// A change to the catalog.
@@ -151,7 +151,7 @@ macro_rules! queries {
 
 /// Names all of the catalog that is stored or sent.
 pub fn show_formats(sampler: &mut impl Sampler) {
-    sampler.tagged::<Catalog>("snapshot");
+    pieces::show_formats(sampler);
     sampler.tagged::<changes::Change>("entry of the voters' log");
     sampler.packed::<ledger::EpochDescription>("digest of an epoch's description 1");
     sampler.packed::<ledger::TableSchema>("digest of a table's schema 1");
@@ -268,6 +268,7 @@ queries! {
     extents::ListCopies = 6,
     extents::NewsFor = 7,
     extents::DutiesSince = 8,
+    extents::DutiesFrom = 180,
     extents::CanRepair = 9,
     extents::CanMove = 10,
     references::Miscounted = 11,
@@ -339,6 +340,5 @@ queries! {
     incarnations::ListGaps = 81,
 
     // Backups.
-    backups::CopyCatalog = 190,
     backups::ReadClosure = 191,
 }

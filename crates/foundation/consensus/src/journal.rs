@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::reached;
 use weir_runtime::{Format, UnknownFormat};
 
-use crate::LogId;
 use crate::gate::Memory;
 use crate::log::Log;
+use crate::{LogId, Snapshot};
 
 /// Whose journal it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,11 +118,22 @@ fn after_format(journal: &[u8]) -> Option<&[u8]> {
 
 /// A journal that holds just this state.
 pub(crate) fn whole(owner: Owner, ballot: &Ballot, log: &Log) -> Vec<u8> {
+    [journal_head(owner, &log.latest_snapshot()), tail(owner, ballot, log)].concat()
+}
+
+/// How a journal that holds `snapshot` begins. It copies the snapshot, so a voter leaves that to another thread.
+pub fn journal_head(owner: Owner, snapshot: &Snapshot) -> Vec<u8> {
     let mut journal = Vec::new();
     Record::Format(FORMAT.version).add_to(&mut journal);
     Record::Owner(owner).add_to(&mut journal);
+    Record::Snapshot(snapshot.id, snapshot.data.clone()).add_to(&mut journal);
+    journal
+}
+
+/// What follows the [head](journal_head) in a new journal.
+pub(crate) fn tail(owner: Owner, ballot: &Ballot, log: &Log) -> Vec<u8> {
+    let mut journal = Vec::new();
     // The ballot comes after, so that a voter whose snapshot is damaged counts as empty.
-    Record::Snapshot(log.snapshot_id, log.snapshot.clone()).add_to(&mut journal);
     Record::Ballot(ballot.clone()).add_to(&mut journal);
     log.after_snapshot().for_each(|entry| Record::entry(entry).add_to(&mut journal));
     Record::Reached(log.reached.clone()).add_to(&mut journal);
@@ -268,6 +279,13 @@ mod tests {
         journal.extend(b"whatever that version writes");
         let refusal = read(owner, &journal).err().expect("it is refused").to_string();
         assert!(refusal.starts_with("the voter's journal has format 2,"), "{refusal}");
+    }
+
+    #[test]
+    fn only_the_head_of_a_journal_grows_with_its_snapshot() {
+        let (owner, data) = (Owner { cluster: 1, voters: 3, slot: 0 }, Bytes::from(vec![7; 10_000]));
+        let (ballot, log) = read(owner, &restored_journal(owner, 5, data.clone())).unwrap();
+        assert!(log.snapshot == data && tail(owner, &ballot, &log).len() < 200);
     }
 
     #[test]

@@ -14,13 +14,14 @@ mod reach;
 mod replica;
 mod writes;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use journal::{
-    Condition, ForeignJournal, Owner, founding_journal, is_founding, restored_journal, seal, sound_length,
+    Condition, ForeignJournal, Owner, founding_journal, is_founding, journal_head, restored_journal, seal, sound_length,
 };
 pub use outbox::Envelope;
-pub use replica::{Event, Replica, TICK};
+pub use replica::{Event, PIECE_BYTES, Replica, TICK};
 pub use writes::Write;
 
 /// Names an entry of the log. Of two logs, the one whose last id is greater is the more up to date.
@@ -35,6 +36,15 @@ pub struct LogId {
 impl LogId {
     /// The last id of an empty log.
     pub const START: LogId = LogId { term: 0, index: 0 };
+}
+
+/// The replicated state as of one entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Snapshot {
+    /// The last entry that it covers.
+    pub id: LogId,
+    /// The state. It is empty only at [`LogId::START`].
+    pub data: Bytes,
 }
 
 /// Names all that a voter stores, or sends to another.

@@ -54,13 +54,17 @@ impl Log {
         (self.snapshot_id, self.snapshot) = (LogId { term, index }, snapshot);
     }
 
+    pub fn latest_snapshot(&self) -> crate::Snapshot {
+        crate::Snapshot { id: self.snapshot_id, data: self.snapshot.clone() }
+    }
+
     pub fn after_snapshot(&self) -> impl Iterator<Item = &Entry> {
         self.entries.range(self.position(self.snapshot_id.index + 1)..)
     }
 
-    /// `data` as raft-rs has a snapshot that was taken at `id`. The members never change.
-    pub fn as_snapshot(&self, id: LogId, data: Bytes) -> Snapshot {
-        let mut snapshot = Snapshot { data, ..Snapshot::default() };
+    /// How raft-rs names a snapshot that was taken at `id`. The members never change, and the data travels apart.
+    pub fn as_snapshot(&self, id: LogId) -> Snapshot {
+        let mut snapshot = Snapshot::default();
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (id.term, id.index);
         metadata.set_conf_state(self.members.clone());
@@ -118,6 +122,6 @@ impl Storage for Log {
     }
 
     fn snapshot(&self, _at_least: u64, _to: u64) -> raft::Result<Snapshot> {
-        Ok(self.as_snapshot(self.snapshot_id, self.snapshot.clone()))
+        Ok(self.as_snapshot(self.snapshot_id))
     }
 }

@@ -37,7 +37,8 @@ pub(crate) struct RaftMessage {
     context: Bytes,
     /// The term and the data of each entry that follows `index`.
     entries: Vec<(u64, Bytes)>,
-    snapshot: Option<(LogId, Bytes)>,
+    /// The snapshot that is offered. The follower asks for its pieces.
+    snapshot: Option<LogId>,
 }
 
 impl RaftMessage {
@@ -45,7 +46,7 @@ impl RaftMessage {
         let Message { msg_type, term, log_term, index, commit, commit_term, reject, reject_hint, .. } = *message;
         let snapshot = message.snapshot.as_ref().map(|snapshot| {
             let metadata = snapshot.get_metadata();
-            (LogId { term: metadata.term, index: metadata.index }, snapshot.data.clone())
+            LogId { term: metadata.term, index: metadata.index }
         });
         RaftMessage {
             kind: KINDS.iter().position(|kind| *kind == msg_type).expect("a voter sends no other kind of message"),
@@ -92,7 +93,7 @@ impl RaftMessage {
             reject_hint,
             context,
             entries: (1..).zip(entries).map(entry).collect::<Option<_>>()?,
-            snapshot: snapshot.map(|(id, data)| log.as_snapshot(id, data)).into(),
+            snapshot: snapshot.map(|id| log.as_snapshot(id)).into(),
             ..Message::default()
         })
     }
@@ -119,7 +120,7 @@ mod tests {
             reject_hint: 18,
             context: "a round".into(),
             entries: vec![entry(8, 21), entry(9, 22)].into(),
-            snapshot: Some(log.as_snapshot(LogId { term: 4, index: 5 }, "a catalog".into())).into(),
+            snapshot: Some(log.as_snapshot(LogId { term: 4, index: 5 })).into(),
             ..Message::default()
         };
         let bytes = postcard::to_stdvec(&RaftMessage::new(&sent)).unwrap();

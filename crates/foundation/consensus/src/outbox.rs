@@ -4,6 +4,7 @@
 //! leader writes at once to just enough followers, the *eager* ones, and to the others once a tick. A follower
 //! that falls behind, or that a lazy one overtakes, loses its place. Raft sees only a slow network.
 
+use bytes::Bytes;
 use raft::eraftpb::Message;
 use raft::{ProgressState, Raft};
 use serde::{Deserialize, Serialize};
@@ -11,13 +12,13 @@ use serde::{Deserialize, Serialize};
 use crate::gate::{Incarnation, Report};
 use crate::log::Log;
 use crate::message::RaftMessage;
-use crate::raft_id;
 use crate::reach::Reach;
+use crate::{LogId, raft_id};
 
 /// A follower that has said nothing for this many ticks has missed a heartbeat.
 const SILENT_TICKS: u64 = 3;
 
-/// Everything that one voter has for another at one moment. It may be lost, repeated or delayed.
+/// What one voter has for another at one moment, with at most one piece. It may be lost, repeated or delayed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
     pub(crate) from: usize,
@@ -40,6 +41,20 @@ pub(crate) enum Letter {
         term: u64,
         patience: u8,
     },
+    /// Asks for the pieces of this snapshot from this byte on.
+    Fetch(LogId, usize),
+    Piece(Piece),
+}
+
+/// Some bytes of a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub snapshot: LogId,
+    pub snapshot_bytes: usize,
+    pub offset: usize,
+    pub data: Bytes,
+    /// Whether no more come until they are asked for.
+    pub ends_window: bool,
 }
 
 impl Letter {
@@ -115,8 +130,11 @@ impl Outbox {
     pub fn take(&mut self, stamp: &[Incarnation], reaches: &[Reach], end: u64) -> Vec<(usize, Envelope)> {
         let mut envelopes = Vec::new();
         for (to, peer) in self.peers.iter_mut().enumerate() {
-            if std::mem::take(&mut peer.is_due) && !peer.letters.is_empty() {
-                let letters = std::mem::take(&mut peer.letters);
+            let is_due = std::mem::take(&mut peer.is_due);
+            while is_due && !peer.letters.is_empty() {
+                let piece = peer.letters.iter().position(|letter| matches!(letter, Letter::Piece(_)));
+                let later = peer.letters.split_off(piece.map_or(peer.letters.len(), |place| place + 1));
+                let letters = std::mem::replace(&mut peer.letters, later);
                 let (stamp, reaches) = (stamp.to_vec(), reaches.to_vec());
                 envelopes.push((to, Envelope { from: self.slot, stamp, reaches, end, letters }));
             }

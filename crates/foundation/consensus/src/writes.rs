@@ -1,5 +1,6 @@
 use bytes::Bytes;
 
+use crate::Snapshot;
 use crate::journal::Record;
 use crate::outbox::Letter;
 
@@ -11,15 +12,16 @@ const MOST_HELD: usize = 4096;
 pub enum Write {
     /// They go at the end of the journal.
     Append(Bytes),
-    /// They take the journal's place, in one step.
-    Replace(Bytes),
+    /// They follow the [head](crate::journal_head) of a new journal, which takes the old one's place in one step.
+    Replace(Snapshot, Bytes),
 }
 
 /// One write is under way at a time, and all that comes meanwhile shares the next.
 #[derive(Default)]
 pub(crate) struct Writes {
     bytes: Vec<u8>,
-    is_replacement: bool,
+    /// Set if `bytes` are for a new journal.
+    snapshot: Option<Snapshot>,
     next: Waiting,
     under_way: Option<Waiting>,
     /// For how long the write has been under way.
@@ -45,8 +47,8 @@ impl Writes {
         self.appended_bytes += (self.bytes.len() - before) as u64;
     }
 
-    pub fn replace(&mut self, journal: Vec<u8>) {
-        (self.bytes, self.is_replacement, self.appended_bytes) = (journal, true, 0);
+    pub fn replace(&mut self, snapshot: Snapshot, tail: Vec<u8>) {
+        (self.bytes, self.snapshot, self.appended_bytes) = (tail, Some(snapshot), 0);
     }
 
     /// Holds `waiting` until all that has been written so far is durable, or gives it back if that is now.
@@ -78,7 +80,10 @@ impl Writes {
         }
         self.under_way = Some(std::mem::take(&mut self.next));
         let bytes = std::mem::take(&mut self.bytes).into();
-        Some(if std::mem::take(&mut self.is_replacement) { Write::Replace(bytes) } else { Write::Append(bytes) })
+        Some(match self.snapshot.take() {
+            Some(snapshot) => Write::Replace(snapshot, bytes),
+            None => Write::Append(bytes),
+        })
     }
 
     pub fn finish(&mut self) -> Waiting {

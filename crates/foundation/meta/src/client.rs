@@ -19,7 +19,7 @@ use weir_runtime::version::{ClusterVersion, Rehearsal, Versions, WrongVersion};
 use weir_runtime::{Backoff, Host, Moment, Task};
 
 use crate::bookmark::Bookmark;
-use crate::protocol::{Ask, encode};
+use crate::protocol::{Ask, CatalogPiece, encode};
 use crate::voters::{Known, decode};
 use crate::{Crowd, Identity, Urgency, Vitals, Voters};
 
@@ -152,7 +152,17 @@ impl Meta {
 
     /// The whole catalog, in [pieces](weir_catalog::Catalog::pieces). It is as new as the one that answers a query.
     pub async fn copy_catalog(&self) -> Vec<Bytes> {
-        self.query(weir_catalog::backups::CopyCatalog).await
+        let ask = |ask| self.shared.ask(ask, Bytes::new());
+        loop {
+            let (frozen_at, mut id, mut pieces) = (decode(ask(Ask::Freeze).await), Default::default(), Vec::new());
+            // A new leader has not got the frozen catalog.
+            while let outcome @ Outcome::Replied(_) = ask(Ask::Piece(frozen_at, id)).await {
+                let CatalogPiece { bytes, next } = decode(outcome);
+                pieces.push(bytes);
+                let Some(next) = next else { return pieces };
+                id = next;
+            }
+        }
     }
 
     /// Waits until the answer to `query` is something other than `unlike`, and returns it.

@@ -23,6 +23,8 @@ pub use identity::Identity;
 pub use names::{CheckedNames, is_of_another_store, mark_of_store};
 pub use prober::probe;
 pub use protocol::{Roster, Urgency, VoterStatus, show_formats};
+#[cfg(feature = "simulator")]
+pub use server::edit_journals;
 pub use server::{ServeError, Settings, file_of, format, format_restored, serve};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedVoters;

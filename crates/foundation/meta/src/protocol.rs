@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
 use weir_catalog::changes::Outcome;
+use weir_catalog::pieces::PieceId;
 use weir_catalog::sessions::SessionId;
 use weir_catalog::timelines::Position;
 use weir_runtime::Sampler;
@@ -18,7 +19,6 @@ pub(crate) struct MetaService;
 
 impl Service for MetaService {
     const TAG: [u8; 4] = *b"WME9";
-    // A snapshot of the catalog travels as one message.
     const LARGEST_MESSAGE: usize = 1 << 30;
     type Request = Request;
     type Reply = Answer;
@@ -37,6 +37,7 @@ pub fn show_formats(sampler: &mut impl Sampler) {
     sampler.service::<crate::prober::Echo>("a prober");
     sampler.tagged::<weir_health::Report>("beat");
     sampler.tagged::<weir_health::Orders>("reply to a beat");
+    sampler.tagged::<CatalogPiece>("piece of a frozen catalog");
     weir_consensus::show_formats(sampler);
 }
 
@@ -91,8 +92,18 @@ pub(crate) enum Ask {
     Witness { index: u64, is_moving: bool },
     /// Is answered once the stores have witnessed this index. See [`Reply::Unwitnessed`].
     Witnessed { index: u64 },
+    /// Keeps the catalog as it is now for a while. The answer is its position.
+    Freeze,
+    /// The answer is a [`CatalogPiece`] of the catalog that was frozen there, or none if that is gone.
+    Piece(Position, PieceId),
     /// The message that is new in [`ClusterVersion::REHEARSAL`].
     Rehearse(Rehearsal),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CatalogPiece {
+    pub bytes: Bytes,
+    pub next: Option<PieceId>,
 }
 
 impl Ask {

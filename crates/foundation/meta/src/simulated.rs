@@ -38,9 +38,14 @@ impl SimulatedVoters {
         let cluster = ClusterId(u128::from(host.random()) << 64 | u128::from(host.random()));
         let addresses: Vec<_> = machines.iter().map(|machine| machine.address(Self::PORT)).collect();
         let compact_after_bytes = simulation.pick(&[1 << 10, 16 << 10, 1 << 20]);
+        let piece_bytes = simulation.pick(&[16, 256, 64 << 10]);
         let run = |(slot, machine): (usize, &Machine)| {
-            let settings =
-                Settings { compact_after_bytes, founding_stores, ..Settings::new(cluster, addresses.clone(), slot) };
+            let settings = Settings {
+                compact_after_bytes,
+                piece_bytes,
+                founding_stores,
+                ..Settings::new(cluster, addresses.clone(), slot)
+            };
             let is_founded = Rc::new(Cell::new(false));
             machine.run("meta", async move |host| {
                 if !is_founded.replace(true) {

@@ -26,7 +26,9 @@ fn every_command_applies_once_and_no_read_is_stale() {
         "meta-settled-command-returns",
         "leader-resets-follower",
         "voter-asks-for-lower-floor",
+        "voter-asks-again-for-pieces",
         "voter-cuts-journal",
+        "voter-fetches-more-pieces",
         "voter-refuses-below-floor",
         "voter-superseded",
         "voter-takes-snapshot",
@@ -44,6 +46,8 @@ fn planted_bugs_are_caught() {
         ("voter-counts-old-incarnation", "out of range [last_index"),
         ("meta-applies-twice", "after only"),
         ("meta-reads-unconfirmed", "had been seen"),
+        ("voter-takes-piece-out-of-turn", "another version of Weir"),
+        ("voter-applies-while-restoring", "applied in order"),
     ] {
         PlantedBug::new(bug, symptom).assert_caught(0..1000, story);
     }

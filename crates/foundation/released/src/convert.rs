@@ -9,6 +9,7 @@ mod s3_prefix;
 use std::time::Duration;
 
 use weir_catalog::Catalog;
+use weir_catalog::extents::Unindexed;
 use weir_catalog::log::{ProducerId, RecentBatch, Sequences, Stream, StreamId, UserId};
 
 use crate::catalog as old;
@@ -25,9 +26,22 @@ const STEPS: &[fn(&old::Catalog, &mut Tree)] = &[
 ];
 
 pub(crate) fn catalog(old: &old::Catalog) -> Catalog {
-    let mut tree = Tree::of(old);
+    let (mut tree, extents) = set_extents_apart(old.clone());
     STEPS.iter().for_each(|step| step(old, &mut tree));
-    tree.read()
+    let mut catalog: Catalog = tree.read();
+    catalog.adopt(extents).expect("each copy is on a store of the catalog");
+    catalog
+}
+
+/// The extents need no editing, and would take kilobytes each in a tree.
+fn set_extents_apart(mut old: old::Catalog) -> (Tree, Unindexed) {
+    old.extents.stores.iter_mut().for_each(|store| store.copies.clear());
+    old.extents.repair_queue.clear();
+    let extents = (std::mem::take(&mut old.extents.extents), std::mem::take(&mut old.log.history.last_writes));
+    let bytes = rmp_serde::to_vec_named(&extents).expect("a value can always be encoded");
+    let mut tree = Tree::of(old);
+    tree.each("extents", |extents| extents.set("repair_queue", Tree::empty_map()));
+    (tree, rmp_serde::from_slice(&bytes).expect("an extent has only gained fields"))
 }
 
 /// They are kept encoded, for processes of the old release. None of those can reach today's voters.

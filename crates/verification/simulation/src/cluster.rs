@@ -160,6 +160,7 @@ impl Cluster {
         for (slot, machine) in self.machines[..self.shape.voters()].iter().enumerate() {
             let mut settings = weir_meta::Settings::new(self.id, self.tool().voters, slot);
             settings.compact_after_bytes = self.shape.voter_log_bytes;
+            settings.piece_bytes = self.shape.snapshot_piece_bytes;
             settings.founding_stores = self.shape.voters();
             let (founded, is_new) = (founded.clone(), Cell::new(true));
             machine.run("meta", async move |host| {

@@ -44,6 +44,8 @@ pub struct Shape {
     pub ledger_upkeep_period: Duration,
     /// How much log a voter piles up before it takes a snapshot.
     pub voter_log_bytes: u64,
+    /// The size of the pieces in which it writes and sends that.
+    pub snapshot_piece_bytes: usize,
     /// How much a connection holds unread.
     pub socket_buffer_bytes: usize,
     /// The stores' settings.
@@ -78,6 +80,7 @@ impl Shape {
             ledger_retention: Retention::default(),
             ledger_upkeep_period: weir_ledger::Settings::default().period,
             voter_log_bytes: 4 << 20,
+            snapshot_piece_bytes: 64 << 10,
             socket_buffer_bytes: 256 << 10,
             store: weir_store::Settings::new(5, 5),
             log: weir_log::Settings::new(Address::new("", 0)),
@@ -94,6 +97,7 @@ impl Shape {
         (shape.job.interval, shape.job.partitions, shape.job.memory_budget) = (SECOND / 4, 3, 4 << 10);
         (shape.ledger_retention.epochs, shape.voter_log_bytes) = (Some(4), 16 << 10);
         (shape.job.batch_transactions, shape.log_policy.page_entries) = (2, 2);
+        shape.snapshot_piece_bytes = 128;
         shape
     }
 
@@ -122,6 +126,7 @@ impl Shape {
             ledger_retention: Retention { epochs, ..Retention::default() },
             ledger_upkeep_period: SECOND * simulation.pick(&[1, 3, 10]),
             voter_log_bytes: simulation.pick(&[2 << 10, 16 << 10, 4 << 20]),
+            snapshot_piece_bytes: simulation.pick(&[128, 1 << 10, 64 << 10]),
             socket_buffer_bytes: simulation.pick(&[100, 16 << 10, 256 << 10]),
             store: weir_store::Settings {
                 give_up_after: SECOND * simulation.pick(&[2, 15]),

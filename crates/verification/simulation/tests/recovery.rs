@@ -61,10 +61,13 @@ fn a_decision_that_lands_after_a_successor_has_recovered_is_refused() {
     check_seeds(0..5, async |simulation| {
         let trial = start(&simulation, 5).await;
         trial.expect_progress().await;
-        let frozen = strike_at(&simulation, "coordinator-before-decision", Process::pause).await;
-        strike_at(&simulation, "coordinator-after-aborts", |_| {}).await;
-        frozen.resume();
-        trial.expect_progress().await;
+        // A coordinator that notices the timeout first, as it wakes, never sends its decision. So three are frozen in turn.
+        for _ in 0..3 {
+            let frozen = strike_at(&simulation, "coordinator-before-decision", Process::pause).await;
+            strike_at(&simulation, "coordinator-after-aborts", |_| {}).await;
+            frozen.resume();
+            trial.expect_progress().await;
+        }
         assert!(simulation.times_reached("stale-decision-is-refused") > 0);
         trial.finish().await;
     });

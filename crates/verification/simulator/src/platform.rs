@@ -54,6 +54,12 @@ impl Platform for SimulatedPlatform {
         self.0.world.executor.spawn(&self.0, self.1, future);
     }
 
+    /// It takes up to 30 ms, so that messages and crashes come meanwhile.
+    async fn compute(&self, work: Box<dyn FnOnce() + Send>) {
+        self.sleep_until(self.now() + Duration::from_micros(self.random() % 30_000)).await;
+        work();
+    }
+
     fn spawn_thread(&self, _name: &str, main: ThreadMain) {
         let platform = Rc::new(SimulatedPlatform(self.0.clone(), Thread::Other));
         platform.spawn(main(Host::new(platform.clone())));

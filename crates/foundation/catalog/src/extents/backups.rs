@@ -75,6 +75,10 @@ impl Extents {
         extents.len() == RELEASED_AT_ONCE
     }
 
+    pub(crate) fn is_releasing_spared(&self) -> bool {
+        !self.spared.unneeded.is_empty()
+    }
+
     pub(crate) fn contents(&self) -> impl Iterator<Item = Span> {
         let spans = self.extents.iter().map(|(id, it)| Span { extent: *id, offset: 0, length: it.confirmed_bytes });
         spans.filter(|span| span.length > 0 || span.extent.is_object())
@@ -102,5 +106,6 @@ impl Extents {
             }
             self.review(extent);
         }
+        self.pass = None;
     }
 }

@@ -162,7 +162,8 @@ impl Extents {
 
     /// Some copies of one giver that `taker` should have in its place.
     fn moves_for(&self, sessions: &Sessions, taker: StoreId, appetite: Appetite) -> Vec<(ExtentId, Placement)> {
-        let is_calm = self.repair_queue.is_empty() && self.absent_stores(sessions).next().is_none();
+        let is_calm =
+            self.repair_queue.is_empty() && !self.is_reviewing() && self.absent_stores(sessions).next().is_none();
         let is_able = self.can_take_copies(sessions, taker) && self.is_fit(taker);
         let Some(shortfall) = self.shortfall(taker, appetite).filter(|_| is_calm && is_able) else { return Vec::new() };
         let givers = self.givers();
@@ -205,7 +206,7 @@ impl Extents {
         }
         let surplus = self.placed_bytes(giver).saturating_sub(*self.share(giver).start());
         let (copies, start) = (&self.stores[giver.index()].copies, CopyId(seed % (self.last_copy.0 + 1)));
-        for (_, id) in copies.range(start..).chain(copies.range(..start)).take(SEARCH_LENGTH) {
+        for (_, id) in copies.iter_from(start).chain(copies.iter()).take(SEARCH_LENGTH.min(copies.len())) {
             if offer.len() == CLAIM_EXTENTS || bytes >= CLAIM_BYTES.min(shortfall.bytes).min(surplus) {
                 break;
             }

@@ -6,6 +6,9 @@ use super::stores::Store;
 use super::{CopyId, CopyState, ExtentId, Extents, StoreId};
 use crate::{Catalog, Query};
 
+/// A store may have a million duties, and is told of so many at a time.
+const PAGE: usize = 2048;
+
 /// Asks for a store's [`News`], which is small enough to watch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NewsFor(pub StoreId);
@@ -55,6 +58,8 @@ pub struct Duties {
     pub revision: u64,
     /// Whether `changes` lists every duty, and not just those that changed.
     pub is_whole_list: bool,
+    /// Where that list goes on, if it is long. [`DutiesFrom`] gives the rest.
+    pub rest: Option<CopyId>,
     /// Each copy's duty, or `None` for a copy that has been dropped.
     pub changes: Vec<(CopyId, Option<Duty>)>,
     /// Every copy up to this one has been allocated. One that is not a duty now never will be.
@@ -82,15 +87,30 @@ impl Query for DutiesSince {
         let with_duty = |copy: &CopyId| (*copy, extents.duty(store, *copy));
         let behind = self.revision.and_then(|revision| store.revision.checked_sub(revision));
         let skipped = behind.and_then(|behind| store.changes.len().checked_sub(behind as usize));
-        Some(Duties {
-            revision: store.revision,
-            is_whole_list: skipped.is_none(),
-            changes: match skipped {
-                Some(skipped) => store.changes.range(skipped..).map(with_duty).collect(),
-                None => store.copies.keys().map(with_duty).collect(),
-            },
-            last_copy: extents.last_copy,
-        })
+        let (changes, rest) = match skipped {
+            Some(skipped) => (store.changes.range(skipped..).map(with_duty).collect(), None),
+            None => DutiesFrom(self.store, CopyId::default()).answer(catalog),
+        };
+        let (revision, last_copy) = (store.revision, extents.last_copy);
+        Some(Duties { revision, is_whole_list: skipped.is_none(), rest, changes, last_copy })
+    }
+}
+
+/// Asks for a store's duties from this copy on.
+///
+/// They may be newer than the [`Duties`] that they complete. That does no harm, since a copy that was dropped never
+/// returns, and the store hears again of all that has changed since that revision.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DutiesFrom(pub StoreId, pub CopyId);
+
+impl Query for DutiesFrom {
+    /// Some duties, and where the list goes on.
+    type Reply = (Vec<(CopyId, Option<Duty>)>, Option<CopyId>);
+
+    fn answer(&self, Catalog { extents, .. }: &Catalog) -> Self::Reply {
+        let Some(store) = extents.stores.get(self.0.index()) else { return Default::default() };
+        let mut copies = store.copies.iter_from(self.1).map(|(copy, _)| *copy);
+        (copies.by_ref().take(PAGE).map(|copy| (copy, extents.duty(store, copy))).collect(), copies.next())
     }
 }
 

@@ -45,7 +45,12 @@ impl Extents {
         let unfit: BTreeMap<_, _> = unfit.map(|(id, store)| (id, fitness(store.session))).collect();
         let is_new_suspect = |id: &StoreId| unfit[id] == Fitness::Suspect && self.is_fit(*id);
         let new_suspects: Vec<_> = unfit.keys().copied().filter(is_new_suspect).collect();
+        let is_down = |(_, fitness): &(&StoreId, &Fitness)| **fitness == Fitness::Down;
+        let are_same_down = unfit.iter().filter(is_down).eq(self.unfit.iter().filter(is_down));
         self.unfit = unfit;
         new_suspects.into_iter().for_each(|store| self.call_off_fetches(store));
+        if !are_same_down {
+            self.review_all();
+        }
     }
 }

@@ -18,10 +18,13 @@
 
 mod backups;
 mod balance;
+mod census;
+mod columns;
 mod drain;
 mod duties;
 mod fitness;
 mod objects;
+mod passes;
 mod placement;
 mod reading;
 mod repair;
@@ -37,20 +40,26 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached, show};
 
 pub use balance::{Appetite, CanMove, ClaimMoves, Prospect};
+pub use census::{Census, Health};
+pub(crate) use columns::Columns;
+pub use columns::Unindexed;
 pub use drain::{Load, LoadOf};
-pub use duties::{Duties, DutiesSince, Duty, News, NewsFor};
+pub use duties::{Duties, DutiesFrom, DutiesSince, Duty, News, NewsFor};
 pub use fitness::{Fitness, UnfitStores};
 pub use objects::{AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, ForeignObjects, LastObject};
 pub use placement::Layout;
-pub use reading::{Census, Health, ListCopies, Locate, Location, Replica};
+pub use reading::{ListCopies, Locate, Location, Replica};
 pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};
 pub use span::{BLOCK_BYTES, CopyId, ExtentId, Span};
 pub use stores::{GiveUpOnStore, JoinAsStore, StoreId, StoreReady};
 pub use writing::{AllocateExtent, ConfirmSpan, Confirmed, DropHold, TooFewStores};
 
+use crate::paged::PagedMap;
 use crate::sessions::SessionId;
 use crate::{Catalog, Context, Event};
 use balance::Move;
+use census::Redundancy;
+use passes::Pass;
 use repair::Urgency;
 use stores::Store;
 
@@ -60,7 +69,7 @@ const LONGEST_EXTENT: u64 = 1 << 48;
 /// Every extent that lives, and every store that has ever joined.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Extents {
-    extents: BTreeMap<ExtentId, Extent>,
+    extents: PagedMap<ExtentId, Extent>,
     /// Indexed by [`StoreId`].
     stores: Vec<Store>,
     /// Worked out when it changes, because every process watches it.
@@ -68,7 +77,7 @@ pub struct Extents {
     layout: Layout,
     holds: BTreeSet<(SessionId, ExtentId)>,
     /// The extents that need another copy, most urgent first.
-    repair_queue: BTreeSet<(Urgency, ExtentId)>,
+    repair_queue: PagedMap<(Urgency, ExtentId), ()>,
     /// The extents that are getting another copy only to even out the stores.
     moves: BTreeMap<ExtentId, Move>,
     last_extent: ExtentId,
@@ -80,6 +89,16 @@ pub struct Extents {
     last_copy: CopyId,
     #[serde(default)]
     spared: backups::Spared,
+    /// The copies that are being fetched.
+    #[serde(default)]
+    fetches: BTreeMap<CopyId, ExtentId>,
+    #[serde(default)]
+    pass: Option<Pass>,
+    /// How many extents have each redundancy, and the confirmed bytes of all.
+    #[serde(default)]
+    counts: BTreeMap<Redundancy, u64>,
+    #[serde(default)]
+    bytes: u64,
 }
 
 /// Why a command may not name some bytes.
@@ -93,7 +112,7 @@ pub enum Refusal {
     Unconfirmed(Span),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Extent {
     confirmed_bytes: u64,
     is_open: bool,
@@ -102,9 +121,11 @@ struct Extent {
     copies: Vec<Placement>,
     failed_repairs: u8,
     queued_at: Option<Urgency>,
+    #[serde(default)]
+    counted_as: Option<Redundancy>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Placement {
     id: CopyId,
     store: StoreId,
@@ -112,7 +133,7 @@ struct Placement {
 }
 
 /// What the catalog believes of a copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum CopyState {
     /// It has every confirmed byte.
     Sound,
@@ -123,8 +144,10 @@ pub enum CopyState {
 }
 
 pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, _context: &Context) {
-    if let Event::SessionEnded(session) = event {
-        catalog.extents.end_session(session);
+    match event {
+        Event::SessionEnded(session) => catalog.extents.end_session(session),
+        Event::Tick => catalog.extents.review_batch(),
+        _ => {}
     }
     catalog.extents.follow_sessions(&catalog.sessions);
 }
@@ -174,6 +197,7 @@ impl Extents {
             let placed_bytes = &mut self.stores[copy.store.index()].placed_bytes;
             *placed_bytes = placed_bytes.saturating_add(span.end().saturating_sub(before));
         }
+        self.bytes = self.bytes.wrapping_add(span.end().saturating_sub(before));
         if before == 0 {
             self.review(span.extent);
         }
@@ -200,6 +224,8 @@ impl Extents {
         if extent.references == 0 {
             self.drop_copies(id, |_| true);
             self.enqueue(id, None);
+            self.count_as(id, None);
+            self.bytes = self.bytes.wrapping_sub(self.confirmed_bytes(id));
             self.moves.remove(&id);
             self.extents.remove(&id);
         }
@@ -275,6 +301,7 @@ impl Extents {
         store.copies.insert(copy.id, id);
         store.placed_bytes = store.placed_bytes.saturating_add(bytes);
         store.note_change(copy.id);
+        self.fetches.extend((state == CopyState::Wanted).then_some((copy.id, id)));
         copy.id
     }
 
@@ -283,6 +310,7 @@ impl Extents {
         for copy in extent.copies.extract_if(.., |copy| is_dropped(copy)) {
             let store = &mut self.stores[copy.store.index()];
             store.copies.remove(&copy.id);
+            self.fetches.remove(&copy.id);
             store.placed_bytes = store.placed_bytes.saturating_sub(extent.confirmed_bytes);
             store.note_change(copy.id);
         }
@@ -295,6 +323,7 @@ impl Extents {
             return false;
         };
         placement.state = to;
+        self.fetches.remove(&copy);
         self.stores[placement.store.index()].note_change(copy);
         true
     }

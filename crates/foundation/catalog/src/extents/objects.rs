@@ -60,10 +60,7 @@ impl Command for AllocateObject {
         extents.last_object += 1;
         let id = extents.newest_object(self.0);
         extents.unclaimed_objects.insert(id);
-        let copies = Vec::new();
-        let extent =
-            Extent { confirmed_bytes: 0, is_open: false, references: 1, copies, failed_repairs: 0, queued_at: None };
-        extents.extents.insert(id, extent);
+        extents.extents.insert(id, Extent { references: 1, ..Extent::default() });
         extents.holds.insert((context.session, id));
         id
     }

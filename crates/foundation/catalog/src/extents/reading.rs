@@ -68,52 +68,9 @@ impl Query for Locate {
     }
 }
 
-/// Asks how the stores are doing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Census;
-
-/// The answer to a [`Census`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Health {
-    /// How many extents have too few sound copies on stores that are up and have checked their disks.
-    pub missing_copies: u64,
-    /// How many of those have none.
-    pub unavailable: u64,
-    /// How many extents are alive.
-    pub extents: u64,
-    /// Their confirmed bytes, counted once.
-    pub bytes: u64,
-    /// How many stores are up and have checked their disks.
-    pub ready_stores: usize,
-    /// How many stores take no new copies, for lack of space.
-    pub full_stores: usize,
-}
-
-impl Query for Census {
-    type Reply = Health;
-
-    fn answer(&self, catalog: &Catalog) -> Health {
-        let extents = &catalog.extents;
-        let is_ready: Vec<bool> = extents.stores.iter().map(|store| store.is_ready(&catalog.sessions)).collect();
-        let mut health = Health {
-            extents: extents.extents.len() as u64,
-            ready_stores: is_ready.iter().filter(|is_ready| **is_ready).count(),
-            full_stores: extents.stores.iter().filter(|store| store.is_full).count(),
-            ..Health::default()
-        };
-        for extent in extents.extents.values().filter(|extent| extent.confirmed_bytes > 0) {
-            let sound =
-                extent.copies.iter().filter(|copy| copy.state == CopyState::Sound && is_ready[copy.store.index()]);
-            let count = extents.independent(sound, |copy| copy.store).len();
-            health.missing_copies += u64::from(count < extents.layout.copies());
-            health.unavailable += u64::from(count == 0);
-            health.bytes = health.bytes.saturating_add(extent.confirmed_bytes);
-        }
-        health
-    }
-}
-
 /// Asks which copies a machine's store may have. Any other file there is an orphan, and will be deleted.
+///
+/// It lists them all at once, so it is for tests and audits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListCopies {
     /// The machine's name.
@@ -125,6 +82,6 @@ impl Query for ListCopies {
 
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
         let stores = catalog.extents.stores.iter().filter(|store| store.machine == self.machine);
-        stores.flat_map(|store| &store.copies).map(|(copy, extent)| (*copy, *extent)).collect()
+        stores.flat_map(|store| store.copies.iter()).map(|(copy, extent)| (*copy, *extent)).collect()
     }
 }

@@ -47,13 +47,20 @@ impl Extents {
         // An empty extent has nothing to copy. But its writer may be idle, and would keep a drain waiting for ever.
         let needs_claim = extent.confirmed_bytes > 0 || (extent.is_open && leaving > 0);
         self.enqueue(id, (copies < wanted && needs_claim).then_some(urgency));
+        self.count(id);
     }
 
     pub(super) fn enqueue(&mut self, id: ExtentId, urgency: Option<Urgency>) {
+        // Writing would copy a page that a snapshot shares.
+        if self.extents[&id].queued_at == urgency {
+            return;
+        }
         if let Some(old) = std::mem::replace(&mut self.extent_mut(id).queued_at, urgency) {
             self.repair_queue.remove(&(old, id));
         }
-        self.repair_queue.extend(urgency.map(|urgency| (urgency, id)));
+        if let Some(new) = urgency {
+            self.repair_queue.insert((new, id), ());
+        }
     }
 
     /// Gives `store` a copy of a sealed extent to fetch.
@@ -66,20 +73,24 @@ impl Extents {
     /// Some queued extents that `store` could take a copy of. The search is short however long the queue.
     fn repairs_for(&self, sessions: &Sessions, store: StoreId, seed: u64) -> impl Iterator<Item = ExtentId> {
         let is_able = self.can_take_copies(sessions, store);
-        let elsewhere = self.repair_queue.last().into_iter().flat_map(move |(last, _)| {
+        let elsewhere = self.repair_queue.last_key().into_iter().flat_map(move |(last, _)| {
             let failed_repairs = ((seed >> 56) % (u64::from(last.failed_repairs) + 1)) as u8;
             let urgency = Urgency { failed_repairs, copies: (seed >> 48) as u8 % 4 };
-            self.repair_queue.range((urgency, self.random_extent(seed))..).take(SEARCH_LENGTH)
+            self.repair_queue.iter_from((urgency, self.random_extent(seed))).take(SEARCH_LENGTH)
         });
         let searched = self.repair_queue.iter().take(SEARCH_LENGTH).chain(elsewhere).take_while(move |_| is_able);
-        searched.map(|(_, id)| *id).filter(move |id| {
+        searched.map(|((_, id), ())| *id).filter(move |id| {
             let extent = &self.extents[id];
             let is_source = |copy: &Placement| {
                 copy.state != CopyState::Wanted && sessions.is_up(self.stores[copy.store.index()].session)
             };
             let fits = |taker| self.adds_to(taker, self.expected_copies(extent).map(|copy| copy.store));
             let is_better = |other| self.is_fit(other) && self.can_take_copies(sessions, other) && fits(other);
+            // Its store may have returned since it was last reviewed.
+            let is_short =
+                || self.independent(self.expected_copies(extent), |copy| copy.store).len() < self.layout.copies();
             fits(store)
+                && is_short()
                 && extent.copies.iter().any(is_source)
                 && (self.is_fit(store) || !self.each_store().any(|(other, _)| is_better(other)))
         })
@@ -88,7 +99,7 @@ impl Extents {
     /// Goes by way of a copy, since the ids of extents have wide gaps and those of copies have none.
     fn random_extent(&self, seed: u64) -> ExtentId {
         let copies = &self.stores[usize::from((seed >> 32) as u16) % self.stores.len()].copies;
-        copies.range(CopyId(seed % (self.last_copy.0 + 1))..).next().map(|(_, extent)| *extent).unwrap_or_default()
+        copies.iter_from(CopyId(seed % (self.last_copy.0 + 1))).next().map(|(_, extent)| *extent).unwrap_or_default()
     }
 
     /// The copies that need no replacement. That includes those on a store that may be back in a moment.

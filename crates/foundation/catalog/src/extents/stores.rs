@@ -1,12 +1,13 @@
 //! The stores, and how far their copies are trusted.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 use weir_runtime::faults::{planted, reached};
 
 use super::{CopyId, CopyState, ExtentId, Extents, Layout};
+use crate::paged::PagedMap;
 use crate::plan::Duty;
 use crate::sessions::{SessionId, Sessions};
 use crate::{Catalog, Command, Context};
@@ -39,7 +40,7 @@ pub(super) struct Store {
     pub(super) duty: Duty,
     /// Whether that has been to serve, at some time since it first joined.
     pub(super) has_served: bool,
-    pub(super) copies: BTreeMap<CopyId, ExtentId>,
+    pub(super) copies: PagedMap<CopyId, ExtentId>,
     pub(super) placed_bytes: u64,
     /// How many changes `copies` has seen. The last of them are in `changes`.
     pub(super) revision: u64,
@@ -112,25 +113,29 @@ impl Extents {
 
     pub(super) fn set_layout(&mut self, layout: Layout) {
         if std::mem::replace(&mut self.layout, layout) != layout {
-            self.extents.keys().copied().collect::<Vec<_>>().into_iter().for_each(|extent| self.review(extent));
+            self.review_all_for_zones();
         }
     }
 
     pub(super) fn stop_writes_to(&mut self, store: StoreId) {
-        self.extents_on(store).into_iter().for_each(|extent| self.seal(extent));
+        // Only an extent that is held can be open.
+        self.those_on(store, self.holds.iter().map(|(_, extent)| extent))
+            .into_iter()
+            .for_each(|extent| self.seal(extent));
         self.call_off_fetches(store);
+        self.review_all();
     }
 
-    /// Takes back the copies that `store` is fetching, so that others can claim them.
+    /// Takes back the copies that `store` is fetching, so that others can claim them, and ends the moves of its extents.
     pub(super) fn call_off_fetches(&mut self, store: StoreId) {
-        for extent in self.extents_on(store) {
+        for extent in self.those_on(store, self.fetches.values()) {
             self.drop_copies(extent, |copy| copy.store == store && copy.state == CopyState::Wanted);
             self.review(extent);
         }
     }
 
-    fn extents_on(&self, store: StoreId) -> Vec<ExtentId> {
-        self.stores[store.index()].copies.values().copied().collect()
+    fn those_on<'a>(&self, store: StoreId, extents: impl Iterator<Item = &'a ExtentId>) -> Vec<ExtentId> {
+        extents.filter(|id| self.extents[id].copies.iter().any(|copy| copy.store == store)).copied().collect()
     }
 }
 
@@ -151,6 +156,7 @@ impl Command for JoinAsStore {
         let extents = &mut catalog.extents;
         let known = extents.each_store().find_map(|(id, store)| (store.machine == session.node.machine).then_some(id));
         let id = known.unwrap_or(StoreId(extents.stores.len() as u32));
+        let has_new_zone = extents.stores.get(id.index()).is_some_and(|store| store.zone != zone);
         if let Some(store) = extents.stores.get_mut(id.index()) {
             (store.zone, store.address, store.session) = (zone, address, context.session);
         } else {
@@ -164,7 +170,7 @@ impl Command for JoinAsStore {
                 is_full: false,
                 duty: Duty::Serving,
                 has_served: false,
-                copies: BTreeMap::new(),
+                copies: PagedMap::default(),
                 placed_bytes: 0,
                 revision: 0,
                 changes: VecDeque::new(),
@@ -178,6 +184,9 @@ impl Command for JoinAsStore {
             extents.set_layout(self.layout);
         }
         extents.distrust(id);
+        if has_new_zone {
+            extents.review_all_for_zones();
+        }
         extents.follow_sessions(&catalog.sessions);
         Some(id)
     }
@@ -201,7 +210,7 @@ impl Command for StoreReady {
         let was_trusted = store.is_trusted();
         (store.is_checked, store.is_given_up, store.is_full) = (true, false, self.is_full);
         if !was_trusted {
-            extents.extents_on(id).into_iter().for_each(|extent| extents.review(extent));
+            extents.review_all();
         }
     }
 }

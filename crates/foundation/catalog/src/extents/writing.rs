@@ -43,8 +43,7 @@ impl Command for AllocateExtent {
         extents.last_extent.0 += 1;
         let id = extents.last_extent;
         let copies = Vec::with_capacity(stores.len());
-        let extent =
-            Extent { confirmed_bytes: 0, is_open: true, references: 1, copies, failed_repairs: 0, queued_at: None };
+        let extent = Extent { is_open: true, references: 1, copies, ..Extent::default() };
         extents.extents.insert(id, extent);
         extents.holds.insert((context.session, id));
         for store in stores {

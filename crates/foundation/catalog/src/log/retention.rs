@@ -10,18 +10,22 @@
 //! Marks can be hours apart, so two *spare* ones follow the holds closely. Otherwise shortening the retention, to make
 //! room for a job that is stuck, would free nothing of those hours.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
 use super::{Log, PartitionId, Topic, holds::HeldOffsets, index::Partition};
 use crate::extents::{ExtentId, Extents, Span};
+use crate::paged::PagedMap;
 
 /// How many marks span the retained log. Records outstay their time by about one such part.
 const MARKS: u64 = 128;
 /// A copy drops the notes by which a late retry is found.
 const EARLIEST_COPY_MS: u64 = 300_000;
+/// One tick looks at so many of the log's extents, and lets go of so many.
+const SEARCHED_EXTENTS: usize = 65_536;
+const RELEASED_EXTENTS: usize = 256;
 
 /// How much of the log, over all topics, is kept at least. A record goes once it is beyond either limit and no hold
 /// needs it.
@@ -42,11 +46,14 @@ impl Default for Retention {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct History {
     /// The extents that the log refers to, each with the index of the last command that wrote to it.
-    last_writes: BTreeMap<ExtentId, u64>,
+    last_writes: PagedMap<ExtentId, u64>,
     bytes_written: u64,
     marks: VecDeque<Mark>,
     /// The `clock_ms` and `bytes_written` of the latest mark that was no spare, even if it is gone.
     last_marked: (u64, u64),
+    /// The index of the last mark that expired, and the next extent to look at, until all before that mark are let go.
+    #[serde(default)]
+    releasing: Option<(u64, ExtentId)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,9 +85,38 @@ impl History {
             extents.retain(chunk.extent);
         }
     }
+
+    fn release_batch(&mut self, extents: &mut Extents) {
+        let Some((expired, first)) = self.releasing.take() else { return };
+        let mut unneeded = Vec::new();
+        for (searched, (&extent, &last_write)) in self.last_writes.iter_from(first).enumerate() {
+            if searched == SEARCHED_EXTENTS || unneeded.len() == RELEASED_EXTENTS {
+                self.releasing = Some((expired, extent));
+                break;
+            }
+            // A page is written after all that it covers, so its extent never goes too early.
+            unneeded.extend((last_write <= expired).then_some(extent));
+        }
+        for extent in unneeded {
+            self.last_writes.remove(&extent);
+            extents.release(extent);
+        }
+    }
 }
 
 impl Log {
+    pub(crate) fn is_releasing(&self) -> bool {
+        self.history.releasing.is_some()
+    }
+
+    pub(crate) fn last_writes(&self) -> &PagedMap<ExtentId, u64> {
+        &self.history.last_writes
+    }
+
+    pub(crate) fn set_last_writes(&mut self, last_writes: PagedMap<ExtentId, u64>) {
+        self.history.last_writes = last_writes;
+    }
+
     pub(crate) fn references(&self) -> impl Iterator<Item = ExtentId> {
         let of_sequences = self.partitions.iter().flat_map(|partition| partition.sequences.references());
         let of_segments = self.partitions.iter().flat_map(|partition| partition.segments.references());
@@ -96,10 +132,9 @@ impl Log {
             for id in Vec::from_iter(self.partitions_with_own_retention(false)) {
                 self.partitions[id.0 as usize].trim(extents, mark.end_of(id));
             }
-            // A page is written after all that it covers, so its extent never goes too early.
-            let unneeded = self.history.last_writes.extract_if(.., |_, last_write| *last_write <= mark.command_index);
-            unneeded.for_each(|(extent, _)| extents.release(extent));
+            self.history.releasing = Some((mark.command_index, ExtentId::default()));
         }
+        self.history.release_batch(extents);
     }
 
     fn mark_if_due(&mut self, command_index: u64, held: &HeldOffsets) {

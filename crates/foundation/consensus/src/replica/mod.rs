@@ -3,6 +3,7 @@ mod settle;
 #[cfg(test)]
 mod tests;
 mod tick;
+mod transfer;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,13 +12,15 @@ use bytes::Bytes;
 use raft::{Config, RawNode, StateRole};
 use weir_runtime::faults::planted;
 
+use self::transfer::Download;
+pub use self::transfer::PIECE_BYTES;
 use crate::gate::{Gate, Incarnation, reports_needed};
 use crate::journal::{self, Ballot, Condition, Record};
 use crate::log::Log;
 use crate::outbox::{Letter, Outbox};
 use crate::reach::Reach;
 use crate::writes::Writes;
-use crate::{Envelope, ForeignJournal, LogId, Owner, Write, raft_id, slot_of};
+use crate::{Envelope, ForeignJournal, LogId, Owner, Snapshot, Write, raft_id, slot_of};
 
 /// How often [`Replica::tick`] is due. Ticks that a pause has missed must not be made up.
 pub const TICK: Duration = Duration::from_millis(100);
@@ -26,6 +29,8 @@ const HEARTBEAT_TICKS: usize = 2;
 /// A leader that no majority has answered for this long steps down. Its followers support no rival for as long.
 const LOYAL_TICKS: usize = 7;
 const MOST_APPENDS_IN_FLIGHT: usize = 256;
+/// How much more log may pile up while another voter fetches the snapshot, since a new one would make it start over.
+const LOG_BYTES_WHILE_SENDING: u64 = 256 << 20;
 
 /// One voter.
 ///
@@ -55,13 +60,17 @@ pub struct Replica {
     settled_term: u64,
     /// For how long it has led in this term.
     leading_ticks: usize,
+    download: Option<Download>,
+    piece_bytes: usize,
+    /// For how much longer it expects to be asked for pieces of its snapshot.
+    sending_ticks: u32,
 }
 
 /// What the replicated state machine must do next.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// Start over from the snapshot that was taken at this entry.
-    Restore(LogId, Bytes),
+    /// Start over from this snapshot.
+    Restore(Snapshot),
     /// Apply this committed entry. A leader's first is empty.
     Apply(LogId, Bytes),
     /// A majority has confirmed the leader since this round began.
@@ -88,10 +97,10 @@ impl Replica {
         }
         // What was read may not be synced, and may be followed by rubbish.
         let mut writes = Writes::default();
-        writes.replace(journal::whole(owner, &ballot, &log));
+        writes.replace(log.latest_snapshot(), journal::tail(owner, &ballot, &log));
         writes.appended_bytes = log.after_snapshot().map(|entry| entry.data.len() as u64).sum();
         let delivered = log.snapshot_id.index;
-        let restore = (delivered > 0).then(|| Event::Restore(log.snapshot_id, log.snapshot.clone()));
+        let restore = (delivered > 0).then(|| Event::Restore(log.latest_snapshot()));
         let silence = slog::Logger::root(slog::Discard, slog::o!());
         let mut node = RawNode::new(&config(owner, delivered), log, &silence).expect("the configuration is valid");
         (node.raft.term, node.raft.vote) = (ballot.term, ballot.vote);
@@ -116,6 +125,9 @@ impl Replica {
             read_rounds: 0,
             is_reluctant: false,
             leaderless_ticks: 0,
+            download: None,
+            piece_bytes: PIECE_BYTES,
+            sending_ticks: 0,
         })
     }
 
@@ -134,11 +146,11 @@ impl Replica {
         Some(self.read_rounds)
     }
 
-    /// Replaces the log with `snapshot`, which is the state after every event so far.
-    pub fn compact(&mut self, snapshot: Bytes) {
-        assert!(self.events.is_empty(), "a snapshot was taken with events outstanding");
-        if self.delivered > self.node.store().snapshot_id.index {
-            self.node.mut_store().compact(self.delivered, snapshot);
+    /// Replaces the log up to an entry that has been applied with `snapshot`, unless a later one has come meanwhile.
+    pub fn compact(&mut self, Snapshot { id, data }: Snapshot) {
+        assert!(id.index <= self.delivered, "a snapshot is ahead of the events");
+        if id.index > self.node.store().snapshot_id.index {
+            self.node.mut_store().compact(id.index, data);
             self.rewrite_journal();
         }
     }
@@ -146,7 +158,9 @@ impl Replica {
     /// Whether the log has outgrown both `threshold` bytes and its snapshot.
     pub fn is_worth_compacting(&self, threshold: u64) -> bool {
         let log = self.node.store();
-        self.writes.appended_bytes > threshold.max(log.snapshot.len() as u64) && self.delivered > log.snapshot_id.index
+        let grace = if self.sending_ticks > 0 { LOG_BYTES_WHILE_SENDING } else { 0 };
+        self.writes.appended_bytes > threshold.max(log.snapshot.len() as u64) + grace
+            && self.delivered > log.snapshot_id.index
     }
 
     /// The next thing for the state machine to do.
@@ -244,7 +258,8 @@ impl Replica {
 
     /// Has the journal written anew from memory.
     pub fn rewrite_journal(&mut self) {
-        self.writes.replace(journal::whole(self.owner, &self.ballot, self.node.store()));
+        let log = self.node.store();
+        self.writes.replace(log.latest_snapshot(), journal::tail(self.owner, &self.ballot, log));
     }
 
     fn step_down(&mut self) {

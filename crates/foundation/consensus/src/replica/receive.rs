@@ -43,6 +43,8 @@ impl Replica {
                 Letter::Resignation { term, patience } if heard.is_current && self.gate.is_open() => {
                     self.take_resignation(from, term, patience)
                 }
+                Letter::Fetch(snapshot, first) if heard.is_current => self.send_pieces(from, snapshot, first),
+                Letter::Piece(piece) if heard.is_current && self.gate.is_open() => self.take_piece(from, piece),
                 _ => {}
             }
         }
@@ -90,6 +92,7 @@ impl Replica {
     fn discard_letters(&mut self, to: usize) {
         self.node.raft.msgs.retain(|message| message.to != raft_id(to));
         self.promises.retain(|(addressee, _)| *addressee != to);
+        self.download.take_if(|download| download.source() == to);
         self.writes.discard_letters(to);
         self.outbox.discard_letters(to);
     }
@@ -126,6 +129,9 @@ impl Replica {
         if leads && lacks_commits && !planted("voter-skips-catch-up") {
             // Unless the message is late, old disks have elected it. The reaches will tell them.
             return self.outbox.post(from, Letter::Notice);
+        }
+        if message.msg_type == MessageType::MsgSnapshot {
+            return self.take_offer(message);
         }
         // It fails only for kinds of message that no voter sends.
         let _ = self.node.step(message);

@@ -81,11 +81,12 @@ impl Replica {
         let snapshot = ready.snapshot();
         if !snapshot.is_empty() {
             reached("voter-takes-snapshot");
+            assert!(!snapshot.data.is_empty(), "a snapshot was installed before it was fetched");
             let id = LogId { term: snapshot.get_metadata().term, index: snapshot.get_metadata().index };
             self.node.mut_store().restore(id, snapshot.data.clone());
             self.rewrite_journal();
             self.delivered = id.index;
-            self.events.push_back(Event::Restore(id, snapshot.data.clone()));
+            self.events.push_back(Event::Restore(self.node.store().latest_snapshot()));
         }
         for entry in ready.take_entries() {
             self.writes.append(Record::entry(&entry));
@@ -96,8 +97,8 @@ impl Replica {
     fn post(&mut self, message: &Message) {
         self.outbox.post(slot_of(message.to), Letter::raft(message));
         if message.msg_type == MessageType::MsgSnapshot {
-            // The next append follows it on the same connection, and is refused if the snapshot was lost.
-            self.node.report_snapshot(message.to, SnapshotStatus::Finish);
+            // So the offer is repeated after each heartbeat, and no entries are sent, until the follower has it all.
+            self.node.report_snapshot(message.to, SnapshotStatus::Failure);
         }
     }
 }

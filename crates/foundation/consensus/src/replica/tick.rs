@@ -33,6 +33,7 @@ impl Replica {
         if !self.gate.is_open() {
             return self.probe();
         }
+        self.tick_transfers();
         self.keep_patience();
         self.node.tick();
         self.leaderless_ticks = match self.node.raft.state {

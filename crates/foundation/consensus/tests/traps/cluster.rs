@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use weir_consensus::{Envelope, Event, LogId, Owner, Replica, Write, founding_journal};
+use weir_consensus::{Envelope, Event, LogId, Owner, Replica, Write, founding_journal, journal_head};
 use weir_runtime::faults::observe;
 
 pub struct Cluster {
@@ -119,12 +119,13 @@ impl Cluster {
     }
 
     fn settle(&mut self, slot: usize) {
+        let owner = owner(self.replicas.len(), slot);
         let (replica, journal) = (&mut self.replicas[slot], &mut self.journals[slot]);
         replica.settle();
         while let Some(write) = replica.take_write() {
             match write {
                 Write::Append(bytes) => journal.extend(bytes),
-                Write::Replace(bytes) => *journal = bytes.into(),
+                Write::Replace(snapshot, tail) => *journal = [journal_head(owner, &snapshot), tail.into()].concat(),
             }
             replica.written();
             replica.settle();

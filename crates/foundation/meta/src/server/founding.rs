@@ -56,5 +56,5 @@ pub async fn format_restored(
     disk.create(file_of(succession)).await?;
     disk.sync_names().await?;
     let (owner, index) = (settings.owner(), catalog.history.timelines.latest().index);
-    Journal::new(disk, owner).found(restored_journal(owner, index, replay::snapshot_of(catalog))).await
+    Journal::new(disk, settings).found(restored_journal(owner, index, replay::snapshot_of(catalog))).await
 }

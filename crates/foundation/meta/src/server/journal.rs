@@ -3,16 +3,19 @@ use std::io;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use tokio::sync::Mutex;
 use weir_catalog::incarnations::Succession;
-use weir_consensus::{Condition, Owner, Write, seal};
+use weir_consensus::{Condition, LogId, Owner, Snapshot, Write, journal_head, seal};
 use weir_runtime::faults::{crash_point, planted};
-use weir_runtime::{Disk, Durability, File};
+use weir_runtime::{Disk, Durability, File, Host};
 
-use super::file_of;
+use super::{Settings, file_of};
 
 const NAME: &str = "voter.journal";
 const DRAFT_NAME: &str = "voter.journal.new";
 const DAMAGED_NAME: &str = "voter.journal.damaged";
+/// A snapshot is synced after so many pieces, so that no sync of the journal has to wait for much of it.
+const PIECES_PER_SYNC: usize = 16;
 /// A loss that was accepted stays so, whatever the operator says afterwards.
 const SUCCESSIONS: [Succession; 2] = [Succession::AfterLoss, Succession::NothingLost];
 
@@ -20,13 +23,17 @@ const SUCCESSIONS: [Succession; 2] = [Succession::AfterLoss, Succession::Nothing
 pub(super) struct Journal {
     disk: Rc<dyn Disk>,
     owner: Owner,
+    piece_bytes: usize,
+    /// The head of the next journal, if that has been written ahead. Whoever has the lock has [`DRAFT_NAME`].
+    draft: Mutex<Option<(LogId, Rc<dyn File>)>>,
     /// `None` before the first write, and while it is being replaced.
     file: RefCell<Option<Rc<dyn File>>>,
 }
 
 impl Journal {
-    pub fn new(disk: Rc<dyn Disk>, owner: Owner) -> Journal {
-        Journal { disk, owner, file: RefCell::default() }
+    pub fn new(disk: Rc<dyn Disk>, settings: &Settings) -> Journal {
+        let (owner, piece_bytes, (draft, file)) = (settings.owner(), settings.piece_bytes, Default::default());
+        Journal { disk, owner, piece_bytes, draft, file }
     }
 
     pub async fn found(&self, bytes: Bytes) -> io::Result<()> {
@@ -76,12 +83,14 @@ impl Journal {
     }
 
     /// Whether a start would now fail to read all that has been written. Writes may go on meanwhile.
-    pub async fn has_rotted(&self) -> bool {
+    pub async fn has_rotted(&self, host: &Host) -> bool {
         let Some(file) = self.file() else { return false };
         let written = std::iter::once(0..file.length()).collect();
         file.drop_cache().await;
         let bytes = async { self.disk.open(NAME).await?.read(written).await }.await;
-        let is_sound = bytes.is_ok_and(|bytes| Condition::of(self.owner, &bytes[0]) == Condition::Sound);
+        let owner = self.owner;
+        let check = move || bytes.is_ok_and(|bytes| Condition::of(owner, &bytes[0]) == Condition::Sound);
+        let is_sound = host.compute(check).await;
         !is_sound && self.file().is_some_and(|present| Rc::ptr_eq(&present, &file))
     }
 
@@ -95,11 +104,41 @@ impl Journal {
         Ok(())
     }
 
-    pub async fn write(&self, write: Write) -> io::Result<()> {
+    pub async fn write(&self, host: &Host, write: Write) -> io::Result<()> {
         match write {
             Write::Append(bytes) => self.append(bytes).await,
-            Write::Replace(bytes) => self.replace(bytes).await,
+            Write::Replace(snapshot, tail) => {
+                let mut draft = self.draft.lock().await;
+                let file = match draft.take() {
+                    Some((id, file)) if id == snapshot.id && self.exists(DRAFT_NAME).await? => file,
+                    _ => self.write_head(host, snapshot).await?,
+                };
+                self.file.take();
+                self.finish_draft(&*file, NAME, tail).await?;
+                self.file.replace(Some(file));
+                Ok(())
+            }
         }
+    }
+
+    /// Writes the head of a journal that will hold `snapshot`, while appends to this one go on.
+    pub async fn write_ahead(&self, host: &Host, snapshot: Snapshot) -> io::Result<()> {
+        let mut draft = self.draft.lock().await;
+        draft.take();
+        *draft = Some((snapshot.id, self.write_head(host, snapshot).await?));
+        Ok(())
+    }
+
+    async fn write_head(&self, host: &Host, snapshot: Snapshot) -> io::Result<Rc<dyn File>> {
+        let owner = self.owner;
+        let mut head = Bytes::from(host.compute(move || journal_head(owner, &snapshot)).await);
+        let (file, most) = (self.new_draft().await?, PIECES_PER_SYNC * self.piece_bytes.max(1));
+        while head.len() > most {
+            file.append(vec![head.split_to(most)], Durability::Synced).await?;
+            crash_point("meta-within-snapshot");
+        }
+        file.append(vec![head], Durability::Unsynced).await?;
+        Ok(file)
     }
 
     async fn append(&self, bytes: Bytes) -> io::Result<()> {
@@ -125,17 +164,28 @@ impl Journal {
     }
 
     async fn write_whole(&self, name: &str, bytes: Bytes) -> io::Result<Rc<dyn File>> {
+        let mut draft = self.draft.lock().await;
+        draft.take();
+        let file = self.new_draft().await?;
+        self.finish_draft(&*file, name, bytes).await?;
+        Ok(file)
+    }
+
+    async fn new_draft(&self) -> io::Result<Rc<dyn File>> {
         if self.exists(DRAFT_NAME).await? {
             self.disk.remove(DRAFT_NAME).await?;
         }
-        let file = self.disk.create(DRAFT_NAME).await?;
+        self.disk.create(DRAFT_NAME).await
+    }
+
+    async fn finish_draft(&self, file: &dyn File, name: &str, bytes: Bytes) -> io::Result<()> {
         file.append(vec![bytes], Durability::Synced).await?;
         crash_point("meta-before-replace");
         self.disk.rename(DRAFT_NAME, name).await?;
         crash_point("meta-during-replace");
         self.disk.sync_names().await?;
         crash_point("meta-after-replace");
-        Ok(file)
+        Ok(())
     }
 
     fn file(&self) -> Option<Rc<dyn File>> {

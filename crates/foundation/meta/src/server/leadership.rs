@@ -12,6 +12,7 @@ use weir_health::{ConnectionId, Judge, timeouts};
 use weir_runtime::faults::{planted, reached};
 use weir_runtime::tagged;
 
+use super::frozen::Frozen;
 use super::stakes::Stake;
 use super::voter::{Call, Responder, State, respond};
 use super::vouching::Vouching;
@@ -51,6 +52,7 @@ pub(super) struct Leadership {
     /// While there is one, only what it takes to start the stores is answered.
     vouching: Option<Vouching>,
     witnesses: Witnesses,
+    frozen: Frozen,
     /// Those of the timeline that was last begun.
     runs: VoterRuns,
     /// Those that were last noted.
@@ -67,6 +69,7 @@ struct Round {
 
 enum Read {
     Query(Box<AnyQuery>, Stake, Responder),
+    Freeze(Responder),
     /// A caller has seen a change that the leader lacks. Either the leader is deposed, or the log has gone backwards.
     Doubt(Position, Responder),
 }
@@ -100,6 +103,7 @@ impl Leadership {
             vouching: Vouching::begin(catalog, &state.runs(), settings.founding_stores),
             witnesses: Witnesses::new(state.position()),
             runs: catalog.history.timelines.runs().clone(),
+            frozen: Frozen::default(),
             folders: Folders::default(),
             is_halting: false,
         };
@@ -203,6 +207,8 @@ impl Leadership {
                 let stake = Stake::of_query(&query, caller.session.is_some());
                 self.next_reads.push(Read::Query(query, stake, responder));
             }
+            Ask::Freeze => self.next_reads.push(Read::Freeze(responder)),
+            Ask::Piece(frozen_at, piece) => self.frozen.answer(state, frozen_at, piece, responder),
             Ask::Watch { unlike } => {
                 let Ok(query) = tagged::decode(&payload) else { return };
                 let stake = Stake::of_query(&query, caller.session.is_some());
@@ -256,7 +262,9 @@ impl Leadership {
         self.witnesses.tick(state.position());
         // Only a serving leader's ticks count, so neither a stop nor a wall clock can make anything expire early.
         state.running_ms = state.running_ms.max(state.catalog.history.running_ms()) + TICK.as_millis() as u64;
-        let time_passes = self.ticks.is_multiple_of(CATALOG_TICKS).then_some(Change::Tick);
+        let is_tick_due = self.ticks.is_multiple_of(CATALOG_TICKS) || state.catalog.has_deferred_work();
+        let time_passes = is_tick_due.then_some(Change::Tick);
+        self.frozen.tick(state);
         self.judge.take_own_waits(overslept, state.replica.disk_wait());
         for change in self.judge.tick(&state.catalog, took).into_iter().chain(time_passes) {
             if let Change::Judge(verdicts) = &change {
@@ -344,6 +352,10 @@ impl Leadership {
                 Read::Query(query, stake, responder) => {
                     let outcome = Outcome::Replied(query.answer(&state.catalog).into());
                     self.tell(stake, responder, state.position(), outcome);
+                }
+                Read::Freeze(responder) => {
+                    let position = self.frozen.freeze(state);
+                    self.tell(Stake::Telling, responder, position, Outcome::Replied(encode(&position)));
                 }
                 // The caller asks again.
                 Read::Doubt(seen, _responder) => {

@@ -1,6 +1,10 @@
 //! A voter's process: the sockets, the disk and the clock around a [`Voter`].
 
+mod background;
+#[cfg(feature = "simulator")]
+mod editing;
 mod founding;
+mod frozen;
 mod journal;
 mod leadership;
 mod replay;
@@ -20,11 +24,13 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 use weir_catalog::incarnations::Succession;
 use weir_catalog::sessions::ClusterId;
-use weir_consensus::{Owner, Replica, TICK, founding_journal, is_founding, sound_length};
+use weir_consensus::{Owner, PIECE_BYTES, Replica, TICK, founding_journal, is_founding, sound_length};
 use weir_health::ConnectionId;
 use weir_runtime::version::WrongVersion;
 use weir_runtime::{Address, Host, rpc};
 
+#[cfg(feature = "simulator")]
+pub use self::editing::edit_journals;
 use self::founding::check_founding;
 pub use self::founding::format_restored;
 use self::journal::Journal;
@@ -57,6 +63,8 @@ pub struct Settings {
     pub machine: String,
     /// How much log may pile up before a snapshot replaces it.
     pub compact_after_bytes: u64,
+    /// The size of the pieces in which a snapshot is written and sent.
+    pub piece_bytes: usize,
     /// How many stores the cluster has had from its first day, and always will.
     pub founding_stores: usize,
     /// Tells its folder from every copy of it, if anything does.
@@ -74,6 +82,7 @@ impl Settings {
             slot,
             machine,
             compact_after_bytes: 4 << 20,
+            piece_bytes: PIECE_BYTES,
             founding_stores: 0,
             folder: None,
         }
@@ -104,21 +113,30 @@ pub enum ServeError {
 /// A voter that has lost its disk needs none of it: that one is simply served, and catches up from the others.
 /// Fails with [`io::ErrorKind::AlreadyExists`] if the folder holds a voter.
 pub async fn format(host: &Host, settings: &Settings) -> io::Result<()> {
-    Journal::new(host.disk(), settings.owner()).found(founding_journal(settings.owner())).await
+    Journal::new(host.disk(), settings).found(founding_journal(settings.owner())).await
 }
 
 /// Runs a voter, until it fails.
 pub async fn serve(host: &Host, settings: Settings) -> ServeError {
-    let journal = Rc::new(Journal::new(host.disk(), settings.owner()));
+    let journal = Rc::new(Journal::new(host.disk(), &settings));
     let server = match Server::boot(host, &settings, &journal).await {
         Ok(server) => Rc::new(server),
         Err(error) => return error.into(),
     };
     let taking_part = async {
-        if server.is_held_back.get()
+        if server.is_founding
             && let Err(error) = check_founding(host, &settings, &journal).await
         {
             return error.into();
+        }
+        let first_work = match server.voter.borrow_mut().first_work() {
+            Ok(work) => work,
+            Err(wrong) => return wrong.into(),
+        };
+        for work in first_work {
+            if let Err(error) = server.perform(work, &journal).await {
+                return error.into();
+            }
         }
         server.is_held_back.set(false);
         let _checks: Vec<_> =
@@ -130,6 +148,7 @@ pub async fn serve(host: &Host, settings: Settings) -> ServeError {
         tokio::select! {
             biased;
             wrong = settling => ServeError::Version(wrong),
+            error = host.spawn(server.clone().keep_working(journal.clone())) => ServeError::Disk(error),
             error = host.spawn(server.clone().keep_writing(journal)) => ServeError::Disk(error),
         }
     };
@@ -158,7 +177,8 @@ struct Server {
     has_heard_left_out: Cell<bool>,
     /// It is alone, yet other voters keep a catalog under its cluster's id. What it took would be missing from theirs.
     has_rival: Cell<bool>,
-    /// It was formatted, and tells only its status until it has made sure that the cluster is new.
+    is_founding: bool,
+    /// It tells only its status until it has read its snapshot, or if it is founding, has made sure that the cluster is new.
     is_held_back: Cell<bool>,
     voter: RefCell<Voter>,
     links: Vec<Link>,
@@ -166,6 +186,7 @@ struct Server {
     gathering_changed: Notify,
     write: Cell<Option<weir_consensus::Write>>,
     has_write: Notify,
+    has_work: Notify,
 }
 
 /// The way to another voter.
@@ -178,7 +199,7 @@ struct Link {
 impl Server {
     async fn boot(host: &Host, settings: &Settings, journal: &Journal) -> io::Result<Server> {
         let bytes = journal.read().await?;
-        let is_held_back = Cell::new(is_founding(settings.owner(), &bytes));
+        let is_founding = is_founding(settings.owner(), &bytes);
         let succession = journal.succession().await?;
         let used = if succession == Some(Succession::AfterLoss) { &bytes[..sound_length(&bytes)] } else { &bytes };
         let replica = Replica::boot(settings.owner(), used, host.random()).map_err(io::Error::other)?;
@@ -188,7 +209,7 @@ impl Server {
             unchecked_bytes: Cell::new(0),
             is_used: Notify::new(),
         };
-        // Taking a snapshot holds a voter up, so they do not all take theirs at the same entry.
+        // A snapshot keeps a voter's disk busy, so they do not all take theirs at the same entry.
         let compact_after_bytes = settings.compact_after_bytes / 8 * (8 + settings.slot as u64);
         let voter = Voter::new(replica, Settings { compact_after_bytes, ..settings.clone() }, succession);
         Ok(Server {
@@ -199,13 +220,15 @@ impl Server {
             has_heard_former: Cell::new(false),
             has_heard_left_out: Cell::new(false),
             has_rival: Cell::new(false),
-            is_held_back,
+            is_founding,
+            is_held_back: Cell::new(true),
             voter: RefCell::new(voter),
             links: settings.voters.iter().map(link).collect(),
             has_input: Notify::new(),
             gathering_changed: Notify::new(),
             write: Cell::new(None),
             has_write: Notify::new(),
+            has_work: Notify::new(),
         })
     }
 
@@ -295,6 +318,9 @@ impl Server {
             if std::mem::replace(&mut was_gathering, is_gathering) || is_gathering {
                 self.gathering_changed.notify_waiters();
             }
+            if self.voter.borrow().has_work() {
+                self.has_work.notify_one();
+            }
             if write.is_some() {
                 self.write.set(write);
                 self.has_write.notify_one();
@@ -318,7 +344,7 @@ impl Server {
                     return error;
                 }
             }
-            match journal.write(self.write.take().expect("a write was announced")).await {
+            match journal.write(&self.host, self.write.take().expect("a write was announced")).await {
                 Ok(()) => self.feed(Voter::written),
                 Err(error) => return error,
             }
@@ -330,7 +356,7 @@ impl Server {
         loop {
             let pause = Duration::from_secs(journal.length() / SCRUB_BYTES_PER_SECOND);
             self.host.sleep(pause.max(LEAST_SCRUB_PAUSE)).await;
-            if journal.has_rotted().await {
+            if journal.has_rotted(&self.host).await {
                 tracing::warn!("this voter's journal cannot be read back, so it is written again");
                 self.feed(Voter::rewrite_journal);
             }

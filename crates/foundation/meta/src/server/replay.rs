@@ -4,7 +4,7 @@
 //! journal that today's has opened is one that it refuses. So the old catalog runs until the first later entry, and every
 //! voter converts it at that same place, whatever uncommitted entries each had when it was stopped.
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use weir_catalog::Catalog;
 use weir_catalog::changes::Change;
 use weir_released::ReleasedCatalog;
@@ -38,10 +38,6 @@ pub(super) fn entry(stamp_ms: i64, running_ms: u64, change: &[u8]) -> Vec<u8> {
     [&stamp_ms.to_le_bytes(), &running_ms.to_le_bytes(), change].concat()
 }
 
-pub(super) fn snapshot_of(catalog: &Catalog) -> Bytes {
-    [SNAPSHOT_MARK, &catalog.plan.version.0.to_be_bytes(), &tagged::encode(catalog)].concat().into()
-}
-
 /// The change that `bytes` hold, if every voter would read them so.
 pub(super) fn change(bytes: &[u8]) -> Option<Change> {
     tagged::decode(bytes).ok().filter(|_| !ReleasedCatalog::is_its_change(bytes))
@@ -53,17 +49,36 @@ pub(super) fn check_not_behind(cluster: ClusterVersion) -> Result<(), WrongVersi
     build.check(cluster.max(build.oldest)).inspect_err(|_| reached("older-voter-stops"))
 }
 
+/// The snapshot of `catalog`: the mark, its version, and then each of its pieces after its length.
+pub(super) fn snapshot_of(catalog: &Catalog) -> Bytes {
+    let mut snapshot = [SNAPSHOT_MARK, &catalog.plan.version.0.to_be_bytes()].concat();
+    for piece in catalog.pieces() {
+        snapshot.put_u32(piece.len().try_into().expect("a piece is under 4 GiB"));
+        snapshot.extend_from_slice(&piece);
+    }
+    snapshot.into_boxed_slice().into()
+}
+
+/// Fails if this build must not [restore](Replay::restore) `snapshot`.
+pub(super) fn check_snapshot(snapshot: &[u8]) -> Result<(), WrongVersion> {
+    let Some(mut rest) = snapshot.strip_prefix(SNAPSHOT_MARK) else { return Ok(()) };
+    check_not_behind(ClusterVersion(rest.try_get_u16().expect(FOREIGN)))
+}
+
 impl Replay {
-    pub fn restore(&mut self, catalog: &mut Catalog, snapshot: &[u8]) -> Result<(), WrongVersion> {
-        *self = Replay::default();
-        match snapshot.strip_prefix(SNAPSHOT_MARK) {
-            Some(mut snapshot) => {
-                check_not_behind(ClusterVersion(snapshot.try_get_u16().expect(FOREIGN)))?;
-                *catalog = tagged::decode(snapshot).expect(FOREIGN);
+    pub fn restore(snapshot: &[u8]) -> (Replay, Catalog) {
+        let (mut replay, mut catalog) = <(Replay, Catalog)>::default();
+        if let Some([_version, _, rest @ ..]) = snapshot.strip_prefix(SNAPSHOT_MARK) {
+            let (mut rest, mut pieces) = (rest, Vec::new());
+            while let Ok(length) = rest.try_get_u32() {
+                pieces.push(rest.split_off(..length as usize).expect(FOREIGN));
             }
-            None => *self.released() = ReleasedCatalog::restore(snapshot).expect(FOREIGN),
+            catalog = Catalog::from_pieces(&pieces).expect(FOREIGN);
+        } else {
+            *replay.released() = ReleasedCatalog::restore(snapshot).expect(FOREIGN);
+            replay.refresh(&mut catalog);
         }
-        Ok(())
+        (replay, catalog)
     }
 
     /// What to apply to `catalog` for the entry at `index`, if anything.
@@ -90,10 +105,9 @@ impl Replay {
         }
     }
 
-    /// A snapshot of `catalog`, if one `is_due` or would finish a conversion. None is taken while old entries may follow.
-    pub fn snapshot(&mut self, catalog: &Catalog, is_due: bool) -> Option<Bytes> {
-        let is_wanted = self.released.is_none() && (std::mem::take(&mut self.has_leftovers) || is_due);
-        is_wanted.then(|| snapshot_of(catalog))
+    /// Whether to take a snapshot now: one `is_due`, or would finish a conversion. None is taken while old entries may follow.
+    pub fn wants_snapshot(&mut self, is_due: bool) -> bool {
+        self.released.is_none() && (std::mem::take(&mut self.has_leftovers) || is_due)
     }
 
     fn released(&mut self) -> &mut ReleasedCatalog {
@@ -132,20 +146,21 @@ mod tests {
             let mut then = old::Catalog::default();
             then.pass_time_to(7);
             (1..).zip(changes).take(snapshot_at).for_each(|(index, change)| _ = then.apply(index, 5, change));
-            replay.restore(&mut catalog, &postcard::to_stdvec(&then).unwrap()).unwrap();
+            (replay, catalog) = Replay::restore(&postcard::to_stdvec(&then).unwrap());
         }
         for (index, bytes) in (1..).zip(&entries).skip(snapshot_at) {
             if index as usize == pause_at + 1 {
                 replay.refresh(&mut catalog);
                 assert_eq!(catalog.history.timelines.latest().index, index - 1);
-                assert_eq!(replay.snapshot(&catalog, true), None, "more old entries may follow");
+                assert!(!replay.wants_snapshot(true), "more old entries may follow");
             }
             if let Some(Entry { stamp_ms, change, .. }) = replay.read(&mut catalog, index, bytes) {
                 catalog.apply(index, stamp_ms, change);
             }
         }
         assert_eq!((Count.answer(&catalog), catalog.sessions.iter().count()), (3, 0));
-        replay.snapshot(&catalog, false).expect("a conversion ends with a snapshot")
+        assert!(replay.wants_snapshot(false), "a conversion ends with a snapshot");
+        snapshot_of(&catalog)
     }
 
     #[test]

@@ -72,7 +72,7 @@ impl Stake {
             Glance(glance) if glance.0.is_empty() => Stake::Housekeeping,
             CommittedOffsets(_) | FindRecords(_) | Glance(_) | ReadView(_) | LatestCheckpoint(_)
             | ListSavepoints(_) | ListNamedEpochs(_) | DeadObjects(_) | Count(_) => Stake::Telling,
-            CopyCatalog(_) | ListGroups(_) => Stake::Telling,
+            ListGroups(_) => Stake::Telling,
             // Those who only look on, as the status does, ask these without a session.
             Survey(_) | Head(_) | JobState(_) if has_session => Stake::Telling,
             _ => Stake::Housekeeping,

@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -6,11 +7,13 @@ use weir_catalog::Catalog;
 use weir_catalog::changes::Outcome;
 use weir_catalog::incarnations::Succession;
 use weir_catalog::timelines::{Position, VoterRuns};
-use weir_consensus::{Envelope, Event, LogId, Replica, Write};
+use weir_consensus::{Envelope, Event, LogId, Replica, Snapshot, Write};
 use weir_health::ConnectionId;
+use weir_runtime::faults::planted;
 use weir_runtime::version::{ClusterVersion, WrongVersion};
 
 use super::Settings;
+use super::background::Work;
 use super::leadership::Leadership;
 use super::replay::{self, Entry, Replay};
 use super::stakes::Stake;
@@ -22,6 +25,11 @@ use crate::protocol::{Ask, Caller, Reply};
 pub(super) struct Voter {
     state: State,
     replay: Replay,
+    /// The term of the last entry in the catalog.
+    applied_term: u64,
+    /// Whether [`Work::Save`] and [`Work::Restore`] are under way.
+    is_saving: bool,
+    is_restoring: bool,
     leadership: Option<Leadership>,
     settings: Settings,
     /// If it knew of a verdict on its own machine when it last did not lead, and that still stands: how often it has
@@ -37,6 +45,7 @@ pub(super) struct State {
     /// For how long the cluster has run, by this voter's count while it leads.
     pub running_ms: u64,
     pub folders: FolderReports,
+    pub work: Vec<Work>,
 }
 
 /// A request for the leader.
@@ -65,12 +74,16 @@ impl Voter {
             tracing::warn!("the operator has accepted that the voters' disks may have gone back");
             replica.accept_loss();
         }
+        replica.set_piece_bytes(settings.piece_bytes);
         let kept_up_to = (succession == Some(Succession::AfterLoss)).then(|| replica.last().index);
         let own = FolderReport { id: settings.folder, succession, kept_up_to, leads: false };
         let folders = FolderReports::new(settings.voters.len(), settings.slot, own);
         Voter {
-            state: State { replica, catalog: Catalog::default(), applied: 0, running_ms: 0, folders },
+            state: State { replica, catalog: Catalog::default(), applied: 0, running_ms: 0, folders, work: Vec::new() },
             replay: Replay::default(),
+            applied_term: 0,
+            is_saving: false,
+            is_restoring: false,
             leadership: None,
             settings,
             needed: None,
@@ -157,6 +170,30 @@ impl Voter {
         self.state.replica.written();
     }
 
+    /// What must be done before the voter takes part: reading the snapshot in its journal, if there is one.
+    pub fn first_work(&mut self) -> Result<Vec<Work>, WrongVersion> {
+        self.take_events()?;
+        Ok(self.take_work())
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.state.work.is_empty()
+    }
+
+    pub fn take_work(&mut self) -> Vec<Work> {
+        std::mem::take(&mut self.state.work)
+    }
+
+    pub fn saved(&mut self, snapshot: Snapshot) {
+        self.is_saving = false;
+        self.state.replica.compact(snapshot);
+    }
+
+    pub fn restored(&mut self, id: LogId, replay: Replay, catalog: Catalog) {
+        (self.state.applied, self.applied_term, self.replay, self.is_restoring) = (id.index, id.term, replay, false);
+        self.state.work.push(Work::Free(Arc::new(std::mem::replace(&mut self.state.catalog, catalog))));
+    }
+
     pub fn rewrite_journal(&mut self) {
         self.state.replica.rewrite_journal();
     }
@@ -177,7 +214,7 @@ impl Voter {
             if leadership.begin_read(&mut self.state) {
                 self.apply_events()?;
             }
-        } else if let Some(term) = self.state.replica.leading() {
+        } else if let Some(term) = self.state.replica.leading().filter(|_| !self.is_restoring) {
             tracing::info!(term, "leading the voters");
             self.leadership = Some(Leadership::new(term, &mut self.state, &self.settings, now_ms));
             self.apply_events()?;
@@ -188,10 +225,11 @@ impl Voter {
         if self.folder().succession.is_some() && self.state.has_timeline_with(self.settings.slot) {
             self.state.folders.reports[self.settings.slot].succession = None;
         }
-        let State { replica, catalog, .. } = &mut self.state;
+        let State { replica, catalog, applied, work, .. } = &mut self.state;
         let is_due = replica.is_worth_compacting(self.settings.compact_after_bytes);
-        if let Some(snapshot) = self.replay.snapshot(catalog, is_due) {
-            replica.compact(snapshot);
+        if !self.is_saving && !self.is_restoring && self.replay.wants_snapshot(is_due) {
+            self.is_saving = true;
+            work.push(Work::Save(LogId { term: self.applied_term, index: *applied }, Box::new(catalog.clone())));
         }
         Ok((replica.take_envelopes(), replica.take_write()))
     }
@@ -202,7 +240,7 @@ impl Voter {
             is_leader: self.leadership.is_some(),
             awaits_stores: self.leadership.as_ref().is_some_and(Leadership::awaits_stores),
             is_gated: !replica.gate().is_open(),
-            is_catching_up: !replica.gate().is_caught_up(),
+            is_catching_up: !replica.gate().is_caught_up() || self.is_restoring,
             has_gone_back: replica.has_gone_back(),
             term: replica.term(),
             applied: *applied,
@@ -218,11 +256,18 @@ impl Voter {
 
     fn apply_events(&mut self) -> Result<(), WrongVersion> {
         self.state.replica.settle();
-        while let Some(event) = self.state.replica.take_event() {
+        self.take_events()
+    }
+
+    fn take_events(&mut self) -> Result<(), WrongVersion> {
+        while (!self.is_restoring || planted("voter-applies-while-restoring"))
+            && let Some(event) = self.state.replica.take_event()
+        {
             match event {
-                Event::Restore(id, snapshot) => {
-                    self.replay.restore(&mut self.state.catalog, &snapshot)?;
-                    self.state.applied = id.index;
+                Event::Restore(snapshot) => {
+                    replay::check_snapshot(&snapshot.data)?;
+                    self.is_restoring = true;
+                    self.state.work.push(Work::Restore(snapshot));
                 }
                 Event::Apply(id, entry) => {
                     self.apply(id, &entry);
@@ -239,7 +284,7 @@ impl Voter {
 
     fn apply(&mut self, id: LogId, entry: &[u8]) {
         assert_eq!(id.index, self.state.applied + 1, "entries are applied in order");
-        self.state.applied = id.index;
+        (self.state.applied, self.applied_term) = (id.index, id.term);
         let Some(Entry { stamp_ms, running_ms, change }) = self.replay.read(&mut self.state.catalog, id.index, entry)
         else {
             return;

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use weir_catalog::changes::{Doubt, Rewound};
-use weir_catalog::extents::{CopyId, DutiesSince, ExtentId, GiveUpOnStore, NewsFor, ReportDamage, StoreId, StoreReady};
+use weir_catalog::extents::{
+    CopyId, DutiesFrom, DutiesSince, ExtentId, GiveUpOnStore, NewsFor, ReportDamage, StoreId, StoreReady,
+};
 use weir_runtime::Moment;
 use weir_runtime::faults::planted;
 
@@ -48,12 +50,17 @@ impl Server {
         let (revision, known_up_to) = (self.inventory.borrow().revision(), self.inventory.borrow().last_copy());
         let answer = self.meta.query(DutiesSince { store: self.id, revision }).await;
         let allocated = answer.as_ref().map(|duties| duties.last_copy).unwrap_or_default();
-        let Some(duties) = answer.filter(|_| held <= allocated) else {
+        let Some(mut duties) = answer.filter(|_| held <= allocated) else {
             if held > allocated {
                 self.meta.execute(Doubt(Rewound { seen: held.0, found: allocated.0, is_given_up: false })).await;
             }
             return Err(ServeError::MetadataWentBackwards { held, allocated });
         };
+        while let Some(first) = duties.rest {
+            let (more, rest) = self.meta.query(DutiesFrom(self.id, first)).await;
+            duties.changes.extend(more);
+            duties.rest = rest;
+        }
         let changed = self.inventory.borrow_mut().update(duties);
         for copy in changed.iter().copied().chain(self.files.newer_than(known_up_to)) {
             let inventory = self.inventory.borrow();

@@ -232,3 +232,23 @@ fn a_pre_commit_that_arrives_after_the_next_recovery_is_refused() {
     check_seeds(0..6, story);
     PlantedBug::new("ledger-skips-fence", "is still prepared after").assert_caught(0..200, story);
 }
+
+#[test]
+fn a_manifest_whose_extent_is_sealed_before_the_decision_is_written_again() {
+    check_seeds(0..4, async |simulation| {
+        let trial = running(&simulation, Shape::restless()).await;
+        let provoke = async {
+            while simulation.times_reached("manifest-is-rewritten") == 0 {
+                let coordinator = strike(&simulation, "coordinator-before-decision", Process::pause).await;
+                processes(&trial, "store").iter().for_each(Process::stop);
+                processes(&trial, "store").iter().for_each(Process::start);
+                simulation.sleep(SECOND / 2).await;
+                coordinator.resume();
+                simulation.sleep(SECOND).await;
+            }
+        };
+        simulation.within(MINUTE, "a decision to find its manifest cut off", provoke).await;
+        strike(&simulation, "coordinator-after-decision", Process::crash).await;
+        conclude(trial).await;
+    });
+}

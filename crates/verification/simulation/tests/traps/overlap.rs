@@ -1,6 +1,7 @@
 //! Crashes while one checkpoint is being completed and the workers are taking the next.
 
 use weir_catalog::ledger::{Head, ListPrepared};
+use weir_simulation::Administrator;
 use weir_simulator::{PlantedBug, check_seeds};
 
 use super::*;
@@ -10,6 +11,13 @@ fn breathless() -> Shape {
     let mut shape = Shape::restless();
     shape.job.interval = Duration::from_millis(2);
     shape
+}
+
+/// The verdict needs a moment at which no checkpoint is under way.
+async fn slow_down_and_conclude(simulation: &Simulation, trial: Trial) {
+    trial.expect_progress().await;
+    Administrator::new(simulation, &trial.cluster).set(|settings| settings.interval = SECOND).await.unwrap();
+    conclude(trial).await;
 }
 
 /// Freezes the coordinator at `step`, until a transaction is pre-committed two epochs beyond what readers see.
@@ -39,7 +47,7 @@ fn a_successor_finishes_or_aborts_the_transactions_of_two_epochs() {
         } else {
             strike(&simulation, "coordinator-after-fence", move |_| coordinator.resume()).await;
         }
-        conclude(trial).await;
+        slow_down_and_conclude(&simulation, trial).await;
     });
 }
 
@@ -54,7 +62,7 @@ fn the_completion_of_one_checkpoint_does_not_release_the_files_of_the_next() {
         }
         simulation.sleep(SECOND).await;
         assert_eq!(simulation.times_reached("decision-names-deleted-extent"), 0, "a snapshot was released early");
-        conclude(trial).await;
+        slow_down_and_conclude(&simulation, trial).await;
     };
     check_seeds(0..2, story);
     PlantedBug::new("worker-releases-later-snapshot", "released early").assert_caught(0..4, story);

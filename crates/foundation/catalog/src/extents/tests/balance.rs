@@ -57,7 +57,7 @@ impl Fixture {
 
     fn assert_three_copies_in(&self, zones: usize) {
         let extents = &self.catalog.extents;
-        for extent in extents.extents.values() {
+        for (_, extent) in extents.extents.iter() {
             let stores: BTreeSet<_> = extent.copies.iter().map(|copy| copy.store).collect();
             let spread: BTreeSet<_> = stores.iter().map(|store| &extents.stores[store.index()].zone).collect();
             assert_eq!((extent.copies.len(), stores.len(), spread.len()), (3, 3, zones));
@@ -136,7 +136,7 @@ fn a_store_fills_from_held_extents_and_only_those_that_move_are_sealed() {
     assert!(fixture.balance() >= 60 * 15 / 16, "{:?}", fixture.loads());
     fixture.assert_three_copies_in(3);
     for span in spans {
-        let has_moved = fixture.catalog.extents.stores[4].copies.values().any(|extent| *extent == span.extent);
+        let has_moved = fixture.catalog.extents.stores[4].copies.iter().any(|(_, extent)| *extent == span.extent);
         let longer = Span { length: span.length + 1, ..span };
         assert_eq!(fixture.execute(writer, ConfirmSpan(span)), Ok(()), "the hold should keep it alive");
         assert_eq!(fixture.execute(writer, ConfirmSpan(longer)).is_err(), has_moved);
@@ -153,7 +153,8 @@ fn an_open_extent_is_sealed_before_it_is_fetched_and_only_if_no_sealed_one_fits(
     assert!(open.iter().all(|id| fixture.catalog.extents.is_open(*id)));
 
     let mut fixture = Fixture::lopsided(5, 5, 100, &[4]);
-    fixture.catalog.extents.extents.values_mut().for_each(|extent| extent.is_open = true);
+    let all = Vec::from_iter(fixture.catalog.extents.extents.keys().copied());
+    all.iter().for_each(|id| fixture.catalog.extents.extent_mut(*id).is_open = true);
     let claimed = fixture.claim(4);
     assert!(!claimed.is_empty() && claimed.iter().all(|repair| repair.sources.sealed_bytes == Some(1000)));
 }
@@ -217,7 +218,7 @@ fn a_move_that_fails_or_loses_its_taker_or_its_extent_leaves_no_trace() {
     fixture.change(Change::End(fixture.stores[4]));
     fixture.execute(fixture.stores[4], AbandonRepair(names(&claimed)));
     let extents = &fixture.catalog.extents;
-    assert!(extents.moves.is_empty() && extents.extents.values().all(|extent| extent.failed_repairs == 0));
+    assert!(extents.moves.is_empty() && extents.extents.iter().all(|(_, extent)| extent.failed_repairs == 0));
     assert_eq!(fixture.loads()[4], 0);
     fixture.assert_three_copies_in(3);
 }

@@ -1,6 +1,7 @@
 mod backups;
 mod balance;
 mod fitness;
+mod large;
 mod plan;
 mod survival;
 
@@ -21,6 +22,12 @@ impl Fixture {
         for store in self.stores.clone() {
             let claimed = self.execute(store, ClaimRepairs { seed: self.index.wrapping_mul(0x9e37_79b9_7f4a_7c15) });
             self.execute(store, FinishRepair(claimed.iter().map(|repair| (repair.span.extent, repair.copy)).collect()));
+        }
+    }
+
+    fn finish_deferred_work(&mut self) {
+        while self.catalog.has_deferred_work() {
+            self.change(Change::Tick);
         }
     }
 
@@ -90,6 +97,7 @@ fn a_hundred_thousand_extents_spread_evenly_and_survive_losing_a_zone() {
     assert!(bytes < 8 << 20);
 
     (1..STORES).step_by(ZONES).for_each(|store| fixture.lose(store));
+    fixture.finish_deferred_work();
     let missing = fixture.missing_copies();
     assert_eq!(Census.answer(&fixture.catalog).unavailable, 0);
     (0..20).for_each(|_| fixture.repair());
