@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use crate::cell::{Cell, FALSE, INTEGER, Kind, NULL, QUOTED, TRUE, Token, VERBATIM, is_number, range};
 use crate::column::Column;
+use crate::printer::{Pieces, Printed};
 use crate::template::Template;
 use crate::texts::Budget;
 use crate::wire::{take_byte, take_count, take_indexes, take_integers, take_sized};
@@ -21,15 +22,17 @@ pub struct Block {
     places: Vec<(u16, u16)>,
     shapes: Vec<Shape>,
     content_bytes: usize,
-    budget: Budget,
+    unpacking: Budget,
+    pub(crate) printing: Budget,
 }
 
 /// A template, and the columns of the records that have it.
 pub struct Shape {
     pub(crate) template: Template,
     pub(crate) key_slot: Option<usize>,
-    records: usize,
+    pub(crate) records: usize,
     columns: Vec<LazyColumn>,
+    printed: OnceCell<Printed>,
 }
 
 struct LazyColumn {
@@ -42,8 +45,8 @@ struct LazyColumn {
 /// One record of a block.
 #[derive(Clone, Copy)]
 pub struct Row<'a> {
-    pub(crate) block: &'a Block,
-    pub(crate) shape: &'a Shape,
+    block: &'a Block,
+    shape: &'a Shape,
     shape_number: u32,
     /// Among the records of its shape.
     place: u32,
@@ -71,7 +74,8 @@ impl Block {
         // A token has at least one byte, unless it is a whole value.
         let tokens: usize = shapes.iter().map(|shape| shape.records * shape.template.slots()).sum();
         require(input.is_empty() && tokens <= content_bytes + records)?;
-        Ok(Block { timestamps, places, shapes, content_bytes, budget: Budget::of(content_bytes) })
+        let [unpacking, printing] = [content_bytes; 2].map(Budget::of);
+        Ok(Block { timestamps, places, shapes, content_bytes, unpacking, printing })
     }
 
     /// What [`content_bytes`](Self::content_bytes) will be, once these `bytes` are opened.
@@ -117,7 +121,22 @@ impl Shape {
             let packed = block.slice_ref(take_sized(input)?);
             columns.push(LazyColumn { unpacked: OnceCell::new(), kind: Column::kind_of(&packed), packed });
         }
-        Ok(Shape { template, key_slot, records, columns })
+        Ok(Shape { template, key_slot, records, columns, printed: OnceCell::new() })
+    }
+
+    /// The kind of all cells of a column, if they have the same.
+    #[inline(always)]
+    pub(crate) fn kind_of(&self, column: usize) -> Option<Kind> {
+        self.columns[column].kind
+    }
+
+    #[inline(always)]
+    pub(crate) fn column(&self, number: usize, block: &Block) -> Result<&Column, Malformed> {
+        let lazy = &self.columns[number];
+        match lazy.unpacked.get() {
+            Some(column) => Ok(column),
+            None => lazy.unpack(self.records, &block.unpacking),
+        }
     }
 
     /// The texts of its template. A value is these, with a token between each two.
@@ -158,17 +177,23 @@ impl<'a> Row<'a> {
     /// Whether the token in `slot` is sure not to be [verbatim](Token::Verbatim). This unpacks nothing.
     #[inline(always)]
     pub fn is_regular(&self, slot: usize) -> bool {
-        self.shape.columns[FIRST_SLOT + slot].kind.is_some_and(|kind| kind != VERBATIM)
+        self.shape.kind_of(FIRST_SLOT + slot).is_some_and(|kind| kind != VERBATIM)
+    }
+
+    /// Its text. The first call prints all records of its shape.
+    #[inline(always)]
+    pub fn pieces(&self) -> Result<Pieces<'a>, Malformed> {
+        let printed = match self.shape.printed.get() {
+            Some(printed) => printed,
+            None => Printed::of(self.block, self.shape).map(|it| self.shape.printed.get_or_init(|| it))?,
+        };
+        Ok(printed.row(self.place as usize))
     }
 
     /// Its cell in a column, and the buffer that has the column's texts.
     #[inline(always)]
-    pub(crate) fn cell(&self, column: usize) -> Result<(Cell, &'a [u8]), Malformed> {
-        let lazy = &self.shape.columns[column];
-        let column = match lazy.unpacked.get() {
-            Some(column) => column,
-            None => lazy.unpack(self.shape.records, &self.block.budget)?,
-        };
+    fn cell(&self, column: usize) -> Result<(Cell, &'a [u8]), Malformed> {
+        let column = self.shape.column(column, self.block)?;
         Ok((column.cell(self.place as usize), &column.buffer))
     }
 }

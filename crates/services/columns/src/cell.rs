@@ -37,7 +37,7 @@ pub(crate) const ABSENT: Kind = 24;
 pub(crate) const REPEATED: Kind = 25;
 pub(crate) const KINDS: usize = 26;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Cell {
     pub kind: Kind,
     /// A number's digits, or a text's [`Span`].

@@ -34,19 +34,44 @@ fn join(digits: u64) -> u64 {
     fours.wrapping_mul(10_000 << 32 | 1) >> 32
 }
 
-/// Undoes [`join`]. Each multiplication and shift divides all parts of the word at once, by 100 and then by 10.
+/// Undoes [`join`]. Doing that by multiplications takes twice as long, since each waits for the last.
 #[inline(always)]
 fn part(number: u64) -> u64 {
-    let fours = (number / 10_000) | (number % 10_000) << 32;
-    let hundreds = fours.wrapping_mul(10_486) >> 20 & 0x0000_007f_0000_007f;
-    let pairs = hundreds | fours.wrapping_sub(hundreds.wrapping_mul(100)) << 16;
-    let tens = pairs.wrapping_mul(103) >> 10 & 0x000f_000f_000f_000f;
-    tens | pairs.wrapping_sub(tens.wrapping_mul(10)) << 8
+    static FOURS: [u32; 10_000] = {
+        let (mut table, mut four) = ([0; 10_000], 0);
+        while four < 10_000 {
+            table[four as usize] = (four / 1000) | (four / 100 % 10) << 8 | (four / 10 % 10) << 16 | (four % 10) << 24;
+            four += 1;
+        }
+        table
+    };
+    let [high, low] = [number as u32 / 10_000, number as u32 % 10_000];
+    u64::from(FOURS[high as usize]) | u64::from(FOURS[low as usize]) << 32
+}
+
+/// Enough for [`write_number`].
+pub(crate) const ROOM: usize = 48;
+
+/// The text of a number that has `scale` of its `digits` after the point.
+#[inline(always)]
+pub(crate) fn write_number(digits: i64, scale: u8, room: &mut [u8; ROOM]) -> &[u8] {
+    let (sign, magnitude) = (usize::from(digits < 0), digits.unsigned_abs());
+    let one = if scale == 0 { 1 } else { 10u64.pow(scale.into()) };
+    room[0] = b'-';
+    let mut end = sign
+        + write(if scale == 0 { magnitude } else { magnitude / one }, room[sign..].first_chunk_mut().expect("it fits"));
+    if scale > 0 {
+        // A one keeps the fraction's leading zeros, and then makes way for the point.
+        let point = end;
+        end += write(one + magnitude % one, room[point..].first_chunk_mut().expect("it fits"));
+        room[point] = b'.';
+    }
+    &room[..end]
 }
 
 /// Writes `number` at the start of `room`, and gives its length. The bytes after it may be overwritten.
 #[inline(always)]
-pub(crate) fn write(number: u64, room: &mut [u8; 24]) -> usize {
+fn write(number: u64, room: &mut [u8; 24]) -> usize {
     let (upper, low) = (number / EIGHT_DIGITS, number % EIGHT_DIGITS);
     if upper == 0 {
         return write_first(low, room);

@@ -47,7 +47,7 @@ mod wire;
 
 pub use block::{Block, Row, Shape};
 pub use cell::Token;
-pub use printer::{Mark, Printer};
+pub use printer::{Piece, Pieces, Printer};
 pub use splitter::Splitter;
 
 /// A block has at most so many records.
@@ -61,7 +61,7 @@ const FORMAT: u8 = 1;
 const MOST_SHAPES: usize = 64;
 const MOST_SLOTS: usize = 256;
 /// Buffers have so many bytes to spare, so that short texts can be read and copied at a fixed size.
-const SLACK: usize = 32;
+pub const SLACK: usize = 32;
 
 // A shape's columns.
 const KEYS: usize = 0;

@@ -1,8 +1,11 @@
 //! Turns rows back into the bytes that were sent.
+//!
+//! A shape's tokens are printed a column at a time, into one buffer. A row is then a list of pieces of that.
 
-use crate::cell::{ABSENT, Cell, FALSE, INTEGER, NULL, QUOTED, REPEATED, TRUE, VERBATIM, is_number, range};
-use crate::template::{HEAD_BYTES, Literal, Template};
-use crate::{FIRST_SLOT, HEADERS, KEYS, LARGEST_RECORD, Malformed, Parts, Row, SLACK, digits};
+use crate::cell::{ABSENT, Cell, FALSE, NULL, QUOTED, REPEATED, TRUE, VERBATIM, is_number, range};
+use crate::column::Column;
+use crate::texts::Budget;
+use crate::{Block, FIRST_SLOT, HEADERS, KEYS, LARGEST_RECORD, Malformed, Parts, Row, SLACK, Shape, digits, require};
 
 /// Prints one record at a time into a buffer, which it keeps.
 #[derive(Default)]
@@ -10,134 +13,235 @@ pub struct Printer {
     buffer: Vec<u8>,
 }
 
-/// What starts at some place in a value.
-#[derive(Clone, Copy)]
-pub enum Mark {
-    /// The template's literal with this number.
-    Literal(u16),
-    /// The token that keys repeat.
-    Key,
-}
-
 impl Printer {
     /// The key, value and headers of `row`.
-    #[inline]
+    #[inline(always)]
     pub fn print<'a>(&'a mut self, row: Row<'a>) -> Result<Parts<'a>, Malformed> {
-        self.print_marked(row, |_, _| {})
-    }
-
-    /// Likewise, and tells `mark` where in the value its pieces start, in order. A compressor need look nowhere else.
-    #[inline]
-    pub fn print_marked<'a>(&'a mut self, row: Row<'a>, mark: impl FnMut(Mark, usize)) -> Result<Parts<'a>, Malformed> {
-        let room = row.block.content_bytes().min(LARGEST_RECORD) + SLACK;
-        if self.buffer.len() < room {
-            self.buffer.resize(room, 0);
+        let row = row.pieces()?;
+        let [key, headers] = [row.key(), row.headers()].map(|piece| piece.map(|it| row.text(it)));
+        let Some(size) = row.value_size() else { return Ok(Parts { key, value: None, headers }) };
+        if self.buffer.len() < size + SLACK {
+            require(size <= LARGEST_RECORD)?;
+            self.buffer.resize(size + SLACK, 0);
         }
-        print(row, &mut self.buffer[..room], mark).ok_or(Malformed)
-    }
-
-    /// Writes a [decimal](crate::Token::Decimal) as it was sent, or an integer if `scale` is 0.
-    pub(crate) fn number(digits: i64, scale: u8, room: &mut [u8; SLACK]) -> &[u8] {
-        let size = put_token(Cell { kind: scale, content: digits }, &[], room, 0).expect("a number fits");
-        &room[..size]
-    }
-}
-
-#[inline(always)]
-fn print<'a>(row: Row<'a>, buffer: &'a mut [u8], mut mark: impl FnMut(Mark, usize)) -> Option<Parts<'a>> {
-    let (template, key_slot) = (&row.shape.template, row.shape.key_slot.unwrap_or(usize::MAX));
-    let (last, literals) = template.literals.split_last()?;
-    let (mut end, mut repeated, mut is_null) = (0, 0..0, false);
-    for (slot, literal) in literals.iter().enumerate() {
-        mark(Mark::Literal(slot as u16), end);
-        let start = put_literal(template, literal, buffer, end)?;
-        let (cell, texts) = row.cell(FIRST_SLOT.wrapping_add(slot)).ok()?;
-        end = put_token(cell, texts, buffer, start)?;
-        if slot == key_slot {
-            repeated = if cell.kind == QUOTED { start + 1..end - 1 } else { start..end };
-            mark(Mark::Key, repeated.start);
+        let mut end = 0;
+        for (literal, token) in row.slots() {
+            end = row.copy(literal, &mut self.buffer, end);
+            end = row.copy(token, &mut self.buffer, end);
         }
-        is_null = cell.kind == ABSENT;
+        row.copy(row.last_literal(), &mut self.buffer, end);
+        Ok(Parts { key, value: Some(&self.buffer[..size]), headers })
     }
-    mark(Mark::Literal(literals.len() as u16), end);
-    end = put_literal(template, last, buffer, end)?;
-    let key = match row.cell(KEYS).ok()? {
-        (Cell { kind: REPEATED, .. }, _) => Some(repeated),
-        (Cell { kind: ABSENT, .. }, _) => None,
-        (cell, texts) => Some(end..put_token(cell, texts, buffer, end)?),
-    };
-    let (headers, texts) = row.cell(HEADERS).ok()?;
-    Some(Parts {
-        key: key.map(|key| &buffer[key]),
-        value: (!is_null).then(|| &buffer[..end]),
-        headers: (headers.kind == VERBATIM).then(|| &texts[range(headers.content)]),
-    })
 }
 
-// Each of these writes at `at`, and gives the end of what it wrote. It may overwrite some bytes after that.
+/// Where a text lies among those of its shape. Pieces of one shape that are equal have the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Piece {
+    start: u32,
+    size: u32,
+}
 
-#[inline(always)]
-fn put_literal(template: &Template, literal: &Literal, buffer: &mut [u8], at: usize) -> Option<usize> {
-    if literal.size > HEAD_BYTES {
-        return put(template.text_of(literal), buffer, at);
+impl Piece {
+    /// One of no bytes. No cell's text starts where it does, so it also stands for null.
+    pub const NONE: Piece = Piece { start: 0, size: 0 };
+
+    /// How many bytes it has.
+    #[inline(always)]
+    pub fn size(self) -> usize {
+        self.size as usize
     }
-    *buffer.get_mut(at..)?.first_chunk_mut()? = literal.head;
-    Some(at.wrapping_add(literal.size))
+
+    /// What follows its first `count` bytes.
+    #[inline(always)]
+    #[must_use]
+    pub fn after(self, count: usize) -> Piece {
+        Piece { start: self.start.wrapping_add(count as u32), size: self.size - count as u32 }
+    }
 }
 
-#[inline(always)]
-fn put_token(cell: Cell, texts: &[u8], buffer: &mut [u8], at: usize) -> Option<usize> {
-    if cell.kind == INTEGER { put_integer(cell.content, buffer, at) } else { put_other(cell, texts, buffer, at) }
+/// One record as pieces of text. Its value is the literal and the token of each slot, and then the last literal.
+#[derive(Clone, Copy)]
+pub struct Pieces<'a> {
+    buffer: &'a [u8],
+    literals: &'a [Piece],
+    cells: &'a [Piece],
 }
 
-#[inline(always)]
-fn put_integer(number: i64, buffer: &mut [u8], at: usize) -> Option<usize> {
-    let (room, sign): (&mut [u8; 25], _) = (buffer.get_mut(at..)?.first_chunk_mut()?, usize::from(number < 0));
-    room[0] = b'-';
-    Some(at.wrapping_add(sign + digits::write(number.unsigned_abs(), room[sign..].first_chunk_mut()?)))
-}
+impl<'a> Pieces<'a> {
+    /// The key, unless it is null.
+    #[inline(always)]
+    pub fn key(&self) -> Option<Piece> {
+        Some(self.cells[KEYS]).filter(|piece| piece.start > 0)
+    }
 
-#[inline(never)]
-fn put_other(Cell { kind, content }: Cell, texts: &[u8], buffer: &mut [u8], at: usize) -> Option<usize> {
-    match kind {
-        QUOTED => {
-            let start = put(b"\"", buffer, at)?;
-            let end = put_text(content, texts, buffer, start)?;
-            put(b"\"", buffer, end)
+    /// The headers, if there are any.
+    #[inline(always)]
+    pub fn headers(&self) -> Option<Piece> {
+        Some(self.cells[HEADERS]).filter(|piece| piece.start > 0)
+    }
+
+    /// The value's size, unless it is null.
+    #[inline(always)]
+    pub fn value_size(&self) -> Option<usize> {
+        let add = |sum: usize, (literal, token): (Piece, Piece)| sum.wrapping_add(literal.size() + token.size());
+        let size = self.slots().fold(self.last_literal().size(), add);
+        (size > 0 || self.cells.get(FIRST_SLOT) != Some(&Piece::NONE)).then_some(size)
+    }
+
+    /// For each slot, the literal before it and its token.
+    #[inline(always)]
+    pub fn slots(&self) -> impl Iterator<Item = (Piece, Piece)> + use<'a> {
+        self.literals.iter().copied().zip(self.cells[FIRST_SLOT..].iter().copied())
+    }
+
+    /// What follows the last token.
+    #[inline(always)]
+    pub fn last_literal(&self) -> Piece {
+        self.literals[self.literals.len() - 1]
+    }
+
+    /// The bytes of `piece`.
+    #[inline(always)]
+    pub fn text(&self, piece: Piece) -> &'a [u8] {
+        &self.buffer[piece.start as usize..piece.start as usize + piece.size()]
+    }
+
+    /// Writes `piece` at `at`, and gives its end. `room` must have [`SLACK`] after that, which may be overwritten.
+    #[inline(always)]
+    pub fn copy(&self, piece: Piece, room: &mut [u8], at: usize) -> usize {
+        if piece.size() <= SLACK {
+            let padded: [u8; SLACK] = self.bytes_at(piece.start as usize);
+            *room[at..].first_chunk_mut().expect("there is slack") = padded;
+        } else {
+            room[at..][..piece.size()].copy_from_slice(self.text(piece));
         }
-        VERBATIM => put_text(content, texts, buffer, at),
-        NULL => put(b"null", buffer, at),
-        FALSE => put(b"false", buffer, at),
-        TRUE => put(b"true", buffer, at),
-        ABSENT => Some(at),
-        scale if is_number(scale) => put_decimal(content, scale.into(), buffer, at),
-        _ => None,
+        at.wrapping_add(piece.size())
+    }
+
+    /// With how many bytes two pieces of this shape both begin.
+    #[inline(always)]
+    pub fn common_size(&self, one: Piece, other: Piece) -> usize {
+        let (mut size, most) = (0, one.size().min(other.size()));
+        while size < most && one != other {
+            let [one, other] = [one, other].map(|it| u64::from_le_bytes(self.bytes_at(it.start as usize + size)));
+            if one != other {
+                return most.min(size + (one ^ other).trailing_zeros() as usize / 8);
+            }
+            size += 8;
+        }
+        most
+    }
+
+    #[inline(always)]
+    fn bytes_at<const N: usize>(&self, start: usize) -> [u8; N] {
+        self.buffer[start..start + N].try_into().expect("there are so many")
     }
 }
 
-fn put_decimal(number: i64, scale: usize, buffer: &mut [u8], at: usize) -> Option<usize> {
-    // Zeros before the digits, for a number such as 0.005.
-    let mut padded = [b'0'; 48];
-    let end = 24 + digits::write(number.unsigned_abs(), padded.last_chunk_mut()?);
-    let at = put(&b"-"[..usize::from(number < 0)], buffer, at)?;
-    let at = put(&padded[(end - scale - 1).min(24)..end - scale], buffer, at)?;
-    let at = put(b".", buffer, at)?;
-    put(&padded[end - scale..end], buffer, at)
+/// The text of all records of one shape.
+pub(crate) struct Printed {
+    buffer: Vec<u8>,
+    literals: Vec<Piece>,
+    /// Row by row.
+    cells: Vec<Piece>,
 }
 
-#[inline(always)]
-fn put_text(span: i64, texts: &[u8], buffer: &mut [u8], at: usize) -> Option<usize> {
-    let text = range(span);
-    if text.len() > SLACK {
-        return put(&texts[text], buffer, at);
+impl Printed {
+    pub fn of(block: &Block, shape: &Shape) -> Result<Printed, Malformed> {
+        let width = FIRST_SLOT + shape.template.slots();
+        let (mut buffer, mut cells) = (vec![0], vec![Piece::NONE; shape.records * width]);
+        buffer.reserve(block.content_bytes() / block.shapes().len());
+        // Quotes that a whole column has go into the literals around it.
+        let is_quoted = |column| (FIRST_SLOT..width).contains(&column) && shape.kind_of(column) == Some(QUOTED);
+        let literals = Vec::from_iter((FIRST_SLOT..).zip(shape.literals()).map(|(column, text)| {
+            let [before, after] = [column - 1, column].map(|it| &b"\""[..usize::from(is_quoted(it))]);
+            append(&mut buffer, &[before, text, after])
+        }));
+        for number in 0..width {
+            let (column, pieces) =
+                (shape.column(number, block)?, cells.chunks_exact_mut(width).map(|row| &mut row[number]));
+            match shape.kind_of(number) {
+                Some(ABSENT | REPEATED) => {}
+                kind if kind == Some(VERBATIM) || is_quoted(number) => adopt_texts(column, pieces, &mut buffer),
+                _ => print_cells(column, pieces, &mut buffer, &block.printing)?,
+            }
+        }
+        if let Some(number) = shape.key_slot.map(|slot| FIRST_SLOT + slot) {
+            let (keys, tokens, has_quotes) =
+                (shape.column(KEYS, block)?, shape.column(number, block)?, !is_quoted(number));
+            for (place, row) in cells.chunks_exact_mut(width).enumerate().filter(|it| keys.cell(it.0).kind == REPEATED)
+            {
+                let quotes = u32::from(has_quotes && tokens.cell(place).kind == QUOTED);
+                row[KEYS] = Piece { start: row[number].start + quotes, size: row[number].size - 2 * quotes };
+            }
+        }
+        buffer.extend([0; SLACK]);
+        Ok(Printed { buffer, literals, cells })
     }
-    *buffer.get_mut(at..)?.first_chunk_mut::<SLACK>()? = *texts[text.start..].first_chunk()?;
-    Some(at + text.len())
+
+    #[inline(always)]
+    pub fn row(&self, place: usize) -> Pieces<'_> {
+        let width = self.literals.len() + (FIRST_SLOT - 1);
+        Pieces {
+            buffer: &self.buffer,
+            literals: &self.literals,
+            cells: &self.cells[place.wrapping_mul(width)..][..width],
+        }
+    }
+}
+
+fn append(buffer: &mut Vec<u8>, texts: &[&[u8]]) -> Piece {
+    let start = buffer.len();
+    texts.iter().for_each(|text| buffer.extend_from_slice(text));
+    Piece { start: start as u32, size: (buffer.len() - start) as u32 }
+}
+
+/// For a column whose texts are all there is to print.
+fn adopt_texts<'a>(column: &Column, pieces: impl Iterator<Item = &'a mut Piece>, buffer: &mut Vec<u8>) {
+    let all = append(buffer, &[&column.buffer]);
+    for (place, piece) in pieces.enumerate() {
+        let text = range(column.cell(place).content);
+        *piece = Piece { start: all.start + text.start as u32, size: text.len() as u32 };
+    }
+}
+
+fn print_cells<'a>(
+    column: &Column,
+    pieces: impl Iterator<Item = &'a mut Piece>,
+    buffer: &mut Vec<u8>,
+    budget: &Budget,
+) -> Result<(), Malformed> {
+    let mut last = (Cell::of(ABSENT), Piece::NONE);
+    for (place, piece) in pieces.enumerate() {
+        let cell = column.cell(place);
+        if cell != last.0 {
+            last = (
+                cell,
+                if is_number(cell.kind) { append_number(cell, buffer) } else { append_other(cell, column, buffer) },
+            );
+            budget.spend(last.1.size())?;
+        }
+        *piece = last.1;
+    }
+    Ok(())
 }
 
 #[inline(always)]
-fn put(bytes: &[u8], buffer: &mut [u8], at: usize) -> Option<usize> {
-    let end = at + bytes.len();
-    buffer.get_mut(at..end)?.copy_from_slice(bytes);
-    Some(end)
+fn append_number(cell: Cell, buffer: &mut Vec<u8>) -> Piece {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; digits::ROOM]);
+    let size = digits::write_number(cell.content, cell.kind, buffer.last_chunk_mut().expect("it was just added")).len();
+    buffer.truncate(start.wrapping_add(size));
+    Piece { start: start as u32, size: size as u32 }
+}
+
+fn append_other(cell: Cell, column: &Column, buffer: &mut Vec<u8>) -> Piece {
+    match cell.kind {
+        QUOTED => append(buffer, &[b"\"", &column.buffer[range(cell.content)], b"\""]),
+        VERBATIM => append(buffer, &[&column.buffer[range(cell.content)]]),
+        NULL => append(buffer, &[b"null"]),
+        FALSE => append(buffer, &[b"false"]),
+        TRUE => append(buffer, &[b"true"]),
+        _ => Piece::NONE,
+    }
 }

@@ -179,7 +179,8 @@ impl Splitter {
                 return self.add_bare(Cell::text(VERBATIM, value), key, headers);
             }
             None => {
-                self.misfits += 1;
+                // Objects may come in dozens of shapes that recur. Other texts that begin so are mostly prose.
+                self.misfits += usize::from(text.buffer[value.start] != b'{');
                 self.add_shape(key.and_then(|key| find_key(&self.stranger.template, text, value.start, key)))
             }
         };

@@ -53,5 +53,5 @@ impl Objects {
 #[inline(always)]
 pub(super) fn object<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
     let (_, index) = LENT.get().filter(|&(lent, _)| std::ptr::eq(lent, value))?;
-    LENDER.with_borrow(|objects| objects.as_ref()?.accept(index))
+    LENDER.with_borrow(Clone::clone)?.accept(index)
 }

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::marker::PhantomData;
 
-use crate::{Printer, Row, Token};
+use crate::{Row, Token, digits::write_number};
 use serde::de::value::{BorrowedStrDeserializer, MapAccessDeserializer};
 use serde::de::{Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use weir_runtime::faults::planted;
@@ -205,8 +205,8 @@ impl<'de> Scalar<'_, 'de> {
     fn parse<T>(self, read: impl FnOnce(&mut TokenParser<'_>) -> serde_json::Result<T>) -> Result<T, Declined> {
         let mut room = [0; _];
         let text = match self.token()? {
-            Token::Integer(number) => Printer::number(number, 0, &mut room),
-            Token::Decimal { digits, scale } => Printer::number(digits, scale, &mut room),
+            Token::Integer(number) => write_number(number, 0, &mut room),
+            Token::Decimal { digits, scale } => write_number(digits, scale, &mut room),
             Token::Verbatim(bytes) => text_of(bytes)?.as_bytes(),
             Token::Null => b"null",
             Token::Quoted(_) | Token::Bool(_) => return Err(Declined),

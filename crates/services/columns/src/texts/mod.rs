@@ -91,6 +91,7 @@ impl Budget {
         Budget(bytes.into())
     }
 
+    #[inline(always)]
     pub fn spend(&self, bytes: usize) -> Result<(), Malformed> {
         self.0.get().checked_sub(bytes).map(|left| self.0.set(left)).ok_or(Malformed)
     }

@@ -22,7 +22,7 @@ impl Sent {
         Sent { timestamp: 0, key: key.map(Vec::from), value: Some(value.into()), headers: None }
     }
 
-    fn parts(&self) -> Parts<'_> {
+    pub fn parts(&self) -> Parts<'_> {
         Parts { key: self.key.as_deref(), value: self.value.as_deref(), headers: self.headers.as_deref() }
     }
 }

@@ -1,6 +1,7 @@
 //! Records come back from columns as they were sent, and get the same verdicts there as from their bytes.
 
 mod checks;
+mod format;
 mod records;
 mod sizes;
 

@@ -62,6 +62,16 @@ fn values_need_not_be_json() {
 }
 
 #[test]
+fn objects_of_many_shapes_are_worth_splitting() {
+    let mut splitter = Splitter::default();
+    for number in 0..1000 {
+        let value = format!(r#"{{"field {}":{number}}}"#, number % 60);
+        splitter.push(0, Parts { key: None, value: Some(value.as_bytes()), headers: None });
+        assert!(!splitter.is_futile());
+    }
+}
+
+#[test]
 fn splitting_noise_is_soon_known_to_be_futile() {
     for bytes in [0..=255, b'A'..=b'Z', b' '..=b'~'] {
         let (mut random, mut splitter) = (StdRng::seed_from_u64(1), Splitter::default());

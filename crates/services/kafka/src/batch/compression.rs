@@ -5,7 +5,7 @@ use std::io::Write;
 use bytes::BufMut;
 use twox_hash::XxHash32;
 
-use super::{BatchError, lz4};
+use super::BatchError;
 
 /// How a batch's records are compressed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,31 +46,28 @@ impl Compression {
                 encoder.write_all(input).and_then(|()| encoder.try_finish()).expect(IN_MEMORY);
             }
             Self::Snappy => output.extend(snap::raw::Encoder::new().compress_vec(input).expect(IN_MEMORY)),
-            Self::Lz4 => frame_lz4(input, output, |content, room| {
-                lz4_flex::block::compress_into(content, room).expect(IN_MEMORY)
-            }),
+            Self::Lz4 => compress_lz4(input, output),
             Self::Zstd => output.extend(zstd::bulk::compress(input, 0).expect(IN_MEMORY)),
         }
     }
 }
 
-/// Appends an lz4 frame of `input`. `compress` writes each block into some room, and gives its size.
-pub(super) fn frame_lz4(input: &[u8], output: &mut Vec<u8>, mut compress: impl FnMut(&[u8], &mut [u8]) -> usize) {
+pub(super) fn begin_lz4_frame(output: &mut Vec<u8>) {
     // Version 1, independent blocks of 64 KiB.
     const DESCRIPTOR: [u8; 2] = [0b0110_0000, 0b0100_0000];
     output.extend(LZ4_MAGIC);
     output.extend(DESCRIPTOR);
     output.push(lz4_header_checksum(&DESCRIPTOR));
-    for content in input.chunks(BLOCK_BYTES) {
-        let start = output.len() + 4;
-        output.resize(start + lz4_flex::block::get_maximum_output_size(content.len()) + lz4::SLACK, 0);
-        let (mut size, mut flag) = (compress(content, &mut output[start..]), 0);
-        if size >= content.len() {
-            (size, flag) = (content.len(), LZ4_STORED);
-            output[start..][..size].copy_from_slice(content);
-        }
-        output.truncate(start + size);
-        (&mut output[start - 4..]).put_u32_le(size as u32 | flag);
+}
+
+fn compress_lz4(input: &[u8], output: &mut Vec<u8>) {
+    begin_lz4_frame(output);
+    for block in input.chunks(BLOCK_BYTES) {
+        let compressed = lz4_flex::block::compress(block);
+        let (body, flag) = if compressed.len() < block.len() { (&compressed[..], 0) } else { (block, LZ4_STORED) };
+        output.reserve(body.len() + 8);
+        output.put_u32_le(body.len() as u32 | flag);
+        output.extend_from_slice(body);
     }
     output.put_u32_le(0);
 }

@@ -8,7 +8,7 @@ use std::io::{self, BufRead, Read};
 use bytes::{Buf, Bytes};
 use flate2::bufread::GzDecoder;
 use twox_hash::XxHash32;
-use weir_columns::{Block, Printer};
+use weir_columns::Block;
 use zstd::zstd_safe::{DCtx, InBuffer, OutBuffer};
 
 use super::compression::{BLOCK_BYTES, JAVA_SNAPPY_HEADER, LZ4_MAGIC, LZ4_STORED, lz4_header_checksum};
@@ -87,7 +87,7 @@ impl Expander {
             Expander::JavaSnappy(input) => expand_java_snappy(input, output),
             Expander::Lz4(input, frame) => frame.expand_block(input, output),
             Expander::Columns(block) => {
-                let write = |room: &mut [u8]| columns::write_records(block, &mut Printer::default(), room).ok();
+                let write = |room: &mut [u8]| columns::write_records(block, room).ok();
                 output.fill(columns::room_for(block), write).map(|_| false)
             }
             Expander::Finished => Ok(false),

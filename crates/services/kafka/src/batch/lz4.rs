@@ -1,8 +1,6 @@
-//! The two things about lz4 blocks that no library does for us: to say how one ends, and to write one without searching.
+//! Decompresses an lz4 block, and notes how it ends. Libraries do not say that, and finding out afterwards is a second walk.
 
-use super::compression::frame_lz4;
-
-const SHORTEST_MATCH: usize = 4;
+pub(super) const SHORTEST_MATCH: usize = 4;
 /// A block ends with at least this many literals, unless it has no match.
 const LAST_LITERALS: usize = 5;
 /// No match begins nearer than this to the end of the consumer's buffer.
@@ -49,9 +47,10 @@ pub(super) fn decompress(mut block: &[u8], room: &mut [u8]) -> Option<Ending> {
         block = rest;
         matched = length(token & 0xf, &mut block)?.wrapping_add(SHORTEST_MATCH);
         let start = end.checked_sub(distance)?;
-        if matched <= SLACK.min(distance) {
-            let run: [u8; SLACK] = *room.get(start..)?.first_chunk()?;
-            *room.get_mut(end..)?.first_chunk_mut()? = run;
+        if matched <= distance.min(SLACK / 2) {
+            copy_back::<{ SLACK / 2 }>(room, start, end)?;
+        } else if matched <= distance.min(SLACK) {
+            copy_back::<SLACK>(room, start, end)?;
         } else {
             repeat(room.get_mut(start..end + matched)?, distance)?;
         }
@@ -61,12 +60,18 @@ pub(super) fn decompress(mut block: &[u8], room: &mut [u8]) -> Option<Ending> {
 
 /// Copies the first `count` bytes, and perhaps some more.
 #[inline(always)]
-fn copy(from: &[u8], count: usize, to: &mut [u8]) -> Option<()> {
+pub(super) fn copy(from: &[u8], count: usize, to: &mut [u8]) -> Option<()> {
     match from.first_chunk::<SLACK>() {
         Some(run) if count <= SLACK => *to.first_chunk_mut()? = *run,
         _ => to.get_mut(..count)?.copy_from_slice(from.get(..count)?),
     }
     Some(())
+}
+
+#[inline(always)]
+fn copy_back<const COUNT: usize>(room: &mut [u8], from: usize, to: usize) -> Option<()> {
+    let run: [u8; COUNT] = *room.get(from..)?.first_chunk()?;
+    room.get_mut(to..)?.first_chunk_mut().map(|place| *place = run)
 }
 
 /// Fills `bytes` with their first `filled`, again and again.
@@ -88,76 +93,6 @@ fn length(half: u8, block: &mut &[u8]) -> Option<usize> {
         (length, goes_on) = (length.wrapping_add(more.into()), more == u8::MAX);
     }
     Some(length)
-}
-
-/// A guess that the bytes from `at` repeat those from `like`. A wrong one does no harm.
-#[derive(Clone, Copy)]
-pub(super) struct Hint {
-    pub at: u32,
-    pub like: u32,
-}
-
-/// Appends a frame of `input`, looking for matches only where `hints` say. Those are in the order of their places.
-pub(super) fn compress_by_hints(input: &[u8], mut hints: &[Hint], output: &mut Vec<u8>) {
-    let mut start = 0;
-    frame_lz4(input, output, |content, room| {
-        let end = start + content.len();
-        let own = hints.split_off(..hints.partition_point(|hint| (hint.at as usize) < end)).expect("there are so many");
-        compress_block(content, std::mem::replace(&mut start, end), own, room)
-    });
-}
-
-/// `content` lies at `start` in the input that `hints` are about.
-fn compress_block(content: &[u8], start: usize, hints: &[Hint], room: &mut [u8]) -> usize {
-    let (mut done, mut end) = (0, 0);
-    let matchable = &content[..content.len().saturating_sub(LAST_LITERALS)];
-    for hint in hints {
-        let (at, like) = ((hint.at as usize).wrapping_sub(start), (hint.like as usize).wrapping_sub(start));
-        if at < done || like >= at || at >= content.len().saturating_sub(MATCH_MARGIN) {
-            continue;
-        }
-        let matched = common_length(&matchable[like..], &matchable[at..]);
-        if matched >= SHORTEST_MATCH {
-            let more = matched - SHORTEST_MATCH;
-            end = put_literals(&content[done..], at - done, more.min(0xf) as u8, room, end);
-            room[end..][..2].copy_from_slice(&((at - like) as u16).to_le_bytes());
-            (done, end) = (at.wrapping_add(matched), put_length(more, room, end.wrapping_add(2)));
-        }
-    }
-    put_literals(&content[done..], content.len() - done, 0, room, end)
-}
-
-#[inline(always)]
-fn common_length(one: &[u8], other: &[u8]) -> usize {
-    let mut length = 0usize;
-    for (one, other) in one.as_chunks().0.iter().zip(other.as_chunks().0) {
-        let differences = u64::from_le_bytes(*one) ^ u64::from_le_bytes(*other);
-        length = length.wrapping_add(differences.trailing_zeros() as usize / 8);
-        if differences != 0 {
-            break;
-        }
-    }
-    length
-}
-
-/// Writes a token and the first `count` of `literals` at `at`, and gives their end.
-#[inline(always)]
-fn put_literals(literals: &[u8], count: usize, low_half: u8, room: &mut [u8], at: usize) -> usize {
-    room[at] = (count.min(0xf) as u8) << 4 | low_half;
-    let at = put_length(count, room, at + 1);
-    copy(literals, count, &mut room[at..]).expect("there is room for any block");
-    at.wrapping_add(count)
-}
-
-/// Writes what the token has no room for.
-#[inline(always)]
-fn put_length(length: usize, room: &mut [u8], mut at: usize) -> usize {
-    let mut rest = length.checked_sub(0xf);
-    while let Some(more) = rest {
-        room[at] = more.min(0xff) as u8;
-        (rest, at) = (more.checked_sub(0xff), at + 1);
-    }
-    at
 }
 
 #[cfg(test)]
@@ -201,18 +136,6 @@ mod tests {
                 let cut = &block[..if random.random_bool(0.2) { place } else { block.len() }];
                 assert_eq!(expand(cut, 2000).map(|it| it.0), lz4_flex::block::decompress(cut, 2000).ok(), "{cut:?}");
             }
-        });
-    }
-
-    #[test]
-    fn any_hints_give_a_proper_block() {
-        contents(|random, content| {
-            let places = (7..7 + content.len() as u32).step_by(random.random_range(1..40));
-            let hints = Vec::from_iter(places.map(|at| Hint { at, like: random.random_range(0..at + 3) }));
-            let mut block = vec![0; 2 * content.len() + 2 * SLACK];
-            let size = compress_block(&content, 7, &hints, &mut block);
-            assert_eq!(lz4_flex::block::decompress(&block[..size], content.len()).unwrap(), content);
-            assert!(expand(&block[..size], content.len()).unwrap().1.is_proper(content.len()));
         });
     }
 

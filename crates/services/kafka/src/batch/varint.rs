@@ -33,10 +33,7 @@ fn read_long<'a>(input: &'a [u8], is_odd: &mut bool) -> Option<(u64, &'a [u8])> 
     None
 }
 
-/// [`put`] may overwrite so many bytes after its field.
-pub(super) const SLACK: usize = 1;
-
-/// Writes a field at `at`, and gives its end.
+/// Writes a field at `at`, and gives its end. It may overwrite the byte after that.
 #[inline(always)]
 pub(super) fn put(room: &mut [u8], mut at: usize, value: i64) -> usize {
     let mut raw = zigzag(value);
@@ -52,7 +49,7 @@ pub(super) fn put(room: &mut [u8], mut at: usize, value: i64) -> usize {
 
 #[cfg(test)]
 pub(super) fn write(output: &mut Vec<u8>, value: i64) {
-    let mut room = [0; 10 + SLACK];
+    let mut room = [0; 11];
     let size = put(&mut room, 0, value);
     output.extend(&room[..size]);
 }

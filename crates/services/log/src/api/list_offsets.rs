@@ -82,11 +82,17 @@ async fn search(
                 return Ok(found);
             }
             offset = batch.next_offset();
+            guest.allowance.take_turn().await;
         }
     }
 }
 
 async fn search_batch(broker: &Broker, guest: &Guest, batch: &Batch, from: i64, timestamp: i64) -> Option<(i64, i64)> {
+    if let Some(block) = batch.columns().ok()? {
+        guest.allowance.charge(batch.bytes().len() + size_of_val(block.timestamps()));
+        let mut records = (batch.base_offset()..).zip(block.timestamps().iter().copied());
+        return records.find(|&(offset, at)| offset >= from && at >= timestamp);
+    }
     let (mut expansion, mut found) = (Expansion::new(broker, guest, batch), None);
     expansion.reader().open(batch, from).ok()?;
     let searching = expansion.run(|reader| {

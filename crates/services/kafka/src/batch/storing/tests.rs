@@ -60,7 +60,25 @@ fn readings(random: &mut StdRng, count: usize, codec: Compression) -> Batch {
     builder.finish(codec, None)
 }
 
-/// Readings, which from some point on may be mixed with records that do not suit columns.
+/// One of a few shapes, whose tokens often begin alike, and are often its key.
+fn push_event(random: &mut StdRng, builder: &mut BatchBuilder, longest_note: usize) {
+    let [one, other] = [(); 2].map(|()| match random.random_range(0..4) {
+        0 => format!("\"customer-{}\"", random.random_range(0..30)),
+        1 => random.random_range(999_990..1_000_010).to_string(),
+        _ => ["null", "-1.50", "\"\""].choose(random).unwrap().to_string(),
+    });
+    let value = match random.random_range(0..40) {
+        0 => format!(r#"{{"note":"{}"}}"#, "n".repeat(random.random_range(0..longest_note))),
+        1..5 => ["", "{}"].choose(random).unwrap().to_string(),
+        5..15 => format!("{one},{other}"),
+        _ => format!(r#"{{"a name that is longer than most are, by far":{one},"b":{other},"last":[]}}"#),
+    };
+    let key = *[Some(&*one), Some(one.trim_matches('"')), Some(&other), None].choose(random).unwrap();
+    let headers = [&b"\x02\x08type\x02a"[..], b"\x02\x08type\x02b"].get(random.random_range(0..3)).copied();
+    builder.push_parts(1, Parts { key: key.map(str::as_bytes), value: Some(value.as_bytes()), headers });
+}
+
+/// Readings, which from some point on may be followed by other records, and by those that do not suit columns.
 fn any_batch(random: &mut StdRng) -> Batch {
     let (mut builder, count) = (BatchBuilder::default(), *[1, 1, 2, 3, 40, 150, 700, 9000].choose(random).unwrap());
     let (turn, oddity) = (random.random_range(0..count), random.random_range(0..12));
@@ -71,10 +89,11 @@ fn any_batch(random: &mut StdRng) -> Batch {
             2 => builder.push(0, Some(b""), Some(&random.random::<[u8; 30]>())),
             3 => builder.push(random.random_range(0..1 << 43), None, None),
             4 => push_reading(random, &mut builder, Some(&[2, 2, b'a', 2, number as u8])),
+            5..9 => push_event(random, &mut builder, [10, 300, 8000, 40_000][usize::from(oddity) - 5]),
             _ => push_reading(random, &mut builder, None),
         }
     }
-    builder.finish(*Compression::ALL.choose(random).unwrap(), None)
+    builder.finish(*Compression::ALL.get(random.random_range(0..8)).unwrap_or(&Compression::Lz4), None)
 }
 
 #[test]
@@ -111,6 +130,18 @@ fn a_reading_takes_ten_bytes_however_it_was_batched() {
         let served = size(&Vec::from_iter(stored.iter().map(restored)));
         assert!(codec == Compression::None || served < as_one.0.len() * 5 / 4, "{count}, {codec:?}: {served}");
     }
+}
+
+#[test]
+fn small_batches_of_binary_values_are_served_as_well_compressed_as_they_came() {
+    let (random, mut builder) = (&mut StdRng::seed_from_u64(1), BatchBuilder::default());
+    let words = [&b"\x0a\x05north"[..], b"\x12\x0bsouth-south", b"\x1a\x07eastern"];
+    let sent = [(); 10].map(|()| {
+        (0..50).for_each(|_| builder.push(0, None, Some(&[(); 9].map(|()| *words.choose(random).unwrap()).concat())));
+        builder.finish(Compression::Lz4, None)
+    });
+    let [stored] = &stored(&sent)[..] else { panic!("they were not gathered") };
+    assert!(restored(stored).0.len() < sent.iter().map(|batch| batch.0.len()).sum());
 }
 
 #[test]
