@@ -16,6 +16,9 @@ use crate::{FIRST_SLOT, FORMAT, HEADERS, KEYS, LARGEST_RECORD, MOST_BYTES, MOST_
 const FREE_MISFITS: usize = 12;
 /// So many of a block's first shapes are tried on a value, before its own template is worked out.
 const TRIED_SHAPES: usize = 4;
+/// A block may have so many columns, and one more for each so many bytes of its records.
+const FREE_COLUMNS: usize = 24;
+const BYTES_FOR_A_COLUMN: usize = 12;
 /// The work of cutting and packing a cell, of planning a column, and of cutting a byte whose template is not known.
 const CELL_WORK: usize = 8;
 const COLUMN_WORK: usize = 256;
@@ -152,7 +155,7 @@ impl Splitter {
     /// Adds a record that does not have the latest shape, and gives the number of its own.
     #[inline(never)]
     fn add_stranger(&mut self, value: Option<Range<usize>>, key: Option<&[u8]>, headers: Cell) -> (usize, Fit) {
-        let Some(value) = value else { return self.add_bare(Cell::of(ABSENT), key, headers) };
+        let Some(value) = value else { return self.add_uncut(Cell::of(ABSENT), key, headers) };
         for (number, rows) in self.shapes[..self.shape_count.min(TRIED_SHAPES)].iter_mut().enumerate() {
             if Some(number) != self.latest
                 && !rows.template.is_bare()
@@ -167,16 +170,19 @@ impl Splitter {
         let (Rows { template, cells, .. }, text) = (&mut self.stranger, self.texts.text());
         cells.clear();
         if is_futile || template.learn(text, value.start, cells).is_none() {
-            return self.add_bare(Cell::text(VERBATIM, value), key, headers);
+            return self.add_uncut(Cell::text(VERBATIM, value), key, headers);
         } else if template.is_bare() && is_text(cells[0].kind) {
             let cell = cells[0];
-            return self.add_bare(cell, key, headers);
+            return self.add_uncut(cell, key, headers);
         }
         let number = match self.find_shape() {
             Some(number) => number,
             // The last place is kept for the bare template.
             None if self.shape_count + 1 >= MOST_SHAPES => {
-                return self.add_bare(Cell::text(VERBATIM, value), key, headers);
+                return self.add_uncut(Cell::text(VERBATIM, value), key, headers);
+            }
+            None if !self.can_afford(self.stranger.width()) => {
+                return self.add_whole(Cell::text(VERBATIM, value), key, headers);
             }
             None => {
                 // Objects may come in dozens of shapes that recur. Other texts that begin so are mostly prose.
@@ -189,13 +195,24 @@ impl Splitter {
         (number, fit.expect("a value fits its own template"))
     }
 
-    /// Adds a record whose value is one token.
-    fn add_bare(&mut self, value: Cell, key: Option<&[u8]>, headers: Cell) -> (usize, Fit) {
+    /// Whether the records so far pay for so many more columns. Each takes a fraction of a microsecond, however short it is.
+    fn can_afford(&self, columns: usize) -> bool {
+        let columns = columns + self.shapes[..self.shape_count].iter().map(Rows::width).sum::<usize>();
+        columns <= FREE_COLUMNS + self.content_bytes / BYTES_FOR_A_COLUMN
+    }
+
+    /// Adds a record whose value cannot be cut. It is a misfit, unless it is like the last such.
+    fn add_uncut(&mut self, value: Cell, key: Option<&[u8]>, headers: Cell) -> (usize, Fit) {
         if is_text(value.kind) {
             let last = std::mem::replace(&mut self.last_whole, range(value.content));
             let [last, own] = [last, range(value.content)].map(|range| &self.texts.buffer[range]);
             self.misfits += usize::from(self.is_futile() || !crate::texts::are_alike(last, own));
         }
+        self.add_whole(value, key, headers)
+    }
+
+    /// Adds a record whose value is one token.
+    fn add_whole(&mut self, value: Cell, key: Option<&[u8]>, headers: Cell) -> (usize, Fit) {
         let known = self.shapes[..self.shape_count].iter().position(|rows| rows.template.is_bare());
         let number = known.unwrap_or_else(|| {
             self.stranger.template.make_bare();

@@ -6,23 +6,29 @@ use crate::wire::{put_sized, take_sized};
 use crate::{MOST_SLOTS, Malformed};
 
 /// Literal texts, with a slot between each two.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Default)]
 pub(crate) struct Template {
     pub literals: Vec<Literal>,
+    /// Each literal's size and bytes, as a block has them.
     text: Vec<u8>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+impl PartialEq for Template {
+    fn eq(&self, other: &Template) -> bool {
+        self.text == other.text
+    }
+}
+
 pub(crate) struct Literal {
     /// Its first bytes, which are mostly all, and then zeros.
-    pub head: [u8; HEAD_BYTES],
+    head: [u8; HEAD_BYTES],
     /// Has ones where `head` counts.
     mask: u128,
     start: usize,
     pub size: usize,
 }
 
-pub(crate) const HEAD_BYTES: usize = 16;
+const HEAD_BYTES: usize = 16;
 
 impl Template {
     /// Becomes the template of the value that starts at `at`, and adds its tokens to `cells`. Fails if that is not text.
@@ -57,7 +63,7 @@ impl Template {
     }
 
     pub fn is_bare(&self) -> bool {
-        self.text.is_empty() && self.slots() == 1
+        self.text == [0, 0]
     }
 
     #[inline(always)]
@@ -82,7 +88,7 @@ impl Template {
     }
 
     pub fn write(&self, output: &mut Vec<u8>) {
-        self.literals.iter().for_each(|literal| put_sized(self.text_of(literal), output));
+        output.extend_from_slice(&self.text);
     }
 
     pub fn read(input: &mut &[u8], slots: usize) -> Result<Template, Malformed> {
@@ -100,7 +106,7 @@ impl Template {
         let (mut head, head_bytes) = ([0; HEAD_BYTES], text.len().min(HEAD_BYTES));
         head[..head_bytes].copy_from_slice(&text[..head_bytes]);
         let mask = !u128::MAX.unbounded_shl(8 * head_bytes as u32);
-        self.literals.push(Literal { head, mask, start: self.text.len(), size: text.len() });
-        self.text.extend_from_slice(text);
+        put_sized(text, &mut self.text);
+        self.literals.push(Literal { head, mask, start: self.text.len() - text.len(), size: text.len() });
     }
 }
