@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::{TokenRange, Tokenizer};
-use weir_state::{Files, MemoryFiles, Storage, Table};
+use weir_state::{Budget, Files, MemoryFiles, Pages, Residency, Storage, Table, TableManifest, Turn, heap_bytes};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -15,14 +15,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Default, Serialize, Deserialize)]
 struct Meter {
     start: u32,
-    seen: [u8; 12],
+    seen: (u64, u32),
     milli_wh: i64,
 }
 
 impl Meter {
     fn add(&mut self, id: u64) {
         self.start = 1_798_761_600;
-        self.seen[id as usize % 12] |= 1;
+        self.seen.0 = self.seen.0 << 1 | 1;
         self.milli_wh += (id % 5000) as i64;
     }
 }
@@ -33,14 +33,33 @@ fn main() {
         let (files, scatter) = (MemoryFiles::new(&host, 1), Tokenizer::new(1));
         let storage = Storage::new(host, files.clone(), Tokenizer::new(2));
         let mut ids: Vec<u64> = (0..count).map(|number| scatter.integer(number).0 >> 1).collect();
-        let mut table = Table::<u64, Meter>::new(&storage, TokenRange::ALL);
+        let open = |manifests: &[TableManifest]| {
+            let files = files.clone();
+            let budget = Budget::new(&storage, 4 << 30, move || files.writer());
+            let pages = Pages::new(&budget, "aggregate", TokenRange::ALL, Residency::WhileThereIsRoom);
+            let table = Table::<u64, Meter>::new(&pages, "meters", heap_bytes);
+            Table::restore(&table, manifests);
+            (budget, pages, table)
+        };
+        let ((budget, pages, table), mut spots) = (open(&[]), Vec::new());
+        let mut update = |ids: &[u64]| {
+            for batch in ids.chunks(512) {
+                pages.visit_all(batch.iter(), 1, &mut spots);
+                for (turn, id) in batch.iter().enumerate() {
+                    if turn % 4 == 0 {
+                        table.borrow_mut().look_ahead(&spots, turn..turn + 4);
+                    }
+                    table.borrow_mut().entry_in_turn(id, Turn(turn)).add(*id);
+                }
+                budget.balance().expect("all is in memory");
+            }
+        };
         let mut map = HashMap::<u64, Meter>::new();
-        time("insert", count, || ids.iter().for_each(|id| table.entry(id).add(*id)));
+        time("insert", count, || update(&ids));
         ids.iter().for_each(|id| map.entry(*id).or_default().add(*id));
-        time("update, in the order of insertion, prefetched", count, || update(&mut table, &ids));
+        time("update, in the order of insertion", count, || update(&ids));
         ids.sort_unstable();
-        time("update, shuffled, prefetched", count, || update(&mut table, &ids));
-        time("update, shuffled", count, || ids.iter().for_each(|id| table.entry(id).add(*id)));
+        (0..3).for_each(|_| time("update, shuffled", count, || update(&ids)));
         time("update, shuffled, std's HashMap", count, || {
             ids.iter().for_each(|id| map.entry(*id).or_default().add(*id))
         });
@@ -48,25 +67,19 @@ fn main() {
         let (mut manifest, mut _holds) = Default::default();
         for percent in [100, 100, 100, 10, 0] {
             let changed = count * percent / 100;
-            update(&mut table, &ids[..changed as usize]);
-            let mut bytes = Vec::new();
-            let snapshot = time(&format!("snapshot, {percent}% changed"), changed, || table.snapshot(&mut bytes));
-            let (span, _hold) = files.writer().write(bytes.concat().into()).await;
-            manifest = snapshot.finish(Some(span));
-            _holds = files.reference(&manifest.spans()).expect("the spans are held");
+            update(&ids[..changed as usize]);
+            let snapshot = time(&format!("snapshot, {percent}% changed"), changed, || {
+                table.borrow_mut().freeze();
+                table.borrow_mut().snapshot()
+            });
+            println!("  {:.1} bytes for each", budget.flush().await as f64 / changed.max(1) as f64);
+            (manifest, _holds) = snapshot.finish();
         }
-        let start = Instant::now();
-        let restored = Table::<u64, Meter>::restore(&storage, TokenRange::ALL, [&manifest]).await.expect("it restores");
-        report("restore", restored.len() as u64, start);
-        println!("bytes a key: {} in memory, {} saved", table.memory_bytes() as u64 / count, manifest.bytes() / count);
+        let (start, saved_bytes, (_, restored, _table)) = (Instant::now(), manifest.bytes(), open(&[manifest]));
+        restored.load_all().await.expect("it restores");
+        report("restore", count, start);
+        println!("bytes a key: {} in memory, {} saved", budget.used() as u64 / count, saved_bytes / count);
     });
-}
-
-fn update(table: &mut Table<u64, Meter>, ids: &[u64]) {
-    for batch in ids.chunks(256) {
-        table.prefetch(batch);
-        batch.iter().for_each(|id| table.entry(id).add(*id));
-    }
 }
 
 fn time<T>(what: &str, entries: u64, work: impl FnOnce() -> T) -> T {

@@ -5,8 +5,6 @@
 
 use std::hint::select_unpredictable;
 
-use weir_catalog::{Key, Tokenizer};
-
 use crate::prefetch::prefetch;
 
 /// The buckets of one cache line. Probing starts at the first of a group, and so nearly always ends within it.
@@ -22,15 +20,9 @@ pub struct Index {
 
 /// The bits of a hash that the index keeps.
 #[derive(Clone, Copy, Default)]
-pub struct Hash32(u32);
+pub struct Hash32(pub(crate) u32);
 
 impl Hash32 {
-    /// The hash by which a [`Table`](crate::Table) finds `key`.
-    #[inline]
-    pub fn of_key<K: Key>(key: &K, tokenizer: &Tokenizer) -> Hash32 {
-        Hash32::of(key.whole_hash(key.token(tokenizer), tokenizer))
-    }
-
     /// Mixes all of `hash` in: the tokens of one worker share their top bits.
     #[inline]
     pub(crate) fn of(hash: u64) -> Hash32 {
@@ -118,23 +110,6 @@ impl Index {
     pub fn relocate(&mut self, hash: Hash32, from: usize, to: usize) {
         let at = self.locate(hash, from);
         self.buckets[at] = hash.bucket(to);
-    }
-
-    pub fn remove(&mut self, hash: Hash32, place: usize) {
-        let mask = self.buckets.len() - 1;
-        let mut hole = self.locate(hash, place);
-        let mut at = self.after(hole);
-        // Whatever probed past the hole moves back into it, so that searches need no tombstones.
-        while self.buckets[at] != 0 {
-            let home = self.home(hash_in(self.buckets[at]));
-            if at.wrapping_sub(home) & mask >= at.wrapping_sub(hole) & mask {
-                self.buckets[hole] = self.buckets[at];
-                hole = at;
-            }
-            at = self.after(at);
-        }
-        self.buckets[hole] = 0;
-        self.len -= 1;
     }
 
     fn locate(&self, hash: Hash32, place: usize) -> usize {

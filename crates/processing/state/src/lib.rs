@@ -2,8 +2,8 @@
 //!
 //! A worker owns one range of tokens, which may be another one after every restore. It keeps two kinds of state:
 //!
-//! - A [`Table`] is hot. It is always in memory, and a snapshot copies out the entries that changed.
-//! - An [`Archive`] is cold, and may be far larger than memory. It lies in sorted runs that are written once and
+//! - A [`Table`] has one value for each key. It is cut into [`Pages`], which stay in memory as far as the [`Budget`] allows.
+//! - An [`Archive`] has many, of which few are in use. It lies in sorted runs that are written once and
 //!   read on demand, so neither a snapshot nor a restore feels its size.
 //!
 //! A snapshot of either ends in a small *manifest*. The checkpoint that keeps a manifest must reference its
@@ -15,7 +15,9 @@ mod depot;
 mod encoding;
 mod index;
 mod memory;
+mod pages;
 mod prefetch;
+pub mod released;
 mod shape;
 mod storage;
 mod table;
@@ -29,12 +31,14 @@ pub use depot::{Depot, DepotWriter};
 pub use encoding::{
     Assurance, EncodingError, Unfit, check_noted, check_type, decode, encode, encode_checked, try_decode,
 };
-pub use index::Hash32;
 pub use memory::{MemoryFiles, Traffic};
+pub use pages::{
+    Budget, PageHold, PageId, PageUsage, Pages, PagingCost, Queues, RecordCodec, Residency, Spot, StateFailure, Sweep,
+};
 pub use shape::Shape;
 pub use storage::{FileWriter, Files, Holds, StateError, Storage};
-pub use table::{Entry, Table, TableManifest, TableSnapshot, Turn};
+pub use table::{Entry, Table, TableManifest, TableSnapshot, Turn, check_table, heap_bytes, scan_table};
 
-/// The encoding of keys and values, of tables' deltas, of archives' runs and of their manifests. A checkpoint builds on
+/// The encoding of keys and values, of tables' pages, of archives' runs and of their manifests. A checkpoint builds on
 /// files of those before it, so its own manifest names this version for all of them.
 pub const FORMAT: weir_runtime::Format = weir_runtime::Format { name: "the job's saved state", oldest: 3, version: 4 };

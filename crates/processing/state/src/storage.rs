@@ -84,7 +84,7 @@ impl Holds {
     }
 }
 
-/// Why state could not be restored.
+/// Why state cannot be restored, or kept.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StateError {
     /// The store no longer has the bytes, or every copy is damaged.
@@ -107,6 +107,21 @@ pub enum StateError {
          Run the build of the job that saved them"
     )]
     TypeChanged(&'static str),
+    /// One value takes more memory than a worker has for all.
+    #[error(
+        "the value of the key {key} takes about {} MiB, and a worker has {} MiB for all of its state. Nothing is lost. \
+         Raise `worker_memory_mib`, or keep less under one key",
+        bytes.div_ceil(1 << 20),
+        limit >> 20
+    )]
+    TooLarge {
+        /// The key, as `Debug` writes it.
+        key: String,
+        /// What the value takes.
+        bytes: usize,
+        /// What it may.
+        limit: usize,
+    },
     /// The bytes are intact, but were written for other types.
     #[error(
         "saved state does not decode as {type_name} ({cause}). Nothing was changed. Run the build of the job that saved it"

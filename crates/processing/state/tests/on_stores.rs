@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use weir_catalog::TokenRange;
 use weir_simulator::{Simulation, check_seeds};
-use weir_state::{Archive, ArchiveOptions, ArchiveSnapshot, Lookup, Storage, Table, TableManifest};
-use weir_store::{AppenderOptions, SimulatedCluster};
+use weir_state::{
+    Archive, ArchiveOptions, ArchiveSnapshot, Budget, Files, Lookup, Pages, Residency, Storage, Table, TableManifest,
+    heap_bytes,
+};
+use weir_store::SimulatedCluster;
 
 const OPTIONS: ArchiveOptions = ArchiveOptions {
     kind: weir_state::ArchiveKind::Slots,
@@ -25,8 +28,15 @@ fn counts_survive_a_crashed_machine_and_then_a_destroyed_one() {
 async fn story(simulation: Simulation) {
     let cluster = SimulatedCluster::start(&simulation, 5).await;
     let storage = Storage::new(simulation.host(), cluster.store.clone(), cluster.meta.tokenizer());
-    let appender = cluster.store.appender(AppenderOptions::default());
-    let mut table = Table::<u64, u64>::new(&storage, TokenRange::ALL);
+    let open_table = |manifests: &[TableManifest]| {
+        let store = cluster.store.clone();
+        let budget = Budget::new(&storage, 1 << 20, move || store.writer());
+        let pages = Pages::new(&budget, "count", TokenRange::ALL, Residency::Always);
+        let table = Table::<u64, u64>::new(&pages, "counts", heap_bytes);
+        Table::restore(&table, manifests);
+        (budget, pages, table)
+    };
+    let (budget, _, table) = open_table(&[]);
     let mut archive = Archive::<u64, u64>::open(&storage, TokenRange::ALL, OPTIONS, []);
     let mut model = BTreeMap::<(u64, u64), u64>::new();
     // There is no coordinator here, so holds stand in for a checkpoint's references.
@@ -50,23 +60,25 @@ async fn story(simulation: Simulation) {
             assert_eq!(archive.get(&key, slot), if *count == 0 { Lookup::Absent } else { Lookup::Found(*count) });
             *count += 1;
             archive.put(&key, slot, count);
-            *table.entry(&key) += 1;
+            *table.borrow_mut().entry(&key) += 1;
         }
-        let mut parts = Vec::new();
-        let snapshot = table.snapshot(&mut parts);
-        let upload = futures::future::join(appender.write_parts(&parts), archive.snapshot());
-        let written;
-        (written, cold) = simulation.within(Duration::from_secs(60), "a snapshot", upload).await;
-        hot = snapshot.finish(Some(written.span));
-        holds.push(written.hold);
+        table.borrow_mut().freeze();
+        let snapshot = table.borrow_mut().snapshot();
+        let upload = futures::future::join(budget.flush(), archive.snapshot());
+        (_, cold) = simulation.within(Duration::from_secs(60), "a snapshot", upload).await;
+        (hot, *holds.push_mut(Default::default())) = snapshot.finish();
     }
-    drop((table, archive));
+    drop((budget, table, archive));
 
-    let table = Table::<u64, u64>::restore(&storage, TokenRange::ALL, [&hot]).await.unwrap();
+    let (_, pages, table) = open_table(&[hot]);
+    pages.load_all().await.unwrap();
     let mut archive = Archive::<u64, u64>::open(&storage, TokenRange::ALL, OPTIONS, [&cold.manifest]);
     let _fetched = archive.fetch(model.keys().map(|(key, slot)| (key, *slot))).await;
     for (&(key, slot), &count) in &model {
         assert_eq!(archive.get(&key, slot), Lookup::Found(count));
-        assert_eq!(table.get(&key).copied(), Some(model.range((key, 0)..(key + 1, 0)).map(|(_, count)| count).sum()));
+        assert_eq!(
+            table.borrow().get(&key).copied(),
+            Some(model.range((key, 0)..(key + 1, 0)).map(|(_, count)| count).sum())
+        );
     }
 }

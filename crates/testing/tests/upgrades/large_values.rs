@@ -60,10 +60,10 @@ struct Counter([Spilling<u64, Count>; 2]);
 
 impl Operator for Counter {
     type Key = u64;
-    type Input = ();
+    type Input = String;
     type Output = i64;
 
-    fn process(&mut self, key: Current<u64>, (): &(), output: &mut Output<Self>) -> Result<(), Interrupt> {
+    fn process(&mut self, key: Current<u64>, _: &String, output: &mut Output<Self>) -> Result<(), Interrupt> {
         let [one, other] = &mut self.0;
         other.get(key)?;
         let (mut one, mut other) = (one.get_mut(key)?, other.get_mut(key)?);
@@ -80,9 +80,8 @@ impl Operator for Counter {
 }
 
 fn job(pipeline: &Pipeline) {
-    let numbers = weir::log::read(pipeline, "numbers", number).key_by(|number| (number, ()));
-    let counts = numbers
-        .process("count", |setup| Counter(["one", "other"].map(|name| setup.spilling_state(name).spilling_early())));
+    let numbers = weir::log::read(pipeline, "numbers", number).key_by(|number| (number, String::new()));
+    let counts = numbers.process("count", |setup| Counter(["one", "other"].map(|name| setup.spilling_state(name))));
     let rows = counts.into_stream().map(|(number, count)| Counted(number, count, [0; 2]));
     rows.write_to(Ledger::new(pipeline).table());
 }
@@ -138,24 +137,26 @@ fn records_that_take_turns_among_more_than_fits_share_the_cost_of_bringing_it_ba
 }
 
 #[test]
-#[should_panic(expected = "no epoch covers the input")]
-fn the_job_crawls_if_the_first_of_them_brings_it_back_at_once() {
+#[should_panic(expected = "values loaded")]
+fn they_do_not_if_the_first_of_them_brings_it_back_at_once() {
     run(3, BUDGET, async |cluster| {
-        cluster.simulation().plant("large-value-comes-unfetched");
+        cluster.simulation().plant("page-is-read-for-its-first-record");
         three_keys_take_turns(cluster).await;
     });
 }
 
-// Expected to fail: known issue C4. A value is in memory whole.
 #[test]
-#[should_panic(expected = "were in memory at once")]
-fn a_worker_keeps_to_eight_times_its_budget_though_single_values_are_larger_than_that_budget() {
-    run(3, 5 * BUDGET, async |_| {
-        let most = VALUES.get().1 * VALUE_BYTES.get();
-        assert!(most <= 8 * BUDGET, "with a budget of {BUDGET}, {most} bytes were in memory at once");
+fn a_single_value_that_is_larger_than_the_budget_stops_the_job_with_an_error_that_names_its_key() {
+    VALUE_BYTES.set(5 * BUDGET);
+    run_with(Settings { workers: 1, memory_budget: BUDGET as u64, ..Settings::default() }, job, async |cluster| {
+        cluster.commit().await;
+        cluster.expect_failures();
+        cluster.send("numbers", "77", "77").await;
+        cluster.simulation().sleep(Duration::from_secs(30)).await;
+        let problem = cluster.report().await.unwrap().problem.unwrap();
+        assert!(problem.contains("`count/one` failed: the value of the key 77 takes about 5 MiB"), "{problem}");
     });
 }
-
 /// Each record needs a large value from each of so many slots of each archive, all at once.
 struct Filer(Vec<Archive<u64, String>>, u64, Host);
 
@@ -263,9 +264,9 @@ impl Operator for Holder {
 
 fn releasing_job(pipeline: &Pipeline) {
     let numbers = weir::log::read(pipeline, "numbers", number).key_by(|number| (number, ()));
-    let released = numbers.process("hold", |setup| Holder(setup.spilling_state("held").spilling_early()));
-    let counts = (released.into_stream().key_by_unordered(|(_, number)| (number, ())))
-        .process("count", |setup| Counter(["one", "other"].map(|name| setup.spilling_state(name).spilling_early())));
+    let released = numbers.process("hold", |setup| Holder(setup.spilling_state("held")));
+    let counts = (released.into_stream().key_by_unordered(|(_, number)| (number, "x".repeat(BUDGET / 8192))))
+        .process("count", |setup| Counter(["one", "other"].map(|name| setup.spilling_state(name))));
     let rows = counts.into_stream().map(|(number, count)| {
         UNDER_WAY.with(|records| records.update(|(now, most)| (now - 1, most)));
         Counted(number, count, [0; 2])

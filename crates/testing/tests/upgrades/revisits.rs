@@ -27,18 +27,19 @@ thread_local! {
 #[derive(Default, Serialize, Deserialize)]
 struct Text(String, #[serde(skip)] InMemory);
 
-struct InMemory;
+/// Counts for so many values.
+struct InMemory(usize);
 
 impl Default for InMemory {
     fn default() -> InMemory {
         VALUES.with(|values| values.update(|(now, most)| (now + 1, most.max(now + 1))));
-        InMemory
+        InMemory(1)
     }
 }
 
 impl Drop for InMemory {
     fn drop(&mut self) {
-        VALUES.with(|values| values.update(|(now, most)| (now - 1, most)));
+        VALUES.with(|values| values.update(|(now, most)| (now - self.0, most)));
     }
 }
 
@@ -83,7 +84,10 @@ impl Operator for Gather {
     }
 
     fn end_epoch(&mut self, output: &mut Output<Self>) -> weir::Result<()> {
-        self.0.for_each_changed(|key, text| output.emit(key, std::mem::take(&mut text.0)));
+        self.0.for_each_changed(|key, Text(text, in_memory)| {
+            output.emit(key, std::mem::take(text));
+            *in_memory = InMemory(0);
+        });
         Ok(())
     }
 }

@@ -53,11 +53,11 @@ fn those_seeds_notice_a_newer_file_that_is_written_before_the_raise() {
 fn seeds_in_which_nearly_all_state_spills_pass() {
     let summary = check_seeds(0..200, story_with_little_memory);
     for case in [
-        "spilled-key-comes-back",
-        "spilled-key-is-fetched",
-        "spilled-key-is-revisited",
-        "table-spills-early",
-        "table-is-restored-into-its-archive",
+        "page-is-split",
+        "page-is-evicted",
+        "page-comes-back",
+        "record-waits-for-its-page",
+        "waiting-records-fill-memory",
         "output-is-parked",
         "planned-switch",
     ] {
@@ -67,9 +67,13 @@ fn seeds_in_which_nearly_all_state_spills_pass() {
 
 #[test]
 fn those_seeds_notice_spilled_state_that_is_overlooked() {
-    for bug in
-        ["spill-keeps-removed-key", "spill-is-not-revisited", "early-spill-is-forgotten", "revisit-ends-stale-value"]
-    {
+    for bug in [
+        "eviction-does-not-save-changes",
+        "eviction-forgets-what-changed",
+        "queue-is-served-backwards",
+        "snapshot-leaves-queued-records-behind",
+        "sweep-skips-stored-pages",
+    ] {
         PlantedBug::new(bug, "wrote wrong rows").assert_caught(0..200, story_with_little_memory);
     }
 }

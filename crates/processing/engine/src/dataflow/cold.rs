@@ -110,6 +110,10 @@ impl<K: Key, V: Data> Saved for Cold<K, V> {
         true
     }
 
+    fn memory_bytes(&self) -> usize {
+        self.archive.borrow().usage().memory_bytes
+    }
+
     fn archived(&self) -> ArchiveReport {
         self.archive.borrow().usage().into()
     }
@@ -123,7 +127,7 @@ impl<K: Key, V: Data> Saved for Cold<K, V> {
 impl From<weir_state::ArchiveUsage> for ArchiveReport {
     fn from(usage: weir_state::ArchiveUsage) -> ArchiveReport {
         let weir_state::ArchiveUsage { runs, stored_bytes: bytes, unmerged_bytes, .. } = usage;
-        ArchiveReport { runs: runs as u64, bytes, unmerged_bytes, spilled_bytes: 0 }
+        ArchiveReport { runs: runs as u64, bytes, unmerged_bytes, ..ArchiveReport::default() }
     }
 }
 

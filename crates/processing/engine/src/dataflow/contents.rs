@@ -5,9 +5,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange, Tokenizer};
-use weir_state::{Shape, Table, TableManifest, Unfit, check_noted, check_type, decode, encode_checked};
+use weir_state::{Shape, Unfit, check_noted, decode};
 
-use super::{Context, Hot, decode_all};
+use super::Context;
 use crate::Data;
 use crate::layout::StateLayout;
 
@@ -52,69 +52,6 @@ pub(crate) trait Contents {
 
     /// Adds `entry`, if its key belongs here.
     fn load(&self, entry: Entry<'_>) -> Result<()>;
-}
-
-#[async_trait(?Send)]
-impl<K: Key, V: Data> Contents for Hot<K, V> {
-    fn layout(&self) -> StateLayout {
-        StateLayout::of::<K, V>(if self.is_broadcast { "a broadcast table" } else { "a table" })
-    }
-
-    fn check_types(&self) -> Result<(), Unfit> {
-        check_type::<K>().and(check_type::<V>()).map(drop)
-    }
-
-    async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
-        Ok(Table::<K, V>::check(&self.context.storage, self.tokens, &decode_all(descriptions)?).await?)
-    }
-
-    fn check_entry(&self, entry: Entry<'_>) -> Result<()> {
-        check_entry::<K, V>(entry)
-    }
-
-    fn locate(&self, key: &Value) -> Option<Token> {
-        locate::<K>(key, &self.context.tokenizer)
-    }
-
-    async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()> {
-        let manifests: Vec<TableManifest> = decode_all(descriptions)?;
-        let table = Table::<K, V>::restore(&self.context.storage, range, &manifests).await?;
-        visit_table(&self.context, &table, visit).await
-    }
-
-    fn show(&self, entry: Entry<'_>) -> Result<(Value, String)> {
-        show::<K, V>(entry)
-    }
-
-    fn load(&self, mut entry: Entry<'_>) -> Result<()> {
-        let key: K = decode(&mut entry.key)?;
-        if self.is_broadcast || owns(&self.context, &key) {
-            self.table.borrow_mut().insert(key, decode(&mut entry.value)?);
-        }
-        Ok(())
-    }
-}
-
-pub(super) const ENTRIES_BETWEEN_YIELDS: usize = 8192;
-
-pub(super) async fn visit_table<K: Key, V: Data>(
-    context: &Context,
-    table: &Table<K, V>,
-    visit: Visit<'_>,
-) -> Result<()> {
-    let mut bytes = Vec::new();
-    for (number, (key, value)) in table.iter().enumerate() {
-        bytes.clear();
-        encode_checked(key, &mut bytes);
-        let key_bytes = bytes.len();
-        encode_checked(value, &mut bytes);
-        let (key, value) = bytes.split_at(key_bytes);
-        visit(Entry { key, slot: None, value })?;
-        if number % ENTRIES_BETWEEN_YIELDS == 0 {
-            context.environment.host.yield_now().await;
-        }
-    }
-    Ok(())
 }
 
 pub(super) fn check_entry<K: Key, V: Data>(entry: Entry<'_>) -> Result<()> {

@@ -5,18 +5,24 @@ use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use weir_catalog::{TokenRange, Tokenizer};
-use weir_state::Storage;
+use weir_state::{Budget, Storage};
+use weir_store::AppenderOptions;
 
+use super::coroutine::Running;
 use crate::Environment;
 use crate::protocol::{Failure, WorkerIndex};
 use crate::report::abridged;
 use crate::time::Clock;
 use crate::worker::Watchdog;
 
+/// An extent lives as long as its newest page, so small ones keep few dead pages on disk.
+const EXTENTS: AppenderOptions = AppenderOptions { roll_bytes: 16 << 20, roll_age: Duration::from_secs(120) };
+
 /// What all parts of one worker's dataflow share.
 pub(crate) struct Context {
     pub environment: Environment,
     pub storage: Storage,
+    pub budget: Rc<Budget>,
     pub tokenizer: Tokenizer,
     pub here: WorkerIndex,
     pub workers: usize,
@@ -25,6 +31,7 @@ pub(crate) struct Context {
     pub appended_ms: Cell<Option<i64>>,
     /// Wakes the worker when something outside its loop has made work for it.
     pub waker: AtomicWaker,
+    pub(super) coroutine: Running,
     /// The operator whose code is running. A panic leaves it set, and so names the culprit.
     running: RefCell<Option<Rc<str>>>,
     watchdog: OnceCell<Arc<Watchdog>>,
@@ -36,8 +43,13 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(environment: &Environment, here: WorkerIndex, workers: usize) -> Rc<Context> {
         let tokenizer = environment.meta.tokenizer();
+        let (storage, depot) =
+            (Storage::new(environment.host.clone(), environment.depot(), tokenizer), environment.depot());
+        let memory = environment.settings.memory_budget as usize;
         Rc::new(Context {
-            storage: Storage::new(environment.host.clone(), environment.depot(), tokenizer),
+            budget: Budget::new(&storage, memory, move || Box::new(depot.appender(EXTENTS))),
+            storage,
+            coroutine: Running::default(),
             environment: environment.clone(),
             tokenizer,
             here,

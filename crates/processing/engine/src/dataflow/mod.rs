@@ -5,15 +5,14 @@ mod cold;
 mod combiner;
 mod contents;
 mod context;
+mod coroutine;
 mod edge;
 mod indexed;
 mod input;
 mod keyed;
 mod pipe;
-pub(crate) mod restatement;
-mod revisit;
 mod saved;
-pub(crate) mod spill;
+mod values;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,12 +30,10 @@ pub(crate) use self::context::Context;
 pub(crate) use self::edge::{Edge, Shuffle};
 pub(crate) use self::indexed::{Indexed, WithIndex};
 pub(crate) use self::input::{Input, SourceInput};
-pub(crate) use self::keyed::{Fetch, KeyedNode, Prefetch};
+pub(crate) use self::keyed::{Alarm, Fetch, KeyedNode, PageFetch, Prefetch, Restate};
 pub(crate) use self::pipe::{Flush, Pipe};
-pub(crate) use self::restatement::Restatement;
-pub(crate) use self::revisit::{Revisit, Revisiting};
-pub(crate) use self::saved::{Durable, Hot, Saved, SavedState, Snapshot, States, decode_all, encode, save};
-pub(crate) use self::spill::{Misses, Spill};
+pub(crate) use self::saved::{Durable, Saved, SavedState, Snapshot, States, decode_all, encode, save};
+pub(crate) use self::values::{Kind, Values, bring_key};
 use crate::Environment;
 use crate::layout::{Layout, StateLayout};
 use crate::pipeline::{Partitions, Sink};
@@ -52,9 +49,8 @@ pub(crate) struct Dataflow {
     pub edges: Vec<Rc<dyn Edge>>,
     pub nodes: Vec<Placed>,
     pub states: States,
-    /// Those that are still to be done, by stage. The last goes first, so that what reaches an operator from earlier
-    /// ones has the last word.
-    pub restatements: Vec<Restatement>,
+    /// How many states each operator restates, by its place in the chart.
+    pub restated: BTreeMap<usize, usize>,
     pub outline: Outline,
     /// The columns of each destination that has any.
     pub tables: BTreeMap<String, String>,
@@ -97,10 +93,18 @@ pub(crate) struct Placed {
 
 /// An operator that holds records back, and so has a part in closing an epoch.
 pub(crate) trait Node {
+    /// Begins to emit what an import has brought. Until that is done, it is full.
+    fn restate(&self) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// Asks for what records wait for. If it `has_room`, goes on with some that have it. Says whether there were any.
     fn advance(&self, _is_closing: bool, _has_room: bool) -> anyhow::Result<bool> {
         Ok(false)
     }
+
+    /// Asks for all pages that records wait for. Called once it has all of the epoch's input.
+    fn hurry(&self) {}
 
     /// Whether so many records wait that it must be given no more.
     fn is_full(&self) -> bool {
@@ -122,21 +126,10 @@ pub(crate) trait Node {
         Ok(0)
     }
 
-    /// Starts to read what it needs in order to end the epoch. It is not settled until it has that.
-    fn prepare_to_end(&self) {}
-
-    /// Whether some of that has been read, and waits for [`Node::revisit`].
-    fn has_revisits(&self) -> bool {
-        false
+    /// Does the part of ending the epoch that may have to wait. It is not settled until that is done.
+    fn begin_to_end(&self) -> anyhow::Result<()> {
+        Ok(())
     }
-
-    /// Looks at up to `helping` of the spilled keys that have been read, and says at how many.
-    fn revisit(&self, _helping: usize) -> anyhow::Result<usize> {
-        Ok(0)
-    }
-
-    /// Lets each of its tables that can do so within an epoch spill down to `bytes`. Called only before it has ended.
-    fn spill_early(&self, _bytes: usize) {}
 
     /// Emits all that belongs to the epoch. Called after its input has been processed, and its timers fired.
     fn end_epoch(&self) -> anyhow::Result<()> {
@@ -162,6 +155,22 @@ impl Dataflow {
             tables: self.tables.clone(),
             upstream: self.upstream.clone(),
         }
+    }
+
+    /// How many states the operator that has `outlet` restates.
+    pub fn restated_states(&self, outlet: Outlet) -> usize {
+        self.restated.get(&outlet.operator).copied().unwrap_or(0)
+    }
+
+    /// The tables with a key that an import may leave empty.
+    ///
+    /// Nothing shows where a restatement emits. So an operator needs one for each outlet that such tables rely on.
+    pub fn unrestated_tables(&self) -> BTreeSet<&String> {
+        let outlets = BTreeSet::from_iter(self.keyed_tables.iter().filter_map(|(_, outlet)| *outlet));
+        let is_short = |outlet: Outlet| {
+            outlets.iter().filter(|it| it.operator == outlet.operator).count() > self.restated_states(outlet)
+        };
+        self.keyed_tables.iter().filter(|(_, outlet)| outlet.is_none_or(is_short)).map(|(name, _)| name).collect()
     }
 
     /// With event time there is one more, which is empty. Its barriers tell all workers whether any has timers left.

@@ -19,14 +19,13 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use weir_catalog::Key;
 use weir_catalog::job::ImportPart;
-use weir_state::{ArchiveOptions, BulkWriter, Holds};
-use weir_store::AppenderOptions;
+use weir_state::{ArchiveOptions, BulkWriter, Holds, Residency};
 
 pub use self::exported::Consent;
 pub(crate) use self::publishing::await_import;
 pub use self::publishing::{announce, join_parts, publish, stage};
 use crate::checkpoint::Manifest;
-use crate::dataflow::{Cold, Context, Dataflow, Hot, SavedState, save};
+use crate::dataflow::{Cold, Context, Dataflow, SavedState, Values, save};
 use crate::protocol::WorkerIndex;
 use crate::{Data, Environment, Job};
 
@@ -65,7 +64,10 @@ impl Import {
     ///
     /// Fill a broadcast table whole, in every share.
     pub fn state<K: Key, V: Data>(&self, name: &str) -> Result<ImportedState<K, V>> {
-        Ok(ImportedState(self.find(name, "a table", type_name::<(K, V)>())?))
+        let values: Rc<Values<K, V>> = self.find(name, "a table", type_name::<(K, V)>())?;
+        anyhow::ensure!(values.pages.usage().absent_bytes == 0, "open `{name}` before loading any exported entry");
+        values.pages.set_residency(Residency::Always);
+        Ok(ImportedState(values))
     }
 
     /// The job's [`Archive`](crate::Archive) that is called `operator/name`, to be filled in any order.
@@ -113,6 +115,10 @@ impl Import {
         let host = &self.context.environment.host;
         (self.progress)(fraction);
         host.yield_now().await;
+        for pages in self.dataflow.states.values().filter_map(|state| state.pages()) {
+            // The budget remembers a failure until the share is finished.
+            _ = pages.make_room().await;
+        }
         for room in self.dataflow.states.values().filter_map(|state| state.congestion()) {
             room.await;
         }
@@ -133,7 +139,7 @@ impl Import {
             let names: Vec<_> = self.dataflow.states.keys().map(|name| format!("`{name}`")).collect();
             format!("the job has no state called `{name}`, only {}", names.join(", "))
         })?;
-        let state: Rc<dyn Any> = state.table().unwrap_or_else(|| state.clone());
+        let state: Rc<dyn Any> = state.clone();
         state.downcast().ok().with_context(|| format!("the job's `{name}` is not {kind} of {types}"))
     }
 }
@@ -144,11 +150,14 @@ fn unlimited(options: ArchiveOptions) -> ArchiveOptions {
 }
 
 /// A table that is being imported.
-pub struct ImportedState<K, V>(Rc<Hot<K, V>>);
+pub struct ImportedState<K, V>(Rc<Values<K, V>>);
 
 impl<K: Key, V> ImportedState<K, V> {
     /// Sets the value of `key`, which must be in the share, and returns the one before.
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
+        if self.0.pages.has_large_page() {
+            self.0.pages.split_large();
+        }
         self.0.table.borrow_mut().insert(key, value)
     }
 }
@@ -180,13 +189,18 @@ pub async fn build_share(
     fill: impl AsyncFnOnce(&Import) -> Result<()>,
 ) -> Result<(BuiltShare, Holds)> {
     let context = Context::new(environment, WorkerIndex(share), shares);
+    let shares_of_a_worker = shares.div_ceil(environment.settings.workers.max(1));
+    context.budget.limit_to(environment.settings.memory_budget as usize / shares_of_a_worker);
     let (dataflow, (opened, backlogs, holds, start, is_foreign)) = (job.instantiate(&context)?, Default::default());
     let import = Import { context, dataflow, progress: Box::new(progress), opened, backlogs, holds, start, is_foreign };
     fill(&import).await?;
 
+    import.context.budget.balance()?;
+    for pages in import.dataflow.states.values().filter_map(|state| state.pages()) {
+        pages.settle().await?;
+    }
     import.dataflow.states.values().for_each(|state| state.freeze());
-    let appender = environment.depot().appender(AppenderOptions::default());
-    let SavedState { parts, mut holds, .. } = save(&import.context, &appender, &import.dataflow.states).await?;
+    let SavedState { parts, mut holds, .. } = save(&import.context, &import.dataflow.states).await?;
     holds.add(&import.holds.borrow());
     (import.progress)(1.0);
     let manifest = Manifest { state: parts, layout: import.dataflow.layout(environment), ..import.start.take() };

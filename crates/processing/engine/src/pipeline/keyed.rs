@@ -1,10 +1,10 @@
-use std::cell::RefCell;
 use std::rc::Rc;
 
 use weir_catalog::Key;
+use weir_state::RecordCodec;
 
 use super::{Broadcast, Data, Emitter, Operator, Output, Setup, Stream};
-use crate::dataflow::{Edge, Hot, KeyedNode, Shuffle};
+use crate::dataflow::{Edge, KeyedNode, Shuffle, Values};
 use crate::protocol::Stage;
 use crate::report::PartKind;
 
@@ -55,6 +55,8 @@ struct Placed<K, V> {
     stream: Stream<(K, V)>,
     /// The exchanges that lead here with no operator in between.
     edges: Vec<Rc<dyn Edge>>,
+    /// Records that come straight from an exchange can be encoded again.
+    codec: Option<RecordCodec<(K, V)>>,
 }
 
 /// A value from one of two streams. See [`Keyed::connect`].
@@ -73,35 +75,26 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         name: &str,
         build: impl FnOnce(&mut Setup<O>) -> O,
     ) -> Keyed<K, O::Output> {
-        let (name, input) = self.lead_to(name);
+        let mut placed = self.placed();
+        let (codec, (name, input)) = (placed.codec.take(), Keyed(Route::Laid(placed)).lead_to(name));
         let pipeline = input.pipeline.clone();
-        let mut setup = Setup::new(&pipeline, name.clone(), input.stage);
+        let mut setup = Setup::new(&pipeline, name.clone(), input.stage, pipeline.context().tokens());
         let operator = build(&mut setup);
         let next = Stream { origin: name.clone(), ..input.follower(setup.stage.get()) };
         next.pipe.trace.leave(setup.part);
-        let output = || Output(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
-        for restate in setup.restatements {
-            pipeline.add_restatement(name.clone(), next.stage, restate(output()));
-        }
-        let node = KeyedNode::new(
-            pipeline.context(),
-            operator,
-            output(),
-            setup.prefetches,
-            setup.fetches,
-            setup.timers,
-            setup.revisits,
-        );
-        let node = Rc::new(RefCell::new(node));
+        let output = Output(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
+        pipeline.dataflow().restated.insert(setup.part, setup.restatements.len());
+        let sweepers = std::mem::take(&mut setup.sweepers);
+        let node = KeyedNode::new(setup, operator, output, codec);
         pipeline.add_node(name.clone(), next.stage, node.clone());
-        setup.sweepers.into_iter().for_each(|sweeper| pipeline.add_node(name.clone(), next.stage, sweeper));
-        input.attach(name, move |batch| node.borrow_mut().consume(batch));
+        sweepers.into_iter().for_each(|sweeper| pipeline.add_node(name.clone(), next.stage, sweeper));
+        input.attach(name, move |batch| node.consume(batch));
         Keyed::in_place(next)
     }
 
     /// The records of a `stream` that are on the workers which own their keys already.
     pub(crate) fn in_place(stream: Stream<(K, V)>) -> Keyed<K, V> {
-        Keyed(Route::Laid(Placed { stream, edges: Vec::new() }))
+        Keyed(Route::Laid(Placed { stream, edges: Vec::new(), codec: None }))
     }
 
     fn placed(self) -> Placed<K, V> {
@@ -123,7 +116,7 @@ impl<K: Key, V: 'static> Keyed<K, V> {
 
     /// Claims the name of the operator that comes next, and gives that operator's input.
     pub(crate) fn lead_to(self, operator: &str) -> (Rc<str>, Stream<(K, V)>) {
-        let Placed { stream, edges } = self.placed();
+        let Placed { stream, edges, .. } = self.placed();
         let name = stream.pipeline.claim(operator);
         edges.iter().for_each(|edge| _ = edge.operator().replace(name.clone()));
         stream.chart(&name, PartKind::Operator);
@@ -146,13 +139,14 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         Keyed(Route::Laid(Placed {
             stream: left.stream.merge(right.stream),
             edges: [left.edges, right.edges].concat(),
+            codec: None,
         }))
     }
 
     /// Turns each value into another with the same key.
     pub fn map_values<W: 'static>(self, mut change: impl FnMut(V) -> W + 'static) -> Keyed<K, W> {
-        let Placed { stream, edges } = self.placed();
-        Keyed(Route::Laid(Placed { stream: stream.map(move |(key, value)| (key, change(value))), edges }))
+        let Placed { stream, edges, .. } = self.placed();
+        Keyed(Route::Laid(Placed { stream: stream.map(move |(key, value)| (key, change(value))), edges, codec: None }))
     }
 
     /// The pairs of key and value, as a plain stream.
@@ -169,7 +163,7 @@ impl<K: Key, V: 'static> Keyed<K, V> {
     {
         let (arrived, part) = self.send_to_all(name);
         let pipeline = arrived.pipeline.clone();
-        let state = Rc::new(Hot::<K, S>::broadcast(pipeline.context()));
+        let state = Rc::new(Values::<K, S>::broadcast(pipeline.context(), name));
         pipeline.add_state(name, state.clone());
         let broadcast = Broadcast { state: state.clone(), stage: arrived.stage, part };
         arrived.attach(name.into(), move |batch| {
@@ -204,6 +198,9 @@ impl<K: Key, V: Data> Keyed<K, V> {
         let shuffle = Rc::new(Shuffle::new(from.pipeline.context(), stream.stage, stream.pipe.clone()));
         from.pipeline.dataflow().edges.push(shuffle.clone());
         stream.chart("an exchange", PartKind::Exchange);
-        (shuffle.clone(), Keyed(Route::Laid(Placed { stream, edges: vec![shuffle] })))
+        (
+            shuffle.clone(),
+            Keyed(Route::Laid(Placed { stream, edges: vec![shuffle], codec: Some(RecordCodec::default()) })),
+        )
     }
 }

@@ -4,7 +4,6 @@ mod connector;
 mod keyed;
 mod operator;
 mod ordered_map;
-mod restating;
 mod spilling;
 mod state;
 mod stream;
@@ -27,10 +26,7 @@ pub use self::spilling::{HeapSize, Spilling, SpillingBroadcast, SpillingReplica}
 pub use self::state::{Archive, Broadcast, Replica, State};
 pub use self::stream::{Emitter, SideOutput, Stream};
 use crate::Environment;
-use crate::dataflow::restatement::Emit;
-use crate::dataflow::{
-    Context, Dataflow, Indexed, Node, Outline, Pipe, Placed, Restatement, Saved, SourceInput, WithIndex,
-};
+use crate::dataflow::{Context, Dataflow, Indexed, Node, Outline, Pipe, Placed, Saved, SourceInput, WithIndex};
 use crate::layout::Layout;
 use crate::protocol::{Failure, Stage, WorkerIndex};
 use crate::report::PartKind;
@@ -179,12 +175,6 @@ impl Pipeline {
         name
     }
 
-    fn add_restatement(&self, operator: Rc<str>, stage: Stage, emit: Emit) {
-        let restatements = &mut self.dataflow().restatements;
-        restatements.push(Restatement { operator, stage, emit, is_waiting: false });
-        restatements.sort_by_key(|restatement| restatement.stage);
-    }
-
     pub(crate) fn add_node(&self, name: Rc<str>, stage: Stage, node: Rc<dyn Node>) {
         self.dataflow().nodes.push(Placed { name, stage, node, ended: Default::default() });
     }
@@ -214,7 +204,7 @@ impl Pipeline {
     }
 
     pub(crate) fn add_indexed_state(&self, name: &str, state: Rc<dyn Indexed>) {
-        self.add_state(name, Rc::new(WithIndex(state, self.environment().host.clone())));
+        self.add_state(name, Rc::new(WithIndex(state)));
     }
 
     pub(crate) fn add_state(&self, name: &str, state: Rc<dyn Saved>) {

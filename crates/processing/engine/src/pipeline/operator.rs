@@ -1,12 +1,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use weir_catalog::Key;
-use weir_state::{ArchiveKind, Turn};
+use weir_catalog::{Key, TokenRange};
+use weir_state::{ArchiveKind, Pages, Residency, Turn, heap_bytes};
 
-use super::restating::Restate;
 use super::{Archive, Broadcast, Data, Emitter, Pipeline, Replica, SideOutput, State};
-use crate::dataflow::{Fetch, Hot, Node, Prefetch, Revisit};
+use crate::dataflow::{Alarm, Fetch, Kind, Node, PageFetch, Prefetch, Restate, Values};
 use crate::protocol::Stage;
 use crate::time::PendingTimers;
 
@@ -135,39 +134,55 @@ pub struct Setup<O: Operator> {
     pub(super) stage: Rc<Cell<Stage>>,
     /// Its place in the job's graph.
     pub(super) part: usize,
+    pub(crate) pages: Rc<Pages>,
     pub(crate) prefetches: Vec<Prefetch>,
-    pub(super) fetches: Vec<Fetch>,
-    pub(super) revisits: Vec<Box<dyn Revisit<O>>>,
-    pub(super) restatements: Vec<Restate<O>>,
+    pub(crate) fetches: Vec<Fetch>,
+    pub(crate) page_fetches: Vec<PageFetch>,
+    pub(crate) before_end: Vec<Box<dyn FnMut()>>,
+    pub(crate) restatements: Vec<Restate<O>>,
+    /// Each goes off only once those before it have nothing due.
+    pub(crate) alarms: Vec<Box<dyn Alarm<O>>>,
     pub(crate) timers: Option<Rc<PendingTimers<O::Key>>>,
     /// They remove state that has expired, after the operator has ended each epoch.
     pub(crate) sweepers: Vec<Rc<dyn Node>>,
 }
 
 impl<O: Operator> Setup<O> {
-    pub(super) fn new(pipeline: &Pipeline, operator: Rc<str>, stage: Stage) -> Setup<O> {
+    pub(super) fn new(pipeline: &Pipeline, operator: Rc<str>, stage: Stage, tokens: TokenRange) -> Setup<O> {
         let stage = Rc::new(Cell::new(stage));
         Setup {
             pipeline: pipeline.clone(),
+            pages: Pages::new(&pipeline.context().budget, &operator, tokens, Residency::WhileThereIsRoom),
             operator,
             stage,
             part: pipeline.dataflow().outline.chart.newest(),
             prefetches: Vec::new(),
             fetches: Vec::new(),
-            revisits: Vec::new(),
+            page_fetches: Vec::new(),
+            before_end: Vec::new(),
+            alarms: Vec::new(),
             restatements: Vec::new(),
             timers: None,
             sweepers: Vec::new(),
         }
     }
 
-    /// One value for each key, always in memory. If anybody can make up keys, use [`Setup::spilling_state`].
+    /// One value for each key. There may be far more than fit in memory.
     pub fn state<V: Data>(&mut self, name: &str) -> State<O::Key, V> {
-        let state = Rc::new(Hot::keyed(self.pipeline.context()));
-        self.pipeline.add_state(&format!("{}/{name}", self.operator), state.clone());
-        let prefetched = state.clone();
-        self.prefetches.push(Box::new(move |hashes, turns| prefetched.table.borrow_mut().look_ahead(hashes, turns)));
-        State(state)
+        State(self.values(name))
+    }
+
+    pub(crate) fn values<V: Data>(&mut self, name: &str) -> Rc<Values<O::Key, V>> {
+        self.table(name, Kind::Keyed, heap_bytes)
+    }
+
+    pub(super) fn table<V: Data>(&mut self, name: &str, kind: Kind, weigh: fn(&V) -> usize) -> Rc<Values<O::Key, V>> {
+        let name = format!("{}/{name}", self.operator);
+        let values = Rc::new(Values::new(self.pipeline.context(), &self.pages, &name, kind, weigh));
+        self.pipeline.add_state(&name, values.clone());
+        let table = values.table.clone();
+        self.prefetches.push(Box::new(move |spots, turns| table.borrow_mut().look_ahead(spots, turns)));
+        values
     }
 
     /// Any number of values for each key, in numbered slots, which may be far more than fits in memory.

@@ -1,27 +1,25 @@
-//! State for keys that anybody can make up, which therefore may not fit in memory.
+//! Tables whose values say what they weigh, and whose look-ups may interrupt a record.
 
-use std::cell::{Cell, Ref, RefCell, RefMut};
+use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
-use std::ops::{Deref, DerefMut};
+use std::ops::DerefMut;
 use std::rc::Rc;
 
-use weir_catalog::Key;
+use weir_catalog::{Key, TokenRange};
+use weir_state::{PageId, RecordCodec};
 
-use super::{Current, Data, Emitter, Interrupt, Keyed, Operator, Output, Setup};
-use crate::dataflow::{Hot, KeyedNode, Misses, Revisiting, Spill};
+use super::{Current, Data, Emitter, Interrupt, Keyed, Operator, Output, Setup, State};
+use crate::dataflow::{KeyedNode, Kind, Values, bring_key};
 use crate::protocol::Stage;
 
-/// Says how much memory a value takes, so that a worker knows when to spill.
+/// Says how much memory a value takes. Of a [`State`], Weir estimates that from what serde shows.
 pub trait HeapSize {
     /// Roughly how many bytes it points to. This is asked at every change, so it must be quick.
     fn heap_bytes(&self) -> usize;
 }
 
-/// Like [`State`](super::State), but when a worker's memory budget is used up, keys move to the store until they are
-/// next used. The job then gets slower, and its results stay the same.
-///
-/// Any access may have to wait, as [`Archive::get`](super::Archive::get) does. So read each such state before writing
-/// any or emitting anything. A key that comes back from the store counts as changed in that epoch.
+/// A [`State`] whose values say for themselves how much memory they take. Use it if serde does not show most of that.
 ///
 /// ```
 /// # use weir_engine::*;
@@ -53,216 +51,169 @@ pub trait HeapSize {
 ///     pages.process("visits", |setup| Visits(setup.spilling_state("pages")))
 /// }
 /// ```
-pub struct Spilling<K, V> {
-    pub(super) spill: Rc<Spill<K, V>>,
-    misses: Misses<K>,
-}
+pub struct Spilling<K, V>(State<K, V>);
 
 impl<K: Key, V: Data + HeapSize> Spilling<K, V> {
-    /// Lets keys spill before their epoch has ended. Without this, all values that one epoch uses have to fit in
-    /// memory, which matters if they can be large.
-    ///
-    /// [`Operator::end_epoch`] does not find such a key. So either it must have no use for this state, or the state
-    /// must have a [revisit](Setup::revisit) that also chooses every value that `end_epoch` has something to do for.
+    /// Changes nothing, since any key may leave memory at any time.
     #[must_use]
     pub fn spilling_early(self) -> Self {
-        self.spill.may_spill_early.set(true);
         self
     }
 
-    /// The value of `key`, if it has one.
+    /// See [`State::get`].
     #[inline(always)]
     pub fn get(&self, key: Current<'_, K>) -> Result<Option<Ref<'_, V>>, Interrupt> {
-        self.recall(&key)?;
-        Ok(Ref::filter_map(self.spill.hot.table.borrow(), |table| table.get_in_turn(&key, key.turn)).ok())
+        Ok(self.0.get(key))
     }
 
-    /// The value of `key`, to change. A key without one is first given the default.
+    /// See [`State::get_mut`].
     #[inline(always)]
     pub fn get_mut(&mut self, key: Current<'_, K>) -> Result<impl DerefMut<Target = V>, Interrupt>
     where
         V: Default,
     {
-        self.recall(&key)?;
-        let Spill { hot, heap_bytes, .. } = &*self.spill;
-        hot.context.note_effect();
-        let value = RefMut::map(hot.table.borrow_mut(), |table| table.entry_in_turn(&key, key.turn).into_mut());
-        Ok(Weighed::new(value, heap_bytes))
+        Ok(self.0.get_mut(key))
     }
 
-    /// Visits the keys whose values have changed in this epoch. They are all in memory, but for those that
-    /// [spilled early](Setup::spill_early).
-    pub fn for_each_changed(&mut self, mut visit: impl FnMut(Current<'_, K>, &mut V)) {
-        let Spill { hot, heap_bytes, .. } = &*self.spill;
-        hot.context.note_effect();
-        let mut table = hot.table.borrow_mut();
-        table.for_each_changed(|key, value| visit(Current::new(key), &mut Weighed::new(value, heap_bytes)));
+    /// See [`State::for_each_changed`].
+    pub fn for_each_changed(&mut self, visit: impl FnMut(Current<'_, K>, &mut V)) {
+        self.0.for_each_changed(visit);
     }
 
-    /// Forgets those of the keys changed in this epoch whose values are `is_spent`.
-    pub fn remove_changed_if(&mut self, mut is_spent: impl FnMut(&V) -> bool) {
-        let mut spent = Vec::new();
-        self.for_each_changed(|key, value| spent.extend(is_spent(value).then(|| K::clone(&key))));
-        spent.iter().for_each(|key| self.spill.remove(key));
+    /// See [`State::change_if`].
+    pub fn change_if(&mut self, is_chosen: impl FnMut(Current<'_, K>, &V) -> bool) {
+        self.0.change_if(is_chosen);
     }
 
-    #[inline(always)]
-    fn recall(&self, key: &K) -> Result<(), Interrupt> {
-        if self.spill.recall(key, &self.misses) { Ok(()) } else { Err(Interrupt::WAITING) }
+    /// See [`State::remove_changed_if`].
+    pub fn remove_changed_if(&mut self, is_spent: impl FnMut(&V) -> bool) {
+        self.0.remove_changed_if(is_spent);
     }
-}
 
-/// Lends a value, and then adds to a total what it has grown by.
-struct Weighed<'a, P: DerefMut<Target: HeapSize>> {
-    value: P,
-    bytes_before: usize,
-    total: &'a Cell<usize>,
-}
-
-impl<'a, P: DerefMut<Target: HeapSize>> Weighed<'a, P> {
-    #[inline(always)]
-    fn new(value: P, total: &'a Cell<usize>) -> Self {
-        Weighed { bytes_before: value.heap_bytes(), value, total }
+    /// See [`State::restate`].
+    pub fn restate<O: Operator<Key = K>>(
+        &self,
+        setup: &mut Setup<O>,
+        emit: impl FnMut(Current<'_, K>, &V, &mut Output<O>) + 'static,
+    ) {
+        self.0.restate(setup, emit);
     }
 }
 
-impl<P: DerefMut<Target: HeapSize>> Deref for Weighed<'_, P> {
-    type Target = P::Target;
-
-    #[inline(always)]
-    fn deref(&self) -> &P::Target {
-        &self.value
-    }
+/// One worker's copy of a broadcast table.
+struct Copied<K, V> {
+    values: Rc<Values<K, V>>,
+    has_news: Cell<bool>,
+    /// What the epoch's records come to by themselves, and which epoch that is. This never leaves memory.
+    news: RefCell<(u64, BTreeMap<K, V>)>,
 }
 
-impl<P: DerefMut<Target: HeapSize>> DerefMut for Weighed<'_, P> {
-    #[inline(always)]
-    fn deref_mut(&mut self) -> &mut P::Target {
-        &mut self.value
-    }
-}
-
-impl<P: DerefMut<Target: HeapSize>> Drop for Weighed<'_, P> {
-    #[inline(always)]
-    fn drop(&mut self) {
-        let bytes = self.value.heap_bytes();
-        if bytes != self.bytes_before {
-            self.total.set((self.total.get() + bytes).saturating_sub(self.bytes_before));
-        }
-    }
-}
-
-/// A [`Broadcast`](super::Broadcast) that spills. An operator asks for it with [`Setup::read_spilling`].
+/// A [`Broadcast`](super::Broadcast) that need not fit in memory. An operator asks for it with [`Setup::read_spilling`].
 pub struct SpillingBroadcast<K, V> {
-    spill: Rc<Spill<K, V>>,
+    copy: Rc<Copied<K, V>>,
     stage: Stage,
     /// Its place in the job's graph.
     part: usize,
 }
 
 impl<K, V> SpillingBroadcast<K, V> {
-    /// Lets keys spill before their epoch has ended, as [`Spilling::spilling_early`] does.
+    /// Keeps what each epoch adds apart, and in memory, so that [`SpillingReplica::get_recent`] never waits.
     ///
     /// Each record is then folded twice: into the table, and into a value that begins anew in each epoch. Only the
     /// second is what [`SpillingReplica::get_recent`] gives.
     #[must_use]
     pub fn spilling_early(self) -> Self {
-        self.spill.may_spill_early.set(true);
+        self.copy.has_news.set(true);
         self
     }
 }
 
 /// This worker's copy of a [`SpillingBroadcast`]. It shows as much of an epoch as a [`Replica`](super::Replica) does.
-pub struct SpillingReplica<K, V>(Spilling<K, V>);
+pub struct SpillingReplica<K, V> {
+    copy: Rc<Copied<K, V>>,
+    /// The pages that were asked for while they were not in memory.
+    misses: Rc<RefCell<Vec<PageId>>>,
+}
 
 impl<K: Key, V: Data + HeapSize> SpillingReplica<K, V> {
-    /// The value of any `key`. It may have to wait, as [`Spilling::get`] does.
+    /// The value of any `key`. It may have to wait, as [`Archive::get`](super::Archive::get) does.
     #[inline]
     pub fn get(&mut self, key: &K) -> Result<Option<Ref<'_, V>>, Interrupt> {
-        self.0.recall(key)?;
-        Ok(self.get_from_table(key))
+        let Values { pages, table, .. } = &*self.copy.values;
+        let spot = pages.visit(key);
+        if !pages.is_in_memory(spot.page) {
+            self.misses.borrow_mut().push(spot.page);
+            return Err(Interrupt::WAITING);
+        }
+        Ok(Ref::filter_map(table.borrow(), |table| table.get_at(spot, key)).ok())
     }
 
-    /// The value of a `key` that has changed in this epoch, or that [`get`](Self::get) was asked for in it. This never
-    /// waits, and so may not find any other key.
+    /// The value of a `key` that has changed in this epoch, or that [`get`](Self::get) was asked for in it. It may
+    /// not find any other key. If the key has left memory since, the whole operator waits for it.
     ///
     /// Of a table that [spills early](SpillingBroadcast::spilling_early), it gives only what this epoch has added.
     #[inline]
     pub fn get_recent(&self, key: &K) -> Option<Ref<'_, V>> {
-        if self.0.spill.may_spill_early.get() {
-            return Ref::filter_map(self.0.spill.news.borrow(), |news| news.get(key)).ok();
+        let Values { pages, table, context, .. } = &*self.copy.values;
+        if self.copy.has_news.get() {
+            let (news, now) = (self.copy.news.borrow(), context.budget.epochs());
+            return Ref::filter_map(news, |(epoch, news)| news.get(key).filter(|_| *epoch == now)).ok();
         }
-        self.get_from_table(key)
+        let page = pages.locate(key).page;
+        (pages.is_in_memory(page) || pages.was_used(page)).then(|| bring_key(context, pages, key))?;
+        Ref::filter_map(table.borrow(), |table| table.get(key)).ok()
     }
 
-    #[inline]
-    fn get_from_table(&self, key: &K) -> Option<Ref<'_, V>> {
-        Ref::filter_map(self.0.spill.hot.table.borrow(), |table| table.get(key)).ok()
+    /// Whether anything in it has changed in this epoch.
+    pub fn has_changed(&self) -> bool {
+        self.copy.values.table.borrow().has_changed()
     }
 }
 
 impl<O: Operator> Setup<O> {
-    /// One value for each key, in memory for as long as there is room.
+    /// Like [`Setup::state`], for values that say what they weigh.
     pub fn spilling_state<V: Data + HeapSize>(&mut self, name: &str) -> Spilling<O::Key, V> {
-        let name = format!("{}/{name}", self.operator);
-        let spill = Spill::new(&name, Hot::keyed(self.pipeline.context()));
-        self.pipeline.add_state(&name, spill.clone());
-        let hot = spill.hot.clone();
-        self.prefetches.push(Box::new(move |hashes, turns| hot.table.borrow_mut().look_ahead(hashes, turns)));
-        self.wait_for(spill)
+        Spilling(State(self.table(name, Kind::Spilling, V::heap_bytes)))
     }
 
-    /// Like [`Setup::read`], for a table that spills.
+    /// Like [`Setup::read`], for a table that need not fit in memory.
     pub fn read_spilling<K: Key, V: Data + HeapSize>(
         &mut self,
         from: &SpillingBroadcast<K, V>,
     ) -> SpillingReplica<K, V> {
         self.come_after(from.stage, from.part);
-        SpillingReplica(self.wait_for(from.spill.clone()))
+        let replica = SpillingReplica { copy: from.copy.clone(), misses: Rc::default() };
+        let (pages, misses) = (from.copy.values.pages.clone(), replica.misses.clone());
+        self.page_fetches.push(Box::new(move || Box::pin(pages.fetch(misses.take()))));
+        replica
     }
 
-    /// Ends each epoch in which `table` has changed for all keys of `state` whose values are `is_affected`. That reads
-    /// all of the state.
+    /// Before the end of each epoch in which `table` has changed, makes those keys of `state` count as changed whose
+    /// values are `is_affected`. That reads all of the state.
     ///
-    /// Those that are in memory count as changed, for [`Operator::end_epoch`] to find. Those that have spilled may not
-    /// fit there, so each is given to `end` instead, which must do the same for it. It returns the key's new value.
+    /// [`Operator::end_epoch`] then finds them all, so `_end` is never called.
     pub fn revisit<V: Data + HeapSize, K: Key, W: Data + HeapSize>(
         &mut self,
         state: &Spilling<O::Key, V>,
         table: &SpillingReplica<K, W>,
         is_affected: impl Fn(&V, &SpillingReplica<K, W>) -> bool + 'static,
-        mut end: impl FnMut(Current<'_, O::Key>, V, &SpillingReplica<K, W>, &mut Output<O>) -> Option<V> + 'static,
+        _end: impl FnMut(Current<'_, O::Key>, V, &SpillingReplica<K, W>, &mut Output<O>) -> Option<V> + 'static,
     ) {
-        let table = table.0.spill.clone();
-        let [one, other] = [(); 2].map(|()| SpillingReplica(Spilling { spill: table.clone(), misses: Rc::default() }));
-        let occasion = Box::new(move || match table.may_spill_early.get() {
-            true => !table.news.borrow().is_empty(),
-            false => table.hot.table.borrow().changed_len() > 0,
-        });
-        let is_chosen = move |value: &V| is_affected(value, &one);
-        let end = move |key: Current<'_, O::Key>, value: V, output: &mut Output<O>| end(key, value, &other, output);
-        self.revisits.push(Box::new(Revisiting::new(&state.spill, occasion, is_chosen, end)));
+        let (state, table) = (state.0.0.clone(), SpillingReplica { copy: table.copy.clone(), misses: Rc::default() });
+        self.before_end.push(Box::new(move || {
+            if table.has_changed() {
+                state.change_if(|_, value| is_affected(value, &table));
+            }
+        }));
     }
 
-    /// Lets keys of `state` spill before their epoch has ended, for when a [revisit](Setup::revisit) upstream changes
-    /// more of them than fit in memory.
-    ///
-    /// [`Operator::end_epoch`] does not find such a key. If its value `is_unfinished`, it is given to `end` instead,
-    /// which must do the same for it, and returns its new value. What serde skips of a value is lost as it spills.
+    /// Changes nothing, since [`Operator::end_epoch`] finds every key that has changed, wherever it is.
     pub fn spill_early<V: Data + HeapSize>(
         &mut self,
-        state: &Spilling<O::Key, V>,
-        is_unfinished: impl Fn(&V) -> bool + 'static,
-        end: impl FnMut(Current<'_, O::Key>, V, &mut Output<O>) -> Option<V> + 'static,
+        _state: &Spilling<O::Key, V>,
+        _is_unfinished: impl Fn(&V) -> bool + 'static,
+        _end: impl FnMut(Current<'_, O::Key>, V, &mut Output<O>) -> Option<V> + 'static,
     ) {
-        state.spill.may_spill_early.set(true);
-        self.revisits.push(Box::new(Revisiting::new(&state.spill, Box::new(|| false), is_unfinished, end)));
-    }
-
-    fn wait_for<K: Key, V: Data + HeapSize>(&mut self, spill: Rc<Spill<K, V>>) -> Spilling<K, V> {
-        let (misses, fetch) = spill.fetcher();
-        self.fetches.push(fetch);
-        Spilling { spill, misses }
     }
 }
 
@@ -275,36 +226,41 @@ impl<K: Key, V: Data> Keyed<K, V> {
     ) -> SpillingBroadcast<K, S> {
         let (arrived, part) = self.send_to_all(name);
         let (pipeline, stage) = (arrived.pipeline.clone(), arrived.stage);
-        let context = pipeline.context();
-        let spill = Spill::new(name, Hot::broadcast(context));
-        pipeline.add_state(name, spill.clone());
-        let (misses, fetch) = spill.fetcher();
-        let operator = Fold { table: Spilling { spill: spill.clone(), misses }, fold, input: PhantomData };
+        let (context, setup) = (pipeline.context(), Setup::new(&pipeline, name.into(), stage, TokenRange::ALL));
+        let values = Rc::new(Values::new(context, &setup.pages, name, Kind::SpillingBroadcast, S::heap_bytes));
+        pipeline.add_state(name, values.clone());
+        let copy = Rc::new(Copied { values, has_news: Cell::new(false), news: RefCell::default() });
+        let operator = Fold { copy: copy.clone(), fold, input: PhantomData };
         let output = Output(Emitter { pipe: pipeline.pipe(), context: context.clone() });
-        let node = KeyedNode::new(context, operator, output, Vec::new(), vec![fetch], None, Vec::new());
-        let node = Rc::new(RefCell::new(node));
+        let node = KeyedNode::new(setup, operator, output, Some(RecordCodec::default()));
         pipeline.add_node(name.into(), stage, node.clone());
-        arrived.attach(name.into(), move |batch| node.borrow_mut().consume(batch));
-        SpillingBroadcast { spill, stage, part }
+        arrived.attach(name.into(), move |batch| node.consume(batch));
+        SpillingBroadcast { copy, stage, part }
     }
 }
 
-/// Keeps one copy of a broadcast table. It is an operator so that its keys can wait for the store.
+/// Keeps one copy of a broadcast table. It is an operator so that its records can wait for their pages.
 struct Fold<K, V, S, F> {
-    table: Spilling<K, S>,
+    copy: Rc<Copied<K, S>>,
     fold: F,
     input: PhantomData<V>,
 }
 
-impl<K: Key, V: 'static, S: Data + Default + HeapSize, F: FnMut(&mut S, &V) + 'static> Operator for Fold<K, V, S, F> {
+impl<K: Key, V: 'static, S: Data + Default, F: FnMut(&mut S, &V) + 'static> Operator for Fold<K, V, S, F> {
     type Key = K;
     type Input = V;
     type Output = ();
 
     fn process(&mut self, key: Current<K>, value: &V, _: &mut Output<Self>) -> Result<(), Interrupt> {
-        (self.fold)(&mut *self.table.get_mut(key)?, value);
-        if self.table.spill.may_spill_early.get() {
-            (self.fold)(self.table.spill.news.borrow_mut().entry(K::clone(&key)).or_default(), value);
+        let Copied { values, has_news, news } = &*self.copy;
+        values.context.note_effect();
+        (self.fold)(&mut values.table.borrow_mut().entry(&key), value);
+        if has_news.get() {
+            let (mut news, now) = (news.borrow_mut(), values.context.budget.epochs());
+            if news.0 != now {
+                *news = (now, BTreeMap::new());
+            }
+            (self.fold)(news.1.entry(K::clone(&key)).or_default(), value);
         }
         Ok(())
     }

@@ -4,11 +4,14 @@ use std::rc::Rc;
 use weir_catalog::Key;
 use weir_state::{ArchiveKind, Lookup};
 
-use super::{Current, Data, Interrupt, Operator, Setup};
-use crate::dataflow::{Cold, Hot};
+use super::{Current, Data, Interrupt, Operator, Output, Setup};
+use crate::dataflow::{Cold, Values};
 use crate::protocol::Stage;
 
-/// One value for each key, in memory. A checkpoint saves the values that were borrowed mutably since the last.
+/// One value for each key. A checkpoint saves the values that were borrowed mutably since the last.
+///
+/// What does not fit in a worker's memory stays in the store, and its records wait until it has been read. So a value
+/// may be saved and read again between any two records, and a field with `serde(skip)` is then back at its default.
 ///
 /// This operator emits a sum once in an epoch, however many records changed it:
 ///
@@ -37,7 +40,7 @@ use crate::protocol::Stage;
 ///     amounts.process("sum", |setup| Sum(setup.state("sums")))
 /// }
 /// ```
-pub struct State<K, V>(pub(super) Rc<Hot<K, V>>);
+pub struct State<K, V>(pub(super) Rc<Values<K, V>>);
 
 impl<K: Key, V> State<K, V> {
     /// The value of `key`, if it has one.
@@ -64,25 +67,66 @@ impl<K: Key, V> State<K, V> {
 
     /// Visits the keys whose values have changed in this epoch.
     pub fn for_each_changed(&mut self, mut visit: impl FnMut(Current<'_, K>, &mut V)) {
-        self.0.context.note_effect();
-        self.0.table.borrow_mut().for_each_changed(|key, value| visit(Current::new(key), value));
+        self.0.for_each_changed(|key, value| visit(Current::new(key), value));
     }
 
     /// Looks at every key of this worker, and makes those that are `is_chosen` count as changed.
+    ///
+    /// That reads all of the state that is not in memory.
     pub fn change_if(&mut self, mut is_chosen: impl FnMut(Current<'_, K>, &V) -> bool) {
-        self.0.context.note_effect();
-        self.0.table.borrow_mut().for_each(|key, value| {
-            if is_chosen(Current::new(key), &value) {
-                value.into_mut();
-            }
-        });
+        self.0.change_if(|key, value| is_chosen(Current::new(key), value));
     }
 
     /// Forgets those of the keys changed in this epoch whose values are `is_spent`.
-    pub fn remove_changed_if(&mut self, mut is_spent: impl FnMut(&V) -> bool) {
-        let mut spent = Vec::new();
-        self.for_each_changed(|key, value| spent.extend(is_spent(value).then(|| K::clone(&key))));
-        spent.iter().for_each(|key| _ = self.remove(Current::new(key)));
+    pub fn remove_changed_if(&mut self, is_spent: impl FnMut(&V) -> bool) {
+        self.0.remove_changed_if(is_spent);
+    }
+}
+
+impl<K: Key, V: Data> State<K, V> {
+    /// Calls `emit` for each key that an import has brought, before the job's first record. What it emits is committed
+    /// once, with the first epoch.
+    ///
+    /// A new cluster's tables are empty. So an operator that keeps a row for each key needs this, or the rows of keys
+    /// that never change again would be missing.
+    ///
+    /// ```
+    /// # use weir_engine::*;
+    /// struct Sum(State<String, i64>);
+    ///
+    /// impl Operator for Sum {
+    ///     type Key = String;
+    ///     type Input = i64;
+    ///     type Output = i64;
+    ///
+    ///     fn process(&mut self, key: Current<String>, more: &i64, output: &mut Output<Self>) -> Result<(), Interrupt> {
+    ///         let mut sum = self.0.get_mut(key);
+    ///         *sum += more;
+    ///         output.emit(key, *sum);
+    ///         Ok(())
+    ///     }
+    /// }
+    ///
+    /// fn sums(amounts: Keyed<String, i64>) -> Keyed<String, i64> {
+    ///     amounts.process("sum", |setup: &mut Setup<Sum>| {
+    ///         let sums = setup.state("sums");
+    ///         sums.restate(setup, |key, sum, output| output.emit(key, *sum));
+    ///         Sum(sums)
+    ///     })
+    /// }
+    /// ```
+    pub fn restate<O: Operator<Key = K>>(
+        &self,
+        setup: &mut Setup<O>,
+        mut emit: impl FnMut(Current<'_, K>, &V, &mut Output<O>) + 'static,
+    ) {
+        let values = self.0.clone();
+        setup.restatements.push(Box::new(move |output| {
+            values.change_if(|key, value| {
+                emit(Current::new(key), value, output);
+                false
+            });
+        }));
     }
 }
 
@@ -174,7 +218,7 @@ impl<K: Key, V: Data> Archive<K, V> {
 /// }
 /// ```
 pub struct Broadcast<K, V> {
-    pub(super) state: Rc<Hot<K, V>>,
+    pub(super) state: Rc<Values<K, V>>,
     pub(super) stage: Stage,
     /// Its place in the job's graph.
     pub(super) part: usize,
@@ -184,7 +228,7 @@ pub struct Broadcast<K, V> {
 ///
 /// While an epoch is open, how much of that epoch it shows is a matter of timing. In
 /// [`Operator::end_epoch`](super::Operator::end_epoch) it shows all of it.
-pub struct Replica<K, V>(pub(super) Rc<Hot<K, V>>);
+pub struct Replica<K, V>(pub(super) Rc<Values<K, V>>);
 
 impl<K: Key, V> Replica<K, V> {
     /// The value of any `key`.
@@ -195,6 +239,6 @@ impl<K: Key, V> Replica<K, V> {
 
     /// Whether anything in it has changed in this epoch.
     pub fn has_changed(&self) -> bool {
-        self.0.table.borrow().changed_len() > 0
+        self.0.table.borrow().has_changed()
     }
 }

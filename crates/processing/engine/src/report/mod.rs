@@ -116,8 +116,11 @@ pub struct ArchiveReport {
     pub bytes: u64,
     /// How much of that lies on top of older runs, and has yet to be merged with them.
     pub unmerged_bytes: u64,
-    /// How much of it belongs to tables that have lately had to spill, because the worker is beyond its memory budget.
+    /// What the tables that do not fit in the worker's memory budget would take there.
     pub spilled_bytes: u64,
+    /// How much it read in the last epoch to bring parts of tables into memory.
+    #[serde(default)]
+    pub reread_bytes: u64,
 }
 
 impl std::iter::Sum for ArchiveReport {
@@ -127,6 +130,7 @@ impl std::iter::Sum for ArchiveReport {
             bytes: a.bytes + b.bytes,
             unmerged_bytes: a.unmerged_bytes + b.unmerged_bytes,
             spilled_bytes: a.spilled_bytes + b.spilled_bytes,
+            reread_bytes: a.reread_bytes + b.reread_bytes,
         })
     }
 }

@@ -45,9 +45,6 @@ impl<O: Operator> Setup<O> {
     pub fn expiring_state<V: Data + Default>(&mut self, name: &str) -> Expiring<O::Key, V> {
         self.pipeline.require_watermarks(&self.operator);
         let schedule = Schedule::new(&self.pipeline, &format!("{}/{name}", self.operator));
-        let prefetched = schedule.clone();
-        self.prefetches
-            .push(Box::new(move |hashes, turns| prefetched.hot.table.borrow_mut().look_ahead(hashes, turns)));
         self.sweepers.push(Rc::new(Expiring(schedule.clone())));
         Expiring(schedule)
     }

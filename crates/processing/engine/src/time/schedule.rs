@@ -8,10 +8,10 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::Key;
-use weir_state::{Hash32, Turn};
+use weir_state::Turn;
 
 use super::Timed;
-use crate::dataflow::{Context, Hot, Indexed, Node, Pipe, Saved};
+use crate::dataflow::{Context, Indexed, Node, Pipe, Saved, Values};
 use crate::{Data, Keyed, Pipeline};
 
 const RECORDS_PER_PREFETCH: usize = 4;
@@ -20,7 +20,7 @@ pub(super) const NEVER: i64 = i64::MAX;
 
 /// A value for each key, and the keys in the order in which they are due.
 pub(super) struct Schedule<K, V> {
-    pub hot: Hot<K, Slot<V>>,
+    pub hot: Values<K, Slot<V>>,
     /// A key that was moved to an earlier time is still listed at the later one, and is passed over there.
     agenda: RefCell<BTreeMap<i64, Vec<K>>>,
 }
@@ -39,7 +39,8 @@ impl<V: Default> Default for Slot<V> {
 
 impl<K: Key, V: Data + Default> Schedule<K, V> {
     pub fn new(pipeline: &Pipeline, name: &str) -> Rc<Schedule<K, V>> {
-        let schedule = Rc::new(Schedule { hot: Hot::keyed(pipeline.context()), agenda: RefCell::default() });
+        let schedule =
+            Rc::new(Schedule { hot: Values::resident(pipeline.context(), name), agenda: RefCell::default() });
         pipeline.add_indexed_state(name, schedule.clone());
         schedule
     }
@@ -64,7 +65,6 @@ impl<K: Key, V: Data + Default> Schedule<K, V> {
             && let Some(time) = self.take_due(watermark, KEYS_FIRED_TOGETHER.min(helping - visited), &mut keys)
         {
             visited += keys.len();
-            table.prefetch(&keys);
             for key in keys.drain(..) {
                 let Some(entry) = table.existing_entry(&key).filter(|slot| slot.due == time) else { continue };
                 let slot = entry.into_mut();
@@ -95,12 +95,11 @@ impl<K: Key, V: Data> Indexed for Schedule<K, V> {
         &self.hot
     }
 
-    fn index(&self, places: std::ops::Range<usize>) -> bool {
+    fn index(&self) {
         let (table, mut agenda) = (self.hot.table.borrow(), self.agenda.borrow_mut());
-        for (key, slot) in table.entries().iter().take(places.end).skip(places.start) {
+        for (key, slot) in table.iter() {
             agenda.entry(slot.due).or_default().push(key.clone());
         }
-        places.end < table.len()
     }
 }
 
@@ -146,14 +145,13 @@ pub(super) fn apply<Placed: Key, V: 'static, K: Key, R: Rule<K>>(
     let node = Rc::new(Ruled { rule, schedule, output: next.pipe.clone(), context, successors });
     next.pipe.trace.list_successors(node.successors.clone());
     pipeline.add_node(name.clone(), next.stage, node.clone());
-    let (tokenizer, mut hashes) = (pipeline.context().tokenizer, Vec::new());
+    let mut spots = Vec::new();
     input.attach(name, move |batch| {
-        hashes.clear();
-        hashes.extend(batch.iter().map(|(placed, _)| Hash32::of_key(key_of(placed), &tokenizer)));
+        node.schedule.hot.pages.visit_all(batch.iter().map(|(placed, _)| key_of(placed)), 1, &mut spots);
         let mut table = node.schedule.hot.table.borrow_mut();
         for (turn, (key, input)) in batch.drain(..).map(&unpack).enumerate() {
             if turn % RECORDS_PER_PREFETCH == 0 {
-                table.look_ahead(&hashes, turn..turn + RECORDS_PER_PREFETCH);
+                table.look_ahead(&spots, turn..turn + RECORDS_PER_PREFETCH);
             }
             let slot = table.entry_in_turn(&key, Turn(turn)).into_mut();
             let due = node.rule.add(&key, &mut slot.value, input, &node.output);

@@ -1,12 +1,12 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::rc::Rc;
 
 use weir_catalog::Key;
+use weir_state::Pages;
 
-use crate::dataflow::{Hot, Indexed, Saved};
-use crate::{Current, Operator, Setup};
+use crate::dataflow::{Alarm, Indexed, Saved, Values, bring_key};
+use crate::{Current, Operator, Output, Setup};
 
 /// Calls [`Operator::on_timer`] for a key when the watermark reaches a time, exactly once, whatever crashes.
 ///
@@ -51,7 +51,9 @@ pub struct Timers<K>(Rc<PendingTimers<K>>);
 /// One operator's timers that have not fired.
 pub(crate) struct PendingTimers<K> {
     /// A pair is placed by its first part, so a timer follows its key to another worker.
-    saved: Hot<(K, i64), ()>,
+    saved: Values<(K, i64), ()>,
+    /// Those of the operator.
+    pages: Rc<Pages>,
     in_order: RefCell<BTreeSet<(i64, K)>>,
     /// The time of the timer whose code is running.
     firing: Cell<Option<i64>>,
@@ -63,8 +65,11 @@ impl<O: Operator> Setup<O> {
         let pending = self.timers.get_or_insert_with(|| {
             self.pipeline.require_watermarks(&self.operator);
             let (in_order, firing) = Default::default();
-            let pending = Rc::new(PendingTimers { saved: Hot::keyed(self.pipeline.context()), in_order, firing });
-            self.pipeline.add_indexed_state(&format!("{}/timers", self.operator), pending.clone());
+            let name = format!("{}/timers", self.operator);
+            let (saved, pages) = (Values::resident(self.pipeline.context(), &name), self.pages.clone());
+            let pending = Rc::new(PendingTimers { saved, pages, in_order, firing });
+            self.pipeline.add_indexed_state(&name, pending.clone());
+            self.alarms.insert(0, Box::new(pending.clone()));
             pending
         });
         Timers(pending.clone())
@@ -100,25 +105,20 @@ impl<K: Key> Timers<K> {
     }
 }
 
-impl<K: Key> PendingTimers<K> {
-    pub fn is_due(&self, watermark: i64) -> bool {
+impl<O: Operator> Alarm<O> for Rc<PendingTimers<O::Key>> {
+    fn is_due(&self, watermark: i64) -> bool {
         self.in_order.borrow().first().is_some_and(|(time, _)| *time <= watermark)
     }
 
-    /// Takes at most `helping` timers that are due, calls `on_timer` for each, and says how many.
-    pub fn fire(
-        &self,
-        watermark: i64,
-        helping: usize,
-        mut on_timer: impl FnMut(&K, i64) -> anyhow::Result<()>,
-    ) -> anyhow::Result<usize> {
+    fn fire(&self, watermark: i64, helping: usize, operator: &mut O, output: &mut Output<O>) -> anyhow::Result<usize> {
         let mut fired = 0;
-        while fired < helping && self.is_due(watermark) {
+        while fired < helping && Alarm::<O>::is_due(self, watermark) {
             let (time, key) = self.in_order.borrow_mut().pop_first().expect("one is due");
             let timer = (key, time);
             self.saved.table.borrow_mut().remove(&timer);
             self.firing.set(Some(time));
-            on_timer(&timer.0, time)?;
+            bring_key(&self.saved.context, &self.pages, &timer.0);
+            operator.on_timer(Current::new(&timer.0), time, output)?;
             self.firing.set(None);
             fired += 1;
         }
@@ -131,10 +131,7 @@ impl<K: Key> Indexed for PendingTimers<K> {
         &self.saved
     }
 
-    fn index(&self, places: Range<usize>) -> bool {
-        let saved = self.saved.table.borrow();
-        let timers = saved.entries().iter().take(places.end).skip(places.start);
-        self.in_order.borrow_mut().extend(timers.map(|((key, time), ())| (*time, key.clone())));
-        places.end < saved.len()
+    fn index(&self) {
+        self.in_order.replace(self.saved.table.borrow().iter().map(|((key, time), ())| (*time, key.clone())).collect());
     }
 }

@@ -12,18 +12,14 @@ use futures::future::{FutureExt, LocalBoxFuture, try_join_all};
 use weir_catalog::extents::ExtentId;
 use weir_catalog::job::Epoch;
 use weir_runtime::{Host, Task, faults};
-use weir_state::{DepotWriter, Holds};
-use weir_store::AppenderOptions;
+use weir_state::Holds;
 
 use super::Reporter;
 use crate::checkpoint::{Fingerprints, Offsets, Transaction, WorkerSnapshot};
-use crate::dataflow::{Context, Dataflow, Saved, States, save, spill};
+use crate::dataflow::{Context, Dataflow, Saved, States, save};
 use crate::protocol::{Deployment, Failure, Progress, SnapshotCost};
 use crate::report::{Counts, Holdup};
 use crate::time::Position;
-
-/// An extent lives as long as its newest snapshot, so small ones keep few dead snapshots on disk.
-const EXTENTS: AppenderOptions = AppenderOptions { roll_bytes: 16 << 20, roll_age: Duration::from_secs(120) };
 
 /// Loads this worker's keys of every piece of state.
 pub(super) async fn restore(context: &Context, states: &States, deployment: &Deployment) -> Result<(), Failure> {
@@ -34,8 +30,6 @@ pub(super) async fn restore(context: &Context, states: &States, deployment: &Dep
     let descriptions = |name: &str| {
         Vec::from_iter(deployment.state.iter().filter(|part| part.name == name).map(|part| part.description.clone()))
     };
-    let bytes = states.iter().map(|(name, state)| state.bytes_if_restored(&descriptions(name))).sum();
-    let must_spill = spill::is_bursting(bytes, context.environment.settings.memory_budget as usize);
     let restore = async |(name, state): (&String, &Rc<dyn Saved>)| {
         let restored = async {
             let descriptions = descriptions(name);
@@ -43,9 +37,6 @@ pub(super) async fn restore(context: &Context, states: &States, deployment: &Dep
             if !descriptions.is_empty() && deployment.saved_by != context.environment.settings.program.digest {
                 tracing::info!("another program has saved `{name}`, so this one checks it first");
                 state.contents().check_saved(&descriptions).await?;
-            }
-            if must_spill && state.bytes_if_restored(&descriptions) > 0 {
-                return state.restore_spilled(descriptions).await;
             }
             state.restore(descriptions, memory).await
         };
@@ -63,7 +54,6 @@ pub(super) struct Snapshots {
 struct Uploader {
     context: Rc<Context>,
     reporter: Reporter,
-    appender: DepotWriter,
     is_busy: Cell<bool>,
     /// How many writes the sinks have made since the state was saved, while they are all that is awaited.
     writes_of_sinks: Cell<Option<u64>>,
@@ -85,9 +75,8 @@ struct Taken {
 
 impl Snapshots {
     pub fn new(context: &Rc<Context>, reporter: Reporter) -> Snapshots {
-        let appender = context.environment.depot().appender(EXTENTS);
         let (is_busy, writes_of_sinks, holds) = Default::default();
-        let uploader = Uploader { context: context.clone(), reporter, appender, is_busy, writes_of_sinks, holds };
+        let uploader = Uploader { context: context.clone(), reporter, is_busy, writes_of_sinks, holds };
         Snapshots { uploader: Rc::new(uploader), uploading: RefCell::new(None) }
     }
 
@@ -168,7 +157,7 @@ impl Uploader {
             self.writes_of_sinks.update(|count| Some(count? + writes.get() - before));
             outcome
         });
-        let saving = save(&self.context, &self.appender, &states).inspect(|_| self.writes_of_sinks.set(Some(0)));
+        let saving = save(&self.context, &states).inspect(|_| self.writes_of_sinks.set(Some(0)));
         let (saved, transactions) = futures::try_join!(saving, pre_commits)?;
         self.writes_of_sinks.take();
         self.hold(transaction.epoch, &saved.holds);

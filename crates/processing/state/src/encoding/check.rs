@@ -96,21 +96,6 @@ pub(crate) fn encoder_for_keys<K: Key>() -> fn(&K, &mut Vec<u8>) {
     if is_checked_when_saved::<K>() { encode_key } else { encode }
 }
 
-/// For a table's keys with their values.
-pub(crate) fn encoder_for_entries<K: Key, V: Serialize + DeserializeOwned + 'static>() -> EntryEncoder<K, V> {
-    if !is_checked_when_saved::<K>() {
-        return encoder_for_values();
-    }
-    |entry, out| {
-        let start = out.len();
-        encode_key(&entry.0, out);
-        out.truncate(start);
-        encode_checked(entry, out);
-    }
-}
-
-pub(crate) type EntryEncoder<K, V> = fn(&(K, V), &mut Vec<u8>);
-
 fn encode_key<K: Key>(key: &K, out: &mut Vec<u8>) {
     let start = out.len();
     encode(key, out);
@@ -130,6 +115,19 @@ fn comes_back<T: Serialize + DeserializeOwned>(mut bytes: &[u8]) -> bool {
 /// A hash map has its entries in another order each time.
 pub(super) fn are_alike(one: &[u8], other: &[u8]) -> bool {
     one == other || counts(one) == counts(other)
+}
+
+/// A checksum of `items` in their order, which is the same for those that [are alike](are_alike).
+pub(crate) fn fingerprint<'a, T: Serialize + 'a>(items: impl IntoIterator<Item = &'a T>) -> Option<[u8; 8]> {
+    let scatter = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15).swap_bytes();
+    let (mut print, mut bytes) = (0, Vec::new());
+    for item in items {
+        bytes.clear();
+        try_encode(item, &mut bytes).ok()?;
+        let squares = bytes.iter().map(|&byte| scatter(u64::from(byte) + 1).wrapping_pow(2));
+        print = squares.fold(scatter(print), u64::wrapping_add);
+    }
+    Some(print.to_le_bytes())
 }
 
 fn counts(bytes: &[u8]) -> [usize; 256] {

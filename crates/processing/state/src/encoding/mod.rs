@@ -15,9 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::check::{Assurance, Unfit, check_type, encode_checked};
-pub(crate) use self::check::{
-    EntryEncoder, encoder_for_entries, encoder_for_keys, encoder_for_values, is_checked_when_saved, is_plain,
-};
+pub(crate) use self::check::{encoder_for_keys, encoder_for_values, fingerprint, is_checked_when_saved, is_plain};
 use self::decoder::Decoder;
 pub use self::drift::check_noted;
 pub(crate) use self::drift::{Drift, expect_end_or_note};

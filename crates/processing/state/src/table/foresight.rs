@@ -8,11 +8,11 @@ use std::ops::Range;
 use weir_catalog::Key;
 
 use super::{Entry, Table};
-use crate::index::Hash32;
+use crate::pages::{PageId, Spot};
 use crate::prefetch::prefetch;
 
 /// How many keys apart the steps of [`Table::look_ahead`] are. Working through this many outlasts a cache miss.
-pub(crate) const LOOK_AHEAD_STRIDE: usize = 16;
+const LOOK_AHEAD_STRIDE: usize = 16;
 /// A table this small is in the processor's cache anyway.
 const WORTH_LOOKING_AHEAD: usize = 4096;
 
@@ -22,32 +22,37 @@ pub struct Turn(pub usize);
 
 /// The likely places of the keys of this stride and the next.
 #[derive(Default)]
-pub(super) struct Foresight([u32; 2 * LOOK_AHEAD_STRIDE]);
+pub(super) struct Foresight([(PageId, u32); 2 * LOOK_AHEAD_STRIDE]);
 
 impl<K: Key, V> Table<K, V> {
-    /// Prepares for a batch of keys with these `hashes`. Call it just before their `turns`, up to 16 at a time.
+    /// Prepares for a batch of keys at these `spots`. Call it just before their `turns`, up to 16 at a time.
     #[inline]
-    pub fn look_ahead(&mut self, hashes: &[Hash32], turns: Range<usize>) {
-        if self.len() < WORTH_LOOKING_AHEAD {
+    pub fn look_ahead(&mut self, spots: &[Spot], turns: Range<usize>) {
+        if self.len < WORTH_LOOKING_AHEAD {
             return;
         }
         let ahead = |keys: usize| {
             // Nothing came before the first turns to prepare for them.
             let start = if turns.start == 0 { 0 } else { turns.start.wrapping_add(keys) };
-            (start..turns.end.wrapping_add(keys)).zip(hashes.get(start..).unwrap_or_default())
+            start..turns.end.wrapping_add(keys).min(spots.len())
         };
-        ahead(2 * LOOK_AHEAD_STRIDE).for_each(|(_, &hash)| self.index.prefetch(hash));
-        for (turn, &hash) in ahead(LOOK_AHEAD_STRIDE) {
-            let place = self.index.guess(hash).unwrap_or(0);
-            prefetch(&self.entries[place]);
-            self.foresight.0[turn % (2 * LOOK_AHEAD_STRIDE)] = place as u32;
+        let sheets = &self.sheets[..];
+        ahead(2 * LOOK_AHEAD_STRIDE).for_each(|turn| sheets[spots[turn].page.index()].index.prefetch(spots[turn].hash));
+        for turn in ahead(LOOK_AHEAD_STRIDE) {
+            let Spot { page, hash } = spots[turn];
+            let place = sheets[page.index()].index.guess(hash);
+            if let Some(entry) = sheets[page.index()].entries.get(place) {
+                prefetch(entry);
+                sheets[page.index()].changed.prefetch(place);
+            }
+            self.foresight.0[turn % (2 * LOOK_AHEAD_STRIDE)] = (page, place as u32);
         }
     }
 
     /// Like [`Table::get`], and quicker if `key` was looked ahead for.
     #[inline(always)]
     pub fn get_in_turn(&self, key: &K, turn: Turn) -> Option<&V> {
-        self.foreseen(key, turn).map(|place| &self.entries[place].1).or_else(|| self.get(key))
+        self.foreseen(key, turn).map(|(_, value)| value).or_else(|| self.get(key))
     }
 
     /// Like [`Table::entry`], and quicker if `key` was looked ahead for.
@@ -56,13 +61,14 @@ impl<K: Key, V> Table<K, V> {
     where
         V: Default,
     {
-        let place = self.foreseen(key, turn).unwrap_or_else(|| self.find_or_add(key));
-        self.entry_at(place)
+        let (page, place) = self.foreseen(key, turn).map(|(at, _)| at).unwrap_or_else(|| self.find_or_add(key));
+        self.entry_at(page, place)
     }
 
     #[inline(always)]
-    fn foreseen(&self, key: &K, Turn(turn): Turn) -> Option<usize> {
-        let place = self.foresight.0[turn % (2 * LOOK_AHEAD_STRIDE)] as usize;
-        self.entries.get(place).is_some_and(|(found, _)| found == key).then_some(place)
+    fn foreseen(&self, key: &K, Turn(turn): Turn) -> Option<((PageId, usize), &V)> {
+        let (page, place) = self.foresight.0[turn % (2 * LOOK_AHEAD_STRIDE)];
+        let (found, value) = self.sheets.get(page.index())?.entries.get(place as usize)?;
+        (found == key).then_some(((page, place as usize), value))
     }
 }

@@ -1,265 +1,346 @@
-//! Hot state: a map in memory whose snapshots write what changed.
+//! One value for each key.
 //!
-//! Entries lie side by side in the order of their insertion, with a hash index and a bit each that says
-//! "changed". A snapshot writes the changed ones as a *delta*, and a table is restored by replaying its
-//! [`chain`] of deltas.
+//! A table has a [`sheet`] in each of its operator's [pages](crate::Pages). A sheet's keys and its values are saved
+//! apart, each as a [`column`](mod@column), and the same bytes serve a snapshot and a page that leaves memory.
 
 mod bitmap;
-mod chain;
+mod column;
 mod foresight;
-mod restore;
+mod manifest;
+mod paging;
+mod places;
+mod sheet;
 mod snapshot;
+mod weight;
 
+use std::cell::RefCell;
+use std::mem::needs_drop;
 use std::ops::{Deref, DerefMut};
+use std::rc::Rc;
 
-use bytes::Bytes;
-use weir_catalog::{Key, TokenRange, Tokenizer};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_catalog::Key;
 
 use self::bitmap::Bitmap;
-use self::chain::{Chain, Label};
 use self::foresight::Foresight;
 pub use self::foresight::Turn;
+pub use self::manifest::{TableManifest, check_table, scan_table};
+use self::paging::{Codecs, SheetCodec};
+use self::sheet::Sheet;
 use self::snapshot::Frozen;
-pub use self::snapshot::{TableManifest, TableSnapshot};
-use crate::Storage;
-use crate::index::{Hash32, Index};
+pub use self::snapshot::TableSnapshot;
+pub use self::weight::heap_bytes;
+use crate::StateError;
+use crate::pages::{Address, Addresses, PageId, Pages, Spot};
 use crate::prefetch::prefetch;
 
-/// A map from the keys in one range of tokens to their values, all in memory.
+/// A sheet tells its page of a change in size once that is more than this part of it.
+const WORTH_REPORTING: usize = 64;
+
+/// A map from an operator's keys to their values. Any mutable access counts as a change.
 ///
-/// Any mutable access counts as a change.
+/// A key may be used only while its page [is in memory](Pages::is_in_memory). Otherwise that panics.
 pub struct Table<K, V> {
-    tokenizer: Tokenizer,
-    range: TokenRange,
-    entries: Vec<(K, V)>,
-    index: Index,
+    name: Rc<str>,
+    pages: Rc<Pages>,
+    /// By page.
+    sheets: Vec<Sheet<K, V>>,
+    /// How many entries are in memory.
+    len: usize,
     foresight: Foresight,
-    changed: Bitmap,
-    /// The snapshot that is being encoded, and the entries that it has not got to yet.
-    frozen: Option<Frozen<K, V>>,
-    unencoded: Bitmap,
-    /// For each entry, the delta that holds its newest saved copy.
-    homes: Vec<Label>,
-    /// The keys removed since the last snapshot, of which a delta may hold a copy.
-    removed: Vec<K>,
-    chain: Chain<K>,
-    /// The last snapshot's bytes, whose memory the next one uses again: fresh pages cost more than the encoding.
-    last_sections: Vec<Bytes>,
-    /// What a record is likely to take in the next snapshot.
-    record_bytes: usize,
+    /// The entry that was last borrowed mutably, and what its value pointed to before that.
+    lent: Option<(PageId, usize, usize)>,
+    weigh: fn(&V) -> usize,
+    due: Option<fn(&V) -> i64>,
+    /// Spares every method that changes an entry the bound `V: Serialize`.
+    codec: Box<dyn SheetCodec<K, V>>,
+    frozen: Frozen,
 }
 
-/// How many keys' cache misses are overlapped at a time.
-const WARM_BATCH: usize = 64;
+impl<K: Key, V: Serialize + DeserializeOwned + 'static> Table<K, V> {
+    /// An empty table in `pages`. `weigh` says how much a value points to, as [`heap_bytes`] does.
+    pub fn new(pages: &Rc<Pages>, name: &str, weigh: fn(&V) -> usize) -> Rc<RefCell<Table<K, V>>> {
+        let table = Rc::new(RefCell::new(Table {
+            name: name.into(),
+            pages: pages.clone(),
+            sheets: vec![Sheet::with_capacity(0)],
+            len: 0,
+            foresight: Foresight::default(),
+            lent: None,
+            weigh,
+            due: None,
+            codec: Box::new(Codecs::<K, V>::new()),
+            frozen: Frozen::default(),
+        }));
+        pages.join(Rc::<RefCell<Self>>::downgrade(&table));
+        table
+    }
+}
 
 impl<K: Key, V> Table<K, V> {
-    /// An empty table for the keys in `range`.
-    pub fn new(storage: &Storage, range: TokenRange) -> Table<K, V> {
-        Table {
-            tokenizer: storage.tokenizer,
-            range,
-            entries: Vec::new(),
-            index: Index::default(),
-            foresight: Foresight::default(),
-            changed: Bitmap::default(),
-            frozen: None,
-            unencoded: Bitmap::default(),
-            homes: Vec::new(),
-            removed: Vec::new(),
-            chain: Chain::default(),
-            last_sections: Vec::new(),
-            record_bytes: size_of::<(K, V)>() / 2,
-        }
-    }
-
-    /// The number of keys.
-    pub fn len(&self) -> usize {
-        self.entries.len()
-    }
-
-    /// Whether there are no keys.
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-    }
-
-    /// The memory in use, apart from what keys and values point to.
-    pub fn memory_bytes(&self) -> usize {
-        let entries = self.entries.len() * (size_of::<(K, V)>() + size_of::<Label>());
-        entries + self.index.memory_bytes() + self.last_sections.iter().map(Bytes::len).sum::<usize>()
-    }
-
     /// The value of `key`.
     #[inline]
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.find(self.hash(key), key).map(|place| &self.entries[place].1)
+        self.get_at(self.pages.locate(key), key)
+    }
+
+    /// The same, for a caller that has just located it.
+    #[inline(always)]
+    pub fn get_at(&self, spot: Spot, key: &K) -> Option<&V> {
+        let sheet = &self.sheets[spot.page.index()];
+        sheet.find(spot.hash, key).map(|place| &sheet.entries[place].1)
     }
 
     /// The entry of `key`, if there is one.
     #[inline]
     pub fn existing_entry(&mut self, key: &K) -> Option<Entry<'_, V>> {
-        self.find(self.hash(key), key).map(|place| self.entry_at(place))
+        let (_, page, place) = self.find(key);
+        Some(self.entry_at(page, place?))
     }
 
     /// The entry of `key`, which is first given the default value if it has none.
     ///
     /// # Panics
-    /// If the key is outside the table's range.
+    /// If the key is another worker's.
     #[inline]
     pub fn entry(&mut self, key: &K) -> Entry<'_, V>
     where
         V: Default,
     {
-        let place = self.find_or_add(key);
-        self.entry_at(place)
+        let (page, place) = self.find_or_add(key);
+        self.entry_at(page, place)
     }
 
     /// Sets the value of `key`, and returns the one before.
     ///
     /// # Panics
-    /// If the key is outside the table's range.
+    /// If the key is another worker's.
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
-        let hash = self.hash(&key);
-        let Some(place) = self.find(hash, &key) else {
-            self.add(hash, key, value);
-            return None;
-        };
-        Some(std::mem::replace(&mut *self.entry_at(place), value))
+        let (page, place, before) = self.set(key, value);
+        self.sheets[page.index()].changed.insert(place);
+        before
+    }
+
+    /// Sets the value of `key` once its page is in memory, which does not count as a change. See [`Pages::settle`].
+    pub fn insert_later(&mut self, key: K, value: V) {
+        let (page, bytes) = (self.pages.locate(&key).page, 2 * size_of::<(K, V)>() + self.weight(&key, &value) + 1);
+        let Some(absent) = &mut self.sheets[page.index()].absent else { return drop(self.set(key, value)) };
+        absent.later.push((key, value));
+        absent.later_bytes += bytes;
+        self.pages.resize_queue(page, 0, bytes);
     }
 
     /// Removes `key`, and returns its value.
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let ((key, value), home) = self.take(key)?;
-        if home != Label::UNSAVED {
-            self.removed.push(key);
+        let (address, page, place) = self.find(key);
+        let place = place?;
+        self.before_change(page);
+        let sheet = &mut self.sheets[page.index()];
+        let last_hash = self.pages.address(&sheet.entries.last()?.0).hash();
+        let (key, value) = sheet.swap_remove(place, address, last_hash);
+        self.len -= 1;
+        if sheet.entries.capacity() > 4 * sheet.entries.len() + 16 {
+            sheet.entries.shrink_to(2 * sheet.entries.len());
         }
+        self.reweigh(page, self.weight(&key, &value), 0);
         Some(value)
     }
 
-    /// Gives back most of the room that removed entries have left.
-    pub fn release_spare_memory(&mut self) {
-        if self.entries.capacity() > 4 * self.entries.len() {
-            self.entries.shrink_to(2 * self.entries.len());
+    /// The entries that are in memory, in no useful order.
+    pub fn iter(&self) -> impl Iterator<Item = &(K, V)> {
+        self.sheets.iter().flat_map(|sheet| &sheet.entries)
+    }
+
+    /// Whether `page` may have any entries.
+    pub fn has_entries(&self, page: PageId) -> bool {
+        let sheet = &self.sheets[page.index()];
+        sheet.absent.as_ref().map_or(sheet.entries.len(), |absent| absent.len) > 0
+    }
+
+    /// Whether an entry of `page` has changed since the last snapshot.
+    pub fn has_changes(&self, page: PageId) -> bool {
+        let sheet = &self.sheets[page.index()];
+        !sheet.changed.is_empty() || !sheet.marked.is_empty()
+    }
+
+    /// Whether any entry has.
+    pub fn has_changed(&self) -> bool {
+        self.page_ids().any(|page| self.has_changes(page))
+    }
+
+    /// Visits the entries of `page` that have changed since the last snapshot.
+    pub fn for_each_changed(&mut self, page: PageId, mut visit: impl FnMut(&K, &mut V)) {
+        self.before_change(page);
+        let sheet = &mut self.sheets[page.index()];
+        sheet.changed.add(&std::mem::take(&mut sheet.marked));
+        let changed = sheet.changed.clone();
+        // The processor sees neighbours coming by itself.
+        if changed.count() < sheet.entries.len() / 2 {
+            changed.iter().for_each(|place| prefetch(&sheet.entries[place]));
+        }
+        for place in changed.iter() {
+            self.lend(page, place);
+            let (key, value) = &mut self.sheets[page.index()].entries[place];
+            visit(key, value);
         }
     }
 
-    /// Starts to load the entries of up to a few hundred keys that are about to be used.
-    pub fn prefetch<'a>(&self, keys: impl IntoIterator<Item = &'a K, IntoIter: Clone>) {
-        let hashes = keys.into_iter().map(|key| self.hash(key));
-        hashes.clone().for_each(|hash| self.index.prefetch(hash));
-        hashes.filter_map(|hash| self.index.guess(hash)).for_each(|place| prefetch(&self.entries[place]));
+    /// Looks at every entry of `page`, and makes those that are `is_chosen` count as changed.
+    pub fn change_if(&mut self, page: PageId, mut is_chosen: impl FnMut(&K, &V) -> bool) {
+        let Sheet { entries, marked, .. } = &mut self.sheets[page.index()];
+        let chosen = entries.iter().enumerate().filter(|(_, (key, value))| is_chosen(key, value));
+        chosen.for_each(|(place, _)| marked.insert(place));
     }
 
-    /// Every entry, in no useful order.
-    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.entries.iter().map(|(key, value)| (key, value))
+    /// Has each page remember the earliest time at which one of its values is `due`, also while it is not in memory.
+    pub fn set_due(&mut self, due: fn(&V) -> i64) {
+        self.due = Some(due);
     }
 
-    /// Like [`Table::iter`], for going through it a part at a time while it does not change.
-    pub fn entries(&self) -> &[(K, V)] {
-        &self.entries
+    /// The pages in which a value may be due by `time`.
+    pub fn due_pages(&mut self, time: i64) -> impl Iterator<Item = PageId> {
+        self.take_back();
+        let is_due = move |sheet: &Sheet<K, V>| sheet.due <= time && sheet.due < i64::MAX;
+        self.page_ids().zip(&self.sheets).filter(move |(_, sheet)| is_due(sheet)).map(|(page, _)| page)
     }
 
-    /// How many entries have changed since the last snapshot.
-    pub fn changed_len(&self) -> usize {
-        self.changed.count()
+    /// When the value of `key` is due, if that is by `time`.
+    pub fn due_by(&self, key: &K, time: i64) -> Option<i64> {
+        Some(self.due?(self.get(key)?)).filter(|&due| due <= time && due < i64::MAX)
     }
 
-    /// Visits the entries that have changed since the last snapshot.
-    pub fn for_each_changed(&mut self, mut visit: impl FnMut(&K, &mut V)) {
-        self.changed.for_each_batch(|places| {
-            warm_entries(&self.entries, places);
-            for &place in places {
-                let (key, value) = &mut self.entries[place];
-                visit(key, value);
+    /// The keys of `page` whose values are due by `time`, each with when.
+    pub fn due_keys(&mut self, page: PageId, time: i64) -> Vec<(i64, K)> {
+        self.take_back();
+        let (sheet, mut keys, Some(due)) = (&mut self.sheets[page.index()], Vec::new(), self.due) else {
+            return Vec::new();
+        };
+        assert!(sheet.absent.is_none(), "a page was searched while it was not in memory");
+        sheet.due = i64::MAX;
+        for (key, due) in sheet.entries.iter().map(|(key, value)| (key, due(value))) {
+            sheet.due = sheet.due.min(due);
+            if due <= time && due < i64::MAX {
+                keys.push((due, key.clone()));
             }
-        });
-    }
-
-    /// Visits every entry.
-    pub fn for_each(&mut self, mut visit: impl FnMut(&K, Entry<'_, V>)) {
-        for place in 0..self.entries.len() {
-            self.before_change(place);
-            let (key, value) = &mut self.entries[place];
-            visit(key, Entry { value, changed: &mut self.changed, place });
         }
+        keys
     }
 
-    /// Takes the place of a snapshot on a copy of a table that somebody else saves.
-    ///
-    /// If this copy ever does take a snapshot, it will write everything.
-    pub fn forget_changes(&mut self) {
-        self.changed.clear();
-        self.removed.clear();
-        self.chain.abandon();
-    }
-
-    #[inline]
-    fn hash(&self, key: &K) -> Hash32 {
-        Hash32::of_key(key, &self.tokenizer)
-    }
-
-    #[inline]
-    fn find(&self, hash: Hash32, key: &K) -> Option<usize> {
-        self.index.find(hash, |place| self.entries[place].0 == *key)
-    }
-
-    #[inline(never)]
-    fn find_or_add(&mut self, key: &K) -> usize
-    where
-        V: Default,
-    {
-        let hash = self.hash(key);
-        self.find(hash, key).unwrap_or_else(|| self.add(hash, key.clone(), V::default()))
+    fn page_ids(&self) -> impl Iterator<Item = PageId> + use<K, V> {
+        (0..self.sheets.len() as u32).map(PageId)
     }
 
     #[inline(always)]
-    fn entry_at(&mut self, place: usize) -> Entry<'_, V> {
-        self.before_change(place);
-        Entry { value: &mut self.entries[place].1, changed: &mut self.changed, place }
+    fn find(&self, key: &K) -> (Address, PageId, Option<usize>) {
+        let address = self.pages.address(key);
+        let Spot { page, hash } = self.pages.spot(address);
+        (address, page, self.sheets[page.index()].find(hash, key))
     }
 
-    fn add(&mut self, hash: Hash32, key: K, value: V) -> usize {
-        assert!(self.range.contains(key.token(&self.tokenizer)), "key {key:?} belongs to another worker");
-        let place = self.push(hash, key, value, Label::UNSAVED);
-        self.changed.set(place, true);
-        place
+    #[inline(never)]
+    fn find_or_add(&mut self, key: &K) -> (PageId, usize)
+    where
+        V: Default,
+    {
+        let (address, page, found) = self.find(key);
+        let place = found.unwrap_or_else(|| {
+            let place = self.add(address, page, key.clone(), V::default());
+            self.sheets[page.index()].changed.insert(place);
+            place
+        });
+        (page, place)
     }
 
-    fn push(&mut self, hash: Hash32, key: K, value: V, home: Label) -> usize {
-        let place = self.entries.len();
-        self.index.insert(hash, place);
-        self.entries.push((key, value));
-        self.homes.push(home);
-        self.chain.move_in(home, 1);
-        self.changed.make_room_for(place);
-        place
+    /// Like [`Table::insert`], but it does not count as a change. Also says where the entry is.
+    fn set(&mut self, key: K, value: V) -> (PageId, usize, Option<V>) {
+        let (address, page, found) = self.find(&key);
+        let (place, before) = match found {
+            Some(place) => (place, Some(std::mem::replace(self.entry_at(page, place).value, value))),
+            None => (self.add(address, page, key, value), None),
+        };
+        self.sheets[page.index()].values.stale.insert(place);
+        (page, place, before)
     }
 
-    /// Takes an entry out, and fills its place with the last one.
-    fn take(&mut self, key: &K) -> Option<((K, V), Label)> {
-        let hash = self.hash(key);
-        let (place, last) = (self.find(hash, key)?, self.entries.len() - 1);
-        self.before_change(place);
-        self.before_change(last);
-        self.index.remove(hash, place);
-        if place != last {
-            self.index.relocate(self.hash(&self.entries[last].0), last, place);
+    fn add(&mut self, address: Address, page: PageId, key: K, value: V) -> usize {
+        assert!(Addresses::from(self.pages.tokens()).contains(address), "key {key:?} belongs to another worker");
+        self.before_change(page);
+        let (weight, sheet) = (self.weight(&key, &value), &mut self.sheets[page.index()]);
+        if sheet.index.is_full() {
+            sheet.reindex(&self.pages.budget.storage.tokenizer);
         }
-        self.changed.set(place, self.changed.get(last));
-        self.changed.set(last, false);
-        let home = self.homes.swap_remove(place);
-        self.chain.move_out(home);
-        Some((self.entries.swap_remove(place), home))
+        let place = sheet.push(address, (key, value));
+        self.len += 1;
+        sheet.keys.stale.insert(place);
+        self.reweigh(page, 0, weight);
+        self.lend(page, place);
+        place
     }
-}
 
-/// Starts to load entries into the processor's cache.
-#[inline]
-fn warm_entries<K, V>(entries: &[(K, V)], places: &[usize]) {
-    let [first_place, .., last_place] = places else { return };
-    // The processor sees neighbours coming by itself.
-    if last_place.wrapping_sub(*first_place) >= 2 * places.len() {
-        places.iter().for_each(|&place| prefetch(&entries[place]));
+    #[inline(always)]
+    fn entry_at(&mut self, page: PageId, place: usize) -> Entry<'_, V> {
+        if self.frozen.is_being_packed() && self.sheets[page.index()].is_frozen {
+            self.pack_early(page);
+        }
+        self.lend(page, place);
+        let sheet = &mut self.sheets[page.index()];
+        Entry { value: &mut sheet.entries[place].1, changed: &mut sheet.changed, place }
+    }
+
+    #[inline]
+    fn before_change(&mut self, page: PageId) {
+        self.take_back();
+        if self.sheets[page.index()].is_frozen {
+            self.pack_early(page);
+        }
+    }
+
+    /// Notes that a value is about to change, so that its new size and time are looked at later.
+    #[inline(always)]
+    fn lend(&mut self, page: PageId, place: usize) {
+        if needs_drop::<V>() || self.due.is_some() {
+            self.take_back();
+            self.lent = Some((page, place, self.value_weight(&self.sheets[page.index()].entries[place].1)));
+        }
+    }
+
+    #[inline]
+    fn take_back(&mut self) {
+        let Some((page, place, before)) = self.lent.take() else { return };
+        let sheet = &mut self.sheets[page.index()];
+        if let Some(due) = self.due {
+            sheet.due = sheet.due.min(due(&sheet.entries[place].1));
+        }
+        let (key, value) = &self.sheets[page.index()].entries[place];
+        let (bytes, limit) = (self.value_weight(value), self.pages.budget.value_limit());
+        if bytes > limit {
+            self.pages.budget.fail(&self.name, StateError::TooLarge { key: format!("{key:?}"), bytes, limit });
+        }
+        if bytes != before {
+            self.reweigh(page, before, bytes);
+        }
+    }
+
+    #[inline(always)]
+    fn value_weight(&self, value: &V) -> usize {
+        if needs_drop::<V>() { (self.weigh)(value) } else { 0 }
+    }
+
+    #[inline(always)]
+    fn weight(&self, key: &K, value: &V) -> usize {
+        heap_bytes(key) + self.value_weight(value)
+    }
+
+    /// Notes that an entry of `page` points to `after` bytes, and not `before`.
+    #[inline]
+    fn reweigh(&mut self, page: PageId, before: usize, after: usize) {
+        let sheet = &mut self.sheets[page.index()];
+        sheet.heap_bytes = (sheet.heap_bytes + after).saturating_sub(before);
+        let bytes = sheet.memory_bytes();
+        if bytes.abs_diff(sheet.bytes) > sheet.bytes / WORTH_REPORTING {
+            self.pages.resize(page, std::mem::replace(&mut sheet.bytes, bytes), bytes);
+        }
     }
 }
 
@@ -274,7 +355,7 @@ impl<'a, V> Entry<'a, V> {
     /// The value, which now counts as changed.
     #[inline]
     pub fn into_mut(self) -> &'a mut V {
-        self.changed.set(self.place, true);
+        self.changed.insert(self.place);
         self.value
     }
 }
@@ -291,7 +372,7 @@ impl<V> Deref for Entry<'_, V> {
 impl<V> DerefMut for Entry<'_, V> {
     #[inline]
     fn deref_mut(&mut self) -> &mut V {
-        self.changed.set(self.place, true);
+        self.changed.insert(self.place);
         self.value
     }
 }

@@ -5,14 +5,17 @@
 mod archive;
 mod archive_costs;
 mod maps;
+mod released;
 mod table;
 mod table_costs;
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use weir_catalog::{Key, TokenRange, Tokenizer};
 use weir_simulator::{PlantedBug, Simulation, Summary};
-use weir_state::{MemoryFiles, Storage};
+use weir_state::{Budget, Files, Holds, MemoryFiles, Pages, Residency, Storage, Table, TableManifest, heap_bytes};
 
 struct World {
     simulation: Simulation,
@@ -36,6 +39,32 @@ impl World {
 
     fn below(&self, limit: u64) -> u64 {
         self.simulation.number(0..=limit - 1)
+    }
+}
+
+/// One worker's table, with a budget of its own.
+struct Owner<K, V> {
+    budget: Rc<Budget>,
+    pages: Rc<Pages>,
+    table: Rc<RefCell<Table<K, V>>>,
+}
+
+impl<K: Key, V: serde::Serialize + serde::de::DeserializeOwned + 'static> Owner<K, V> {
+    fn restore(world: &World, bytes: usize, range: TokenRange, manifests: &[TableManifest]) -> Owner<K, V> {
+        let files = world.files.clone();
+        let budget = Budget::new(&world.storage, bytes, move || files.writer());
+        let pages = Pages::new(&budget, "operator", range, Residency::WhileThereIsRoom);
+        let table = Table::new(&pages, "table", heap_bytes);
+        Table::restore(&table, manifests);
+        Owner { budget, pages, table }
+    }
+
+    /// Makes the frozen table durable.
+    async fn save(&self) -> (TableManifest, Holds) {
+        let snapshot = self.table.borrow_mut().snapshot();
+        self.budget.flush().await;
+        let (manifest, holds) = snapshot.finish();
+        (round_trip(&manifest), holds)
     }
 }
 

@@ -2,40 +2,41 @@
 
 use weir_catalog::TokenRange;
 use weir_simulator::simulate;
-use weir_state::{Files, Holds, Table, TableManifest};
+use weir_state::{Holds, TableManifest};
 
-use crate::model::{World, shares};
+use crate::model::{Owner, World, shares};
 
 const KEYS: u64 = 100_000;
-/// Keys take three bytes, and values nine.
-const FIRST_KEY: u64 = 1 << 14;
-const VALUE: u64 = 1 << 60;
-const TABLE_BYTES: u64 = KEYS * 12;
+/// Keys and values are random, and so take eight bytes each.
+const COLUMN_BYTES: u64 = KEYS * 8;
+const BUDGET: usize = 8 << 20;
 
 /// Fills a table, and then takes a snapshot for each epoch, after changing the keys that `changes` in it.
 /// Returns the last manifest, and the bytes written after the first snapshot.
 async fn run(world: &World, epochs: u64, changes: impl Fn(u64, u64) -> bool) -> (TableManifest, u64, Holds) {
-    let (mut table, file) = (Table::<u64, u64>::new(&world.storage, TokenRange::ALL), world.files.writer());
-    let (mut manifest, mut references) = Default::default();
+    let owner = Owner::<u64, u64>::restore(world, BUDGET, TokenRange::ALL, &[]);
+    let ((mut manifest, mut references, mut first_bytes), random) =
+        (Default::default(), |it| world.tokenizer.integer(it).0);
     for epoch in 0..=epochs {
         for key in (0..KEYS).filter(|&key| epoch == 0 || changes(epoch, key)) {
-            table.insert(FIRST_KEY + key, VALUE + epoch);
+            owner.table.borrow_mut().insert(random(key), random(key + (epoch + 1) * KEYS));
         }
-        let mut bytes = Vec::new();
-        let snapshot = table.snapshot(&mut bytes);
-        let span = if bytes.is_empty() { None } else { Some(file.write(bytes.concat().into()).await.0) };
-        manifest = snapshot.finish(span);
-        references = world.files.reference(&manifest.spans()).unwrap();
-        assert!(manifest.bytes() <= 4 * TABLE_BYTES);
+        owner.budget.balance().unwrap();
+        owner.table.borrow_mut().freeze();
+        (manifest, references) = owner.save().await;
+        assert!(manifest.bytes() <= 5 * COLUMN_BYTES);
+        if epoch == 0 {
+            first_bytes = world.files.traffic().written_bytes;
+        }
     }
-    (manifest, world.files.traffic().written_bytes - TABLE_BYTES, references)
+    (manifest, world.files.traffic().written_bytes - first_bytes, references)
 }
 
 #[test]
-fn a_table_that_nearly_all_changes_is_one_delta() {
+fn a_table_that_nearly_all_changes_writes_its_values_whole_and_its_keys_once() {
     simulate(1, async |simulation| {
-        let (manifest, ..) = run(&World::new(&simulation, 1), 20, |epoch, key| (key + epoch) % 200 != 0).await;
-        assert_eq!((manifest.deltas(), manifest.bytes()), (1, TABLE_BYTES));
+        let (manifest, written, _) = run(&World::new(&simulation, 1), 20, |epoch, key| (key + epoch) % 200 != 0).await;
+        assert_eq!((manifest.most_patches(), written / COLUMN_BYTES), (1, 20));
     });
 }
 
@@ -43,7 +44,8 @@ fn a_table_that_nearly_all_changes_is_one_delta() {
 fn a_table_that_changes_in_rotation_writes_little_else() {
     simulate(1, async |simulation| {
         let (manifest, written, _) = run(&World::new(&simulation, 1), 100, |epoch, key| key % 10 == epoch % 10).await;
-        assert!(manifest.deltas() <= 11 && written <= 11 * TABLE_BYTES, "{} deltas, {written} B", manifest.deltas());
+        let patches = manifest.most_patches();
+        assert!(patches <= 11 && written <= 12 * COLUMN_BYTES, "{patches} patches, {written} B");
     });
 }
 
@@ -55,25 +57,31 @@ fn a_quiet_table_writes_nothing() {
 }
 
 #[test]
-fn a_table_that_has_gone_quiet_lets_go_of_nearly_all_extents() {
+fn pages_that_change_one_at_a_time_do_not_keep_an_extent_for_each_change() {
     simulate(1, async |simulation| {
-        let (manifest, ..) =
-            run(&World::new(&simulation, 1), 150, |epoch, key| epoch <= 25 && key % 100 == epoch).await;
-        assert!(manifest.spans().len() <= 3, "{} extents", manifest.spans().len());
+        let (manifest, ..) = run(&World::new(&simulation, 1), 150, |epoch, key| key % 500 == epoch).await;
+        assert!(manifest.spans().len() <= 20, "{} extents", manifest.spans().len());
     });
 }
 
 #[test]
-fn new_owners_read_little_that_is_not_theirs_and_rewrite_nothing() {
+fn new_owners_neither_read_nor_write_what_is_idle_and_then_read_little_that_is_not_theirs() {
     simulate(1, async |simulation| {
         let world = World::new(&simulation, 1);
         let (manifest, _, _references) = run(&world, 0, |_, _| false).await;
-        for range in shares(5) {
-            let mut table = Table::<u64, u64>::restore(&world.storage, range, [&manifest]).await.unwrap();
-            let mut bytes = Vec::new();
-            let _ = table.snapshot(&mut bytes);
-            assert!(bytes.is_empty());
+        let owners = Vec::from_iter(
+            shares(5).map(|range| Owner::<u64, u64>::restore(&world, BUDGET, range, std::slice::from_ref(&manifest))),
+        );
+        let before = world.files.traffic();
+        for owner in &owners {
+            owner.table.borrow_mut().freeze();
+            _ = owner.save().await;
         }
-        assert!(world.files.traffic().read_bytes < TABLE_BYTES * 3 / 2);
+        assert_eq!(world.files.traffic(), before);
+        for owner in &owners {
+            owner.pages.load_all().await.unwrap();
+        }
+        assert_eq!(owners.iter().map(|owner| owner.table.borrow().iter().count() as u64).sum::<u64>(), KEYS);
+        assert!(world.files.traffic().read_bytes < manifest.bytes() * 3 / 2);
     });
 }

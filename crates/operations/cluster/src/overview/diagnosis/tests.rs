@@ -418,8 +418,12 @@ fn advice_names_nothing_that_cannot_apply() {
 
 #[test]
 fn a_job_that_is_beyond_its_budget_says_so() {
-    let spill = |overview: &mut Overview| job(overview).workers[2].archives.spilled_bytes = 1 << 30;
-    let clause = "the job's state has outgrown `worker_memory_mib` on worker 0 of m3, and spills to the stores.";
+    let spill = |overview: &mut Overview| {
+        let archives = &mut job(overview).workers[2].archives;
+        (archives.spilled_bytes, archives.reread_bytes) = (1 << 30, 200 << 20);
+    };
+    let clause = "the job's state has outgrown `worker_memory_mib` on worker 0 of m3: 1024 MiB are not in memory, and \
+                  the last epoch read 200 MiB back from the stores.";
     check(spill, Level::Warning, None, &format!("Output is on time, but {clause}"));
     check(
         |it| spill(late(it)),

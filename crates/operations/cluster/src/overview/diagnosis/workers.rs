@@ -95,12 +95,19 @@ pub(super) fn all_busy(overview: &Overview) -> Option<Finding> {
 
 pub(super) fn beyond_budget(overview: &Overview) -> Option<Finding> {
     let spilling = workers(overview).iter().filter(|worker| worker.archives.spilled_bytes > 0);
-    let names = Vec::from_iter(spilling.map(|worker| &*worker.name));
+    let names = Vec::from_iter(spilling.clone().map(|worker| &*worker.name));
     (!names.is_empty()).then_some(())?;
-    let clause =
-        format!("the job's state has outgrown `worker_memory_mib` on {}, and spills to the stores", list(&names));
-    let advice = "Results stay exact, but the job is slower. Add memory or workers, or find the producer that makes up \
-                  keys: the workers' logs name the tables.";
+    let spilled: u64 = spilling.clone().map(|worker| worker.archives.spilled_bytes).sum();
+    let reread: u64 = spilling.map(|worker| worker.archives.reread_bytes).sum();
+    let clause = format!(
+        "the job's state has outgrown `worker_memory_mib` on {}: {} MiB are not in memory, and the last epoch read {} MiB \
+         back from the stores",
+        list(&names),
+        spilled.div_ceil(1 << 20),
+        reread.div_ceil(1 << 20)
+    );
+    let advice = "Results stay exact, but the job takes more processor time and traffic. If that matters, add memory or \
+                  workers, or find the producer that makes up keys: the workers' logs name the operators.";
     Finding::new(clause, advice)
 }
 

@@ -11,7 +11,7 @@ use weir_catalog::job::Epoch;
 use weir_runtime::{Moment, faults};
 
 use super::{Share, buffered_bytes};
-use crate::dataflow::{Dataflow, Placed, spill};
+use crate::dataflow::Dataflow;
 use crate::protocol::Stage;
 
 #[derive(Clone, Copy)]
@@ -56,7 +56,7 @@ impl Share {
     /// Works on ending the epoch in the next stage, if all of the epoch has reached it. Says whether it did.
     pub(super) fn close_stage(&self, dataflow: &Dataflow, later_work: Option<Duration>) -> bool {
         let (Some(closing), epoch) = (self.closing.get(), self.epoch.get()) else { return false };
-        if closing.waits_for_sources(dataflow) || !dataflow.restatements.is_empty() {
+        if closing.waits_for_sources(dataflow) {
             return false;
         }
         if closing.stage > Stage::SOURCES {
@@ -76,30 +76,7 @@ impl Share {
         true
     }
 
-    /// An epoch that is closing cannot be cut short, so what it still brings about may have to leave memory now.
-    pub(super) fn spill_early(&self, dataflow: &Dataflow) {
-        if self.closing.get().is_some()
-            && spill::is_bursting(spill::table_bytes(&dataflow.states), self.memory_budget())
-            && let Some(bytes) = spill::allowance(&dataflow.states, self.memory_budget())
-            // Until some record has got through, this would take from those that wait what they have fetched so far.
-            && self.effects_at_early_spill.replace(self.context.effects()) != self.context.effects()
-        {
-            // A state must not change while it is restated.
-            for (name, state) in
-                dataflow.states.iter().filter(|(_, it)| it.spills_freely() && dataflow.restatements.is_empty())
-            {
-                self.context.call_as(&name.as_str().into(), || state.spill_down_to(bytes));
-            }
-            let is_restated = |placed: &&Placed| dataflow.restatements.iter().all(|it| it.operator != placed.name);
-            for placed in
-                dataflow.nodes.iter().filter(is_restated).filter(|placed| placed.ended.get() < self.epoch.get())
-            {
-                self.context.call_as(&placed.name, || placed.node.spill_early(bytes));
-            }
-        }
-    }
-
-    /// The same for output: a wait, while a sink puts some of it aside.
+    /// An epoch that is closing cannot be cut short. So this is a wait, while a sink puts some of its output aside.
     pub(super) fn park_output(&self, dataflow: &Dataflow) -> Option<LocalBoxFuture<'static, ()>> {
         let is_too_much = buffered_bytes(dataflow) > 2 * self.output_budget();
         let mut sinks = dataflow.outline.sinks.values().filter(|sink| is_too_much && sink.buffered_bytes() > 0);
@@ -122,11 +99,7 @@ impl Share {
     fn end_epoch(&self, dataflow: &Dataflow, alignment: Duration) {
         let epoch = self.epoch.get();
         self.context.clock.end_epoch();
-        if let Some(bytes) = spill::allowance(&dataflow.states, self.memory_budget()) {
-            for (name, state) in &dataflow.states {
-                self.context.call_as(&name.as_str().into(), || state.spill_down_to(bytes));
-            }
-        }
+        self.context.budget.end_epoch();
         self.snapshots.take(dataflow, epoch, alignment, self.paces.iter().map(|pace| pace.borrow().busy).sum());
         self.exchange.borrow_mut().note_alignment(alignment);
         self.exchange.borrow_mut().lift_barriers(self.now(), epoch);
@@ -140,13 +113,11 @@ impl Share {
     fn end_nodes(&self, dataflow: &Dataflow, closing: Closing, later_work: Option<Duration>) -> Ending {
         let (epoch, nodes) = (self.epoch.get(), dataflow.nodes.iter().enumerate());
         for (place, placed) in nodes.filter(|(_, it)| it.stage == closing.stage && it.ended.get() < epoch) {
-            if placed.node.has_revisits() {
-                return self.serve_node(dataflow, place, later_work, |helping| placed.node.revisit(helping));
-            }
             if !placed.node.is_settled() {
                 self.advance(dataflow, place);
                 dataflow.flush();
                 if !placed.node.is_settled() {
+                    placed.node.hurry();
                     return Ending::Waiting;
                 }
             }
@@ -159,7 +130,7 @@ impl Share {
                 }
                 faults::reached("timers-wait-for-the-next-epoch");
             }
-            self.context.call_as(&placed.name, || placed.node.prepare_to_end());
+            self.context.run_as(&placed.name, || placed.node.begin_to_end());
             if !placed.node.is_settled() {
                 return Ending::Waiting;
             }
@@ -170,7 +141,7 @@ impl Share {
         Ending::Done
     }
 
-    /// Timers and revisits are served like records: in helpings, only while there is room, and in turn with the later stages.
+    /// Timers are served like records: in helpings, only while there is room, and in turn with the later stages.
     fn serve_node(
         &self,
         dataflow: &Dataflow,

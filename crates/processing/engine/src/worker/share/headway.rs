@@ -83,7 +83,6 @@ impl Share {
             steps: waits.steps.get(),
             waits_for_storage: waits.is_on_storage.get()
                 || self.snapshots.is_uploading()
-                || dataflow.restatements.last().is_some_and(|restatement| restatement.is_waiting)
                 || dataflow.nodes.iter().any(|placed| !placed.node.is_settled()),
             silent_peers,
             unanswered: unanswered.collect(),

@@ -3,6 +3,7 @@
 mod closing;
 mod gauges;
 mod headway;
+mod memory;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::convert::Infallible;
@@ -22,7 +23,7 @@ use super::pace::Pace;
 use super::peers::{Peers, Switchboard};
 use super::snapshot::{Snapshots, restore};
 use super::{Reporter, Watchdog};
-use crate::dataflow::{Context, Dataflow, spill};
+use crate::dataflow::{Context, Dataflow};
 use crate::exchange::{Exchange, Parcel, QueueBound};
 use crate::pipeline::contain_panics;
 use crate::protocol::{Activity, Deployment, EdgeId, Failure, Progress, Queue, Stage};
@@ -47,13 +48,16 @@ pub(super) struct Share {
     paces: Vec<RefCell<Pace>>,
     /// By node, for its timers.
     firing_paces: Vec<RefCell<Pace>>,
+    /// The checkpoint that it started from.
+    restored: Epoch,
     /// The epoch that is open, or is closing.
     epoch: Cell<Epoch>,
     closing: Cell<Option<Closing>>,
     is_crowded: Cell<bool>,
-    effects_at_early_spill: Cell<u64>,
     has_caught_up: Cell<bool>,
     records_read: Cell<u64>,
+    /// What is blamed if a job's type panics while its page is saved.
+    pager: Rc<str>,
     meter: Meter,
     waits: Waits,
 }
@@ -69,11 +73,7 @@ impl Share {
         let Deployment { index, routes, epoch, next_epoch, .. } = *deployment;
         let context = Context::new(environment, index, routes.workers());
         context.show_operators_to(watchdog);
-        let mut dataflow = job.instantiate(&context)?;
-        // Only an import leaves state in epoch 0. A generation that starts from it has yet to commit that state's rows.
-        if epoch != Epoch(0) {
-            dataflow.restatements.clear();
-        }
+        let dataflow = job.instantiate(&context)?;
         if let Some(part) = dataflow.outline.parts().symmetric_difference(&deployment.parts).next() {
             return Err(Failure::OtherBuild(part.clone()));
         }
@@ -88,12 +88,13 @@ impl Share {
             reporter,
             dataflow: RefCell::new(dataflow),
             exchange: Rc::new(RefCell::new(exchange)),
+            restored: epoch,
             epoch: Cell::new(next_epoch),
             closing: Cell::new(None),
             is_crowded: Cell::new(false),
-            effects_at_early_spill: Cell::new(0),
             has_caught_up: Cell::new(false),
             records_read: Cell::new(0),
+            pager: "the saving of state".into(),
             meter: Meter::default(),
             waits: Waits::default(),
         }))
@@ -130,6 +131,10 @@ impl Share {
         let (peers, ()) = futures::try_join!(connecting, self.waits.on_storage(restoring))?;
         let peers = self.peers.get_or_init(|| peers);
         drop(deployment);
+        // Only an import leaves state in epoch 0. A generation that starts from it has yet to commit that state's rows.
+        for placed in self.dataflow.borrow().nodes.iter().filter(|_| self.restored == Epoch(0)) {
+            self.context.run_as(&placed.name, || placed.node.restate());
+        }
         self.reporter.report(Progress::Running);
         tokio::select! {
             biased;
@@ -157,6 +162,8 @@ impl Share {
         loop {
             poll_fn(|task| {
                 self.context.waker.register(task.waker());
+                self.context.budget.register(task.waker());
+                self.share_out_memory(&self.dataflow.borrow());
                 let (began, mut took) = (self.now(), Duration::ZERO);
                 for round in 0..ROUNDS_IN_A_SLICE {
                     if !contain_panics(&self.context, || self.round(task, peers))? {
@@ -173,7 +180,7 @@ impl Share {
             .await?;
             let congestion = self.dataflow.borrow().states.values().find_map(|state| state.congestion());
             let parking = || self.closing.get().and_then(|_| self.park_output(&self.dataflow.borrow()));
-            match congestion.or_else(parking) {
+            match congestion.or_else(|| self.context.budget.congestion()).or_else(parking) {
                 Some(congestion) => self.waits.on_storage(congestion).await,
                 None => self.context.environment.host.yield_now().await,
             }
@@ -193,7 +200,7 @@ impl Share {
             }
         }
         has_worked |= self.close_stage(dataflow, later_work);
-        self.spill_early(dataflow);
+        self.keep_to_budget();
         self.pack_parcels(dataflow, None);
         while let Some((peer, shipment)) = self.exchange.borrow_mut().poll_shipment() {
             peers.send(peer, shipment);
@@ -220,11 +227,7 @@ impl Share {
             return None;
         }
         let began = self.now();
-        // A worker that restates serves only the stages after that. So the latest stage that any restates finds room.
-        let restating = dataflow.restatements.last().map(|restatement| restatement.stage);
         let served = match stage {
-            _ if Some(stage) < restating => None,
-            _ if Some(stage) == restating => self.restate(dataflow, helping),
             Stage::SOURCES => self.read_sources(dataflow, task, helping),
             stage => self.deliver(dataflow, stage, helping),
         }?;
@@ -263,17 +266,6 @@ impl Share {
         let (is_closing, mut has_worked) = (self.closing.get().is_some(), false);
         self.context.run_as(&placed.name, || placed.node.advance(is_closing, has_room).map(|it| has_worked = it));
         has_worked
-    }
-
-    /// Emits a batch of what an import has brought.
-    fn restate(&self, dataflow: &mut Dataflow, most: usize) -> Option<usize> {
-        let (restatement, mut outcome) = (dataflow.restatements.last_mut()?, Poll::Pending);
-        self.context.run_as(&restatement.operator, || (restatement.emit)(most).map(|it| outcome = it));
-        restatement.is_waiting = outcome.is_pending();
-        let Poll::Ready(count) = outcome else { return None };
-        dataflow.restatements.pop_if(|_| count == 0);
-        dataflow.flush();
-        Some(count)
     }
 
     fn deliver(&self, dataflow: &Dataflow, stage: Stage, helping: usize) -> Option<usize> {
@@ -339,9 +331,8 @@ impl Share {
             self.reporter.report(Progress::CaughtUp);
         }
         let is_over_budget = buffered_bytes(dataflow) > self.output_budget();
-        let must_spill = spill::is_overgrown(&dataflow.states, self.memory_budget());
         match self.closing.get() {
-            None if (is_over_budget || is_behind || must_spill) && !self.is_crowded.replace(true) => {
+            None if (is_over_budget || is_behind) && !self.is_crowded.replace(true) => {
                 self.reporter.report(Progress::Crowded(self.epoch.get()));
             }
             Some(closing) if is_over_budget && !closing.is_curtailed && !dataflow.timed_sources.is_empty() => {
@@ -360,7 +351,7 @@ impl Share {
             gauges: self.gauges_if_due(),
             records_read: self.records_read.get(),
             backlog: backlog(&dataflow),
-            archives: dataflow.states.values().map(|state| state.archived()).sum(),
+            archives: dataflow.states.values().map(|state| state.archived()).chain([self.beyond_memory()]).sum(),
             aligning: self.aligning(),
             is_uploading: self.snapshots.is_uploading(),
             bucket_problem: self.context.environment.bucket_problem(),
@@ -381,10 +372,6 @@ impl Share {
         let edge = dataflow.edges.get(edge.0)?;
         let operator = edge.operator().borrow().to_string();
         Some(Queue { busy, from, operator, bytes, hottest_key: edge.hottest_key() })
-    }
-
-    fn memory_budget(&self) -> usize {
-        self.context.environment.settings.memory_budget as usize
     }
 
     fn output_budget(&self) -> u64 {

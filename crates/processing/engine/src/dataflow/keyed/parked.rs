@@ -1,0 +1,183 @@
+//! The records that an operator has interrupted, in order for each key, and the reads that they wait for.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, join, join_all};
+use weir_catalog::Key;
+use weir_runtime::{Task, faults};
+use weir_state::{Fetched, PageHold, PageId};
+
+use crate::dataflow::Context;
+
+/// A fetch costs a round trip however little it asks for, so it waits for this many batches' worth of records.
+const BATCHES_WORTH_A_FETCH: usize = 2;
+/// With this many set aside, the stage takes no more. A barrier has to wait for them all.
+const MOST_BATCHES_PARKED: usize = 16;
+/// Each takes memory for what it brings.
+const MOST_REQUESTS: usize = MOST_BATCHES_PARKED / BATCHES_WORTH_A_FETCH;
+const FILTER_SLOTS: usize = 1 << 15;
+
+/// Starts to read what an archive has lately been asked for in vain, or some of it. The other keys ask again.
+pub(crate) type Fetch = Box<dyn Fn() -> Option<LocalBoxFuture<'static, Fetched>>>;
+/// The same for the pages of a broadcast table.
+pub(crate) type PageFetch = Box<dyn Fn() -> LocalBoxFuture<'static, Vec<PageHold>>>;
+/// Keeps fetched state in memory.
+type Resident = Rc<RefCell<Vec<Fetched>>>;
+
+pub(super) struct Parked<K, V> {
+    context: Rc<Context>,
+    fetches: Vec<Fetch>,
+    page_fetches: Vec<PageFetch>,
+    keys: BTreeMap<K, Waiting<V>>,
+    records: usize,
+    /// How many parked keys hash to each slot, so that most records need no look into `keys`.
+    filter: Vec<u32>,
+    /// The keys whose state has not been asked for yet.
+    unrequested: Vec<K>,
+    requests: Vec<Task<Arrival<K>>>,
+    arrival: Option<Arrival<K>>,
+}
+
+/// A fetch that has come, and those of its keys that have yet to go on.
+struct Arrival<K> {
+    keys: std::vec::IntoIter<K>,
+    resident: Resident,
+    pages: Rc<Vec<PageHold>>,
+}
+
+/// One key's records.
+pub(super) struct Waiting<V> {
+    records: VecDeque<V>,
+    own_page: PageHold,
+    /// What the first record has had fetched so far, in case it needs several things at once.
+    resident: Vec<Resident>,
+    pages: Vec<Rc<Vec<PageHold>>>,
+}
+
+impl<V> Waiting<V> {
+    pub fn page(&self) -> PageId {
+        self.own_page.page()
+    }
+
+    pub fn first(&self) -> Option<&V> {
+        self.records.front()
+    }
+
+    pub fn pop_first(&mut self) {
+        self.records.pop_front();
+        self.resident.clear();
+        self.pages.clear();
+    }
+}
+
+impl<K: Key, V> Parked<K, V> {
+    pub fn new(context: &Rc<Context>, fetches: Vec<Fetch>, page_fetches: Vec<PageFetch>) -> Parked<K, V> {
+        let filter = vec![0; if fetches.is_empty() && page_fetches.is_empty() { 0 } else { FILTER_SLOTS }];
+        let (context, (keys, records, unrequested, requests, arrival)) = (context.clone(), Default::default());
+        Parked { context, fetches, page_fetches, keys, records, filter, unrequested, requests, arrival }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records == 0
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.records >= MOST_BATCHES_PARKED * self.context.batch_records()
+    }
+
+    #[inline]
+    pub fn has(&self, key: &K) -> bool {
+        self.records > 0 && self.filter[self.filter_slot(key)] > 0 && self.keys.contains_key(key)
+    }
+
+    #[cold]
+    pub fn add(&mut self, (key, input): (K, V), hold_page: impl FnOnce() -> PageHold) {
+        if let Some(waiting) = self.keys.get_mut(&key) {
+            waiting.records.push_back(input);
+            self.records += 1;
+        } else {
+            let (records, (resident, pages)) = (VecDeque::from([input]), Default::default());
+            self.park(key, Waiting { records, own_page: hold_page(), resident, pages });
+        }
+    }
+
+    /// Asks for what the latest keys wait for, if they are enough, or if they have to go on soon.
+    pub fn request(&mut self, is_closing: bool, is_pressed: bool) {
+        let enough = BATCHES_WORTH_A_FETCH * self.context.batch_records();
+        let is_urgent = self.requests.is_empty() && (self.records >= enough || is_pressed);
+        let is_due = !self.unrequested.is_empty() && (is_closing || is_urgent || self.unrequested.len() >= enough);
+        if !is_due || self.requests.len() >= MOST_REQUESTS {
+            return;
+        }
+        let fetching = join(
+            join_all(self.fetches.iter().filter_map(|fetch| fetch())),
+            join_all(self.page_fetches.iter().map(|fetch| fetch())),
+        );
+        let (context, keys) = (self.context.clone(), std::mem::take(&mut self.unrequested).into_iter());
+        self.requests.push(self.context.environment.host.spawn(async move {
+            let (fetched, pages) = fetching.await;
+            context.waker.wake();
+            Arrival { keys, resident: Rc::new(fetched.into()), pages: Rc::new(pages.into_iter().flatten().collect()) }
+        }));
+    }
+
+    /// Whether some keys' state has come.
+    pub fn has_arrival(&mut self) -> bool {
+        if self.arrival.is_none() {
+            let mut requests = self.requests.iter_mut().enumerate();
+            if let Some((place, arrival)) = requests.find_map(|(place, task)| Some((place, task.now_or_never()?))) {
+                drop(self.requests.remove(place));
+                self.arrival = Some(arrival);
+            }
+        }
+        self.arrival.is_some()
+    }
+
+    /// The next of those keys. Whatever of its records cannot go on must be [put back](Parked::put_back).
+    pub fn take_arrived(&mut self) -> Option<(K, Waiting<V>)> {
+        let Some(key) = self.arrival.as_mut()?.keys.next() else {
+            // Its large values are done with, or kept by their own keys. The others must not keep them.
+            self.arrival.take()?.resident.borrow_mut().iter_mut().for_each(Fetched::shrink);
+            return None;
+        };
+        let (waiting, slot) =
+            (self.keys.remove(&key).expect("only parked keys are fetched for"), self.filter_slot(&key));
+        self.filter[slot] -= 1;
+        self.records -= waiting.records.len();
+        Some((key, waiting))
+    }
+
+    pub fn put_back(&mut self, key: K, mut waiting: Waiting<V>) {
+        let Some(Arrival { resident, pages, .. }) = self.arrival.as_ref().filter(|_| !waiting.records.is_empty())
+        else {
+            return;
+        };
+        waiting.resident.retain(|earlier| !earlier.borrow().iter().all(Fetched::is_empty));
+        waiting.resident.push(resident.clone());
+        let its_own = Vec::from_iter(resident.borrow().iter().filter_map(|fetched| fetched.keep_for(&key)));
+        waiting.resident.extend((!its_own.is_empty()).then(|| Rc::new(RefCell::new(its_own))));
+        // If all kept the pages that have come, none could leave. One is enough for all to get through in the end.
+        if Rc::strong_count(pages) == 1 && !pages.is_empty() {
+            waiting.pages.push(pages.clone());
+        }
+        self.park(key, waiting);
+    }
+
+    fn park(&mut self, key: K, waiting: Waiting<V>) {
+        faults::reached("record-waits-for-cold-state");
+        let slot = self.filter_slot(&key);
+        self.filter[slot] += 1;
+        self.records += waiting.records.len();
+        self.keys.insert(key.clone(), waiting);
+        self.unrequested.push(key);
+    }
+
+    #[inline]
+    fn filter_slot(&self, key: &K) -> usize {
+        let tokenizer = &self.context.tokenizer;
+        key.whole_hash(key.token(tokenizer), tokenizer) as usize % FILTER_SLOTS
+    }
+}

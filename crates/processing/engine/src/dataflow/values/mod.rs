@@ -1,0 +1,158 @@
+//! One value for each key: what every table of a job is, whichever type lends it to the job's code.
+
+mod released;
+mod saved;
+
+use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::rc::Rc;
+use std::task::Poll;
+
+use weir_catalog::{Key, TokenRange};
+use weir_state::{PageHold, PageId, Pages, Residency, Sweep, Table, heap_bytes};
+
+use super::Context;
+use crate::Data;
+
+pub(crate) struct Values<K, V> {
+    pub table: Rc<RefCell<Table<K, V>>>,
+    pub pages: Rc<Pages>,
+    pub context: Rc<Context>,
+    kind: Kind,
+    firing: Cell<Option<Firing<K>>>,
+}
+
+/// What a checkpoint calls a table.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Keyed,
+    Spilling,
+    Broadcast,
+    SpillingBroadcast,
+}
+
+/// How far [`Values::next_due`] has come in this epoch.
+struct Firing<K> {
+    sweep: Sweep,
+    page: Option<PageHold>,
+    keys: BinaryHeap<Reverse<(i64, K)>>,
+}
+
+impl<K: Key, V: Data> Values<K, V> {
+    pub fn new(context: &Rc<Context>, pages: &Rc<Pages>, name: &str, kind: Kind, weigh: fn(&V) -> usize) -> Self {
+        let (table, firing) = (Table::new(pages, name, weigh), Cell::new(None));
+        Values { table, pages: pages.clone(), context: context.clone(), kind, firing }
+    }
+
+    /// A table of this worker's keys that never leaves memory.
+    pub fn resident(context: &Rc<Context>, name: &str) -> Values<K, V> {
+        let pages = Pages::new(&context.budget, name, context.tokens(), Residency::Always);
+        Values::new(context, &pages, name, Kind::Keyed, heap_bytes)
+    }
+
+    /// The same for a copy of all keys.
+    pub fn broadcast(context: &Rc<Context>, name: &str) -> Values<K, V> {
+        let pages = Pages::new(&context.budget, name, TokenRange::ALL, Residency::Always);
+        Values::new(context, &pages, name, Kind::Broadcast, heap_bytes)
+    }
+}
+
+/// These may suspend the operator that calls them.
+impl<K: Key, V> Values<K, V> {
+    pub fn for_each_changed(&self, mut visit: impl FnMut(&K, &mut V)) {
+        self.sweep(Table::has_changes, |table, page| table.for_each_changed(page, &mut visit));
+    }
+
+    pub fn change_if(&self, mut is_chosen: impl FnMut(&K, &V) -> bool) {
+        self.sweep(Table::has_entries, |table, page| table.change_if(page, &mut is_chosen));
+    }
+
+    pub fn remove_changed_if(&self, mut is_spent: impl FnMut(&V) -> bool) {
+        let mut spent = Vec::new();
+        self.sweep(Table::has_changes, |table, page| {
+            table.for_each_changed(page, |key, value| spent.extend(is_spent(value).then(|| key.clone())));
+            spent.drain(..).for_each(|key| _ = table.remove(&key));
+        });
+    }
+
+    /// Whether a value may be [due](Table::set_due).
+    #[allow(dead_code)]
+    pub fn is_due(&self, watermark: i64) -> bool {
+        self.table.borrow_mut().due_pages(watermark).next().is_some()
+    }
+
+    /// The next key whose value is due: page by page, and in order of time within a page. It comes again for as long as
+    /// it is due. Until the next call, it is in memory in all of the operator's tables.
+    #[allow(dead_code)]
+    pub fn next_due(&self, watermark: i64) -> Option<K> {
+        let mut firing = self.firing.take().unwrap_or_else(|| {
+            let due = Vec::from_iter(self.table.borrow_mut().due_pages(watermark));
+            Firing { sweep: self.pages.sweep(|page| due.binary_search(&page).is_ok()), page: None, keys: [].into() }
+        });
+        loop {
+            if let Some(key) = firing.next_key(&mut self.table.borrow_mut(), watermark) {
+                self.pages.set_current(firing.page.as_ref().map(PageHold::page));
+                self.firing.set(Some(firing));
+                return Some(key);
+            }
+            self.pages.set_current(None);
+            if firing.page.take().is_some() && self.context.budget.is_exceeded() {
+                self.context.pause();
+            }
+            firing.page = Some(self.pages.hold(self.context.wait_for(|| firing.sweep.poll_next())?));
+        }
+    }
+
+    /// Brings each page that `is_wanted` into memory in turn, to `visit` it.
+    fn sweep(&self, is_wanted: fn(&Table<K, V>, PageId) -> bool, mut visit: impl FnMut(&mut Table<K, V>, PageId)) {
+        let (context, mut sweep) = (&self.context, self.pages.sweep(|page| is_wanted(&self.table.borrow(), page)));
+        let is_between_records = self.pages.current().is_none();
+        let (may_wait, mut effects) = (!self.pages.is_borrowed(), context.effects());
+        context.note_effect();
+        loop {
+            let next = context.wait_for(|| {
+                let next = sweep.poll_next();
+                assert!(may_wait || next.is_ready(), "{BORROWED}");
+                next
+            });
+            let Some(page) = next else { return };
+            visit(&mut self.table.borrow_mut(), page);
+            let has_emitted_much = is_between_records && context.effects() - effects > context.batch_records() as u64;
+            if may_wait && !sweep.is_done() && (has_emitted_much || context.budget.is_exceeded()) {
+                context.pause();
+                effects = context.effects();
+            }
+        }
+    }
+}
+
+const BORROWED: &str = "it needs state that is not in memory while it has another value borrowed. Let go of that first";
+
+impl<K: Key> Firing<K> {
+    fn next_key<V>(&mut self, table: &mut Table<K, V>, watermark: i64) -> Option<K> {
+        let page = self.page.as_ref()?.page();
+        loop {
+            if self.keys.is_empty() {
+                self.keys = table.due_keys(page, watermark).into_iter().map(Reverse).collect();
+            }
+            let Reverse((listed, key)) = self.keys.peek()?;
+            let due = table.due_by(key, watermark);
+            if due == Some(*listed) {
+                return Some(key.clone());
+            }
+            let Reverse((_, key)) = self.keys.pop()?;
+            self.keys.extend(due.map(|due| Reverse((due, key))));
+        }
+    }
+}
+
+/// Waits until `key` is in memory in all tables of `pages`.
+pub(crate) fn bring_key<K: Key>(context: &Context, pages: &Rc<Pages>, key: &K) {
+    let page = context.wait_for(|| {
+        let page = pages.locate(key).page;
+        assert!(pages.is_in_memory(page) || !pages.is_borrowed(), "{BORROWED}");
+        if pages.bring(page) { Poll::Ready(page) } else { Poll::Pending }
+    });
+    pages.set_current(Some(page));
+}

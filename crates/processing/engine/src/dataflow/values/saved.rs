@@ -1,0 +1,147 @@
+//! A table as checkpoints and tools see it.
+
+use std::rc::Rc;
+
+use anyhow::Result;
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde_json::Value;
+use weir_catalog::{Key, Token, TokenRange};
+use weir_state::{
+    Pages, Residency, Table, TableManifest, Unfit, check_table, check_type, decode, encode_checked, scan_table,
+};
+
+use super::released::Released;
+use super::{Kind, Values};
+use crate::Data;
+use crate::dataflow::contents::{check_entry, locate, show};
+use crate::dataflow::{Contents, Durable, Entry, Saved, Snapshot, Visit, decode_all, encode};
+use crate::layout::StateLayout;
+
+/// A description begins with this. None of 0.1.0 does: it would be a zero in two bytes.
+const TAG: [u8; 2] = [0x80, 0];
+
+/// What the workers of a checkpoint have described.
+enum Described {
+    Pages(Vec<TableManifest>),
+    Released(Released),
+}
+
+impl<K, V> Values<K, V> {
+    /// All workers have the same broadcast table, so one saves it.
+    fn is_saved_here(&self) -> bool {
+        matches!(self.kind, Kind::Keyed | Kind::Spilling) || self.context.here.0 == 0
+    }
+
+    fn decode(&self, descriptions: &[Bytes]) -> Result<Described> {
+        if !descriptions.iter().all(|description| description.starts_with(&TAG)) {
+            return Ok(Described::Released(Released::decode(self.kind, descriptions)?));
+        }
+        let described = decode_all::<([u8; 2], Option<TableManifest>)>(descriptions)?;
+        Ok(Described::Pages(described.into_iter().filter_map(|(_, manifest)| manifest).collect()))
+    }
+}
+
+#[async_trait(?Send)]
+impl<K: Key, V: Data> Saved for Values<K, V> {
+    fn contents(&self) -> &dyn Contents {
+        self
+    }
+
+    async fn restore(&self, descriptions: Vec<Bytes>, _memory: usize) -> Result<()> {
+        match self.decode(&descriptions)? {
+            Described::Pages(manifests) => Table::restore(&self.table, &manifests),
+            Described::Released(released) => released.convert(self).await?,
+        }
+        if self.pages.residency() == Residency::Always {
+            self.pages.load_all().await?;
+        }
+        Ok(())
+    }
+
+    fn pages(&self) -> Option<&Rc<Pages>> {
+        Some(&self.pages)
+    }
+
+    fn freeze(&self) {
+        self.firing.take();
+        let mut table = self.table.borrow_mut();
+        if self.is_saved_here() { table.freeze() } else { table.forget_changes() }
+    }
+
+    fn encode_some(&self) -> bool {
+        self.table.borrow_mut().encode_some()
+    }
+
+    /// All copies of a broadcast table are restored from one. The others name their files too, since they still use them.
+    fn snapshot(&self, _bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
+        let (snapshot, is_saved_here) = (self.table.borrow_mut().snapshot(), self.is_saved_here());
+        let tokens = self.pages.tokens();
+        (is_saved_here || !snapshot.is_empty()).then_some(())?;
+        Some(Box::new(move |_| {
+            let (manifest, holds) = snapshot.finish();
+            let description = encode(&(TAG, is_saved_here.then_some(&manifest)));
+            Box::pin(std::future::ready(Durable { tokens, description, spans: manifest.spans(), holds }))
+        }))
+    }
+}
+
+#[async_trait(?Send)]
+impl<K: Key, V: Data> Contents for Values<K, V> {
+    fn layout(&self) -> StateLayout {
+        StateLayout::of::<K, V>(match self.kind {
+            Kind::Keyed => "a table",
+            Kind::Spilling => "a table that spills",
+            Kind::Broadcast => "a broadcast table",
+            Kind::SpillingBroadcast => "a broadcast table that spills",
+        })
+    }
+
+    fn check_types(&self) -> Result<(), Unfit> {
+        check_type::<K>().and(check_type::<V>()).map(drop)
+    }
+
+    async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
+        let (storage, tokens) = (&self.context.storage, self.pages.tokens());
+        match self.decode(descriptions)? {
+            Described::Pages(manifests) => Ok(check_table::<K, V>(storage, tokens, &manifests).await?),
+            Described::Released(released) => released.check::<K, V>(storage, tokens).await,
+        }
+    }
+
+    fn check_entry(&self, entry: Entry<'_>) -> Result<()> {
+        check_entry::<K, V>(entry)
+    }
+
+    fn locate(&self, key: &Value) -> Option<Token> {
+        locate::<K>(key, &self.context.tokenizer)
+    }
+
+    async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()> {
+        let mut bytes = Vec::new();
+        let mut visit = |key: K, value: V| {
+            bytes.clear();
+            encode_checked(&key, &mut bytes);
+            let key_bytes = bytes.len();
+            encode_checked(&value, &mut bytes);
+            let (key, value) = bytes.split_at(key_bytes);
+            visit(Entry { key, slot: None, value })
+        };
+        match self.decode(descriptions)? {
+            Described::Pages(manifests) => scan_table(&self.context.storage, range, &manifests, visit).await,
+            Described::Released(released) => released.scan(&self.context, range, &mut visit, None).await,
+        }
+    }
+
+    fn show(&self, entry: Entry<'_>) -> Result<(Value, String)> {
+        show::<K, V>(entry)
+    }
+
+    fn load(&self, mut entry: Entry<'_>) -> Result<()> {
+        let key: K = decode(&mut entry.key)?;
+        if self.is_saved_here() && self.pages.tokens().contains(key.token(&self.context.tokenizer)) {
+            self.table.borrow_mut().insert_later(key, decode(&mut entry.value)?);
+        }
+        Ok(())
+    }
+}

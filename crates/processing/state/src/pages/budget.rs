@@ -1,0 +1,290 @@
+//! One worker's memory: which pages leave it, and which come back.
+//!
+//! A page is never read back just because a record wants it, unless there is room to spare. Keys that come round in
+//! turn would make every record miss. Instead its records wait, and it is read once for all of them: at the barrier,
+//! or when waiting records have filled the memory, and then the pages with the most go first.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::task::Waker;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use futures::task::AtomicWaker;
+use tokio::sync::Notify;
+use weir_runtime::Task;
+use weir_runtime::faults::{planted, reached};
+
+use super::blobs::Blobs;
+use super::{PageUsage, Pages, Residency};
+use crate::{FileWriter, StateError, Storage};
+
+const PAGES_IN_A_BUDGET: usize = 32;
+const LEAST_PAGE_BYTES: usize = 32 << 10;
+/// Packing or unpacking this much takes about a millisecond.
+const MOST_PAGE_BYTES: usize = 1 << 20;
+/// However small the budget, this much may be under way, so that records do not wait for one round trip each.
+const LEAST_SLACK_BYTES: usize = 256 << 10;
+const MOST_SLACK_BYTES: usize = 8 << 20;
+const LEAST_VALUE_LIMIT: usize = 1 << 20;
+/// About what a record takes while it waits.
+const RECORD_BYTES: f32 = 24.0;
+
+/// What all tables of one worker, and the records that wait for them, share.
+pub struct Budget {
+    pub(crate) storage: Storage,
+    pub(crate) blobs: Rc<Blobs>,
+    bytes: usize,
+    /// A page that takes more than this is split.
+    pub(super) page_limit: usize,
+    /// The part of `bytes` that other uses of memory leave.
+    left: Cell<usize>,
+    /// By pages in memory, and by waiting records.
+    pub(super) used: Cell<usize>,
+    pub(super) operators: RefCell<Vec<Weak<Pages>>>,
+    /// How many bytes had been put when a page last left.
+    evicted_up_to: Cell<usize>,
+    epochs: Cell<u64>,
+    /// Of this epoch, and of the last.
+    pub(super) cost: Cell<PagingCost>,
+    last_cost: Cell<PagingCost>,
+    flushing: RefCell<Option<Task>>,
+    compacting: RefCell<Option<Task>>,
+    failure: RefCell<Option<StateFailure>>,
+    waker: AtomicWaker,
+    pub(super) arrivals: Notify,
+}
+
+/// What it has taken to keep to a budget.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PagingCost {
+    /// How often a page has left memory.
+    pub evictions: u64,
+    /// What has been read to bring pages back.
+    pub read_bytes: u64,
+}
+
+/// Why a worker cannot go on with its state.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{cause}")]
+pub struct StateFailure {
+    /// The table, or its operator.
+    pub name: String,
+    /// What is wrong with it.
+    pub cause: StateError,
+}
+
+impl Budget {
+    /// A budget of so many `bytes`, for pages that are saved by what `writer` gives.
+    pub fn new(
+        storage: &Storage,
+        bytes: usize,
+        writer: impl Fn() -> Box<dyn FileWriter> + Clone + 'static,
+    ) -> Rc<Budget> {
+        // So small a budget would also leave an epoch no room for output.
+        let shrunk = |bytes| if planted("tables-have-little-room") { bytes / 40 } else { bytes };
+        let page_limit = shrunk((bytes / PAGES_IN_A_BUDGET).clamp(LEAST_PAGE_BYTES, MOST_PAGE_BYTES));
+        let bytes = shrunk(bytes);
+        Rc::new(Budget {
+            storage: storage.clone(),
+            blobs: Rc::new(Blobs::new(storage, writer)),
+            bytes,
+            page_limit,
+            left: Cell::new(bytes),
+            used: Cell::new(0),
+            operators: RefCell::default(),
+            evicted_up_to: Cell::new(0),
+            epochs: Cell::new(0),
+            cost: Cell::default(),
+            last_cost: Cell::default(),
+            flushing: RefCell::new(None),
+            compacting: RefCell::new(None),
+            failure: RefCell::new(None),
+            waker: AtomicWaker::new(),
+            arrivals: Notify::new(),
+        })
+    }
+
+    /// Makes do with `bytes`, if that is less than the budget. A quarter of it is always kept.
+    pub fn limit_to(&self, bytes: usize) {
+        self.left.set(bytes.clamp(self.bytes / 4, self.bytes));
+    }
+
+    /// Wakes `waker` when a page has been read, or something has failed.
+    pub fn register(&self, waker: &Waker) {
+        self.waker.register(waker);
+    }
+
+    /// What pages and waiting records take.
+    #[inline]
+    pub fn used(&self) -> usize {
+        self.used.get()
+    }
+
+    /// By how much work that is under way may exceed the budget.
+    #[inline]
+    pub fn slack(&self) -> usize {
+        (self.bytes / 2).clamp(LEAST_SLACK_BYTES, MOST_SLACK_BYTES)
+    }
+
+    /// Whether something has to leave memory.
+    pub fn is_exceeded(&self) -> bool {
+        self.used() > self.left.get() && self.used() > self.room()
+    }
+
+    /// Whether even the slack is used up.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_exceeded() && self.used() > self.room() + self.slack()
+    }
+
+    /// Whether all pages would fit.
+    pub fn has_room_for_all(&self) -> bool {
+        let usage = self.usage();
+        usage.memory_bytes + usage.absent_bytes <= self.room()
+    }
+
+    /// The [usage](Pages::usage) of all operators together.
+    pub fn usage(&self) -> PageUsage {
+        let mut all = PageUsage::default();
+        for usage in self.operators().iter().map(|pages| pages.usage()) {
+            all.memory_bytes += usage.memory_bytes;
+            all.absent_bytes += usage.absent_bytes;
+            all.waiting_bytes += usage.waiting_bytes;
+        }
+        all
+    }
+
+    /// Work that begins now should pause for [`Budget::balance`] once more than this is [used](Budget::used).
+    pub fn growth_limit(&self) -> usize {
+        self.used().max(self.left.get()) + self.slack() / 4
+    }
+
+    /// Begins to count the uses of pages anew.
+    pub fn end_epoch(&self) {
+        self.epochs.update(|count| count + 1);
+        self.last_cost.set(self.cost.take());
+        tracing::debug!(usage = ?self.usage(), cost = ?self.last_epoch(), "an epoch's pages");
+        self.operators().iter().for_each(|pages| pages.end_epoch());
+    }
+
+    /// What the last epoch cost.
+    pub fn last_epoch(&self) -> PagingCost {
+        self.last_cost.get()
+    }
+
+    /// How many epochs have ended.
+    pub fn epochs(&self) -> u64 {
+        self.epochs.get()
+    }
+
+    /// Splits large pages, evicts what does not fit, and starts to read pages that records wait for. Call it often.
+    pub fn balance(&self) -> Result<(), StateFailure> {
+        let operators = self.operators();
+        operators.iter().for_each(|pages| pages.split_large());
+        let room = self.room();
+        // Evicting frees half of this, and only what is free beyond it is to spare. So neither undoes the other.
+        let margin = (room / 8).min(self.slack());
+        if self.used() > room {
+            self.evict_down_to(&operators, room - margin / 2);
+        }
+        if self.used() > room {
+            self.relieve(&operators, self.used() - room + margin);
+        } else {
+            let incoming: usize = operators.iter().map(|pages| pages.incoming.get().bytes).sum();
+            let mut spare = (room - margin).saturating_sub(self.used() + incoming);
+            operators.iter().for_each(|pages| pages.read_what_fits(&mut spare));
+        }
+        if self.unwritten_bytes() > room.min(self.slack() / 4) {
+            let blobs = self.blobs.clone();
+            self.start_unless_running(&self.flushing, async move { _ = blobs.flush().await });
+        }
+        self.check()
+    }
+
+    /// A wait, if pages leave memory faster than they are written.
+    pub fn congestion(&self) -> Option<LocalBoxFuture<'static, ()>> {
+        let blobs = (self.unwritten_bytes() > self.slack()).then(|| self.blobs.clone())?;
+        Some(Box::pin(async move { _ = blobs.flush().await }))
+    }
+
+    /// Makes the [snapshots](crate::Table::snapshot) of all tables durable, and says how many bytes that wrote.
+    pub async fn flush(&self) -> u64 {
+        let (written, blobs) = (self.blobs.flush().await, self.blobs.clone());
+        self.start_unless_running(&self.compacting, async move { blobs.compact().await });
+        written
+    }
+
+    /// Fails if a page could not be read, or a value has become too large.
+    pub fn check(&self) -> Result<(), StateFailure> {
+        self.failure.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn fail(&self, name: &str, cause: StateError) {
+        self.failure.borrow_mut().get_or_insert_with(|| StateFailure { name: name.to_owned(), cause });
+        self.wake();
+    }
+
+    pub(crate) fn value_limit(&self) -> usize {
+        self.bytes.max(LEAST_VALUE_LIMIT)
+    }
+
+    pub(super) fn wake(&self) {
+        self.waker.wake();
+        self.arrivals.notify_waiters();
+    }
+
+    /// Tables that cannot leave memory must not take all of it from those that can.
+    fn room(&self) -> usize {
+        let operators = self.operators.borrow();
+        let fixed = operators.iter().filter_map(Weak::upgrade).filter(|pages| pages.residency() == Residency::Always);
+        self.left.get().max(fixed.map(|pages| pages.usage().memory_bytes).sum::<usize>() + self.bytes / 4)
+    }
+
+    fn operators(&self) -> Vec<Rc<Pages>> {
+        self.operators.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Evicts the pages that get the fewest records for their size.
+    fn evict_down_to(&self, operators: &[Rc<Pages>], target: usize) {
+        let mut victims = Vec::new();
+        for pages in operators {
+            victims.extend(pages.evictable().into_iter().map(|(heat, page)| (heat, pages, page)));
+        }
+        victims.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let waiting: usize = operators.iter().map(|pages| pages.usage().waiting_bytes).sum();
+        for (heat, pages, page) in victims {
+            // The records of a busy page would take more memory than the page does.
+            let is_worth_keeping = heat * RECORD_BYTES > 1.0 && self.used() - waiting <= target / 4 * 3;
+            if self.used() <= target || is_worth_keeping {
+                break;
+            }
+            pages.evict(page);
+            self.evicted_up_to.set(self.blobs.put_bytes.get());
+        }
+    }
+
+    /// Reads the pages for which most is waiting, so that about `bytes` of records can go on.
+    fn relieve(&self, operators: &[Rc<Pages>], bytes: usize) {
+        let waiting: usize = operators.iter().map(|pages| pages.usage().waiting_bytes).sum();
+        let relieved: usize = operators.iter().map(|pages| pages.incoming.get().waiting_bytes).sum();
+        // Otherwise memory is taken by pages that are in use, and will leave.
+        if waiting > self.room() / 8 && relieved < bytes / 2 {
+            let fullest = operators.iter().map(|pages| (pages.longest_queue(), pages));
+            if let Some((_, pages)) = fullest.max_by(|left, right| left.0.total_cmp(&right.0)) {
+                reached("waiting-records-fill-memory");
+                pages.read_fullest(bytes - relieved);
+            }
+        }
+    }
+
+    fn unwritten_bytes(&self) -> usize {
+        self.evicted_up_to.get().saturating_sub(self.blobs.flushed_bytes.get())
+    }
+
+    fn start_unless_running(&self, task: &RefCell<Option<Task>>, work: impl Future<Output = ()> + 'static) {
+        let mut task = task.borrow_mut();
+        if task.as_mut().is_none_or(|task| task.now_or_never().is_some()) {
+            *task = Some(self.storage.host.spawn(work));
+        }
+    }
+}

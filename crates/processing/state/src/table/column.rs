@@ -1,0 +1,251 @@
+//! A sheet's keys, or its values, as they are saved: a few *patches*, each with the items at some places.
+//!
+//! The newest patch that has a place counts. Keys seldom move, so they are seldom written again. Removing an entry
+//! moves the last one into its place, so there are no tombstones.
+
+use std::any::type_name;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_packed::{Packer, Unpacker, pack, put_varint, take_varint, unpack};
+use weir_runtime::faults::{planted, reached};
+
+use super::bitmap::Bitmap;
+use crate::encoding::{Assurance, Drift, check_type, decode, expect_end, fingerprint};
+use crate::pages::{Blob, Blobs};
+use crate::{EncodingError, StateError};
+
+const MOST_PATCHES: usize = 16;
+/// A patch is given up once it has this many times more items than count in it.
+const WASTE: usize = 3;
+/// Or if the new patch has this many times more items anyway.
+const DWARFED: usize = 8;
+/// Or if so few of its bytes count that they are cheaper to write again than to list in each checkpoint.
+const TRIFLE_BYTES: usize = 64;
+/// The cells of this many items stay in the processor's cache.
+const ITEMS_IN_A_BATCH: usize = 2048;
+/// Buffers that have held more than this are not kept.
+const MOST_KEPT_BYTES: usize = 256 << 10;
+/// The first byte of a patch says how its items are encoded. Their number and their places follow, and then they do.
+const AS_COLUMNS: u8 = 0;
+const AS_ROWS: u8 = 1;
+/// Each batch of columns is followed by the [`fingerprint`] of its items.
+const AS_CHECKED_COLUMNS: u8 = 2;
+
+#[derive(Clone, Default)]
+pub(super) struct Column {
+    /// Oldest first. Their places are known only while the sheet is in memory.
+    patches: Vec<(Blob, Bitmap)>,
+    /// The places whose items are not as the patches have them.
+    pub stale: Bitmap,
+}
+
+impl Column {
+    pub fn of(blobs: impl IntoIterator<Item = Blob>) -> Column {
+        Column { patches: blobs.into_iter().map(|blob| (blob, Bitmap::default())).collect(), stale: Bitmap::default() }
+    }
+
+    pub fn blobs(&self) -> impl ExactSizeIterator<Item = Blob> {
+        self.patches.iter().map(|(blob, _)| blob.clone())
+    }
+
+    /// Gives each patch its `places`. The rest forget theirs.
+    pub fn set_places(&mut self, places: Vec<Bitmap>) {
+        let mut places = places.into_iter();
+        self.patches.iter_mut().for_each(|patch| patch.1 = places.next().unwrap_or_default());
+    }
+
+    /// Makes the patches right about the first `len` places, with one more that `write` makes.
+    pub fn save(&mut self, len: usize, write: &mut dyn FnMut(&Bitmap) -> Blob) {
+        let mut unsaved = Bitmap::full(len);
+        let mut written = unsaved.extract(&std::mem::take(&mut self.stale));
+        let mut live = Vec::from_iter(self.patches.iter().rev().map(|(_, places)| unsaved.extract(places)));
+        live.reverse();
+        written.add(&unsaved);
+        let (changes, mut counts) = (written.count(), Vec::from_iter(live.iter().map(Bitmap::count)));
+        counts.retain(|&count| count > 0);
+        let mut most_given_up = changes / DWARFED;
+        if changes > 0 && counts.len() >= MOST_PATCHES {
+            reached("column-has-too-many-patches");
+            most_given_up = most_given_up.max(*counts.select_nth_unstable(MOST_PATCHES / 3).1);
+        }
+        let mut live = live.into_iter();
+        self.patches.retain(|(blob, places)| {
+            let live = live.next().expect("each patch has its places");
+            let (count, all) = (live.count(), places.count());
+            let is_trifle = changes > 0 && blob.len() * count < TRIFLE_BYTES * all;
+            let is_kept = count > most_given_up && count * WASTE >= all && !is_trifle;
+            if !is_kept && !planted("patch-is-dropped-with-its-items") {
+                written.add(&live);
+            }
+            is_kept
+        });
+        if !written.is_empty() {
+            self.patches.push((write(&written), written));
+        }
+    }
+}
+
+/// Writes and reads the patches of one type.
+pub(super) struct Codec<T> {
+    assurance: Assurance,
+    /// Encodes an item as a row, and panics unless it comes back.
+    encode_checked: fn(&T, &mut Vec<u8>),
+    /// Whether an item has come back as it was, beyond being encoded alike.
+    is_same: fn(&T, &T) -> bool,
+    buffers: Buffers,
+}
+
+#[derive(Default)]
+struct Buffers {
+    packer: Packer,
+    unpacker: Unpacker,
+    places: Vec<i64>,
+    bytes: Vec<u8>,
+}
+
+impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
+    pub fn new(encode_checked: fn(&T, &mut Vec<u8>), is_same: fn(&T, &T) -> bool) -> Codec<T> {
+        Codec {
+            assurance: check_type::<T>().unwrap_or(Assurance::Partial),
+            encode_checked,
+            is_same,
+            buffers: Buffers::default(),
+        }
+    }
+
+    /// A patch with the `item` at each of `places`.
+    ///
+    /// A checkpoint that cannot be read is found out too late, so only a type that is sure to come back is trusted.
+    pub fn write<'a>(&mut self, blobs: &Blobs, places: &Bitmap, item: impl Fn(usize) -> &'a T) -> Blob {
+        let Buffers { places: listed, bytes, .. } = &mut self.buffers;
+        listed.clear();
+        listed.extend(places.iter().map(|place| place as i64));
+        bytes.clear();
+        bytes.push(if self.assurance == Assurance::Full { AS_COLUMNS } else { AS_CHECKED_COLUMNS });
+        put_varint(listed.len() as u64, bytes);
+        pack(listed, bytes);
+        let (start, item) = (bytes.len(), |&place: &i64| item(place as usize));
+        if self.write_columns(item).is_none() {
+            let Buffers { packer, places, bytes, .. } = &mut self.buffers;
+            *packer = Packer::default();
+            bytes.truncate(start);
+            bytes[0] = AS_ROWS;
+            places.iter().for_each(|place| (self.encode_checked)(item(place), bytes));
+        }
+        let blob = blobs.put(&self.buffers.bytes);
+        self.release_buffers(blob.len());
+        blob
+    }
+
+    /// The first `len` items that `patches` add up to, and the places that each has.
+    pub fn read(&mut self, len: usize, patches: &[Bytes]) -> Result<(Vec<T>, Vec<Bitmap>), StateError> {
+        let (mut items, mut newer, mut all_places) = (Vec::new(), Vec::new(), Vec::new());
+        // Those that lie beyond a gap, which a later patch fills.
+        let mut beyond: Vec<Option<T>> = Vec::new();
+        for patch in patches {
+            self.read_patch(patch, &mut newer)?;
+            let places = &self.buffers.places;
+            if all_places.is_empty() && places.last() == Some(&(places.len() as i64 - 1)) {
+                all_places.push(Bitmap::full(places.len()));
+                std::mem::swap(&mut items, &mut newer);
+                items.truncate(len);
+                continue;
+            }
+            let bitmap = all_places.push_mut(Bitmap::default());
+            for (place, item) in places.iter().map(|&place| place as u32 as usize).zip(newer.drain(..)) {
+                bitmap.insert(place);
+                if place < items.len() {
+                    items[place] = item;
+                } else if place < len {
+                    beyond.resize_with(len - items.len(), || None);
+                    beyond[place - items.len()] = Some(item);
+                }
+            }
+        }
+        items.extend(beyond.into_iter().flatten());
+        self.release_buffers(patches.iter().map(Bytes::len).sum());
+        if items.len() == len { Ok((items, all_places)) } else { Err(invalid::<T, _>(())) }
+    }
+
+    /// Whether this program makes of each item in `patch` just what was saved.
+    pub fn reads_as_saved(&mut self, patch: &[u8]) -> bool {
+        let Ok((encoding, mut bytes)) = self.read_places(patch) else { return false };
+        let mut is_same = true;
+        while is_same && !bytes.is_empty() {
+            let saved = bytes;
+            is_same = match encoding {
+                AS_ROWS => Drift::of::<T>(&mut bytes).is_ok_and(Drift::is_none),
+                AS_CHECKED_COLUMNS => weir_packed::unpack_values::<T>(&mut bytes).is_ok_and(|items| {
+                    fingerprint(&items).is_some_and(|print| bytes.split_off(..print.len()) == Some(&print))
+                }),
+                // A hash map has its entries in another order each time, and then this shows nothing.
+                _ => repacked::<T>(&mut bytes).is_some_and(|again| {
+                    saved.starts_with(&again) || (0..16).any(|_| repacked::<T>(&mut { saved }).as_ref() != Some(&again))
+                }),
+            };
+        }
+        is_same
+    }
+
+    /// `None` if the type does not come back from columns. It may from rows, which leave it freer in how it reads.
+    fn write_columns<'a>(&mut self, item: impl Fn(&i64) -> &'a T) -> Option<()> {
+        let (Buffers { packer, unpacker, places, bytes }, mut read) = (&mut self.buffers, Vec::new());
+        for batch in places.chunks(ITEMS_IN_A_BATCH) {
+            let (start, items) = (bytes.len(), batch.iter().map(&item));
+            packer.extend(items.clone()).ok()?;
+            packer.finish(bytes);
+            if self.assurance != Assurance::Full {
+                read.clear();
+                unpacker.load(&mut &bytes[start..]).and_then(|count| unpacker.take_into(&mut read, count)).ok()?;
+                let are_same = items.clone().zip(&read).all(|(item, read)| (self.is_same)(item, read));
+                bytes.extend(fingerprint(items).filter(|&print| are_same && fingerprint(&read) == Some(print))?);
+            }
+        }
+        Some(())
+    }
+
+    fn read_patch(&mut self, patch: &[u8], items: &mut Vec<T>) -> Result<(), StateError> {
+        let (encoding, mut bytes) = self.read_places(patch)?;
+        let Buffers { unpacker, places, .. } = &mut self.buffers;
+        items.reserve_exact(places.len());
+        while items.len() < places.len() {
+            if encoding == AS_ROWS {
+                items.push(decode(&mut bytes)?);
+            } else {
+                let count = unpacker.load(&mut bytes).map_err(invalid::<T, _>)?;
+                unpacker.take_into(items, count).map_err(invalid::<T, _>)?;
+                if encoding == AS_CHECKED_COLUMNS {
+                    _ = bytes.split_off(..size_of::<u64>());
+                }
+            }
+        }
+        expect_end::<T>(bytes)
+    }
+
+    /// Gives how the items of `patch` are encoded, and their bytes.
+    fn read_places<'a>(&mut self, patch: &'a [u8]) -> Result<(u8, &'a [u8]), StateError> {
+        let (&encoding, mut bytes) = patch.split_first().ok_or(()).map_err(invalid::<T, _>)?;
+        let count = take_varint(&mut bytes).map_err(invalid::<T, _>)?;
+        self.buffers.places.clear();
+        unpack(&mut bytes, count as usize, &mut self.buffers.places).map_err(invalid::<T, _>)?;
+        Ok((encoding, bytes))
+    }
+
+    fn release_buffers(&mut self, bytes: usize) {
+        if bytes > MOST_KEPT_BYTES {
+            self.buffers = Buffers::default();
+        }
+    }
+}
+
+/// Takes a batch from the front of `bytes`, and packs what this program reads in it.
+fn repacked<T: Serialize + DeserializeOwned>(bytes: &mut &[u8]) -> Option<Vec<u8>> {
+    let (items, mut again) = (weir_packed::unpack_values::<T>(bytes).ok()?, Vec::new());
+    weir_packed::pack_values(&items, &mut again).ok().map(|()| again)
+}
+
+fn invalid<T, E>(_: E) -> StateError {
+    StateError::WrongType { type_name: type_name::<T>(), cause: EncodingError::Invalid }
+}

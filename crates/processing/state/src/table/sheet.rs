@@ -1,0 +1,137 @@
+//! One table's part of one page.
+
+use weir_catalog::{Key, Tokenizer};
+use weir_runtime::faults::planted;
+
+use super::bitmap::Bitmap;
+use super::column::Column;
+use super::places::Places;
+use crate::index::Hash32;
+use crate::pages::Address;
+
+/// Entries side by side in the order of their insertion, with a hash index.
+// What each record needs is in the first cache line.
+#[repr(C, align(64))]
+pub(super) struct Sheet<K, V> {
+    pub entries: Vec<(K, V)>,
+    /// The entries that have changed in this epoch, since the sheet last came into memory.
+    pub changed: Bitmap,
+    pub index: Places,
+    /// Whether a snapshot still needs it as it is.
+    pub is_frozen: bool,
+    /// The other entries that count as changed in this epoch. These bits stay while the sheet is not in memory.
+    pub marked: Bitmap,
+    pub keys: Column,
+    pub values: Column,
+    /// The sum of the [checksums](Address::checksum) of its keys.
+    pub checksum: u32,
+    /// No entry is due before this.
+    pub due: i64,
+    /// What its keys and values point to.
+    pub heap_bytes: usize,
+    /// What it takes in memory, or would, as its page last heard.
+    pub bytes: usize,
+    /// `None` while it is in memory.
+    pub absent: Option<Absent<K, V>>,
+}
+
+pub(super) struct Absent<K, V> {
+    /// How many entries its columns have. After a change of owners, some may be another page's.
+    pub len: usize,
+    /// Entries to insert when it comes back, and the memory that they take.
+    pub later: Vec<(K, V)>,
+    pub later_bytes: usize,
+}
+
+impl<K, V> Absent<K, V> {
+    pub fn new(len: usize) -> Option<Absent<K, V>> {
+        Some(Absent { len, later: Vec::new(), later_bytes: 0 })
+    }
+}
+
+impl<K: Key, V> Sheet<K, V> {
+    pub fn with_capacity(entries: usize) -> Sheet<K, V> {
+        Sheet {
+            entries: Vec::with_capacity(entries),
+            changed: Bitmap::default(),
+            is_frozen: false,
+            index: Places::with_capacity(entries),
+            marked: Bitmap::default(),
+            keys: Column::default(),
+            values: Column::default(),
+            checksum: 0,
+            due: i64::MAX,
+            heap_bytes: 0,
+            bytes: 0,
+            absent: None,
+        }
+    }
+
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        match self.entries.capacity() {
+            0 => 0,
+            room => room * size_of::<(K, V)>() + self.index.memory_bytes() + self.heap_bytes,
+        }
+    }
+
+    /// # Panics
+    /// If it is not in memory.
+    #[inline(always)]
+    pub fn find(&self, hash: Hash32, key: &K) -> Option<usize> {
+        let found = self.index.find(hash, |place| self.entries.get(place).is_some_and(|entry| entry.0 == *key));
+        assert!(found.is_some() || self.absent.is_none(), "a key was used while its page was not in memory");
+        found
+    }
+
+    /// Adds an entry, and gives its place. The columns do not hear of it, and the index must have room.
+    #[inline(always)]
+    pub fn push(&mut self, address: Address, entry: (K, V)) -> usize {
+        let place = self.entries.len();
+        if place == self.entries.capacity() {
+            // Spare room counts against the budget, so it does not double.
+            self.entries.reserve_exact(place / 4 + 1);
+        }
+        self.index.insert(address.hash(), place);
+        self.entries.push(entry);
+        self.checksum = self.checksum.wrapping_add(address.checksum());
+        place
+    }
+
+    /// Builds its index anew, with room to grow.
+    #[cold]
+    pub fn reindex(&mut self, tokenizer: &Tokenizer) {
+        self.index = Places::with_capacity(self.entries.len() * 3 / 2);
+        for (place, (key, _)) in self.entries.iter().enumerate() {
+            self.index.insert(Address::of(key, tokenizer).hash(), place);
+        }
+    }
+
+    /// Takes the entry at `place` out, and fills its place with the last one, whose key has `last_hash`.
+    pub fn swap_remove(&mut self, place: usize, address: Address, last_hash: Hash32) -> (K, V) {
+        let last = self.entries.len() - 1;
+        self.index.remove(address.hash(), place);
+        if place != last {
+            self.index.relocate(last_hash, last, place);
+        }
+        self.changed.swap_remove(place, last);
+        self.marked.swap_remove(place, last);
+        self.keys.stale.insert(place);
+        if !planted("moved-value-is-not-saved") {
+            self.values.stale.insert(place);
+        }
+        self.checksum = self.checksum.wrapping_sub(address.checksum());
+        self.entries.swap_remove(place)
+    }
+
+    /// Gives up its columns, so that all of it is written when it is next saved.
+    pub fn forget_columns(&mut self) {
+        self.keys = Column::default();
+        self.keys.stale = Bitmap::full(self.entries.len());
+        self.values = self.keys.clone();
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.keys.stale.is_empty() && self.values.stale.is_empty()
+    }
+}
