@@ -84,7 +84,7 @@ An independent check found more, and mended it: [attempts-on-incarnations.md](bu
 All are in [the guarantees](../docs/guarantees.md#what-no-system-can-promise).
 
 - An image of whole disks keeps birth times. So the two expected failures of A25 and A26 stay, for that case.
-- A copy that is put back and started without the command still gives out numbers again.
+- A copy that was put back and started without the command still gave out numbers again. It is [now closed](backup.md#copies-of-folders) until the command has been run.
 - A folder of 0.1.0 has no identity on record until its first start, so a copy that was made before then is not noticed.
 - A view in PostgreSQL cannot see its reader's condition, and any row that `epoch > 812` meets is met by `epoch > 800` too. So there every reader that crosses the gap gets the error.
 - A restored cluster does not roll PostgreSQL back. A newer database is refused, as before.

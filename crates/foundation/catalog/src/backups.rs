@@ -5,11 +5,12 @@
 //! A copy of a cluster's folders is closed too, until the operator begins an [incarnation](crate::incarnations).
 
 use std::collections::BTreeMap;
+use std::hash::Hasher;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
+use weir_runtime::Address;
 use weir_runtime::faults::planted;
-use weir_runtime::{Address, tagged};
 
 use crate::changes::{Change, Outcome, Registration};
 use crate::extents::{ExtentId, JoinAsStore, Layout, Span};
@@ -26,6 +27,8 @@ pub struct Backups {
     /// The session of the one that is running.
     running: Option<SessionId>,
     closing: Option<Closing>,
+    #[serde(default)]
+    newest_ms: Option<i64>,
 }
 
 /// A final backup has closed the cluster.
@@ -86,6 +89,30 @@ impl Command for SpareExtents {
         catalog.admit_backup(context.session)?;
         catalog.extents.spare(self);
         Ok(())
+    }
+}
+
+/// A backup has all that was acknowledged before this time, in milliseconds since 1970. It is only for people to read.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NoteBackup(pub i64);
+
+impl Command for NoteBackup {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, _: &Context) {
+        catalog.backups.newest_ms = Some(self.0);
+    }
+}
+
+/// Asks for the time that was last [noted](NoteBackup).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NewestBackup;
+
+impl Query for NewestBackup {
+    type Reply = Option<i64>;
+
+    fn answer(&self, catalog: &Catalog) -> Option<i64> {
+        catalog.backups.newest_ms
     }
 }
 
@@ -175,6 +202,7 @@ impl Catalog {
             Doubt(_) | AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) | JoinAsStore(_) | StoreReady(_) => false,
             GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_) | FinishRepair(_) | AbandonRepair(_) => false,
             ClaimMoves(_) | Unpin(_) | SpareExtents(_) | CloseCluster(_) | ReopenCluster(_) => false,
+            NoteBackup(_) => false,
             // A copy's newest epoch may be older than one that its readers have seen.
             Pin(_) => self.incarnations.is_copy,
             Append(_) if planted("closed-cluster-takes-records") => false,
@@ -202,15 +230,11 @@ impl Catalog {
 
     /// Makes this the first catalog of the cluster that `founding` describes, whose stores listen on `stores`, and deals the extents to those.
     ///
-    /// Each machine works it out for itself. It begins a timeline that is named after all that went into it, so machines
+    /// Each machine works it out for itself. It begins a timeline that is named after the outcome, so machines
     /// that were given different backups or descriptions find that they do not share a history.
     pub fn move_to(&mut self, founding: Found, stores: &BTreeMap<String, Address>) {
         let latest = self.history.timelines.latest();
-        let seal = SipHasher13::new().hash(&tagged::encode(&(latest, &founding)));
         self.end_sessions();
-        self.apply(latest.index + 1, 0, Change::BeginTimeline(VoterRuns(vec![seal])));
-        // Even a closed cluster counts on. Its processes must be turned away, and not pass for proof of a loss.
-        self.history.timelines.leave_behind(latest.incarnation + 1);
         (self.backups, self.health) = Default::default();
         self.incarnations.forget_folders();
         self.extents.forget_stores();
@@ -227,12 +251,18 @@ impl Catalog {
                 Registration { node, zone: machine.zone, address: Some(address), nonce: 0, replaces: None, build };
             if let Outcome::Registered(session) = self.apply_in_place(Change::Register(store)) {
                 let running_ms = self.history.running_ms();
-                let context = Context { session, index: latest.index + 1, now_ms: 0, running_ms };
+                let context = Context { session, index: latest.index, now_ms: 0, running_ms };
                 JoinAsStore { layout: Layout::default() }.apply(self, &context);
             }
         }
         self.end_sessions();
         self.extents.deal_copies();
+
+        let mut outcome = SipHasher13::new();
+        self.pieces().for_each(|piece| outcome.write(&piece));
+        self.apply(latest.index + 1, 0, Change::BeginTimeline(VoterRuns(vec![outcome.finish()])));
+        // Even a closed cluster counts on. Its processes must be turned away, and not pass for proof of a loss.
+        self.history.timelines.leave_behind(latest.incarnation + 1);
     }
 
     fn apply_in_place(&mut self, change: Change) -> Outcome {

@@ -249,6 +249,7 @@ commands! {
     backups::SpareExtents = 190,
     backups::CloseCluster = 191,
     backups::ReopenCluster = 192,
+    backups::NoteBackup = 193,
 
     // Tests.
     versions::Rehearse = 59 since 1000,
@@ -341,4 +342,5 @@ queries! {
 
     // Backups.
     backups::ReadClosure = 191,
+    backups::NewestBackup = 192,
 }

@@ -11,15 +11,19 @@ use crate::place::{Flaw, PARALLEL_FILES};
 use crate::point::explain_flaw;
 use crate::{Backup, Place};
 
+/// A check gives up on keeping pace with the passes after this many points.
+const MOST_POINTS: usize = 6;
+
 impl Backup {
     /// Like [`Backup::open`], and verifies every byte. If a pass replaces the point meanwhile, it goes on with the new one.
     pub async fn check(place: &Place) -> Result<Backup> {
-        let (mut backup, mut sound) = (Backup::open(place).await?, BTreeSet::new());
+        let (mut backup, mut sound, mut points) = (Backup::open(place).await?, BTreeSet::new(), 0);
         loop {
             let mut flaws = backup.find_flaws(&mut sound).await?;
             let Some(first) = flaws.pop_first() else { return Ok(backup) };
             let checked = std::mem::replace(&mut backup, Backup::open(place).await?);
-            if backup.point.position == checked.point.position {
+            points += 1;
+            if backup.point.position == checked.point.position || points == MOST_POINTS {
                 flaws.iter().for_each(|flaw| tracing::error!("{flaw}"));
                 return Err(explain_flaw(place, anyhow!(first)));
             }

@@ -111,8 +111,8 @@ impl Copier {
         self.in_session(async |passes| {
             let Some(closure) = passes.ask(passes.meta.query(ReadClosure)).await? else { return Ok(false) };
             let location = self.place.location();
-            let way_out = "Nothing was changed. To go on with this cluster all the same, stop it and run `weir \
-                           reincarnate`: its offsets and epochs then jump";
+            let way_out = "Nothing was changed. If no cluster that was restored from it is in use, stop this one and \
+                           run `weir reincarnate`: it then opens, and its offsets and epochs jump";
             let Some(closing) = final_closing(Some(closure.clone()), &passes.listing) else {
                 match closure {
                     Closure::Copy => bail!("nothing was changed: {closure}"),

@@ -56,7 +56,7 @@ impl Name {
             ("claim", &[closing, successor, part]) => Name::Claim(Claim { closing, successor, part }),
             ("point", &[index]) => Name::Point(index),
             ("draft", &[number]) => Name::Draft(number),
-            ("piece", &[extent, first, end]) if first <= end => {
+            ("piece", &[extent, first, end]) if end.checked_sub(first).is_some_and(|count| count < 1 << 32) => {
                 Name::Piece(Piece { extent: ExtentId(extent), first, end })
             }
             ("program", _) if rest.len() == 64 && rest.bytes().all(|it| it.is_ascii_hexdigit()) => {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::Catalog;
-use weir_catalog::backups::SpareExtents;
+use weir_catalog::backups::{NoteBackup, SpareExtents};
 use weir_catalog::extents::{BLOCK_BYTES, ExtentId, Span};
 use weir_catalog::timelines::Position;
 use weir_meta::Meta;
@@ -110,6 +110,8 @@ impl<'a> Passes<'a> {
         let unneeded = Vec::from_iter(self.listing.names.iter().filter(is_replaced).cloned().chain(dead_pieces));
         place.delete(&unneeded).await?;
         unneeded.iter().for_each(|name| _ = self.listing.names.remove(name));
+        // The backup is whole even if the cluster has gone meanwhile.
+        _ = host.timeout(RELEASE_PERIOD, self.meta.execute(NoteBackup(taken_at_ms))).await;
         let copied_bytes = std::mem::take(&mut self.copied_bytes);
         Ok(Pass { summary: summarize(&catalog, &self.listing, taken_at_ms), copied_bytes, took })
     }

@@ -39,10 +39,10 @@ pub struct Place {
 /// A file is not as it should be.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub(crate) enum Flaw {
-    #[error("{0} is missing")]
-    Missing(String),
     #[error("{0} is damaged")]
     Damaged(String),
+    #[error("{0} is missing")]
+    Missing(String),
 }
 
 impl Place {

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::backups::{Closing, Closure, ReadClosure};
@@ -117,6 +117,11 @@ impl Backup {
                 point => break point.map_err(|error| explain_flaw(place, error))?,
             }
         };
+        let owners = BTreeSet::from_iter(listing.labels().map(|label| (label.cluster, label.incarnation)));
+        ensure!(
+            owners.len() < 2,
+            "{location} holds the backups of several clusters or incarnations. Each needs a place of its own"
+        );
         Versions::own().check(point.version).with_context(|| format!("cannot use the backup in {location}"))?;
         let catalog = Catalog::from_pieces(&point.catalog).context("the backup's catalog cannot be read")?;
         Ok(Backup { place: place.clone(), listing, point, catalog })
@@ -200,4 +205,23 @@ pub(crate) fn programs_of(catalog: &Catalog) -> Vec<(Program, bool)> {
     let mut seen = BTreeSet::new();
     let all = needed.chain(kept.chain(release.outdated).map(|program| (program, false)));
     all.filter(|(program, _)| seen.insert((program.digest.clone(), program.path.clone()))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_point_of_a_later_format_is_not_taken_for_damage_and_no_bytes_cause_a_panic() {
+        let (version, position, circumstances, programs) = Default::default();
+        let point =
+            Point { cluster: 1, version, position, taken_at_ms: 2, circumstances, programs, catalog: vec!["3".into()] };
+        let sound = point.encode().concat();
+        assert_eq!(Point::decode(&sound).unwrap().catalog, point.catalog);
+        for (place, byte) in (0..sound.len()).flat_map(|place| (0..=255).map(move |byte| (place, byte))) {
+            let refusal = Point::decode(&[&sound[..place], &[byte], &sound[place + 1..]].concat()).err();
+            assert!((place, byte) != (65, b'2') || refusal.unwrap().to_string().starts_with("the backup has format 2"));
+            assert!(Point::decode(&sound[..place]).is_err());
+        }
+    }
 }

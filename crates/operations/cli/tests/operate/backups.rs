@@ -143,6 +143,7 @@ fn what_is_wrong_with_a_backup_is_named_and_changes_nothing() {
     drop(follower);
     let second = site.json("backup --dir live --to backup");
     assert!(second["copied_bytes"].as_u64().unwrap() < 10 << 20, "{second}");
+    assert_eq!(site.status("live")["backup_ms"], second["taken_at_ms"]);
     let files = site.lengths("backup");
     for path in files.keys().chain([&site.path("backup")]) {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
@@ -172,6 +173,15 @@ fn what_is_wrong_with_a_backup_is_named_and_changes_nothing() {
         site.weir("backup --dir live --to backup");
         site.weir("restore --check --from backup");
     }
+    let stranger = site.path("backup/cluster-0000000000000001-0-0000000000000002");
+    File::create(&stranger).unwrap();
+    is_refused("the backups of several clusters");
+    fs::remove_file(stranger).unwrap();
+
+    let mut interrupted = Command::new(WEIR);
+    interrupted.current_dir(&site.0).args("restore --dir new --from backup".split(' '));
+    assert!(!interrupted.env("WEIR_CRASH_AT", "meta-before-replace").output().unwrap().status.success());
+    fail(&site.0, "up --dir new", "was not finished");
     // A rehearsal beside the cluster disturbs nothing.
     site.weir("restore --dir new --from backup");
     ["new", "live"].into_iter().for_each(|dir| site.bill(dir));

@@ -108,6 +108,8 @@ impl LocalCluster {
     /// Like [`LocalCluster::create`], with a choice of zones, brokers and ledger nodes.
     pub fn create_spread(weir: impl AsRef<Path>, dir: &Path, layout: &Layout, spread: Spread) -> Result<LocalCluster> {
         let (dir, _turn) = draft::take_folder(dir)?;
+        // An empty cluster could be taken for the restored one.
+        machine::refuse_unfinished(&dir)?;
         let config = draft::describe(&dir, layout, spread, &[])?;
         let file = Config { settings: Settings::default(), connections: Connections::default(), ..config.clone() };
         draft::begin(&file, &dir)?;

@@ -1,5 +1,6 @@
 //! Founding a local cluster from a backup.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -36,10 +37,11 @@ impl LocalCluster {
         let is_new = !dir.exists();
         let restored = from.read(async |backup| {
             let (dir, _turn) = draft::take_folder(dir)?;
-            make(backup, &dir, layout, options).await.inspect_err(|_| {
-                _ = draft::discard(&dir);
-                _ = is_new.then(|| std::fs::remove_dir(&dir));
-            })
+            let unfinished = dir.join(machine::UNFINISHED_FILE);
+            fs::File::create(&unfinished)?;
+            let outcome = make(backup, &dir, layout, options).await.inspect_err(|_| _ = draft::discard(&dir));
+            fs::remove_file(unfinished)?;
+            outcome.inspect_err(|_| _ = is_new.then(|| fs::remove_dir(&dir)))
         })?;
         Ok((LocalCluster::open_any(weir, dir)?, restored))
     }

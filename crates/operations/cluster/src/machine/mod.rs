@@ -43,6 +43,7 @@ pub use programs::{PIECE_PATH, Piece, ProgramReport, check_versions, copy_of, di
 pub use requests::{Requests, Unanswered};
 pub use restart::own_command;
 pub use restore::restore;
+pub(crate) use restore::{UNFINISHED_FILE, refuse_unfinished};
 pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Site, USAGE_PATH};
 use supervisor::{Code, Program};
 
@@ -80,7 +81,7 @@ pub fn run(
     crate::private::warn_if_readable(config_path);
     // Another's folder holds another's plan.
     Owner::new(file.id, name).check(dir)?;
-    restore::refuse_unfinished(dir)?;
+    refuse_unfinished(dir)?;
     let plan = first_plan(&file, name, dir)?;
     let config = file.following(&plan);
     let machine = config.machine(name)?;

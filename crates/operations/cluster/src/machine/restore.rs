@@ -13,7 +13,7 @@ use crate::config::remembered_plan;
 use crate::{Config, Role};
 
 /// Is there until the folder has all that it needs. No machine starts from it until then.
-const UNFINISHED_FILE: &str = "restore.unfinished";
+pub(crate) const UNFINISHED_FILE: &str = "restore.unfinished";
 
 /// Makes `dir` the folder of the machine `name`, in a cluster that is founded from a backup. It stands in for
 /// [`format`](super::format), on every machine.
@@ -58,7 +58,7 @@ fn empty(dir: &Path) -> Result<()> {
     if programs.exists() { Ok(fs::remove_dir_all(programs)?) } else { Ok(()) }
 }
 
-pub(super) fn refuse_unfinished(dir: &Path) -> Result<()> {
+pub(crate) fn refuse_unfinished(dir: &Path) -> Result<()> {
     let is_unfinished = dir.join(UNFINISHED_FILE).exists();
     ensure!(!is_unfinished, "the restore of {} was not finished: run `weir restore` again", dir.display());
     Ok(())

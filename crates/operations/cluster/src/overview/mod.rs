@@ -41,6 +41,8 @@ pub struct Overview {
     pub awaits_import: bool,
     /// See [`Status::epoch`].
     pub epoch: Option<u64>,
+    /// See [`Status::backup_ms`].
+    pub backup_ms: Option<i64>,
     /// See [`Status::missing_copies`].
     pub missing_copies: Option<u64>,
     /// How many of those files have no copy on a running machine.
@@ -101,6 +103,7 @@ impl Overview {
             has_own_log: config.connections.kafka.is_none(),
             awaits_import: status.awaits_import,
             epoch: status.epoch,
+            backup_ms: status.backup_ms,
             missing_copies: status.missing_copies,
             unavailable_files: status.stores.as_ref().map_or(0, |stores| stores.unavailable),
             full_stores: status.stores.as_ref().map_or(0, |stores| stores.full_stores),

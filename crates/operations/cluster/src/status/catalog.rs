@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_catalog::backups::{Closure, ReadClosure};
+use weir_catalog::backups::{Closure, NewestBackup, ReadClosure};
 use weir_catalog::changes::Rewound;
 use weir_catalog::extents::{Census, Health};
 use weir_catalog::health::{ListSuspects, Suspect};
@@ -29,6 +29,7 @@ pub(super) struct Catalog {
     pub(super) release: Release,
     pub(super) suspects: BTreeMap<String, Suspect>,
     pub(super) closure: Option<Closure>,
+    pub(super) backup_ms: Option<i64>,
 }
 
 impl Catalog {
@@ -54,7 +55,7 @@ impl Catalog {
 }
 
 pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
-    let (sessions, stores, log, refusals, epoch, import, diary, plan, release, suspects, closure) = tokio::join!(
+    let (sessions, stores, log, refusals, epoch, import, diary, plan, release, suspects, closure, backup_ms) = tokio::join!(
         voters.query(ListSessions::default()),
         voters.query(Census),
         voters.query(Survey),
@@ -65,7 +66,8 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         voters.query(ReadPlan),
         voters.query(JobRelease),
         voters.query(ListSuspects),
-        voters.query(ReadClosure)
+        voters.query(ReadClosure),
+        voters.query(NewestBackup)
     );
     Ok(Catalog {
         sessions: sessions?,
@@ -79,5 +81,6 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         release: release?,
         suspects: suspects?,
         closure: closure?,
+        backup_ms: backup_ms?,
     })
 }

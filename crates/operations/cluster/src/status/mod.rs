@@ -72,6 +72,8 @@ pub struct Status {
     pub epoch: Option<u64>,
     /// Whether the job has not started, because it waits for `weir import`.
     pub awaits_import: bool,
+    /// The time of its newest backup, in milliseconds since 1970.
+    pub backup_ms: Option<i64>,
     /// Why it takes no writes, if it is closed.
     pub closed: Option<String>,
     /// The job's program, unless it is the built-in one. Unknown without a quorum.
@@ -203,6 +205,7 @@ impl Status {
             epoch: catalog.as_ref().map(|catalog| catalog.epoch),
             awaits_import: config.settings.awaits_import
                 && catalog.as_ref().is_some_and(|it| it.import != ImportProgress::Over),
+            backup_ms: catalog.as_ref().and_then(|catalog| catalog.backup_ms),
             closed: catalog.as_ref().and_then(|catalog| catalog.closure.as_ref().map(ToString::to_string)),
             program: catalog.as_ref().and_then(|catalog| catalog.release.program.clone()),
             problems: problem.into_iter().chain(host.credentials().and_then(|it| it.warning())).collect(),

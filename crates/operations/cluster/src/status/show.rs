@@ -28,6 +28,7 @@ impl fmt::Display for Status {
         if let Some(watermark_ms) = self.job.as_ref().and_then(|job| job.watermark_ms) {
             writeln!(out, "watermark       {}", show_time(watermark_ms))?;
         }
+        self.backup_ms.iter().try_for_each(|time| writeln!(out, "backed up to    {}", show_time(*time)))?;
         self.refusals.iter().try_for_each(|it| writeln!(out, "refused         {}", super::input::describe(it)))?;
         writeln!(out, "missing copies  {}", known(self.missing_copies))?;
         writeln!(out, "catching up     {}", self.catching_up)?;

@@ -1,6 +1,8 @@
 use super::*;
 use crate::backups::{Refusal, SpareExtents};
+use crate::plan::PlannedMachine;
 use crate::references::Miscounted;
+use crate::settings::Found;
 
 #[test]
 fn a_backup_keeps_only_what_it_has_yet_to_copy_and_only_while_its_session_lasts() {
@@ -32,4 +34,39 @@ fn a_second_backup_is_refused_until_the_first_has_fallen_silent() {
     fixture.execute(second, SpareExtents::All).unwrap();
     fixture.change(Change::MarkUp(first));
     assert_eq!(fixture.execute(first, SpareExtents::Nothing), Err(Refusal::Busy));
+}
+
+#[test]
+fn a_restore_deals_whole_sets_of_copies_evenly_and_two_that_differ_share_no_history() {
+    let mut fixture = Fixture::new(1, 1);
+    let writer = fixture.register(0, 0, Role::Worker, 0);
+    for _ in 0..60 {
+        let extent = fixture.write(writer).extent;
+        fixture.catalog.extents.retain(extent);
+    }
+    let restore = |machines: usize, zones: usize| {
+        let machine = |number: usize| PlannedMachine {
+            name: format!("m{number}"),
+            zone: (number % zones).to_string(),
+            roles: [Role::Store].into(),
+            ..PlannedMachine::default()
+        };
+        let machines = Vec::from_iter((0..machines).map(machine));
+        let stores = machines.iter().map(|it| (it.name.clone(), weir_runtime::Address::new(&it.name, 1))).collect();
+        let mut catalog = fixture.catalog.clone();
+        catalog.move_to(Found { machines, settings: Default::default() }, &stores);
+        catalog
+    };
+    for (machines, zones) in [(1, 1), (2, 2), (4, 2), (5, 5), (6, 3), (10, 5)] {
+        let catalog = restore(machines, zones);
+        for number in 0..machines {
+            assert_eq!(LoadOf(format!("m{number}")).answer(&catalog).copies as usize, 60 * machines.min(3) / machines);
+        }
+        for location in Locate(catalog.contents().map(|span| span.extent).collect()).answer(&catalog) {
+            let used = BTreeSet::from_iter(location.unwrap().replicas.iter().map(|it| it.store.index() % zones));
+            assert_eq!(used.len(), zones.min(3));
+        }
+    }
+    let [one, same, other] = [5, 5, 1].map(|zones| restore(5, zones).history.timelines);
+    assert!(one.check(same.latest()).is_ok() && one.check(other.latest()).is_err());
 }

@@ -26,6 +26,8 @@ fn storage(sheet: &mut Sheet, overview: &Overview) {
     let unavailable = has_quorum.then_some(unavailable_files as f64);
     sheet.metric("weir_unavailable_files", "Files with no copy on a running machine.").set(unavailable);
     sheet.metric("weir_full_stores", "Stores that are out of space.").set(has_quorum.then_some(full_stores as f64));
+    let age = overview.backup_ms.map(|backup_ms| (overview.at_ms as f64 - backup_ms as f64) / 1000.0);
+    sheet.metric("weir_backup_age_seconds", "How far the newest backup is behind.").set(age);
     let machines = overview.machines.iter().map(|it| (&it.name, f64::from(it.is_up && it.problems.is_empty())));
     sheet.metric("weir_machine_healthy", "Whether all of a machine's processes do their work.").by("machine", machines);
 }
