@@ -29,6 +29,12 @@ pub trait Disk {
     /// Makes all earlier creations, renamings and removals durable.
     async fn sync_names(&self) -> io::Result<()>;
 
+    /// [`Disk::rename`] and then [`Disk::sync_names`], for half the wake-ups.
+    async fn rename_and_sync(&self, from: &str, to: &str) -> io::Result<()> {
+        self.rename(from, to).await?;
+        self.sync_names().await
+    }
+
     /// How many more bytes the disk would take.
     async fn free_bytes(&self) -> io::Result<u64>;
 }

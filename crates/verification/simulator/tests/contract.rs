@@ -42,6 +42,9 @@ contract!(
     a_peer_that_does_not_read_holds_the_sender_back,
     a_cancelled_receive_loses_nothing,
     timers_never_fire_early_and_dropped_tasks_stop,
+    timers_fire_whichever_others_come_and_go,
+    a_loop_around_a_past_deadline_lets_others_run,
+    ticks_lie_on_multiples_of_the_wall_clock,
 );
 
 #[expect(clippy::single_range_in_vec_init, reason = "one range is meant")]
@@ -192,4 +195,33 @@ async fn timers_never_fire_early_and_dropped_tasks_stop(host: Host, _: &str) {
     host.yield_now().await;
     host.sleep(MOMENT * 2).await;
     assert!(host.now() - start >= MOMENT * 2);
+}
+
+async fn timers_fire_whichever_others_come_and_go(host: Host, _: &str) {
+    let race = async |number: u32| {
+        let (start, times) = (host.now(), [number * 7 % 40, number * 11 % 40].map(|it| MOMENT * it / 10));
+        _ = host.timeout(times[0], host.sleep(times[1])).await;
+        assert!(host.now() - start >= times[0].min(times[1]));
+    };
+    futures::future::join_all((0..500).map(race)).await;
+    assert!(host.timeout(MOMENT, host.sleep(Duration::from_secs(1 << 33))).await.is_err());
+}
+
+async fn a_loop_around_a_past_deadline_lets_others_run(host: Host, _: &str) {
+    let (spinner, past) = (host.clone(), host.now());
+    let _spinning = host.spawn(async move {
+        loop {
+            spinner.sleep_until(past).await;
+        }
+    });
+    host.sleep(MOMENT).await;
+}
+
+async fn ticks_lie_on_multiples_of_the_wall_clock(host: Host, _: &str) {
+    const HOUR_MS: i64 = 3_600_000;
+    let (before_ms, now, hour) = (host.wall_clock_ms(), host.now(), Duration::from_millis(HOUR_MS as u64));
+    let wait = host.tick_from(now, hour) - now;
+    let latest_ms = host.wall_clock_ms() + wait.as_millis() as i64 + 1;
+    let took_ms = host.wall_clock_ms() - before_ms + 1;
+    assert!(wait < hour && (latest_ms + took_ms) % HOUR_MS <= 3 * took_ms);
 }

@@ -68,6 +68,12 @@ impl Disk for Folder {
         off_thread(move || fs::File::open(path)?.sync_all()).await
     }
 
+    async fn rename_and_sync(&self, from: &str, to: &str) -> io::Result<()> {
+        let folder = self.path()?;
+        let (from, to) = (folder.join(from), folder.join(to));
+        off_thread(move || fs::rename(from, to).and_then(|()| fs::File::open(folder)?.sync_all())).await
+    }
+
     async fn free_bytes(&self) -> io::Result<u64> {
         let usage = rustix::fs::statvfs(self.path()?)?;
         Ok(usage.f_bavail * usage.f_frsize)

@@ -7,6 +7,7 @@ mod file;
 pub mod injected;
 mod network;
 mod redirections;
+mod timers;
 
 use std::io;
 use std::panic::AssertUnwindSafe;
@@ -19,13 +20,13 @@ use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rustix::time::{ClockId, clock_gettime};
-use tokio::time::Instant;
 
 use network::Guard;
 #[doc(hidden)]
 pub use network::frames_in;
 pub use network::secret;
 pub use redirections::Redirections;
+use timers::Timers;
 
 use crate::{Address, Connection, Credentials, Disk, Host, Listener, Moment, Platform, Realm, ThreadMain, Tls, faults};
 
@@ -49,13 +50,17 @@ pub fn run_as<T>(folder: &Path, credentials: Option<Credentials>, main: impl Asy
     if let Some(observer) = Environment::read(control.clone()) {
         faults::observe(Some(Rc::new(observer)));
     }
-    let sound = Rc::new(OperatingSystem { started: Instant::now(), folder: folder.to_owned(), credentials });
+    let timers = Timers::new();
+    let sound = Rc::new(OperatingSystem { timers: timers.clone(), folder: folder.to_owned(), credentials });
     let host = match control {
         None => Host::new(sound),
         Some(control) => Host::new(Rc::new(injected::Afflicted { sound, control })),
     };
     // Left bare, `main` would be polled whenever any task wakes.
-    let mut main = FuturesUnordered::from_iter([main(host)]);
+    let mut main = FuturesUnordered::from_iter([async {
+        host.spawn(timers.keep_firing()).detach();
+        main(host).await
+    }]);
     let value = tokio::task::LocalSet::new().block_on(&runtime, main.next()).expect("there is one future");
     runtime.shutdown_background();
     value
@@ -74,7 +79,7 @@ fn allow_many_files() {
 }
 
 struct OperatingSystem {
-    started: Instant,
+    timers: Rc<Timers>,
     folder: PathBuf,
     credentials: Option<Credentials>,
 }
@@ -82,7 +87,7 @@ struct OperatingSystem {
 #[async_trait(?Send)]
 impl Platform for OperatingSystem {
     fn now(&self) -> Moment {
-        Moment::after_start(self.started.elapsed())
+        self.timers.now()
     }
 
     fn wall_clock_ms(&self) -> i64 {
@@ -94,10 +99,7 @@ impl Platform for OperatingSystem {
     }
 
     fn sleep_until(&self, deadline: Moment) -> LocalBoxFuture<'static, ()> {
-        match self.started.checked_add(deadline.since_start()) {
-            Some(instant) => Box::pin(tokio::time::sleep_until(instant)),
-            None => Box::pin(std::future::pending()),
-        }
+        Box::pin(self.timers.sleep_until(deadline))
     }
 
     fn yield_now(&self) -> LocalBoxFuture<'static, ()> {
