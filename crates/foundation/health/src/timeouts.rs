@@ -14,6 +14,9 @@ const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
+/// More than these are a crowd.
+const FEW_WORKERS: usize = 64;
+
 // Gathering evidence.
 
 /// The judge counts silence in these, so a leader that was paused blames nobody.
@@ -33,11 +36,14 @@ pub const LARGE_PING: Duration = seconds(4);
 /// One piece of trial traffic is given up after this.
 pub const TRANSFER: Duration = seconds(2);
 
+/// The period of the tick at which a process beats, and does whatever else it does over and over.
+pub const BEAT: Duration = milliseconds(500);
+
 /// How often a process of `role` gives a sign of life. For a worker, that is until it has said how many there are.
 pub const fn beat(role: Role) -> Duration {
     match role {
         Role::Prober => ROUND,
-        Role::Store | Role::Log | Role::Ledger | Role::Coordinator => milliseconds(500),
+        Role::Store | Role::Log | Role::Ledger | Role::Coordinator => BEAT,
         Role::Worker | Role::Tool => seconds(5),
     }
 }
@@ -45,7 +51,7 @@ pub const fn beat(role: Role) -> Duration {
 /// How often each of so many `workers` does. A crowd's beats would hold up the voters' leader at every checkpoint, so
 /// one of a crowd that is paused by itself is left to [`unanswered_polls`].
 pub const fn worker_beat(workers: usize) -> Duration {
-    if workers <= 64 { milliseconds(500) } else { beat(Role::Worker) }
+    if workers <= FEW_WORKERS { BEAT } else { beat(Role::Worker) }
 }
 
 /// How often the coordinator asks each of so many `workers` what it is doing: at most 500 times a second in all.
@@ -55,12 +61,19 @@ pub const fn poll(workers: usize) -> Duration {
 
 // Busy.
 
-/// How often a worker's main thread shows its watchdog that it is free.
-pub const TURN: Duration = milliseconds(400);
 /// How often the watchdog looks.
 pub const LOOK: Duration = milliseconds(250);
 /// With no turn in so many looks, the watchdog beats for the worker, and tells the coordinator that it is busy.
 pub const MISSED_LOOKS: u32 = 2;
+/// While one of so many `workers` is free, its watchdog sleeps through so many looks at a time.
+pub const fn looks_at_once(workers: usize) -> u32 {
+    if workers <= FEW_WORKERS { 1 } else { 4 }
+}
+/// A worker's main thread shows its watchdog that it is free at each order, and after this long without one.
+pub const fn turn(workers: usize) -> Duration {
+    longer(LOOK.saturating_mul(MISSED_LOOKS), LOOK.saturating_mul(looks_at_once(workers)))
+        .saturating_sub(milliseconds(50))
+}
 /// For this long after its watchdog's last word a worker counts as busy. It has pings to catch up with.
 pub const STILL_BUSY: Duration = seconds(2);
 
@@ -183,7 +196,9 @@ const _: () = {
         "a write gets past two silent stores before it has stalled"
     );
     assert!(is_shorter(LONGEST_UNANSWERED, FAILED_STORE), "a limit that has grown outlasts the calls to other copies");
-    assert!(is_shorter(TURN, LOOK.saturating_mul(MISSED_LOOKS)), "a worker that is free is not called busy");
+    assert!(is_shorter(turn(1), LOOK.saturating_mul(MISSED_LOOKS)), "a worker that is free is not called busy");
+    assert!(is_shorter(poll(1), turn(1)), "nor does it wake just to show that");
+    assert!(is_shorter(LOOK.saturating_mul(3 * looks_at_once(4000)), UNANSWERED), "one of a crowd is excused in time");
     assert!(is_shorter(LOOK.saturating_mul(MISSED_LOOKS + 1), worker_beat(1).saturating_mul(2)), "a busy one stays up");
     assert!(is_shorter(worker_beat(1).saturating_mul(WORKERS_MISSED_BEATS), UNANSWERED), "a paused one is down first");
     assert!(is_shorter(ROUND, SETTLING), "machines that fall silent together cost one generation");

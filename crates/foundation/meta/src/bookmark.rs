@@ -4,9 +4,11 @@
 
 use std::cell::Cell;
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::select;
 use tokio::sync::Notify;
 use weir_catalog::sessions::ClusterId;
 use weir_catalog::timelines::Position;
@@ -65,7 +67,7 @@ impl Bookmark {
                 self.catch_up(vitals, &latest).await;
                 synced.set(self.synced.index);
                 has_moved.notify_waiters();
-                _ = host.timeout(PERIOD, is_needed.notified()).await;
+                select(pin!(is_needed.notified()), host.tick(PERIOD)).await;
             }
         };
         let keep_telling = async || {
@@ -117,13 +119,14 @@ impl Bookmark {
 
     async fn move_to(&mut self, position: Position) -> io::Result<()> {
         match self.position {
-            Some(old) if old == position => {}
-            Some(old) => self.disk.rename(&self.name(old), &self.name(position)).await?,
-            None => drop(self.disk.create(&self.name(position)).await?),
+            Some(old) if old == position => self.disk.sync_names().await?,
+            Some(old) => self.disk.rename_and_sync(&self.name(old), &self.name(position)).await?,
+            None => {
+                self.disk.create(&self.name(position)).await?;
+                self.disk.sync_names().await?;
+            }
         }
-        self.position = Some(position);
-        self.disk.sync_names().await?;
-        self.synced = position;
+        (self.position, self.synced) = (Some(position), position);
         Ok(())
     }
 

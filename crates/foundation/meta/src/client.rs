@@ -13,7 +13,8 @@ use weir_catalog::sessions::{ClusterId, Role, SessionId};
 use weir_catalog::versions::Rehearse;
 use weir_catalog::{AnyCommand, Command, Query, Tokenizer};
 use weir_consensus::TICK;
-use weir_health::{Orders, Report, timeouts};
+use weir_health::timeouts::{self, BEAT, ROUND};
+use weir_health::{Orders, Report};
 use weir_runtime::rpc::Realm;
 use weir_runtime::version::{ClusterVersion, Rehearsal, Versions, WrongVersion};
 use weir_runtime::{Backoff, Host, Moment, Task};
@@ -368,9 +369,14 @@ impl Shared {
     }
 
     /// Shows the judge if this process alone is kept from running, which no ping to its machine does.
+    ///
+    /// Every other sleep ends at the tick of its beat. The rest end at random, so no rhythm of stops can dodge them.
     async fn keep_ticking(&self) {
+        let Shared { host, vitals, .. } = self;
         loop {
-            self.vitals.note_stall(self.host.sleep_watchfully(self.host.about(timeouts::ROUND)).await);
+            let until_tick = host.tick_from(host.now() + ROUND / 4, BEAT) - host.now();
+            let time = if until_tick <= ROUND * 3 / 2 { until_tick } else { host.about(ROUND) };
+            vitals.note_stall(host.sleep_watchfully(time).await);
         }
     }
 
@@ -388,7 +394,9 @@ impl Shared {
         let mut interval = self.beat_interval();
         loop {
             let last = self.vitals.news_since().into_iter().fold(self.last_sign_of_life.get(), Moment::min);
-            let wait = last + interval - self.host.now();
+            // Beats at one tick cost the leader one wake-up. But a crowd's would hold it up.
+            let due = if interval == BEAT { self.host.tick_from(last + BEAT / 8, BEAT) } else { last + interval };
+            let wait = due - self.host.now();
             if wait.is_zero() || self.host.timeout(wait, self.on_report.notified()).await.is_ok() {
                 interval = self.beat_interval();
                 let is_worker = self.identity.role == Role::Worker;

@@ -146,7 +146,7 @@ impl Prober {
         // A call that times out closes its connection, which the session's own calls may have just needed more time on.
         let voters = Voters::new(&self.host, self.meta.cluster(), &self.meta.identity().voters);
         loop {
-            self.host.sleep(SILENT_MACHINE / 2).await;
+            self.host.tick(SILENT_MACHINE / 2).await;
             let is_unheard = || self.host.now() - self.meta.last_contact() > SILENT_MACHINE;
             let statuses = if is_unheard() { voters.status(PING).await } else { Vec::new() };
             let followers = statuses.iter().flatten().filter(|status| !status.is_leader).count();

@@ -57,6 +57,8 @@ pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes:
     let mut running: BTreeMap<Address, Rc<Lane>> = BTreeMap::new();
     let mut endings = FuturesUnordered::new();
     loop {
+        let now = client.host.now();
+        let first_due = running.values().map(|lane| lane.due_at.get().unwrap_or(now)).min().unwrap_or(now);
         tokio::select! {
             biased;
             Some((broker, outcome)) = endings.next() => {
@@ -83,7 +85,7 @@ pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes:
                 let served: usize = running.values().map(|lane| lane.partitions.len()).sum();
                 lookup = (served < partitions.len()).then(|| look_up(RETRY_PAUSE));
             }
-            () = client.host.sleep(OVERDUE), if lookup.is_none() && !running.is_empty() => {
+            () = client.host.sleep_until(first_due.max(now) + OVERDUE), if lookup.is_none() && !running.is_empty() => {
                 let is_overdue = |lane: &Lane| lane.due_at.get().is_some_and(|at| at + OVERDUE <= client.host.now());
                 for (broker, _) in running.iter().filter(|(_, lane)| is_overdue(lane)) {
                     client.suspect(broker);

@@ -18,7 +18,7 @@ const LOOK: Duration = Duration::from_secs(1);
 pub(crate) async fn watch(broker: Rc<Broker>) {
     let Broker { host, meta, .. } = &*broker;
     loop {
-        host.sleep(LOOK).await;
+        host.tick(LOOK).await;
         let Some(began) = broker.waiting_since().filter(|began| host.now() - *began >= 2 * LOOK) else {
             continue;
         };

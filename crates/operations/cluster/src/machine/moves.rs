@@ -20,7 +20,7 @@ impl Site {
     pub(super) async fn follow_moves(&self) -> Infallible {
         let (mut text, mut file) = (String::new(), None);
         loop {
-            self.host.sleep(CHECK_PAUSE).await;
+            self.host.tick(CHECK_PAUSE).await;
             let Ok(newest) = weir_runtime::text::read(&self.config_path) else { continue };
             if newest != text {
                 (file, text) = (newest.parse::<Config>().ok(), newest);

@@ -40,7 +40,7 @@ async fn keep_writing(Environment { host, meta, .. }: &Environment, leading: &Le
         if with(leading, |machine| machine.freshness.is_falling_behind()) {
             meta.vitals().note_hurry();
         }
-        host.sleep(DIARY_PERIOD).await;
+        host.tick(DIARY_PERIOD).await;
     }
 }
 

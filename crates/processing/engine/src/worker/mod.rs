@@ -99,6 +99,7 @@ impl Worker {
                 self.watchdog.report_to(address);
                 let sender = Rc::new(sender);
                 while let Ok(Ok((order, _))) = host.timeout(ABANDONED, receiver.receive()).await {
+                    self.watchdog.feed();
                     self.obey(order, &sender);
                 }
                 self.deployed.borrow_mut().take_if(|it| it.coordinator.ptr_eq(&Rc::downgrade(&sender)));

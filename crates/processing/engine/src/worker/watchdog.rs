@@ -6,13 +6,13 @@
 //! It also says whether the first computes, or only hangs, and whether the whole process is kept from running.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use tokio::sync::Notify;
 use weir_catalog::sessions::SessionId;
-use weir_health::timeouts::{self, LOOK, MISSED_LOOKS, TURN};
+use weir_health::timeouts::{self, LOOK, MISSED_LOOKS};
 use weir_meta::{Identity, Meta, Voters};
 use weir_runtime::{Address, Host, faults, rpc};
 
@@ -31,8 +31,9 @@ pub(crate) struct Watchdog {
     stall: Mutex<Duration>,
     /// The sum of those waits.
     stalled: Mutex<Duration>,
-    /// How often the session beats.
-    beat: Mutex<Duration>,
+    /// How many workers the job has.
+    workers: AtomicUsize,
+    is_free: Notify,
     /// Empty outside the job's code. It keeps its buffer, since it is set for every batch.
     operator: Mutex<String>,
     coordinator: Mutex<Option<Address>>,
@@ -58,10 +59,15 @@ impl Watchdog {
     pub(super) async fn keep_feeding(&self, host: &Host, meta: &Meta) -> Infallible {
         loop {
             self.turns.fetch_add(1, Ordering::Relaxed);
-            *lock(&self.beat) = timeouts::worker_beat(meta.crowd().0);
+            self.workers.store(meta.crowd().0, Ordering::Relaxed);
             meta.vitals().note_stall(std::mem::take(&mut lock(&self.stall)));
-            host.sleep(TURN).await;
+            _ = host.timeout(timeouts::turn(meta.crowd().0), self.is_free.notified()).await;
         }
+    }
+
+    /// Takes a turn now, which saves the main thread a wake-up for the next.
+    pub(super) fn feed(&self) {
+        self.is_free.notify_one();
     }
 
     pub(super) fn report_to(&self, coordinator: Address) {
@@ -87,24 +93,26 @@ impl Watchdog {
 /// Time is counted in looks, so that a process which was paused does not claim to have been busy.
 async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watched: Weak<Watchdog>, is_busy: &Notify) {
     let (mut turns, mut missed, mut coordinator) = (0, 0, None);
-    let mut idle = 0;
+    let (mut idle, mut looks) = (0, 1);
     loop {
-        // Two sleeps make one look, and the first ends at random.
-        let (due, stall) = (host.now() + LOOK, host.sleep_watchfully(host.about(LOOK / 2)).await);
+        // It sleeps twice before it looks, and the first sleep ends at random.
+        let (due, stall) = (host.now() + LOOK * looks, host.sleep_watchfully(host.about(LOOK * looks / 2)).await);
         let stall = stall.max(host.sleep_watchfully(due - host.now()).await);
         let Some(watchdog) = watched.upgrade() else { return };
         *lock(&watchdog.stalled) += stall;
         let longest = stall.max(*lock(&watchdog.stall));
         *lock(&watchdog.stall) = longest;
         let before = std::mem::replace(&mut turns, watchdog.turns.load(Ordering::Relaxed));
-        missed = if turns == before { missed + 1 } else { 0 };
+        missed = if turns == before { missed + looks } else { 0 };
         let computed = host.work_of_other_threads();
         let worked = std::mem::replace(&mut *lock(&watchdog.computed), computed).abs_diff(computed);
-        idle = if missed > 0 && worked < LEAST_WORK { idle + 1 } else { 0 };
+        idle = if missed > 0 && worked < LEAST_WORK { idle + looks } else { 0 };
+        let (was_free, workers) = (missed < MISSED_LOOKS + looks, watchdog.workers.load(Ordering::Relaxed));
+        looks = if missed == 0 { timeouts::looks_at_once(workers) } else { 1 };
         if missed < MISSED_LOOKS {
             continue;
         }
-        if missed == MISSED_LOOKS {
+        if was_free {
             faults::reached("watchdog-speaks-for-busy-worker");
             let address = lock(&watchdog.coordinator).clone();
             coordinator = address.map(|it| rpc::Client::<Inspection>::new(host, identity.cluster.realm(), it));
@@ -112,7 +120,7 @@ async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watc
         let operator = Some(lock(&watchdog.operator).clone()).filter(|name| !name.is_empty());
         let busy = BusyWorker { name: identity.node().to_string(), operator, duration: LOOK * missed };
         // A pause that is shorter than a beat need not trouble the voters.
-        if missed.is_multiple_of((lock(&watchdog.beat).div_duration_f64(LOOK) as u32).max(1)) {
+        if missed.is_multiple_of((timeouts::worker_beat(workers).div_duration_f64(LOOK) as u32).max(1)) {
             is_busy.notify_one();
         }
         coordinator

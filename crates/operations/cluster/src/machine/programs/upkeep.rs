@@ -28,6 +28,7 @@ impl Site {
                 scrubbed = Instant::now();
             }
             let pause = if self.check_copies().await { CHECK_PAUSE } else { FAILURE_PAUSE };
+            let pause = self.host.tick_from(self.host.now() + pause / 2, pause) - self.host.now();
             if self.host.timeout(pause, programs.changed.notified()).await.is_ok() {
                 self.tidy_programs(None).await;
             }
