@@ -10,7 +10,7 @@ use weir_catalog::Command;
 use weir_catalog::log::{Glance, LayoutVersion, Survey, UserId};
 use weir_kafka::{BatchReader, Restorer};
 use weir_meta::Meta;
-use weir_runtime::faults::reached;
+use weir_runtime::faults::{planted, reached};
 use weir_runtime::{Host, Moment, TimedOut};
 use weir_store::Store;
 
@@ -57,9 +57,9 @@ pub(crate) struct Broker {
     surveying: Mutex<()>,
     confirming: Mutex<()>,
     /// How many times the catalog has been asked for the layout's version.
-    glances_begun: Cell<u64>,
+    questions_begun: Cell<u64>,
     /// The number of the latest of those that the view has caught up with.
-    latest_glance: Cell<u64>,
+    latest_answered: Cell<u64>,
 }
 
 /// Closes the broker's connections when it is dropped.
@@ -90,8 +90,8 @@ impl Broker {
             sequenced: Notify::new(),
             surveying: Mutex::new(()),
             confirming: Mutex::new(()),
-            glances_begun: Cell::new(0),
-            latest_glance: Cell::new(0),
+            questions_begun: Cell::new(0),
+            latest_answered: Cell::new(0),
             spare_reader: Cell::new(None),
             restorer: RefCell::default(),
             host,
@@ -117,23 +117,37 @@ impl Broker {
         self.news.notify_waiters();
     }
 
-    /// Like [`Broker::refresh_layout`], but all who call it meanwhile share the next question.
+    /// Like [`Broker::refresh_layout`], but any question that begins after this call will do, and a flush is one. It asks
+    /// only if none has been answered by the time that it is awaited.
     ///
     /// Only then does the broker know that it still leads. No lease would do: a partition can move at any moment.
     /// It also waits for offsets that are being given out, since other brokers may have listed them already.
-    pub async fn confirm_layout(&self) -> Result<(), TimedOut> {
-        let begun_before = self.glances_begun.get();
+    pub fn confirm_layout(&self) -> impl Future<Output = Result<(), TimedOut>> {
+        let begun_before = if planted("log-trusts-earlier-flush") { 0 } else { self.questions_begun.get() };
         let sequenced = self.is_sequencing.get().then(|| self.sequenced.notified());
-        let confirming = async {
-            let _turn = self.confirming.lock().await;
-            if self.latest_glance.get() > begun_before { Ok(()) } else { self.refresh_layout().await }
-        };
-        let both = async {
-            confirming.await?;
+        let is_confirmed = move || self.latest_answered.get() > begun_before;
+        let both = async move {
+            if !is_confirmed() {
+                let _turn = self.confirming.lock().await;
+                OptionFuture::from((!is_confirmed()).then(|| self.refresh_layout())).await.transpose()?;
+            }
             OptionFuture::from(sequenced).await;
             Ok(())
         };
-        self.patiently(both).await?
+        async { self.patiently(both).await? }
+    }
+
+    /// Numbers a call that is about to be made, and whose reply will have the layout's version.
+    pub fn begin_question(&self) -> u64 {
+        self.questions_begun.update(|count| count + 1);
+        self.questions_begun.get()
+    }
+
+    /// Notes that the layout had `version` at some time after `question` began.
+    pub fn note_answer(&self, question: u64, version: u64) {
+        if (1..=self.view.borrow().layout.version).contains(&version) {
+            self.latest_answered.update(|latest| latest.max(question));
+        }
     }
 
     /// Makes the layout at least as new as the catalog's was when this was called, for a client that is waiting.
@@ -150,11 +164,10 @@ impl Broker {
         };
         self.patiently(async {
             loop {
-                let (asked, number) = (known(), self.glances_begun.get() + 1);
-                self.glances_begun.set(number);
+                let (asked, question) = (known(), self.begin_question());
                 let (version, bounds) = self.meta.query(Glance(asked.clone())).await;
                 self.catch_up(version).await;
-                self.latest_glance.update(|latest| latest.max(number));
+                self.note_answer(question, version);
                 for (partition, bounds) in bounds {
                     // Any client can cause this, and the users whose fetches are woken pay for that.
                     if self.view.borrow_mut().advance(partition, bounds) {

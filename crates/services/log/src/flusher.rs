@@ -223,6 +223,7 @@ async fn commit(broker: &Broker, appender: &Appender, bytes: &Bytes, append: App
         }
         crash_point("log-before-sequencing");
         broker.is_sequencing.set(true);
+        let question = broker.begin_question();
         let outcome = broker.meta.execute_with(urgency, Append { chunk, ..append.clone() }).await;
         // Those who wait run only after the batches are published, since nothing is awaited before that.
         broker.is_sequencing.set(false);
@@ -230,6 +231,7 @@ async fn commit(broker: &Broker, appender: &Appender, bytes: &Bytes, append: App
         match outcome {
             Ok(appended) => {
                 crash_point("log-after-sequencing");
+                broker.note_answer(question, appended.layout_version);
                 return appended;
             }
             Err(refusal) => {

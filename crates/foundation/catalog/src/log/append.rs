@@ -75,6 +75,9 @@ pub struct Appended {
     pub are_taken: Vec<bool>,
     /// To be stored with the next flush. If they are not, they are asked for again.
     pub pages: Vec<Page>,
+    /// The [version](super::Layout::version) that the layout had.
+    #[serde(default)]
+    pub layout_version: u64,
 }
 
 impl StagedRange {
@@ -115,6 +118,7 @@ impl Command for Append {
         }
         Ok(Appended {
             are_taken,
+            layout_version: log.layout.version,
             pages: self.ranges.iter().flat_map(|range| log.full_pages(range.partition)).collect(),
         })
     }

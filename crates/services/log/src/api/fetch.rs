@@ -2,13 +2,15 @@
 //! more to wait for. So what it holds while it waits is its request, and what [`history::read`] has found room for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{rc::Rc, time::Duration};
+use std::{pin::pin, rc::Rc, time::Duration};
 
 use anyhow::Result;
 use futures::FutureExt;
+use futures::future::{maybe_done, select};
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use weir_catalog::log::{PartitionId, Want};
+use weir_health::timeouts::BEAT;
 use weir_kafka::{Batch, COLUMNS_TAG, ErrorCode, MOST_FOOTPRINT};
 use weir_runtime::faults::{planted, reached};
 
@@ -58,7 +60,13 @@ async fn fetch_as_stored(broker: &Rc<Broker>, guest: &Guest, request: FetchReque
     } else {
         // The answer must have all that was acknowledged before the question, by any broker. A job takes "nothing new"
         // to mean that event time may pass the partition by.
-        futures::try_join!(broker.confirm_layout(), waiting.map(|_| Ok(())))?;
+        let (confirming, mut waiting) = (broker.confirm_layout(), pin!(maybe_done(waiting)));
+        // A flush that begins meanwhile saves the question, unless the one under way ends the wait first.
+        if request.min_bytes > 1 || !broker.is_sequencing.get() {
+            let ask_at = broker.host.tick_from(broker.host.now() + max_wait / 3, BEAT);
+            select(&mut waiting, broker.host.sleep_until(ask_at)).await;
+        }
+        futures::try_join!(confirming, waiting.map(Ok))?;
     }
 
     allowance.take_turn().await;

@@ -131,6 +131,41 @@ fn nor_does_one_whose_partition_has_moved_only_just_now() {
     });
 }
 
+/// A flush shows that its broker led, but only to the fetches that came before it.
+async fn ask_a_former_leader_that_has_just_flushed(simulation: Simulation) {
+    let world = World::start(&simulation, 1, |settings| settings.isolation_limit = seconds(20)).await;
+    let (former, mut stale) = (world.leader().await, world.connect().await);
+    assert_eq!(write(&mut stale, produce(batch("earlier", 0, None))).await, Ok(0));
+    simulation.partition(&[former]);
+    simulation.sleep(seconds(6)).await;
+    assert_eq!(write(&mut world.connect().await, produce(batch("later", 0, None))).await, Ok(1));
+    if let Ok(response) = stale.call(&fetch(0).with_max_wait_ms(1000).with_min_bytes(1 << 20)).await {
+        assert!(response.responses[0].partitions[0].high_watermark != 1, "an old end was given");
+    }
+}
+
+#[test]
+fn nor_does_one_that_has_just_flushed() {
+    check_seeds(0..10, ask_a_former_leader_that_has_just_flushed);
+    PlantedBug::new("log-trusts-earlier-flush", "an old end was given")
+        .assert_caught(0..1, ask_a_former_leader_that_has_just_flushed);
+}
+
+#[test]
+fn a_fetch_that_waits_through_a_flush_needs_no_other_word_from_the_voters() {
+    check_seeds(0..10, async |simulation| {
+        let world = World::start(&simulation, 1, |settings| settings.isolation_limit = seconds(20)).await;
+        let (mut reading, mut writing) = (world.connect().await, world.connect().await);
+        let waiting = fetch(0).with_max_wait_ms(8000).with_min_bytes(1 << 20);
+        let (response, ()) = futures::join!(reading.call(&waiting), async {
+            simulation.sleep(seconds(1)).await;
+            assert_eq!(write(&mut writing, produce(batch("new", 0, None))).await, Ok(0));
+            world.cluster.voters.processes().iter().for_each(|voter| voter.pause());
+        });
+        assert_eq!(response.unwrap().responses[0].partitions[0].high_watermark, 1);
+    });
+}
+
 /// The leader may hear of its own batch later than another broker does.
 #[test]
 fn a_fetch_gives_no_older_end_than_another_broker_has_listed() {
