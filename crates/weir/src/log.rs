@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_engine::{Appended, Arrival, Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
 use weir_kafka::{Batch, Client, Consumer, ConsumerSettings, Progress, TopicPartition};
+use weir_runtime::Moment;
 
 pub use weir_kafka::UNREADABLE;
 
@@ -334,6 +335,10 @@ impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
         let records =
             later.map_or(unused.len(), |later| unused.partition_point(|&offset| offset < later.base_offset()));
         Some(Appended { partition: self.offsets[*index].0, at_ms, records })
+    }
+
+    fn gather_until(&self, moment: Moment) {
+        self.consumer.gather_until(moment);
     }
 
     fn backlog(&self) -> Option<u64> {

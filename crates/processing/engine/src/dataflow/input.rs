@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use weir_runtime::faults;
+use weir_runtime::{Moment, faults};
 
 use super::Pipe;
 use crate::pipeline::{Reader, Source};
@@ -23,6 +23,8 @@ pub(crate) trait Input {
 
     /// Those that go with the offsets.
     fn fingerprints(&self) -> BTreeMap<u32, String>;
+
+    fn gather_until(&self, moment: Moment);
 
     fn backlog(&self) -> Option<u64>;
 
@@ -105,6 +107,10 @@ impl<S: Source> Input for SourceInput<S> {
         let Some(reader) = &self.reader else { return BTreeMap::new() };
         let offsets = reader.offsets(self.unfed.len()).into_iter();
         offsets.filter_map(|(partition, offset)| Some((partition, reader.fingerprint(partition, offset)?))).collect()
+    }
+
+    fn gather_until(&self, moment: Moment) {
+        self.reader.iter().for_each(|reader| reader.gather_until(moment));
     }
 
     fn backlog(&self) -> Option<u64> {

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
 use weir_catalog::incarnations::Gaps;
 use weir_catalog::job::{Epoch, Generation};
+use weir_runtime::Moment;
 
 use crate::{Offsets, Transaction};
 
@@ -103,6 +104,10 @@ pub trait Reader<T>: 'static {
     fn appended(&self, _unused: usize) -> Option<Appended> {
         None
     }
+
+    /// Says that no barrier is expected soon. Until `moment` it may let records gather, each for a second at most, so as
+    /// to fetch less often. From then on it should yield them as soon as it can.
+    fn gather_until(&self, _moment: Moment) {}
 
     /// How many records are known to be waiting. `None` while it cannot tell.
     fn backlog(&self) -> Option<u64>;

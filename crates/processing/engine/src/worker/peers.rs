@@ -125,10 +125,18 @@ impl Peers {
     }
 
     /// The backstop for a connection that is dead though both machines are fit: reports each peer that is waited for
-    /// and does not answer. Only the coordinator knows whether it is just busy.
-    pub async fn watch(&self, reporter: &Reporter, awaited: impl Fn() -> BTreeSet<WorkerIndex>) -> Infallible {
+    /// and does not answer. Only the coordinator knows whether it is just busy. `stirred` says when `awaited` may change.
+    pub async fn watch(
+        &self,
+        reporter: &Reporter,
+        stirred: &Notify,
+        awaited: impl Fn() -> BTreeSet<WorkerIndex>,
+    ) -> Infallible {
         loop {
-            self.context.environment.host.sleep(WATCH_PERIOD).await;
+            if awaited().is_empty() {
+                stirred.notified().await;
+            }
+            self.context.environment.host.tick(WATCH_PERIOD).await;
             for index in awaited() {
                 let peer = &self.peers[&index].0;
                 match peer.silent_periods.replace(peer.silent_periods.get() + 1) {

@@ -18,6 +18,8 @@ pub(super) struct Ends {
     partitions: Vec<Known>,
     /// How many responses the consumer has taken.
     pub taken: Cell<usize>,
+    /// Until then it is in no hurry to hear that they have moved.
+    pub gathers_until: Cell<Moment>,
 }
 
 /// What a leader said of one partition.
@@ -44,7 +46,8 @@ struct Known {
 
 impl Ends {
     pub fn new(host: &Host, partitions: usize, trusted_for: Duration) -> Ends {
-        Ends { host: host.clone(), trusted_for, partitions: vec![Known::default(); partitions], taken: Cell::new(0) }
+        let (taken, gathers_until) = Default::default();
+        Ends { host: host.clone(), trusted_for, partitions: vec![Known::default(); partitions], taken, gathers_until }
     }
 
     pub fn hear(&self, index: usize, end: End, asked_at: Moment) {

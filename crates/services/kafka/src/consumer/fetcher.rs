@@ -33,6 +33,8 @@ const FETCH_WITH_TAGS: i16 = 12;
 const FETCH_BY_ID: i16 = 13;
 /// As a leader's epoch, this asks the broker to check nothing.
 const ANY_EPOCH: LeaderEpoch = -1;
+/// A shorter wait would save no fetch.
+const SHORTEST_GATHERING: Duration = Duration::from_millis(150);
 const LONGEST_THROTTLE: Duration = Duration::from_secs(600);
 /// Messages of the old formats are kept expanded, so only about this much of each partition is taken from one answer.
 const MOST_CONVERTED_BYTES: usize = 8 << 20;
@@ -228,10 +230,15 @@ impl Fetcher {
         let wanted = |&index: &usize| Some((index, Proof::Wanted(self.last_read[index].borrow().clone()?)));
         let mut unproven: Unproven = order.iter().filter_map(wanted).collect();
         order.iter().for_each(|&index| self.unknown_epochs[index].set(None));
+        let mut had_records = false;
         loop {
             order.iter().try_for_each(|&index| self.check_leader(index))?;
             let asked = Asked { at: self.client.host.now(), is_of_leader: due_at.is_some() };
-            let request = self.request(&order, &unproven);
+            let mut request = self.request(&order, &unproven);
+            // Apache Kafka may be restored or change its leader unnoticed, so its answers are not put off.
+            if had_records && self.settings.topic_ids.is_empty() {
+                self.let_gather(&mut request);
+            }
             expect_answer(Some(asked.at + Duration::from_millis(request.max_wait_ms as u64)));
             let limit = self.settings.max_wait + self.patience_with(broker);
             let answer = self.client.host.timeout(limit, connection.call_in(version, &request)).await;
@@ -254,6 +261,7 @@ impl Fetcher {
             }
             // Partitions that were served go last, so that a size limit starves none.
             let served: BTreeSet<_> = stretches.iter().filter(|s| !s.batches.is_empty()).map(|s| s.index).collect();
+            had_records = !served.is_empty();
             order.sort_by_key(|index| served.contains(index));
             self.deliver(stretches).await;
             outcome?;
@@ -320,6 +328,14 @@ impl Fetcher {
             .with_unknown_tagged_fields(
                 self.settings.takes_columns.then_some((COLUMNS_TAG, Bytes::new())).into_iter().collect(),
             )
+    }
+
+    fn let_gather(&self, request: &mut FetchRequest) {
+        let wait = (self.ends.gathers_until.get() - self.client.host.now()).min(self.settings.max_wait);
+        if wait >= SHORTEST_GATHERING {
+            request.max_wait_ms = wait.as_millis() as i32;
+            request.min_bytes = request.min_bytes.max(request.max_bytes / 2);
+        }
     }
 
     /// Gives the news in `response`, what it shows of logs that are proven, and the last error in it.

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use weir_runtime::Task;
+use weir_runtime::{Moment, Task};
 
 use self::ends::Ends;
 use self::fetcher::Fetcher;
@@ -146,6 +146,12 @@ impl Consumer {
                 Err(error) => self.failure = Some(error),
             }
         }
+    }
+
+    /// Until `moment`, has Weir's brokers hold each fetch of busy partitions for `max_wait`, unless it is half full sooner.
+    /// What it says of the partitions' ends is then as much older.
+    pub fn gather_until(&self, moment: Moment) {
+        self.ends.gathers_until.set(moment);
     }
 
     /// How many records the log had beyond those handed out, when last heard. `None` until all partitions were heard,

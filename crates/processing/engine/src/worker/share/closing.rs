@@ -41,6 +41,7 @@ impl Share {
     pub fn inject(&self, epoch: Epoch) {
         assert!(epoch == self.epoch.get() && self.closing.get().is_none(), "the barrier of {epoch} is out of turn");
         self.closing.set(Some(Closing { since: self.now(), stage: Stage::SOURCES, is_curtailed: false }));
+        self.forecast_next_barrier();
         self.paces.iter().for_each(|pace| pace.borrow_mut().busy = Duration::ZERO);
         self.context.waker.wake();
     }

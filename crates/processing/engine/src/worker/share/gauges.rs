@@ -16,7 +16,7 @@ const LONGEST_KEY_BYTES: usize = 100;
 
 #[derive(Default)]
 pub(super) struct Meter {
-    worked: Cell<Duration>,
+    pub worked: Cell<Duration>,
     due_at: Cell<Moment>,
 }
 

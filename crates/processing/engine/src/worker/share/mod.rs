@@ -1,6 +1,7 @@
 //! One worker's share of one generation: the loop that moves records, and closes epochs.
 
 mod closing;
+mod forecast;
 mod gauges;
 mod headway;
 mod memory;
@@ -13,10 +14,13 @@ use std::sync::Arc;
 use std::task::{self, Poll};
 use std::time::Duration;
 
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::sync::Notify;
 use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::{Moment, faults};
 
 use self::closing::Closing;
+use self::forecast::Forecast;
 use self::gauges::Meter;
 use self::headway::Waits;
 use super::pace::Pace;
@@ -60,6 +64,9 @@ pub(super) struct Share {
     pager: Rc<str>,
     meter: Meter,
     waits: Waits,
+    forecast: Forecast,
+    /// Tells that the loop has run. While it does not, the share sets no timers.
+    stirred: Notify,
 }
 
 impl Share {
@@ -97,6 +104,8 @@ impl Share {
             pager: "the saving of state".into(),
             meter: Meter::default(),
             waits: Waits::default(),
+            forecast: Forecast::default(),
+            stirred: Notify::new(),
         }))
     }
 
@@ -136,17 +145,20 @@ impl Share {
             self.context.run_as(&placed.name, || placed.node.restate());
         }
         self.reporter.report(Progress::Running);
+        // Left bare, the loop would be polled at each tick of the others, and so set their timers again.
+        let mut pump = FuturesUnordered::from_iter([self.pump(peers)]);
         tokio::select! {
             biased;
-            never = peers.watch(&self.reporter, || self.exchange.borrow().awaited_peers(self.aligning())) => Ok(never),
+            never = peers.watch(&self.reporter, &self.stirred, || self.exchange.borrow().awaited_peers(self.aligning())) => Ok(never),
             never = self.keep_flushing() => Ok(never),
-            outcome = self.pump(peers) => outcome,
+            outcome = pump.select_next_some() => outcome,
         }
     }
 
     async fn keep_flushing(&self) -> Infallible {
         loop {
-            self.context.environment.host.sleep(FLUSH_PERIOD).await;
+            self.stirred.notified().await;
+            self.context.environment.host.tick(FLUSH_PERIOD).await;
             let dataflow = self.dataflow.borrow();
             for stage in (1..=dataflow.last_stage().0).map(Stage) {
                 if self.exchange.borrow().needs_flushing(stage) {
@@ -164,6 +176,7 @@ impl Share {
                 self.context.waker.register(task.waker());
                 self.context.budget.register(task.waker());
                 self.share_out_memory(&self.dataflow.borrow());
+                self.stirred.notify_waiters();
                 let (began, mut took) = (self.now(), Duration::ZERO);
                 for round in 0..ROUNDS_IN_A_SLICE {
                     if !contain_panics(&self.context, || self.round(task, peers))? {
