@@ -8,7 +8,7 @@ use weir_runtime::faults::planted;
 
 use super::{AllocateExtent, Extents, StoreId};
 use crate::plan::{Blueprint, Duty};
-use crate::sessions::Sessions;
+use crate::sessions::{Session, Sessions};
 
 const COPIES: usize = 3;
 
@@ -39,19 +39,22 @@ impl Layout {
 }
 
 impl Extents {
-    /// Up to a whole set of stores for a new extent, with the store of machine `home` first unless others are better.
+    /// Up to a whole set of stores for a new extent, with the one nearest to the `writer` first unless others are better.
     pub(super) fn place(
         &self,
         sessions: &Sessions,
-        home: Option<&str>,
+        writer: Option<&Session>,
         request: &AllocateExtent,
         seed: u64,
     ) -> Vec<StoreId> {
         let usable = self.each_store().filter(|(_, store)| store.is_ready(sessions) && store.duty != Duty::Removed);
         let usable = usable.filter(|(id, store)| !store.is_full && !request.avoid.contains(id));
-        let is_away = |id: StoreId| Some(self.stores[id.index()].machine.as_str()) != home;
+        let distance = |id: StoreId| {
+            let store = &self.stores[id.index()];
+            writer.map(|writer| (store.machine != writer.node.machine, store.zone != writer.zone))
+        };
         let mut candidates: Vec<StoreId> = usable.map(|(id, _)| id).collect();
-        candidates.sort_by_cached_key(|id| (is_away(*id), shuffle_key(*id, seed)));
+        candidates.sort_by_cached_key(|id| (distance(*id), shuffle_key(*id, seed)));
         let mut chosen = Vec::new();
         while chosen.len() < self.layout.copies() {
             // Each is worse than all after it, and better than a missing copy.
@@ -66,7 +69,7 @@ impl Extents {
             let fewest = fitting.clone().map(drawbacks).min();
             // The emptier of two drawn at random: the emptiest of all would get every new extent at once.
             let best = fitting.filter(|id| Some(drawbacks(*id)) == fewest).take(2);
-            let Some(next) = best.min_by_key(|id| (is_away(*id), self.stores[id.index()].placed_bytes)) else { break };
+            let Some(next) = best.min_by_key(|id| (distance(*id), self.stores[id.index()].placed_bytes)) else { break };
             chosen.push(next);
         }
         chosen

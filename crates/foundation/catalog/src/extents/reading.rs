@@ -27,6 +27,9 @@ pub struct Replica {
     pub store: StoreId,
     /// That store's machine.
     pub machine: String,
+    /// That machine's zone.
+    #[serde(default)]
+    pub zone: String,
     /// That store's latest session.
     pub session: SessionId,
     /// Where that store listens.
@@ -41,8 +44,8 @@ impl Extents {
         let replica = |copy: &Placement| {
             let store = &self.stores[copy.store.index()];
             let is_doubtful = copy.state == CopyState::Damaged || !store.is_ready(sessions);
-            let (machine, address) = (store.machine.clone(), store.address.clone());
-            Replica { copy: copy.id, store: copy.store, machine, session: store.session, address, is_doubtful }
+            let (machine, zone, address) = (store.machine.clone(), store.zone.clone(), store.address.clone());
+            Replica { copy: copy.id, store: copy.store, machine, zone, session: store.session, address, is_doubtful }
         };
         let replicas = extent.copies.iter().filter(|copy| copy.state != CopyState::Wanted).map(replica).collect();
         Some(Location { extent: id, sealed_bytes: extent.sealed_bytes(), replicas })

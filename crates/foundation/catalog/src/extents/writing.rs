@@ -34,8 +34,7 @@ impl Command for AllocateExtent {
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let Catalog { extents, sessions, plan, .. } = catalog;
-        let home = sessions.get(context.session).map(|session| session.node.machine.as_str());
-        let stores = extents.place(sessions, home, &self, context.index);
+        let stores = extents.place(sessions, sessions.get(context.session), &self, context.index);
         if let Some((needed, found)) = extents.shortage(&stores, &plan.wanted) {
             let full = extents.stores.iter().filter(|store| store.is_full).count();
             return Err(TooFewStores { needed, found, full });

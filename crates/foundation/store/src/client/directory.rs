@@ -73,7 +73,8 @@ impl Directory {
             let first = self.meta.session().0 as usize % replicas.len();
             replicas.rotate_left(first);
         }
-        replicas.sort_by_key(|replica| (replica.is_doubtful, replica.machine != self.meta.identity().machine));
+        let own = self.meta.identity();
+        replicas.sort_by_key(|replica| (replica.is_doubtful, replica.machine != own.machine, replica.zone != own.zone));
         let sources = replicas.into_iter().map(|replica| self.source(replica)).collect();
         let copies = Rc::new(Copies { sealed_bytes, sources });
         let mut extents = self.extents.borrow_mut();

@@ -12,6 +12,7 @@ mod giving_way;
 mod inputs;
 mod loads;
 mod machine;
+mod placement;
 mod probe;
 mod roster;
 mod run;

@@ -128,7 +128,7 @@ impl Roster {
         best.is_some() && (best < worst || best == worst && self.best().count() > members.len())
     }
 
-    /// The workers to run on. Those of one machine are neighbours, so that first hops tend to stay on it.
+    /// The workers to run on. Those of one machine or zone are neighbours, so that first hops tend to stay in it.
     pub fn choose(&mut self) -> Vec<Member> {
         self.are_starting = false;
         self.choice()
@@ -137,7 +137,7 @@ impl Roster {
     /// Those that [`Roster::choose`] would give.
     pub fn choice(&self) -> Vec<Member> {
         let mut members: Vec<_> = self.best().cloned().collect();
-        members.sort_by(|one, other| one.node.cmp(&other.node));
+        members.sort_by(|one, other| (&one.zone, &one.node).cmp(&(&other.zone, &other.node)));
         members
     }
 

@@ -5,8 +5,10 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
+use super::brokers::Brokers;
 use super::loads::History;
 use super::machine::{Link, Setback};
+use super::placement;
 use super::roster::Member;
 use crate::checkpoint::{Fingerprints, FormerSources, Identities, Manifest, Offsets, WorkerSnapshot};
 use crate::exchange::Routes;
@@ -116,7 +118,7 @@ impl Run {
         }
     }
 
-    /// Each worker's share: a run of key groups, and a run of each source's partitions.
+    /// Each worker's share: a run of key groups, and some of each source's partitions.
     ///
     /// The checkpoint grows with the workers, so it is dealt out in one pass, and not searched once for each.
     pub fn deployments(
@@ -126,6 +128,7 @@ impl Run {
         crowd: Option<usize>,
         checkpoint: &Manifest,
         parts: &BTreeSet<String>,
+        brokers: &Brokers,
     ) -> Vec<Deployment> {
         let workers = self.members.len();
         let without_shares = |index| Deployment {
@@ -149,8 +152,9 @@ impl Run {
         let mut deployments: Vec<_> = (0..workers).map(WorkerIndex).map(without_shares).collect();
         for (source, offsets) in &checkpoint.offsets {
             let mut shares = vec![BTreeMap::new(); workers];
-            for (place, (&partition, &offset)) in offsets.iter().enumerate() {
-                shares[place * workers / offsets.len()].insert(partition, offset);
+            let zones = Vec::from_iter(offsets.keys().map(|&partition| brokers.zones_of(source, partition)));
+            for (reader, (&partition, &offset)) in placement::readers(&self.members, &zones).into_iter().zip(offsets) {
+                shares[reader].insert(partition, offset);
             }
             for (deployment, share) in deployments.iter_mut().zip(shares) {
                 if let Some(all) = checkpoint.fingerprints.get(source) {

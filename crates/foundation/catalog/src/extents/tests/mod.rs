@@ -56,6 +56,19 @@ fn an_extent_lives_while_it_is_held_or_referenced() {
 }
 
 #[test]
+fn a_writer_without_a_store_of_its_own_gets_its_first_copy_in_its_zone() {
+    let mut fixture = Fixture::new(10, 5);
+    let writer = fixture.register(12, 2, Role::Worker, 0);
+    for _ in 0..200 {
+        let extent = fixture.write(writer).extent;
+        let replicas = Locate(vec![extent]).answer(&fixture.catalog).remove(0).unwrap().replicas;
+        assert_eq!(replicas[0].zone, fixture.catalog.sessions.get(writer).unwrap().zone);
+        assert_eq!(BTreeSet::from_iter(replicas.iter().map(|replica| &replica.zone)).len(), 3);
+    }
+    assert!([2, 7].iter().all(|&store| fixture.catalog.extents.stores[store].copies.len() > 70), "both take a share");
+}
+
+#[test]
 fn the_extent_with_the_fewest_copies_is_repaired_first() {
     let mut fixture = Fixture::new(3, 3);
     let writer = fixture.register(0, 0, Role::Worker, 0);

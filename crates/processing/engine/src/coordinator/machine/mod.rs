@@ -279,7 +279,8 @@ impl Coordinator {
                 let (generation, checkpoint) = recovered.take().expect("there is no deadline before recovery");
                 let run = Run::new(generation, self.roster.choose(), &checkpoint);
                 let routes = Routes::new(run.members.len(), self.settings.most_direct_workers);
-                let deployments = run.deployments(routes, patience, self.crowd, &checkpoint, &self.parts);
+                let deployments =
+                    run.deployments(routes, patience, self.crowd, &checkpoint, &self.parts, &self.stalls.brokers);
                 for (member, deployment) in run.members.iter().zip(deployments) {
                     self.effects.push_back(Effect::Send(member.session, Order::Deploy(Box::new(deployment))));
                 }
