@@ -117,6 +117,8 @@ impl OpenExtent {
                     if host.now() - began >= PING && (!waiting.is_empty() || 2 * others_took >= limit) =>
                 {
                     waiting.iter().for_each(|other| other.note_timeout(limit));
+                    // Those that only just answered may be the slowest of the next try.
+                    self.peers().filter(|_| 2 * others_took >= limit).for_each(|other| other.allow_more_than(limit));
                 }
                 Err(_) => peer.avoid(host.now() - began, count > 2),
             }

@@ -183,8 +183,12 @@ impl Peer {
     /// Allows it longer the next time, so that a cluster in which all are slow still makes progress.
     pub(super) fn note_timeout(&self, limit: Duration) {
         reached("store-call-timed-out");
-        self.longer_limit.set((LONGEST_UNANSWERED.min(2 * limit), self.host.now() + FAILED_STORE));
+        self.allow_more_than(limit);
         self.dislike(FAILED_STORE);
+    }
+
+    pub(super) fn allow_more_than(&self, limit: Duration) {
+        self.longer_limit.set((LONGEST_UNANSWERED.min(2 * limit), self.host.now() + FAILED_STORE));
     }
 
     /// Prefers others for `time`, because it has failed this process, or another store was much quicker.
