@@ -59,6 +59,11 @@ pub const fn poll(workers: usize) -> Duration {
     longer(milliseconds(400), milliseconds(2 * workers as u64))
 }
 
+/// Whether one of so many `workers` that has answered at once is spared the next poll. Its silence counts all the same.
+pub const fn spares_polls(workers: usize) -> bool {
+    is_shorter(poll(workers).saturating_mul(2), turn(workers))
+}
+
 // Busy.
 
 /// How often the watchdog looks.

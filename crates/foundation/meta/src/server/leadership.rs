@@ -44,6 +44,8 @@ pub(super) struct Leadership {
     round: Option<Round>,
     next_reads: Vec<Read>,
     watches: BTreeMap<ConnectionId, VecDeque<Watch>>,
+    /// No watch is due while this index is the last that was applied, until this tick.
+    quiet_watches: (u64, u64),
     judge: Judge,
     machine: String,
     ticked_at_ms: i64,
@@ -96,6 +98,7 @@ impl Leadership {
             round: None,
             next_reads: Vec::new(),
             watches: BTreeMap::new(),
+            quiet_watches: (0, 0),
             judge: Judge::new(catalog, &settings.machine),
             machine: settings.machine.clone(),
             ticked_at_ms: now_ms,
@@ -217,6 +220,7 @@ impl Leadership {
                     Watch { query, stake, unlike, responder, expires_at_tick, checked_at_index: 0, check_from_tick: 0 };
                 let watches = self.watches.entry(connection).or_default();
                 watches.push_back(watch);
+                self.quiet_watches = (0, 0);
                 if let Some(oldest) = (watches.len() > MOST_WATCHES).then(|| watches.pop_front()).flatten() {
                     respond(oldest.responder, state.position(), Outcome::Done);
                 }
@@ -329,10 +333,14 @@ impl Leadership {
     /// Answers the reads and the watches that can be answered.
     pub fn answer(&mut self, state: &mut State) {
         self.answer_reads(state);
-        let is_due = |watch: &Watch| {
-            let may_have_changed = watch.checked_at_index < state.applied && watch.check_from_tick <= self.ticks;
-            may_have_changed || watch.expires_at_tick <= self.ticks
-        };
+        if self.quiet_watches.0 < state.applied || self.quiet_watches.1 <= self.ticks {
+            self.answer_watches(state);
+        }
+        self.witnesses.settle(&state.catalog, state.position());
+    }
+
+    fn answer_watches(&mut self, state: &State) {
+        let is_due = |watch: &Watch| watch.due_tick(state) <= self.ticks;
         let mut answers = Vec::new();
         for watches in self.watches.values_mut().filter(|watches| watches.iter().any(is_due)) {
             let check = |watch| if is_due(&watch) { watch.check(state, self.ticks, &mut answers) } else { Some(watch) };
@@ -341,7 +349,8 @@ impl Leadership {
         for (stake, responder, outcome) in answers {
             self.tell(stake, responder, state.position(), outcome);
         }
-        self.witnesses.settle(&state.catalog, state.position());
+        let next_due = self.watches.values().flatten().map(|watch| watch.due_tick(state)).min();
+        self.quiet_watches = (state.applied, next_due.unwrap_or(u64::MAX));
     }
 
     fn answer_reads(&mut self, state: &mut State) {
@@ -369,6 +378,10 @@ impl Leadership {
 }
 
 impl Watch {
+    fn due_tick(&self, state: &State) -> u64 {
+        if self.checked_at_index < state.applied { self.check_from_tick } else { self.expires_at_tick }
+    }
+
     /// Adds to `answers`, or gives the watch back.
     fn check(self, state: &State, tick: u64, answers: &mut Vec<(Stake, Responder, Outcome)>) -> Option<Watch> {
         let answer = self.query.answer(&state.catalog);

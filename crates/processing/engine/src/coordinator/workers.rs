@@ -132,11 +132,12 @@ impl Workers {
 
         // Silence is counted in polls, not by the clock, so that a coordinator that was paused blames nobody.
         let (mut missed, mut unanswered, mut busy_at) = (0, 0, self.busy_at(member));
-        let mut next_poll = self.next_poll(member);
+        let (mut next_poll, mut polled_at, mut is_spared) = (self.next_poll(member), host.now(), false);
         loop {
             tokio::select! {
                 biased;
                 received = receiver.receive() => {
+                    is_spared |= unanswered == 1 && host.now() - polled_at <= timeouts::HARMLESS_IN_A_HURRY;
                     (missed, unanswered) = (0, 0);
                     self.events.send(Event::Heard(member.session, received?.0)).await?;
                 }
@@ -147,8 +148,9 @@ impl Workers {
                     anyhow::ensure!(self.period() * missed < self.longest_silence(), "its connection is silent");
                     missed += 1;
                     next_poll = self.next_poll(member);
-                    if unanswered < MOST_UNANSWERED_POLLS {
-                        unanswered += 1;
+                    let is_spared = std::mem::take(&mut is_spared) && timeouts::spares_polls(self.expected.get());
+                    if unanswered < MOST_UNANSWERED_POLLS && !is_spared {
+                        (unanswered, polled_at) = (unanswered + 1, host.now());
                         self.send(member.session, &Order::Ping(host.now().since_start()));
                     }
                 }

@@ -95,9 +95,7 @@ async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watc
     let (mut turns, mut missed, mut coordinator) = (0, 0, None);
     let (mut idle, mut looks) = (0, 1);
     loop {
-        // It sleeps twice before it looks, and the first sleep ends at random.
-        let (due, stall) = (host.now() + LOOK * looks, host.sleep_watchfully(host.about(LOOK * looks / 2)).await);
-        let stall = stall.max(host.sleep_watchfully(due - host.now()).await);
+        let stall = sleep_through(host, looks).await;
         let Some(watchdog) = watched.upgrade() else { return };
         *lock(&watchdog.stalled) += stall;
         let longest = stall.max(*lock(&watchdog.stall));
@@ -127,6 +125,16 @@ async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watc
             .as_ref()
             .inspect(|coordinator| coordinator.tell(&Inquiry::Busy(session, busy, LOOK * idle), Vec::new()));
     }
+}
+
+/// Gives the longest wait for the processor. One sleep ends at random.
+async fn sleep_through(host: &Host, looks: u32) -> Duration {
+    let due = host.now() + LOOK * looks;
+    if looks > 1 {
+        return host.sleep_watchfully(LOOK * looks + host.about(LOOK) - LOOK / 2).await;
+    }
+    let stall = host.sleep_watchfully(host.about(LOOK / 2)).await;
+    stall.max(host.sleep_watchfully(due - host.now()).await)
 }
 
 async fn keep_session(host: &Host, identity: &Identity, session: SessionId, is_busy: &Notify) -> Infallible {

@@ -236,8 +236,8 @@ impl Fetcher {
             let asked = Asked { at: self.client.host.now(), is_of_leader: due_at.is_some() };
             let mut request = self.request(&order, &unproven);
             // Apache Kafka may be restored or change its leader unnoticed, so its answers are not put off.
-            if had_records && self.settings.topic_ids.is_empty() {
-                self.let_gather(&mut request);
+            if self.settings.topic_ids.is_empty() && request.max_wait_ms > 0 {
+                self.pace(&mut request, had_records);
             }
             expect_answer(Some(asked.at + Duration::from_millis(request.max_wait_ms as u64)));
             let limit = self.settings.max_wait + self.patience_with(broker);
@@ -330,12 +330,16 @@ impl Fetcher {
             )
     }
 
-    fn let_gather(&self, request: &mut FetchRequest) {
-        let wait = (self.ends.gathers_until.get() - self.client.host.now()).min(self.settings.max_wait);
-        if wait >= SHORTEST_GATHERING {
-            request.max_wait_ms = wait.as_millis() as i32;
+    /// Ends the wait at a tick, so that all readers share the broker's wake-ups and its question to the voters.
+    fn pace(&self, request: &mut FetchRequest, had_records: bool) {
+        let (now, max_wait, gathers_until) =
+            (self.client.host.now(), self.settings.max_wait, self.ends.gathers_until.get());
+        let mut end = self.client.host.tick_from(now + max_wait / 16, max_wait);
+        if had_records && gathers_until >= now + SHORTEST_GATHERING {
+            end = if gathers_until <= now + max_wait { gathers_until } else { end };
             request.min_bytes = request.min_bytes.max(request.max_bytes / 2);
         }
+        request.max_wait_ms = (end - now).min(max_wait).as_millis() as i32;
     }
 
     /// Gives the news in `response`, what it shows of logs that are proven, and the last error in it.
