@@ -104,9 +104,10 @@ pub const HARMLESS_WAIT: Duration = milliseconds(100);
 /// The same for the network and the processor, while the job falls behind, or a producer of small batches is held up.
 pub const HARMLESS_IN_A_HURRY: Duration = milliseconds(30);
 /// How many times longer the voters' leader may keep a ping waiting, with so many `workers`. They all turn to it at each
-/// checkpoint, and any other leader would fare the same.
-pub fn leaders_allowance(workers: usize) -> u32 {
-    (workers / 64).clamp(1, 8) as u32
+/// checkpoint, and any other leader would fare the same. So it gets about twice as long while a third of them are `calling`.
+pub fn leaders_allowance(workers: usize, calling: usize) -> u32 {
+    let crowds = (workers / FEW_WORKERS).max(1);
+    (if 3 * calling >= workers { 2 * crowds - 1 } else { crowds }).min(8) as u32
 }
 /// A machine that is late all the time is slow after this. One that is late now and then takes longer.
 pub const SLOW_MACHINE: Duration = milliseconds(1800);

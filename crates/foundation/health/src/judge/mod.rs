@@ -34,8 +34,9 @@ pub struct Judge {
     ids: BTreeMap<String, MachineId>,
     machines: Vec<Machine>,
     own_machine: String,
-    /// How many have a session.
+    /// How many have a session, and how many of those were heard in the last two slots.
     workers: usize,
+    calling_workers: usize,
     comparisons: [Comparison; 3],
     /// Until this tick, harm counts as being done.
     hurried_until: u64,
@@ -160,7 +161,9 @@ impl Judge {
 
     /// Brings each machine's silence and standing up to date, and says after how many ticks one is silent.
     fn call_roll(&mut self, catalog: &Catalog) -> u64 {
-        self.workers = catalog.sessions.iter().filter(|session| session.node.role == Role::Worker).count();
+        let workers = || catalog.sessions.iter().filter(|session| session.node.role == Role::Worker);
+        self.workers = workers().count();
+        self.calling_workers = workers().filter(|it| self.presence.silence(it.id) < ticks(SLOT * 2)).count();
         self.machines.iter_mut().for_each(|machine| machine.silence = None);
         for prober in catalog.sessions.iter().filter(|session| session.node.role == Role::Prober) {
             let name = &prober.node.machine;

@@ -90,7 +90,8 @@ impl Judge {
         let (now, machine) = (self.presence.now, &self.machines[id]);
         let is_of_leader = resource != Disk && ends.iter().any(|end| self.machines[*end].name == self.own_machine);
         // Where others are short of processor time too, whoever leads has the least to spare.
-        let leaders = leaders_allowance(self.workers).max(1 + u32::from(self.comparisons[Network].is_crowded));
+        let leaders = leaders_allowance(self.workers, self.calling_workers)
+            .max(1 + u32::from(self.comparisons[Network].is_crowded));
         let allowance = if is_of_leader { leaders } else { 1 };
         // A process that is kept from running starts its write late, and hears of it late.
         let excused = if resource == Disk { machine.stall * 2 } else { Duration::ZERO };
