@@ -12,7 +12,7 @@ use tokio::task::unconstrained;
 use weir_runtime::{Connection, Frame, FrameReceiver, FrameSender};
 
 use crate::api::{self, Answer, Line};
-use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace, pace::WINDOW};
+use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace, pace::WINDOW, rounds::Turn};
 
 const MOST_UNANSWERED: usize = 1024;
 /// Answers of up to this many bytes wait for each other.
@@ -81,8 +81,7 @@ async fn read<'a>(
         {
             if receiver.is_drained() {
                 turn.take();
-                (turn, in_a_row) = (broker.rounds.wait_for_next().await, 0);
-                turn.take_if(|_| receiver.is_drained());
+                (turn, in_a_row) = (wait_for_round(broker, receiver, pace).await, 0);
             }
         } else {
             turn.take();
@@ -103,6 +102,18 @@ async fn read<'a>(
         let answer = api::begin(broker, guest, pace, line, frame).await?;
         assert!(size_of_val(&*answer) <= REQUEST_OVERHEAD, "a waiting request takes more than it is charged");
         queue.send((answer, room)).await.ok().context("the connection has closed")?;
+    }
+}
+
+/// Waits for a round in which there is something to read, but not once the client has fallen idle.
+async fn wait_for_round(broker: &Broker, receiver: &mut dyn FrameReceiver, pace: &RefCell<Pace>) -> Option<Turn> {
+    loop {
+        let turn = broker.rounds.wait_for_next().await;
+        if !receiver.is_drained() {
+            return turn;
+        } else if !pace.borrow().awaits_answer() {
+            return None;
+        }
     }
 }
 

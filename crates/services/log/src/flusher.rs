@@ -1,9 +1,10 @@
 //! Gives staged batches their fates and makes the new ones durable, one flush at a time, which keeps them in order.
 
 use std::collections::BTreeMap;
-use std::{ops::Range, rc::Rc, time::Duration};
+use std::{ops::Range, pin::pin, rc::Rc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::select;
 use weir_catalog::extents::Span;
 use weir_catalog::log::{Append, Appended, Bounds, Page, PartitionId};
 use weir_kafka::Batch;
@@ -50,7 +51,7 @@ pub(crate) async fn run(broker: Rc<Broker>) {
         // Brokers flush on the same ticks. Then one wake-up of a store, one round of the voters and one sync of a file
         // system's journal serve several. A timer that fired a little early must not make the same beat count twice.
         let next_flush = host.tick_from(host.now() + cadence.period() / 16, cadence.period());
-        broker.rounds.wait_for_end(host.now()).await;
+        select(pin!(broker.rounds.wait_for_end(host.now())), pin!(staging.wait_until_full())).await;
         cadence.on_flush();
         let (began, is_hurried) = (host.now(), staging.is_urgent_below(LARGE_FLUSH_BYTES));
         for pending in staging.take().into_iter().flat_map(|request| request.into_pending(began)) {

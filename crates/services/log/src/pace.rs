@@ -58,6 +58,10 @@ impl Pace {
         self.unanswered >= WINDOW || self.prompt_requests >= LOCKSTEP
     }
 
+    pub fn awaits_answer(&self) -> bool {
+        self.unanswered > 0
+    }
+
     pub fn on_answer(&mut self, now: Moment) {
         self.unanswered -= 1;
         self.last_answer = now;

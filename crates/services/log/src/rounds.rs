@@ -78,7 +78,7 @@ impl Rounds {
 }
 
 pub(crate) async fn run(broker: Rc<Broker>) {
-    let Broker { host, rounds, cadence, .. } = &*broker;
+    let Broker { host, rounds, cadence, staging, .. } = &*broker;
     loop {
         rounds.has_waiting.notified().await;
         let period = rounds.period(cadence.period());
@@ -96,5 +96,8 @@ pub(crate) async fn run(broker: Rc<Broker>) {
         }
         rounds.due.set(None);
         rounds.ended.notify_waiters();
+        if period == cadence.period() {
+            staging.hasten();
+        }
     }
 }

@@ -129,7 +129,7 @@ impl Staging {
         *place = self.front.get().max(*place).after(request.cost());
         self.requests.borrow_mut().insert((*place, self.arrivals.replace(self.arrivals.get() + 1)), request);
         let haste = if self.bytes.get() >= self.flush_bytes { Haste::Urgent } else { haste.max(self.haste.get()) };
-        if self.haste.replace(haste) != haste || was_empty {
+        if self.haste.replace(haste) != haste || was_empty || self.is_full() {
             self.changed.notify_waiters();
         }
         answer
@@ -140,6 +140,25 @@ impl Staging {
         if self.has_leftovers.get() {
             self.haste.set(Haste::Urgent);
             self.changed.notify_waiters();
+        }
+    }
+
+    /// Has what is staged flushed now.
+    pub fn hasten(&self) {
+        if !self.is_empty() {
+            self.haste.update(|haste| haste.max(Haste::Quiet));
+            self.changed.notify_waiters();
+        }
+    }
+
+    /// Whether it has all that one flush takes.
+    fn is_full(&self) -> bool {
+        self.bytes.get() >= 2 * self.flush_bytes
+    }
+
+    pub async fn wait_until_full(&self) {
+        while !self.is_full() {
+            self.changed.notified().await;
         }
     }
 

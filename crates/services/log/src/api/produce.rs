@@ -46,7 +46,7 @@ pub(super) async fn begin<'a>(
     let usual = if broker.cadence.on_request(checked_at, frame_bytes) { Haste::Quiet } else { Haste::OnBeat };
     let haste = if is_held_up || is_relayed { Haste::Urgent } else { usual };
     let flushed = stage(broker, guest, valid, frame_bytes, haste).await.unwrap_or_else(|refusal| {
-        checks.iter_mut().filter(|check| check.is_ok()).for_each(|check| *check = Err(refusal.clone()));
+        checks.iter_mut().filter(|check| check.is_ok()).for_each(|check| *check = Err(refusal.clone().into()));
         None
     });
     if request.acks == 0 {
@@ -90,7 +90,7 @@ struct ValidBatches<'a> {
 }
 
 /// Where a valid batch goes, and what to answer if it [breaks a rule](Fate::BreaksRule). Or else what is wrong with it.
-type Check = Result<(PartitionId, Option<Failure>), Failure>;
+type Check = Result<(PartitionId, Option<Box<Failure>>), Box<Failure>>;
 
 /// Waits until there is room for the batches, if there are any. Only now is it known how much they need.
 async fn stage(
@@ -154,9 +154,10 @@ async fn check_all<'a>(
                     None => validate(broker, guest, &only_batch(data)?).await?,
                 };
                 let inspect = async |batch: &Batch, latest| inspector.check(&topic.name, batch, latest).await;
-                Ok((partition, accept(broker, guest, relayed_for, partition, checked, inspect, &mut valid).await?))
+                let breach = accept(broker, guest, relayed_for, partition, checked, inspect, &mut valid).await?;
+                Ok((partition, breach.map(Box::new)))
             };
-            checks.push(check.await);
+            checks.push(check.await.map_err(Box::<Failure>::new));
             if admission.is_ok() && broker.host.now() - began > patience {
                 let message = "there was no time to decompress this batch; nothing of it was stored. Send it again";
                 admission = Err(Failure::new(ErrorCode::RequestTimedOut, message));
@@ -302,7 +303,7 @@ fn response(broker: &Broker, request: ProduceRequest, checks: Vec<Check>, fates:
         let start = check.as_ref().map_or(-1, |&(partition, _)| broker.view.borrow().bounds(partition).start);
         let answer = PartitionProduceResponse::default().with_index(index).with_log_start_offset(start);
         let fate = check.as_ref().ok().and_then(|_| fates.next());
-        match check.and_then(|(_, breach)| offset_of(fate, breach)) {
+        match check.map_err(|it| *it).and_then(|(_, breach)| offset_of(fate, breach.map(|it| *it))) {
             // Weir's own producer then asks who leads. Other clients read no message without an error.
             Ok(offset) if matches!(fate, Some(Fate::Relayed(_))) => {
                 answer.with_base_offset(offset).with_error_message(Some("stored by the partition's new leader".into()))

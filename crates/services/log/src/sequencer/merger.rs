@@ -7,12 +7,12 @@ use std::{rc::Rc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use weir_catalog::extents::Span;
-use weir_catalog::log::{DueMerges, Merge, MergeSequences, MergedInto, PartitionId, Stream, StreamId};
+use weir_catalog::log::{DueMerges, Merge, MergeSequences, MergedInto, PartitionId, StreamId};
 use weir_runtime::faults::{crash_point, reached};
 use weir_store::{Appender, AppenderOptions};
 
 use super::run::{self, Directory};
-use super::{Misses, Table};
+use super::{Misses, Table, stream::Stream};
 use crate::broker::Broker;
 
 /// Runs are soon replaced, so they do not share the log's extents.
@@ -176,7 +176,7 @@ impl Merging {
     pub fn finish(self, chunk: &mut Vec<u8>) -> Merge {
         let Merging { partition, version, end, streams, kept_runs, .. } = self;
         let into = match kept_runs {
-            None => MergedInto::Inline(streams.into_iter().collect()),
+            None => MergedInto::Inline(streams.into_iter().map(|(id, stream)| (id, stream.into())).collect()),
             Some(kept_runs) => {
                 reached("log-writes-run");
                 let (bytes, directory_bytes) = run::write(&streams);

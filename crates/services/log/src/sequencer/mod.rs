@@ -63,11 +63,11 @@ impl Sequencer {
     pub fn decide(
         broker: &Broker,
         partition: PartitionId,
-        offers: impl Iterator<Item = Offer>,
+        offers: impl ExactSizeIterator<Item = Offer>,
         has_room: bool,
     ) -> Option<(Draft, Vec<Option<Fate>>)> {
         let (mut table, producers) = (table(broker, partition)?, broker.sequencer.producers.borrow());
-        let mut draft = table.draft();
+        let mut draft = table.draft(offers.len());
         let fates = offers.map(|offer| table.decide(&mut draft, &offer, &producers, has_room)).collect();
         Some((draft, fates))
     }

@@ -7,8 +7,10 @@
 use std::collections::BTreeMap;
 
 use weir_catalog::extents::Span;
-use weir_catalog::log::{ProducerId, RecentBatch, Run, Stream, StreamId, UserId};
+use weir_catalog::log::{ProducerId, RecentBatch, Run, StreamId, UserId};
 use weir_runtime::{Format, Sampler};
+
+use super::stream::Stream;
 
 const FORMAT: Format = Format { name: "a run of producers' sequence numbers", oldest: 1, version: 1 };
 const BLOCK_STREAMS: usize = 128;

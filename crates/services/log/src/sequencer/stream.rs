@@ -1,6 +1,7 @@
 //! The rules for one producer's batches to one partition.
 
-use weir_catalog::log::{Provenance, RecentBatch, Stream, StreamId};
+use smallvec::SmallVec;
+use weir_catalog::log::{self, Provenance, RecentBatch, StreamId};
 use weir_kafka::ErrorCode;
 use weir_runtime::faults::{planted, reached};
 
@@ -8,6 +9,26 @@ use weir_runtime::faults::{planted, reached};
 const RECENT_BATCHES: usize = 5;
 /// Sequence numbers wrap at this.
 const MODULUS: u32 = 1 << 31;
+
+/// A [`log::Stream`] that needs no memory of its own, since a flush copies one for nearly every small batch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Stream {
+    pub epoch: i16,
+    pub next: u32,
+    pub recent: SmallVec<[RecentBatch; RECENT_BATCHES]>,
+}
+
+impl From<log::Stream> for Stream {
+    fn from(log::Stream { epoch, next, recent }: log::Stream) -> Stream {
+        Stream { epoch, next, recent: recent.into_iter().collect() }
+    }
+}
+
+impl From<Stream> for log::Stream {
+    fn from(Stream { epoch, next, recent }: Stream) -> log::Stream {
+        log::Stream { epoch, next, recent: recent.into_iter().collect() }
+    }
+}
 
 /// What an idempotent producer says of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -90,7 +111,7 @@ pub(super) fn recognise(stream: &Stream, claim: &Claim) -> Option<Fate> {
             return Some(if is_same { Fate::Repeated(batch.offset) } else { Fate::Reused(Some(batch.offset)) });
         }
     }
-    let oldest = stream.recent.front().filter(|_| stream.recent.len() == RECENT_BATCHES)?;
+    let oldest = stream.recent.first().filter(|_| stream.recent.len() == RECENT_BATCHES)?;
     let distance = first.wrapping_sub(claim.first) % MODULUS;
     let is_behind = (claim.records..MODULUS / 2).contains(&distance) && i64::from(distance) <= oldest.offset;
     is_behind.then_some(Fate::Reused(None))
@@ -101,9 +122,8 @@ pub(super) fn advance(stream: &mut Stream, claim: &Claim, offset: i64) {
     if claim.epoch != stream.epoch {
         stream.recent.clear();
     } else if stream.recent.len() == RECENT_BATCHES {
-        stream.recent.pop_front();
+        stream.recent.remove(0);
     }
     (stream.epoch, stream.next) = (claim.epoch, claim.first.wrapping_add(claim.records) % MODULUS);
-    stream.recent.reserve_exact(1);
-    stream.recent.push_back(RecentBatch { records: claim.records, offset, checksum: Some(claim.checksum) });
+    stream.recent.push(RecentBatch { records: claim.records, offset, checksum: Some(claim.checksum) });
 }

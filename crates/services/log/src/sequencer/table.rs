@@ -1,20 +1,23 @@
 //! What a leader knows of one partition's streams. No I/O happens here: the methods say what to read, and take the bytes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use bytes::Bytes;
 use weir_catalog::extents::Span;
-use weir_catalog::log::{Merge, MergedInto, Producers, Provenance, Run, Sequences, Stream, StreamId};
+use weir_catalog::log::{Merge, MergedInto, Producers, Provenance, Run, Sequences, StreamId};
 use weir_runtime::faults::planted;
 
 use super::run::{self, Directory};
-use super::{Claim, Fate, Placed, note, stream};
+use super::{Claim, Fate, Placed, note, stream, stream::Stream};
+
+/// Clients choose the ids, so the hash has a random key. Nothing may depend on the map's order.
+type ByStream<T> = HashMap<StreamId, T, foldhash::fast::RandomState>;
 
 /// The streams as they were when the partition ended at `end`. Each is in memory, or else as the newest run has it.
 ///
 /// A table may be out of date, since another broker may have led meanwhile. But it holds only what was committed, and
 /// what it says of `end` stays true.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug)]
 pub(super) struct Table {
     pub end: i64,
     pub version: u64,
@@ -23,7 +26,7 @@ pub(super) struct Table {
     /// A stream with a batch from here on is in no run as it is now, and must stay in memory.
     runs_end: i64,
     /// With empty ones for the ids that were looked for in vain.
-    streams: BTreeMap<StreamId, Cached>,
+    streams: ByStream<Cached>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -34,11 +37,11 @@ struct Cached {
 }
 
 /// What one flush would do to a [`Table`]. It counts only once the catalog has taken the flush.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug)]
 pub(crate) struct Draft {
     pub base_offset: i64,
     end: i64,
-    changed: BTreeMap<StreamId, Stream>,
+    changed: ByStream<Stream>,
 }
 
 /// A batch, as far as its fate depends on it.
@@ -67,7 +70,7 @@ impl Opening {
     pub fn new(end: i64, Sequences { version, runs, runs_end, inline, .. }: Sequences, bytes: &[Bytes]) -> Opening {
         let (directories, notes) = bytes.split_at(runs.len());
         let runs = runs.into_iter().zip(directories).map(|(run, bytes)| Directory::read(run, bytes)).collect();
-        let streams = inline.into_iter().map(|(id, stream)| (id, Cached::new(stream))).collect();
+        let streams = inline.into_iter().map(|(id, stream)| (id, Cached::new(stream.into()))).collect();
         let noted = notes.iter().filter(|_| !planted("log-skips-notes")).flat_map(|bytes| note::read(bytes)).collect();
         Opening { table: Table { end, version, runs, runs_end, streams }, noted }
     }
@@ -112,8 +115,10 @@ impl Table {
         }
     }
 
-    pub fn draft(&self) -> Draft {
-        Draft { base_offset: self.end, end: self.end, changed: BTreeMap::new() }
+    /// For about so many `batches`.
+    pub fn draft(&self, batches: usize) -> Draft {
+        let changed = ByStream::with_capacity_and_hasher(batches.min(self.len()), self.streams.hasher().clone());
+        Draft { base_offset: self.end, end: self.end, changed }
     }
 
     /// Decides on the next batch of a flush, unless its stream must first be [learnt](Self::learn).
@@ -152,7 +157,8 @@ impl Table {
     /// Applies a flush that the catalog has taken. It may have been drafted on an earlier table.
     pub fn commit(&mut self, Draft { base_offset, end, changed }: Draft) {
         if self.end == base_offset {
-            self.streams.extend(changed.into_iter().map(|(id, stream)| (id, Cached::new(stream))));
+            // `extend` would make room for them as if they were new.
+            changed.into_iter().for_each(|(id, stream)| _ = self.streams.insert(id, Cached::new(stream)));
             self.end = end;
         }
     }
@@ -183,6 +189,7 @@ impl Table {
             cached.idle_sweeps = cached.idle_sweeps.saturating_add(1);
             cached.idle_sweeps <= sweeps || cached.is_newer_than(self.runs_end)
         });
+        self.streams.shrink_to(2 * self.streams.len());
     }
 }
 
@@ -197,6 +204,27 @@ impl Cached {
     }
 
     fn is_newer_than(&self, offset: i64) -> bool {
-        self.stream.recent.back().is_some_and(|batch| batch.offset >= offset)
+        self.stream.recent.last().is_some_and(|batch| batch.offset >= offset)
+    }
+}
+
+#[cfg(test)]
+mod fingerprints {
+    use std::hash::{Hash, Hasher};
+
+    use super::*;
+
+    impl Hash for Table {
+        fn hash<H: Hasher>(&self, hasher: &mut H) {
+            let Table { end, version, runs, runs_end, streams } = self;
+            (end, version, runs, runs_end, BTreeMap::from_iter(streams)).hash(hasher);
+        }
+    }
+
+    impl Hash for Draft {
+        fn hash<H: Hasher>(&self, hasher: &mut H) {
+            let Draft { base_offset, end, changed } = self;
+            (base_offset, end, BTreeMap::from_iter(changed)).hash(hasher);
+        }
     }
 }

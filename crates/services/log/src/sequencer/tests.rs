@@ -2,10 +2,10 @@ use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use weir_catalog::extents::Span;
-use weir_catalog::log::{ProducerId, Provenance, Run, Stream, StreamId, UserId};
+use weir_catalog::log::{ProducerId, Provenance, Run, StreamId, UserId};
 
 use super::run::{self, Directory};
-use super::{Claim, Fate, Offer, Opening, Placed, note, stream};
+use super::{Claim, Fate, Offer, Opening, Placed, note, stream, stream::Stream};
 
 /// One stream, in a partition that has no other.
 struct Sender {
@@ -88,7 +88,7 @@ fn a_user_cannot_pass_off_anothers_batch_as_a_repeat() {
     let mut table = Opening::new(0, Default::default(), &[]).finish();
     let ids = ["mallory", "ada"].map(|name| StreamId { user: UserId::named(name), producer: ProducerId(7) });
     table.learn(&ids.into(), &[]);
-    let mut draft = table.draft();
+    let mut draft = table.draft(3);
     let fates = [ids[0], ids[1], ids[1]].map(|stream| {
         let claim = Some(Claim { stream, epoch: 1, first: 0, records: 10, checksum: 0 });
         table.decide(&mut draft, &Offer { records: 10, claim, refusal: None }, &Default::default(), true)
