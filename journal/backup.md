@@ -78,12 +78,13 @@ One virtual machine with 32 cores, at a load average of 80 to 100 from other wor
 The extents go at about two thirds of what `dd` writes, and `dd` reads nothing. They take 1.25 CPU-seconds a gigabyte in `weir backup`, two thirds of it in the kernel. The program is fetched and hashed before them, once.
 Nothing was tuned: eight files at a time, of up to 16 MiB. Passing blocks on without taking their checksums off and putting them back could save at most the third that is user time.
 
-`scripts/restore-drill`, for 180 s, from five machines to three. Each ran once, and every bill was right. The log's format changed after the first. Kelvane's 4 million meters did not fit the disk.
+`scripts/restore-drill`, for 180 s, from five machines to three. Each ran once, and every bill was right. The stored formats changed between them. Kelvane's 4 million meters were not run, for lack of disk.
 
 | meters | worst lag, s | longest pass, s | copied, MB | kept, MB | CPU of the backup, s | restore, s |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1,000,000 | 10.5 | 1.9 | 2,011 | 1,472 | 3.9 | 5.0 |
 | 1,300,000 | 10.4 | 0.8 | 1,961 | 1,260 | 3.6 | 5.2 |
+| 1,700,000 | 11.5 | 1.7 | 1,483 | 1,301 | 3.8 | 5.8 |
 
 ## What went wrong
 
