@@ -3,32 +3,31 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use weir_catalog::{Key, Token};
-use weir_state::{Assurance, check_type, encode, encode_checked};
+use weir_packed::Unpacker;
+use weir_state::check_type;
 
+use super::outbox::{Form, Outboxes};
 use super::{Context, Pipe};
 use crate::Data;
+use crate::exchange::{Delivery, Portion};
+use crate::pipeline::contain_panics;
 use crate::protocol::{Stage, WorkerIndex};
 use crate::report::abridged;
 
 /// How many recent keys are kept to find the hottest, and how many records go by between two.
 const SAMPLES: usize = 128;
 const SAMPLE_STRIDE: usize = 61;
-/// A parcel ends with the record that takes it past this, however much one step emits.
-const FULL_PARCEL_BYTES: usize = 4 << 20;
 
 /// Both ends of a place where records change workers.
 pub(crate) struct Shuffle<K, V> {
     context: Rc<Context>,
     stage: Stage,
     operator: RefCell<Rc<str>>,
-    /// Encoded records for each worker.
-    outgoing: RefCell<Vec<Vec<u8>>>,
-    /// Parcels that could grow no further. They go before what is in `outgoing`.
-    full: RefCell<Vec<(WorkerIndex, Vec<u8>)>>,
-    /// Whether each is read back, since the types may have values that would arrive as others.
-    checks_records: bool,
-    /// No buffer in `outgoing` is longer.
-    longest: Cell<usize>,
+    form: Form,
+    outboxes: RefCell<Outboxes<(K, V)>>,
+    unpacker: RefCell<Unpacker>,
+    /// No outbox weighs more.
+    heaviest: Cell<usize>,
     /// How large parcels have lately been let grow.
     parcel_bytes: Cell<usize>,
     arrived: Rc<Pipe<(K, V)>>,
@@ -44,12 +43,12 @@ pub(crate) trait Edge {
     /// The operator that it leads to.
     fn operator(&self) -> &RefCell<Rc<str>>;
 
-    /// Takes the records for each worker that has `parcel_bytes` or more waiting, or all if it `is_emptied`.
-    fn take_parcels(&self, parcel_bytes: usize, is_emptied: bool, take: &mut dyn FnMut(WorkerIndex, Vec<u8>));
+    /// Takes the records for each worker that has `parcel_bytes` or more waiting, or all if it `is_emptied`. They come
+    /// with their count.
+    fn take_parcels(&self, parcel_bytes: usize, is_emptied: bool, take: &mut dyn FnMut(WorkerIndex, Vec<u8>, usize));
 
-    /// Decodes and hands on at most `helping` of `records`, and says how many records and bytes that was.
-    /// `None` if one does not decode.
-    fn feed(&self, records: &[u8], helping: usize) -> Option<(usize, usize)>;
+    /// Decodes and hands on at most `helping` records of `delivery`, and says how much that was. `None` if they do not decode.
+    fn feed(&self, delivery: &mut Delivery, helping: usize) -> Option<Portion>;
 
     /// The key that has lately arrived most, and its share.
     fn hottest_key(&self) -> Option<(String, f32)>;
@@ -63,14 +62,15 @@ impl<K: Key, V: Data> Shuffle<K, V> {
     /// If the types would not arrive as they were sent.
     pub fn new(context: &Rc<Context>, stage: Stage, arrived: Rc<Pipe<(K, V)>>) -> Shuffle<K, V> {
         let assurances = [check_type::<K>(), check_type::<V>()].map(|it| it.unwrap_or_else(|unfit| panic!("{unfit}")));
+        let form = Form::of::<(K, V)>(&assurances);
         Shuffle {
-            checks_records: assurances.contains(&Assurance::Partial),
+            form,
             context: context.clone(),
             stage,
             operator: RefCell::new("an exchange".into()),
-            outgoing: RefCell::new(vec![Vec::new(); context.workers]),
-            full: RefCell::default(),
-            longest: Cell::new(0),
+            outboxes: RefCell::new(Outboxes::new(form, context.here, context.workers, context.batch_records())),
+            unpacker: RefCell::default(),
+            heaviest: Cell::new(0),
             parcel_bytes: Cell::new(0),
             arrived,
             samples: RefCell::default(),
@@ -81,54 +81,31 @@ impl<K: Key, V: Data> Shuffle<K, V> {
     /// Sends each record to the owner of its key.
     #[inline]
     pub fn route(&self, records: impl Iterator<Item = (K, V)>) {
-        for (key, value) in records {
-            self.send(key.token(&self.context.tokenizer), key, value);
-        }
+        let tokenizer = self.context.tokenizer;
+        self.send(|router| records.for_each(|(key, value)| router.send(key.token(&tokenizer), key, value)));
     }
 
-    /// Sends a record to the owner of its key's `token`.
-    #[inline(always)]
-    pub fn send(&self, token: Token, key: K, value: V) {
-        match token.share(self.context.workers) {
-            // Sources stand still while an epoch closes, so a record that stays here cannot pass a barrier.
-            owner if owner == self.context.here.0 => self.arrived.push((key, value)),
-            owner => self.encode(&(key, value), owner, &mut self.outgoing.borrow_mut()[owner]),
-        }
+    /// Lets `batch` send some records.
+    #[inline]
+    pub fn send(&self, batch: impl FnOnce(&mut Router<'_, K, V>)) {
+        let mut outboxes = self.outboxes.borrow_mut();
+        batch(&mut Router { outboxes: &mut outboxes, workers: self.context.workers });
+        self.heaviest.set(usize::MAX);
+        // Sources stand still while an epoch closes, so a record that stays here cannot pass a barrier.
+        self.arrived.extend(outboxes.staying(self.context.here).drain(..));
     }
 
     /// Sends each record to every worker.
-    pub fn broadcast(&self, records: impl Iterator<Item = (K, V)>) {
-        let mut outgoing = self.outgoing.borrow_mut();
-        for record in records {
-            for (worker, buffer) in outgoing.iter_mut().enumerate().filter(|(worker, _)| *worker != self.context.here.0)
-            {
-                self.encode(&record, worker, buffer);
-            }
-            self.arrived.push(record);
-        }
+    pub fn broadcast(&self, records: &mut Vec<(K, V)>) {
+        self.send(|Router { outboxes, workers }| {
+            (0..*workers).filter(|&worker| worker != self.context.here.0).for_each(|to| outboxes.copy(to, records));
+            outboxes.staying(self.context.here).append(records);
+        });
     }
 
     /// About how many records may be sent at once without giving any receiver more than its window.
     pub fn room(&self) -> usize {
         self.parcel_bytes.get().saturating_mul(2 * self.context.workers) / size_of::<(K, V)>().max(1)
-    }
-
-    #[inline]
-    fn encode(&self, record: &(K, V), worker: usize, buffer: &mut Vec<u8>) {
-        if self.checks_records {
-            encode_checked(record, buffer)
-        } else {
-            encode(record, buffer)
-        }
-        if buffer.len() >= FULL_PARCEL_BYTES {
-            self.end_parcel(WorkerIndex(worker), buffer);
-        }
-        self.longest.set(self.longest.get().max(buffer.len()));
-    }
-
-    #[cold]
-    fn end_parcel(&self, worker: WorkerIndex, buffer: &mut Vec<u8>) {
-        self.full.borrow_mut().push((worker, std::mem::take(buffer)));
     }
 
     fn sample(&self, arrived: &[(K, V)]) {
@@ -142,6 +119,20 @@ impl<K: Key, V: Data> Shuffle<K, V> {
     }
 }
 
+/// The sending end of a [`Shuffle`], for the length of a batch.
+pub(crate) struct Router<'a, K, V> {
+    outboxes: &'a mut Outboxes<(K, V)>,
+    workers: usize,
+}
+
+impl<K: Key, V: Data> Router<'_, K, V> {
+    /// Sends a record to the owner of its key's `token`.
+    #[inline(always)]
+    pub fn send(&mut self, token: Token, key: K, value: V) {
+        self.outboxes.put(token.share(self.workers), (key, value));
+    }
+}
+
 impl<K: Key, V: Data> Edge for Shuffle<K, V> {
     fn stage(&self) -> Stage {
         self.stage
@@ -151,37 +142,26 @@ impl<K: Key, V: Data> Edge for Shuffle<K, V> {
         &self.operator
     }
 
-    fn take_parcels(&self, parcel_bytes: usize, is_emptied: bool, take: &mut dyn FnMut(WorkerIndex, Vec<u8>)) {
+    fn take_parcels(&self, parcel_bytes: usize, is_emptied: bool, take: &mut dyn FnMut(WorkerIndex, Vec<u8>, usize)) {
         self.parcel_bytes.set(parcel_bytes);
-        self.full.take().into_iter().for_each(|(worker, records)| take(worker, records));
-        let least_bytes = if is_emptied { 1 } else { parcel_bytes.max(1) };
-        if self.longest.get() < least_bytes {
-            return;
+        let least_weight = if is_emptied { 1 } else { parcel_bytes.max(1) };
+        if self.heaviest.get() >= least_weight {
+            let encode = || self.heaviest.set(self.outboxes.borrow_mut().take_parcels(least_weight, take));
+            // Encoding runs the job's code. The context keeps a failure, and the generation ends with it.
+            _ = contain_panics(&self.context, || self.context.call_as(&self.operator.borrow(), encode));
         }
-        let mut outgoing = self.outgoing.borrow_mut();
-        for (worker, buffer) in outgoing.iter_mut().enumerate().filter(|(_, buffer)| buffer.len() >= least_bytes) {
-            // The next parcel is likely to be as large.
-            let next = Vec::with_capacity(buffer.len() + buffer.len() / 8);
-            take(WorkerIndex(worker), std::mem::replace(buffer, next));
-        }
-        self.longest.set(outgoing.iter().map(Vec::len).max().unwrap_or(0));
     }
 
-    fn feed(&self, records: &[u8], helping: usize) -> Option<(usize, usize)> {
-        let (mut rest, mut count) = (records, 0);
-        self.arrived.fill(|batch, room| {
+    fn feed(&self, delivery: &mut Delivery, helping: usize) -> Option<Portion> {
+        let (mut rest, unpacker) = ((&delivery.records[..], delivery.taken), &mut *self.unpacker.borrow_mut());
+        let records = self.arrived.fill(|batch, room| {
             let start = batch.len();
-            for _ in 0..room.min(helping - count) {
-                if rest.is_empty() {
-                    break;
-                }
-                batch.push(weir_state::try_decode(&mut rest)?);
-            }
+            self.form.read(&mut rest, room.min(helping), unpacker, batch)?;
             self.sample(&batch[start..]);
-            count += batch.len() - start;
-            Some(())
+            Some(batch.len() - start)
         })?;
-        Some((count, records.len() - rest.len()))
+        delivery.taken = rest.1;
+        Some(Portion { bytes: delivery.records.len() - rest.0.len(), records })
     }
 
     fn hottest_key(&self) -> Option<(String, f32)> {

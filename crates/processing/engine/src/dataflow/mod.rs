@@ -10,6 +10,7 @@ mod edge;
 mod indexed;
 mod input;
 mod keyed;
+mod outbox;
 mod pipe;
 mod saved;
 mod values;

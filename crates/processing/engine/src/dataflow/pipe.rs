@@ -43,39 +43,39 @@ impl<T> Pipe<T> {
         self.consumer.borrow().is_some()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&self, record: T) {
         let mut batch = self.batch.borrow_mut();
         batch.push(record);
-        if batch.len() >= self.batch_records {
-            self.hand_on(&mut batch);
-        }
+        self.hand_on_if_full(&mut batch);
     }
 
     /// Like [`Pipe::push`] for each of `records`.
     #[inline]
     pub fn extend(&self, records: impl IntoIterator<Item = T>) {
-        let mut batch = self.batch.borrow_mut();
+        let (records, mut batch) = (records.into_iter(), self.batch.borrow_mut());
+        // As a rule they are made of one batch, and fit. One loop then moves them all, and checks nothing.
+        if records.size_hint().1.is_some_and(|most| most <= self.batch_records - batch.len()) {
+            batch.extend(records);
+            return self.hand_on_if_full(&mut batch);
+        }
         for record in records {
             batch.push(record);
-            if batch.len() >= self.batch_records {
-                self.hand_on(&mut batch);
-            }
+            self.hand_on_if_full(&mut batch);
         }
     }
 
-    /// Lets `add` put at most so many records straight into the batch. It is asked again whenever it adds that many.
+    /// Lets `add` put at most so many records straight into the batch.
     #[inline]
-    pub fn fill(&self, mut add: impl FnMut(&mut Vec<T>, usize) -> Option<()>) -> Option<()> {
+    pub fn fill<R>(&self, add: impl FnOnce(&mut Vec<T>, usize) -> Option<R>) -> Option<R> {
         let mut batch = self.batch.borrow_mut();
-        loop {
-            let room = self.batch_records - batch.len();
-            add(&mut batch, room)?;
-            if batch.len() < self.batch_records {
-                return Some(());
-            }
-            self.hand_on(&mut batch);
+        let start = batch.len();
+        let outcome = add(&mut batch, self.batch_records - start);
+        if outcome.is_none() {
+            batch.truncate(start);
         }
+        self.hand_on_if_full(&mut batch);
+        outcome
     }
 
     /// Like [`Pipe::extend`] for another pipe's batch, which is not copied unless records wait here.
@@ -83,7 +83,15 @@ impl<T> Pipe<T> {
         if self.batch.borrow().is_empty() { self.hand_on(other) } else { self.extend(other.drain(..)) }
     }
 
+    #[inline(always)]
+    fn hand_on_if_full(&self, batch: &mut Vec<T>) {
+        if batch.len() >= self.batch_records {
+            self.hand_on(batch);
+        }
+    }
+
     /// The graph has no cycles, so the consumer cannot come back to the batch that is borrowed here.
+    #[inline(never)]
     fn hand_on(&self, batch: &mut Vec<T>) {
         self.trace.records.set(self.trace.records.get() + batch.len() as u64);
         if let Some((operator, consumer)) = &mut *self.consumer.borrow_mut() {

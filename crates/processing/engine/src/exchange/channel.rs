@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 
 use weir_catalog::job::Epoch;
 
-use super::{Credit, Item, Lane, Parcel};
+use super::{Credit, Item, Lane, Parcel, Portion};
 use crate::protocol::WorkerIndex;
 use crate::time::Reading;
 
@@ -180,11 +180,15 @@ impl Incoming {
         }
     }
 
-    /// Drops the first `bytes` of the front parcel.
-    pub fn drain(&mut self, bytes: usize) {
+    /// Drops `done` from the front parcel, of whose first batch `taken` records have then been handed on.
+    pub fn drain(&mut self, done: Portion, taken: usize) {
         let Some(Item::Parcel(parcel)) = self.queue.front_mut() else { panic!("there is no parcel to drain") };
-        bytes::Buf::advance(&mut parcel.records, bytes);
-        self.drained_bytes += bytes as u64;
+        let before = parcel.size();
+        bytes::Buf::advance(&mut parcel.records, done.bytes);
+        // Whatever count the sender gave, a parcel leaves with the weight that it came with.
+        parcel.count = if parcel.records.is_empty() { 0 } else { parcel.count.saturating_sub(done.records as u32) };
+        parcel.taken = taken;
+        self.drained_bytes += before - parcel.size();
         if parcel.records.is_empty() {
             self.queue.pop_front();
         }

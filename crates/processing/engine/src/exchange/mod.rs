@@ -25,7 +25,7 @@ use self::lane::{Channels, Lane};
 use self::routes::Hop;
 pub(crate) use self::routes::Routes;
 use self::shipment::{Credit, Item};
-pub(crate) use self::shipment::{Parcel, Shipment};
+pub(crate) use self::shipment::{Parcel, Portion, RECORD_WEIGHT, Shipment};
 pub use self::window::QueueBound;
 use self::window::Window;
 use crate::protocol::{EdgeId, Stage, WorkerIndex};
@@ -49,6 +49,8 @@ pub(crate) struct Exchange {
 pub(crate) struct Delivery {
     pub edge: EdgeId,
     pub records: Bytes,
+    /// See [`Parcel::taken`]. Whoever works on the parcel moves it on.
+    pub taken: usize,
     lane: Lane,
     channel: usize,
 }
@@ -155,7 +157,7 @@ impl Exchange {
                 while let Some(parcel) = self.lanes[&row].incoming[channel].front().cloned()
                     && self.lane(column).to(parcel.addressee).is_some_and(|onward| onward.has_room())
                 {
-                    self.drain(now, row, channel, parcel.records.len());
+                    self.drain(now, row, channel, parcel.rest(), 0);
                     self.send(row.stage, parcel);
                 }
             }
@@ -182,15 +184,16 @@ impl Exchange {
             let (channel, parcel) = (0..count).map(|step| (channels.turn + step) % count).find_map(|channel| {
                 Some((channel, channels.incoming[channel].front().filter(|parcel| parcel.addressee == here)?))
             })?;
-            let delivery = Delivery { edge: parcel.edge, records: parcel.records.clone(), lane, channel };
+            let delivery =
+                Delivery { edge: parcel.edge, records: parcel.records.clone(), taken: parcel.taken, lane, channel };
             channels.turn = channel + 1;
             Some(delivery)
         })
     }
 
-    /// Notes that the first `bytes` of `delivery` have been worked through.
-    pub fn drained(&mut self, now: Moment, delivery: &Delivery, bytes: usize) {
-        self.drain(now, delivery.lane, delivery.channel, bytes);
+    /// Notes that the first part of `delivery` has been worked through.
+    pub fn drained(&mut self, now: Moment, delivery: &Delivery, done: Portion) {
+        self.drain(now, delivery.lane, delivery.channel, done, delivery.taken);
     }
 
     /// Whether every channel into `stage` has delivered all of `epoch`, and all of it has been relayed.
@@ -277,10 +280,10 @@ impl Exchange {
         Lane::both(stage).into_iter().filter_map(|lane| self.lanes.get(&lane)).flat_map(|channels| &channels.incoming)
     }
 
-    fn drain(&mut self, now: Moment, lane: Lane, channel: usize, bytes: usize) {
+    fn drain(&mut self, now: Moment, lane: Lane, channel: usize, done: Portion, taken: usize) {
         let channels = self.lane(lane);
-        channels.incoming[channel].drain(bytes);
-        channels.observe(now, bytes as u64);
+        channels.incoming[channel].drain(done, taken);
+        channels.observe(now, done.weight());
         let peer = channels.incoming[channel].peer;
         self.stirred.insert(peer);
     }

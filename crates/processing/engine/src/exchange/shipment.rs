@@ -25,6 +25,29 @@ pub(crate) struct Parcel {
     /// Travels as the message's payload, so that it is never copied.
     #[serde(skip)]
     pub records: Bytes,
+    /// How many of them have yet to be handed on.
+    #[serde(default)]
+    pub count: u32,
+    /// How many at the front of `records` have been. Their bytes go with the last record of their batch.
+    #[serde(skip)]
+    pub taken: usize,
+}
+
+/// What a record adds to a parcel's weight, beside its bytes. Packed records may take next to none, and still take time.
+pub(crate) const RECORD_WEIGHT: usize = 8;
+
+/// Some of a parcel.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Portion {
+    pub bytes: usize,
+    pub records: usize,
+}
+
+impl Portion {
+    /// The bytes that it counts as, in credit and in windows.
+    pub fn weight(self) -> u64 {
+        (self.bytes + RECORD_WEIGHT * self.records) as u64
+    }
 }
 
 /// What a channel carries.
@@ -43,8 +66,17 @@ pub(crate) struct Credit {
 }
 
 impl Parcel {
+    pub fn new(edge: EdgeId, addressee: WorkerIndex, records: Vec<u8>, count: usize) -> Parcel {
+        let count = count.try_into().expect("a parcel ends at a few megabytes");
+        Parcel { edge, addressee, records: records.into(), count, taken: 0 }
+    }
+
+    pub(super) fn rest(&self) -> Portion {
+        Portion { bytes: self.records.len(), records: self.count as usize }
+    }
+
     pub(super) fn size(&self) -> u64 {
-        self.records.len() as u64
+        self.rest().weight()
     }
 }
 

@@ -29,8 +29,8 @@ impl Job {
     /// Sends a record that names its sender, its epoch and its number.
     fn send(&mut self, from: usize, to: usize, epoch: Epoch, number: u64) {
         let records = [(from as u32).to_be_bytes(), (epoch.0 as u32).to_be_bytes()].concat();
-        let records = [&records[..], &number.to_be_bytes()].concat().into();
-        self.exchanges[from].send(STAGE, Parcel { edge: EdgeId(0), addressee: WorkerIndex(to), records });
+        let records = [&records[..], &number.to_be_bytes()].concat();
+        self.exchanges[from].send(STAGE, Parcel::new(EdgeId(0), WorkerIndex(to), records, 0));
     }
 
     /// Sends worker 0 all that there is room for, and says how many records that was.
@@ -46,7 +46,7 @@ impl Job {
     fn take(&mut self, worker: usize) -> Option<(usize, Epoch, u64)> {
         use bytes::Buf;
         let delivery = self.exchanges[worker].next_delivery(STAGE)?;
-        self.exchanges[worker].drained(self.now, &delivery, RECORD_BYTES);
+        self.exchanges[worker].drained(self.now, &delivery, Portion { bytes: RECORD_BYTES, records: 0 });
         let mut record = delivery.records;
         Some((record.get_u32() as usize, Epoch(record.get_u32().into()), record.get_u64()))
     }
@@ -134,6 +134,13 @@ fn queues_bounded_in_time_keep_a_barrier_quick_where_fixed_ones_do_not() {
 }
 
 #[test]
+fn records_that_pack_into_next_to_nothing_still_fill_a_window() {
+    let mut job = Job::new(2, None, USUAL_BOUND);
+    job.exchanges[0].send(STAGE, Parcel::new(EdgeId(0), WorkerIndex(1), vec![0; 10], 512));
+    assert!(!job.exchanges[0].has_room_after(Stage(0)));
+}
+
+#[test]
 fn barriers_do_not_grow_with_the_square_of_the_workers() {
     let mut job = Job::new(1000, None, USUAL_BOUND);
     job.carry(|| true);
@@ -208,11 +215,11 @@ fn a_blocked_stage_does_not_hold_up_another_on_the_same_connection() {
     let mut job = Job { exchanges: vec![exchange(0), exchange(1)], ..Job::new(2, None, USUAL_BOUND) };
     (0..10).for_each(|number| job.send(0, 1, Epoch(1), number));
     for _ in 0..100 {
-        let parcel = Parcel { edge: EdgeId(1), addressee: WorkerIndex(1), records: Bytes::from_static(b"record") };
+        let parcel = Parcel::new(EdgeId(1), WorkerIndex(1), b"record".into(), 1);
         job.exchanges[0].send(Stage(2), parcel);
         (0..2).for_each(|_| job.carry(|| true));
         let delivery = job.exchanges[1].next_delivery(Stage(2)).unwrap();
-        job.exchanges[1].drained(job.now, &delivery, delivery.records.len());
+        job.exchanges[1].drained(job.now, &delivery, Portion { bytes: delivery.records.len(), records: 1 });
     }
 }
 

@@ -186,7 +186,7 @@ impl<K: Key, V: Data> Keyed<K, V> {
         let (shuffle, arrived) = Keyed::shuffled(&stream);
         let arrived = arrived.into_stream();
         shuffle.operator().replace(name.into());
-        stream.feed("broadcast", move |batch| shuffle.broadcast(batch.drain(..)));
+        stream.feed("broadcast", move |batch| shuffle.broadcast(batch));
         arrived.chart(name, PartKind::Operator);
         let part = arrived.pipeline.dataflow().outline.chart.newest();
         (arrived, part)

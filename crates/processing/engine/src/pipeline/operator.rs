@@ -103,7 +103,7 @@ pub struct Output<O: Operator>(pub(super) Emitter<(O::Key, O::Output)>);
 
 impl<O: Operator> Output<O> {
     /// Hands `value` to the next step.
-    #[inline]
+    #[inline(always)]
     pub fn emit(&mut self, key: Current<'_, O::Key>, value: O::Output) {
         self.0.emit((O::Key::clone(&key), value));
     }

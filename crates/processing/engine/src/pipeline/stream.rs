@@ -129,15 +129,17 @@ impl<T: 'static> Stream<T> {
         self.pipeline.add_node(self.label("combine_by"), self.stage, node.clone());
         self.feed("combine_by", move |batch| {
             let mut combiner = node.combiner.borrow_mut();
-            for (key, value) in batch.drain(..).map(&mut split) {
-                combiner.add(
-                    key,
-                    value,
-                    &merge,
-                    #[inline(always)]
-                    |token, key, value| node.shuffle.send(token, key, value),
-                );
-            }
+            node.shuffle.send(|router| {
+                for (key, value) in batch.drain(..).map(&mut split) {
+                    combiner.add(
+                        key,
+                        value,
+                        &merge,
+                        #[inline(always)]
+                        |token, key, value| router.send(token, key, value),
+                    );
+                }
+            });
         });
         keyed
     }
@@ -333,7 +335,7 @@ pub struct Emitter<T> {
 
 impl<T> Emitter<T> {
     /// Adds `record` to the stream.
-    #[inline]
+    #[inline(always)]
     pub fn emit(&self, record: T) {
         self.context.note_effect();
         self.pipe.push(record);

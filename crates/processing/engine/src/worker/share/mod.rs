@@ -282,13 +282,13 @@ impl Share {
     }
 
     fn deliver(&self, dataflow: &Dataflow, stage: Stage, helping: usize) -> Option<usize> {
-        let delivery = self.exchange.borrow_mut().next_delivery(stage)?;
+        let mut delivery = self.exchange.borrow_mut().next_delivery(stage)?;
         let edge = dataflow.edges.get(delivery.edge.0).filter(|edge| edge.stage() == stage);
-        match edge.and_then(|edge| edge.feed(&delivery.records, helping)) {
-            Some((records, bytes)) => {
+        match edge.and_then(|edge| edge.feed(&mut delivery, helping)) {
+            Some(done) => {
                 dataflow.flush();
-                self.exchange.borrow_mut().drained(self.now(), &delivery, bytes);
-                Some(records)
+                self.exchange.borrow_mut().drained(self.now(), &delivery, done);
+                Some(done.records)
             }
             None => {
                 let problem = "a peer sent records that do not decode; all machines must run the same build of the job";
@@ -330,9 +330,13 @@ impl Share {
         let mut exchange = self.exchange.borrow_mut();
         for (number, edge) in dataflow.edges.iter().enumerate() {
             let stage = edge.stage();
-            edge.take_parcels(exchange.parcel_bytes(stage), emptied == Some(stage), &mut |addressee, records| {
-                exchange.send(stage, Parcel { edge: EdgeId(number), addressee, records: records.into() });
-            });
+            edge.take_parcels(
+                exchange.parcel_bytes(stage),
+                emptied == Some(stage),
+                &mut |addressee, records, count| {
+                    exchange.send(stage, Parcel::new(EdgeId(number), addressee, records, count));
+                },
+            );
         }
     }
 
