@@ -165,11 +165,43 @@ impl Column {
     /// Appends some rows of a column of the same type.
     pub(crate) fn extend(&mut self, from: &Column, rows: Range<usize>) {
         let (length, start) = (self.len() as u32, rows.start as u32);
-        let nulls = from.nulls.iter().filter(|&&row| rows.contains(&(row as usize)));
-        self.nulls.extend(nulls.map(|row| row - start + length));
+        let nulls = from.nulls[from.nulls.partition_point(|&row| row < start)..].iter();
+        self.nulls.extend(nulls.take_while(|&&row| row < rows.end as u32).map(|row| row - start + length));
         for_any_type!(&mut self.values,
             vector => vector.extend_from_slice(&Element::all(&from.values)[rows]),
             strings => rows.for_each(|row| strings.push(from.values.strings().get(row))));
+    }
+
+    /// Some of its rows.
+    pub(crate) fn select(&self, rows: impl IntoIterator<Item = Range<usize>>) -> Column {
+        let mut column = Column::from(match self.values {
+            Values::Integers(_) => Values::Integers(Vec::new()),
+            Values::Numerics(_) => Values::Numerics(Vec::new()),
+            Values::Doubles(_) => Values::Doubles(Vec::new()),
+            Values::Booleans(_) => Values::Booleans(Vec::new()),
+            Values::Strings(_) => Values::Strings(Strings::default()),
+        });
+        rows.into_iter().filter(|rows| !rows.is_empty()).for_each(|rows| column.extend(self, rows));
+        column
+    }
+
+    /// How many of `rows`, from the first on, have the very values that `other` has from `start` on. Nulls count as zeros.
+    pub(crate) fn common_rows(&self, rows: Range<usize>, other: &Column, start: usize) -> usize {
+        fn count<T>(own: &[T], other: &[T], is_same: impl Fn(&T, &T) -> bool) -> usize {
+            own.iter().zip(other).position(|(own, other)| !is_same(own, other)).unwrap_or(own.len().min(other.len()))
+        }
+        match (&self.values, &other.values) {
+            (Values::Integers(own), Values::Integers(other)) => count(&own[rows], &other[start..], i64::eq),
+            (Values::Numerics(own), Values::Numerics(other)) => count(&own[rows], &other[start..], i128::eq),
+            (Values::Booleans(own), Values::Booleans(other)) => count(&own[rows], &other[start..], bool::eq),
+            (Values::Doubles(own), Values::Doubles(other)) => {
+                count(&own[rows], &other[start..], |own, other| own.to_bits() == other.to_bits())
+            }
+            (Values::Strings(own), Values::Strings(strings)) => {
+                rows.zip(start..other.len()).take_while(|&(row, other)| own.get(row) == strings.get(other)).count()
+            }
+            _ => 0,
+        }
     }
 
     /// Appends rows picked from several columns of the same type.
@@ -199,6 +231,10 @@ impl From<Values> for Column {
 }
 
 impl Values {
+    pub(crate) fn is_like(&self, other: &Values) -> bool {
+        std::mem::discriminant(self) == std::mem::discriminant(other)
+    }
+
     fn strings(&self) -> &Strings {
         let Self::Strings(strings) = self else { panic!("a column changed its type") };
         strings

@@ -56,3 +56,9 @@ impl From<parquet::errors::ParquetError> for ReadError {
         Self::Undecodable(error.to_string())
     }
 }
+
+impl From<weir_packed::Error> for ReadError {
+    fn from(error: weir_packed::Error) -> Self {
+        Self::Undecodable(error.to_string())
+    }
+}

@@ -1,7 +1,7 @@
 //! The transactional output store: tables that change by whole epochs.
 //!
 //! - Sinks fill [`RowBuffer`]s, and [prepare](Ledger::prepare) them as one transaction for each epoch. The rows go
-//!   straight to the stores as Parquet, so no process sees them all.
+//!   straight to the stores as packed columns, so no process sees them all.
 //! - The coordinator [commits](Ledger::commit) the transactions. An epoch appears in all tables at once.
 //! - A [`Reader`] gives [`Snapshot`]s, which plan [`Scan`]s as [`Piece`]s that any thread can decode.
 //! - [`maintain`] merges and expires files in the background.

@@ -1,6 +1,7 @@
 //! The order of a keyed table: by token, then by [`rank`], then by key. Writers and merges share this one sort.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use weir_catalog::ledger::Bounds;
 use weir_catalog::{Token, Tokenizer};
@@ -55,6 +56,59 @@ pub(crate) fn latest_of_entries(
         }
     }
     kept
+}
+
+/// The key columns of rows that are in order.
+pub(crate) struct Keys<'a> {
+    columns: Vec<&'a Column>,
+    tokenizer: &'a Tokenizer,
+}
+
+impl<'a> Keys<'a> {
+    pub fn new(columns: &'a [Column], tokenizer: &'a Tokenizer) -> Self {
+        Self { columns: columns.iter().collect(), tokenizer }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.columns[0].len()
+    }
+
+    /// A row's token and rank.
+    pub fn position(&self, row: usize) -> (u32, u64) {
+        (top(hash_cell(self.columns[0], row, self.tokenizer)), rank(&self.columns[1..], row, self.tokenizer))
+    }
+
+    /// Whether some row has this token and rank.
+    pub fn has(&self, position: (u32, u64)) -> bool {
+        let row = first_failing(0..self.rows(), |row| self.position(row) < position);
+        row < self.rows() && self.position(row) == position
+    }
+
+    /// How many rows from `row` on have the keys that `other` has from `start` on.
+    pub fn common_rows(&self, row: usize, other: &Keys<'_>, start: usize) -> usize {
+        // One column may agree for far longer than the next, so each look goes only as far again as all have agreed.
+        let mut count = 0;
+        loop {
+            let most = count.max(64).min(self.rows() - row - count);
+            let columns = self.columns.iter().zip(&other.columns);
+            let more = columns.fold(most, |most, (own, other)| {
+                own.common_rows(row + count..row + count + most, other, start + count)
+            });
+            count += more;
+            if more < most.max(1) {
+                return count;
+            }
+        }
+    }
+}
+
+/// The first of `rows` that fails `is_before`, which holds for all rows before it and for none after.
+pub(crate) fn first_failing(Range { mut start, mut end }: Range<usize>, is_before: impl Fn(usize) -> bool) -> usize {
+    while start < end {
+        let middle = start.midpoint(end);
+        (start, end) = if is_before(middle) { (middle + 1, end) } else { (start, middle) };
+    }
+    start
 }
 
 /// The tokens of a first key column, cut to their top 32 bits: ample to order by, and half the sorting.

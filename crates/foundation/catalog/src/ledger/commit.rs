@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::{Bounds, File, Ledger, Refusal, Run, RunId, TransactionId, digest, release_retired};
+use super::{Bounds, File, Ledger, Refusal, Run, RunId, TableFiles, TransactionId, digest, release_retired};
 use crate::extents::Extents;
 use crate::job::{Epoch, Generation};
 use crate::{Catalog, Command, Context, Query};
@@ -225,20 +225,21 @@ impl Ledger {
         let (epoch, changed) = (description.epoch, self.next_version());
         let transactions = description.transactions.iter().filter_map(|id| self.transactions.remove(id));
         let transactions: Vec<_> = transactions.filter(|transaction| transaction.committed).collect();
-        let mut written = BTreeMap::<&str, Vec<&[File]>>::new();
+        let mut written = BTreeMap::<&str, Vec<&TableFiles>>::new();
         for table in transactions.iter().flat_map(|transaction| &transaction.tables) {
             if !table.files.is_empty() {
-                written.entry(table.table()).or_default().push(&table.files);
+                written.entry(table.table()).or_default().push(table);
             }
         }
         for (name, writes) in written {
             let table = self.tables.get_mut(name).expect("tables are checked on prepare, and never dropped");
             let epochs = Bounds::only(epoch);
-            let files: Vec<_> = writes.iter().copied().flatten().map(|file| File { epochs, ..*file }).collect();
+            let files: Vec<_> = writes.iter().flat_map(|it| &it.files).map(|file| File { epochs, ..*file }).collect();
             let rows = files.iter().fold(0, |rows, file| file.rows.saturating_add(rows));
             let overlapping = table.schema.is_keyed() && tokens_overlap(&writes);
             table.put_epoch(
                 Run { id: RunId { epochs, merged: false }, rows, overlapping, files, changed, added: None },
+                writes.iter().flat_map(|it| it.extents()),
                 extents,
             );
         }
@@ -264,8 +265,8 @@ impl Ledger {
 }
 
 /// Whether two writers may have written the same key.
-fn tokens_overlap(writes: &[&[File]]) -> bool {
-    let ranges = writes.iter().filter_map(|files| Bounds::around(files.iter().map(|file| file.tokens)));
+fn tokens_overlap(writes: &[&TableFiles]) -> bool {
+    let ranges = writes.iter().filter_map(|it| Bounds::around(it.files.iter().map(|file| file.tokens)));
     let mut ranges: Vec<_> = ranges.collect();
     ranges.sort_unstable_by_key(|range| range.first);
     ranges.windows(2).any(|pair| pair[0].overlaps(pair[1]))

@@ -118,7 +118,11 @@ impl Command for InstallMerge {
         let table = ledger.tables.get_mut(&self.table).expect("it was found above");
         for (input, index) in self.indexes.into_iter().filter(|(input, _)| !input.merged) {
             if let Ok(position) = table.position(input) {
-                table.put_epoch(Run { files: vec![index], changed, ..*table.runs[position] }, extents);
+                table.put_epoch(
+                    Run { files: vec![index], changed, ..*table.runs[position] },
+                    [index.span.extent],
+                    extents,
+                );
             }
         }
         table.add_merged(Run { added: self.added, ..Run::merged(epochs, self.files, changed) }, used, extents);

@@ -1,13 +1,13 @@
 //! Declaring tables, and preparing, fencing and aborting transactions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
-use super::{File, Ledger, Refusal, Retention, Table, TableSchema, digest, extents_of};
+use super::{File, Ledger, Refusal, Retention, Table, TableSchema, digest};
 use crate::extents::{ExtentId, Extents, Span};
 use crate::job::{Epoch, Generation};
 use crate::{Catalog, Command, Context, Query};
@@ -39,7 +39,7 @@ pub(super) struct Transaction {
 
 impl Transaction {
     pub fn extents(&self) -> BTreeSet<ExtentId> {
-        extents_of(self.tables.iter().flat_map(|table| &table.files))
+        self.tables.iter().flat_map(TableFiles::extents).collect()
     }
 }
 
@@ -49,12 +49,28 @@ pub struct TableFiles {
     table: String,
     schema_digest: u64,
     pub(super) files: Vec<File>,
+    /// What else it takes to read them: the last such file in each extent. Earlier transactions may have written some.
+    #[serde(default)]
+    needed: Vec<Span>,
 }
 
 impl TableFiles {
     /// `files` hold rows of `schema`, each key once. Their epochs are filled in when they become visible.
     pub fn new(schema: &TableSchema, files: Vec<File>) -> Self {
-        Self { table: schema.name.clone(), schema_digest: digest(schema), files }
+        Self { table: schema.name.clone(), schema_digest: digest(schema), files, needed: Vec::new() }
+    }
+
+    /// The same for the files that `index` lists. `needed` has those, and all that they are linked to.
+    pub fn indexed(schema: &TableSchema, index: File, needed: impl IntoIterator<Item = Span>) -> Self {
+        let mut needed = Vec::from_iter(needed);
+        needed.sort_by_key(|span| span.end());
+        let last_of_each = BTreeMap::from_iter(needed.into_iter().map(|span| (span.extent, span)));
+        Self { needed: last_of_each.into_values().collect(), ..Self::new(schema, vec![index]) }
+    }
+
+    pub(super) fn extents(&self) -> impl Iterator<Item = ExtentId> {
+        let needed = self.needed.iter().filter(|_| !planted("ledger-forgets-what-files-are-linked-to"));
+        self.files.iter().map(|file| &file.span).chain(needed).map(|span| span.extent)
     }
 
     pub(super) fn table(&self) -> &str {
@@ -134,13 +150,14 @@ impl Command for Prepare {
 
 impl Prepare {
     fn check_files(&self, extents: &Extents) -> Result<(), Refusal> {
-        let is_written = |file: &File| {
-            self.written.iter().any(|span| span.extent == file.span.extent && file.span.end() <= span.end())
-        };
-        if !self.tables.iter().flat_map(|table| &table.files).all(is_written) {
+        let is_written =
+            |own: Span| self.written.iter().any(|span| span.extent == own.extent && own.end() <= span.end());
+        if !self.tables.iter().flat_map(|table| &table.files).all(|file| is_written(file.span)) {
             return Err(Refusal::Files("one lies outside what was written".into()));
         }
+        let mut earlier = self.tables.iter().flat_map(|table| &table.needed).filter(|span| !is_written(**span));
         let checked = self.written.iter().try_for_each(|span| extents.check_confirm(*span));
+        let checked = checked.and_then(|()| earlier.try_for_each(|span| extents.check(*span)));
         checked.map_err(|cause| Refusal::Files(cause.to_string()))
     }
 }

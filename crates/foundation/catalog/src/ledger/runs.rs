@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{TableSchema, Version, extents_of};
+use super::{TableSchema, Version};
 use crate::extents::{ExtentId, Extents, Span};
 use crate::job::Epoch;
 
@@ -40,7 +40,7 @@ pub struct RunId {
     pub merged: bool,
 }
 
-/// A small Parquet file, or an index that lists such files.
+/// A small file of rows, or an index that lists files or other indexes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct File {
     /// Where it lies.
@@ -62,6 +62,9 @@ pub struct File {
     /// The lowest and the highest rank of any row, if ranks are values: if the key has two columns, and the second is an
     /// integer or a time. Files whose ranks lie apart share no key.
     pub ranks: Option<Bounds<u64>>,
+    /// How many of its rows are stored as changes to those of an earlier file. An index says which files those are.
+    #[serde(default)]
+    pub linked_rows: u64,
 }
 
 /// A range that includes both its ends.
@@ -149,9 +152,9 @@ impl Table {
         self.runs.binary_search_by(|run| run.id.order().cmp(&id.order()))
     }
 
-    /// Adds what an epoch committed, or gives such a run other files with the same rows.
-    pub fn put_epoch(&mut self, run: Run, extents: &mut Extents) {
-        for extent in extents_of(&run.files) {
+    /// Adds what an epoch committed, or gives such a run other files with the same rows. Reading it takes `used`.
+    pub fn put_epoch(&mut self, run: Run, used: impl IntoIterator<Item = ExtentId>, extents: &mut Extents) {
+        for extent in used {
             let last_use = self.epoch_extents.entry(extent).or_insert_with(|| {
                 extents.retain(extent);
                 Epoch(0)

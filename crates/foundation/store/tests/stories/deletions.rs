@@ -105,5 +105,16 @@ async fn merge(meta: &Meta, span: Span) {
 
 fn file(span: Span) -> File {
     let (tokens, epochs) = (Bounds::default(), Bounds::only(Epoch(1)));
-    File { span, rows: 10, tokens, first_rank: 0, last_rank: 0, string_bytes: 0, epochs, is_index: false, ranks: None }
+    File {
+        span,
+        rows: 10,
+        tokens,
+        first_rank: 0,
+        last_rank: 0,
+        string_bytes: 0,
+        epochs,
+        is_index: false,
+        ranks: None,
+        linked_rows: 0,
+    }
 }

@@ -1,20 +1,18 @@
-//! From Parquet to columns.
+//! From a file to columns.
 
+use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
-use parquet::data_type::DataType;
-use parquet::file::metadata::ColumnChunkMetaData;
-use parquet::file::reader::{FileReader, SerializedFileReader};
-use parquet::file::serialized_reader::SerializedPageReader;
-use parquet::schema::types::ColumnDescriptor;
 use weir_catalog::job::Epoch;
-use weir_catalog::ledger::{ColumnType, TableSchema};
+use weir_catalog::ledger::{File, TableSchema};
 
-use super::encode::field;
-use super::{Chunk, Listed, epoch_position, stored_columns};
-use crate::column::{Column, Pick, Strings, Values};
+use super::chunk::{self, widen};
+use super::released::Parquet;
+use super::sections::{Kind, Sections};
+use super::{Chunk, Contents, Listed, epoch_position, stored_columns};
+use crate::column::{Column, Pick, Values};
 use crate::error::ReadError;
 
 /// A file in memory, whose columns are decoded when first needed.
@@ -27,7 +25,9 @@ pub(crate) struct OpenFile {
 
 enum Encoded {
     Nothing,
-    Whole(SerializedFileReader<Bytes>),
+    Released(Parquet),
+    /// The bytes of each column.
+    Whole(Vec<Bytes>),
     /// The bytes from `start` on, as far as they were needed.
     Part {
         bytes: Bytes,
@@ -39,25 +39,45 @@ enum Encoded {
 impl OpenFile {
     /// `bytes` are what [`Listed::bytes_of`] asks for to decode the columns at `positions`.
     pub fn new(schema: &TableSchema, listed: &Listed, positions: &[usize], bytes: Bytes) -> Result<Self, ReadError> {
-        let Listed { file, chunks } = listed;
+        let Listed { file, chunks, .. } = listed;
         let constant_epoch = (file.epochs.first == file.epochs.last).then_some(file.epochs.first);
-        let columns = epoch_position(schema) + usize::from(constant_epoch.is_none());
-        let (encoded, is_as_listed) = if positions.is_empty() {
-            (Encoded::Nothing, true)
-        } else if chunks.is_empty() {
-            let parquet = SerializedFileReader::new(bytes)?;
-            let is_as_listed = matches!(parquet.metadata().row_groups(),
-                [only] if only.num_rows() as u64 == file.rows && only.num_columns() == columns);
-            (Encoded::Whole(parquet), is_as_listed)
-        } else {
+        let (rows, columns) = (file.rows as usize, epoch_position(schema) + usize::from(constant_epoch.is_none()));
+        let encoded = if positions.is_empty() {
+            Some(Encoded::Nothing)
+        } else if !chunks.is_empty() {
             let start = listed.bytes_of(positions).start as usize;
-            (Encoded::Part { bytes, start, chunks: Arc::clone(chunks) }, chunks.len() == columns)
+            (chunks.len() == columns).then(|| Encoded::Part { bytes, start, chunks: Arc::clone(chunks) })
+        } else if bytes.starts_with(Parquet::MAGIC) {
+            Parquet::open(bytes, rows, columns)?.map(Encoded::Released)
+        } else {
+            let (own_rows, sections) = Sections::of(&bytes, Kind::Whole, columns)?;
+            (own_rows == rows).then(|| Encoded::Whole(sections.iter().map(|it| bytes.slice_ref(it)).collect()))
         };
-        if !is_as_listed {
-            return Err(ReadError::Undecodable(format!("{file:?} is not what the catalog says it is")));
-        }
         let columns = stored_columns(schema).map(|_| None).collect();
-        Ok(Self { encoded, rows: file.rows as usize, constant_epoch, columns })
+        Ok(Self { encoded: encoded.ok_or_else(|| not_as_listed(file))?, rows, constant_epoch, columns })
+    }
+
+    /// A `file` of a chain, with only the columns at `positions`, and perhaps only some `rows`.
+    pub fn of_contents(
+        schema: &TableSchema,
+        file: &File,
+        positions: &[usize],
+        contents: Contents,
+        rows: Option<Vec<Range<usize>>>,
+    ) -> Result<Self, ReadError> {
+        if contents.rows as u64 != file.rows {
+            return Err(not_as_listed(file));
+        }
+        let keep = |(position, (column, (_, kind))): (usize, (Column, _))| {
+            positions.contains(&position).then(|| {
+                let column = if let Some(rows) = &rows { column.select(rows.iter().cloned()) } else { column };
+                widen(Cow::Owned(column), kind).into_owned()
+            })
+        };
+        let columns =
+            contents.columns.into_iter().zip(stored_columns(schema)).enumerate().map(keep).chain([None]).collect();
+        let rows = rows.map_or(contents.rows, |rows| rows.iter().map(Range::len).sum());
+        Ok(Self { encoded: Encoded::Nothing, rows, constant_epoch: Some(file.epochs.first), columns })
     }
 
     /// Stands in for a file with these stored columns.
@@ -68,6 +88,12 @@ impl OpenFile {
 
     pub fn rows(&self) -> usize {
         self.rows
+    }
+
+    /// The memory that its columns take, if it has nothing more to decode.
+    pub fn decoded_bytes(&self) -> Option<u64> {
+        matches!(self.encoded, Encoded::Nothing)
+            .then(|| self.columns.iter().flatten().map(|it| it.bytes() as u64).sum())
     }
 
     /// Stands in for a file with only some of these `rows`, and only the columns at `positions`.
@@ -98,99 +124,29 @@ impl OpenFile {
                 Values::Integers(vec![epoch.0 as i64; self.rows]).into()
             }
             (None, _) => {
-                let (name, kind) = stored_columns(schema).nth(position).expect("the position is that of a column");
-                match &self.encoded {
+                let (_, kind) = stored_columns(schema).nth(position).expect("the position is that of a column");
+                let column = match &self.encoded {
                     Encoded::Nothing => unreachable!("a file without bytes has all the columns that it needs"),
-                    Encoded::Whole(parquet) => {
-                        decode(parquet.get_row_group(0)?.get_column_reader(position)?, kind, self.rows)?
-                    }
+                    Encoded::Released(parquet) => parquet.column(position, kind, self.rows)?,
+                    Encoded::Whole(sections) => chunk::take(&mut &sections[position][..], kind, self.rows)?,
                     Encoded::Part { bytes, start, chunks } => {
-                        let chunk = &chunks[position];
-                        let bytes =
-                            || bytes.slice(chunk.bytes.start as usize - start..chunk.bytes.end as usize - start);
-                        match (chunk.constant(), kind) {
-                            (Some(value), ColumnType::Numeric { .. }) => {
-                                Values::Numerics(vec![value.into(); self.rows]).into()
-                            }
+                        match (chunks[position].constant(), &chunks[position].bytes) {
                             (Some(value), _) => Values::Integers(vec![value; self.rows]).into(),
-                            (None, _) => decode(chunk_reader(name, kind, chunk, bytes(), self.rows)?, kind, self.rows)?,
+                            (None, own) => chunk::take(
+                                &mut &bytes[own.start as usize - start..own.end as usize - start],
+                                kind,
+                                self.rows,
+                            )?,
                         }
                     }
-                }
+                };
+                widen(Cow::Owned(column), kind).into_owned()
             }
         };
         Ok(self.columns[position].insert(column))
     }
 }
 
-/// Makes up what the footer would say of a column.
-fn chunk_reader(
-    name: &str,
-    kind: ColumnType,
-    chunk: &Chunk,
-    bytes: Bytes,
-    rows: usize,
-) -> Result<ColumnReader, ReadError> {
-    let field = Arc::new(field(name, kind, chunk.is_integers, chunk.has_nulls)?);
-    let column = Arc::new(ColumnDescriptor::new(field, chunk.has_nulls.into(), 0, name.into()));
-    let metadata = ColumnChunkMetaData::builder(Arc::clone(&column))
-        .set_num_values(rows as i64)
-        .set_data_page_offset(0)
-        .set_total_compressed_size(bytes.len() as i64)
-        .build()?;
-    Ok(get_column_reader(column, Box::new(SerializedPageReader::new(Arc::new(bytes), &metadata, rows, None)?)))
-}
-
-fn decode(reader: ColumnReader, kind: ColumnType, rows: usize) -> Result<Column, ReadError> {
-    let column = |values, nulls| Ok(Column { values, nulls });
-    match (reader, kind) {
-        (ColumnReader::Int64ColumnReader(reader), ColumnType::BigInt | ColumnType::Timestamp) => {
-            let (values, nulls) = read_values(reader, rows, 0)?;
-            column(Values::Integers(values), nulls)
-        }
-        (ColumnReader::Int64ColumnReader(reader), ColumnType::Numeric { .. }) => {
-            let (values, nulls) = read_values(reader, rows, 0)?;
-            column(Values::Numerics(values.into_iter().map(i128::from).collect()), nulls)
-        }
-        (ColumnReader::FixedLenByteArrayColumnReader(reader), ColumnType::Numeric { .. }) => {
-            let (values, nulls) = read_values(reader, rows, vec![0; 16].into())?;
-            let values = values.iter().map(|value| value.data().try_into().map(i128::from_be_bytes));
-            let values = values.collect::<Result<_, _>>().map_err(|error| ReadError::Undecodable(error.to_string()))?;
-            column(Values::Numerics(values), nulls)
-        }
-        (ColumnReader::DoubleColumnReader(reader), ColumnType::Double) => {
-            let (values, nulls) = read_values(reader, rows, 0.0)?;
-            column(Values::Doubles(values), nulls)
-        }
-        (ColumnReader::BoolColumnReader(reader), ColumnType::Boolean) => {
-            let (values, nulls) = read_values(reader, rows, false)?;
-            column(Values::Booleans(values), nulls)
-        }
-        (ColumnReader::ByteArrayColumnReader(reader), ColumnType::Text | ColumnType::Bytes) => {
-            let (values, nulls) = read_values(reader, rows, Bytes::new().into())?;
-            let mut strings = Strings::default();
-            values.iter().for_each(|value| strings.push(value.data()));
-            column(Values::Strings(strings), nulls)
-        }
-        _ => Err(ReadError::Undecodable(format!("a column is not of type {kind:?}"))),
-    }
-}
-
-/// Reads a value for each row, with `zero` for a null, and the rows that are null.
-fn read_values<T: DataType>(
-    mut reader: ColumnReaderImpl<T>,
-    rows: usize,
-    zero: T::T,
-) -> Result<(Vec<T::T>, Vec<u32>), ReadError> {
-    let (mut values, mut levels) = (Vec::with_capacity(rows), Vec::new());
-    let (rows_read, ..) = reader.read_records(rows, Some(&mut levels), None, &mut values)?;
-    if rows_read != rows {
-        return Err(ReadError::Undecodable(format!("a column has {rows_read} of {rows} rows")));
-    }
-    if values.len() == rows {
-        return Ok((values, Vec::new()));
-    }
-    let mut present = values.into_iter();
-    let values = levels.iter().map(|&level| (level == 1).then(|| present.next()).flatten().unwrap_or(zero.clone()));
-    Ok((values.collect(), (0..).zip(&levels).filter(|(_, level)| **level == 0).map(|(row, _)| row).collect()))
+fn not_as_listed(file: &File) -> ReadError {
+    ReadError::Undecodable(format!("{file:?} is not what the catalog says it is"))
 }

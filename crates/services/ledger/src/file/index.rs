@@ -4,12 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::extents::{ExtentId, Span};
-use weir_catalog::job::Epoch;
+use weir_catalog::extents::Span;
 use weir_catalog::ledger::{Bounds, File};
-use weir_released::catalog::ledger as released;
 use weir_runtime::Format;
 
+use super::{EncodedFile, released};
 use crate::error::ReadError;
 
 const INDEX_FORMAT: Format = Format { name: "an index of the ledger's files", oldest: 2, version: 3 };
@@ -20,17 +19,17 @@ pub(crate) struct Listed {
     pub file: File,
     /// One for each column in the file. There are none unless a merge wrote both the file and its index.
     pub chunks: Arc<[Chunk]>,
+    /// The files that come before it in its chain, oldest first. A linked file is always listed in an index.
+    pub earlier: Arc<[Span]>,
 }
 
-/// One column of a file: all that it takes to decode it without the file's footer.
+/// One column of a file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Chunk {
     /// Where it lies in the file.
     pub bytes: Range<u32>,
-    /// Whether it is stored as 64-bit integers, which a numeric may or may not be.
-    pub is_integers: bool,
     pub has_nulls: bool,
-    /// If so, a range around them.
+    /// A range around its values, if they are integers or times.
     pub values: Option<Bounds<i64>>,
 }
 
@@ -43,11 +42,16 @@ impl Chunk {
 
 impl From<File> for Listed {
     fn from(file: File) -> Self {
-        Self { file, chunks: Arc::default() }
+        Self { file, chunks: Arc::default(), earlier: Arc::default() }
     }
 }
 
 impl Listed {
+    /// All files that it takes to read this one, which is the last of them.
+    pub fn chain(&self) -> impl Iterator<Item = Span> {
+        self.earlier.iter().copied().chain([self.file.span])
+    }
+
     /// The part of the file that must be read to decode the stored columns at `positions`.
     pub fn bytes_of(&self, positions: &[usize]) -> Range<u64> {
         if self.chunks.is_empty() && !positions.is_empty() {
@@ -60,37 +64,52 @@ impl Listed {
     }
 }
 
-/// Names all that the ledger stores, beside Parquet.
+/// Names all that the ledger stores, beside its files.
 pub fn show_formats(sampler: &mut impl weir_runtime::Sampler) {
-    sampler.packed::<Vec<Listed>>(&format!("index of the ledger's files {}", INDEX_FORMAT.version));
+    sampler.packed::<(Vec<Listed>, usize)>(&format!("index of the ledger's files {}", INDEX_FORMAT.version));
 }
 
-pub(super) fn encode_index(files: &[Listed]) -> Vec<u8> {
-    postcard::to_stdvec(&(INDEX_FORMAT.version, files)).expect("files can be encoded")
+/// An index of at least one file. The last `adjoining` of them have no place yet, and will lie just before the index.
+pub(super) fn encode_index(listed: &[Listed], adjoining: usize) -> EncodedFile {
+    let bytes = postcard::to_stdvec(&(INDEX_FORMAT.version, listed, adjoining)).expect("files can be encoded");
+    let files = || listed.iter().map(|it| it.file);
+    let index = File {
+        span: listed[0].file.span,
+        rows: files().map(|file| file.rows).sum(),
+        tokens: Bounds::around(files().map(|file| file.tokens)).expect("an index is not empty"),
+        first_rank: 0,
+        last_rank: u64::MAX,
+        string_bytes: files().map(|file| file.string_bytes).sum(),
+        epochs: Bounds::around(files().map(|file| file.epochs)).expect("an index is not empty"),
+        is_index: true,
+        ranks: files().map(|file| file.ranks).collect::<Option<Vec<_>>>().and_then(Bounds::around),
+        linked_rows: files().map(|file| file.linked_rows).sum(),
+    };
+    EncodedFile::new(bytes.into(), index.into())
 }
 
-/// The files that an index lists. None of them is an index.
-pub(crate) fn decode_index(bytes: &[u8]) -> Result<Vec<Listed>, ReadError> {
+/// What the index at `span` lists: files, or the indexes that an epoch's writers made.
+pub(crate) fn decode_index(bytes: &[u8], mut span: Span) -> Result<Vec<Listed>, ReadError> {
     let undecodable = |error: postcard::Error| ReadError::Undecodable(error.to_string());
     let (version, files) = postcard::take_from_bytes::<u32>(bytes).map_err(undecodable)?;
-    match INDEX_FORMAT.check(version).map_err(|unknown| ReadError::Undecodable(unknown.to_string()))? {
-        2 => postcard::from_bytes(files).map(|files: Vec<_>| files.into_iter().map(converted).collect()),
-        _ => postcard::from_bytes(files),
+    if INDEX_FORMAT.check(version).map_err(|unknown| ReadError::Undecodable(unknown.to_string()))? == 2 {
+        return released::decode_index(files).map_err(undecodable);
     }
-    .map_err(undecodable)
-}
-
-fn converted(old: released::File) -> Listed {
-    let released::File { span, rows, tokens, first_rank, last_rank, string_bytes, epochs, is_index } = old;
-    let span = Span { extent: ExtentId(span.extent.0), offset: span.offset, length: span.length };
-    let tokens = Bounds { first: tokens.first, last: tokens.last };
-    let epochs = Bounds { first: Epoch(epochs.first.0), last: Epoch(epochs.last.0) };
-    File { span, rows, tokens, first_rank, last_rank, string_bytes, epochs, is_index, ranks: None }.into()
+    let (mut files, adjoining): (Vec<Listed>, usize) = postcard::from_bytes(files).map_err(undecodable)?;
+    for Listed { file, .. } in files.iter_mut().rev().take(adjoining) {
+        span.offset = span.offset.checked_sub(file.span.length).ok_or(weir_packed::Error::Invalid)?;
+        file.span = Span { length: file.span.length, ..span };
+    }
+    Ok(files)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::decode_index;
+    use weir_catalog::extents::{ExtentId, Span};
+
+    fn decode_index(bytes: &[u8]) -> Result<Vec<super::Listed>, crate::ReadError> {
+        super::decode_index(bytes, Span { extent: ExtentId(1), offset: 0, length: bytes.len() as u64 })
+    }
 
     #[test]
     fn an_index_of_another_format_is_not_read() {

@@ -1,7 +1,7 @@
 //! Writing files to the stores, many in one append.
 
+use bytes::Bytes;
 use weir_catalog::extents::Span;
-use weir_catalog::ledger::{Bounds, File};
 use weir_store::{Appender, Written};
 
 use super::index::encode_index;
@@ -13,9 +13,10 @@ const APPEND_BYTES: usize = 16 << 20;
 /// Writes files, and keeps their extents alive for as long as it lives.
 pub(crate) struct FileSink<'a> {
     appender: &'a Appender,
-    waiting: Vec<(EncodedFile, bool)>,
-    waiting_bytes: usize,
     files: Vec<Listed>,
+    /// The bytes of the last of `files`, which have no place yet.
+    waiting: Vec<Bytes>,
+    waiting_bytes: usize,
     written: Vec<Written>,
 }
 
@@ -29,25 +30,24 @@ impl<'a> FileSink<'a> {
         Self { appender, waiting: Vec::new(), waiting_bytes: 0, files: Vec::new(), written: Vec::new() }
     }
 
-    pub async fn push(&mut self, file: EncodedFile) {
-        self.enqueue(file, false).await;
+    pub async fn push(&mut self, EncodedFile { bytes, listed }: EncodedFile) {
+        self.waiting_bytes += bytes.len();
+        self.waiting.push(bytes);
+        self.files.push(listed);
+        if self.waiting_bytes >= APPEND_BYTES {
+            self.append(Confirmation::Now).await;
+        }
     }
 
-    /// Adds an index of `files`, of which there is at least one.
-    pub async fn push_index(&mut self, listed: &[Listed]) {
-        let files = Vec::from_iter(listed.iter().map(|it| it.file));
-        let index = EncodedFile {
-            bytes: encode_index(listed).into(),
-            ranks: files.iter().map(|file| file.ranks).collect::<Option<Vec<_>>>().and_then(Bounds::around),
-            chunks: Vec::new(),
-            rows: files.iter().map(|file| file.rows as usize).sum(),
-            tokens: Bounds::around(files.iter().map(|file| file.tokens)).expect("an index is not empty"),
-            first_rank: 0,
-            last_rank: u64::MAX,
-            string_bytes: files.iter().map(|file| file.string_bytes).sum(),
-            epochs: Bounds::around(files.iter().map(|file| file.epochs)).expect("an index is not empty"),
-        };
-        self.enqueue(index, true).await;
+    /// Adds an index of `files` that have been written, of which there is at least one.
+    pub async fn push_index(&mut self, files: &[Listed]) {
+        self.push(encode_index(files, 0)).await;
+    }
+
+    /// Adds an index of the last `count` files that were pushed. It needs no append of its own.
+    pub async fn push_index_of_last(&mut self, count: usize) {
+        let index = encode_index(&self.files[self.files.len() - count..], self.waiting.len().min(count));
+        self.push(index).await;
     }
 
     /// Makes all that was pushed durable, and returns the files pushed since the last call, in order.
@@ -57,9 +57,9 @@ impl<'a> FileSink<'a> {
     }
 
     /// As [`Self::finish`], but leaves it to the caller's own command to confirm the last append.
-    pub async fn stage(&mut self) -> Vec<File> {
+    pub async fn stage(&mut self) -> Vec<Listed> {
         self.append(Confirmation::Later).await;
-        self.files.drain(..).map(|listed| listed.file).collect()
+        std::mem::take(&mut self.files)
     }
 
     /// Every append so far.
@@ -67,33 +67,20 @@ impl<'a> FileSink<'a> {
         self.written.iter().map(|written| written.span).collect()
     }
 
-    async fn enqueue(&mut self, file: EncodedFile, is_index: bool) {
-        self.waiting_bytes += file.bytes.len();
-        self.waiting.push((file, is_index));
-        if self.waiting_bytes >= APPEND_BYTES {
-            self.append(Confirmation::Now).await;
-        }
-    }
-
     async fn append(&mut self, confirmation: Confirmation) {
         if self.waiting.is_empty() {
             return;
         }
-        let parts: Vec<_> = self.waiting.iter().map(|(file, _)| file.bytes.clone()).collect();
         let written = match confirmation {
-            Confirmation::Now => self.appender.write_parts(&parts).await,
-            Confirmation::Later => self.appender.stage_parts(&parts).await,
+            Confirmation::Now => self.appender.write_parts(&self.waiting).await,
+            Confirmation::Later => self.appender.stage_parts(&self.waiting).await,
         };
-        self.waiting_bytes = 0;
-        let mut start = 0;
-        for (file, is_index) in self.waiting.drain(..) {
-            let EncodedFile { bytes, rows, tokens, first_rank, last_rank, string_bytes, epochs, ranks, chunks } = file;
-            let span = written.span.slice(start..start + bytes.len() as u64);
-            let rows = rows as u64;
-            let file = File { span, rows, tokens, first_rank, last_rank, string_bytes, epochs, is_index, ranks };
-            self.files.push(Listed { file, chunks: chunks.into() });
-            start += span.length;
+        let (first, mut start) = (self.files.len() - self.waiting.len(), 0);
+        for Listed { file, .. } in &mut self.files[first..] {
+            file.span = written.span.slice(start..start + file.span.length);
+            start += file.span.length;
         }
+        (self.waiting, self.waiting_bytes) = Default::default();
         self.written.push(written);
     }
 }

@@ -55,7 +55,7 @@ impl Maintainer {
             keys: None,
             hides_deleted: false,
         };
-        let stream = Stream(first_rows(layers.chain([(own, false)])));
+        let stream = Stream::from(first_rows(layers.chain([(own, false)])));
         let Piece { reads, mut decoder } = plan_piece(selection, &[stream], None, &Slices::all(1));
         let (mut fetched, mut added) = (self.fetch(snapshot, reads), 0);
         while let Some(bytes) = fetched.next().await.transpose()? {

@@ -49,7 +49,7 @@ impl Cutter {
 
     fn finish_file(&mut self) -> EncodedFile {
         let full = std::mem::replace(self, Self::new(&self.schema, self.tokenizer));
-        encode(&self.schema, full.waiting, &self.tokenizer)
+        encode(&self.schema, &full.waiting, &self.tokenizer)
     }
 
     fn rows(&self) -> usize {

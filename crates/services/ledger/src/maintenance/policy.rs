@@ -10,10 +10,12 @@ use crate::read::View;
 
 /// A merge takes at least this many runs. More would save rewriting, and make reads open more files.
 const FEWEST_RUNS: usize = 8;
-/// A merge waits for up to this many, if by then it can take in the whole table.
+/// A merge waits for up to this many, if by then it can take in the whole table, or if most of them are linked.
 const MOST_PATIENT_RUNS: u64 = 24;
 /// Runs below this size count as equal, since rewriting them costs less than telling them apart.
 const SMALL_RUN_ROWS: u64 = 4096;
+/// So many rows that are linked to earlier ones count as one, since they take few bytes and need no sorting.
+const LINKED_DISCOUNT: u64 = 16;
 /// A run dwarfs others if it has this many times their rows.
 const DWARFING_RATIO: u64 = 4;
 /// A merge passes over its files once for each share that fits in memory, so it takes only about so much of the
@@ -129,13 +131,14 @@ fn choose_settled(runs: &[Arc<Run>]) -> Range<usize> {
 ///
 /// While runs are few, one that dwarfs the rest of a merge is left out, or it would be copied to take in a few rows.
 fn choose_runs(runs: &[Arc<Run>], expired: Epoch) -> Range<usize> {
-    let is_waiting = is_whole_merge_near(runs);
+    let is_waiting = is_whole_merge_near(runs) || are_read_as_few(runs);
     let chosen = newest_due(runs, expired, is_waiting);
     if runs.len() > 2 * FEWEST_RUNS {
         return chosen;
     }
     let rows: u64 = runs[chosen.clone()].iter().map(|run| counted_rows(run)).sum();
-    let dwarfs = |run: &Run| run.rows > DWARFING_RATIO * (rows - counted_rows(run)) && !holds_extents(run, expired);
+    let dwarfs =
+        |run: &Run| own_rows(run) > DWARFING_RATIO * (rows - counted_rows(run)) && !holds_extents(run, expired);
     let Some(giant) = chosen.clone().find(|&position| dwarfs(&runs[position])) else { return chosen };
     let older = chosen.start..giant;
     if older.len() > 1 || runs[older.clone()].iter().any(|run| holds_extents(run, expired)) {
@@ -169,7 +172,19 @@ fn holds_extents(run: &Run, expired: Epoch) -> bool {
 }
 
 fn counted_rows(run: &Run) -> u64 {
-    run.rows.max(SMALL_RUN_ROWS)
+    own_rows(run).max(SMALL_RUN_ROWS)
+}
+
+fn own_rows(run: &Run) -> u64 {
+    let linked_rows: u64 = run.files.iter().map(|file| file.linked_rows).sum();
+    run.rows.saturating_sub(linked_rows) + linked_rows / LINKED_DISCOUNT
+}
+
+/// Whether `runs` are few, leaving out the large ones that a reader decodes along with the run before them.
+fn are_read_as_few(runs: &[Arc<Run>]) -> bool {
+    let is_linked = |run: &&Arc<Run>| run.rows >= SMALL_RUN_ROWS && 4 * own_rows(run) < run.rows;
+    (runs.iter().filter(|run| !run.id.merged).count() as u64) < MOST_PATIENT_RUNS
+        && runs.len() - runs.iter().filter(is_linked).count() < FEWEST_RUNS
 }
 
 /// Whether the oldest run is not yet outgrown, but at this pace soon will be.
@@ -223,6 +238,22 @@ mod tests {
     }
 
     #[test]
+    fn chains_are_merged_two_at_a_time_and_none_of_their_runs_is_left_behind() {
+        let (mut runs, mut merges) = (vec![run(3_000_000)], 0);
+        for epoch in 0..240 {
+            let mut new = Run::clone(&run_of_times(3_000_000, 1, 1));
+            (new.id.merged, new.files[0].linked_rows) = (false, if epoch % 12 == 5 { 0 } else { 2_980_000 });
+            runs.push(Arc::new(new));
+            let chosen = choose(&runs, Epoch(0));
+            if !chosen.is_empty() {
+                assert_eq!(chosen, 0..25);
+                (runs, merges) = (vec![run(3_000_000)], merges + 1);
+            }
+        }
+        assert_eq!(merges, 10);
+    }
+
+    #[test]
     fn one_large_run_is_not_copied_to_take_in_small_ones() {
         let (most_runs, rewritten) = grow(80, |epoch| if epoch == 6 { 4_000_000 } else { 2000 }, u64::MAX);
         assert!(most_runs <= 20 && rewritten < 0.2, "{most_runs} runs, {rewritten} rewrites");
@@ -232,8 +263,18 @@ mod tests {
     fn run_of_times(rows: u64, first: u64, last: u64) -> Arc<Run> {
         let (span, ranks) = (Span { extent: ExtentId(1), offset: 0, length: 0 }, Some(Bounds { first, last }));
         let (tokens, epochs) = Default::default();
-        let file =
-            File { span, rows, tokens, first_rank: 0, last_rank: 0, string_bytes: 0, epochs, is_index: true, ranks };
+        let file = File {
+            span,
+            rows,
+            tokens,
+            first_rank: 0,
+            last_rank: 0,
+            string_bytes: 0,
+            epochs,
+            is_index: true,
+            ranks,
+            linked_rows: 0,
+        };
         Arc::new(Run { files: vec![file], ..Run::clone(&run(rows)) })
     }
 

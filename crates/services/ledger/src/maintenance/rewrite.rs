@@ -46,7 +46,7 @@ impl Maintainer {
         };
         let role = if table.schema.is_keyed() { Role::Merged } else { Role::Alone };
         let files = snapshot.files(&inputs, |_| true).await?.into_iter().flatten();
-        let stream = Stream(files.map(|listed| Input { listed, role }).collect());
+        let stream = Stream::from(Vec::from_iter(files.map(|listed| Input { listed, role })));
         let appender = self.appender(&work.claim.table);
         let mut sink = FileSink::new(&appender);
         self.rewrite(snapshot, plan_piece(selection, &[stream], None, &Slices::all(1)), &table.schema, &mut sink)

@@ -13,12 +13,13 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{Bounds, TableSchema};
 
+use super::chain::Chain;
 use super::plan::{PASS_BYTES, Pass, Step};
 use super::{Input, Role, Selection};
 use crate::column::{Batch, Column, Element, Pick, Values};
 use crate::error::ReadError;
 use crate::file::{OpenFile, deleted_position, epoch_position, stored_columns};
-use crate::order::{latest_in_order, rank, token, tokens};
+use crate::order::{first_failing, latest_in_order, rank, token, tokens};
 
 /// Turns the reads of a [`Piece`](crate::Piece) into rows, on any thread.
 ///
@@ -63,10 +64,15 @@ impl Decoder {
     /// If `files` is not the result of the next read.
     pub fn decode(&mut self, files: Vec<Bytes>) -> Result<Batch, ReadError> {
         let mut step = self.steps.pop_front().expect("every read was decoded already");
-        assert_eq!(files.len(), step.files.len(), "reads must be decoded in order");
-        for ((recency, input), bytes) in step.files.iter().zip(files) {
-            let source = self.open(*recency, input, bytes, &step)?;
-            self.sources.extend(source.share(step.pass, &self.selection)?);
+        assert_eq!(files.len(), step.chains.iter().map(Chain::length).sum::<usize>(), "reads must be decoded in order");
+        let mut files = files.into_iter();
+        for chain in &step.chains {
+            let (positions, bytes) = (step.columns_of(chain, &self.selection), files.by_ref().take(chain.length()));
+            let opened = chain.open(&self.selection.schema, &positions, &Vec::from_iter(bytes))?;
+            for ((recency, input), file) in chain.files.iter().zip(opened) {
+                let source = self.source(*recency, input, file, &step)?;
+                self.sources.extend(source.share(step.pass, &self.selection)?);
+            }
         }
         if let Some(file) = step.recorded.take().map(OpenFile::of_columns) {
             let (role, remaining) = (Role::Alone, 0..file.rows());
@@ -118,13 +124,12 @@ impl Decoder {
         self.steps.len() == 1 || self.steps.front().is_some_and(|step| step.merges && step.next_start.is_none())
     }
 
-    fn open(&self, recency: usize, input: &Input, bytes: Bytes, step: &Step) -> Result<Source, ReadError> {
+    fn source(&self, recency: usize, input: &Input, mut file: OpenFile, step: &Step) -> Result<Source, ReadError> {
         let (selection, entry) = (&*self.selection, &input.listed.file);
         let Selection { schema, tokenizer, .. } = selection;
-        let mut file = OpenFile::new(schema, &input.listed, &step.columns_of(input, selection), bytes)?;
+        let bytes = file.decoded_bytes().unwrap_or(entry.span.length + entry.string_bytes);
         let role = if step.merges(input) && input.role == Role::Alone { Role::Merged } else { input.role };
         let tokens = if role == Role::Alone { Vec::new() } else { tokens(file.load(schema, 0)?, tokenizer) };
-        let bytes = entry.span.length + entry.string_bytes;
         let mut source = Source { recency, remaining: 0..file.rows(), file, role, tokens, bytes };
         if !step.takes_whole(input, selection) {
             let (first, last) = (entry.tokens.first.max(step.tokens.first), entry.tokens.last.min(step.tokens.last));
@@ -285,25 +290,15 @@ impl Source {
             return Ok((!rows.is_empty()).then_some(self));
         }
         let tokens = rows.iter().map(|&row| self.tokens[row]).collect();
-        let needed = selection.needed_columns();
-        let file = self.file.part(&selection.schema, rows, &needed)?;
-        let bytes = needed.iter().filter_map(|&position| file.loaded(position)).map(|it| it.bytes() as u64).sum();
+        let file = self.file.part(&selection.schema, rows, &selection.needed_columns())?;
+        let bytes = file.decoded_bytes().unwrap_or(0);
         Ok(Some(Source { recency: self.recency, file, role: self.role, tokens, remaining: 0..rows.len(), bytes }))
     }
 
     /// The first remaining row whose token fails `is_before`. The first column must have been loaded.
     fn end_of(&self, is_before: impl Fn(u32) -> bool, selection: &Selection) -> usize {
         let keys = self.file.loaded(0).expect("it was loaded when the file was opened");
-        let Range { mut start, mut end } = self.remaining;
-        while start < end {
-            let middle = start.midpoint(end);
-            (start, end) = if is_before(token(&keys.value(middle), &selection.tokenizer)) {
-                (middle + 1, end)
-            } else {
-                (start, middle)
-            };
-        }
-        start
+        first_failing(self.remaining.clone(), |row| is_before(token(&keys.value(row), &selection.tokenizer)))
     }
 
     /// The first remaining row that has at least this token and rank.

@@ -32,19 +32,30 @@ impl Indexes {
         runs: &[&Run],
         wanted: impl Fn(&File) -> bool,
     ) -> Result<Vec<Vec<Listed>>, ReadError> {
-        let indexes = runs.iter().flat_map(|run| &run.files).filter(|file| file.is_index && wanted(file));
-        let indexes = self.load(store, indexes.map(|index| index.span).collect()).await?;
-        let files_of = |run: &&Run| {
-            let mut files = Vec::new();
-            for file in run.files.iter().filter(|file| wanted(file)) {
-                match file.is_index {
-                    true => files.extend(indexes[&place(file.span)].iter().filter(|it| wanted(&it.file)).cloned()),
-                    false => files.push(Listed::from(*file)),
+        let entries = |run: &&Run| run.files.iter().copied().filter(&wanted).map(Listed::from).collect();
+        let mut lists: Vec<Vec<Listed>> = runs.iter().map(entries).collect();
+        // A merge makes an index of an epoch's entries, which may be the indexes of its writers.
+        loop {
+            let spans = Vec::from_iter(lists.iter().flatten().filter(|it| it.file.is_index).map(|it| it.file.span));
+            if spans.is_empty() {
+                return Ok(lists);
+            }
+            let indexes = self.load(store, spans).await?;
+            for list in &mut lists {
+                for entry in std::mem::take(list) {
+                    if !entry.file.is_index {
+                        list.push(entry);
+                        continue;
+                    }
+                    // A writer does not know in which epoch its files will become visible.
+                    let only_epoch = Some(entry.file.epochs).filter(|epochs| epochs.first == epochs.last);
+                    for listed in indexes[&place(entry.file.span)].iter() {
+                        let file = File { epochs: only_epoch.unwrap_or(listed.file.epochs), ..listed.file };
+                        list.extend(wanted(&file).then(|| Listed { file, ..listed.clone() }));
+                    }
                 }
             }
-            files
-        };
-        Ok(runs.iter().map(files_of).collect())
+        }
     }
 
     async fn load(&self, store: &Store, mut spans: Vec<Span>) -> Result<BTreeMap<Place, Rc<[Listed]>>, ReadError> {
@@ -53,7 +64,7 @@ impl Indexes {
         spans.retain(|span| !loaded.contains_key(&place(*span)));
         for spans in spans.chunks(INDEXES_PER_READ) {
             for (span, bytes) in spans.iter().zip(store.read_many(spans).await?) {
-                let files: Rc<[Listed]> = decode_index(&bytes)?.into();
+                let files: Rc<[Listed]> = decode_index(&bytes, *span)?.into();
                 self.remember(place(*span), Rc::clone(&files));
                 loaded.insert(place(*span), files);
             }

@@ -6,7 +6,8 @@
 use serde::{Deserialize, Serialize};
 use weir_catalog::ledger::{Bounds, Run};
 
-use crate::file::Listed;
+use super::Stream;
+use crate::file::{LONGEST_CHAIN, Listed};
 
 const ANY_RANK: Bounds<u64> = Bounds { first: 0, last: u64::MAX };
 
@@ -66,6 +67,25 @@ pub(crate) fn newest_rows(layers: Vec<Layer>, wanted: impl Fn(&Listed) -> bool) 
         files.into_iter().filter_map(input).collect()
     };
     layers.into_iter().enumerate().map(inputs).collect()
+}
+
+/// What to read to get the rows of each of `layers`, none of which hides another's.
+///
+/// A layer of linked files shares the stream of the one before it, so that each chain is decoded once for all its epochs.
+pub(super) fn all_rows(layers: impl Iterator<Item = Layer>, wanted: impl Fn(&Listed) -> bool) -> Vec<Stream> {
+    let (mut streams, mut room) = (Vec::<Stream>::new(), 0);
+    for inputs in layers.flat_map(|layer| newest_rows(vec![layer], &wanted)).filter(|inputs| !inputs.is_empty()) {
+        let is_alone = inputs.iter().all(|input| input.role == Role::Alone);
+        let is_linked = inputs.iter().any(|input| !input.listed.earlier.is_empty());
+        if let Some(last) = streams.last_mut().filter(|_| room > 0 && is_alone && is_linked) {
+            last.inputs.extend(inputs);
+            (last.has_versions, room) = (true, room - 1);
+        } else {
+            streams.push(inputs.into());
+            room = if is_alone { LONGEST_CHAIN - 1 } else { 0 };
+        }
+    }
+    streams
 }
 
 /// What to read to get a row for each key that first appears in a layer that is not counted.

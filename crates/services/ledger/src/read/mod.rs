@@ -1,5 +1,6 @@
 //! The side of the ledger that queries use.
 
+mod chain;
 mod decoder;
 mod indexes;
 mod layers;

@@ -14,6 +14,7 @@ use weir_catalog::extents::Span;
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{Bounds, ColumnType, TableSchema};
 
+use super::chain::Chain;
 use super::{Decoder, Input, Role};
 use crate::column::{Column, Value};
 use crate::file::{deleted_position, epoch_position, stored_columns};
@@ -135,13 +136,22 @@ impl Pass {
 }
 
 /// Files that are read together, in the order in which they hide each other.
-pub(crate) struct Stream(pub Vec<Input>);
+pub(crate) struct Stream {
+    pub inputs: Vec<Input>,
+    /// Whether it has the changes of several epochs, which must not be merged. Those are only as many as one chain has.
+    pub has_versions: bool,
+}
+
+impl From<Vec<Input>> for Stream {
+    fn from(inputs: Vec<Input>) -> Self {
+        Self { inputs, has_versions: false }
+    }
+}
 
 /// Opens some files, and gives all rows that no later file can affect.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Step {
-    /// Each with its place in its stream.
-    pub files: Vec<(usize, Input)>,
+    pub chains: Vec<Chain>,
     /// The token and rank at which the next file or the next slice starts, if there is one.
     pub next_start: Option<(u32, u64)>,
     /// The rows of its files that this step or a later one gives.
@@ -165,7 +175,7 @@ pub(crate) fn plan_piece(
     let mut steps = Vec::new();
     match streams {
         _ if !selection.schema.is_keyed() => {
-            let files = Vec::from_iter(streams.iter().flat_map(|stream| &stream.0).cloned().enumerate());
+            let files = Chain::all_of(streams.iter().flat_map(|stream| &stream.inputs).cloned().enumerate().collect());
             for slice in slices.wanted.clone() {
                 let share = files.iter().skip(slice as usize).step_by(slices.count as usize).cloned();
                 steps.extend(plan_files(&Vec::from_iter(share), None, &Step::empty(slice)));
@@ -183,17 +193,15 @@ pub(crate) fn plan_piece(
     if recorded.is_some() && slices.wanted.start == 0 {
         steps.insert(0, Step { recorded, ..Step::empty(0) });
     }
-    let span = |step: &Step, input: &Input| {
-        input.listed.file.span.slice(input.listed.bytes_of(&step.columns_of(input, &selection)))
-    };
-    let reads = steps.iter().map(|step| step.files.iter().map(|(_, input)| span(step, input)).collect()).collect();
+    let spans = |step: &Step| step.chains.iter().flat_map(|it| it.spans(&step.columns_of(it, &selection))).collect();
+    let reads = steps.iter().map(spans).collect();
     Piece { reads, decoder: Decoder::new(Arc::new(selection), steps.into()) }
 }
 
 impl Step {
     fn empty(slice: u32) -> Self {
-        let (files, tokens, pass) = (Vec::new(), ALL_TOKENS, Pass::ONLY);
-        Self { files, next_start: None, tokens, slice, last_token: u32::MAX, merges: false, pass, recorded: None }
+        let (chains, tokens, pass) = (Vec::new(), ALL_TOKENS, Pass::ONLY);
+        Self { chains, next_start: None, tokens, slice, last_token: u32::MAX, merges: false, pass, recorded: None }
     }
 
     /// Whether a file's rows are merged with others'.
@@ -207,42 +215,47 @@ impl Step {
         !self.merges(input) && selection.keys.is_none() && own.contains(input.listed.file.tokens)
     }
 
-    /// The stored columns that it needs of a file.
-    pub fn columns_of(&self, input: &Input, selection: &Selection) -> Vec<usize> {
-        match self.merges(input) {
+    /// The stored columns that it needs of a chain's files.
+    pub fn columns_of(&self, chain: &Chain, selection: &Selection) -> Vec<usize> {
+        match chain.inputs().any(|input| self.merges(input)) {
             true => selection.needed_columns(),
-            false => selection.columns_with_keys(usize::from(!self.takes_whole(input, selection))),
+            false => selection.columns_with_keys(chain.inputs().any(|it| !self.takes_whole(it, selection)).into()),
         }
     }
 }
 
 impl Stream {
     /// The files that may have rows of `slices`, in the order of their first rows.
-    fn files_in(&self, slices: &Slices) -> Vec<(usize, Input)> {
-        let files = self.0.iter().enumerate().filter(|(_, it)| it.listed.file.tokens.overlaps(slices.tokens()));
-        let mut files = Vec::from_iter(files.map(|(place, input)| (place, input.clone())));
-        files.sort_by_key(start);
-        files
+    fn chains_in(&self, slices: &Slices) -> Vec<Chain> {
+        let files = self.inputs.iter().enumerate().filter(|(_, it)| it.listed.file.tokens.overlaps(slices.tokens()));
+        Chain::all_of(files.map(|(place, input)| (place, input.clone())).collect())
     }
 }
 
+fn is_merged(chain: &Chain) -> bool {
+    chain.inputs().any(|input| input.role != Role::Alone)
+}
+
 fn passes(selection: &Selection, stream: &Stream, slices: &Slices) -> u64 {
-    let mut files = stream.files_in(slices);
+    if stream.has_versions {
+        return 1;
+    }
+    let mut chains = stream.chains_in(slices);
     // A file that is read alone stays open only until its last slice.
-    files.retain(|(_, input)| input.role != Role::Alone || slices.wanted.len() > 1);
-    most_open_bytes(selection, &files).div_ceil(PASS_BYTES).max(1)
+    chains.retain(|chain| is_merged(chain) || slices.wanted.len() > 1);
+    most_open_bytes(selection, &chains).div_ceil(PASS_BYTES).max(1)
 }
 
 /// A file is opened in the first slice that it has rows of, and stays open for the later ones.
 fn plan_pass(stream: &Stream, slices: &Slices, pass: Pass) -> Vec<Step> {
-    let (files, all) = (stream.files_in(slices), slices.tokens());
-    let (mut rest, mut steps, mut last_open_token) = (&files[..], Vec::new(), None);
-    let merges = pass.count > 1 || files.iter().any(|(_, input)| input.role != Role::Alone);
+    let (chains, all) = (stream.chains_in(slices), slices.tokens());
+    let (mut rest, mut steps, mut last_open_token) = (&chains[..], Vec::new(), None);
+    let merges = pass.count > 1 || chains.iter().any(is_merged);
     for slice in slices.each() {
         let tokens = slice.tokens();
         let opened;
-        (opened, rest) = rest.split_at(rest.partition_point(|(_, it)| it.listed.file.tokens.first <= tokens.last));
-        last_open_token = opened.iter().map(|(_, it)| it.listed.file.tokens.last).max().max(last_open_token);
+        (opened, rest) = rest.split_at(rest.partition_point(|chain| chain.positions.first.0 <= tokens.last));
+        last_open_token = opened.iter().map(|chain| chain.positions.last.0).max().max(last_open_token);
         if last_open_token >= Some(tokens.first) {
             let end = (tokens.last < all.last).then(|| (tokens.last + 1, 0));
             let pattern =
@@ -254,26 +267,21 @@ fn plan_pass(stream: &Stream, slices: &Slices, pass: Pass) -> Vec<Step> {
     steps
 }
 
-fn start((_, input): &(usize, Input)) -> (u32, u64) {
-    (input.listed.file.tokens.first, input.listed.file.first_rank)
-}
-
-/// About the most memory that a merge of all the keys in `files` would take.
-fn most_open_bytes(selection: &Selection, files: &[(usize, Input)]) -> u64 {
+/// About the most memory that a merge of all the keys in `chains` would take.
+fn most_open_bytes(selection: &Selection, chains: &[Chain]) -> u64 {
     let (needed, kinds) = (selection.needed_columns(), Vec::from_iter(stored_columns(&selection.schema)));
     let has_strings = needed.iter().any(|&it| matches!(kinds[it].1, ColumnType::Text | ColumnType::Bytes));
     let (mut open, mut open_bytes, mut most_bytes) = (BinaryHeap::new(), 0, 0);
-    for entry in files {
-        let file = &entry.1.listed.file;
+    for chain in chains {
         while let Some(&(Reverse(end), bytes)) = open.peek()
-            && end < start(entry)
+            && end < chain.positions.first
         {
             open.pop();
             open_bytes -= bytes;
         }
-        let cells = file.rows * needed.len() as u64;
-        let bytes = file.span.length + 8 * cells + if has_strings { file.string_bytes } else { 0 };
-        open.push((Reverse((file.tokens.last, file.last_rank)), bytes));
+        let cells = chain.rows() * needed.len() as u64;
+        let bytes = chain.bytes() + 8 * cells + if has_strings { chain.string_bytes() } else { 0 };
+        open.push((Reverse(chain.positions.last), bytes));
         open_bytes += bytes;
         most_bytes = most_bytes.max(open_bytes);
     }
@@ -281,21 +289,21 @@ fn most_open_bytes(selection: &Selection, files: &[(usize, Input)]) -> u64 {
 }
 
 /// Steps like `pattern` that open all of `rest`, and give the rows before `end`.
-fn plan_files(mut rest: &[(usize, Input)], end: Option<(u32, u64)>, pattern: &Step) -> Vec<Step> {
+fn plan_files(mut rest: &[Chain], end: Option<(u32, u64)>, pattern: &Step) -> Vec<Step> {
     let mut steps = Vec::new();
     while !rest.is_empty() {
-        let (mut rows, mut bytes, mut string_bytes) = (0, 0, 0);
-        let has_room = |(_, input): &&(usize, Input)| {
-            let file = &input.listed.file;
-            let has_room = rows < STEP_ROWS && bytes < STEP_BYTES && string_bytes < STEP_STRING_BYTES;
-            (rows, bytes, string_bytes) =
-                (rows + file.rows, bytes + file.span.length, string_bytes + file.string_bytes);
+        let (mut rows, mut bytes, mut string_bytes, mut files) = (0, 0, 0, 0);
+        let has_room = |chain: &&Chain| {
+            let has_room =
+                rows < STEP_ROWS && bytes < STEP_BYTES && string_bytes < STEP_STRING_BYTES && files < STEP_FILES;
+            (rows, bytes) = (rows + chain.rows(), bytes + chain.bytes());
+            (string_bytes, files) = (string_bytes + chain.string_bytes(), files + chain.length());
             has_room
         };
-        let files: Vec<_> = rest.iter().take(STEP_FILES).take_while(has_room).cloned().collect();
-        rest = &rest[files.len()..];
-        let next_start = rest.first().filter(|_| pattern.merges).map(start).or(end);
-        steps.push(Step { files, next_start, recorded: None, ..*pattern });
+        let chains: Vec<_> = rest.iter().take_while(has_room).cloned().collect();
+        rest = &rest[chains.len()..];
+        let next_start = rest.first().filter(|_| pattern.merges).map(|next| next.positions.first).or(end);
+        steps.push(Step { chains, next_start, recorded: None, ..*pattern });
     }
     steps
 }

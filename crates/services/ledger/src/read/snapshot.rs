@@ -10,7 +10,7 @@ use weir_catalog::incarnations::{EpochGap, LogGap};
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, LOG_GAPS, Run, TableSchema, cover};
 
-use super::layers::{Layer, first_rows, newest_rows};
+use super::layers::{Layer, all_rows, first_rows, newest_rows};
 use super::view::gap_columns;
 use super::{Piece, Reader, Relation, Selection, Slices, Stream, TableView, View, plan_piece, record_columns};
 use crate::column::Value;
@@ -209,12 +209,11 @@ impl Snapshot {
             scan.ranges.iter().all(|&(column, wanted)| values(column).is_none_or(|values| values.overlaps(wanted)))
         };
         let streams = if count.first > 0 {
-            vec![Stream(first_rows(layers.enumerate().map(|(index, it)| (it, added(&runs, index).is_some()))))]
+            vec![Stream::from(first_rows(layers.enumerate().map(|(index, it)| (it, added(&runs, index).is_some()))))]
         } else if shadows {
-            vec![Stream(newest_rows(layers.collect(), has_values).concat())]
+            vec![Stream::from(newest_rows(layers.collect(), has_values).concat())]
         } else {
-            let streams = layers.flat_map(|layer| newest_rows(vec![layer], has_values));
-            streams.filter(|inputs| !inputs.is_empty()).map(Stream).collect()
+            all_rows(layers, has_values)
         };
         let recorded = match relation.table.as_str() {
             LOG_GAPS => Some(gap_columns(&self.log_gaps(scan))),

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use weir_catalog::ledger::{ColumnSchema, ColumnType, TableSchema};
 
-use super::cells::Cells;
+use super::cells::{Cells, is_narrow};
 use super::parked::Parked;
 use crate::column::Batch;
 use crate::error::{ReadError, RowError};
-use crate::file::{epoch_position, is_narrow, stored_columns};
+use crate::file::{epoch_position, stored_columns};
 
 /// The longest `TEXT` or `BYTEA` value.
 const LONGEST_STRING: usize = 4 << 20;
@@ -153,7 +153,7 @@ impl Row<'_> {
     #[inline(always)]
     pub fn numeric(&mut self, value: i128) -> &mut Self {
         match self.next_column() {
-            Some(ColumnType::Numeric { .. }) if is_narrow(value, 0) => self.cells.push_word(value as i64),
+            Some(ColumnType::Numeric { .. }) if is_narrow(value) => self.cells.push_word(value as i64),
             Some(ColumnType::Numeric { .. }) if value.unsigned_abs() < 10u128.pow(38) => self.cells.push_wide(value),
             Some(ColumnType::Numeric { .. }) => self.refuse("a number of more than 38 digits"),
             _ => self.refuse("a numeric"),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::ledger::ColumnType;
 
 use crate::column::{Batch, Column, Strings, Values};
-use crate::file::{FILE_ROWS, FILE_STRING_BYTES, is_narrow};
+use crate::file::{FILE_ROWS, FILE_STRING_BYTES};
 
 /// So many rows stay in the nearest cache while one column after another is taken from them.
 const GROUP_ROWS: usize = 128;
@@ -112,19 +112,18 @@ impl Cells {
         let mut done = 0;
         std::iter::from_fn(move || {
             let next: Vec<u32> = (done as u32..cells.rows.min(done + FILE_ROWS) as u32).collect();
-            let rows = cells.rows_that_fit(&next);
+            let rows = cells.rows_that_fit(&next, 1);
             done += rows;
             (rows > 0).then(|| Batch { rows, columns: cells.keys(&next[..rows], cells.kinds.len()) })
         })
     }
 
-    /// All columns of as many of `rows` as one file takes. Beyond the key, narrow numerics come as integers.
-    pub fn next_file(&self, rows: &[u32], key_columns: usize) -> Vec<Column> {
-        let rows = &rows[..self.rows_that_fit(rows)];
+    /// All columns of `rows`. Beyond the key, narrow numerics come as integers.
+    pub fn file(&self, rows: &[u32], key_columns: usize) -> Vec<Column> {
         let column = |(position, words): (usize, Vec<i64>)| {
-            let is_narrow = |scale| position >= key_columns && words.iter().all(|&word| is_narrow(word.into(), scale));
+            let are_narrow = || self.spilled.is_empty() || words.iter().all(|&word| is_narrow(word.into()));
             let values = match self.kinds[position] {
-                ColumnType::Numeric { scale } if is_narrow(scale) => Values::Integers(words),
+                ColumnType::Numeric { .. } if position >= key_columns && are_narrow() => Values::Integers(words),
                 _ => self.values(position, words),
             };
             self.column(position, rows, values)
@@ -132,9 +131,10 @@ impl Cells {
         self.transpose(rows, self.kinds.len()).into_iter().enumerate().map(column).collect()
     }
 
-    fn rows_that_fit(&self, rows: &[u32]) -> usize {
-        let most = rows.len().min(FILE_ROWS);
-        if self.spilled.len() < FILE_STRING_BYTES {
+    /// How many of `rows` fill a file of so many `times` the usual size.
+    pub fn rows_that_fit(&self, rows: &[u32], times: usize) -> usize {
+        let most = rows.len().min(times * FILE_ROWS);
+        if self.spilled.len() < times * FILE_STRING_BYTES {
             return most;
         }
         let mut bytes = 0;
@@ -142,7 +142,7 @@ impl Cells {
             let cells = self.kinds.iter().zip(&self.words[row as usize * self.kinds.len()..]);
             let strings = cells.filter(|(kind, _)| matches!(kind, ColumnType::Text | ColumnType::Bytes));
             bytes += strings.map(|(_, &word)| self.string(word).len()).sum::<usize>();
-            bytes >= FILE_STRING_BYTES
+            bytes >= times * FILE_STRING_BYTES
         };
         rows[..most].iter().position(fills_file).map_or(most, |last| last + 1)
     }
@@ -186,7 +186,7 @@ impl Cells {
     }
 
     fn numeric(&self, word: i64) -> i128 {
-        if is_narrow(word.into(), 0) {
+        if is_narrow(word.into()) {
             return word.into();
         }
         let bytes = self.spilled[word.abs_diff(i64::MIN) as usize..].first_chunk().expect("the numeric was spilled");
@@ -196,4 +196,10 @@ impl Cells {
     fn string(&self, word: i64) -> &[u8] {
         &self.spilled[word as usize >> LENGTH_BITS..][..word as usize & ((1 << LENGTH_BITS) - 1)]
     }
+}
+
+/// Whether a numeric is held in its word.
+#[inline]
+pub(super) fn is_narrow(value: i128) -> bool {
+    value == i128::from((value as i64) << 2 >> 2)
 }

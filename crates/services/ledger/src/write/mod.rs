@@ -2,15 +2,18 @@
 
 mod buffer;
 mod cells;
+mod chains;
 mod extents;
 mod parked;
 mod sort;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
 
 pub use buffer::{Row, RowBuffer};
 use cells::Cells;
+use chains::{ChainEnds, MOST_OVERSIZE};
 pub(crate) use extents::EXTENTS;
 use extents::Extents;
 pub use parked::park;
@@ -25,7 +28,7 @@ use weir_runtime::faults::{crash_point, reached};
 use weir_store::Store;
 
 use crate::ReadError;
-use crate::file::{FILE_ROWS, FileSink, encode};
+use crate::file::{Contents, FILE_ROWS, FileSink, Listed};
 
 /// A process's handle for writing to the ledger. Clones are cheap.
 ///
@@ -36,12 +39,17 @@ pub struct Ledger {
     host: Host,
     meta: Meta,
     extents: Rc<Extents>,
+    /// Of the last transaction that it has prepared.
+    chains: Rc<RefCell<Chains>>,
 }
+
+/// By table.
+type Chains = BTreeMap<String, ChainEnds>;
 
 impl Ledger {
     /// The ledger of the cluster that `meta` belongs to.
     pub fn new(host: Host, meta: Meta, store: Store) -> Self {
-        Self { host, meta, extents: Rc::new(Extents::new(&store)) }
+        Self { host, meta, extents: Rc::new(Extents::new(&store)), chains: Rc::default() }
     }
 
     /// Creates a table, unless the same one exists.
@@ -65,8 +73,9 @@ impl Ledger {
         }
         loop {
             let mut sink = FileSink::new(&self.extents.appender);
-            let tables = self.stage(&buffers, &mut sink).await;
-            let tables = tables.map_err(|error| Refusal::Files(format!("parked rows cannot be read: {error}")))?;
+            let staged = self.stage(&buffers, &mut sink).await;
+            let (tables, chains) =
+                staged.map_err(|error| Refusal::Files(format!("parked rows cannot be read: {error}")))?;
             let written = sink.written();
             let last_extent = written.last().map(|span| span.extent);
 
@@ -75,9 +84,11 @@ impl Ledger {
                 Ok(retention) => {
                     crash_point("ledger-after-prepare");
                     self.extents.roll_if_due(last_extent, retention, self.host.now());
+                    self.chains.replace(chains);
                     return Ok(());
                 }
-                // The extent was sealed under this writer, as when one of its stores has gone.
+                // The extent was sealed under this writer, as when one of its stores has gone. Or a file was linked
+                // to one that has been deleted. The next attempt links to none.
                 Err(Refusal::Files(_)) => {
                     reached("ledger-prepare-rewritten");
                     last_extent.into_iter().for_each(|extent| self.extents.appender.abandon(extent));
@@ -143,42 +154,69 @@ impl Ledger {
     }
 
     /// Writes all buffers' files, as a rule in one append.
-    async fn stage(&self, buffers: &[&RowBuffer], sink: &mut FileSink<'_>) -> Result<Vec<TableFiles>, ReadError> {
-        let mut counts = Vec::new();
+    async fn stage(
+        &self,
+        buffers: &[&RowBuffer],
+        sink: &mut FileSink<'_>,
+    ) -> Result<(Vec<TableFiles>, Chains), ReadError> {
+        let (mut earlier, mut parts) = (self.chains.take(), Vec::new());
         for buffer in buffers {
             for part in 0..buffer.parts() {
-                let cells = buffer.part(part).await?;
+                let (schema, cells) = (buffer.schema(), buffer.part(part).await?);
                 if cells.rows() > 0 {
-                    counts.push((buffer.schema(), self.encode(buffer.schema(), &cells, sink).await));
+                    // Rows that did not fit in memory at once are not kept there for the next epoch.
+                    let ends = Some(earlier.remove(&schema.name).unwrap_or_default()).filter(|_| buffer.parts() == 1);
+                    parts.push((schema, self.encode(schema, &cells, ends, sink).await));
                 }
             }
         }
-        let mut files = sink.stage().await.into_iter();
-        let table =
-            |(schema, count): (&Arc<TableSchema>, _)| TableFiles::new(schema, files.by_ref().take(count).collect());
-        Ok(counts.into_iter().map(table).collect())
+        let mut staged = sink.stage().await.into_iter().peekable();
+        let (mut tables, mut chains) = (Vec::new(), Chains::new());
+        for (schema, contents) in parts {
+            let files = Vec::from_iter(staged.by_ref().take(contents.len()));
+            tables.push(match staged.next_if(|next| next.file.is_index) {
+                Some(index) => TableFiles::indexed(schema, index.file, files.iter().flat_map(Listed::chain)),
+                None => TableFiles::new(schema, files.iter().map(|listed| listed.file).collect()),
+            });
+            chains.extend(schema.is_keyed().then(|| (schema.name.clone(), ChainEnds::new(&files, contents))));
+        }
+        Ok((tables, chains))
     }
 
-    /// Sorts and encodes one part of a buffer, and returns how many files that made.
-    async fn encode(&self, schema: &Arc<TableSchema>, cells: &Cells, sink: &mut FileSink<'_>) -> usize {
-        let tokenizer = self.meta.tokenizer();
+    /// Sorts and encodes one part of a buffer. If it links any file to one of `ends`, an index follows the files.
+    ///
+    /// For each file, it gives what is needed to link another to it, if that may be done.
+    async fn encode(
+        &self,
+        schema: &TableSchema,
+        cells: &Cells,
+        ends: Option<ChainEnds>,
+        sink: &mut FileSink<'_>,
+    ) -> Vec<Option<Contents>> {
+        let (tokenizer, may_link, mut ends) = (self.meta.tokenizer(), ends.is_some(), ends.unwrap_or_default());
         let mut sorted = sort::in_order(&self.host, cells, schema.key_columns, tokenizer).await;
-        let (mut rows, mut done, mut files) = (Vec::new(), 0, 0);
+        let (mut rows, mut done, mut files, mut has_linked) = (Vec::new(), 0, Vec::new(), false);
         loop {
             // A file takes under a millisecond, and this thread also runs the job and sends the process's heartbeats.
             self.host.yield_now().await;
-            while rows.len() - done < FILE_ROWS
+            while rows.len() - done <= MOST_OVERSIZE * FILE_ROWS
                 && let Some(more) = sorted.next()
             {
                 rows.drain(..std::mem::take(&mut done));
                 rows.extend(more);
             }
             if done == rows.len() {
-                return files;
+                break;
             }
-            let file = encode(schema, cells.next_file(&rows[done..], schema.key_columns), &tokenizer);
-            (done, files) = (done + file.rows, files + 1);
+            let (file, contents) = ends.next_file(schema, cells, &rows[done..], &tokenizer);
+            done += file.listed.file.rows as usize;
+            has_linked |= !file.listed.earlier.is_empty();
+            files.push(contents.filter(|_| may_link));
             sink.push(file).await;
         }
+        if has_linked {
+            sink.push_index_of_last(files.len()).await;
+        }
+        files
     }
 }

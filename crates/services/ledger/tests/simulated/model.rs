@@ -38,6 +38,35 @@ fn growing_and_wide_tables_with_indexes_agree_with_a_model() {
     });
 }
 
+/// Writers that write nearly the same keys in every epoch link their files into chains.
+#[test]
+fn chains_agree_with_a_model() {
+    check_seeds(0..24, small_chains);
+}
+
+pub async fn small_chains(simulation: Simulation) {
+    let size = Size { epochs: 50, keys: simulation.pick(&[100, 200]), most_rows: EVERY_KEY, reads: 4 };
+    compare(simulation.clone(), vec![totals(), tables().remove(0)], size).await;
+    assert!(simulation.times_reached("ledger-file-linked") > 20);
+}
+
+#[test]
+fn chains_of_many_files_agree_with_a_model() {
+    check_seeds(0..2, async |simulation| {
+        let size = Size { epochs: 26, keys: 24_000, most_rows: EVERY_KEY, reads: 1 };
+        compare(simulation.clone(), vec![totals()], size).await;
+        assert!(simulation.times_reached("ledger-file-linked") > 20);
+    });
+}
+
+/// As [`Size::most_rows`], it makes each epoch add a little to nearly every row.
+const EVERY_KEY: u64 = u64::MAX;
+
+fn totals() -> TableSchema {
+    let table = TableSchema::new("totals").key("account", ColumnType::BigInt).key("month", ColumnType::BigInt);
+    table.column("units", ColumnType::BigInt).column("charge", ColumnType::Numeric { scale: 2 })
+}
+
 #[derive(Clone, Copy)]
 struct Size {
     epochs: u64,
@@ -79,11 +108,18 @@ async fn compare(simulation: Simulation, schemas: Vec<TableSchema>, size: Size) 
         models.push(Model { schema, changes: Vec::new() });
     }
     let (mut epochs, mut held) = (Vec::new(), client.reader.snapshot().await);
-    let mut names = BTreeMap::new();
+    let (mut names, mut steady_writers) = (BTreeMap::new(), Vec::new());
+    for _ in 0..if size.most_rows == EVERY_KEY { 1 + simulation.seed() % 3 } else { 0 } {
+        steady_writers.push(cluster.client(&simulation).await);
+    }
     for _ in 0..size.epochs {
         let previous = epochs.last().copied().unwrap_or(0);
         epochs.push(previous + simulation.number(1..=2));
-        write_epoch(&simulation, &client, &mut models, (epochs[epochs.len() - 1], previous), size).await;
+        let numbers = (epochs[epochs.len() - 1], previous);
+        match &steady_writers[..] {
+            [] => write_epoch(&simulation, &client, &mut models, numbers, size).await,
+            writers => write_steady_epoch(&simulation, writers, &mut models, numbers, size).await,
+        }
         if simulation.chance(0.1) {
             let name = simulation.pick(&["a", "b", "c"]);
             match names.remove(name) {
@@ -128,6 +164,36 @@ async fn write_epoch(simulation: &Simulation, client: &Client, models: &mut [Mod
     client.commit(&describe(epoch, previous, &ids)).await;
 }
 
+/// With some seeds each writer has its own range of tokens, as a job's workers do. With others, they share keys.
+async fn write_steady_epoch(
+    simulation: &Simulation,
+    writers: &[Client],
+    models: &mut [Model],
+    epochs: (u64, u64),
+    size: Size,
+) {
+    let ((epoch, previous), tokenizer) = (epochs, writers[0].meta.tokenizer());
+    let ids = Vec::from_iter((0..writers.len()).map(|writer| id(1, epoch, writer as u32)));
+    for (number, writer) in writers.iter().enumerate() {
+        let is_own = |&key: &u64| match simulation.seed() % 4 {
+            3 => key % 3 != number as u64,
+            _ => tokenizer.integer(key).share(writers.len()) == number,
+        };
+        let keys = Vec::from_iter((0..=size.keys).filter(is_own));
+        // The next files may be linked to those of a transaction that nobody will see.
+        if simulation.chance(0.05) {
+            let mut unseen = Model { schema: models[0].schema.clone(), changes: Vec::new() };
+            let aborted = id(1, epoch, 100 + number as u32);
+            writer.ledger.prepare(aborted, &[unseen.add_to(simulation, &keys, epoch)]).await.unwrap();
+            writer.ledger.abort(&[aborted]).await.unwrap();
+            simulation.sleep(simulation.pick(&[SECOND / 100, 60 * SECOND])).await;
+        }
+        let buffers = Vec::from_iter(models.iter_mut().map(|model| model.add_to(simulation, &keys, epoch)));
+        writer.ledger.prepare(ids[number], &buffers).await.unwrap();
+    }
+    writers[0].commit(&describe(epoch, previous, &ids)).await;
+}
+
 struct Model {
     schema: TableSchema,
     /// Every write, in order.
@@ -162,6 +228,33 @@ impl Model {
                 let numbers = if column.name == "at" { times.clone() } else { 0..=highest };
                 let is_null = !is_key && (deleted || (column.nullable && simulation.chance(0.3)));
                 cells.push(if is_null { Value::Null } else { cell(column.kind, simulation.number(numbers)) });
+                if is_key || !deleted {
+                    push(&mut row, column.kind, &cells[position]);
+                }
+            }
+            row.finish().unwrap();
+            self.changes.push(Change { epoch, cells, deleted });
+        }
+        buffer
+    }
+
+    /// Writes most of `keys`, with values that grow from epoch to epoch and are multiples of each other.
+    fn add_to(&mut self, simulation: &Simulation, keys: &[u64], epoch: u64) -> RowBuffer {
+        let (mut buffer, odd) = (RowBuffer::new(self.schema.clone()), simulation.pick(&[0.0, 0.01, 0.01, 0.01, 0.3]));
+        for &key in keys.iter().filter(|_| !simulation.chance(odd)) {
+            let deleted = self.schema.deletes && simulation.chance(odd);
+            let mut row = if deleted { buffer.delete() } else { buffer.upsert() };
+            let (units, mut cells) = (key * 1_000_000 + epoch * 1000 + simulation.number(0..=999), Vec::new());
+            for (position, column) in self.schema.columns.iter().enumerate() {
+                let is_key = position < self.schema.key_columns;
+                cells.push(match position {
+                    0 => cell(column.kind, key),
+                    _ if is_key => cell(column.kind, epoch / 30 + u64::from(simulation.chance(odd / 4.0))),
+                    _ if deleted || column.nullable && simulation.chance(odd) => Value::Null,
+                    _ if simulation.chance(0.0001) => cell(column.kind, simulation.number(0..=u64::MAX)),
+                    _ if column.kind == ColumnType::Text => cell(column.kind, key),
+                    _ => cell(column.kind, units * (1 + key % 100 * (position as u64 - 2))),
+                });
                 if is_key || !deleted {
                     push(&mut row, column.kind, &cells[position]);
                 }

@@ -49,3 +49,13 @@ fn installing_a_stale_merge() {
 fn forgetting_deletes_too_early() {
     is_caught("ledger-forgets-deletes", "wrong rows", model::small_tables);
 }
+
+#[test]
+fn deleting_a_file_that_another_is_linked_to() {
+    is_caught("ledger-forgets-what-files-are-linked-to", "Store(", model::small_chains);
+}
+
+#[test]
+fn keeping_the_older_row_of_a_chain() {
+    is_caught("ledger-prefers-the-older-of-a-chain", "wrong rows", model::small_chains);
+}

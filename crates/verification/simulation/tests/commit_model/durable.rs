@@ -140,6 +140,7 @@ impl Durable {
             epochs: Bounds::default(),
             is_index: false,
             ranks: None,
+            linked_rows: 0,
             first_rank: 0,
             last_rank: 0,
             string_bytes: 0,

@@ -49,6 +49,7 @@ impl Books {
             epochs,
             is_index: false,
             ranks: None,
+            linked_rows: 0,
         };
         Prepare { id, tables: vec![TableFiles::new(schema, vec![file])], written: vec![span] }
     }
