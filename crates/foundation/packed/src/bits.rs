@@ -38,9 +38,9 @@ pub(crate) fn put(codes: &[i64], width: u32, out: &mut Vec<u8>) {
     }
 }
 
-/// Fills `codes` from just the `bytes` that [`put`] made of so many.
+/// Fills `codes`, which are zero, from just the `bytes` that [`put`] made of so many.
 pub(crate) fn get(bytes: &[u8], width: u32, codes: &mut [i64]) {
-    let Some(get) = width.checked_sub(1).map(|index| GET[index as usize]) else { return codes.fill(0) };
+    let Some(get) = width.checked_sub(1).map(|index| GET[index as usize]) else { return };
     // A load may reach 8 bytes past its group, so the last groups are read from a copy that has room for that.
     let direct = (bytes.len().saturating_sub(8) / width as usize).min(codes.len() / 8);
     let (first, last) = codes.split_at_mut(8 * direct);

@@ -10,6 +10,8 @@
 //!
 //! All arithmetic wraps, so any plan codes any values exactly.
 
+use std::ops::Range;
+
 use crate::bits::{self, MOST_WIDTH};
 use crate::plan::Plan;
 use crate::{Error, narrow, put_signed, put_varint, take_signed, take_varint};
@@ -58,6 +60,27 @@ pub fn unpack(bytes: &mut &[u8], count: usize, out: &mut Vec<i64>) -> Result<(),
     outcome.inspect_err(|_| out.truncate(start))
 }
 
+/// Like [`unpack`], but appends only the values at `wanted`, which lies within `count`.
+/// It passes over most blocks that have none of them.
+pub fn unpack_part(bytes: &mut &[u8], count: usize, wanted: Range<usize>, out: &mut Vec<i64>) -> Result<(), Error> {
+    let (first, end) = (wanted.start - wanted.start % BLOCK, wanted.end.next_multiple_of(BLOCK).min(count));
+    // A block of differences needs the one before it.
+    let (mut from, mut rest) = (0, *bytes);
+    for start in (0..=first).step_by(BLOCK) {
+        if start == end || rest.first().is_some_and(|header| header & HAS_DIFFERENCES == 0) {
+            (from, *bytes) = (start, rest);
+        }
+        if start < first {
+            skip_block(&mut rest, BLOCK)?;
+        }
+    }
+    let length = out.len();
+    unpack(bytes, end - from, out)?;
+    out.drain(length..length + wanted.start - from);
+    out.truncate(length + wanted.len());
+    (end..count).step_by(BLOCK).try_for_each(|start| skip_block(bytes, BLOCK.min(count - start)))
+}
+
 fn put_block(plan: Plan, values: &[i64], previous: i64, codes: &mut [i64], out: &mut Vec<u8>) {
     let Plan { has_differences, base, factor, width } = plan;
     out.push(width as u8 | if has_differences { HAS_DIFFERENCES } else { 0 } | if factor > 1 { HAS_FACTOR } else { 0 });
@@ -101,20 +124,37 @@ fn put_block(plan: Plan, values: &[i64], previous: i64, codes: &mut [i64], out: 
     out.push(0);
 }
 
-fn take_block(bytes: &mut &[u8], mut previous: i64, values: &mut [i64]) -> Result<(), Error> {
-    let header = *bytes.split_off_first().ok_or(Error::Truncated)?;
-    if header == UNCODED {
-        let words = bytes.split_off(..size_of_val(values)).ok_or(Error::Truncated)?.as_chunks().0;
-        values.iter_mut().zip(words).for_each(|(value, word)| *value = i64::from_le_bytes(*word));
-        return Ok(());
-    }
-    let plan = Plan {
-        has_differences: header & HAS_DIFFERENCES != 0,
-        width: Some(u32::from(header & WIDTH)).filter(|&width| width <= MOST_WIDTH).ok_or(Error::Invalid)?,
-        base: take_signed(bytes)?,
-        factor: if header & HAS_FACTOR != 0 { take_varint(bytes)? } else { 1 },
+/// Takes a block as far as its exceptions. Gives its plan, unless it is uncoded, and its codes.
+#[inline]
+fn take_codes<'a>(bytes: &mut &'a [u8], count: usize) -> Result<(Option<Plan>, &'a [u8]), Error> {
+    let plan = match *bytes.split_off_first().ok_or(Error::Truncated)? {
+        UNCODED => None,
+        header => Some(Plan {
+            has_differences: header & HAS_DIFFERENCES != 0,
+            width: Some(u32::from(header & WIDTH)).filter(|&width| width <= MOST_WIDTH).ok_or(Error::Invalid)?,
+            base: take_signed(bytes)?,
+            factor: if header & HAS_FACTOR != 0 { take_varint(bytes)? } else { 1 },
+        }),
     };
-    let codes = bytes.split_off(..bits::bytes_for(values.len(), plan.width)).ok_or(Error::Truncated)?;
+    let length = bits::bytes_for(count, plan.map_or(i64::BITS, |plan| plan.width));
+    Ok((plan, bytes.split_off(..length).ok_or(Error::Truncated)?))
+}
+
+fn skip_block(bytes: &mut &[u8], count: usize) -> Result<(), Error> {
+    let is_coded = take_codes(bytes, count)?.0.is_some();
+    while is_coded && take_varint(bytes)? != 0 {
+        take_varint(bytes)?;
+    }
+    Ok(())
+}
+
+/// Fills `values`, which are zero.
+fn take_block(bytes: &mut &[u8], mut previous: i64, values: &mut [i64]) -> Result<(), Error> {
+    let (plan, codes) = take_codes(bytes, values.len())?;
+    let Some(plan) = plan else {
+        values.iter_mut().zip(codes.as_chunks().0).for_each(|(value, word)| *value = i64::from_le_bytes(*word));
+        return Ok(());
+    };
     bits::get(codes, plan.width, values);
     if plan.factor != 1 {
         values.iter_mut().for_each(|value| *value = value.wrapping_mul(plan.factor as i64));

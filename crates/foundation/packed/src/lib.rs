@@ -31,7 +31,7 @@ mod varint;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::integers::{pack, unpack};
+pub use self::integers::{pack, unpack, unpack_part};
 pub use self::packer::Packer;
 pub use self::unpacker::Unpacker;
 pub use self::varint::{put_signed, put_varint, take_signed, take_varint};

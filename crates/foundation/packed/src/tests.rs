@@ -18,6 +18,12 @@ fn check_integers(values: &[i64]) -> f64 {
     let mut rest = &bytes[1..];
     unpack(&mut rest, values.len(), &mut back).unwrap();
     assert_eq!((&back[1..], rest), (values, &[9][..]));
+    let (count, start) = (values.len(), length % (values.len() + 1));
+    for part in [start..start, start..start.midpoint(count), count..count] {
+        let (mut rest, mut back) = (&bytes[1..], vec![7]);
+        unpack_part(&mut rest, count, part.clone(), &mut back).unwrap();
+        assert_eq!((&back[1..], rest), (&values[part], &[9][..]));
+    }
     8.0 * length as f64 / values.len() as f64
 }
 
@@ -31,7 +37,7 @@ fn any_integer(random: &mut SmallRng) -> i64 {
 fn integers_of_every_width_step_factor_and_share_of_exceptions_come_back() {
     for seed in 0..20_000 {
         let random = &mut SmallRng::seed_from_u64(seed);
-        let count = random.random_range(0..[10, 80, 1100][seed as usize % 3]);
+        let count = random.random_range(0..[10, 80, 1600][seed as usize % 3]);
         let (base, width, mut last) = (any_integer(random), random.random_range(0..=64), any_integer(random));
         let factor = if random.random() { 1 } else { any_integer(random) };
         let (adds_up, odd_share) = (random.random(), [0.0, 0.01, 0.3][random.random_range(0..3)]);

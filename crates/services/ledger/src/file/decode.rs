@@ -57,17 +57,14 @@ impl OpenFile {
         Ok(Self { encoded: encoded.ok_or_else(|| not_as_listed(file))?, rows, constant_epoch, columns })
     }
 
-    /// A `file` of a chain, with only the columns at `positions`, and perhaps only some `rows`.
+    /// The file that a chain has for an `epoch`, with only the columns at `positions`, and perhaps only some `rows`.
     pub fn of_contents(
         schema: &TableSchema,
-        file: &File,
+        epoch: Epoch,
         positions: &[usize],
         contents: Contents,
         rows: Option<Vec<Range<usize>>>,
-    ) -> Result<Self, ReadError> {
-        if contents.rows as u64 != file.rows {
-            return Err(not_as_listed(file));
-        }
+    ) -> Self {
         let keep = |(position, (column, (_, kind))): (usize, (Column, _))| {
             positions.contains(&position).then(|| {
                 let column = if let Some(rows) = &rows { column.select(rows.iter().cloned()) } else { column };
@@ -77,7 +74,7 @@ impl OpenFile {
         let columns =
             contents.columns.into_iter().zip(stored_columns(schema)).enumerate().map(keep).chain([None]).collect();
         let rows = rows.map_or(contents.rows, |rows| rows.iter().map(Range::len).sum());
-        Ok(Self { encoded: Encoded::Nothing, rows, constant_epoch: Some(file.epochs.first), columns })
+        Self { encoded: Encoded::Nothing, rows, constant_epoch: Some(epoch), columns }
     }
 
     /// Stands in for a file with these stored columns.

@@ -28,7 +28,7 @@ pub(crate) use sink::FileSink;
 use weir_catalog::ledger::{ColumnType, TableSchema};
 
 /// The most files in a chain. A longer one would save little more, and whoever wants its last file decodes them all.
-pub(crate) const LONGEST_CHAIN: usize = 12;
+pub(crate) const LONGEST_CHAIN: usize = 8;
 
 /// The names and types of the stored columns.
 pub(crate) fn stored_columns(schema: &TableSchema) -> impl Iterator<Item = (&str, ColumnType)> {

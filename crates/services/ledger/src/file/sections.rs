@@ -7,6 +7,9 @@ use weir_packed::{Error, put_varint};
 
 use super::chunk::take_count;
 
+/// No file has nearly so many.
+const MOST_ROWS: usize = 1 << 20;
+
 /// What a file's first byte says. A file of 0.1.0 begins with `P`.
 #[derive(Clone, Copy)]
 pub(super) enum Kind {
@@ -44,7 +47,7 @@ impl Sections {
     /// The number of rows and the sections of a file that must be of this `kind`, with `count` sections.
     pub fn of(mut bytes: &[u8], kind: Kind, count: usize) -> Result<(usize, Vec<&[u8]>), Error> {
         bytes = bytes.strip_prefix(&[kind as u8]).ok_or(Error::Invalid)?;
-        let (rows, mut sections) = (take_count(&mut bytes, u32::MAX as usize)?, Vec::with_capacity(count));
+        let (rows, mut sections) = (take_count(&mut bytes, MOST_ROWS)?, Vec::with_capacity(count));
         for _ in 0..count {
             let length;
             (length, bytes) = bytes.split_first_chunk().ok_or(Error::Truncated)?;

@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use rand::rngs::SmallRng;
@@ -54,11 +55,19 @@ fn chain(schema: &TableSchema, epochs: &mut [Rows]) -> Vec<EncodedFile> {
     epochs.iter_mut().map_while(file).collect()
 }
 
-fn read(schema: &TableSchema, files: &[EncodedFile], positions: &[usize]) -> Result<Vec<Rows>, ReadError> {
+/// All rows of each file, or at least those that lie among `first_rows` of the first.
+fn read(
+    schema: &TableSchema,
+    files: &[EncodedFile],
+    positions: &[usize],
+    first_rows: Option<Range<usize>>,
+) -> Result<Vec<Rows>, ReadError> {
     let bytes = Vec::from_iter(files.iter().map(|file| file.bytes.clone()));
-    let mut reader = ChainReader::new(schema, positions, &bytes)?;
-    let rows = |file: &EncodedFile| {
-        let open = OpenFile::of_contents(schema, &file.listed.file, positions, reader.advance()?.0, None)?;
+    let (listed_rows, pick) =
+        (|it: usize| Some(files[it].listed.file.rows), |it: &Column| first_rows.unwrap_or(0..it.len()));
+    let mut reader = ChainReader::new(schema, (&bytes, listed_rows), positions, pick)?;
+    let rows = |_| {
+        let open = OpenFile::of_contents(schema, Default::default(), positions, reader.advance()?.0, None);
         Ok(Batch::of(positions.iter().map(|&at| open.loaded(at).unwrap().clone()).collect()).to_rows())
     };
     files.iter().map(rows).collect()
@@ -116,7 +125,7 @@ fn any_columns_of_any_chain_come_back() {
         let (schema, mut epochs) = any_table(random);
         let (files, last) = (chain(&schema, &mut epochs), schema.columns.len() - 1);
         let positions = Vec::from_iter((0..=last).filter(|&position| position == last || random.random()));
-        for (found, rows) in read(&schema, &files, &positions).unwrap().iter().zip(epochs) {
+        for (found, rows) in read(&schema, &files, &positions, None).unwrap().iter().zip(epochs) {
             let expected = Vec::from_iter(rows.iter().map(|row| Vec::from_iter(positions.iter().map(|&at| &row[at]))));
             // As text, zero differs from minus zero.
             assert!(format!("{found:?}") == format!("{expected:?}"), "seed {seed}");
@@ -124,6 +133,25 @@ fn any_columns_of_any_chain_come_back() {
         linked += files.len() - 1;
     }
     assert!(linked > 4500, "only {linked} files were linked");
+}
+
+#[test]
+fn a_range_of_tokens_comes_back_whole_from_every_file_of_a_chain() {
+    let tokenizer = Tokenizer::new(1);
+    for seed in 0..1000 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (schema, mut epochs) = any_table(random);
+        let (files, positions) = (chain(&schema, &mut epochs), Vec::from_iter(0..schema.columns.len()));
+        let first = token(&epochs[3][random.random_range(0..epochs[3].len())][0], &tokenizer);
+        let last = first.saturating_add(random.random::<u32>() >> random.random_range(0..12));
+        let wanted = |rows: &Rows| {
+            rows.partition_point(|row| token(&row[0], &tokenizer) < first)
+                ..rows.partition_point(|row| token(&row[0], &tokenizer) <= last)
+        };
+        for (found, rows) in read(&schema, &files, &positions, Some(wanted(&epochs[0]))).unwrap().iter().zip(&epochs) {
+            assert!(found[wanted(found)] == rows[wanted(rows)], "seed {seed}");
+        }
+    }
 }
 
 #[test]
@@ -138,9 +166,9 @@ fn a_damaged_chain_causes_no_panic() {
             let place = random.random_range(0..damaged.len()) >> random.random_range(0..6);
             damaged[place] = random.random();
             files[which].bytes = Bytes::from(damaged);
-            drop(read(&schema, &files, &positions));
+            drop(read(&schema, &files, &positions, None));
             files[which].bytes = whole.slice(..place);
-            assert!(read(&schema, &files, &positions).is_err());
+            assert!(read(&schema, &files, &positions, None).is_err());
             files[which].bytes = whole;
         }
     }

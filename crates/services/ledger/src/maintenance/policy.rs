@@ -10,12 +10,14 @@ use crate::read::View;
 
 /// A merge takes at least this many runs. More would save rewriting, and make reads open more files.
 const FEWEST_RUNS: usize = 8;
-/// A merge waits for up to this many, if by then it can take in the whole table, or if most of them are linked.
+/// A merge waits for up to this many, if by then it can take in the whole table.
 const MOST_PATIENT_RUNS: u64 = 24;
 /// Runs below this size count as equal, since rewriting them costs less than telling them apart.
 const SMALL_RUN_ROWS: u64 = 4096;
-/// So many rows that are linked to earlier ones count as one, since they take few bytes and need no sorting.
-const LINKED_DISCOUNT: u64 = 16;
+/// So many runs of linked files cost a scan as much as one other run, since they are short and need no sorting.
+const LINKED_RUNS_AS_ONE: usize = 3;
+/// So many linked rows count as one. They add no keys, so they give no reason to copy a large old run.
+const LINKED_ROWS_AS_ONE: u64 = 16;
 /// A run dwarfs others if it has this many times their rows.
 const DWARFING_RATIO: u64 = 4;
 /// A merge passes over its files once for each share that fits in memory, so it takes only about so much of the
@@ -95,7 +97,7 @@ fn oldest_that_fit(runs: &[Arc<Run>]) -> &[Arc<Run>] {
 /// Which of a table's current runs to merge, if any.
 fn choose(runs: &[Arc<Run>], expired: Epoch) -> Range<usize> {
     let settled = count_settled(runs);
-    let newer = choose_runs(&runs[settled..], expired);
+    let newer = without_newest_chain(&runs[settled..], choose_runs(&runs[settled..], expired));
     if newer.is_empty() { choose_settled(&runs[..settled]) } else { settled + newer.start..settled + newer.end }
 }
 
@@ -177,14 +179,23 @@ fn counted_rows(run: &Run) -> u64 {
 
 fn own_rows(run: &Run) -> u64 {
     let linked_rows: u64 = run.files.iter().map(|file| file.linked_rows).sum();
-    run.rows.saturating_sub(linked_rows) + linked_rows / LINKED_DISCOUNT
+    run.rows.saturating_sub(linked_rows) + linked_rows / LINKED_ROWS_AS_ONE
 }
 
-/// Whether `runs` are few, leaving out the large ones that a reader decodes along with the run before them.
+/// Whether a reader decodes a large run along with the one before it.
+fn is_linked(run: &Run) -> bool {
+    run.rows >= SMALL_RUN_ROWS && 4 * own_rows(run) < run.rows
+}
+
 fn are_read_as_few(runs: &[Arc<Run>]) -> bool {
-    let is_linked = |run: &&Arc<Run>| run.rows >= SMALL_RUN_ROWS && 4 * own_rows(run) < run.rows;
-    (runs.iter().filter(|run| !run.id.merged).count() as u64) < MOST_PATIENT_RUNS
-        && runs.len() - runs.iter().filter(is_linked).count() < FEWEST_RUNS
+    let linked = runs.iter().filter(|run| is_linked(run)).count();
+    runs.len() - linked + linked / LINKED_RUNS_AS_ONE < FEWEST_RUNS
+}
+
+/// Leaves the newest chain out of a merge of several. Its next files will need it anyway, and it will be merged with them.
+fn without_newest_chain(runs: &[Arc<Run>], chosen: Range<usize>) -> Range<usize> {
+    let start = chosen.clone().skip(1).rfind(|&position| !is_linked(&runs[position]));
+    chosen.start..start.filter(|&start| chosen.end == runs.len() && is_linked(&runs[start - 1])).unwrap_or(chosen.end)
 }
 
 /// Whether the oldest run is not yet outgrown, but at this pace soon will be.
@@ -240,14 +251,15 @@ mod tests {
     #[test]
     fn chains_are_merged_two_at_a_time_and_none_of_their_runs_is_left_behind() {
         let (mut runs, mut merges) = (vec![run(3_000_000)], 0);
-        for epoch in 0..240 {
+        for epoch in 0..=160 {
             let mut new = Run::clone(&run_of_times(3_000_000, 1, 1));
-            (new.id.merged, new.files[0].linked_rows) = (false, if epoch % 12 == 5 { 0 } else { 2_980_000 });
+            (new.id.merged, new.files[0].linked_rows) = (false, if epoch % 8 == 0 { 0 } else { 2_980_000 });
             runs.push(Arc::new(new));
             let chosen = choose(&runs, Epoch(0));
             if !chosen.is_empty() {
-                assert_eq!(chosen, 0..25);
-                (runs, merges) = (vec![run(3_000_000)], merges + 1);
+                assert_eq!(chosen, 0..17);
+                runs.splice(chosen, [run(3_000_000)]);
+                merges += 1;
             }
         }
         assert_eq!(merges, 10);

@@ -83,15 +83,17 @@ impl Maintainer {
     pub(super) async fn archive(&self, snapshot: &Snapshot, work: &Work) -> Result<(), Failure> {
         let (view, appender) = (snapshot.view(), self.appender(EPOCHS));
         let mut sink = FileSink::new(&appender);
-        let mut tables = [const { (Vec::new(), Vec::new()) }; 2];
-        for (name, table) in [EPOCHS, EPOCH_OFFSETS].into_iter().zip(&mut tables) {
+        let [epochs, offsets] = [EPOCHS, EPOCH_OFFSETS].map(|name| {
             let columns = record_columns(name, &view.unarchived).expect("this table is made of records");
-            let mut cutter = Cutter::new(&view.tables[name].schema, self.meta.tokenizer());
-            for file in cutter.cut(Batch::of(columns), true) {
-                sink.push(file).await;
-            }
-            *table = (sink.finish().await.into_iter().map(|listed| listed.file).collect(), Vec::new());
+            Cutter::new(&view.tables[name].schema, self.meta.tokenizer()).cut(Batch::of(columns), true)
+        });
+        // Both go in one append, since each append takes whole blocks of the disks, and these files are far smaller.
+        let count = epochs.len();
+        for file in epochs.into_iter().chain(offsets) {
+            sink.push(file).await;
         }
+        let files = Vec::from_iter(sink.finish().await.into_iter().map(|listed| listed.file));
+        let tables = [&files[..count], &files[count..]].map(|files| (files.to_vec(), Vec::new()));
         crash_point("ledger-before-install-archive");
         self.meta.execute(InstallArchive { epochs: work.claim.epochs, tables }).await?;
         crash_point("ledger-after-install-archive");

@@ -7,12 +7,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
-use weir_catalog::ledger::{Bounds, TableSchema};
+use weir_catalog::ledger::Bounds;
 use weir_runtime::faults::planted;
 
-use super::{Input, Role};
+use super::{Input, Role, Selection};
+use crate::column::Column;
 use crate::error::ReadError;
 use crate::file::{ChainReader, Listed, OpenFile};
+use crate::order::{first_failing, token};
 
 /// Those files of one chain whose rows are wanted. Most often that is one file, which needs no other.
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,14 +79,28 @@ impl Chain {
         }
     }
 
-    /// Opens each of its files, given what [`Chain::spans`] asked for. Rows that the next or the last file hides are left out.
-    pub fn open(&self, schema: &TableSchema, positions: &[usize], bytes: &[Bytes]) -> Result<Vec<OpenFile>, ReadError> {
+    /// Opens each of its files, given what [`Chain::spans`] asked for.
+    ///
+    /// Rows may be left out if they lie outside `tokens`, or if a neighbour in the chain hides them.
+    pub fn open(
+        &self,
+        Selection { schema, tokenizer, .. }: &Selection,
+        (positions, tokens): (&[usize], Bounds<u32>),
+        bytes: &[Bytes],
+    ) -> Result<Vec<OpenFile>, ReadError> {
         if bytes.len() == 1 || positions.is_empty() {
             return self.inputs().map(|it| OpenFile::new(schema, &it.listed, positions, bytes[0].clone())).collect();
         }
         let at = |link: usize| self.files.iter().find(|(_, input)| input.listed.earlier.len() == link);
         let merged_at = |link: usize| at(link).filter(|(_, input)| input.role != Role::Alone).map(|(place, _)| *place);
-        let (mut reader, mut opened) = (ChainReader::new(schema, positions, bytes)?, Vec::new());
+        let pick = |keys: &Column| {
+            let (all, token) = (0..keys.len(), |row| token(&keys.value(row), tokenizer));
+            first_failing(all.clone(), |row| token(row) < tokens.first)..first_failing(all, |row| {
+                token(row) <= tokens.last
+            })
+        };
+        let listed_rows = |link| at(link).map(|(_, input)| input.listed.file.rows);
+        let (mut reader, mut opened) = (ChainReader::new(schema, (bytes, listed_rows), positions, pick)?, Vec::new());
         let mut spared_by_last: Option<Vec<Range<usize>>> = None;
         for link in 0..bytes.len() {
             let (contents, pairing) = reader.advance()?;
@@ -98,7 +114,7 @@ impl Chain {
                 }
             }
             if let Some((_, input)) = at(link) {
-                opened.push(OpenFile::of_contents(schema, &input.listed.file, positions, contents, rows)?);
+                opened.push(OpenFile::of_contents(schema, input.listed.file.epochs.first, positions, contents, rows));
             }
         }
         Ok(opened)

@@ -68,7 +68,12 @@ impl Decoder {
         let mut files = files.into_iter();
         for chain in &step.chains {
             let (positions, bytes) = (step.columns_of(chain, &self.selection), files.by_ref().take(chain.length()));
-            let opened = chain.open(&self.selection.schema, &positions, &Vec::from_iter(bytes))?;
+            let own = Bounds { first: chain.positions.first.0, last: chain.positions.last.0 };
+            let opened = chain.open(
+                &self.selection,
+                (&positions, step.wanted_tokens(own, &self.selection)),
+                &Vec::from_iter(bytes),
+            )?;
             for ((recency, input), file) in chain.files.iter().zip(opened) {
                 let source = self.source(*recency, input, file, &step)?;
                 self.sources.extend(source.share(step.pass, &self.selection)?);
@@ -132,11 +137,7 @@ impl Decoder {
         let tokens = if role == Role::Alone { Vec::new() } else { tokens(file.load(schema, 0)?, tokenizer) };
         let mut source = Source { recency, remaining: 0..file.rows(), file, role, tokens, bytes };
         if !step.takes_whole(input, selection) {
-            let (first, last) = (entry.tokens.first.max(step.tokens.first), entry.tokens.last.min(step.tokens.last));
-            let wanted = match selection.keys_in(Bounds { first, last }) {
-                Some(keys @ [(first, _), ..]) => Bounds { first: *first, last: keys[keys.len() - 1].0 },
-                _ => step.tokens,
-            };
+            let wanted = step.wanted_tokens(entry.tokens, selection);
             source.file.load(schema, 0)?;
             source.remaining.start = source.end_of(|token| token < wanted.first, selection);
             source.remaining.end = source.end_of(|token| token <= wanted.last, selection);

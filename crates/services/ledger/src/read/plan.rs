@@ -215,6 +215,15 @@ impl Step {
         !self.merges(input) && selection.keys.is_none() && own.contains(input.listed.file.tokens)
     }
 
+    /// A range around all tokens that it wants of a file which has `own`.
+    pub fn wanted_tokens(&self, own: Bounds<u32>, selection: &Selection) -> Bounds<u32> {
+        let (first, last) = (own.first.max(self.tokens.first), own.last.min(self.tokens.last));
+        match selection.keys_in(Bounds { first, last }) {
+            Some(keys @ [(first, _), ..]) => Bounds { first: *first, last: keys[keys.len() - 1].0 },
+            _ => self.tokens,
+        }
+    }
+
     /// The stored columns that it needs of a chain's files.
     pub fn columns_of(&self, chain: &Chain, selection: &Selection) -> Vec<usize> {
         match chain.inputs().any(|input| self.merges(input)) {

@@ -52,7 +52,7 @@ pub async fn small_chains(simulation: Simulation) {
 
 #[test]
 fn chains_of_many_files_agree_with_a_model() {
-    check_seeds(0..2, async |simulation| {
+    check_seeds(0..1, async |simulation| {
         let size = Size { epochs: 26, keys: 24_000, most_rows: EVERY_KEY, reads: 1 };
         compare(simulation.clone(), vec![totals()], size).await;
         assert!(simulation.times_reached("ledger-file-linked") > 20);

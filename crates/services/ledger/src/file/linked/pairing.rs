@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use weir_packed::{Error, pack, put_varint};
+use weir_catalog::ledger::ColumnType;
+use weir_packed::{Error, pack, put_varint, unpack_part};
 
 use crate::column::Column;
-use crate::file::chunk::{take_count, take_integers};
+use crate::file::chunk::{self, take_count, take_integers};
 use crate::order::Keys;
 
 /// So many keys are looked for before all are.
@@ -29,6 +30,41 @@ pub(super) struct Stretch {
     /// How many pairs come before it.
     pair: usize,
     length: usize,
+}
+
+/// Some neighbouring rows of a linked file.
+pub(super) struct Window {
+    pub rows: Part,
+    /// Where they are among the file's paired rows, and among its others.
+    pub paired: Part,
+    pub unpaired: Part,
+}
+
+/// The values that are `wanted` of so many in `all`.
+pub(super) struct Part {
+    pub wanted: Range<usize>,
+    pub all: usize,
+}
+
+impl Part {
+    pub fn take_integers(&self, bytes: &mut &[u8]) -> Result<Vec<i64>, Error> {
+        let mut values = Vec::new();
+        unpack_part(bytes, self.all, self.wanted.clone(), &mut values).map(|()| values)
+    }
+
+    pub fn take_column(&self, mut bytes: &[u8], kind: ColumnType) -> Result<Column, Error> {
+        chunk::take(&mut bytes, kind, self.all).map(|column| self.of(column))
+    }
+
+    pub fn take_nulls(&self, bytes: &mut &[u8]) -> Result<Vec<u32>, Error> {
+        let nulls =
+            chunk::take_nulls(bytes, self.all)?.into_iter().filter(|&row| self.wanted.contains(&(row as usize)));
+        Ok(nulls.map(|row| row - self.wanted.start as u32).collect())
+    }
+
+    pub fn of(&self, all: Column) -> Column {
+        if self.wanted.len() == self.all { all } else { all.select([self.wanted.clone()]) }
+    }
 }
 
 impl Stretch {
@@ -100,6 +136,30 @@ impl Pairing {
             stretches.push(last);
         }
         Ok(Pairing { stretches, old_rows, new_rows })
+    }
+
+    /// The same for only some `old` rows, and all new rows that lie between the pairs on either side of those.
+    pub(super) fn around(&self, old: Range<usize>) -> (Pairing, Window) {
+        let pairs_before = |row: usize| self.stretches().map(|it| row.saturating_sub(it.old).min(it.length)).sum();
+        let pairs: Range<usize> = pairs_before(old.start)..pairs_before(old.end);
+        let start = pairs.start.checked_sub(1).map_or(0, |before| self.rows_of(before).1 + 1);
+        let end = if pairs.end < self.paired() { self.rows_of(pairs.end).1 } else { self.new_rows };
+        let cut = |stretch: Stretch| {
+            let (first, last) = (stretch.pair.max(pairs.start), stretch.pairs().end.min(pairs.end));
+            (first < last).then(|| Stretch {
+                old: stretch.old + (first - stretch.pair) - old.start,
+                new: stretch.new + (first - stretch.pair) - start,
+                pair: first - pairs.start,
+                length: last - first,
+            })
+        };
+        let stretches = self.stretches().filter_map(cut).collect();
+        let window = Window {
+            rows: Part { wanted: start..end, all: self.new_rows },
+            unpaired: Part { wanted: start - pairs.start..end - pairs.end, all: self.new_rows - self.paired() },
+            paired: Part { wanted: pairs, all: self.paired() },
+        };
+        (Pairing { stretches, old_rows: old.len(), new_rows: end - start }, window)
     }
 
     /// How many pairs there are.

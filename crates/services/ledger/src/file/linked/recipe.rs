@@ -7,8 +7,8 @@
 
 use weir_packed::{Error, pack, put_varint};
 
-use super::Pairing;
-use crate::file::chunk::{take_count, take_integers};
+use super::pairing::{Pairing, Window};
+use crate::file::chunk::take_count;
 
 const SAMPLES: usize = 32;
 /// How many columns to the left are tried as the source of a guess.
@@ -39,6 +39,14 @@ pub(super) struct Before<'a> {
     pub factors: &'a [i64],
     /// Those of each column so far that has a recipe.
     pub terms: &'a [Vec<i64>],
+}
+
+/// What a reader needs of one column of one file.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Needs {
+    pub values: bool,
+    pub terms: bool,
+    pub factors: bool,
 }
 
 type Terms = Vec<i64>;
@@ -79,6 +87,12 @@ impl Recipe {
         }
     }
 
+    /// What it takes of the same column in the file before, to meet `needs`.
+    pub fn needs_before(self, needs: Needs) -> Needs {
+        let factors = matches!(self.guess, Guess::Multiple(_)) && (needs.terms || needs.factors);
+        Needs { values: needs.values && self.is_growth, terms: false, factors }
+    }
+
     pub fn put(self, out: &mut Vec<u8>) {
         let guess = match self.guess {
             Guess::Zero => 0,
@@ -101,10 +115,9 @@ impl Recipe {
         Ok(Recipe { is_growth: head & 1 == 1, guess })
     }
 
-    /// Appends the packed values of the unpaired rows, the misses of the others, and any changes of their factors.
+    /// Appends packed columns: any changes of the paired rows' factors, their misses, and the values of the other rows.
     pub fn encode(self, before: &Before<'_>, values: &[i64], out: &mut Vec<u8>) -> (Terms, Factors) {
-        let pairing = before.pairing;
-        pack(&Vec::from_iter(pairing.unpaired_new().flat_map(|rows| &values[rows]).copied()), out);
+        let (pairing, mut factors) = (before.pairing, Vec::new());
         let mut terms = Vec::with_capacity(pairing.paired());
         for stretch in pairing.stretches() {
             let (old, new) = (&before.values[stretch.in_old()], &values[stretch.in_new()]);
@@ -113,50 +126,56 @@ impl Recipe {
                 false => terms.extend_from_slice(new),
             }
         }
-        let Some(sources) = self.source().map(|source| &before.terms[source]) else {
-            pack(&terms, out);
-            return (terms, Vec::new());
-        };
-        if let Guess::Equal(_) = self.guess {
-            pack(&Vec::from_iter(terms.iter().zip(sources).map(|(term, source)| term.wrapping_sub(*source))), out);
-            return (terms, Vec::new());
+        match self.guess {
+            Guess::Zero => pack(&terms, out),
+            Guess::Equal(source) => {
+                let misses = terms.iter().zip(&before.terms[source]).map(|(term, source)| term.wrapping_sub(*source));
+                pack(&Vec::from_iter(misses), out);
+            }
+            Guess::Multiple(source) => {
+                let (mut changes, mut misses) = (before.paired_factors(), terms.clone());
+                for ((term, factor), source) in misses.iter_mut().zip(&mut changes).zip(&before.terms[source]) {
+                    [*term, *factor] = miss_and_change(*term, *source, *factor);
+                }
+                pack(&changes, out);
+                pack(&misses, out);
+                factors = before.changed_factors(&changes);
+            }
         }
-        let (mut factors, mut misses, mut changes) = (before.paired_factors(), terms.clone(), sources.clone());
-        for ((factor, term), source) in factors.iter_mut().zip(&mut misses).zip(&mut changes) {
-            let [miss, change] = miss_and_change(*term, *source, *factor);
-            (*factor, *term, *source) = (factor.wrapping_add(change), miss, change);
-        }
-        pack(&misses, out);
-        pack(&changes, out);
-        (terms, before.spread(&factors))
+        pack(&Vec::from_iter(pairing.unpaired_new().flat_map(|rows| &values[rows]).copied()), out);
+        (terms, factors)
     }
 
-    /// Undoes [`Recipe::encode`], and gives the values first.
-    pub fn decode(self, before: &Before<'_>, bytes: &mut &[u8]) -> Result<(Vec<i64>, Terms, Factors), Error> {
-        let pairing = before.pairing;
-        let added = take_integers(bytes, pairing.new_rows() - pairing.paired())?;
-        let (mut terms, mut factors) = (take_integers(bytes, pairing.paired())?, Vec::new());
-        match (self.guess, self.source().map_or(&[][..], |source| &before.terms[source])) {
-            (Guess::Zero, _) => {}
-            (_, sources) if sources.len() != terms.len() => return Err(Error::Invalid),
-            (Guess::Equal(_), sources) => terms.iter_mut().zip(sources).for_each(|(it, by)| *it = it.wrapping_add(*by)),
-            (Guess::Multiple(_), sources) => {
-                let (mut paired, changes) = (before.paired_factors(), take_integers(bytes, terms.len())?);
-                for (((term, source), factor), change) in terms.iter_mut().zip(sources).zip(&mut paired).zip(&changes) {
-                    *factor = factor.wrapping_add(*change);
-                    *term = term.wrapping_add(source.wrapping_mul(*factor));
+    /// Undoes [`Recipe::encode`] within a `window`, as far as `needs` go. The values come first, and need the terms.
+    pub fn decode(
+        self,
+        before: &Before<'_>,
+        (window, needs): (&Window, Needs),
+        bytes: &mut &[u8],
+    ) -> Result<(Vec<i64>, Terms, Factors), Error> {
+        let (pairing, (mut values, mut terms, mut factors)) = (before.pairing, Default::default());
+        if self.needs_before(needs).factors {
+            factors = before.changed_factors(&window.paired.take_integers(bytes)?);
+        }
+        if needs.terms {
+            terms = window.paired.take_integers(bytes)?;
+            match (self.guess, self.source().map_or(&[][..], |source| &before.terms[source])) {
+                (Guess::Zero, _) => {}
+                (_, sources) if sources.len() != terms.len() => return Err(Error::Invalid),
+                (Guess::Equal(_), sources) => {
+                    terms.iter_mut().zip(sources).for_each(|(it, by)| *it = it.wrapping_add(*by))
                 }
-                factors = before.spread(&paired);
+                (Guess::Multiple(_), sources) => pairing.stretches().for_each(|stretch| {
+                    let guesses = sources[stretch.pairs()].iter().zip(&factors[stretch.in_new()]);
+                    for (term, (source, factor)) in terms[stretch.pairs()].iter_mut().zip(guesses) {
+                        *term = term.wrapping_add(source.wrapping_mul(*factor));
+                    }
+                }),
             }
         }
-        let mut values = Vec::with_capacity(pairing.new_rows());
-        for (rows, stretch) in pairing.pieces() {
-            let (old, terms) = (&before.values[stretch.in_old()], &terms[stretch.pairs()]);
-            values.extend_from_slice(&added[rows]);
-            match self.is_growth {
-                true => values.extend(old.iter().zip(terms).map(|(old, term)| old.wrapping_add(*term))),
-                false => values.extend_from_slice(terms),
-            }
+        if needs.values {
+            let old = if self.is_growth { before.values } else { &[] };
+            values = rows_of(pairing, old, &terms, &window.unpaired.take_integers(bytes)?);
         }
         Ok((values, terms, factors))
     }
@@ -171,15 +190,26 @@ impl Before<'_> {
         Vec::from_iter(self.pairing.stretches().map(|stretch| &self.factors[stretch.in_old()])).concat()
     }
 
-    /// From a factor for each pair to one for each row.
-    fn spread(&self, paired: &[i64]) -> Factors {
-        let mut factors = Vec::with_capacity(self.pairing.new_rows());
-        for (added, stretch) in self.pairing.pieces() {
-            factors.resize(factors.len() + added.len(), 0);
-            factors.extend_from_slice(&paired[stretch.pairs()]);
-        }
-        factors
+    /// Each row's factor, given the change for each pair.
+    fn changed_factors(&self, changes: &[i64]) -> Factors {
+        rows_of(self.pairing, self.factors, changes, &vec![0; self.pairing.new_rows() - changes.len()])
     }
+}
+
+/// A value for each row of the new file, from one for each of its `paired` and `unpaired` rows. Any `old` values are added.
+fn rows_of(pairing: &Pairing, old: &[i64], paired: &[i64], unpaired: &[i64]) -> Vec<i64> {
+    let mut values = Vec::with_capacity(pairing.new_rows());
+    for (rows, stretch) in pairing.pieces() {
+        if !rows.is_empty() {
+            values.extend_from_slice(&unpaired[rows]);
+        }
+        let paired = &paired[stretch.pairs()];
+        match old {
+            [] => values.extend_from_slice(paired),
+            _ => values.extend(old[stretch.in_old()].iter().zip(paired).map(|(old, more)| old.wrapping_add(*more))),
+        }
+    }
+    values
 }
 
 /// What to store for a `term` that is guessed to be `source` times `factor`. The factor changes only if that leaves no miss.
