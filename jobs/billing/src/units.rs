@@ -1,6 +1,5 @@
 //! Ids, times and amounts.
 
-use chrono::{DateTime, Datelike};
 use serde::{Deserialize, Serialize};
 use weir::{Key, Token, Tokenizer};
 
@@ -38,9 +37,15 @@ impl Interval {
         i64::from(self.0) * i64::from(Self::SECONDS)
     }
 
+    /// Every reading asks for this, and a calendar library takes several times as long.
+    #[inline]
     pub fn month(self) -> Month {
-        let date = DateTime::from_timestamp(self.start(), 0).expect("times have 32 bits").naive_utc();
-        date.year() as u32 * 100 + date.month()
+        // Counted from 1 March of the year 0, so that a leap day is the last of its year. 400 years have 146,097 days.
+        let days = u64::from(self.0) / 96 + 719_468;
+        let (century, day_of_century) = ((4 * days + 3) / 146_097, (4 * days + 3) % 146_097 / 4);
+        let (year, day_of_year) = ((4 * day_of_century + 3) / 1461, (4 * day_of_century + 3) % 1461 / 4);
+        let months_since_january = (5 * day_of_year + 2) / 153 + 2;
+        ((100 * century + year + months_since_january / 12) * 100 + months_since_january % 12 + 1) as Month
     }
 }
 
@@ -61,6 +66,7 @@ pub struct Charge {
 const TOO_LARGE: &str = "a total no longer fits its column";
 
 impl Usage {
+    #[inline]
     pub fn add(&mut self, more: &Usage) {
         self.readings = self.readings.checked_add(more.readings).expect(TOO_LARGE);
         self.milli_wh = self.milli_wh.checked_add(more.milli_wh).expect(TOO_LARGE);
@@ -68,8 +74,24 @@ impl Usage {
 }
 
 impl Charge {
+    #[inline]
     pub fn add(&mut self, more: &Charge) {
         self.usage.add(&more.usage);
         self.amount = self.amount.checked_add(more.amount).expect(TOO_LARGE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chrono::{DateTime, Datelike};
+
+    use super::Interval;
+
+    #[test]
+    fn every_interval_lies_in_the_month_that_a_calendar_gives() {
+        for interval in (0..=Interval::containing(u32::MAX).0).map(Interval) {
+            let date = DateTime::from_timestamp(interval.start(), 0).unwrap();
+            assert_eq!(interval.month(), date.year() as u32 * 100 + date.month());
+        }
     }
 }
