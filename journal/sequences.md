@@ -63,7 +63,6 @@ That is 51,841 states. It catches ten planted bugs. Without the bound on steps, 
 The log's storm and the whole-system seeds draw brokers that merge every 200 or 500 ms and keep next to nothing in memory. `log/tests/simulated/many_producers.rs` has the scripted cases.
 
 On real processes, 100 producers on 512 partitions were restarted twelve times, at 80,000 records a second. 0.1.0 refused some at the fifth start. Now all twelve are served.
-The cost in CPU has not been measured.
 
 ## What it costs, and what is left
 
@@ -73,7 +72,7 @@ The cost in CPU has not been measured.
 - Each producer id is still one command, though it takes no room.
 - 0.1.0 knew which of its older producers it had not forgotten. Now any that is older than a forgotten one may be. If such a producer's very first batch for a partition is overtaken, it gets `UNKNOWN_PRODUCER_ID`, and not a gap.
 
-## Measured: many producers are served worse
+## Measured with many producers
 
 1,000 producers that behave as Java's does by default sent 400,000 readings a second to 64 partitions for 45 s. Three runs of each build, in turn, on a quiet computer of 32 cores:
 
@@ -83,6 +82,7 @@ The cost in CPU has not been measured.
 | acknowledgements, p99, ms | 722; 617; 1,033 | 5,078; 5,649; 5,655 |
 | refused, with errors that clients retry | most of the first run, as `NOT_LEADER`; none; none | 143,714; 6,141; 24,545, as `NOT_ENOUGH_REPLICAS` or `REQUEST_TIMED_OUT` |
 
-The aim was half the CPU with a p99 that is no worse, so this is a regression, and its cause has not been found. The 5 s and the first error match `LONGEST_WAIT`, for which a batch waits until its producer's sequence numbers are read.
-Two guesses: each first batch of a producer in a partition waits for a read, and a partition has one reader at a time; or frequent merges make reads fail, which discards the table.
-One quiet producer's median was 42 ms, against 51, in one run each.
+We blamed the reading and merging of sequence numbers, wrongly. Gathered batches made the load look light, the leaders moved, and [relayed requests timed out](bugs/many-producers-timed-out.md).
+
+The CPU rose for another reason. Raft had been the brake: the voters' share fell from 0.86 cores to 0.5, flushes came sooner, and so the producers sent 86,000 requests a second in place of 60,000.
+[Reading them in rounds](small-requests.md) is the brake now. The voters then take 0.12 cores. Deciding on batches was 17% of the brokers' profile, and merging under 1%.

@@ -9,4 +9,7 @@ The two waits came to just over 3 s, so the producer left the broker every 4 s, 
 **Fix.** A repeat whose offset lies below both the table's end and the end that the voters have given out is answered when it is recognised. That it is stored is a fact, which no change of leader undoes.
 A repeat of a batch in the same flush, and every refusal, still wait for the catalog.
 
-**Left.** That seed's producers still send more than such links carry. All now get on, but 8,235 records wait after 130 s, which is more than before. A retry still waits for the flush that is under way when it arrives. The model of the sequencer does not cover this answer, and nobody else has tried to break it.
+**Left.** That seed's producers still send more than such links carry. All now get on, but 8,235 records wait after 130 s, which is more than before. A retry still waits for the flush that is under way when it arrives. The model of the sequencer does not cover this answer.
+
+**Review.** A later reading found no fault, and both bounds are needed. The table's end keeps out a repeat of a batch in the same flush, which `log/tests/simulated/flushing.rs` now checks, with a planted bug.
+The view's end keeps out a batch that a new leader has read of before the stores have bookmarked it, since `ReadSequences` does not wait for slow ones. No test covers that half.
