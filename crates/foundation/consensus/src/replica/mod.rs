@@ -158,9 +158,10 @@ impl Replica {
     /// Whether the log has outgrown both `threshold` bytes and its snapshot.
     pub fn is_worth_compacting(&self, threshold: u64) -> bool {
         let log = self.node.store();
+        // A snapshot keeps a voter's disk busy, so they do not all take theirs at the same entry.
+        let limit = threshold.max(log.snapshot.len() as u64) / 8 * (8 + self.owner.slot as u64);
         let grace = if self.sending_ticks > 0 { LOG_BYTES_WHILE_SENDING } else { 0 };
-        self.writes.appended_bytes > threshold.max(log.snapshot.len() as u64) + grace
-            && self.delivered > log.snapshot_id.index
+        self.writes.appended_bytes > limit + grace && self.delivered > log.snapshot_id.index
     }
 
     /// The next thing for the state machine to do.

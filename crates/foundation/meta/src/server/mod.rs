@@ -209,9 +209,7 @@ impl Server {
             unchecked_bytes: Cell::new(0),
             is_used: Notify::new(),
         };
-        // A snapshot keeps a voter's disk busy, so they do not all take theirs at the same entry.
-        let compact_after_bytes = settings.compact_after_bytes / 8 * (8 + settings.slot as u64);
-        let voter = Voter::new(replica, Settings { compact_after_bytes, ..settings.clone() }, succession);
+        let voter = Voter::new(replica, settings.clone(), succession);
         Ok(Server {
             host: host.clone(),
             roster: settings.roster,
