@@ -28,6 +28,8 @@ pub(super) struct Freshness {
     barrier_ms: i64,
     /// The offsets of the checkpoint that is being completed.
     pub completing: Offsets,
+    /// Whether the latest commit had no input.
+    pub is_idle: bool,
     covers_ms: i64,
     peak: Duration,
     /// For how long the oldest input had waited at the barriers of the last two commits.
@@ -49,6 +51,7 @@ impl Freshness {
             committed: Offsets::new(),
             barrier_ms: now_ms,
             completing: Offsets::new(),
+            is_idle: true,
             covers_ms: now_ms,
             peak: Duration::ZERO,
             delays: Default::default(),
@@ -83,6 +86,7 @@ impl Freshness {
     /// Notes that the checkpoint whose barrier was injected at `barrier_ms` is visible.
     pub fn commit(&mut self, now_ms: i64, barrier_ms: i64) {
         self.peak = between(self.covers_ms, now_ms);
+        self.is_idle = self.committed == self.completing;
         (self.committed, self.barrier_ms) = (std::mem::take(&mut self.completing), barrier_ms);
         self.update();
         self.delays = [self.delays[1], between(self.covers_ms, barrier_ms)];

@@ -18,19 +18,21 @@ use crate::report::CheckpointReport;
 const KEPT_CHECKPOINTS: usize = 1024;
 /// The next checkpoint is expected to be as slow as the slowest of so many before it.
 const TELLING_CHECKPOINTS: usize = 16;
+/// Users also count a producer's linger and a reader's poll as lag, which the coordinator cannot see.
+const CLIENTS_DELAY: Duration = Duration::from_millis(100);
 /// A checkpoint that takes longer to complete is in trouble, such as full disks, which another snapshot would add to.
 const LONGEST_OVERLAP: Duration = Duration::from_secs(1);
 
 /// The time from one barrier to the next: the interval, or less if output would otherwise lag by over two intervals.
 ///
-/// A record waits for up to one period, and then for its checkpoint. If checkpoints take 90 ms at an interval of
-/// 100 ms, this allows 135 ms for them, and leaves a period of 65 ms. It never more than doubles their number.
+/// A record waits for up to one period, and then for its checkpoint. If checkpoints take 140 ms at an interval of
+/// 250 ms, this allows 210 ms for them and 100 for the clients, which leaves 190. It never more than doubles their number.
 pub(super) fn barrier_period(interval: Duration, checkpoints: &VecDeque<CheckpointReport>) -> Duration {
     let recent = checkpoints.iter().rev().take(TELLING_CHECKPOINTS);
     // How old the oldest unread input was at each commit. If that is over two intervals, no period would have helped.
     let delays = recent.map(|it| Duration::from_millis(it.committed_at_ms.abs_diff(it.covers_ms)));
     let slowest = delays.take_while(|delay| *delay < 2 * interval).max().unwrap_or_default();
-    (2 * interval).saturating_sub(slowest * 3 / 2).clamp(interval / 2, interval)
+    (2 * interval).saturating_sub(slowest * 3 / 2 + CLIENTS_DELAY.min(interval * 2 / 5)).clamp(interval / 2, interval)
 }
 
 impl Coordinator {

@@ -89,7 +89,9 @@ impl Coordinator {
                 }
             }
             (Progress::Prepared(epoch, snapshot, cost), _) if epoch == run.epoch => {
-                let period = barrier_period(self.settings.interval, &self.report.checkpoints);
+                let interval = self.settings.interval;
+                let period =
+                    if self.freshness.is_idle { interval } else { barrier_period(interval, &self.report.checkpoints) };
                 run.collect(now, period, worker, *snapshot, cost);
                 self.complete_next();
             }

@@ -136,8 +136,8 @@ fn barriers_come_sooner_only_where_that_keeps_lag_within_two_intervals() {
     let period = |delays_ms: &[i64]| {
         let reports =
             delays_ms.iter().map(|&committed_at_ms| CheckpointReport { committed_at_ms, ..Default::default() });
-        barrier_period(100 * MILLISECOND, &reports.collect()).as_millis()
+        barrier_period(250 * MILLISECOND, &reports.collect()).as_millis()
     };
-    assert_eq!([period(&[]), period(&[66]), period(&[90, 20]), period(&[150])], [100, 100, 65, 50]);
-    assert_eq!([period(&[150, 5000]), period(&[5000, 90])], [100, 65], "a backlog needs no more checkpoints");
+    assert_eq!([period(&[]), period(&[100]), period(&[140, 20]), period(&[400])], [250, 250, 190, 125]);
+    assert_eq!([period(&[400, 5000]), period(&[5000, 140])], [250, 190], "a backlog needs no more checkpoints");
 }
