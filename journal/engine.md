@@ -40,7 +40,7 @@ them. A worker has no part in it, so no worker's death can open a gap.
 Recovery is five steps, each harmless to repeat: begin a generation (which returns the latest checkpoint in the same
 command), fence the sinks, commit that checkpoint, abort what else the sinks list, restore.
 
-Only one checkpoint is under way at a time. The research suggests two. With queues bounded in time a checkpoint takes
+(Checkpoints have since come to [overlap](short-lag.md).) Only one checkpoint is under way at a time. The research suggests two. With queues bounded in time a checkpoint takes
 well under a second (0.58 s at the median for 4 million meters on five workers, at the baseline), so a second would
 add states to get wrong and no speed. It also means that at most one epoch is ever decided and not yet visible.
 

@@ -78,8 +78,7 @@ session is marked down.
 
 ## Known limits
 
-- A snapshot is encoded on the voter's one thread and sent as one message of at most 1 GiB. We estimate that a catalog
-  of 100 MB would hold a leader up long enough to cause an election. It has not been measured.
+- A snapshot was encoded on the voter's one thread, and sent as one message. [large-catalog.md](large-catalog.md) ended that.
 - The set of voters never changes. A new machine takes over a slot, and its address.
 - Commands and snapshots are postcard without a version, so all processes must run the same build.
 - A voter whose disk is full or fails exits, and needs room for a second copy of its journal to start again.
