@@ -111,7 +111,7 @@ fn a_barrier_waits_for_the_commit_before_it_unless_all_sinks_can_overlap() {
 fn no_barrier_overlaps_a_commit_that_is_stuck() {
     let mut job = overlapping();
     job.finish_commit();
-    assert_eq!([job.prepare_all(), job.wait(3 * INTERVAL)].concat(), ["complete 3", "probe"]);
+    assert_eq!([job.prepare_all(), job.wait(3 * INTERVAL)].concat(), ["complete 3"]);
     assert_eq!(job.finish_commit(), ["completed 3 to 0 1", "inject 4 to 0 1"]);
 }
 
