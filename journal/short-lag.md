@@ -34,7 +34,11 @@ The changes were not built one at a time, and "after" also has the log's new flu
 about 100 ms of the worst lag, and the decision 4 to 8 ms. **The period costs 70% more checkpoints,** since uploads have a long tail and the rule follows the slowest.
 That tail is now the largest part, and its cause was not found. A checkpoint wrote 9 to 12 MB of state, over 100 bytes for each reading.
 
-MORE
+With a load average of 90 to 130 on 32 cores, in runs of 15 to 20 s:
+
+- At 1 s, twice Kelvane's load had a lag of 1.56 s at p99. Ten times was not run, for want of disk and memory.
+- **At 100 ms the promise was missed.** A checkpoint took 128 ms at the median. From one barrier to the next one's commit took 0.21 to 0.25 s at the median, and up to 1.2 s.
+  Once the load had ended it took 0.10 s, and at most 0.14. The interval is still accepted, since a checkpoint took 33 ms at 250 ms on the quieter computer. That needs a run on a quiet one.
 
 ## What went wrong
 
