@@ -36,12 +36,6 @@ impl Accumulate {
         let bills = setup.spilling_state::<Bill>("bills");
         // The cluster that took the savepoint has posted these totals.
         bills.restate(setup, |key, bill, output| output.emit(key, row(*key, bill.total, 0)));
-        // One price can change more bills than fit in memory.
-        let is_unfinished = |bill: &Bill| bill.posted.is_some();
-        setup.spill_early(&bills, is_unfinished, |key, mut bill, output| {
-            bill.post(key, output);
-            Some(bill)
-        });
         Accumulate { bills }
     }
 }

@@ -34,12 +34,8 @@ struct Held {
 }
 
 impl Held {
-    /// Whether the end of the epoch has anything to do for it.
-    fn is_unfinished(&self, prices: &Prices) -> bool {
-        let mut unpriced = self.without_price.iter();
-        self.is_empty()
-            || self.total() != self.listed
-            || unpriced.any(|(&interval, &(contract, _))| new_price(prices, contract, interval).is_some())
+    fn has_new_price(&self, prices: &Prices) -> bool {
+        self.without_price.iter().any(|(&interval, &(contract, _))| new_price(prices, contract, interval).is_some())
     }
 
     fn total(&self) -> Usage {
@@ -88,13 +84,8 @@ impl TariffJoin {
         rows: &SideOutput<HeldRow>,
         rejects: &SideOutput<Reject>,
     ) -> Self {
-        let (contracts, prices) = (setup.spilling_state("contracts").spilling_early(), setup.read_spilling(prices));
-        let held = setup.spilling_state("held").spilling_early();
-        let spilled_rows = setup.emitter(rows);
-        setup.revisit(&held, &prices, Held::is_unfinished, move |meter, mut held, prices, output| {
-            held.release(meter, prices, &spilled_rows, output);
-            Some(held).filter(|held| !held.is_empty())
-        });
+        let (contracts, prices) = (setup.spilling_state("contracts"), setup.read_spilling(prices));
+        let held = setup.spilling_state::<Held>("held");
         let restated = setup.emitter(rows);
         held.restate(setup, move |meter, held, _| restated.emit(HeldRow { meter: *meter, usage: held.listed }));
         TariffJoin { contracts, prices, held, rows: setup.emitter(rows), rejects: setup.emitter(rejects) }
@@ -158,6 +149,9 @@ impl Operator for TariffJoin {
     /// By now all of the epoch's contracts and prices are here, so what stays held does not depend on timing.
     fn end_epoch(&mut self, output: &mut Output<Self>) -> weir::Result<()> {
         let TariffJoin { prices, held, rows, .. } = self;
+        if prices.has_changed() {
+            held.change_if(|_, held| held.has_new_price(prices));
+        }
         held.for_each_changed(|meter, held| held.release(meter, prices, rows, output));
         held.remove_changed_if(Held::is_empty);
         Ok(())
@@ -182,7 +176,7 @@ pub struct AcceptPrices {
 
 impl AcceptPrices {
     pub fn new(setup: &mut Setup<Self>, rejects: &SideOutput<Reject>) -> Self {
-        AcceptPrices { accepted: setup.spilling_state("accepted").spilling_early(), rejects: setup.emitter(rejects) }
+        AcceptPrices { accepted: setup.spilling_state("accepted"), rejects: setup.emitter(rejects) }
     }
 }
 

@@ -29,8 +29,7 @@ pub struct Settings {
     pub interval: Duration,
     /// How many partitions a topic gets if the job has to create it.
     pub partitions: u32,
-    /// What each worker may spend on cold state and on output that waits for a barrier, in bytes. Tables that
-    /// [spill](crate::Spilling) may take as much again before they do.
+    /// What each worker may spend on state, on records that wait for it, and on output, in bytes.
     pub memory_budget: u64,
     /// What limits the records that wait between two stages. Without it, each generation takes
     /// [the bound for as many workers as it has](QueueBound::for_workers).

@@ -225,11 +225,15 @@ fn it_never_does_if_it_loses_those_that_have_come() {
     read_files(1, &["files", "more files"], 24, SAVED_BYTES, Some("waiting-record-loses-its-large-values"));
 }
 
-// Expected to fail: known issue C4. Each record keeps what it has got, and all those of a fetch go on side by side.
 #[test]
-#[should_panic(expected = "were in memory at once")]
 fn a_worker_keeps_to_eight_times_its_budget_though_many_records_each_need_many_large_values() {
     read_files(64, &["files"], 100, 2 << 10, None);
+}
+
+#[test]
+#[should_panic(expected = "were in memory at once")]
+fn it_does_not_if_they_all_keep_what_they_have_got() {
+    read_files(64, &["files"], 100, 2 << 10, Some("all-keep-their-large-values"));
 }
 
 thread_local! {

@@ -102,6 +102,13 @@ impl Fetched {
         }
     }
 
+    /// The bytes of the values that it keeps in memory, those of ranges aside.
+    pub fn value_bytes(&self) -> usize {
+        let pins = self.tree.pins.borrow();
+        let answers = self.positions.iter().map(|position| pins.get(position.get()));
+        answers.map(|answer| if let Lookup::Found(value) = answer { value.len() } else { 0 }).sum()
+    }
+
     /// Whether it keeps nothing in memory.
     pub fn is_empty(&self) -> bool {
         self.positions.is_empty() && self.kept.is_empty()

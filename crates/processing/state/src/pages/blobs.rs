@@ -68,6 +68,7 @@ pub(crate) struct Blobs {
     /// The bytes that have been put, and how many of those are written or dead.
     pub put_bytes: Cell<usize>,
     pub flushed_bytes: Cell<usize>,
+    pub written_bytes: Cell<u64>,
     /// How long each extent is known to be.
     ends: RefCell<BTreeMap<ExtentId, u64>>,
 }
@@ -75,8 +76,18 @@ pub(crate) struct Blobs {
 impl Blobs {
     pub fn new(storage: &Storage, writer: impl Fn() -> Box<dyn FileWriter> + Clone + 'static) -> Blobs {
         let [writer, mover] = [writer.clone(), writer].map(|writer| Writer::new(Box::new(writer)));
-        let (all, unwritten, put_bytes, flushed_bytes, ends) = Default::default();
-        Blobs { storage: storage.clone(), writer: writer.into(), mover, all, unwritten, put_bytes, flushed_bytes, ends }
+        let (all, unwritten, put_bytes, flushed_bytes, written_bytes, ends) = Default::default();
+        Blobs {
+            storage: storage.clone(),
+            writer: writer.into(),
+            mover,
+            all,
+            unwritten,
+            put_bytes,
+            flushed_bytes,
+            written_bytes,
+            ends,
+        }
     }
 
     /// A blob that the next flush writes, if it is still alive then.
@@ -93,14 +104,13 @@ impl Blobs {
         self.add(Location::Written(span, Holds::default()))
     }
 
-    /// Makes all that has been put durable, and says how many bytes this call wrote.
-    pub async fn flush(&self) -> u64 {
+    /// Makes all that has been put durable.
+    pub async fn flush(&self) {
         let writer = self.writer.lock().await;
         let (blobs, put_bytes) = (alive(&self.unwritten.take()), self.put_bytes.get());
         let parts = Vec::from_iter(blobs.iter().filter_map(Blob::unwritten));
-        let written = self.write(&writer, &blobs, parts).await;
+        self.write(&writer, &blobs, parts).await;
         self.flushed_bytes.set(put_bytes);
-        written
     }
 
     /// The bytes of each of `blobs`.
@@ -151,9 +161,9 @@ impl Blobs {
         sparse.into_iter().take_while(fits).map(|(_, extent)| extent).collect()
     }
 
-    async fn write(&self, writer: &Writer, blobs: &[Blob], parts: Vec<Bytes>) -> u64 {
+    async fn write(&self, writer: &Writer, blobs: &[Blob], parts: Vec<Bytes>) {
         if blobs.is_empty() {
-            return 0;
+            return;
         }
         let (bytes, mut start) = (Bytes::from(parts.concat()), 0);
         drop(parts);
@@ -172,7 +182,7 @@ impl Blobs {
             blob.0.replace(Location::Written(span.slice(start..end), holds.clone()));
             start = end;
         }
-        span.length
+        self.written_bytes.update(|bytes| bytes + span.length);
     }
 
     fn add(&self, location: Location) -> Blob {

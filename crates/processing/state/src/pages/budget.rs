@@ -25,7 +25,7 @@ const LEAST_PAGE_BYTES: usize = 32 << 10;
 const MOST_PAGE_BYTES: usize = 1 << 20;
 /// However small the budget, this much may be under way, so that records do not wait for one round trip each.
 const LEAST_SLACK_BYTES: usize = 256 << 10;
-const MOST_SLACK_BYTES: usize = 8 << 20;
+const MOST_SLACK_BYTES: usize = 6 << 20;
 const LEAST_VALUE_LIMIT: usize = 1 << 20;
 /// About what a record takes while it waits.
 const RECORD_BYTES: f32 = 24.0;
@@ -196,7 +196,7 @@ impl Budget {
         }
         if self.unwritten_bytes() > room.min(self.slack() / 4) {
             let blobs = self.blobs.clone();
-            self.start_unless_running(&self.flushing, async move { _ = blobs.flush().await });
+            self.start_unless_running(&self.flushing, async move { blobs.flush().await });
         }
         self.check()
     }
@@ -204,14 +204,15 @@ impl Budget {
     /// A wait, if pages leave memory faster than they are written.
     pub fn congestion(&self) -> Option<LocalBoxFuture<'static, ()>> {
         let blobs = (self.unwritten_bytes() > self.slack()).then(|| self.blobs.clone())?;
-        Some(Box::pin(async move { _ = blobs.flush().await }))
+        Some(Box::pin(async move { blobs.flush().await }))
     }
 
-    /// Makes the [snapshots](crate::Table::snapshot) of all tables durable, and says how many bytes that wrote.
+    /// Makes the [snapshots](crate::Table::snapshot) of all tables durable. Says how many bytes were written since the last.
     pub async fn flush(&self) -> u64 {
-        let (written, blobs) = (self.blobs.flush().await, self.blobs.clone());
+        self.blobs.flush().await;
+        let blobs = self.blobs.clone();
         self.start_unless_running(&self.compacting, async move { blobs.compact().await });
-        written
+        self.blobs.written_bytes.take()
     }
 
     /// Fails if a page could not be read, or a value has become too large.

@@ -12,9 +12,10 @@ use weir_runtime::faults::{planted, reached};
 use super::{Addresses, PageId, Paged, Pages};
 use crate::encoding::{Assurance, check_type, encode, encode_checked, try_decode};
 
-/// A queue takes memory a chunk at a time. Each is twice as large as the one before, up to a limit.
+/// A queue takes memory a chunk at a time. Each is twice as large as the one before, up to a limit. That is
+/// large enough for the allocator to use the memory that pages have left.
 const FIRST_CHUNK_BYTES: usize = 256;
-const MOST_DOUBLINGS: usize = 4;
+const MOST_DOUBLINGS: usize = 5;
 /// A record seldom takes more than this, so a chunk seldom has to grow.
 const LAST_RECORD_BYTES: usize = 64;
 
@@ -145,7 +146,7 @@ impl<K: Key, T: 'static> Queues<K, T> {
         let bytes = FIRST_CHUNK_BYTES << queue.len().min(MOST_DOUBLINGS);
         let chunk = match self.codec {
             Some(_) => Chunk::Encoded(Vec::with_capacity(bytes)),
-            None => Chunk::Plain(Vec::with_capacity((bytes / size_of::<(K, T)>().max(1)).max(1))),
+            None => Chunk::Plain(Vec::with_capacity(bytes.div_ceil(size_of::<(K, T)>().max(1)))),
         };
         self.pages.resize_queue(page, 0, chunk.bytes());
         queue.push_back(chunk);

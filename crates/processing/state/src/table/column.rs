@@ -24,7 +24,7 @@ const DWARFED: usize = 8;
 /// Or if so few of its bytes count that they are cheaper to write again than to list in each checkpoint.
 const TRIFLE_BYTES: usize = 64;
 /// The cells of this many items stay in the processor's cache.
-const ITEMS_IN_A_BATCH: usize = 2048;
+const ITEMS_IN_A_BATCH: usize = 1024;
 /// Buffers that have held more than this are not kept.
 const MOST_KEPT_BYTES: usize = 256 << 10;
 /// The first byte of a patch says how its items are encoded. Their number and their places follow, and then they do.

@@ -314,7 +314,7 @@ impl<K: Key, V> Table<K, V> {
         }
         let (key, value) = &self.sheets[page.index()].entries[place];
         let (bytes, limit) = (self.value_weight(value), self.pages.budget.value_limit());
-        if bytes > limit {
+        if bytes > limit && self.codec.confirm_weight(value, bytes) > limit {
             self.pages.budget.fail(&self.name, StateError::TooLarge { key: format!("{key:?}"), bytes, limit });
         }
         if bytes != before {

@@ -13,6 +13,7 @@ use super::bitmap::Bitmap;
 use super::column::Codec;
 use super::places::Places;
 use super::sheet::{Absent, Sheet};
+use super::weight::{exact_heap_bytes, heap_bytes};
 use crate::StateError;
 use crate::encoding::{encoder_for_keys, encoder_for_values};
 use crate::pages::{Address, Addresses, Blob, Blobs, PageId, Paged};
@@ -24,6 +25,9 @@ pub(super) trait SheetCodec<K, V> {
 
     /// The `len` entries that the patches of keys and those of values add up to.
     fn read(&mut self, len: usize, patches: (&[Bytes], &[Bytes])) -> Result<Unpacked<K, V>, StateError>;
+
+    /// What `value` points to, if `estimate` came from a sample of its items. Otherwise `estimate`.
+    fn confirm_weight(&self, value: &V, estimate: usize) -> usize;
 }
 
 pub(super) struct Codecs<K, V> {
@@ -61,6 +65,10 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> SheetCodec<K, V> for Cod
 
     fn read(&mut self, len: usize, patches: (&[Bytes], &[Bytes])) -> Result<Unpacked<K, V>, StateError> {
         Ok(Unpacked { keys: self.keys.read(len, patches.0)?, values: self.values.read(len, patches.1)? })
+    }
+
+    fn confirm_weight(&self, value: &V, estimate: usize) -> usize {
+        if heap_bytes(value) == estimate { exact_heap_bytes(value) } else { estimate }
     }
 }
 

@@ -13,19 +13,24 @@ const HANDLE_BYTES: usize = 24;
 /// About how many bytes `value` points to. This is asked at every change, and takes a few nanoseconds.
 #[inline]
 pub fn heap_bytes<T: Serialize>(value: &T) -> usize {
-    if std::mem::needs_drop::<T>() { Weight::of(value).heap } else { 0 }
+    if std::mem::needs_drop::<T>() { Weight::<SAMPLED_ITEMS>::of(value).heap } else { 0 }
+}
+
+/// The same, from all of its items.
+pub(super) fn exact_heap_bytes<T: Serialize>(value: &T) -> usize {
+    Weight::<{ usize::MAX }>::of(value).heap
 }
 
 #[derive(Default)]
-struct Weight {
+struct Weight<const SAMPLE: usize> {
     in_place: usize,
     heap: usize,
 }
 
-impl Weight {
+impl<const SAMPLE: usize> Weight<SAMPLE> {
     #[inline]
-    fn of<T: Serialize + ?Sized>(value: &T) -> Weight {
-        let mut weight = Weight::default();
+    fn of<T: Serialize + ?Sized>(value: &T) -> Self {
+        let mut weight = Self::default();
         // A value that cannot be serialized is refused when it is saved.
         _ = value.serialize(&mut weight);
         weight
@@ -47,10 +52,10 @@ impl Weight {
     #[inline]
     fn add_collection<T: Serialize>(&mut self, mut items: impl Iterator<Item = T>) -> Outcome {
         let (mut count, mut bytes) = (0, 0);
-        for item in items.by_ref().take(SAMPLED_ITEMS) {
-            (count, bytes) = (count + 1, bytes + Weight::of(&item).total());
+        for item in items.by_ref().take(SAMPLE) {
+            (count, bytes) = (count + 1, bytes + Self::of(&item).total());
         }
-        let rest = if count == SAMPLED_ITEMS { items.size_hint().0 * bytes / SAMPLED_ITEMS } else { 0 };
+        let rest = if count == SAMPLE { items.size_hint().0 * bytes / SAMPLE } else { 0 };
         self.point_to((bytes + rest) * 3 / 2)
     }
 }
@@ -79,7 +84,7 @@ macro_rules! with_parts {
 
 type Name = &'static str;
 
-impl Serializer for &mut Weight {
+impl<const SAMPLE: usize> Serializer for &mut Weight<SAMPLE> {
     type Ok = ();
     type Error = EncodingError;
     type SerializeSeq = Self;
@@ -166,14 +171,14 @@ impl Serializer for &mut Weight {
 
 macro_rules! parts {
     ($add:ident: $($trait:ident { $($method:ident($($argument:ty)?)),* }),*) => {$(
-        impl ser::$trait for &mut Weight {
+        impl<const SAMPLE: usize> ser::$trait for &mut Weight<SAMPLE> {
             type Ok = ();
             type Error = EncodingError;
 
             $(
                 #[inline]
                 fn $method<T: Serialize + ?Sized>(&mut self, $(_: $argument,)? part: &T) -> Outcome {
-                    let part = Weight::of(part);
+                    let part = Weight::<SAMPLE>::of(part);
                     self.$add += part.in_place;
                     self.heap += part.heap;
                     Ok(())

@@ -75,6 +75,19 @@ fn state_of_another_type_or_that_is_gone_is_an_error() {
     });
 }
 
+#[test]
+fn a_value_is_not_taken_to_be_too_large_by_its_first_items_alone() {
+    simulate(1, async |simulation| {
+        let owner = Owner::<u8, Vec<String>>::restore(&World::new(&simulation, 1), PLENTY, TokenRange::ALL, &[]);
+        for (key, long_texts, is_too_large) in [(1, 10, false), (2, 1000, true)] {
+            let text = |number| if number < long_texts { "x".repeat(10_000) } else { String::new() };
+            owner.table.borrow_mut().insert(key, (0..1000).map(text).collect());
+            owner.pages.split_large();
+            assert_eq!(owner.budget.check().is_err(), is_too_large);
+        }
+    });
+}
+
 async fn story(simulation: Simulation) {
     let keys = simulation.pick(&[20, 2000, 30_000]);
     let budget = simulation.pick(&[PLENTY, 100 * PLENTY, keys as usize * 4]);

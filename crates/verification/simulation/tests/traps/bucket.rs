@@ -54,9 +54,7 @@ fn bytes_that_the_bucket_damages_never_reach_the_state() {
         // With 4 KiB of memory, most records wait for a read from the bucket.
         restore_from_a_faulty_bucket(simulation, trial, Trial::expect_commits_until_progress).await;
     };
-    check_seeds(0..1, story);
-    // In these the job is quick enough to catch up within the minute all the same.
-    check_seeds(1..4, async |simulation| {
+    check_seeds(0..4, async |simulation| {
         let trial = running(&simulation, true).await;
         restore_from_a_faulty_bucket(simulation, trial, Trial::expect_progress).await;
     });
@@ -68,6 +66,19 @@ fn a_job_whose_tables_fit_in_memory_catches_up_within_a_minute_of_a_faulty_bucke
     check_seeds(0..8, async |simulation| {
         let mut shape = Shape { has_bucket: true, ..Shape::restless() };
         shape.job.memory_budget = 256 << 10;
+        let trial = Trial::start(&simulation, shape).await;
+        trial.expect_progress().await;
+        restore_from_a_faulty_bucket(simulation, trial, Trial::expect_to_catch_up).await;
+    });
+}
+
+/// As when the other machines are in quarantine. It must not take a round trip for each few records.
+#[test]
+fn so_does_a_single_worker_with_room_for_a_few_keys() {
+    check_seeds(0..4, async |simulation| {
+        let mut shape = Shape { has_bucket: true, ..Shape::restless() };
+        (shape.job.workers, shape.job.memory_budget) = (1, 16 << 10);
+        simulation.plant("tables-have-little-room");
         let trial = Trial::start(&simulation, shape).await;
         trial.expect_progress().await;
         restore_from_a_faulty_bucket(simulation, trial, Trial::expect_to_catch_up).await;

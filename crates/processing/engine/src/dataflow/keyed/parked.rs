@@ -39,6 +39,10 @@ pub(super) struct Parked<K, V> {
     unrequested: Vec<K>,
     requests: Vec<Task<Arrival<K>>>,
     arrival: Option<Arrival<K>>,
+    /// What the large values take that keys keep until they have all that they need.
+    kept_bytes: usize,
+    /// The keys that had to let go of theirs. They begin again when the others are done.
+    postponed: Vec<K>,
 }
 
 /// A fetch that has come, and those of its keys that have yet to go on.
@@ -55,6 +59,7 @@ pub(super) struct Waiting<V> {
     /// What the first record has had fetched so far, in case it needs several things at once.
     resident: Vec<Resident>,
     pages: Vec<Rc<Vec<PageHold>>>,
+    kept_bytes: usize,
 }
 
 impl<V> Waiting<V> {
@@ -68,16 +73,32 @@ impl<V> Waiting<V> {
 
     pub fn pop_first(&mut self) {
         self.records.pop_front();
-        self.resident.clear();
-        self.pages.clear();
+        self.let_go();
+    }
+
+    fn let_go(&mut self) {
+        (self.resident, self.pages, self.kept_bytes) = Default::default();
     }
 }
 
 impl<K: Key, V> Parked<K, V> {
     pub fn new(context: &Rc<Context>, fetches: Vec<Fetch>, page_fetches: Vec<PageFetch>) -> Parked<K, V> {
         let filter = vec![0; if fetches.is_empty() && page_fetches.is_empty() { 0 } else { FILTER_SLOTS }];
-        let (context, (keys, records, unrequested, requests, arrival)) = (context.clone(), Default::default());
-        Parked { context, fetches, page_fetches, keys, records, filter, unrequested, requests, arrival }
+        let (context, (keys, records, unrequested, requests, arrival, kept_bytes, postponed)) =
+            (context.clone(), Default::default());
+        Parked {
+            context,
+            fetches,
+            page_fetches,
+            keys,
+            records,
+            filter,
+            unrequested,
+            requests,
+            arrival,
+            kept_bytes,
+            postponed,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -99,13 +120,17 @@ impl<K: Key, V> Parked<K, V> {
             waiting.records.push_back(input);
             self.records += 1;
         } else {
-            let (records, (resident, pages)) = (VecDeque::from([input]), Default::default());
-            self.park(key, Waiting { records, own_page: hold_page(), resident, pages });
+            let (records, (resident, pages, kept_bytes)) = (VecDeque::from([input]), Default::default());
+            self.unrequested.push(key.clone());
+            self.park(key, Waiting { records, own_page: hold_page(), resident, pages, kept_bytes });
         }
     }
 
     /// Asks for what the latest keys wait for, if they are enough, or if they have to go on soon.
     pub fn request(&mut self, is_closing: bool, is_pressed: bool) {
+        if self.kept_bytes == 0 {
+            self.unrequested.append(&mut self.postponed);
+        }
         let enough = BATCHES_WORTH_A_FETCH * self.context.batch_records();
         let is_urgent = self.requests.is_empty() && (self.records >= enough || is_pressed);
         let is_due = !self.unrequested.is_empty() && (is_closing || is_urgent || self.unrequested.len() >= enough);
@@ -147,6 +172,7 @@ impl<K: Key, V> Parked<K, V> {
             (self.keys.remove(&key).expect("only parked keys are fetched for"), self.filter_slot(&key));
         self.filter[slot] -= 1;
         self.records -= waiting.records.len();
+        self.kept_bytes -= waiting.kept_bytes;
         Some((key, waiting))
     }
 
@@ -158,10 +184,23 @@ impl<K: Key, V> Parked<K, V> {
         waiting.resident.retain(|earlier| !earlier.borrow().iter().all(Fetched::is_empty));
         waiting.resident.push(resident.clone());
         let its_own = Vec::from_iter(resident.borrow().iter().filter_map(|fetched| fetched.keep_for(&key)));
+        waiting.kept_bytes += its_own.iter().map(Fetched::value_bytes).sum::<usize>();
         waiting.resident.extend((!its_own.is_empty()).then(|| Rc::new(RefCell::new(its_own))));
         // If all kept the pages that have come, none could leave. One is enough for all to get through in the end.
         if Rc::strong_count(pages) == 1 && !pages.is_empty() {
             waiting.pages.push(pages.clone());
+        }
+        // A key that is the only one to keep anything may keep any amount, so that one always gets through.
+        let is_too_much = self.kept_bytes + waiting.kept_bytes > 2 * self.context.budget.slack();
+        if is_too_much
+            && self.kept_bytes > 0
+            && waiting.kept_bytes > 0
+            && !faults::planted("all-keep-their-large-values")
+        {
+            waiting.let_go();
+            self.postponed.push(key.clone());
+        } else {
+            self.unrequested.push(key.clone());
         }
         self.park(key, waiting);
     }
@@ -171,8 +210,8 @@ impl<K: Key, V> Parked<K, V> {
         let slot = self.filter_slot(&key);
         self.filter[slot] += 1;
         self.records += waiting.records.len();
-        self.keys.insert(key.clone(), waiting);
-        self.unrequested.push(key);
+        self.kept_bytes += waiting.kept_bytes;
+        self.keys.insert(key, waiting);
     }
 
     #[inline]

@@ -6,11 +6,10 @@
 
 use std::time::Duration;
 
-use futures::future::LocalBoxFuture;
 use weir_catalog::job::Epoch;
 use weir_runtime::{Moment, faults};
 
-use super::{Share, buffered_bytes};
+use super::Share;
 use crate::dataflow::Dataflow;
 use crate::protocol::Stage;
 
@@ -75,13 +74,6 @@ impl Share {
             Ending::Done => {}
         }
         true
-    }
-
-    /// An epoch that is closing cannot be cut short. So this is a wait, while a sink puts some of its output aside.
-    pub(super) fn park_output(&self, dataflow: &Dataflow) -> Option<LocalBoxFuture<'static, ()>> {
-        let is_too_much = buffered_bytes(dataflow) > 2 * self.output_budget();
-        let mut sinks = dataflow.outline.sinks.values().filter(|sink| is_too_much && sink.buffered_bytes() > 0);
-        sinks.find_map(|sink| sink.make_room())
     }
 
     fn pass_barrier(&self, dataflow: &Dataflow, closing: Closing) {

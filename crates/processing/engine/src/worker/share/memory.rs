@@ -1,5 +1,6 @@
 //! Keeping a worker to its memory budget.
 
+use futures::future::LocalBoxFuture;
 use weir_state::{StateError, StateFailure};
 
 use super::{Share, buffered_bytes};
@@ -7,12 +8,40 @@ use crate::dataflow::Dataflow;
 use crate::protocol::Failure;
 use crate::report::{ArchiveReport, abridged};
 
+/// What a worker's buffers take beyond the 64 MiB that it is allowed beside its budget.
+const BUFFER_BYTES: u64 = 32 << 20;
+
 impl Share {
-    /// Archives and output may take half as much again as the budget. What they take beyond that, pages give up.
+    /// Pages get what archives and output leave.
     pub(super) fn share_out_memory(&self, dataflow: &Dataflow) {
+        self.context.budget.limit_to(self.left_by_archives(dataflow).saturating_sub(buffered_bytes(dataflow)) as usize);
+    }
+
+    /// A wait, while a sink puts some of its output aside.
+    ///
+    /// To end the epoch would be better. But one that is closing cannot be cut short, and with state beyond memory
+    /// each epoch costs a read of that state.
+    pub(super) fn park_output(&self, dataflow: &Dataflow) -> Option<LocalBoxFuture<'static, ()>> {
+        let (budget, output) = (&self.context.budget, buffered_bytes(dataflow));
+        (output > self.output_budget() / 2).then_some(())?;
+        let is_too_much = match budget.has_room_for_all() {
+            true => self.closing.get().is_some() && output > 2 * self.output_budget(),
+            false => {
+                let left =
+                    self.left_by_archives(dataflow).saturating_sub(self.context.environment.settings.memory_budget);
+                output > left.max(budget.slack() as u64).min(2 * self.output_budget())
+            }
+        };
+        let mut sinks = dataflow.outline.sinks.values().filter(|sink| is_too_much && sink.buffered_bytes() > 0);
+        sinks.find_map(|sink| sink.make_room())
+    }
+
+    /// For pages and output. With archives they may exceed the budget, as far as the worker then stays under one and a
+    /// half times that.
+    fn left_by_archives(&self, dataflow: &Dataflow) -> u64 {
         let archives: usize = dataflow.states.values().map(|state| state.memory_bytes()).sum();
-        let all = self.context.environment.settings.memory_budget / 2 * 3;
-        self.context.budget.limit_to(all.saturating_sub(archives as u64 + buffered_bytes(dataflow)) as usize);
+        let budget = self.context.environment.settings.memory_budget;
+        (budget + (budget / 8 * 3).saturating_sub(BUFFER_BYTES)).saturating_sub(archives as u64)
     }
 
     pub(super) fn beyond_memory(&self) -> ArchiveReport {

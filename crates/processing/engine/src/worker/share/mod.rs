@@ -192,7 +192,7 @@ impl Share {
             })
             .await?;
             let congestion = self.dataflow.borrow().states.values().find_map(|state| state.congestion());
-            let parking = || self.closing.get().and_then(|_| self.park_output(&self.dataflow.borrow()));
+            let parking = || self.park_output(&self.dataflow.borrow());
             match congestion.or_else(|| self.context.budget.congestion()).or_else(parking) {
                 Some(congestion) => self.waits.on_storage(congestion).await,
                 None => self.context.environment.host.yield_now().await,
