@@ -280,7 +280,7 @@ impl<K: Key, V> Table<K, V> {
 
     #[inline(always)]
     fn entry_at(&mut self, page: PageId, place: usize) -> Entry<'_, V> {
-        if self.frozen.is_being_packed() && self.sheets[page.index()].is_frozen {
+        if self.frozen.is_being_packed() && self.sheets[page.index()].frozen.is_some() {
             self.pack_early(page);
         }
         self.lend(page, place);
@@ -291,7 +291,7 @@ impl<K: Key, V> Table<K, V> {
     #[inline]
     fn before_change(&mut self, page: PageId) {
         self.take_back();
-        if self.sheets[page.index()].is_frozen {
+        if self.sheets[page.index()].frozen.is_some() {
             self.pack_early(page);
         }
     }

@@ -7,7 +7,7 @@ use super::bitmap::Bitmap;
 use super::column::Column;
 use super::places::Places;
 use crate::index::Hash32;
-use crate::pages::Address;
+use crate::pages::{Address, Addresses};
 
 /// Entries side by side in the order of their insertion, with a hash index.
 // What each record needs is in the first cache line.
@@ -17,8 +17,8 @@ pub(super) struct Sheet<K, V> {
     /// The entries that have changed in this epoch, since the sheet last came into memory.
     pub changed: Bitmap,
     pub index: Places,
-    /// Whether a snapshot still needs it as it is.
-    pub is_frozen: bool,
+    /// While a snapshot still needs it as it is, the keys that its page had at the barrier.
+    pub frozen: Option<Addresses>,
     /// The other entries that count as changed in this epoch. These bits stay while the sheet is not in memory.
     pub marked: Bitmap,
     pub keys: Column,
@@ -54,7 +54,7 @@ impl<K: Key, V> Sheet<K, V> {
         Sheet {
             entries: Vec::with_capacity(entries),
             changed: Bitmap::default(),
-            is_frozen: false,
+            frozen: None,
             index: Places::with_capacity(entries),
             marked: Bitmap::default(),
             keys: Column::default(),

@@ -11,7 +11,7 @@ use super::column::Column;
 use super::manifest::{SavedSheet, TableManifest, inherit};
 use super::sheet::{Absent, Sheet};
 use crate::Holds;
-use crate::pages::{Blob, PageId};
+use crate::pages::{Addresses, Blob, PageId};
 
 /// If no more sheets than this have to be packed, the first record for each does that. With more, that would add up
 /// to a long pause, so records wait in their pages' queues instead.
@@ -87,11 +87,12 @@ impl<K: Key, V> Table<K, V> {
         self.frozen = Frozen::default();
         for page in self.page_ids() {
             let sheet = &mut self.sheets[page.index()];
-            assert!(!sheet.is_frozen, "the last snapshot has not been taken");
+            assert!(sheet.frozen.is_none(), "the last snapshot has not been taken");
             sheet.values.stale.add(&std::mem::take(&mut sheet.changed));
             sheet.marked = Bitmap::default();
-            sheet.is_frozen = !sheet.is_saved();
-            if sheet.is_frozen { self.frozen.unpacked.push(page) } else { self.describe(page) }
+            let range = self.pages.range(page);
+            sheet.frozen = (!sheet.is_saved()).then_some(range);
+            if sheet.frozen.is_some() { self.frozen.unpacked.push(page) } else { self.describe(page, range) }
         }
         // In the order in which pages are read.
         self.frozen.unpacked.sort_unstable_by_key(|&page| std::cmp::Reverse(self.pages.range(page)));
@@ -110,7 +111,7 @@ impl<K: Key, V> Table<K, V> {
         for page in self.page_ids() {
             let sheet = &mut self.sheets[page.index()];
             (sheet.changed, sheet.marked) = Default::default();
-            if sheet.absent.is_some() { self.describe(page) } else { sheet.forget_columns() }
+            if sheet.absent.is_some() { self.describe(page, self.pages.range(page)) } else { sheet.forget_columns() }
         }
     }
 
@@ -118,7 +119,7 @@ impl<K: Key, V> Table<K, V> {
     pub fn encode_some(&mut self) -> bool {
         let mut bytes = 0;
         while let Some(page) = self.frozen.unpacked.pop_if(|_| bytes < BYTES_AT_A_TIME) {
-            if self.sheets[page.index()].is_frozen {
+            if self.sheets[page.index()].frozen.is_some() {
                 bytes += self.sheets[page.index()].bytes;
                 self.pack(page);
             }
@@ -142,20 +143,23 @@ impl<K: Key, V> Table<K, V> {
     fn pack(&mut self, page: PageId) {
         let sheet = &mut self.sheets[page.index()];
         self.codec.save(&self.pages.budget.blobs, sheet);
-        sheet.is_frozen = false;
-        self.describe(page);
+        let range = sheet.frozen.take().expect("only a frozen sheet is packed");
+        self.describe(
+            page,
+            if planted("snapshot-loses-half-of-a-split-page") { self.pages.range(page) } else { range },
+        );
         if self.frozen.records_wait {
             self.pages.set_unpacked(page, false);
         }
     }
 
     /// Adds a sheet that is saved to the snapshot.
-    fn describe(&mut self, page: PageId) {
+    fn describe(&mut self, page: PageId, range: Addresses) {
         let sheet = &self.sheets[page.index()];
         let len = sheet.absent.as_ref().map_or(sheet.entries.len(), |absent| absent.len);
         if len > 0 {
             self.frozen.packed.push(SavedSheet {
-                range: self.pages.range(page),
+                range,
                 len,
                 checksum: sheet.checksum,
                 bytes: sheet.bytes,

@@ -23,6 +23,7 @@ fn bugs_in_saving_and_evicting_are_caught() {
         ("patch-is-dropped-with-its-items", "a restore differs"),
         ("moved-value-is-not-saved", "differs from the model"),
         ("table-changes-frozen-entry", "differs from the model"),
+        ("snapshot-loses-half-of-a-split-page", "a restore differs"),
         ("eviction-does-not-save-changes", "differs from the model"),
         ("eviction-forgets-what-changed", "the wrong entries count as changed"),
         ("page-holds-no-extent", "is gone"),
@@ -143,9 +144,10 @@ impl Job {
         let numbers = (0..times).map(|_| self.world.below(self.keys));
         let mut keys = Vec::from_iter(numbers.map(|number| ((number / 3) as u32, (number % 3) as u8)));
         keys.sort_by_cached_key(|key| key.token(&self.world.tokenizer));
+        let balanced_one_in = self.world.simulation.pick(&[16, 16, 1000]);
         for key in keys {
             let (owner, value) = (&self.owners[self.world.owner(&key, self.owners.len())], self.world.below(1 << 40));
-            if value % 16 == 0 {
+            if value % balanced_one_in == 0 {
                 owner.budget.balance().unwrap_or_else(|error| panic!("a restore differs from the model: {error}"));
             }
             while !owner.pages.bring(owner.pages.visit(&key).page) {
@@ -183,12 +185,17 @@ impl Job {
             while !sweep.is_done() {
                 if let Poll::Ready(Some(page)) = sweep.poll_next() {
                     owner.table.borrow_mut().for_each_changed(page, |key, _| assert!(changed.insert(*key)));
-                    _ = owner.budget.balance();
+                    if owner.budget.is_exceeded() {
+                        _ = owner.budget.balance();
+                    }
                 } else {
                     self.wait(owner).await;
                 }
             }
             owner.table.borrow_mut().freeze();
+            if self.world.simulation.chance(0.5) {
+                _ = owner.budget.balance();
+            }
         }
         assert!(changed == std::mem::take(&mut self.changed), "the wrong entries count as changed");
         let model = self.model.clone();
