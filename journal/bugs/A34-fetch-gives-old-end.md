@@ -13,3 +13,5 @@ All fetches that come meanwhile share the next question, and it runs while they 
 
 **Attack.** While the voters changed leader, `ListOffsets` at another broker showed a batch, and a later fetch at the partition's leader ended before it. A fetch now also waits for the offsets that were being
 given out when it came, which costs it at most one more round of the voters. `a_fetch_gives_no_older_end_than_another_broker_has_listed` in `log/tests/simulated/failover.rs` was seen to fail first.
+
+**Later.** [The reply to a flush now counts as that question](../fixed-cost.md), so a busy broker asks none.
