@@ -25,15 +25,16 @@ const UNCODED: u8 = WIDTH;
 
 /// Appends `values` to `out`, without their count. That takes at most 8 bytes for each, and one more for each 512.
 pub fn pack(values: &[i64], out: &mut Vec<u8>) {
-    // Clearing room for a whole block would be most of the work for a short column.
-    if values.len() <= 64 { pack_with(values, &mut [0; 64], out) } else { pack_with(values, &mut [0; BLOCK], out) }
-}
-
-fn pack_with(values: &[i64], codes: &mut [i64], out: &mut Vec<u8>) {
     let mut previous = 0;
     for block in values.chunks(BLOCK) {
         let start = out.len();
-        if let Some(plan) = Plan::choose(block, previous) {
+        if is_constant(block) {
+            out.push(0);
+            put_signed(block[0], out);
+            out.push(0);
+        } else if let Some(plan) = Plan::choose(block, previous) {
+            // Clearing room for a whole block would be much of the work for a short one.
+            let codes: &mut [i64] = if block.len() <= 64 { &mut [0; 64] } else { &mut [0; BLOCK] };
             put_block(plan, block, previous, &mut codes[..block.len()], out);
         }
         if !(1..=size_of_val(block)).contains(&(out.len() - start)) {
@@ -79,6 +80,11 @@ pub fn unpack_part(bytes: &mut &[u8], count: usize, wanted: Range<usize>, out: &
     out.drain(length..length + wanted.start - from);
     out.truncate(length + wanted.len());
     (end..count).step_by(BLOCK).try_for_each(|start| skip_block(bytes, BLOCK.min(count - start)))
+}
+
+/// About half of all columns are: a month, a flag, the top of a 128-bit sum.
+fn is_constant(values: &[i64]) -> bool {
+    values.chunks(32).all(|some| some.iter().fold(0, |all, value| all | (value ^ values[0])) == 0)
 }
 
 fn put_block(plan: Plan, values: &[i64], previous: i64, codes: &mut [i64], out: &mut Vec<u8>) {
