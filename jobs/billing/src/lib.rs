@@ -3,6 +3,7 @@
 mod accumulate;
 mod aggregate;
 pub mod history;
+mod known_prices;
 mod periods;
 mod tables;
 mod tariff_join;

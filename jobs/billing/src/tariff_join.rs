@@ -9,6 +9,7 @@ use weir::{
 };
 
 use crate::accumulate::BillKey;
+use crate::known_prices::KnownPrices;
 use crate::periods::{Period, Periods, tree_bytes};
 use crate::tables::{HeldRow, Reason, Reject};
 use crate::units::{Charge, Interval, Meter, Tariff, Usage};
@@ -19,6 +20,7 @@ type Prices = SpillingReplica<Tariff, Periods<Price>>;
 pub struct TariffJoin {
     contracts: Spilling<Meter, Periods<Contract>>,
     prices: Prices,
+    known_prices: KnownPrices,
     held: Spilling<Meter, Held>,
     rows: Emitter<HeldRow>,
     rejects: Emitter<Reject>,
@@ -88,7 +90,14 @@ impl TariffJoin {
         let held = setup.spilling_state::<Held>("held");
         let restated = setup.emitter(rows);
         held.restate(setup, move |meter, held, _| restated.emit(HeldRow { meter: *meter, usage: held.listed }));
-        TariffJoin { contracts, prices, held, rows: setup.emitter(rows), rejects: setup.emitter(rejects) }
+        TariffJoin {
+            contracts,
+            prices,
+            known_prices: KnownPrices::default(),
+            held,
+            rows: setup.emitter(rows),
+            rejects: setup.emitter(rejects),
+        }
     }
 
     fn add_contract(
@@ -136,7 +145,8 @@ impl Operator for TariffJoin {
             self.held.get_mut(meter)?.without_contract.entry(interval).or_default().add(&usage);
             return Ok(());
         };
-        match self.prices.get(&contract.tariff)?.and_then(|prices| prices.at(interval)) {
+        let look_up = || Ok(self.prices.get(&contract.tariff)?.and_then(|prices| prices.at(interval)));
+        match self.known_prices.get_or(contract.tariff, interval, look_up)? {
             Some(price) => output.emit(meter, charge(contract, price, interval, usage)),
             None => {
                 let mut held = self.held.get_mut(meter)?;
