@@ -1,5 +1,3 @@
-use std::hint::select_unpredictable;
-
 use weir_catalog::{Key, Token, Tokenizer};
 
 /// Small enough to stay in the processor's cache.
@@ -28,6 +26,22 @@ struct Door {
     credit: u8,
 }
 
+impl Door {
+    /// Whether a caller that is not the resident now takes its place.
+    #[inline]
+    fn admits(&mut self, tag: u16) -> bool {
+        if std::mem::replace(&mut self.caller, tag) != tag {
+            return false;
+        }
+        if self.credit > 0 {
+            self.credit -= 1;
+            return false;
+        }
+        self.resident = tag;
+        true
+    }
+}
+
 impl<K: Key, V> Combiner<K, V> {
     pub fn new(tokenizer: Tokenizer) -> Combiner<K, V> {
         let mut combiner = Combiner { tokenizer, doors: Vec::new(), slots: Vec::new() };
@@ -35,43 +49,24 @@ impl<K: Key, V> Combiner<K, V> {
         combiner
     }
 
-    /// Notes a record's key. Gives its token, and whether it is worth [adding](Combiner::add). If not, the record is to be sent.
-    ///
-    /// Which records are worth it is random, so nothing here branches on that.
-    #[inline(always)]
-    pub fn screen(&mut self, key: &K) -> (Token, bool) {
-        let (token, place, tag) = self.locate(key);
-        let door = &mut self.doors[place];
-        let (is_resident, is_repeated) = (door.resident == tag, door.caller == tag);
-        door.caller = select_unpredictable(is_resident, door.caller, tag);
-        (token, is_resident | is_repeated)
-    }
-
     /// Takes a record in, and calls `send` with one that has to be sent now, if any.
     #[inline(always)]
     pub fn add(&mut self, key: K, value: V, merge: impl Fn(&mut V, V), mut send: impl FnMut(Token, K, V)) {
-        let (token, place, tag) = self.locate(&key);
-        let (door, slot) = (&mut self.doors[place], &mut self.slots[place]);
-        if let Some((resident, sum)) = slot
+        let token = key.token(&self.tokenizer);
+        let hash = key.whole_hash(token, &self.tokenizer);
+        let (place, tag) = (hash as usize & (self.doors.len() - 1), (hash >> 16) as u16);
+        let door = &mut self.doors[place];
+        if door.resident == tag
+            && let Some((resident, sum)) = &mut self.slots[place]
             && *resident == key
         {
             merge(sum, value);
             door.credit = (door.credit + 1).min(MOST_CREDIT);
-        } else if door.credit > 0 {
-            door.credit -= 1;
+        } else if !door.admits(tag) {
             send(token, key, value);
-        } else {
-            door.resident = tag;
-            slot.replace((key, value)).into_iter().for_each(|(key, sum)| send(key.token(&self.tokenizer), key, sum));
+        } else if let Some((key, sum)) = self.slots[place].replace((key, value)) {
+            send(key.token(&self.tokenizer), key, sum);
         }
-    }
-
-    /// The token of `key`, its slot and its tag.
-    #[inline(always)]
-    fn locate(&self, key: &K) -> (Token, usize, u16) {
-        let token = key.token(&self.tokenizer);
-        let hash = key.whole_hash(token, &self.tokenizer);
-        (token, hash as usize & (self.doors.len() - 1), (hash >> 16) as u16)
     }
 
     /// Gives up everything, which must be sent ahead of the barrier.
@@ -100,10 +95,7 @@ mod tests {
         let records = (1..=1_000_000u64).map(|number| (if number % 50 == 0 { 0 } else { number }, 1u64));
         let mut sent = Vec::new();
         for (key, one) in records {
-            match combiner.screen(&key) {
-                (_, true) => combiner.add(key, one, |sum, one| *sum += one, |_, key, sum| sent.push((key, sum))),
-                (_, false) => sent.push((key, one)),
-            }
+            combiner.add(key, one, |sum, one| *sum += one, |_, key, sum| sent.push((key, sum)));
         }
         sent.extend(combiner.drain());
         assert!(sent.iter().filter(|(key, _)| *key == 0).count() < 5);

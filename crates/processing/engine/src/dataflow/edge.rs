@@ -1,6 +1,5 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
-use std::hint::select_unpredictable;
 use std::rc::Rc;
 
 use weir_catalog::{Key, Token};
@@ -131,22 +130,6 @@ impl<K: Key, V: Data> Router<'_, K, V> {
     #[inline(always)]
     pub fn send(&mut self, token: Token, key: K, value: V) {
         self.outboxes.put(token.share(self.workers), (key, value));
-    }
-
-    /// Sends those of `records` that `screen` does not pick, and leaves the others in `picked`, with no branch between the two.
-    #[inline(always)]
-    pub fn send_most(
-        &mut self,
-        records: impl Iterator<Item = (K, V)>,
-        mut screen: impl FnMut(&K) -> (Token, bool),
-        picked: &mut Vec<(K, V)>,
-    ) {
-        for (key, value) in records {
-            let (token, is_picked) = screen(&key);
-            self.outboxes.put(select_unpredictable(is_picked, self.workers, token.share(self.workers)), (key, value));
-        }
-        assert!(picked.is_empty());
-        std::mem::swap(picked, self.outboxes.staying(WorkerIndex(self.workers)));
     }
 }
 

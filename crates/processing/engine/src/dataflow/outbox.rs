@@ -70,7 +70,7 @@ fn unpacks<T: Data>() -> bool {
     back.is_ok_and(|back| sorted_bytes(&back) == sorted_bytes(&values))
 }
 
-/// One edge's records for each worker, this one included. One more outbox, after theirs, is for records that are set aside.
+/// One edge's records for each worker, this one included.
 pub(super) struct Outboxes<T> {
     form: Form,
     each: Vec<Outbox<T>>,
@@ -100,10 +100,10 @@ impl<T: Data> Outboxes<T> {
     pub fn new(form: Form, here: WorkerIndex, workers: usize, batch_records: usize) -> Self {
         let most_waiting = if Self::OWNS_MEMORY || form == Form::CheckedRows { 1 } else { batch_records };
         let outbox = |worker| {
-            let most_waiting = if worker == here.0 || worker == workers { usize::MAX } else { most_waiting };
+            let most_waiting = if worker == here.0 { usize::MAX } else { most_waiting };
             Outbox { waiting: Vec::new(), most_waiting, packer: None, parcel: Vec::new(), count: 0 }
         };
-        let (each, record_weight) = ((0..=workers).map(outbox).collect(), RECORD_WEIGHT + size_of::<T>() / 2);
+        let (each, record_weight) = ((0..workers).map(outbox).collect(), RECORD_WEIGHT + size_of::<T>() / 2);
         Self { form, each, batch_records, packer: Packer::default(), record_weight, full: Vec::new() }
     }
 
@@ -122,7 +122,7 @@ impl<T: Data> Outboxes<T> {
         records.chunks(self.each[worker].most_waiting).for_each(|some| self.encode(worker, some, false));
     }
 
-    /// The records for this worker itself, or those that are set aside.
+    /// The records for this worker itself.
     pub fn staying(&mut self, here: WorkerIndex) -> &mut Vec<T> {
         &mut self.each[here.0].waiting
     }

@@ -127,12 +127,10 @@ impl<T: 'static> Stream<T> {
         let combiner = RefCell::new(Combiner::new(self.pipeline.context().tokenizer));
         let node = Rc::new(Combining { combiner, shuffle });
         self.pipeline.add_node(self.label("combine_by"), self.stage, node.clone());
-        let mut hot = Vec::new();
         self.feed("combine_by", move |batch| {
             let mut combiner = node.combiner.borrow_mut();
             node.shuffle.send(|router| {
-                router.send_most(batch.drain(..).map(&mut split), |key| combiner.screen(key), &mut hot);
-                for (key, value) in hot.drain(..) {
+                for (key, value) in batch.drain(..).map(&mut split) {
                     combiner.add(
                         key,
                         value,
