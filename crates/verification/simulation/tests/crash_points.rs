@@ -6,7 +6,8 @@ use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_catalog::plan::Change;
+use weir_catalog::{log::ConfigureTopic, plan::Change};
+use weir_meta::Meta;
 use weir_simulation::{Operator, Shape, Trial};
 use weir_simulator::{Machine, Process, Simulation, check_seeds};
 
@@ -57,9 +58,19 @@ async fn crash_at(simulation: &Simulation, name: &str) {
     shape.has_bucket = name.starts_with("bucket-");
     shape.is_changeable = name.starts_with("plan-");
     shape.has_upgrades = name.starts_with("upgrade-");
+    let is_of_rewrite = name.ends_with("-rewrite");
+    if is_of_rewrite {
+        shape.log_policy.retention.age_ms = 1000;
+    }
     let trial = Trial::start(simulation, shape).await;
     if !is_of_import {
         trial.expect_progress().await;
+    }
+    if is_of_rewrite {
+        let tool = Meta::join(&simulation.host(), trial.cluster.tool()).await;
+        let changes = [("retention.ms".into(), Some("-1".into()))].into();
+        tool.execute(ConfigureTopic { name: "readings".into(), changes, is_trial: false }).await.unwrap();
+        tool.leave().await;
     }
 
     let (machines, has_struck) = (trial.cluster.machines.clone(), Rc::new(Cell::new(false)));
