@@ -50,12 +50,13 @@ impl View {
         std::mem::replace(known, advanced) != advanced
     }
 
+    /// The catalog's answers may name a partition that is newer than the view. That is empty, and has no leader.
     pub fn bounds(&self, partition: PartitionId) -> Bounds {
-        self.bounds[partition.0 as usize]
+        self.bounds.get(partition.0 as usize).copied().unwrap_or_default()
     }
 
     pub fn leader(&self, partition: PartitionId) -> Option<BrokerId> {
-        self.leaders[partition.0 as usize]
+        *self.leaders.get(partition.0 as usize)?
     }
 
     pub fn find(&self, topic: &str, number: i32) -> Result<PartitionId, ErrorCode> {
@@ -104,4 +105,10 @@ impl View {
             |broker: &&Broker| weir_kafka::partition_for_key(format!("{}/{group}", broker.id.0).as_bytes(), i32::MAX);
         self.layout.serving().max_by_key(score)
     }
+}
+
+#[test]
+fn a_partition_that_is_newer_than_the_view_is_not_led() {
+    let (view, partition) = (View::new(SessionId::default()), PartitionId(24));
+    assert_eq!((view.leads(partition), view.bounds(partition)), (false, Bounds::default()));
 }
