@@ -1,6 +1,6 @@
 //! One worker's memory: which pages leave it, and which come back.
 //!
-//! A page is never read back just because a record wants it, unless there is room to spare. Keys that come round in
+//! A page is never read back just because a record wants it, unless there is room for all. Keys that come round in
 //! turn would make every record miss. Instead its records wait, and it is read once for all of them: at the barrier,
 //! or when waiting records have filled the memory, and then the pages with the most go first.
 
@@ -105,9 +105,9 @@ impl Budget {
         })
     }
 
-    /// Makes do with `bytes`, if that is less than the budget. A quarter of it is always kept.
+    /// Makes do with `bytes`, if that is less than the budget. Half of it is always kept.
     pub fn limit_to(&self, bytes: usize) {
-        self.left.set(bytes.clamp(self.bytes / 4, self.bytes));
+        self.left.set(bytes.clamp(self.bytes / 2, self.bytes));
     }
 
     /// Wakes `waker` when a page has been read, or something has failed.
@@ -182,17 +182,15 @@ impl Budget {
         let operators = self.operators();
         operators.iter().for_each(|pages| pages.split_large());
         let room = self.room();
-        // Evicting frees half of this, and only what is free beyond it is to spare. So neither undoes the other.
+        // So that pages leave and come back several at a time.
         let margin = (room / 8).min(self.slack());
         if self.used() > room {
             self.evict_down_to(&operators, room - margin / 2);
         }
         if self.used() > room {
             self.relieve(&operators, self.used() - room + margin);
-        } else {
-            let incoming: usize = operators.iter().map(|pages| pages.incoming.get().bytes).sum();
-            let mut spare = (room - margin).saturating_sub(self.used() + incoming);
-            operators.iter().for_each(|pages| pages.read_what_fits(&mut spare));
+        } else if self.has_room_for_all() {
+            operators.iter().filter(|pages| pages.usage().waiting_bytes > 0).for_each(Pages::read_awaited);
         }
         if self.unwritten_bytes() > room.min(self.slack() / 4) {
             let blobs = self.blobs.clone();
@@ -261,6 +259,7 @@ impl Budget {
             }
             pages.evict(page);
             self.evicted_up_to.set(self.blobs.put_bytes.get());
+            self.waker.wake();
         }
     }
 

@@ -182,18 +182,6 @@ impl Pages {
         }
     }
 
-    /// Starts to read pages that records wait for, as far as they fit in `spare`.
-    pub(super) fn read_what_fits(self: &Rc<Self>, spare: &mut usize) {
-        if *spare > 0 && self.usage().waiting_bytes > 0 {
-            self.read_ahead(|| {
-                self.awaited().into_iter().filter(|page| {
-                    let left = spare.checked_sub(self.pages.borrow()[page.index()].bytes);
-                    left.inspect(|&left| *spare = left).is_some()
-                })
-            });
-        }
-    }
-
     /// The most that waits for a page that has not been asked for, for each of its bytes.
     pub(super) fn longest_queue(&self) -> f32 {
         self.pages.borrow().iter().filter(|page| page.is_awaited()).map(Page::fullness).fold(0.0, f32::max)

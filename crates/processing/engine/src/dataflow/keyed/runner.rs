@@ -146,7 +146,7 @@ impl<O: Operator> Runner<O> {
     pub fn is_full(&self) -> bool {
         self.parked.is_full()
             || self.pages.has_servable(true)
-            || self.pages.is_reading() && self.context.budget.has_room_for_all()
+            || self.pages.is_reading() && (self.context.budget.has_room_for_all() || self.context.budget.is_exhausted())
             || self.has_long_queues()
     }
 
@@ -192,8 +192,10 @@ impl<O: Operator> Runner<O> {
             true => 0,
             false => self.speed.records_in(self.context.environment.settings.interval),
         };
+        // An operator with a small part of all that waits would read its pages for a few records each.
+        let bytes = self.pages.usage().waiting_bytes;
         records > 0 && records > most()
-            || self.pages.usage().waiting_bytes > budget.slack() / 2 && budget.is_exhausted()
+            || bytes > budget.slack() / 2 && budget.is_exhausted() && bytes >= budget.usage().waiting_bytes / 3
     }
 
     /// Processes the first records in the queue of `page`.
