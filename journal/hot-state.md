@@ -73,3 +73,5 @@ ten workers or more** to keep under it.
 The figures above are of the first version, which encoded with postcard, at the barrier. The barrier now only freezes
 the set of changed entries, which are encoded in the background in a format of our own, so the pause no longer sets a
 least number of workers. [cost.md](cost.md) has that story.
+
+The chain of deltas has since given way to [pages](pages.md).

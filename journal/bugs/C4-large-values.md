@@ -119,3 +119,11 @@ The planted bug `waiting-record-loses-its-large-values` shows that. To let only 
 Late contracts made 11.4 million right bills with a budget of 64 MiB, and a peak of 494. A job with two archives and values of up to 400 KB was exact through kills and a rescale.
 With 3,000 keys of two 60 KB values each and 16 MiB, its peak fell from 345 to 91 MiB when reading, and from 542 to 185 when rewriting, in up to twice the time. So that can still pass eight budgets, as it did with values of 3.5 KB (148 MiB).
 The changed test was judged stricter.
+
+## With pages
+
+[Pages](../pages.md) have replaced spilling, and both tests that were expected to fail are gone.
+
+- A value that is larger than the budget stops the job, with an error that names its key.
+- Once waiting records keep much of an archive between them, the others let go of theirs, and begin again when the first is done. The planted bug `all-keep-their-large-values` takes that out.
+  Ranges of an ordered map are not counted in this.

@@ -15,3 +15,6 @@ For seed 0 it still demands less than the old one did. The checker's "no record 
 
 **Since then.** At `23d0b48e`, seed 198 of `seeds_in_which_nearly_all_state_spills_pass` waited over 60 s for a new record. With two machines in quarantine and one cut off, one worker of 16 KiB ran the whole job against a bucket,
 and an epoch took 16 s and then over 43 s. Nothing was done about it. The next commit, which was for [another cause](retries-waited-for-a-flush.md), shifted its timing, and it passes again.
+
+**With [pages](../pages.md).** A round trip now brings up to 64 KiB of pages however small the budget is, and each serves all records that wait for it. The longest epoch of seed 198 took 8 s, beside 43 s before,
+though its timing differs too. Seed 0 of the first test demands the minute again. `so_does_a_single_worker_with_room_for_a_few_keys` puts one worker of 16 KiB against a faulty bucket on purpose.
