@@ -54,7 +54,7 @@ Shares of a worker's time, scaled by functions that did not change:
 | constant blocks are not planned | 3.9% | 3.2% | kept |
 | the combiner sets hot records aside without a branch | 4.5% | 5.0% | lost: "Screen records for the combiner without a branch" |
 
-The totals of the last three together, 440 ns against 424, show no gain. Again only the new build was being profiled, so the shares are the better evidence.
+**The totals hardly show these.** The last three together took workers from 508 ns to 500 with 4 million meters, which is within the noise. In a pair in which only the new build was being profiled, they went from 424 to 440.
 
 **A wrong guess:** two thirds of the combiner's samples lay behind its branch, and we took that for mispredictions. We now suspect the same cache misses as for prices.
 
