@@ -175,14 +175,15 @@ fn a_copy_of_the_bucket_must_have_its_objects_to_their_ends() {
     let dir = cluster.dir();
     succeed(dir, &format!("set s3 {} --dir .", inline(&server.section())));
     let readings =
-        r#"seq 5000 | awk '{ printf "0\treadings\t%d\t0\t{\"meter\":%d,\"at\":20,\"milli_wh\":1}\n", $1, $1 }'"#;
+        r#"seq 50000 | awk '{ printf "0\treadings\t%d\t0\t{\"meter\":%d,\"at\":20,\"milli_wh\":1}\n", $1, $1 }'"#;
     crate::operate::upgrade::load(dir, readings);
     succeed(dir, "set interval 1h --dir .");
     succeed(dir, "savepoint take --dir . last");
 
-    for object in server.objects() {
-        _ = std::fs::File::options().write(true).open(object).and_then(|file| file.set_len(4096));
-    }
+    // Each keeps its first block, so a check of only that would pass.
+    let files = server.objects().into_iter().flat_map(|object| std::fs::File::options().write(true).open(object));
+    let long = files.filter(|file| file.metadata().unwrap().len() > 4096);
+    assert!(long.inspect(|file| file.set_len(4096).unwrap()).count() > 0);
     fail(dir, "set s3.region eu-west-1 --dir .", "is damaged");
 }
 

@@ -42,10 +42,10 @@ fn no_user_can_take_all_connections() {
     let cluster = Secured::start(0);
     block_on(async |_| {
         let mut crowd = Vec::new();
-        for _ in 0..2501 {
+        for _ in 0..4001 {
             crowd.push(Wire::user(&cluster, "reader").await);
         }
-        assert!(crowd[2499].is_served().await && !crowd[2500].is_served().await);
+        assert!(crowd[3999].is_served().await && !crowd[4000].is_served().await);
         assert!(Wire::user(&cluster, "producer").await.is_served().await);
     });
 }
