@@ -20,6 +20,8 @@ ones to quote.
 | [incarnations](incarnations.md) | restores, copies and new foundings: how far numbers jump, and how a copy is told |
 | [formats](formats.md) | replaying old journals with a frozen catalog, converting by names, and six encodings |
 | [cluster-version](cluster-version.md) | one version that is raised by hand, a stand-in for the next release, and stored samples |
+| [large-catalog](large-catalog.md) | snapshots in pieces, and scans in batches, for 1.6 million extents |
+| [backup](backup.md) | a backup is the catalog and its extents; closing a cluster for a move |
 | **The log and the ledger** | |
 | [sequences](sequences.md) | sequence numbers leave Raft, and a partition's end is the only fence |
 | [topic-rules](topic-rules.md) | where a topic's rules live, and how upgraded clusters get them |
@@ -36,6 +38,12 @@ ones to quote.
 | [growing-tables](growing-tables.md) | skipping files, and laying tables out so that it works |
 | [topics-as-tables](topics-as-tables.md) | the log's records in SQL |
 | [named-epochs](named-epochs.md) | how a name keeps an epoch, and what room that takes |
+| [columns](columns.md) | why the log stores templates and columns, and what each reader pays |
+| [small-requests](small-requests.md) | the roofline of a small request, reading in rounds, and other cores |
+| [flushes](flushes.md) | what a flush costs, and when to make one |
+| [kafka-tools](kafka-tools.md) | retention for each topic and compaction, on extents that topics share |
+| [output-to-topics](output-to-topics.md) | pieces without offsets, in place of transactions |
+| [linked-files](linked-files.md) | the ledger's files as differences from the last epoch's |
 | **The engine** | |
 | [views](views.md) | a planner and four operators for views in SQL, before the engine can run them |
 | [engine](engine.md) | one thread, one graph, one way back |
@@ -53,6 +61,9 @@ ones to quote.
 | [one-quarantine](one-quarantine.md) | health as one mechanism, and why it is only a sixth smaller |
 | [scale](scale.md) | what broke between 120 workers and 1,000. A relay for commands lost: it is in `7480400` |
 | [new-job](new-job.md) | `weir new`, what its builds cost, and a tutorial that is a test |
+| [packed-exchanges](packed-exchanges.md) | one codec of columns for any serde type |
+| [pages](pages.md) | five ways to keep values beyond memory, and the aims that were missed |
+| [short-lag](short-lag.md) | overlapping checkpoints, and the time between barriers |
 | **Is it right?** | |
 | [verifier](verifier.md) | a second checker, which shares no code with the job |
 | [checks-that-can-fail](checks-that-can-fail.md) | deleted syncs, missing copies, planted bugs and mutants |
@@ -110,4 +121,7 @@ ones to quote.
 | [memory](memory.md) | three allocators by size, and what else was resident for nothing |
 | [cost-of-mending](cost-of-mending.md) | what closing the known defects cost the standard run, and how often a fix needed fixing |
 | [cost-of-output](cost-of-output.md) | the sink, merges and readers, and where the other roles' CPU goes |
+| [counting-cost](counting-cost.md) | billed readings, and bytes by purpose and zone |
+| [fixed-cost](fixed-cost.md) | wake-ups by role, and one tick |
+| [zones](zones.md) | what must cross a zone, and what need not |
 | [nexmark](nexmark.md) | jobs that are not billing, an oracle in SQL, and a fair Flink |
