@@ -1,8 +1,9 @@
 //! Puts and deletes that are in no run yet.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use weir_catalog::Token;
+use weir_catalog::{Token, TokenRange};
 
 use super::position::Position;
 use super::rows::Rows;
@@ -10,22 +11,25 @@ use crate::index::{Hash32, Index};
 
 /// How many puts go by before one is indexed, by when its bucket has come into the cache.
 const UNINDEXED: usize = 8;
-/// How far ahead of their turn entries are brought into the cache.
-const LOOK_AHEAD: usize = 8;
-/// Entries are sorted as numbers, whose low bits are their places, and whose others are those of their tokens.
+/// Entries are sorted as numbers, whose low bits are their places in a pile, and whose others are those of their tokens.
 const PLACE_BITS: u32 = 24;
-/// They are sorted one pile at a time, so that the worker is never held up for long.
-const PILE_BITS: u32 = 10;
+/// A pile of this size is sorted and written within the processor's cache.
+const PILE_BYTES: usize = 512 << 10;
 const LONGEST_LEAF: usize = 128;
 
 /// The newest value of each position that was put.
 pub struct Buffer {
-    /// One that has been replaced stays, unused.
-    pub rows: Rows,
+    /// Each has an equal share of the tokens. An entry that has been replaced stays, unused.
+    pub piles: Vec<Rows>,
+    first_token: Token,
+    /// Turns a token less the first into the number of its pile.
+    shift: u32,
+    /// A place has the pile's number above the place in that pile.
     index: Index,
-    /// The hashes of the latest rows, which are not in the index yet.
-    unindexed: VecDeque<u64>,
-    /// If ranges are read: the rows that count, in order, cut into short lists so that inserting moves little.
+    /// The hashes and places of the latest entries, which are not in the index yet.
+    unindexed: VecDeque<(u64, usize)>,
+    pile_bytes: usize,
+    /// If ranges are read, there is one pile. These are its rows that count, in order, in short lists.
     leaves: Option<Vec<Leaf>>,
 }
 
@@ -39,33 +43,39 @@ struct Leaf {
 pub type Listed = (Token, usize);
 
 impl Buffer {
-    pub fn new(is_ordered: bool) -> Buffer {
-        let (rows, index, unindexed) = Default::default();
-        Buffer { rows, index, unindexed, leaves: is_ordered.then(Vec::new) }
+    /// A buffer for `tokens`, which will hold up to about `bytes`.
+    pub fn new(tokens: TokenRange, bytes: usize, is_ordered: bool) -> Buffer {
+        let (width, pile_bits) = (tokens.last.0 - tokens.first.0, (bytes / PILE_BYTES).max(1).ilog2());
+        let shift = (u64::BITS - width.leading_zeros()).saturating_sub(if is_ordered { 0 } else { pile_bits });
+        let piles = (0..=width.unbounded_shr(shift)).map(|_| Rows::default()).collect();
+        let ((index, unindexed, pile_bytes), leaves) = (Default::default(), is_ordered.then(Vec::new));
+        Buffer { piles, first_token: tokens.first, shift, index, unindexed, pile_bytes, leaves }
     }
 
     /// Hands over what it holds, and starts again.
     pub fn take(&mut self) -> Buffer {
-        self.index_all_but(0);
-        std::mem::replace(self, Buffer::new(self.leaves.is_some()))
+        let (index, unindexed, pile_bytes) = Default::default();
+        let piles = self.piles.iter().map(|_| Rows::default()).collect();
+        let leaves = self.leaves.as_ref().map(|_| Vec::new());
+        std::mem::replace(self, Buffer { piles, index, unindexed, pile_bytes, leaves, ..*self })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.rows.len() == 0
+        self.pile_bytes == 0
     }
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        let leaves = self.leaves.as_ref().map_or(0, |_| self.rows.len() * 2 * size_of::<Listed>());
-        self.rows.memory_bytes() + self.index.memory_bytes() + leaves
+        let leaves = self.leaves.as_ref().map_or(0, |_| self.piles[0].len() * 2 * size_of::<Listed>());
+        self.pile_bytes + self.index.memory_bytes() + leaves
     }
 
     /// `hash` is the position's own.
     #[inline]
     pub fn get(&self, position: Position<'_>, hash: u64) -> Option<&[u8]> {
-        let latest = (0..self.rows.len()).rev().zip(self.unindexed.iter().rev());
-        let mut places = latest.filter(|&(place, &its)| its == hash && self.rows.position(place) == position);
-        Some(self.rows.value(places.next().map(|(place, _)| place).or_else(|| self.find(position, hash))?))
+        let latest = self.unindexed.iter().rfind(|&&(its, place)| its == hash && self.position(place) == position);
+        let place = latest.map(|&(_, place)| place).or_else(|| self.find(position, hash))?;
+        Some(self.piles[place >> PLACE_BITS].value(place % (1 << PLACE_BITS)))
     }
 
     /// `hash` is the position's own.
@@ -75,18 +85,27 @@ impl Buffer {
             return self.put_in_order(position, hash, value);
         }
         self.index.prefetch(Hash32::of(hash));
-        self.rows.push(position, value);
-        self.unindexed.push_back(hash);
-        self.index_all_but(UNINDEXED);
+        let place = self.push(position, value);
+        self.unindexed.push_back((hash, place));
+        if self.unindexed.len() > UNINDEXED
+            && let Some((hash, place)) = self.unindexed.pop_front()
+        {
+            let replaced = self.index.find(Hash32::of(hash), |other| self.position(other) == self.position(place));
+            self.point_to(place, replaced, hash);
+        }
     }
 
+    /// Adds an entry to its pile, and gives its place.
     #[inline]
-    fn index_all_but(&mut self, latest: usize) {
-        while self.unindexed.len() > latest {
-            let place = self.rows.len() - self.unindexed.len();
-            let hash = self.unindexed.pop_front().expect("it is not empty");
-            self.point_to(place, self.find(self.rows.position(place), hash), hash);
-        }
+    fn push(&mut self, position: Position<'_>, value: &[u8]) -> usize {
+        let number = (position.token.0 - self.first_token.0).unbounded_shr(self.shift) as usize;
+        let pile = &mut self.piles[number];
+        let (place, bytes_before) = (pile.len(), pile.memory_bytes());
+        assert!(place >> PLACE_BITS == 0, "a buffer is frozen long before it has so many entries");
+        pile.push(position, value);
+        pile.prefetch_growth();
+        self.pile_bytes += pile.memory_bytes() - bytes_before;
+        number << PLACE_BITS | place
     }
 
     #[inline]
@@ -99,11 +118,10 @@ impl Buffer {
 
     fn put_in_order(&mut self, position: Position<'_>, hash: u64, value: &[u8]) {
         let replaced = self.find(position, hash);
-        if let Some(place) = replaced.filter(|&place| self.rows.value(place).len() == value.len()) {
-            return self.rows.value_mut(place).copy_from_slice(value);
+        if let Some(place) = replaced.filter(|&place| self.piles[0].value(place).len() == value.len()) {
+            return self.piles[0].value_mut(place).copy_from_slice(value);
         }
-        let (new, (leaf, after)) = ((position.token, self.rows.len()), self.seek(position, true));
-        self.rows.push(position, value);
+        let ((leaf, after), new) = (self.seek(position, true), (position.token, self.push(position, value)));
         self.point_to(new.1, replaced, hash);
         let leaves = self.leaves.as_mut().expect("the buffer is ordered");
         let Some(Leaf { first, listed }) = leaves.get_mut(leaf) else {
@@ -120,6 +138,15 @@ impl Buffer {
         }
     }
 
+    /// The entries that have not been replaced, in the order of a run. It sorts one pile at a time.
+    pub fn in_order(&self) -> impl Iterator<Item = (Position<'_>, &[u8])> {
+        self.piles.iter().flat_map(|pile| {
+            let listed = |leaves: &Vec<Leaf>| leaves.iter().flat_map(|leaf| &leaf.listed).map(|it| it.1).collect();
+            let places = self.leaves.as_ref().map_or_else(|| sorted(pile), listed);
+            places.into_iter().map(|place| (pile.position(place), pile.value(place)))
+        })
+    }
+
     /// Some of the rows that come next after `from`, or before it if `is_backward`, in ascending order. With none, there are none.
     pub fn beyond(&self, from: Position<'_>, is_backward: bool) -> &[Listed] {
         let (leaves, (leaf, place)) = (self.leaves.as_deref().unwrap_or(&[]), self.seek(from, !is_backward));
@@ -134,7 +161,7 @@ impl Buffer {
     /// The leaf with the last row before `position`, and how many such it has. `or_at` counts one at `position` too.
     fn seek(&self, position: Position<'_>, or_at: bool) -> (usize, usize) {
         let is_before = |&(token, place): &Listed| {
-            let order = token.cmp(&position.token).then_with(|| self.rows.position(place).cmp(&position));
+            let order = token.cmp(&position.token).then_with(|| self.position(place).cmp(&position));
             order.is_lt() || or_at && order.is_eq()
         };
         let leaves = self.leaves.as_deref().unwrap_or(&[]);
@@ -142,44 +169,29 @@ impl Buffer {
         (leaf, leaves.get(leaf).map_or(0, |leaf| leaf.listed.partition_point(is_before)))
     }
 
-    /// The rows in piles, each of which comes wholly before the next in a run.
-    pub fn piles(&self) -> Vec<Vec<u64>> {
-        assert!(self.rows.len() >> PLACE_BITS == 0, "a buffer is frozen long before it has so many entries");
-        let tokens = || (0..self.rows.len()).map(|place| self.rows.token(place).0);
-        let (lowest, highest) = tokens().fold((u64::MAX, 0), |(low, high), token| (low.min(token), high.max(token)));
-        let unused_bits = (highest.saturating_sub(lowest) | 1).leading_zeros();
-        let pile_bits = (self.rows.len() >> 8).max(2).ilog2().min(PILE_BITS);
-        let room = (self.rows.len() >> pile_bits) * 2;
-        let mut piles = Vec::from_iter((0..1 << pile_bits).map(|_| Vec::with_capacity(room)));
-        for (place, token) in tokens().enumerate() {
-            let scaled = (token - lowest) << unused_bits;
-            piles[(scaled >> (64 - pile_bits)) as usize].push(scaled >> PLACE_BITS << PLACE_BITS | place as u64);
-        }
-        piles
-    }
-
-    /// The entries of a pile that have not been replaced, in order.
-    pub fn sorted<'a>(&'a self, pile: &'a mut [u64]) -> impl Iterator<Item = (Position<'a>, &'a [u8])> {
-        let place = |number: u64| number as usize % (1 << PLACE_BITS);
-        let are_close = |left: &u64, right: &u64| left >> PLACE_BITS == right >> PLACE_BITS;
-        // Tokens alone settle nearly everything, and sorting by them touches no row.
-        pile.sort_unstable();
-        for close in pile.chunk_by_mut(are_close).filter(|close| close.len() > 1) {
-            close.sort_unstable_by_key(|&number| (self.rows.position(place(number)), number));
-        }
-        let pile = &*pile;
-        pile.iter().enumerate().filter_map(move |(turn, number)| {
-            if let Some(&later) = pile.get(turn + 2 * LOOK_AHEAD) {
-                self.rows.prefetch(place(later), place(pile[turn + LOOK_AHEAD]));
-            }
-            let position = self.rows.position(place(*number));
-            let replaces = |next: &u64| are_close(next, number) && self.rows.position(place(*next)) == position;
-            (!pile.get(turn + 1).is_some_and(replaces)).then(|| (position, self.rows.value(place(*number))))
-        })
+    #[inline]
+    fn position(&self, place: usize) -> Position<'_> {
+        self.piles[place >> PLACE_BITS].position(place % (1 << PLACE_BITS))
     }
 
     #[inline]
     fn find(&self, position: Position<'_>, hash: u64) -> Option<usize> {
-        self.index.find(Hash32::of(hash), |place| self.rows.position(place) == position)
+        self.index.find(Hash32::of(hash), |place| self.position(place) == position)
     }
+}
+
+/// The places of the entries that have not been replaced, in order.
+fn sorted(pile: &Rows) -> Vec<usize> {
+    let place = |number: u64| number as usize % (1 << PLACE_BITS);
+    let are_close = |left: &u64, right: &u64| left >> PLACE_BITS == right >> PLACE_BITS;
+    let number = |place: usize| pile.token(place).0 >> PLACE_BITS << PLACE_BITS | place as u64;
+    let mut order = Vec::from_iter((0..pile.len()).map(number));
+    // Tokens alone settle nearly everything.
+    order.sort_unstable();
+    pile.prefetch_all();
+    for close in order.chunk_by_mut(are_close).filter(|close| close.len() > 1) {
+        close.sort_unstable_by_key(|&number| (pile.position(place(number)), Reverse(number)));
+    }
+    order.dedup_by(|old, new| are_close(old, new) && pile.position(place(*old)) == pile.position(place(*new)));
+    order.into_iter().map(place).collect()
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::position::Position;
 use crate::index::{Hash32, Index};
+use crate::prefetch::prefetch;
 
 /// A lookup tries a few tens of filters, so each must rarely be wrong. This gives about 0.2%.
 const BITS_PER_ENTRY: usize = 16;
@@ -45,6 +46,12 @@ impl Filter {
         !self.bloom.is_empty() && bits_of(hash, self.bloom.len()).all(|bit| self.bloom[bit / 8] >> (bit % 8) & 1 == 1)
     }
 
+    /// Starts to bring the bits of `hash` into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        self.bloom.as_chunks::<LINE_BYTES>().0.get(line_of(hash, self.bloom.len())).inspect(|&line| prefetch(line));
+    }
+
     pub fn memory_bytes(&self) -> usize {
         size_of_val(self.dense.as_slice()) + self.bloom.len()
     }
@@ -57,8 +64,13 @@ impl Filter {
 }
 
 #[inline]
+fn line_of(hash: u64, bloom_bytes: usize) -> usize {
+    (((hash >> 32) * (bloom_bytes / LINE_BYTES) as u64) >> 32) as usize
+}
+
+#[inline]
 fn bits_of(hash: u64, bloom_bytes: usize) -> impl Iterator<Item = usize> {
-    let line = (((hash >> 32) * (bloom_bytes / LINE_BYTES) as u64) >> 32) as usize;
+    let line = line_of(hash, bloom_bytes);
     let scattered = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (1..=PROBES).map(move |probe| line * LINE_BYTES * 8 + (scattered >> (64 - 9 * probe)) as usize % (LINE_BYTES * 8))
 }

@@ -44,16 +44,12 @@ async fn write(tree: &Rc<Tree>, file: Rc<dyn FileWriter>, buffer: &Buffer) -> Op
     }
     let caching = Caching { tree: tree.clone(), blocks_too: true };
     let mut writer = RunWriter::new(&tree.schema, file, tree.options.part_bytes, Some(caching));
-    let mut entries = 0;
-    for mut pile in buffer.piles() {
-        for (position, value) in buffer.sorted(&mut pile) {
-            if !value.is_empty() || may_be_in_a_run(tree, position) {
-                writer.push(position, value);
-            }
-            entries += 1;
-            if entries % ENTRIES_BETWEEN_YIELDS == 0 {
-                tree.storage.host.yield_now().await;
-            }
+    for (number, (position, value)) in buffer.in_order().enumerate() {
+        if !value.is_empty() || may_be_in_a_run(tree, position) {
+            writer.push(position, value);
+        }
+        if (number + 1) % ENTRIES_BETWEEN_YIELDS == 0 {
+            tree.storage.host.yield_now().await;
         }
     }
     let sequence = tree.runs.borrow().last().map_or(0, |newest| newest.saved.sequence) + 1;

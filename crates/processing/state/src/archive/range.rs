@@ -238,7 +238,8 @@ impl Walk<'_> {
         match layer {
             Layer::Buffer(buffer) => {
                 let listed = buffer.beyond(self.last.get(), self.is_backward);
-                let stretch = Stretch { layer, source: Source::Buffer(&buffer.rows, listed), places: 0..listed.len() };
+                let stretch =
+                    Stretch { layer, source: Source::Buffer(&buffer.piles[0], listed), places: 0..listed.len() };
                 Ok((!listed.is_empty()).then_some(stretch))
             }
             Layer::Run(run) => self.seek_in_run(run, listener),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use weir_catalog::Token;
 
 use super::position::Position;
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_growth};
 
 /// A list of entries, in two allocations.
 #[derive(Default)]
@@ -76,12 +76,16 @@ impl Rows {
         self.rows.partition_point(|row| is_before(Position::new(row.token, key(row), row.slot)))
     }
 
-    /// Starts to bring one entry into the processor's cache, and the bytes of another that was asked for earlier.
+    /// Starts to bring all keys and values into the processor's cache.
+    pub fn prefetch_all(&self) {
+        self.bytes.iter().step_by(64).for_each(prefetch);
+    }
+
+    /// The same for the memory that the next few entries will take.
     #[inline]
-    pub fn prefetch(&self, later: usize, sooner: usize) {
-        prefetch(&self.rows[later]);
-        let start = self.rows[sooner].start as usize;
-        self.bytes[start..].first_chunk::<32>().inspect(|&bytes| prefetch(bytes));
+    pub fn prefetch_growth(&mut self) {
+        prefetch_growth(&self.bytes);
+        self.rows.spare_capacity_mut().get(4).inspect(|&room| prefetch(room));
     }
 
     pub fn clear(&mut self) {

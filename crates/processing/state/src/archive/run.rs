@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 use std::rc::{Rc, Weak};
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::TokenRange;
 use weir_catalog::extents::Span;
+use weir_catalog::{Token, TokenRange};
 
 use super::block::Block;
 use super::part::PartIndex;
@@ -120,6 +120,14 @@ impl Run {
     pub fn memory_bytes(&self) -> usize {
         // Allowing for a short key.
         size_of::<Run>() + self.parts().map_or(0, |parts| parts.len() * (size_of::<Part>() + 16))
+    }
+
+    /// Starts to bring into the processor's cache what [`Run::probe`] is likely to need.
+    #[inline]
+    pub fn prefetch(&self, token: Token, hash: u64) {
+        let parts = self.parts().unwrap_or_default();
+        let part = parts[..parts.partition_point(|part| part.saved.first.get().token <= token)].last();
+        part.and_then(|part| part.index.borrow().upgrade()).inspect(|index| index.filter.prefetch(hash));
     }
 
     /// `hash` is the position's own.

@@ -68,7 +68,7 @@ impl Tree {
             range,
             options,
             now: Cell::new(i64::MIN),
-            active: RefCell::new(Buffer::new(schema.has_maps())),
+            active: RefCell::new(Buffer::new(range, buffer_limit(&options), schema.has_maps())),
             schema: Rc::new(schema),
             frozen: RefCell::default(),
             runs: RefCell::new(runs.into_iter().map(|saved| Rc::new(Run::new(saved, Holds::default()))).collect()),
@@ -111,6 +111,8 @@ impl Tree {
         mut need: impl FnMut(&Rc<Run>, Piece),
     ) -> Lookup<V> {
         let hash = position.hash();
+        // Each filter is a cache miss, and these take no longer together than one does.
+        self.runs.borrow().iter().for_each(|run| run.prefetch(position.token, hash));
         let (active, frozen) = (self.active.borrow(), self.frozen.borrow());
         let in_frozen = || frozen.iter().rev().find_map(|frozen| frozen.buffer.get(position, hash));
         if let Some(value) = active.get(position, hash).or_else(in_frozen) {
@@ -146,7 +148,7 @@ impl Tree {
         }
         let mut active = self.active.borrow_mut();
         active.put(position, position.hash(), value);
-        if active.memory_bytes() >= self.buffer_limit() {
+        if active.memory_bytes() >= buffer_limit(&self.options) {
             drop(active);
             self.freeze(None);
         }
@@ -161,7 +163,7 @@ impl Tree {
     }
 
     pub fn is_full(&self) -> bool {
-        self.frozen_bytes() > 2 * self.buffer_limit()
+        self.frozen_bytes() > 2 * buffer_limit(&self.options)
     }
 
     /// Keeps a copy of a block, since `bytes` may be a sliver of a large reply.
@@ -173,7 +175,7 @@ impl Tree {
 
     /// Evicts whatever does not fit the budget, beside a full buffer.
     pub fn shrink_cache(&self) {
-        let taken = self.buffer_limit() + self.frozen_bytes() + self.directory_bytes();
+        let taken = buffer_limit(&self.options) + self.frozen_bytes() + self.directory_bytes();
         self.cache.borrow_mut().shrink(self.options.memory_bytes.saturating_sub(taken), self.block_limit());
     }
 
@@ -205,13 +207,6 @@ impl Tree {
         }
     }
 
-    #[inline]
-    fn buffer_limit(&self) -> usize {
-        (self.options.memory_bytes / 8)
-            .clamp(SMALL_BUFFER_BYTES, LARGEST_BUFFER_BYTES)
-            .min(self.options.memory_bytes / 4)
-    }
-
     fn frozen_bytes(&self) -> usize {
         self.frozen.borrow().iter().map(|frozen| frozen.buffer.memory_bytes()).sum()
     }
@@ -219,4 +214,9 @@ impl Tree {
     fn directory_bytes(&self) -> usize {
         self.runs.borrow().iter().map(|run| run.memory_bytes()).sum()
     }
+}
+
+#[inline]
+fn buffer_limit(options: &ArchiveOptions) -> usize {
+    (options.memory_bytes / 8).clamp(SMALL_BUFFER_BYTES, LARGEST_BUFFER_BYTES).min(options.memory_bytes / 4)
 }
