@@ -8,6 +8,7 @@ mod engine;
 mod event_time;
 mod failing;
 mod lag;
+mod moving;
 mod number;
 mod retention;
 mod scale;

@@ -5,14 +5,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir::import::{Consent, Import};
-use weir::{Current, Interrupt, Job, Operator, OrderedMap, Output, Pipeline, Settings};
-use weir_engine::import::{build_share, publish};
-use weir_engine::stored::{Entry, Export};
+use weir::{Current, Interrupt, Operator, OrderedMap, Output, Pipeline, Settings};
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 use weir_testing::{TestCluster, run_with};
 
 use crate::event_time::{rescale, settings, write};
+use crate::moving::{export, import};
 
 /// An id, a key, what to do, and a name.
 type Command = (i64, i64, u8, i64);
@@ -132,33 +130,17 @@ fn ids_and_maps_carry_on_in_another_cluster() {
     let moved = Rc::new(RefCell::new(None));
     let slot = moved.clone();
     run_with(settings(), job, async move |cluster| {
-        let (mut model, mut entries) = (Model::default(), Vec::new());
+        let mut model = Model::default();
         model.send_round(cluster).await;
         model.check(cluster).await;
         let found = cluster.look_up("shelf", "0", None).await.unwrap().states.remove(0);
         let (name, value) = model.maps[&0].first_key_value().unwrap();
         assert_eq!(format!("{} {}", found.entries[0].key, found.entries[0].value), format!("[0,{name}] {value}"));
-
-        cluster.take_savepoint("moving").await.unwrap();
-        let export = Export::open(&cluster.tool(), &Job::new(job), "moving").await.unwrap();
-        for state in export.states() {
-            let keep = |entry: Entry<'_>| {
-                entries.push((state.to_owned(), postcard::to_stdvec(&entry)?));
-                Ok(())
-            };
-            export.for_each(state, keep).await.unwrap();
-        }
-        slot.replace(Some((export.origin(), entries, model)));
+        slot.replace(Some((export(cluster, job).await, model)));
     });
     run_with(Settings { workers: 3, awaits_import: true, ..settings() }, job, async move |cluster| {
-        let (origin, entries, mut model) = moved.take().unwrap();
-        let fill = async |import: &Import| {
-            let consent = Consent { is_new_input: true, allows_incomplete: true, ..Consent::default() };
-            import.carry_on_from(&origin, consent).await?;
-            entries.iter().try_for_each(|(state, entry)| import.load(state, postcard::from_bytes(entry)?))
-        };
-        let (share, _holds) = build_share(&cluster.tool(), &Job::new(job), (0, 1), |_| (), fill).await.unwrap();
-        publish(&cluster.tool(), [share]).await.unwrap();
+        let (exported, mut model) = moved.take().unwrap();
+        import(cluster, job, &exported).await;
         model.lines.clear();
         model.send_round(cluster).await;
         model.check(cluster).await;

@@ -1,5 +1,6 @@
 //! Watermarks, timers, windows and joins on the simulated cluster.
 
+mod budget;
 mod clocks;
 mod edges;
 mod made_up;

@@ -12,15 +12,14 @@ use weir::ledger::{Cells, Ledger, Row, TableSchema};
 use weir::log::{Record, Topic};
 use weir::{Current, Interrupt, Job, Operator, Output, Partitions, Pipeline, Settings, Setup, Source};
 use weir_engine::import::{build_share, publish};
-use weir_engine::stored::{Export, Origin, Systems, check_systems};
+use weir_engine::stored::{Export, Systems, check_systems};
 use weir_kafka::Client;
 use weir_testing::{TestCluster, run, run_with};
 
+use crate::moving::{Exported, export};
 use crate::upgrades::job::{Counted, NUMBERS, consent, count, counts, number, send_round, settle};
 
 type Numbers = Topic<fn(Record<'_>) -> u64>;
-/// Each entry comes with the name of its state.
-type Exported = (Origin, Vec<(String, Vec<u8>)>);
 
 /// A topic with an identity, as one of Apache Kafka has.
 struct Outside(Numbers, &'static str);
@@ -59,19 +58,6 @@ fn reading(identity: &'static str) -> impl Fn(&Pipeline) {
     }
 }
 
-async fn export(cluster: &TestCluster) -> Result<Exported> {
-    cluster.take_savepoint("moving").await?;
-    let (export, mut entries) = (Export::open(&cluster.tool(), &Job::new(reading("old")), "moving").await?, Vec::new());
-    for state in export.states() {
-        let keep = |entry: weir_engine::stored::Entry<'_>| {
-            entries.push((state.to_owned(), postcard::to_stdvec(&entry)?));
-            Ok(())
-        };
-        export.for_each(state, keep).await?;
-    }
-    Ok((export.origin(), entries))
-}
-
 async fn import(cluster: &TestCluster, (origin, entries): &Exported, identity: &'static str) -> Result<()> {
     let fill = async |import: &Import| {
         import.carry_on_from(origin, consent(false)).await?;
@@ -88,7 +74,7 @@ fn the_same_input_carries_on_at_the_savepoint_and_another_is_refused() {
     run(reading("old"), async move |cluster| {
         send_round(cluster).await;
         cluster.commit().await;
-        slot.replace(Some(export(cluster).await.unwrap()));
+        slot.replace(Some(export(cluster, reading("old")).await));
     });
     let interval = Duration::from_secs(1);
     let settings = Settings { workers: 3, partitions: 4, interval, awaits_import: true, ..Settings::default() };
@@ -120,7 +106,7 @@ fn a_source_that_was_dropped_before_the_export_is_not_read_twice_when_it_comes_b
         cluster.commit().await;
         cluster.upgrade(idle, &["numbers"]).await.unwrap();
         settle(cluster).await;
-        slot.replace(Some(export(cluster).await.unwrap()));
+        slot.replace(Some(export(cluster, reading("old")).await));
     });
     let settings =
         Settings { partitions: 4, interval: Duration::from_secs(1), awaits_import: true, ..Settings::default() };
@@ -158,7 +144,7 @@ fn an_import_refuses_another_input_under_the_name_of_a_dropped_source() {
         cluster.commit().await;
         cluster.upgrade(job(None), &["orders"]).await.unwrap();
         settle(cluster).await;
-        let (origin, _) = export(cluster).await.unwrap();
+        let (origin, _) = export(cluster, reading("old")).await;
         for (identity, is_new_input, is_taken) in [("old", false, true), ("other", false, false), ("other", true, true)]
         {
             let fill = async |import: &Import| import.carry_on_from(&origin, consent(is_new_input)).await;
@@ -174,7 +160,7 @@ fn an_input_that_was_said_to_be_new_cannot_give_way_to_the_old_one() {
     let slot = exported.clone();
     run(reading("old"), async move |cluster| {
         cluster.commit().await;
-        slot.replace(Some(export(cluster).await.unwrap().0));
+        slot.replace(Some(export(cluster, reading("old")).await.0));
     });
     // With no worker, the import stays the latest checkpoint.
     run_with(
@@ -208,7 +194,7 @@ fn a_cluster_that_is_founded_again_with_the_same_id_reads_its_new_log_from_the_b
     run(job, async move |cluster| {
         send_round(cluster).await;
         cluster.commit().await;
-        slot.replace(Some((cluster.tool().meta.cluster(), export(cluster).await.unwrap())));
+        slot.replace(Some((cluster.tool().meta.cluster(), export(cluster, reading("old")).await)));
     });
     let settings =
         Settings { partitions: 4, interval: Duration::from_secs(1), awaits_import: true, ..Settings::default() };
@@ -238,7 +224,7 @@ fn an_import_is_refused_if_a_table_with_a_key_would_lose_its_rows() {
     run(reading("old"), async |cluster| {
         send_round(cluster).await;
         cluster.commit().await;
-        let (origin, _) = export(cluster).await.unwrap();
+        let (origin, _) = export(cluster, reading("old")).await;
         let fill = async |import: &Import| import.carry_on_from(&origin, Consent::default()).await;
         let refusal = build_share(&cluster.tool(), &Job::new(reading("old")), (0, 1), |_| (), fill).await.err();
         let refusal = refusal.expect("the table began empty unasked").to_string();
@@ -317,7 +303,7 @@ fn so_is_one_that_restates_for_only_one_of_two_tables() {
 fn only_an_export_that_is_known_to_be_complete_gives_way_to_a_new_input_unasked() {
     run(reading("old"), async |cluster| {
         cluster.commit().await;
-        let (origin, _) = export(cluster).await.unwrap();
+        let (origin, _) = export(cluster, reading("old")).await;
         let lacking = Some(BTreeMap::from([("numbers".to_owned(), "it ends later".to_owned())]));
         for (incomplete, identity, allows_incomplete, refusal) in [
             (Some(BTreeMap::new()), "new", false, None),

@@ -60,7 +60,7 @@ struct Placed<K, V> {
 }
 
 /// A value from one of two streams. See [`Keyed::connect`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Either<L, R> {
     /// From the stream that `connect` was called on.
     Left(L),
@@ -84,10 +84,8 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         next.pipe.trace.leave(setup.part);
         let output = Output(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
         pipeline.dataflow().restated.insert(setup.part, setup.restatements.len());
-        let sweepers = std::mem::take(&mut setup.sweepers);
         let node = KeyedNode::new(setup, operator, output, codec);
         pipeline.add_node(name.clone(), next.stage, node.clone());
-        sweepers.into_iter().for_each(|sweeper| pipeline.add_node(name.clone(), next.stage, sweeper));
         input.attach(name, move |batch| node.consume(batch));
         Keyed::in_place(next)
     }
@@ -147,6 +145,12 @@ impl<K: Key, V: 'static> Keyed<K, V> {
     pub fn map_values<W: 'static>(self, mut change: impl FnMut(V) -> W + 'static) -> Keyed<K, W> {
         let Placed { stream, edges, .. } = self.placed();
         Keyed(Route::Laid(Placed { stream: stream.map(move |(key, value)| (key, change(value))), edges, codec: None }))
+    }
+
+    /// Turns each record into another whose key has the same token.
+    pub(crate) fn repack<L: Key, W: Data>(self, change: impl FnMut((K, V)) -> (L, W) + 'static) -> Keyed<L, W> {
+        let Placed { stream, edges, .. } = self.placed();
+        Keyed(Route::Laid(Placed { stream: stream.map(change), edges, codec: Some(RecordCodec::default()) }))
     }
 
     /// The pairs of key and value, as a plain stream.

@@ -26,7 +26,7 @@ pub use self::spilling::{HeapSize, Spilling, SpillingBroadcast, SpillingReplica}
 pub use self::state::{Archive, Broadcast, Replica, State};
 pub use self::stream::{Emitter, SideOutput, Stream};
 use crate::Environment;
-use crate::dataflow::{Context, Dataflow, Indexed, Node, Outline, Pipe, Placed, Saved, SourceInput, WithIndex};
+use crate::dataflow::{Context, Dataflow, Node, Outline, Pipe, Placed, Saved, SourceInput};
 use crate::layout::Layout;
 use crate::protocol::{Failure, Stage, WorkerIndex};
 use crate::report::PartKind;
@@ -201,10 +201,6 @@ impl Pipeline {
     pub(crate) fn require_watermarks(&self, user: &str) {
         let complaint = format!("`{user}` uses event time, but no source has watermarks; read one with `read_timed`");
         self.require(complaint, |dataflow| !dataflow.timed_sources.is_empty());
-    }
-
-    pub(crate) fn add_indexed_state(&self, name: &str, state: Rc<dyn Indexed>) {
-        self.add_state(name, Rc::new(WithIndex(state)));
     }
 
     pub(crate) fn add_state(&self, name: &str, state: Rc<dyn Saved>) {

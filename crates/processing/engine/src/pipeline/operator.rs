@@ -5,7 +5,7 @@ use weir_catalog::{Key, TokenRange};
 use weir_state::{ArchiveKind, Pages, Residency, Turn, heap_bytes};
 
 use super::{Archive, Broadcast, Data, Emitter, Pipeline, Replica, SideOutput, State};
-use crate::dataflow::{Alarm, Fetch, Kind, Node, PageFetch, Prefetch, Restate, Values};
+use crate::dataflow::{Alarm, Fetch, Kind, PageFetch, Prefetch, Restate, Values};
 use crate::protocol::Stage;
 use crate::time::PendingTimers;
 
@@ -143,8 +143,6 @@ pub struct Setup<O: Operator> {
     /// Each goes off only once those before it have nothing due.
     pub(crate) alarms: Vec<Box<dyn Alarm<O>>>,
     pub(crate) timers: Option<Rc<PendingTimers<O::Key>>>,
-    /// They remove state that has expired, after the operator has ended each epoch.
-    pub(crate) sweepers: Vec<Rc<dyn Node>>,
 }
 
 impl<O: Operator> Setup<O> {
@@ -163,7 +161,6 @@ impl<O: Operator> Setup<O> {
             alarms: Vec::new(),
             restatements: Vec::new(),
             timers: None,
-            sweepers: Vec::new(),
         }
     }
 

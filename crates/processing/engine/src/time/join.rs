@@ -6,7 +6,6 @@ use weir_catalog::Key;
 
 use super::schedule::{self, Rule};
 use super::{FURTHEST, Timed};
-use crate::dataflow::Pipe;
 use crate::{Data, Either};
 
 impl<L: 'static> Timed<L> {
@@ -45,7 +44,13 @@ impl<L: 'static> Timed<L> {
         let [least, most] = [*within.start(), *within.end()].map(|bound| bound.clamp(-2 * FURTHEST, 2 * FURTHEST));
         let both = self.key_by_unordered(split_left).connect(right.key_by_unordered(split_right));
         let rule = Join { least, most, join, joins: PhantomData };
-        schedule::apply(both, (name, &format!("records within {within:?} ms")), |record| record, |key| key, rule)
+        schedule::apply(
+            both,
+            (name, &format!("records within {within:?} ms")),
+            |record| record,
+            rule,
+            |key, pair| (key, pair),
+        )
     }
 }
 
@@ -60,32 +65,31 @@ struct Join<A, B, Pair> {
 /// One key's records from one stream, in order of time.
 type Side<V> = VecDeque<(i64, V)>;
 
-impl<K: Key, A: Data, B: Data, O: 'static, Pair: Fn(&A, &B) -> O + 'static> Rule<K> for Join<A, B, Pair> {
+impl<A: Data, B: Data, O: 'static, Pair: Fn(&A, &B) -> O + 'static> Rule for Join<A, B, Pair> {
     type Input = Either<(i64, A), (i64, B)>;
     type Held = (Side<A>, Side<B>);
-    type Output = (K, O);
+    type Output = O;
     const EMITS_WHEN_DUE: bool = false;
 
-    fn add(&self, key: &K, (lefts, rights): &mut Self::Held, input: Self::Input, output: &Pipe<(i64, (K, O))>) -> i64 {
-        let pair =
-            |left: &(i64, A), right: &(i64, B)| (left.0.max(right.0), (key.clone(), (self.join)(&left.1, &right.1)));
+    fn add(&self, (lefts, rights): &mut Self::Held, input: Self::Input, mut emit: impl FnMut(i64, O)) -> i64 {
+        let mut pair = |left: &(i64, A), right: &(i64, B)| emit(left.0.max(right.0), (self.join)(&left.1, &right.1));
         match input {
             Either::Left(left) => {
                 let partners = left.0 + self.least..=left.0 + self.most;
-                output.extend(between(rights, &partners).map(|right| pair(&left, right)));
+                between(rights, &partners).for_each(|right| pair(&left, right));
                 insert(lefts, left);
                 partners.end() + 1
             }
             Either::Right(right) => {
                 let partners = right.0 - self.most..=right.0 - self.least;
-                output.extend(between(lefts, &partners).map(|left| pair(left, &right)));
+                between(lefts, &partners).for_each(|left| pair(left, &right));
                 insert(rights, right);
                 partners.end() + 1
             }
         }
     }
 
-    fn fire(&self, _: &K, (lefts, rights): &mut Self::Held, watermark: i64, _: &Pipe<(i64, (K, O))>) -> Option<i64> {
+    fn fire(&self, (lefts, rights): &mut Self::Held, watermark: i64, _: impl FnMut(i64, O)) -> Option<i64> {
         [forget(lefts, self.most, watermark), forget(rights, -self.least, watermark)].into_iter().flatten().min()
     }
 }

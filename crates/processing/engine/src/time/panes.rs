@@ -5,12 +5,10 @@ use std::marker::PhantomData;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::Key;
 
 use super::Window;
 use super::schedule::Rule;
 use crate::Data;
-use crate::dataflow::Pipe;
 
 /// Firing several of a key's windows in one visit saves look-ups. A visit cannot be interrupted, so it is only a few.
 const WINDOWS_IN_A_VISIT: usize = 8;
@@ -75,13 +73,13 @@ impl<A: Clone, Merge: Fn(&mut A, A)> Sliding<A, Merge> {
     }
 }
 
-impl<K: Key, A: Data + Clone, Merge: Fn(&mut A, A) + 'static> Rule<K> for Sliding<A, Merge> {
+impl<A: Data + Clone, Merge: Fn(&mut A, A) + 'static> Rule for Sliding<A, Merge> {
     type Input = (i64, A);
     type Held = Held<A>;
-    type Output = (K, Window, A);
+    type Output = (Window, A);
 
     #[inline]
-    fn add(&self, _: &K, held: &mut Held<A>, (pane, value): (i64, A), _: &Pipe<(i64, Self::Output)>) -> i64 {
+    fn add(&self, held: &mut Held<A>, (pane, value): (i64, A), _: impl FnMut(i64, Self::Output)) -> i64 {
         let place = held.panes.partition_point(|(start, _)| *start < pane);
         match held.panes.get_mut(place) {
             Some((start, sum)) if *start == pane => {
@@ -99,7 +97,7 @@ impl<K: Key, A: Data + Clone, Merge: Fn(&mut A, A) + 'static> Rule<K> for Slidin
         }
     }
 
-    fn fire(&self, key: &K, held: &mut Held<A>, watermark: i64, output: &Pipe<(i64, Self::Output)>) -> Option<i64> {
+    fn fire(&self, held: &mut Held<A>, watermark: i64, mut emit: impl FnMut(i64, Self::Output)) -> Option<i64> {
         let next_end = |held: &Held<A>| Some(self.next_end(held.panes.front()?.0, held.fired));
         for _ in 0..WINDOWS_IN_A_VISIT {
             let end = next_end(held)?;
@@ -108,7 +106,7 @@ impl<K: Key, A: Data + Clone, Merge: Fn(&mut A, A) + 'static> Rule<K> for Slidin
             }
             let sum = self.close(&mut held.panes, end);
             held.fired = Some(end);
-            output.push((end - 1, (key.clone(), Window { start: end - self.size, end }, sum)));
+            emit(end - 1, (Window { start: end - self.size, end }, sum));
         }
         next_end(held)
     }

@@ -5,12 +5,10 @@ use std::marker::PhantomData;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::Key;
 
 use super::Window;
 use super::schedule::Rule;
 use crate::Data;
-use crate::dataflow::Pipe;
 
 pub(super) struct Sessions<A, Merge> {
     pub gap: i64,
@@ -44,13 +42,13 @@ impl<A, Merge> Sessions<A, Merge> {
     }
 }
 
-impl<K: Key, A: Data, Merge: Fn(&mut A, A) + 'static> Rule<K> for Sessions<A, Merge> {
+impl<A: Data, Merge: Fn(&mut A, A) + 'static> Rule for Sessions<A, Merge> {
     type Input = Session<A>;
     type Held = VecDeque<Session<A>>;
-    type Output = (K, Window, A);
+    type Output = (Window, A);
 
     #[inline]
-    fn add(&self, _: &K, open: &mut Self::Held, new: Session<A>, _: &Pipe<(i64, Self::Output)>) -> i64 {
+    fn add(&self, open: &mut Self::Held, new: Session<A>, _: impl FnMut(i64, Self::Output)) -> i64 {
         let reach = new.last + self.gap;
         let place = open.partition_point(|session| session.last + self.gap <= new.first);
         match open.get_mut(place) {
@@ -65,11 +63,11 @@ impl<K: Key, A: Data, Merge: Fn(&mut A, A) + 'static> Rule<K> for Sessions<A, Me
         open[place].last + self.gap
     }
 
-    fn fire(&self, key: &K, open: &mut Self::Held, watermark: i64, output: &Pipe<(i64, Self::Output)>) -> Option<i64> {
+    fn fire(&self, open: &mut Self::Held, watermark: i64, mut emit: impl FnMut(i64, Self::Output)) -> Option<i64> {
         if open.front()?.last + self.gap <= watermark {
             let Session { first, last, value } = open.pop_front()?;
             let window = Window { start: first, end: last + self.gap };
-            output.push((window.end - 1, (key.clone(), window, value)));
+            emit(window.end - 1, (window, value));
         }
         Some(open.front()?.last + self.gap)
     }

@@ -113,7 +113,7 @@ impl<T: 'static> Timed<T> {
             ((key, panes.start_of(time)), value)
         };
         let keyed = self.0.combine_by(by_pane, move |sum, more| merge(sum, more));
-        schedule::apply(keyed, (name, &rule.shape()), |((key, pane), value)| (key, (pane, value)), |it| &it.0, rule)
+        schedule::apply(keyed, (name, &rule.shape()), |((key, pane), value)| (key, (pane, value)), rule, keyed_result)
     }
 
     /// Records in one pane as long as the gap are sure to be in one session.
@@ -129,8 +129,12 @@ impl<T: 'static> Timed<T> {
             ((key, panes.start_of(time)), Session { first: time, last: time, value })
         };
         let keyed = self.0.combine_by(by_pane, move |session, other| session.absorb(other, &*merge));
-        schedule::apply(keyed, (name, &rule.shape()), |((key, _), session)| (key, session), |it| &it.0, rule)
+        schedule::apply(keyed, (name, &rule.shape()), |((key, _), session)| (key, session), rule, keyed_result)
     }
+}
+
+fn keyed_result<K, A>(key: K, (window, value): (Window, A)) -> (K, Window, A) {
+    (key, window, value)
 }
 
 /// Cuts time into equal stretches. It remembers the last, since the next record is nearly always in it too.

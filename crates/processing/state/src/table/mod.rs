@@ -53,6 +53,7 @@ pub struct Table<K, V> {
     lent: Option<(PageId, usize, usize)>,
     weigh: fn(&V) -> usize,
     due: Option<fn(&V) -> i64>,
+    merge: Option<fn(&mut V, V)>,
     /// Spares every method that changes an entry the bound `V: Serialize`.
     codec: Box<dyn SheetCodec<K, V>>,
     frozen: Frozen,
@@ -70,6 +71,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Table<K, V> {
             lent: None,
             weigh,
             due: None,
+            merge: None,
             codec: Box::new(Codecs::<K, V>::new()),
             frozen: Frozen::default(),
         }));
@@ -134,7 +136,10 @@ impl<K: Key, V> Table<K, V> {
     /// Removes `key`, and returns its value.
     pub fn remove(&mut self, key: &K) -> Option<V> {
         let (address, page, place) = self.find(key);
-        let place = place?;
+        self.remove_at(address, page, place?)
+    }
+
+    fn remove_at(&mut self, address: Address, page: PageId, place: usize) -> Option<V> {
         self.before_change(page);
         let sheet = &mut self.sheets[page.index()];
         let last_hash = self.pages.address(&sheet.entries.last()?.0).hash();
@@ -205,26 +210,33 @@ impl<K: Key, V> Table<K, V> {
         self.page_ids().zip(&self.sheets).filter(move |(_, sheet)| is_due(sheet)).map(|(page, _)| page)
     }
 
-    /// When the value of `key` is due, if that is by `time`.
-    pub fn due_by(&self, key: &K, time: i64) -> Option<i64> {
-        Some(self.due?(self.get(key)?)).filter(|&due| due <= time && due < i64::MAX)
+    /// The place of an entry of `page` that is due by `time`. The search goes down from `start`, and then round.
+    #[inline]
+    pub fn due_place(&mut self, page: PageId, time: i64, start: usize) -> Option<usize> {
+        self.take_back();
+        let (sheet, due, time) = (&mut self.sheets[page.index()], self.due?, time.min(i64::MAX - 1));
+        assert!(sheet.absent.is_none(), "a page was searched while it was not in memory");
+        let search = |entries: &[(K, V)]| entries.iter().rposition(|(_, value)| due(value) <= time);
+        search(sheet.entries.get(..=start).unwrap_or(&sheet.entries)).or_else(|| {
+            sheet.due = sheet.entries.iter().map(|(_, value)| due(value)).min().unwrap_or(i64::MAX);
+            (sheet.due <= time).then(|| search(&sheet.entries)).flatten()
+        })
     }
 
-    /// The keys of `page` whose values are due by `time`, each with when.
-    pub fn due_keys(&mut self, page: PageId, time: i64) -> Vec<(i64, K)> {
-        self.take_back();
-        let (sheet, mut keys, Some(due)) = (&mut self.sheets[page.index()], Vec::new(), self.due) else {
-            return Vec::new();
-        };
-        assert!(sheet.absent.is_none(), "a page was searched while it was not in memory");
-        sheet.due = i64::MAX;
-        for (key, due) in sheet.entries.iter().map(|(key, value)| (key, due(value))) {
-            sheet.due = sheet.due.min(due);
-            if due <= time && due < i64::MAX {
-                keys.push((due, key.clone()));
-            }
+    /// Lets `stays` change the entry at `place`, and removes it unless that says so.
+    #[inline]
+    pub fn retain_at(&mut self, page: PageId, place: usize, stays: impl FnOnce(&K, &mut V) -> bool) {
+        self.entry_at(page, place).into_mut();
+        let (key, value) = &mut self.sheets[page.index()].entries[place];
+        if !stays(key, value) {
+            let address = self.pages.address(key);
+            self.remove_at(address, page, place);
         }
-        keys
+    }
+
+    /// Has inserting `merge` a new value into the one that its key has, and not replace that.
+    pub fn set_merge(&mut self, merge: fn(&mut V, V)) {
+        self.merge = Some(merge);
     }
 
     fn page_ids(&self) -> impl Iterator<Item = PageId> + use<K, V> {
@@ -256,6 +268,10 @@ impl<K: Key, V> Table<K, V> {
     fn set(&mut self, key: K, value: V) -> (PageId, usize, Option<V>) {
         let (address, page, found) = self.find(&key);
         let (place, before) = match found {
+            Some(place) if let Some(merge) = self.merge => {
+                merge(self.entry_at(page, place).value, value);
+                (place, None)
+            }
             Some(place) => (place, Some(std::mem::replace(self.entry_at(page, place).value, value))),
             None => (self.add(address, page, key, value), None),
         };

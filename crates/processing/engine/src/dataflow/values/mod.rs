@@ -4,14 +4,13 @@ mod released;
 mod saved;
 
 use std::cell::{Cell, RefCell};
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::rc::Rc;
 use std::task::Poll;
 
 use weir_catalog::{Key, TokenRange};
 use weir_state::{PageHold, PageId, Pages, Residency, Sweep, Table, heap_bytes};
 
+pub(crate) use self::saved::are_released;
 use super::Context;
 use crate::Data;
 
@@ -20,7 +19,7 @@ pub(crate) struct Values<K, V> {
     pub pages: Rc<Pages>,
     pub context: Rc<Context>,
     kind: Kind,
-    firing: Cell<Option<Firing<K>>>,
+    firing: Cell<Option<Firing>>,
 }
 
 /// What a checkpoint calls a table.
@@ -32,11 +31,12 @@ pub(crate) enum Kind {
     SpillingBroadcast,
 }
 
-/// How far [`Values::next_due`] has come in this epoch.
-struct Firing<K> {
+/// How far [`Values::visit_due`] has come in this epoch.
+struct Firing {
     sweep: Sweep,
     page: Option<PageHold>,
-    keys: BinaryHeap<Reverse<(i64, K)>>,
+    /// The entries of that page after this place are done with.
+    place: usize,
 }
 
 impl<K: Key, V: Data> Values<K, V> {
@@ -77,30 +77,39 @@ impl<K: Key, V> Values<K, V> {
     }
 
     /// Whether a value may be [due](Table::set_due).
-    #[allow(dead_code)]
     pub fn is_due(&self, watermark: i64) -> bool {
         self.table.borrow_mut().due_pages(watermark).next().is_some()
     }
 
-    /// The next key whose value is due: page by page, and in order of time within a page. It comes again for as long as
-    /// it is due. Until the next call, it is in memory in all of the operator's tables.
-    #[allow(dead_code)]
-    pub fn next_due(&self, watermark: i64) -> Option<K> {
+    /// Gives `visit` one entry that is due, and keeps it if `visit` says so. Says whether there was any.
+    ///
+    /// Entries come page by page, and each comes again for as long as it is due. Until the next call, its key is in
+    /// memory in all of the operator's tables.
+    #[inline]
+    pub fn visit_due(&self, watermark: i64, visit: impl FnOnce(&K, &mut V) -> bool) -> bool {
+        let Some((page, place)) = self.next_due(watermark) else { return false };
+        self.pages.set_current(Some(page));
+        self.table.borrow_mut().retain_at(page, place, visit);
+        true
+    }
+
+    fn next_due(&self, watermark: i64) -> Option<(PageId, usize)> {
         let mut firing = self.firing.take().unwrap_or_else(|| {
             let due = Vec::from_iter(self.table.borrow_mut().due_pages(watermark));
-            Firing { sweep: self.pages.sweep(|page| due.binary_search(&page).is_ok()), page: None, keys: [].into() }
+            Firing { sweep: self.pages.sweep(|page| due.binary_search(&page).is_ok()), page: None, place: 0 }
         });
         loop {
-            if let Some(key) = firing.next_key(&mut self.table.borrow_mut(), watermark) {
-                self.pages.set_current(firing.page.as_ref().map(PageHold::page));
-                self.firing.set(Some(firing));
-                return Some(key);
+            if let Some(page) = firing.page.as_ref().map(PageHold::page)
+                && let Some(place) = self.table.borrow_mut().due_place(page, watermark, firing.place)
+            {
+                self.firing.set(Some(Firing { place, ..firing }));
+                return Some((page, place));
             }
-            self.pages.set_current(None);
             if firing.page.take().is_some() && self.context.budget.is_exceeded() {
                 self.context.pause();
             }
-            firing.page = Some(self.pages.hold(self.context.wait_for(|| firing.sweep.poll_next())?));
+            let page = self.context.wait_for(|| firing.sweep.poll_next())?;
+            (firing.page, firing.place) = (Some(self.pages.hold(page)), usize::MAX);
         }
     }
 
@@ -128,24 +137,6 @@ impl<K: Key, V> Values<K, V> {
 }
 
 const BORROWED: &str = "it needs state that is not in memory while it has another value borrowed. Let go of that first";
-
-impl<K: Key> Firing<K> {
-    fn next_key<V>(&mut self, table: &mut Table<K, V>, watermark: i64) -> Option<K> {
-        let page = self.page.as_ref()?.page();
-        loop {
-            if self.keys.is_empty() {
-                self.keys = table.due_keys(page, watermark).into_iter().map(Reverse).collect();
-            }
-            let Reverse((listed, key)) = self.keys.peek()?;
-            let due = table.due_by(key, watermark);
-            if due == Some(*listed) {
-                return Some(key.clone());
-            }
-            let Reverse((_, key)) = self.keys.pop()?;
-            self.keys.extend(due.map(|due| Reverse((due, key))));
-        }
-    }
-}
 
 /// Waits until `key` is in memory in all tables of `pages`.
 pub(crate) fn bring_key<K: Key>(context: &Context, pages: &Rc<Pages>, key: &K) {

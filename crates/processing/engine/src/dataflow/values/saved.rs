@@ -27,6 +27,11 @@ enum Described {
     Released(Released),
 }
 
+/// Whether 0.1.0 has saved a table.
+pub(crate) fn are_released(descriptions: &[Bytes]) -> bool {
+    !descriptions.iter().all(|description| description.starts_with(&TAG))
+}
+
 impl<K, V> Values<K, V> {
     /// All workers have the same broadcast table, so one saves it.
     fn is_saved_here(&self) -> bool {
@@ -34,7 +39,7 @@ impl<K, V> Values<K, V> {
     }
 
     fn decode(&self, descriptions: &[Bytes]) -> Result<Described> {
-        if !descriptions.iter().all(|description| description.starts_with(&TAG)) {
+        if are_released(descriptions) {
             return Ok(Described::Released(Released::decode(self.kind, descriptions)?));
         }
         let described = decode_all::<([u8; 2], Option<TableManifest>)>(descriptions)?;
