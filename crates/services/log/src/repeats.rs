@@ -73,6 +73,7 @@ impl Resent<'_> {
                 for (at, sequence, records) in sent.filter(|(_, sequence, _)| sequence.producer == wanted.producer) {
                     match compare(sequence, wanted) {
                         Ordering::Equal => return Some((records == self.batch.record_count() as u32).then_some(at)),
+                        Ordering::Less if compare(sequence.after(records as i32), wanted).is_gt() => return Some(None),
                         order => met = met.or(Some(order)),
                     }
                 }
@@ -82,13 +83,20 @@ impl Resent<'_> {
                 _ => left.end = from,
             }
         }
-        // Otherwise retention may have deleted it.
-        (has_floor || bounds.start == 0).then_some(None)
+        // Otherwise retention or compaction may have deleted it.
+        ((has_floor || bounds.start == 0) && !self.is_compacted()).then_some(None)
+    }
+
+    fn is_compacted(&self) -> bool {
+        let layout = &self.broker.view.borrow().layout;
+        layout.name_of(self.partition).is_some_and(|(topic, _)| layout.topics[topic].config.compacts())
     }
 
     async fn is_stored_at(&self, offset: i64) -> Option<bool> {
         let want = Want { partition: self.partition, offset, timestamp: i64::MIN, bytes: 1 };
         let (stretches, _held) = history::read(self.broker, self.guest, &[want], 1).await.ok()?;
+        // Otherwise compaction has rewritten it, and may have left out records.
+        stretches[0].sent_by(self.user).find(|&(at, ..)| at == offset)?;
         let place = u32::try_from(offset - stretches[0].first()?.base_offset()).ok()?;
         let count = self.batch.record_count() as u32;
         // A large batch is stored as several, which are in one entry of the index.

@@ -82,6 +82,11 @@ impl Stretch {
         })
     }
 
+    /// What its notes say.
+    pub fn claims(&self) -> impl Iterator<Item = Placed> {
+        self.buffers.iter().filter(|buffer| !buffer.note.is_empty()).flat_map(|buffer| note::read(&buffer.note))
+    }
+
     /// The size of its batches.
     pub fn batch_bytes(&self) -> usize {
         self.buffers.iter().map(|buffer| buffer.rest.len()).sum()

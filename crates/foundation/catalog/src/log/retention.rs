@@ -21,7 +21,7 @@ use crate::paged::PagedMap;
 
 /// How many marks span the retained log. Records outstay their time by about one such part.
 const MARKS: u64 = 128;
-/// A copy drops the notes by which a late retry is found.
+/// No record is copied early until it is this old.
 const EARLIEST_COPY_MS: u64 = 300_000;
 /// One tick looks at so many of the log's extents, and lets go of so many.
 const SEARCHED_EXTENTS: usize = 65_536;

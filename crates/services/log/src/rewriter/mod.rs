@@ -43,14 +43,20 @@ async fn rewrite(broker: &Broker, mut work: Rewriting) -> anyhow::Result<()> {
     let (mut segment, mut sieve, mut offset) = (Segment::default(), Sieve::default(), work.from);
     while offset < work.to {
         let (pieces, next) = source.read(&work, offset, work.to).await?;
-        for (entry, batch) in batches(&pieces) {
-            let Some(compaction) = work.compaction.filter(|it| batch.base_offset() < it.end) else {
+        for (entry, piece) in &pieces {
+            let mut batches = piece.batches().peekable();
+            while let Some(compaction) = work.compaction
+                && let Some(batch) = batches.next_if(|batch| batch.base_offset() < compaction.end)
+            {
+                source.walk(&batch, |reader| sieve.step(reader, &batch, |it| latest.keeps(it, compaction))).await?;
+                segment.extend(sieve.done.drain(..));
+            }
+            if let Some(start) = batches.peek().map(Batch::base_offset) {
                 sieve.finish();
-                segment.extend(sieve.done.drain(..).chain([(batch, entry.max_timestamp)]));
-                continue;
-            };
-            source.walk(&batch, |reader| sieve.step(reader, &batch, |it| latest.keeps(it, compaction))).await?;
-            segment.extend(sieve.done.drain(..));
+                segment.extend(sieve.done.drain(..));
+                let claims = piece.claims().filter(|placed| placed.offset >= start);
+                segment.add(&Vec::from_iter(batches), entry.max_timestamp, claims);
+            }
         }
         offset = next;
         if offset == work.to || segment.bytes() >= broker.settings.segment_bytes {
@@ -105,7 +111,8 @@ impl Source<'_> {
         let mut offset = compaction.clean_end;
         while offset < compaction.end {
             let (pieces, next) = self.read(work, offset, compaction.end).await?;
-            for (_, batch) in batches(&pieces).filter(|(_, it)| it.next_offset() > compaction.clean_end) {
+            let batches = pieces.iter().flat_map(|(_, piece)| piece.batches());
+            for batch in batches.filter(|it| it.next_offset() > compaction.clean_end) {
                 if batch.base_offset() >= compaction.end {
                     return Ok(compaction);
                 } else if latest.bytes >= self.broker.settings.compaction_bytes {
@@ -134,8 +141,4 @@ impl Source<'_> {
             }
         }
     }
-}
-
-fn batches(pieces: &[(Entry, Stretch)]) -> impl Iterator<Item = (&Entry, Batch)> {
-    pieces.iter().flat_map(|(entry, piece)| piece.batches().map(move |batch| (entry, batch)))
 }

@@ -6,6 +6,7 @@ use weir_kafka::{BatchBuilder, Compression, Position, Sequence};
 use weir_log::{LogLimits, LogPolicy, Retention};
 use weir_simulator::check_seeds;
 
+use crate::topics::configure;
 use crate::world::*;
 
 fn numbered(producer: Sequence, number: i32) -> ProduceRequest {
@@ -97,5 +98,58 @@ fn an_old_number_whose_records_have_expired_is_neither_acknowledged_nor_refused(
         assert_eq!(world.offset(Position::Earliest).await, 6);
         assert_eq!(write(&mut connection, numbered(producer, 0)).await, Err(RequestTimedOut));
         assert_eq!(write(&mut connection, numbered(producer, 1)).await, Ok(1));
+    });
+}
+
+/// So many records of one key, from the sequence number `first` on. Their values do not compress.
+fn many(producer: Sequence, first: i32, count: i32, timestamp: i64) -> ProduceRequest {
+    let mut builder = BatchBuilder::default();
+    for number in first..first + count {
+        let noise = (number as u64).pow(2).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1;
+        builder.push(timestamp, Some(b"key"), Some(format!(r#"{{"n":{noise}}}"#).as_bytes()));
+    }
+    produce(builder.finish(Compression::None, Some(producer.after(first))).bytes().clone())
+}
+
+/// Small batches are stored as one, and a large one as several. Only the notes say how they were sent.
+#[test]
+fn a_retry_gets_its_offset_after_its_records_have_been_copied_to_a_segment() {
+    check_seeds(0..2, async |simulation| {
+        let policy = LogPolicy { retention: Retention { age_ms: 30_000, bytes: u64::MAX }, ..LogPolicy::default() };
+        let world = World::start_with(&simulation, 1, policy, LogLimits::default(), |_| {}).await;
+        configure(&world, &[("retention.ms", "-1")]).await.unwrap();
+        let (producer, mut connection) = (world.new_producer().await, world.connect().await);
+        let count = [3, 40_000][simulation.seed() as usize % 2];
+        let firsts = (0..8).map(|number| number * count);
+        for first in firsts.clone() {
+            connection.send(&many(producer, first, count, 0)).await.unwrap();
+        }
+        for first in firsts.clone() {
+            assert_eq!(fate(&mut connection).await, Ok(first.into()));
+        }
+        simulation.until(seconds(200), "a copy", || simulation.times_reached("log-copies") > 0).await;
+        simulation.sleep(seconds(20)).await;
+        for first in firsts {
+            let answer = write(&mut world.connect().await, many(producer, first, count, 1)).await;
+            assert_eq!(answer, Ok(first.into()), "the retry of a stored batch was refused");
+        }
+        world.expect_gap(&mut world.connect().await, numbered(producer, 1)).await;
+        assert_eq!(world.values().await.len(), 8 * count as usize);
+    });
+}
+
+#[test]
+fn an_old_number_whose_records_were_compacted_is_neither_acknowledged_nor_refused() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        configure(&world, &[("cleanup.policy", "compact"), ("min.cleanable.dirty.ratio", "0")]).await.unwrap();
+        let (producer, mut connection) = (world.new_producer().await, world.connect().await);
+        for number in 0..8 {
+            write(&mut connection, many(producer, 3 * number, 3, 0)).await.unwrap();
+        }
+        simulation.sleep(seconds(340)).await;
+        for number in 0..8 {
+            assert_eq!(write(&mut world.connect().await, many(producer, 3 * number, 3, 1)).await, Err(RequestTimedOut));
+        }
     });
 }
