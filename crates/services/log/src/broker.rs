@@ -113,7 +113,7 @@ impl Broker {
             self.dismissal.notify_waiters();
         }
         let share = if view.leads_any() { self.settings.tail_bytes / view.layout.homes() } else { 0 };
-        self.tail.borrow_mut().resize(share);
+        self.tail.borrow_mut().resize(share, self.host.now());
         self.news.notify_waiters();
     }
 

@@ -246,9 +246,9 @@ async fn commit(broker: &Broker, appender: &Appender, bytes: &Bytes, append: App
 
 /// Lets consumers see `batches`, which are in the log.
 fn publish(broker: &Broker, partition: PartitionId, mut batches: Bytes) {
-    let (mut view, mut tail) = (broker.view.borrow_mut(), broker.tail.borrow_mut());
+    let (mut view, mut tail, now) = (broker.view.borrow_mut(), broker.tail.borrow_mut(), broker.host.now());
     while let Some(batch) = Batch::split_from(&mut batches).expect("the batches were validated") {
         view.advance(partition, Bounds { start: 0, end: batch.next_offset() });
-        tail.push(partition, batch);
+        tail.push(partition, batch, now);
     }
 }

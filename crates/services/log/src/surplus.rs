@@ -1,11 +1,14 @@
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use weir_catalog::log::PartitionId;
+use weir_runtime::Moment;
 
 use crate::stretch::Stretch;
 
 const MOST_BYTES: usize = 32 << 20;
 const MOST_STRETCHES: usize = 256;
+/// Compaction may change a stretch at any time. One that has stayed this long is no staler than a slow read.
+const LONGEST_STAY: Duration = Duration::from_secs(10);
 
 /// Batches that were read from the stores for a fetch, but did not fit its response.
 ///
@@ -13,18 +16,25 @@ const MOST_STRETCHES: usize = 256;
 /// starts just there, and would read that entry again.
 #[derive(Default)]
 pub(crate) struct Surplus {
-    /// Oldest first, each with the partition and the offset at which it starts.
-    stretches: VecDeque<((PartitionId, i64), Stretch)>,
+    /// Oldest first, each with the partition and the offset at which it starts, and when it came.
+    stretches: VecDeque<((PartitionId, i64), Stretch, Moment)>,
     bytes: usize,
 }
 
 impl Surplus {
     /// Keeps `stretch`, at the cost of the oldest that nobody has come back for.
-    pub fn keep(&mut self, partition: PartitionId, stretch: Stretch) {
+    pub fn keep(&mut self, partition: PartitionId, stretch: Stretch, now: Moment) {
         let Some(first) = stretch.first() else { return };
         self.bytes += stretch.memory_bytes();
-        self.stretches.push_back(((partition, first.base_offset()), stretch));
+        self.stretches.push_back(((partition, first.base_offset()), stretch, now));
         while self.bytes > MOST_BYTES || self.stretches.len() > MOST_STRETCHES {
+            self.remove(0);
+        }
+    }
+
+    /// Drops those that have stayed too long.
+    pub fn evict(&mut self, now: Moment) {
+        while self.stretches.front().is_some_and(|&(.., came)| now - came >= LONGEST_STAY) {
             self.remove(0);
         }
     }
@@ -40,11 +50,11 @@ impl Surplus {
     }
 
     fn find(&self, partition: PartitionId, offset: i64) -> Option<usize> {
-        self.stretches.iter().position(|(start, _)| *start == (partition, offset))
+        self.stretches.iter().position(|(start, ..)| *start == (partition, offset))
     }
 
     fn remove(&mut self, place: usize) -> Stretch {
-        let (_, stretch) = self.stretches.remove(place).expect("the bytes belong to some stretch");
+        let (_, stretch, _) = self.stretches.remove(place).expect("the bytes belong to some stretch");
         self.bytes -= stretch.memory_bytes();
         stretch
     }
@@ -63,7 +73,7 @@ mod tests {
         for partition in 0..4 {
             let mut stretch = stretch_of(&[MOST_BYTES / 4, 0]);
             stretch.skip_to(1);
-            surplus.keep(PartitionId(partition), stretch);
+            surplus.keep(PartitionId(partition), stretch, Moment::default());
         }
         let mut has = |partition, offset| surplus.take(PartitionId(partition), offset).is_some();
         assert!(!has(1, 2));

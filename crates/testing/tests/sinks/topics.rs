@@ -108,6 +108,32 @@ fn a_topic_is_either_the_producers_or_the_jobs() {
     });
 }
 
+#[test]
+fn records_that_left_memory_early_stay_unseen_and_keep_their_order() {
+    check_seeds(0..4, async |simulation| {
+        let log = Log::start(simulation.clone()).await;
+        log.client.create_topic("numbers", 1).await.unwrap();
+        let ((sink, mut topic), generation, epoch) = (log.connect().await, weir::Generation(1), weir::Epoch(1));
+        sink.fence(generation).await.unwrap();
+        let numbers = Vec::from_iter(0..50_000);
+        for part in numbers[..45_000].chunks(15_000) {
+            topic.write(part).unwrap();
+            sink.make_room().unwrap().await;
+            assert_eq!(sink.buffered_bytes(), 0);
+            let machine = simulation.pick(&log.cluster.machines);
+            machine.cut_power();
+            machine.start();
+            simulation.sleep(Duration::from_secs(40)).await;
+        }
+        topic.write(&numbers[45_000..]).unwrap();
+        let transaction = weir::Transaction { generation, epoch, writer: 0 };
+        sink.pre_commit(transaction).await.unwrap();
+        assert_eq!(log.read().await.unwrap().len(), 0);
+        sink.commit(weir::Commit { epoch, transactions: &[transaction], offsets: &Default::default() }).await.unwrap();
+        assert!(log.read().await.unwrap() == numbers);
+    });
+}
+
 struct Count(State<String, i64>);
 
 impl Operator for Count {

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 /// Records stay as they were written for at least this long, so that a producer's retry can be compared with them.
-const LEAST_COMPACTION_LAG_MS: u64 = 300_000;
+/// Brokers serve them from memory for no longer.
+pub const LEAST_COMPACTION_LAG_MS: u64 = 300_000;
 
 /// What has been set for one topic. Brokers check the names and values, and write numbers in their plain form.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

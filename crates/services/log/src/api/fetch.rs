@@ -78,6 +78,8 @@ async fn fetch_as_stored(broker: &Rc<Broker>, guest: &Guest, request: FetchReque
         cursors = resolve(broker, &request);
     }
     let max_bytes = (request.max_bytes.max(1) as usize).min(LARGEST_RESPONSE);
+    broker.tail.borrow_mut().evict(broker.host.now());
+    broker.surplus.borrow_mut().evict(broker.host.now());
     let wants = plan_read(broker, guest, &cursors, max_bytes);
     if wants.is_empty() {
         return Ok(respond(broker, guest, request, cursors, BTreeMap::new(), max_bytes));
@@ -271,7 +273,7 @@ fn answer(
             let next = batches.last().map_or(offset, Batch::next_offset);
             if is_in_stores(next) {
                 stretch.skip_to(next);
-                surplus.keep(partition, stretch);
+                surplus.keep(partition, stretch, broker.host.now());
             }
             batches
         }

@@ -155,7 +155,7 @@ fn a_partition_whose_sequence_numbers_are_lost_waits_until_the_loss_is_accepted(
 }
 
 /// Starts machines whose stores are no newer than their voters, as after `weir reincarnate`.
-fn accept_loss(machines: &[Machine]) {
+pub fn accept_loss(machines: &[Machine]) {
     for machine in machines {
         ["meta", "store"].into_iter().for_each(|role| machine.process(role).disk().plant("accept-loss"));
         machine.start();

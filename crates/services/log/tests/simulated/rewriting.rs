@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_catalog::{extents::Census, references::Miscounted};
-use weir_kafka::{BatchReader, Consumer, Position, Producer, ProducerSettings};
+use weir_kafka::{Batch, BatchBuilder, BatchReader, Compression, Consumer, Position, Producer, ProducerSettings};
 use weir_log::{LogLimits, LogPolicy, Retention};
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 
+use crate::restores::accept_loss;
 use crate::topics::{commit, configure};
 use crate::world::*;
 
@@ -137,6 +138,76 @@ async fn compacting(simulation: Simulation) {
 #[test]
 fn compaction_leaves_the_last_record_of_each_key_at_its_offset() {
     check_seeds(0..12, compacting);
+}
+
+/// Whether the one batch that a fetch from `offset` gets has a record.
+async fn finds_record(world: &World, offset: i64) -> bool {
+    let mut response = world.connect().await.call(&fetch(offset).with_max_bytes(1)).await.unwrap();
+    Batch::all_in(response.responses[0].partitions.remove(0).records.unwrap()).any(|batch| batch.record_count() > 0)
+}
+
+/// A quiet broker has the value in its tail, or left over from an earlier read. The next fetch may go to the stores.
+#[test]
+fn a_broker_does_not_serve_a_deleted_value_from_memory_once_its_tombstone_has_gone() {
+    check_seeds(0..2, async |simulation| {
+        let tail_bytes = [1 << 20, 0][simulation.seed() as usize % 2];
+        let world = World::start(&simulation, 1, |settings| settings.tail_bytes = tail_bytes).await;
+        let values =
+            [("cleanup.policy", "compact"), ("min.cleanable.dirty.ratio", "0"), ("delete.retention.ms", "60000")];
+        configure(&world, &values).await.unwrap();
+        // The values are stored as two batches in one piece, and the first fetch takes only one of those.
+        for (count, value) in [(4097, Some(&b"17"[..])), (1, None)] {
+            let mut builder = BatchBuilder::default();
+            (0..count).for_each(|_| builder.push(0, Some(b"key"), value));
+            let request = produce(builder.finish(Compression::None, None).bytes().clone());
+            write(&mut world.connect().await, request).await.unwrap();
+        }
+        assert!(finds_record(&world, 0).await);
+        pass(&world, 420).await;
+
+        let has_value = finds_record(&world, 4096).await;
+        world.leader().await.process("log").stop();
+        simulation.sleep(seconds(5)).await;
+        assert!(!finds_record(&world, 4097).await, "the tombstone is still there");
+        assert!(!has_value, "a consumer got a deleted value, and no tombstone");
+    });
+}
+
+#[test]
+fn records_on_both_sides_of_a_jump_in_offsets_are_copied_and_compacted() {
+    check_seeds(0..8, async |simulation| {
+        let compacts = simulation.seed() % 2 == 0;
+        let policy = if compacts { ("cleanup.policy", "compact") } else { ("retention.ms", "-1") };
+        let world = start(&simulation, &[policy, ("min.cleanable.dirty.ratio", "0")]).await;
+        world.cluster.meta.clone().leave().await;
+        let mut kept = BTreeMap::new();
+        for _ in 0..3 {
+            for _ in 0..simulation.number(0..=12) {
+                let (mut builder, key) = (BatchBuilder::default(), vec![simulation.number(0..=15) as u8]);
+                builder.push(0, Some(&key), Some(b""));
+                let request = produce(builder.finish(Compression::None, None).bytes().clone());
+                kept.retain(|_, other| !compacts || *other != key);
+                kept.insert(write(&mut world.connect().await, request).await.unwrap(), key);
+            }
+            pass(&world, simulation.pick(&[0, 100, 340])).await;
+            world.cluster.machines.iter().for_each(|machine| machine.cut_power());
+            accept_loss(&world.cluster.machines);
+            pass(&world, 20).await;
+        }
+        pass(&world, 340).await;
+
+        let mut consumer = Consumer::new(&world.client, Default::default(), vec![(world.partitions[0].clone(), 0)]);
+        let (mut reader, mut found, mut next) = (BatchReader::default(), Vec::new(), 0);
+        while next < world.offset(Position::Latest).await {
+            let fetched = consumer.next().await.unwrap();
+            for batch in &fetched.batches {
+                let records = reader.records(batch, next).unwrap().map(Result::unwrap);
+                found.extend(records.map(|it| (it.offset, it.key.unwrap().to_vec())));
+            }
+            next = fetched.next_offset;
+        }
+        assert_eq!(found, Vec::from_iter(kept));
+    });
 }
 
 #[test]
