@@ -43,6 +43,8 @@ pub(crate) struct Broker {
     pub news: Notify,
     /// The consumer groups that this broker coordinates, by id.
     pub groups: RefCell<BTreeMap<String, Group>>,
+    /// The groups whose members it forgot when another broker took over, and until when those may come back.
+    pub displaced_groups: RefCell<BTreeMap<String, Moment>>,
     /// Each user has room of their own, which outlasts their connections.
     pub gaps: RefCell<BTreeMap<UserId, Gaps>>,
     /// Closes every connection.
@@ -84,6 +86,7 @@ impl Broker {
             users_memory: CommonPool::new(settings.users_bytes),
             news: Notify::new(),
             groups: RefCell::default(),
+            displaced_groups: RefCell::default(),
             gaps: RefCell::default(),
             dismissal: Notify::new(),
             is_sequencing: Cell::new(false),

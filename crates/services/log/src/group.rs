@@ -141,6 +141,10 @@ impl Group {
         self.members.get(id).map_or(Duration::ZERO, |member| member.applicant.session_timeout)
     }
 
+    pub fn longest_session_timeout(&self) -> Option<Duration> {
+        self.members.values().map(|member| member.applicant.session_timeout).max()
+    }
+
     /// Whether its members have yet to learn which partitions are theirs.
     pub fn is_assigning(&self) -> bool {
         self.phase == Phase::Assigning

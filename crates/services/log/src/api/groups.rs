@@ -11,7 +11,7 @@ use kafka_protocol::messages::{
 };
 use weir_catalog::log::{CommitOffsets, GroupRefusal, Origin, Sender};
 use weir_kafka::ErrorCode;
-use weir_runtime::Moment;
+use weir_runtime::{Moment, faults::planted};
 
 use super::{Line, code_of, text};
 use crate::group::{Applicant, Group, MOST_MEMBERS, Subscriber, Welcome, size};
@@ -114,9 +114,12 @@ pub(super) fn member(session_timeout: Duration) -> Sender {
 
 /// What a client that is no member is to the group `id`.
 pub(super) fn outsider(broker: &Broker, id: &str) -> Sender {
+    let has_forgotten = broker.displaced_groups.borrow().get(id).is_some_and(|&until| broker.host.now() < until);
     match with_group(broker, id, |group, _| Ok(group.is_empty())) {
         Ok(false) => Sender::Intruder,
         Err(ErrorCode::NotCoordinator) => Sender::Elsewhere,
+        // The catalog may still take this broker for the one that knows the members. It vouches for no moment, then.
+        _ if has_forgotten && !planted("log-forgets-displaced-members") => Sender::Alone { as_of: 0 },
         Ok(true) | Err(_) => Sender::Alone { as_of: broker.meta.known_index() },
     }
 }
@@ -255,7 +258,9 @@ pub(super) fn with_group<T>(
 
 fn check_coordinator(broker: &Broker, id: &str) -> Result<(), ErrorCode> {
     if broker.view.borrow().coordinator(id).is_none_or(|found| found.session != broker.meta.session()) {
-        broker.groups.borrow_mut().remove(id);
+        if let Some(timeout) = broker.groups.borrow_mut().remove(id).and_then(|it| it.longest_session_timeout()) {
+            broker.displaced_groups.borrow_mut().insert(id.to_owned(), broker.host.now() + timeout);
+        }
         return Err(ErrorCode::NotCoordinator);
     }
     Ok(())
@@ -281,6 +286,7 @@ fn found_unless_it_has_members(broker: &Broker, id: &str) {
     let mut groups = broker.groups.borrow_mut();
     if groups.get(id).is_none_or(Group::is_empty) {
         groups.insert(id.to_owned(), Group::default());
+        broker.displaced_groups.borrow_mut().remove(id);
     }
 }
 
@@ -290,6 +296,7 @@ fn found_unless_it_has_members(broker: &Broker, id: &str) {
 /// for half an hour, whereas a member that is dropped only has to join again.
 fn make_room(broker: &Broker, Guest { allowance, .. }: &Guest) {
     let (mut groups, now) = (broker.groups.borrow_mut(), broker.host.now());
+    broker.displaced_groups.borrow_mut().retain(|_, until| now < *until);
     groups.retain(|_, group| {
         allowance.charge(LOOKUP_WORK * (1 + group.len()));
         group.advance(now);

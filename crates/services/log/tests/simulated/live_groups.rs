@@ -2,7 +2,7 @@
 
 use kafka_protocol::messages::*;
 use weir_kafka::{Connection, ErrorCode};
-use weir_simulator::simulate;
+use weir_simulator::{PlantedBug, Simulation, simulate};
 
 use crate::groups::{GROUP, commit, commit_as, committed, delete, join, join_request, sync};
 use crate::world::*;
@@ -77,6 +77,36 @@ fn nor_while_its_members_have_yet_to_find_its_next_coordinator() {
         simulation.sleep(seconds(60)).await;
         assert_eq!(answer(&mut world.connect_to_coordinator(GROUP).await, &commit(10)).await, None);
     });
+}
+
+async fn coordinator_is_quarantined_and_returns(simulation: Simulation) {
+    let world = World::start(&simulation, 1, |_| {}).await;
+    let mut connection = world.connect_to_coordinator(GROUP).await;
+    let member = connection.call(&join_request().with_session_timeout_ms(600_000)).await.unwrap();
+    sync(&mut connection, &member).await;
+    let found = connection.call(&FindCoordinatorRequest::default().with_key(GROUP.into())).await.unwrap();
+    let beat = HeartbeatRequest::default().with_group_id(GroupId(GROUP.into()));
+    let beat = beat.with_member_id(member.member_id).with_generation_id(member.generation_id);
+    for (delay, awaited) in [(seconds(1) / 5, ErrorCode::NotCoordinator), (seconds(0), ErrorCode::UnknownMemberId)] {
+        let machine = simulation.machine(&found.host);
+        machine.set_link_delay(delay);
+        while !connection.call(&beat).await.is_ok_and(|it| it.error_code == awaited.code()) {
+            simulation.sleep(seconds(1)).await;
+            // A broker that is quarantined closes its connections.
+            connection = world.connect_to(&machine).await;
+        }
+    }
+    assert_eq!(deletion(&mut connection).await, Some(ErrorCode::NonEmptyGroup), "an outsider's deletion");
+    assert_eq!(answer(&mut connection, &commit(10)).await, Some(ErrorCode::UnknownMemberId));
+    simulation.sleep(seconds(600)).await;
+    assert_eq!(answer(&mut world.connect_to_coordinator(GROUP).await, &commit(10)).await, None);
+}
+
+#[test]
+fn nor_when_its_coordinator_comes_back_before_its_members_have_found_another() {
+    simulate(0, coordinator_is_quarantined_and_returns);
+    PlantedBug::new("log-forgets-displaced-members", "an outsider's deletion")
+        .assert_caught(0..1, coordinator_is_quarantined_and_returns);
 }
 
 #[test]
