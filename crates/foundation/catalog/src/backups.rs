@@ -29,6 +29,12 @@ pub struct Backups {
     closing: Option<Closing>,
     #[serde(default)]
     newest_ms: Option<i64>,
+    /// The index since which no other backup has been the running one.
+    #[serde(default)]
+    running_since: u64,
+    /// The index of the last point that was [announced](AnnouncePoint), or 0.
+    #[serde(default)]
+    announced: u64,
 }
 
 /// A final backup has closed the cluster.
@@ -86,8 +92,25 @@ impl Command for SpareExtents {
     type Reply = Result<(), Refusal>;
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        catalog.admit_backup(context.session)?;
+        catalog.admit_backup(context)?;
         catalog.extents.spare(self);
+        Ok(())
+    }
+}
+
+/// The sender is about to write the catalog as of this index to its place. That is refused if another backup has run
+/// since, which may have deleted what this point needs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AnnouncePoint(pub u64);
+
+impl Command for AnnouncePoint {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, Catalog { backups, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+        if backups.running != Some(context.session) || backups.running_since > self.0 {
+            return Err(Refusal::Busy);
+        }
+        backups.announced = backups.announced.max(self.0);
         Ok(())
     }
 }
@@ -129,7 +152,7 @@ impl Command for CloseCluster {
     type Reply = Result<(), Refusal>;
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        catalog.admit_backup(context.session)?;
+        catalog.admit_backup(context)?;
         let CloseCluster { place, location } = self;
         match catalog.closure() {
             Some(Closure::Final(closing)) if closing.place == place => Ok(()),
@@ -183,12 +206,19 @@ impl Backups {
 }
 
 impl Catalog {
-    fn admit_backup(&mut self, session: SessionId) -> Result<(), Refusal> {
+    fn admit_backup(&mut self, &Context { session, index, .. }: &Context) -> Result<(), Refusal> {
         if self.backups.running.is_some_and(|running| running != session && self.sessions.is_up(running)) {
             return Err(Refusal::Busy);
         }
-        self.backups.running = Some(session);
+        if self.backups.running.replace(session) != Some(session) {
+            self.backups.running_since = index;
+        }
         Ok(())
+    }
+
+    /// Whether no backup but that of `session` can ever write a point that is later than `point`, and older than this catalog.
+    pub fn rules_out_points_after(&self, point: u64, session: SessionId) -> bool {
+        self.backups.running == Some(session) && self.backups.announced <= point
     }
 
     fn closure(&self) -> Option<Closure> {
@@ -202,7 +232,7 @@ impl Catalog {
             Doubt(_) | AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) | JoinAsStore(_) | StoreReady(_) => false,
             GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_) | FinishRepair(_) | AbandonRepair(_) => false,
             ClaimMoves(_) | Unpin(_) | SpareExtents(_) | CloseCluster(_) | ReopenCluster(_) => false,
-            NoteBackup(_) => false,
+            NoteBackup(_) | AnnouncePoint(_) => false,
             // A copy's newest epoch may be older than one that its readers have seen.
             Pin(_) => self.incarnations.is_copy,
             Append(_) if planted("closed-cluster-takes-records") => false,
@@ -262,7 +292,7 @@ impl Catalog {
         self.pieces().for_each(|piece| outcome.write(&piece));
         self.apply(latest.index + 1, 0, Change::BeginTimeline(VoterRuns(vec![outcome.finish()])));
         // Even a closed cluster counts on. Its processes must be turned away, and not pass for proof of a loss.
-        self.history.timelines.leave_behind(latest.incarnation + 1);
+        self.history.timelines.mark_as_restored();
     }
 
     fn apply_in_place(&mut self, change: Change) -> Outcome {

@@ -129,8 +129,9 @@ impl std::fmt::Display for Rewound {
         if is_given_up {
             return write!(
                 out,
-                "this machine knows of change {seen} of a former incarnation of the cluster, which was given up. The \
-                 cluster goes on without it. Stop this machine, move its folder away, and start it with an empty one"
+                "this machine knows of change {seen} of a former incarnation of the cluster, which was given up, or \
+                 it was restored apart from the others. The cluster goes on without it. \
+                 Stop this machine, move its folder away, and start it with an empty one"
             );
         }
         write!(

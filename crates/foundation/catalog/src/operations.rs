@@ -250,6 +250,7 @@ commands! {
     backups::CloseCluster = 191,
     backups::ReopenCluster = 192,
     backups::NoteBackup = 193,
+    backups::AnnouncePoint = 194,
 
     // Tests.
     versions::Rehearse = 59 since 1000,

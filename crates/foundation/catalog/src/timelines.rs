@@ -24,6 +24,16 @@ pub struct Position {
     pub incarnation: u64,
 }
 
+/// The number of a timeline that a restore has begun ends in so many zero bits.
+const RESTORE_BITS: u32 = 24;
+
+impl Position {
+    /// Whether a restore has written it. The first leader begins another timeline before it answers anybody.
+    fn is_as_restored(self) -> bool {
+        self.incarnation > 0 && self.timeline.trailing_zeros() >= RESTORE_BITS
+    }
+}
+
 impl Ord for Position {
     fn cmp(&self, other: &Position) -> Ordering {
         (self.incarnation, self.index, self.timeline).cmp(&(other.incarnation, other.index, other.timeline))
@@ -73,7 +83,10 @@ impl Timelines {
             Some(start) if *start != (Position { index: start.index, ..seen }) => start.index.saturating_sub(1),
             _ => return Ok(()),
         };
-        Err(Rewound { seen: seen.index, found, is_given_up: seen.incarnation < self.latest.incarnation })
+        // Nobody was told of anything on a restore's own timeline, so a folder from another restore proves no loss.
+        let is_of_another_restore = seen.is_as_restored() && self.latest.index > 0;
+        let is_given_up = seen.incarnation < self.latest.incarnation || is_of_another_restore;
+        Err(Rewound { seen: seen.index, found, is_given_up })
     }
 
     pub(crate) fn advance(&mut self, index: u64) {
@@ -86,6 +99,12 @@ impl Timelines {
         runs.0.iter().for_each(|run| hasher.write(&run.to_le_bytes()));
         (self.latest.timeline, self.runs) = (hasher.finish(), runs);
         self.starts.push(self.latest);
+    }
+
+    /// Makes the timeline that has just begun that of a restore, and the first of the next incarnation.
+    pub(crate) fn mark_as_restored(&mut self) {
+        self.latest.timeline <<= RESTORE_BITS;
+        self.leave_behind(self.latest.incarnation + 1);
     }
 
     /// Makes the timeline that has just begun the first of `incarnation`.

@@ -79,7 +79,8 @@ impl Copier {
             if !has_begun || error.is::<Refused>() {
                 return error;
             }
-            tracing::warn!("the backup is falling behind, and will try again: {error:#}");
+            // A command shows no message below this level.
+            tracing::error!("the backup is falling behind, and will try again: {error:#}");
             self.host.sleep(SHORT_WAIT).await;
         }
     }

@@ -7,19 +7,19 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::Catalog;
-use weir_catalog::backups::{NoteBackup, SpareExtents};
+use weir_catalog::backups::{AnnouncePoint, NoteBackup, SpareExtents};
 use weir_catalog::extents::{BLOCK_BYTES, ExtentId, Span};
 use weir_catalog::timelines::Position;
 use weir_meta::Meta;
 use weir_runtime::Moment;
-use weir_runtime::faults::{crash_point, planted};
+use weir_runtime::faults::{crash_point, planted, reached};
 use weir_runtime::version::Versions;
 use weir_store::{Store, blocks};
 
 use crate::listing::{Label, Listing, Name, Piece};
 use crate::place::{Flaw, MOST_BLOCKS, PAGE, PARALLEL_FILES};
 use crate::point::{Point, explain_flaw, programs_of, summarize};
-use crate::{Copier, Place, Refused, Summary, sha256};
+use crate::{Backup, Copier, Place, Refused, Summary, sha256};
 
 /// How long the voters, or the stores that have a block, may be away before a pass is given up.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -54,13 +54,22 @@ pub(crate) struct Passes<'a> {
     /// That of the newest point.
     position: Option<Position>,
     copied_bytes: u64,
+    is_first: bool,
 }
 
 impl<'a> Passes<'a> {
     pub async fn begin(copier: &'a Copier, meta: Meta) -> Result<Passes<'a>> {
         let (store, list_again_at) = (Store::new(copier.host.clone(), meta.clone()), copier.host.now());
-        let mut passes =
-            Passes { copier, meta, store, listing: Listing::default(), list_again_at, position: None, copied_bytes: 0 };
+        let mut passes = Passes {
+            copier,
+            meta,
+            store,
+            listing: Listing::default(),
+            list_again_at,
+            position: None,
+            copied_bytes: 0,
+            is_first: true,
+        };
         passes.survey().await?;
         Ok(passes)
     }
@@ -87,6 +96,10 @@ impl<'a> Passes<'a> {
         if planted("backup-deletes-before-its-point") {
             place.delete(&dead_pieces).await?;
         }
+        // A pass that fails ends its session, so only the first can find what one has left.
+        if std::mem::take(&mut self.is_first) && !dead_pieces.is_empty() {
+            self.make_room(&catalog, &dead_pieces).await?;
+        }
         catalog.end_sessions();
         let programs = self.copy_programs(&catalog).await?;
         self.copy_extents(&catalog).await?;
@@ -95,6 +108,7 @@ impl<'a> Passes<'a> {
         let (cluster, version, circumstances) = (self.meta.cluster().0, catalog.plan.version, origin.circumstances());
         let (position, encoded) = (catalog.history.timelines.latest(), catalog.pieces().collect());
         let point = Point { cluster, version, position, taken_at_ms, circumstances, programs, catalog: encoded };
+        self.ask(self.meta.execute(AnnouncePoint(position.index))).await??;
         crash_point("backup-before-point");
         self.add(Name::Point(position.index), point.encode()).await?;
         crash_point("backup-after-point");
@@ -114,6 +128,23 @@ impl<'a> Passes<'a> {
         _ = host.timeout(RELEASE_PERIOD, self.meta.execute(NoteBackup(taken_at_ms))).await;
         let copied_bytes = std::mem::take(&mut self.copied_bytes);
         Ok(Pass { summary: summarize(&catalog, &self.listing, taken_at_ms), copied_bytes, took })
+    }
+
+    /// Deletes the `dead` pieces that no point needs. Failed passes may have filled the place with them.
+    async fn make_room(&self, catalog: &Catalog, dead: &[Name]) -> Result<()> {
+        let (place, mut unneeded, mut newest) = (&self.copier.place, BTreeSet::from_iter(dead), 0);
+        if self.listing.newest_point().is_some() {
+            let Backup { point, catalog, listing, .. } = Backup::open(place).await?;
+            newest = point.position.index;
+            for (piece, _) in catalog.contents().flat_map(|span| listing.cover(span).0) {
+                unneeded.remove(&Name::Piece(piece));
+            }
+        }
+        if unneeded.is_empty() || !catalog.rules_out_points_after(newest, self.meta.session()) {
+            return Ok(());
+        }
+        reached("backup-makes-room");
+        place.delete(&Vec::from_iter(unneeded.into_iter().cloned())).await
     }
 
     async fn copy_catalog(&self) -> Result<Catalog> {
@@ -193,7 +224,7 @@ impl<'a> Passes<'a> {
                 });
                 match file.with_context(|| format!("cannot copy the program {}", program.path)) {
                     Err(error) if !is_needed => {
-                        tracing::warn!("{error:#}. The job no longer runs it, so the backup does without");
+                        tracing::error!("{error:#}. The job no longer runs it, so the backup does without");
                         continue;
                     }
                     file => self.add(name, vec![file?]).await?,

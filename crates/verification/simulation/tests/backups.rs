@@ -6,7 +6,12 @@ use weir_simulator::{PlantedBug, check_seeds};
 #[test]
 fn seeds_with_backups_pass() {
     let summary = check_seeds(0..60, story_with_backups);
-    for case in ["backup-is-checked-in-a-storm", "extent-is-spared-for-backup", "closed-cluster-holds-command-back"] {
+    for case in [
+        "backup-is-checked-in-a-storm",
+        "extent-is-spared-for-backup",
+        "closed-cluster-holds-command-back",
+        "backup-makes-room",
+    ] {
         assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
     }
 }

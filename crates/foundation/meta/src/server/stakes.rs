@@ -32,7 +32,7 @@ impl Stake {
             | Restarted(_) | Quarantine(_) | GiveWay(_) | OpenSinks(_) | CloseSinks(_) => Stake::Housekeeping,
             DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) | Rewrite(_) => Stake::Housekeeping,
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) => Stake::Promise,
-            SpareExtents(_) | NoteBackup(_) => Stake::Housekeeping,
+            SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) => Stake::Housekeeping,
             CloseCluster(_) | ReopenCluster(_) => Stake::Promise,
             FenceOutput(_) | PrepareOutput(_) | AbortOutput(_) => Stake::Housekeeping,
             CommitOutput(_) => Stake::Promise,

@@ -37,11 +37,16 @@ impl Site {
 
     /// Starts a cluster, whether or not its job can run.
     pub fn start(&self, dir: &str) {
-        Command::new(WEIR).args(["up", "--dir"]).arg(self.path(dir)).output().unwrap();
+        let output = Command::new(WEIR).args(["up", "--dir"]).arg(self.path(dir)).output().unwrap();
+        println!("weir up --dir {dir}: {output:?}");
     }
 
     fn await_problem(&self, dir: &str, words: &str) {
-        until(words, || self.status(dir).to_string().contains(words));
+        until(words, || {
+            let status = self.status(dir);
+            println!("the problems of {dir}: {}", status["problems"]);
+            status.to_string().contains(words)
+        });
     }
 
     /// Sends more input, and checks all output.
@@ -227,6 +232,9 @@ fn a_copy_is_closed_until_it_is_told_that_nothing_was_lost_and_then_nothing_jump
     site.bill("copy");
     let is_dense = "SELECT count(*) = max(epoch), (SELECT count(*) FROM log_gaps) FROM epochs";
     assert_eq!(site.ask("copy", is_dense).unwrap(), "t|0");
+    site.weir("down --dir copy");
+    site.copy("copy", "second");
+    fail(&site.0, "up --dir second", "runs from a copy of its folders");
 }
 
 #[test]

@@ -1,5 +1,5 @@
 use super::*;
-use crate::backups::{Refusal, SpareExtents};
+use crate::backups::{AnnouncePoint, Refusal, SpareExtents};
 use crate::plan::PlannedMachine;
 use crate::references::Miscounted;
 use crate::settings::Found;
@@ -37,6 +37,28 @@ fn a_second_backup_is_refused_until_the_first_has_fallen_silent() {
 }
 
 #[test]
+fn a_backup_may_make_room_only_if_no_earlier_one_can_still_write_its_point() {
+    for has_announced in [false, true] {
+        let mut fixture = Fixture::new(1, 1);
+        let [first, second] = [0, 1].map(|index| fixture.register(0, 0, Role::Tool, index));
+        fixture.execute(first, SpareExtents::All).unwrap();
+        let point = fixture.catalog.history.timelines.latest().index;
+        if has_announced {
+            fixture.execute(first, AnnouncePoint(point)).unwrap();
+        }
+        fixture.change(Change::MarkDown(first));
+        fixture.execute(second, SpareExtents::All).unwrap();
+        assert_eq!(fixture.catalog.rules_out_points_after(0, second), !has_announced);
+        assert_eq!([first, second].map(|it| fixture.catalog.rules_out_points_after(point, it)), [false, true]);
+
+        fixture.change(Change::End(second));
+        fixture.change(Change::MarkUp(first));
+        fixture.execute(first, SpareExtents::Nothing).unwrap();
+        assert_eq!(fixture.execute(first, AnnouncePoint(point)), Err(Refusal::Busy));
+    }
+}
+
+#[test]
 fn a_restore_deals_whole_sets_of_copies_evenly_and_two_that_differ_share_no_history() {
     let mut fixture = Fixture::new(1, 1);
     let writer = fixture.register(0, 0, Role::Worker, 0);
@@ -69,4 +91,7 @@ fn a_restore_deals_whole_sets_of_copies_evenly_and_two_that_differ_share_no_hist
     }
     let [one, same, other] = [5, 5, 1].map(|zones| restore(5, zones).history.timelines);
     assert!(one.check(same.latest()).is_ok() && one.check(other.latest()).is_err());
+    for history in [&one, &fixture.catalog.history.timelines] {
+        assert!(history.check(other.latest()).is_err_and(|it| it.is_given_up), "one machine would stop the cluster");
+    }
 }
