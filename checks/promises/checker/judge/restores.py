@@ -55,6 +55,8 @@ def numbers_are_given_once(record: Any, check: Check) -> None:
         seen = {it["epoch"] for it in reads if it["t"] < restore["t"]}
         kept = max(it["epoch"] for it in reads if it["t"] < restore["since"])
         lowest_lost = min((it for it in seen if it > kept + 1), default=kept + 2)
+        if "epoch" in restore:  # `weir restore` says which is the last that it has.
+            lowest_lost = restore["epoch"] + 1
         for read in (it for it in reads if it["start"] > restore["t"] and it["epoch"] >= lowest_lost):
             check("P94", read["epoch"] > max(seen), "an epoch of the former incarnation", restore, read)
     jumps = [later - it for it, later in pairwise(sorted(facts)) if later - it > 1000]

@@ -47,6 +47,9 @@ def put_back(world: Any, name: str, machines: list[str], *options: str) -> None:
 
 def restore(world: Any, name: str, since: float, machines: list[str], stopped: list[str]) -> None:
     with f.down(world, stopped, world.random.random() < 0.5, "P94"):
+        # The kernel outlives a power cut here, and would deliver the dead processes' last answers after the restore.
+        for machine in stopped:
+            world.cluster.network.forget_connections(machine)
         put_back(world, name, machines)
         time.sleep(2)
         note("restored", since=since)
