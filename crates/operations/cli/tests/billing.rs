@@ -147,6 +147,13 @@ fn a_job_may_be_a_program_of_its_own() {
 }
 
 #[test]
+fn a_job_that_writes_no_ledger_comes_up_and_shows_its_epoch() {
+    let job = std::path::Path::new(WEIR).with_file_name("examples/echo");
+    let cluster = cluster(Settings { job: Some(job), ..Settings::default() });
+    assert!(cluster.status().epoch > Some(0));
+}
+
+#[test]
 fn the_auditor_finds_every_promise_kept() {
     let cluster = cluster(Settings::default());
     let ledger: Vec<_> = cluster.ledger().iter().map(ToString::to_string).collect();

@@ -241,10 +241,13 @@ impl Status {
             status.problems.extend(catalog.as_ref().map(|catalog| explain_waiting(&catalog.import)));
         } else if config.workers() > 0 {
             status.examine_job(job);
+            let committed = status.job.as_ref().filter(|job| job.generation.0 > 0).map(|job| job.committed.0);
             if config.connections.postgres.is_some() {
                 // Only a coordinator that has been through to the server knows what readers see there.
-                let recovered = status.job.as_ref().filter(|job| job.generation.0 > 0);
-                status.epoch = recovered.map(|job| job.committed.0);
+                status.epoch = committed;
+            } else if status.epoch == Some(0) {
+                // The job may write only to topics, or to sinks of its own.
+                status.epoch = status.epoch.max(committed);
             }
         }
         status.health = Overview::new(config, &status, host.wall_clock_ms()).health;
