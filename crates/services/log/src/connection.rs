@@ -88,7 +88,7 @@ async fn read<'a>(
         }
         reading.has_caught_up.set(true);
         // Otherwise Tokio might pause it with requests still unread. The next step lets others have their turn.
-        let (frame, allowed) = unconstrained(receive(broker, guest, receiver)).await?;
+        let (frame, allowed) = give_way_if_pending(&mut turn, unconstrained(receive(broker, guest, receiver))).await?;
         reading.has_caught_up.set(false);
         let (line, held) = (reading.line.get(), guest.memory.hold(REQUEST_OVERHEAD + frame.len()));
         let room = (backlog.acquire_many(frame.len() as u32).await?, allowed, held);
@@ -103,6 +103,16 @@ async fn read<'a>(
         assert!(size_of_val(&*answer) <= REQUEST_OVERHEAD, "a waiting request takes more than it is charged");
         queue.send((answer, room)).await.ok().context("the connection has closed")?;
     }
+}
+
+/// A client that has sent only part of a request must not hold up the round, and with it everybody's flush.
+async fn give_way_if_pending<T>(turn: &mut Option<Turn>, receiving: impl Future<Output = T>) -> T {
+    let mut receiving = pin!(receiving);
+    if let Poll::Ready(received) = futures::poll!(&mut receiving) {
+        return received;
+    }
+    turn.take();
+    receiving.await
 }
 
 /// Waits for a round in which there is something to read, but not once the client has fallen idle.
