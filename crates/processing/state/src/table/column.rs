@@ -172,6 +172,10 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
     /// Whether this program makes of each item in `patch` just what was saved.
     pub fn reads_as_saved(&mut self, patch: &[u8]) -> bool {
         let Ok((encoding, mut bytes)) = self.read_places(patch) else { return false };
+        // Any type of this shape reads it alike, and another release may have packed the same cells otherwise.
+        if encoding == AS_COLUMNS && self.assurance != Assurance::Partial {
+            return true;
+        }
         let mut is_same = true;
         while is_same && !bytes.is_empty() {
             let saved = bytes;
@@ -248,4 +252,19 @@ fn repacked<T: Serialize + DeserializeOwned>(bytes: &mut &[u8]) -> Option<Vec<u8
 
 fn invalid<T, E>(_: E) -> StateError {
     StateError::WrongType { type_name: type_name::<T>(), cause: EncodingError::Invalid }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plain_type_has_not_changed_though_another_release_packed_its_cells_otherwise() {
+        let (mut codec, mut patch) = (Codec::<u64>::new(crate::encode, |_, _| true), vec![AS_COLUMNS, 1]);
+        pack(&[0], &mut patch);
+        let (values, columns, cells, uncoded) = (1, 1, 2, 0x3f);
+        patch.extend([values, columns, cells, uncoded].into_iter().chain(7u64.to_le_bytes()));
+        assert_eq!(codec.read(1, &[patch.clone().into()]).unwrap().0, [7]);
+        assert!(codec.reads_as_saved(&patch));
+    }
 }
