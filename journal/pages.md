@@ -93,4 +93,4 @@ With 1.6 million meters on two workers. The last column is from `perf`, in ns a 
 - `records_whose_values_have_come_back_wait_…` bound the number of records under way. Theirs were empty, and 190,000 of those now fit in the budget. They carry 128 bytes now. The bounds and the planted bugs are the same.
 - `what_it_releases_makes_more_state_and_output_than_fit_in_memory` counted an emptied value as 64 KB. It used to be removed by a function that is no longer called. It now stops counting when it is emptied.
 - Four planted bugs of the old design are gone with its code. Five others take their place in the same story, and the model of tables has seven.
-  One more, in which a record overtakes its page's queue, was caught by none of 200 seeds, and was taken out. So no test shows that this check is needed.
+  One more, in which a record overtakes its page's queue, was caught by none of 200 seeds. It takes a chain of two operators: see [the review](state-review.md).

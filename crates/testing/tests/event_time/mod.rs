@@ -4,6 +4,7 @@ mod budget;
 mod clocks;
 mod edges;
 mod made_up;
+mod mixed;
 mod model;
 mod storm;
 mod upgrades;

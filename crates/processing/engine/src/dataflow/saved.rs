@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::rc::Rc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -18,6 +19,8 @@ use crate::pipeline::contain_panics;
 use crate::protocol::Failure;
 use crate::report::ArchiveReport;
 
+const WAIT_FOR_BORROWER: Duration = Duration::from_millis(1);
+
 /// One named piece of state.
 #[async_trait(?Send)]
 pub(crate) trait Saved: Any {
@@ -33,6 +36,11 @@ pub(crate) trait Saved: Any {
 
     fn pages(&self) -> Option<&Rc<Pages>> {
         None
+    }
+
+    /// Whether an operator waits for a page while it has one of these values in hand. It cannot be encoded then.
+    fn is_borrowed(&self) -> bool {
+        self.pages().is_some_and(|pages| pages.is_borrowed())
     }
 
     /// Fixes the state as it is now, quickly. The job goes on changing it while the rest is done.
@@ -87,12 +95,19 @@ pub(crate) struct SavedState {
 /// Encodes frozen `states`, in slices between which the job goes on, and makes them durable.
 pub(crate) async fn save(context: &Context, states: &States) -> Result<SavedState, Failure> {
     let (mut bytes, mut snapshots) = (Vec::new(), Vec::new());
-    for (name, state) in states {
-        let operator = name.as_str().into();
-        while contain_panics(context, || context.call_as(&operator, || state.encode_some()))? {
+    let mut rest = Vec::from_iter(states);
+    while !rest.is_empty() {
+        let Some(place) = rest.iter().position(|(_, state)| !state.is_borrowed()) else {
+            context.environment.host.sleep(WAIT_FOR_BORROWER).await;
+            continue;
+        };
+        let (name, state) = rest[place];
+        if contain_panics(context, || context.call_as(&name.as_str().into(), || state.encode_some()))? {
             context.environment.host.yield_now().await;
+        } else {
+            snapshots.extend(state.snapshot(&mut bytes).map(|snapshot| (name.clone(), snapshot)));
+            rest.remove(place);
         }
-        snapshots.extend(state.snapshot(&mut bytes).map(|snapshot| (name.clone(), snapshot)));
     }
     let (table_bytes, mut all_holds) = (context.budget.flush().await, Holds::default());
     let mut parts = Vec::new();

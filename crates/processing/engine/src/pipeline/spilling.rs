@@ -149,7 +149,8 @@ impl<K: Key, V: Data + HeapSize> SpillingReplica<K, V> {
     }
 
     /// The value of a `key` that has changed in this epoch, or that [`get`](Self::get) was asked for in it. It may
-    /// not find any other key. If the key has left memory since, the whole operator waits for it.
+    /// not find any other key. If the key has left memory since, the whole operator waits for it. That stops the job if
+    /// another value of this table is borrowed, so copy what you need of one before you ask for the next.
     ///
     /// Of a table that [spills early](SpillingBroadcast::spilling_early), it gives only what this epoch has added.
     #[inline]

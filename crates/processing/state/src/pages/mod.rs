@@ -16,7 +16,7 @@ use std::rc::{Rc, Weak};
 use bytes::Bytes;
 use weir_catalog::{Key, TokenRange, Tokenizer};
 use weir_runtime::Task;
-use weir_runtime::faults::reached;
+use weir_runtime::faults::{planted, reached};
 
 pub(crate) use self::blobs::{Blob, Blobs, read_spans};
 pub use self::budget::{Budget, PagingCost, StateFailure};
@@ -151,7 +151,7 @@ impl Page {
 
     #[inline]
     fn is_ready(&self, limit: usize) -> bool {
-        self.is_open(limit) && self.waiting_bytes == 0
+        self.is_open(limit) && (self.waiting_bytes == 0 || planted("record-overtakes-its-queue"))
     }
 }
 

@@ -258,9 +258,14 @@ impl Share {
         self.is_crowded.get() && self.closing.get().is_none()
     }
 
+    /// Whether the snapshot waits for an operator. That must then go on without room, which may come only after it.
+    fn holds_up_snapshot(&self, dataflow: &Dataflow) -> bool {
+        self.snapshots.is_uploading() && dataflow.states.values().any(|state| state.is_borrowed())
+    }
+
     fn resume_waiting_records(&self, dataflow: &Dataflow) -> bool {
         let mut has_worked = false;
-        for place in (0..dataflow.nodes.len()).filter(|_| !self.awaits_barrier()) {
+        for place in (0..dataflow.nodes.len()).filter(|_| !self.awaits_barrier() || self.holds_up_snapshot(dataflow)) {
             has_worked |= self.advance(dataflow, place);
         }
         dataflow.flush();
@@ -275,6 +280,7 @@ impl Share {
         let (placed, later) = (&dataflow.nodes[place], &dataflow.nodes[place + 1..]);
         let has_room = self.exchange.borrow().has_room_after(placed.stage)
             && !later.iter().any(|it| it.stage >= placed.stage && it.node.is_full())
+            || self.holds_up_snapshot(dataflow)
             || faults::planted("waiting-records-go-on-without-room");
         let (is_closing, mut has_worked) = (self.closing.get().is_some(), false);
         self.context.run_as(&placed.name, || placed.node.advance(is_closing, has_room).map(|it| has_worked = it));
