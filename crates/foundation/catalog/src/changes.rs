@@ -15,7 +15,7 @@ use crate::health::Verdict;
 use crate::incarnations::{Folders, Reincarnation, Succession};
 use crate::intents::Intent;
 use crate::sessions::{NodeId, Session, SessionId};
-use crate::timelines::{Timelines, VoterRuns};
+use crate::timelines::{Position, Timelines, VoterRuns};
 use crate::{AnyCommand, Catalog, Command, Context, Event};
 
 /// One entry of the voters' log.
@@ -218,6 +218,7 @@ impl Catalog {
         if let Some(rewound) = self.history.halted {
             return Outcome::Halted(rewound);
         }
+        let previous = self.history.timelines.latest();
         self.history.timelines.advance(index);
         self.history.first_stamp_ms.get_or_insert(stamp_ms);
         let context =
@@ -231,9 +232,9 @@ impl Catalog {
             Change::End(session) => self.end(Context { session, ..context }),
             Change::Judge(verdicts) => self.enter_verdicts(verdicts, context),
             Change::Tick => self.announce(Event::Tick, &context),
-            Change::BeginTimeline(runs) => self.begin_timeline(runs),
+            Change::BeginTimeline(runs) => self.begin_timeline(previous, runs),
             Change::Reincarnate(Reincarnation { succession, runs, folders }) => {
-                self.begin_timeline(runs);
+                self.begin_timeline(previous, runs);
                 self.begin_incarnation(succession, folders, context);
             }
             Change::NoteFolders(folders) => self.incarnations.note_folders(folders),
@@ -247,8 +248,8 @@ impl Catalog {
 
     /// A history that was lost has counted on from the same numbers, and its files and processes may still be about. So
     /// the ids by which they would pass for this one's skip ahead, by a random step.
-    fn begin_timeline(&mut self, runs: VoterRuns) {
-        self.history.timelines.begin(runs);
+    fn begin_timeline(&mut self, previous: Position, runs: VoterRuns) {
+        self.history.timelines.begin(previous, runs);
         let step = self.history.timelines.latest().timeline as u32;
         self.extents.skip_ids(step);
         self.sessions.newest.0 += u64::from(step);

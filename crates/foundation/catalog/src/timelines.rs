@@ -93,12 +93,14 @@ impl Timelines {
         self.latest.index = index;
     }
 
-    /// Makes the latest change the first of a new timeline.
-    pub(crate) fn begin(&mut self, runs: VoterRuns) {
+    /// Makes the latest change the first of a new timeline, which takes over after the change at `previous`.
+    ///
+    /// The indexes in between are those of new leaders' empty entries. In a history that was lost, changes had them.
+    pub(crate) fn begin(&mut self, previous: Position, runs: VoterRuns) {
         let mut hasher = SipHasher13::new();
         runs.0.iter().for_each(|run| hasher.write(&run.to_le_bytes()));
         (self.latest.timeline, self.runs) = (hasher.finish(), runs);
-        self.starts.push(self.latest);
+        self.starts.push(Position { index: previous.index + 1, ..self.latest });
     }
 
     /// Makes the timeline that has just begun that of a restore, and the first of the next incarnation.
@@ -110,7 +112,7 @@ impl Timelines {
     /// Makes the timeline that has just begun the first of `incarnation`.
     pub(crate) fn leave_behind(&mut self, incarnation: u64) {
         self.latest.incarnation = incarnation;
-        self.starts.last_mut().into_iter().for_each(|start| *start = self.latest);
+        self.starts.last_mut().into_iter().for_each(|start| start.incarnation = incarnation);
     }
 }
 
@@ -136,5 +138,14 @@ mod tests {
             fixture.register(0, 0, Role::Worker, 0)
         });
         assert_ne!(one, other);
+    }
+
+    #[test]
+    fn a_lost_change_is_missed_though_a_new_leaders_empty_entry_has_its_index() {
+        let mut catalog = Fixture::new(1, 1).catalog;
+        let kept = catalog.history.timelines.latest();
+        catalog.apply(kept.index + 2, 0, Change::BeginTimeline(VoterRuns(vec![1])));
+        let (timelines, lost) = (&catalog.history.timelines, Position { index: kept.index + 1, ..kept });
+        assert_eq!([kept, lost, timelines.latest()].map(|it| timelines.check(it).is_ok()), [true, false, true]);
     }
 }

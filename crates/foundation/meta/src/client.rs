@@ -10,6 +10,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use weir_catalog::changes::{Change, Outcome, Registration, Rewound, Submission};
 use weir_catalog::intents::Intent;
 use weir_catalog::sessions::{ClusterId, Role, SessionId};
+use weir_catalog::timelines::Position;
 use weir_catalog::versions::Rehearse;
 use weir_catalog::{AnyCommand, Command, Query, Tokenizer};
 use weir_consensus::TICK;
@@ -222,7 +223,12 @@ impl Meta {
 
     /// The [index](weir_catalog::Context::index) of a change that is known to have been applied. Beats keep it recent.
     pub fn known_index(&self) -> u64 {
-        self.shared.voters.seen.get().index
+        self.seen().index
+    }
+
+    /// The latest change that this process has been told of.
+    pub fn seen(&self) -> Position {
+        self.shared.voters.seen.get()
     }
 
     /// Where this process notes what it waits for.

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_catalog::TokenRange;
 use weir_catalog::extents::ExtentId;
 use weir_catalog::job::{Epoch, Generation};
+use weir_catalog::{TokenRange, timelines};
 use weir_kafka::KnownBrokers;
 use weir_runtime::Format;
 
@@ -79,6 +79,9 @@ pub(crate) struct Manifest {
     /// These are only on their way to the status.
     #[serde(skip)]
     pub holdups: Vec<Holdup>,
+    /// And [these](WorkerSnapshot::seen) to the decision.
+    #[serde(skip)]
+    pub seen: BTreeSet<timelines::Position>,
 }
 
 /// One worker's share of one piece of state.
@@ -105,6 +108,8 @@ pub(crate) struct WorkerSnapshot {
     /// An object that it has written only for the coordinator to find, which shows that both have the same bucket.
     pub sample: Option<ExtentId>,
     pub holdups: Vec<Holdup>,
+    /// The latest change of the catalog that it had been told of, once all of this was durable.
+    pub seen: timelines::Position,
 }
 
 pub(crate) const FORMAT: Format = Format { name: "the checkpoint", oldest: 10, version: 10 };
@@ -134,7 +139,10 @@ impl Manifest {
             manifest.counts.add(&snapshot.counts);
             manifest.samples.extend(snapshot.sample);
             manifest.holdups.extend(snapshot.holdups);
+            manifest.seen.insert(snapshot.seen);
         }
+        // The last on each timeline stands for those before it.
+        manifest.seen = BTreeMap::from_iter(manifest.seen.iter().map(|it| (it.timeline, *it))).into_values().collect();
         manifest
     }
 

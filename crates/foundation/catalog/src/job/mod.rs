@@ -30,6 +30,7 @@ pub use self::savepoints::{CheckpointWanted, DeleteSavepoint, ListSavepoints, Sa
 pub use self::sinks::{CloseSinks, LastOpened, OpenSinks, SinksToClose};
 use crate::extents::{self, ExtentId, Extents, Span};
 use crate::sessions::{Role, Session, SessionId};
+use crate::timelines::Position;
 use crate::{Catalog, Command, Context, Query};
 
 /// What the catalog knows of the job.
@@ -165,6 +166,9 @@ pub enum Refusal {
     /// The checkpoint names bytes that are not safely stored.
     #[error("the checkpoint cannot be completed: {0}")]
     Extent(#[from] extents::Refusal),
+    /// The catalog lacks changes that a worker had been told of when it finished its part of the checkpoint.
+    #[error("{0} is given up, since the voters came back with old disks while it was being taken")]
+    PartlyLost(Epoch),
 }
 
 /// Makes the sender the coordinator, if it is of the current release and there is no [other](CurrentCoordinator), and
@@ -254,6 +258,10 @@ pub struct CompleteCheckpoint {
     pub extents: BTreeSet<ExtentId>,
     /// Whether the manifest is synced on all copies and waits for this command to confirm it, which saves another.
     pub is_staged: bool,
+    /// The latest changes that its workers had been told of. Those cover their pre-commits and confirmations, which wait
+    /// for no witness. So voters with old disks may lack them, and nothing else would show that.
+    #[serde(default)]
+    pub seen: BTreeSet<Position>,
 }
 
 impl Command for CompleteCheckpoint {
@@ -261,14 +269,18 @@ impl Command for CompleteCheckpoint {
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let next_epoch = catalog.next_epoch();
-        let Catalog { job, extents, .. } = catalog;
-        let CompleteCheckpoint { generation, checkpoint, extents: needed, is_staged } = self;
+        let Catalog { job, extents, history, .. } = catalog;
+        let CompleteCheckpoint { generation, checkpoint, extents: needed, is_staged, seen } = self;
         if generation != job.generation && !planted("decision-skips-fence") {
             reached("stale-decision-is-refused");
             return Err(Refusal::Fenced(generation));
         }
         if checkpoint.epoch != next_epoch {
             return Err(Refusal::OutOfTurn(checkpoint.epoch));
+        }
+        if seen.into_iter().any(|it| history.timelines.check(it).is_err()) && !planted("decision-trusts-lost-changes") {
+            reached("decision-rests-on-lost-changes");
+            return Err(Refusal::PartlyLost(checkpoint.epoch));
         }
         if is_staged {
             extents.check_confirm(checkpoint.manifest)?;

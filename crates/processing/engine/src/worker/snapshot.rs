@@ -163,8 +163,9 @@ impl Uploader {
         self.hold(transaction.epoch, &saved.holds);
         let sample = if saved.table_bytes == 0 { self.write_sample(transaction.epoch).await } else { None };
         faults::crash_point("worker-after-snapshot");
+        let (state, seen) = (saved.parts, self.context.environment.meta.seen());
         Ok((
-            WorkerSnapshot { offsets, fingerprints, transactions, state: saved.parts, clock, counts, sample, holdups },
+            WorkerSnapshot { offsets, fingerprints, transactions, state, clock, counts, sample, holdups, seen },
             saved.table_bytes,
         ))
     }

@@ -151,7 +151,14 @@ impl Durable {
 
     pub fn decide(&mut self, manifest: Manifest) -> Option<()> {
         let (generation, checkpoint) = (manifest.generation, manifest.checkpoint());
-        self.execute(CompleteCheckpoint { generation, checkpoint, extents: Default::default(), is_staged: false }).ok()
+        self.execute(CompleteCheckpoint {
+            generation,
+            checkpoint,
+            extents: Default::default(),
+            is_staged: false,
+            seen: [].into(),
+        })
+        .ok()
     }
 
     pub fn commit(&mut self, model: &Protocol, manifest: Manifest, batch: u32) -> Option<()> {

@@ -252,3 +252,44 @@ fn a_manifest_whose_extent_is_sealed_before_the_decision_is_written_again() {
         conclude(trial).await;
     });
 }
+
+/// The voters lose their last moment, in which a worker pre-committed. Only the coordinator lives on, and decides.
+async fn decide_after_a_pre_commit_is_lost(simulation: Simulation) {
+    let trial = running(&simulation, Shape::usual(1)).await;
+    let of_roles = |roles: &[&str]| Vec::from_iter(roles.iter().flat_map(|role| processes(&trial, role)));
+    let worker = strike(&simulation, "ledger-before-prepare", Process::pause).await;
+    // Their commands would be witnessed, and the pre-commit with them.
+    of_roles(&["log", "ledger"]).iter().for_each(Process::stop);
+    simulation.sleep(SECOND / 5).await;
+    let images = Vec::from_iter(of_roles(&["meta"]).into_iter().map(|voter| (voter.disk().image(), voter)));
+    let others = of_roles(&["meta", "store", "worker", "prober", "log", "ledger"]);
+    let (frozen, coordinators) = (others.clone(), of_roles(&["coordinator"]));
+    worker.resume();
+    let freeze = move |_: &Process| frozen.iter().chain(&coordinators).for_each(Process::pause);
+    let coordinator = strike(&simulation, "coordinator-before-decision", freeze).await;
+    let is_standby = |it: &Process| it.machine().name() != coordinator.machine().name();
+    let others = Vec::from_iter(others.into_iter().chain(of_roles(&["coordinator"]).into_iter().filter(is_standby)));
+    others.iter().for_each(Process::stop);
+    images.iter().for_each(|(image, voter)| voter.disk().restore(image));
+    of_roles(&["meta", "store"]).iter().for_each(Process::start);
+    coordinator.resume();
+    simulation.sleep(10 * SECOND).await;
+    others.iter().for_each(Process::start);
+
+    let epoch = decided(&trial).await;
+    simulation.sleep(20 * SECOND).await;
+    assert!(trial.cluster.query(Head).await >= epoch, "{epoch} was decided, and cannot be committed");
+    assert!(simulation.times_reached("decision-rests-on-lost-changes") > 0);
+    conclude(trial).await;
+}
+
+#[test]
+fn no_checkpoint_is_decided_whose_pre_commit_old_disks_have_lost() {
+    check_seeds(0..4, decide_after_a_pre_commit_is_lost);
+}
+
+#[test]
+fn a_decision_that_trusts_old_disks_is_caught() {
+    PlantedBug::new("decision-trusts-lost-changes", "cannot be committed")
+        .assert_caught(0..4, decide_after_a_pre_commit_is_lost);
+}
