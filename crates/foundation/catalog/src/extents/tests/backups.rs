@@ -42,7 +42,7 @@ fn a_backup_may_make_room_only_if_no_earlier_one_can_still_write_its_point() {
         let mut fixture = Fixture::new(1, 1);
         let [first, second] = [0, 1].map(|index| fixture.register(0, 0, Role::Tool, index));
         fixture.execute(first, SpareExtents::All).unwrap();
-        let point = fixture.catalog.history.timelines.latest().index;
+        let point = fixture.index;
         if has_announced {
             fixture.execute(first, AnnouncePoint(point)).unwrap();
         }
