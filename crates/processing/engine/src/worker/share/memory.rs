@@ -17,6 +17,14 @@ impl Share {
         self.context.budget.limit_to(self.left_by_archives(dataflow).saturating_sub(buffered_bytes(dataflow)) as usize);
     }
 
+    /// Whether the epoch should end because of its output.
+    ///
+    /// With state beyond memory, output must get the chance to be parked first, however small the budget is.
+    pub(super) fn is_full_of_output(&self, dataflow: &Dataflow) -> bool {
+        let (budget, output) = (&self.context.budget, buffered_bytes(dataflow));
+        output > self.output_budget() && (output > budget.slack() as u64 || budget.has_room_for_all())
+    }
+
     /// A wait, while a sink puts some of its output aside.
     ///
     /// To end the epoch would be better. But one that is closing cannot be cut short, and with state beyond memory
