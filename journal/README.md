@@ -63,6 +63,8 @@ ones to quote.
 | [new-job](new-job.md) | `weir new`, what its builds cost, and a tutorial that is a test |
 | [packed-exchanges](packed-exchanges.md) | one codec of columns for any serde type |
 | [pages](pages.md) | five ways to keep values beyond memory, and the aims that were missed |
+| [sorted-files](sorted-files.md) | packed blocks, tiered merges, ordered maps, and expiry |
+| [time-in-pages](time-in-pages.md) | windows, timers and expiry on tables that leave memory |
 | [short-lag](short-lag.md) | overlapping checkpoints, and the time between barriers |
 | **Is it right?** | |
 | [verifier](verifier.md) | a second checker, which shares no code with the job |
