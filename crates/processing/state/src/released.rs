@@ -4,9 +4,9 @@
 //! entries, each as [`encode`](crate::encode) writes it.
 
 use std::any::type_name;
-use std::collections::BTreeMap;
 
 use futures::{Stream, StreamExt, stream};
+use indexmap::IndexMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
@@ -51,8 +51,8 @@ pub fn table_bytes(range: TokenRange, manifests: &[TableManifest]) -> u64 {
     sections(range, manifests).map(|(_, section, _)| section.bytes).sum()
 }
 
-/// Each entry as a pair of key and value is encoded, by its token and its encoded key.
-pub type Entries = BTreeMap<(Token, Vec<u8>), Vec<u8>>;
+/// Each entry as a pair of key and value is encoded, by its token and its encoded key, in the order that the table had.
+pub type Entries = IndexMap<(Token, Vec<u8>), Vec<u8>>;
 /// Takes a tombstone, or else an entry, from the front of some bytes, and gives its token and its encoded key.
 type Take = fn(&mut &[u8], bool, &Tokenizer) -> Result<(Token, Vec<u8>), StateError>;
 
@@ -77,7 +77,7 @@ async fn read_entries(
     take: Take,
     [key_type, type_name]: [&'static str; 2],
 ) -> Result<Entries, StateError> {
-    let (mut table, mut reads) = (BTreeMap::new(), read_sections(storage, range, manifests));
+    let (mut table, mut reads) = (Entries::new(), read_sections(storage, range, manifests));
     while let Some((range, section, read)) = reads.next().await.transpose()? {
         let (mut bytes, mut token_sum) = (&read[..], 0u32);
         for number in 0..section.tombstones + section.entries {
@@ -89,7 +89,7 @@ async fn read_entries(
             token_sum = token_sum.wrapping_add((token.0 ^ token.0 >> 32) as u32);
             match is_tombstone {
                 _ if !range.contains(token) => None,
-                true => table.remove(&key),
+                true => table.swap_remove(&key),
                 false => table.insert(key, all[..all.len() - bytes.len()].to_vec()),
             };
         }

@@ -67,7 +67,11 @@ impl Released {
         let pause = async || _ = OptionFuture::from(pages.map(Pages::settle)).await;
         self.archives.iter().try_for_each(|archive| archive.check_tokens::<K>(&context.tokenizer))?;
         for range in self.pieces(context, range) {
-            let table = read_table::<K, V>(&context.storage, range, &self.tables).await?;
+            let mut table = read_table::<K, V>(&context.storage, range, &self.tables).await?;
+            if pages.is_some() {
+                // So each page is filled in one go.
+                table.sort_unstable_keys();
+            }
             let mut outcome = Ok(());
             let mut visit_spilled =
                 |encoded: &[u8], mut value: &[u8]| match (decode::<K>(&mut { encoded })?, decode(&mut value)?) {
