@@ -3,7 +3,7 @@
 The [promise check](../checks/promises/README.md) ran on new seeds, apart from the work on the code. The log's encoding, flushes, exchanges, the ledger's files, state, checkpoints and the catalog's snapshots had been rebuilt.
 Backups, settings for each topic, compaction and static members were new. The list grew from 109 promises to 135.
 
-**In 56 runs, no record was lost or doubled, and no bill was wrong.** The check found one wrong answer to a Kafka client, and faults around backups. The checker wrote their fixes, and nobody else has reviewed those.
+**In 59 runs, no record was lost or doubled, and no bill was wrong.** The check found one wrong answer to a Kafka client, and faults around backups, of which one is not fixed. The checker wrote the fixes, and nobody else has reviewed those.
 
 | build | is |
 | --- | --- |
@@ -21,16 +21,20 @@ Backups, settings for each topic, compaction and static members were new. The li
 
 Each scenario then passed on the seed with which it had failed. `refusals` does not fix who leads, so it is the simulator's test that shows the first fix.
 
-The load was 70 to 250 on 32 cores, and yet no limit of time was missed but in those stalls. They were true ones: the voters had halted or were waiting at their gate, and the place was full.
+**Not fixed: a restore can give an epoch another `committed_at`** (P94, and so P14; `backups` on E). The backup was taken after epoch 60 was decided, and 41 ms before it was committed. The restored cluster committed it again, 16 s later.
+Readers saw both times, with the same totals and offsets. Taking the time from the checkpoint's decision should mend it. Until then `backups` fails whenever a pass falls into that gap.
+
+The load was 40 to 250 on 32 cores, and yet no limit of time was missed but in those stalls. They were true ones: the voters had halted or were waiting at their gate, and the place was full.
 The check did not see the faults that `770e7d5b`, `ba70562f`, `bf9eece5` and `8a1f420a` mend, although it ran on builds that had them. It has not run on anything after `8557cae6`.
 
 ## Where the check itself was wrong
 
-Somebody else should check both changes.
+Somebody else should check these changes.
 
 - `restores` on B broke P1, P8, P12, P13, P25 and P69, through one statement and one fetch. Both had been answered before a power cut. The check's power cut only drops packets, so the kernel delivered them when that ended: 0.02 and 0.24 s after the restore was noted, and as the machines were being started.
   A restore now destroys the dead machines' connections. No rule changed.
 - The first `places`, on A, demanded that the backup fit again while the cluster still had the burst, since a file expires only once its broker has left it. It now restarts the brokers, and waits until the stores have shrunk. So changed, it failed on B.
+- `wrong-restores` on E broke P95. Its load ended 1.3 s after the last restore began to serve, so no record followed the last gap, and the judge called that gap invented. It now accepts one that leads from the last record to the partition's end. The same history then passes.
 
 ## Changes to the list
 
@@ -104,6 +108,7 @@ Up to seven ran at once, on 12 cores. The load is the computer's, at a run's sta
 | D | history | 8003 | 108 to 193 | 13.8 | 51 |  |
 | D | q5 | 8003 | 183 to 208 | 4.3 | 21 |  |
 | D | refusals | 8001 | 108 to 183 | 3.5 | 24 |  |
+| E | backups | 8004 | 138 to 73 | 4.1 | 46 | P94 |
 | E | given-up | 8004 | 156 to 167 | 2.2 | 17 |  |
 | E | history | 8004 | 138 to 132 | 7.9 | 50 |  |
 | E | moves | 8004 | 167 to 154 | 3.2 | 24 |  |
@@ -113,12 +118,14 @@ Up to seven ran at once, on 12 cores. The load is the computer's, at a run's sta
 | E | q8 | 8004 | 138 to 156 | 4.0 | 21 |  |
 | E | refusals | 8004 | 162 to 151 | 3.8 | 23 |  |
 | E | storm | 8004 | 138 to 122 | 10.7 | 51 |  |
+| E | topics | 8004 | 138 to 42 | 8.0 | 39 |  |
+| E | wrong-restores | 8004 | 163 to 102 | 2.4 | 27 | P95 |
 
 One more run, of `wrong-restores` on B, was stopped by hand in the stall of the mixed restore.
 
 ## What was not checked
 
-106 promises held in some run, and 64 on E. These had no evidence: P6, P23, P43, P51, P52, P76, P77, P82, P93, P98, P101, P103, P104, P105, P106, P108, P109, P117, P124, P125, P127, P128, P129, P130, P131, P132, P133, P134, P135.
+106 promises held in some run, and 79 on E. These had no evidence: P6, P23, P43, P51, P52, P76, P77, P82, P93, P98, P101, P103, P104, P105, P106, P108, P109, P117, P124, P125, P127, P128, P129, P130, P131, P132, P133, P134, P135.
 
 Nothing here judges lag, and no scenario that is missing from the table was run. No scenario has a job that writes a topic or keeps an ordered map of its own, or windows beyond memory, or enough producers for a broker's rounds.
 Of backups, we did not try a bucket as the place, a secured cluster, PostgreSQL recovered to the backup's epoch, `weir import` on a closed cluster, or full load. Killing a process leaves the page cache, so no run shows that anything is synced.
