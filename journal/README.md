@@ -89,6 +89,10 @@ ones to quote.
 | [promises-after-the-rebuilds](promises-after-the-rebuilds.md) | 109 promises, after sequencing, health and restores were rebuilt |
 | [known-bugs-run-again](known-bugs-run-again.md) | the first reproductions, `weir chaos` and the promises of time, on the fixed code |
 | [reading](reading.md) | the code as a newcomer found it, and how to find unused public items |
+| [attack-on-the-log](attack-on-the-log.md) | columns, segments, compaction, output and rounds, tried by another |
+| [attack-on-epochs](attack-on-epochs.md) | the same for linked files, overlapping checkpoints and the large catalog |
+| [state-review](state-review.md) | the same for pages and sorted files |
+| [promises-after-columns-and-backups](promises-after-columns-and-backups.md) | 59 runs against 135 promises |
 | **Running it** | |
 | [upgrades](upgrades.md) | why state that decodes may still be wrong, and switching programs in one command |
 | [check-of-upgrades](check-of-upgrades.md) | a seed that lost three records, a first record that nothing vouches for, and upgrades beside PostgreSQL |

@@ -212,3 +212,20 @@ Independent attempts to break those fixes:
 - [Attempts on the incarnations](attempts-on-incarnations.md)
 - [Attempts to break the fixes that made the defaults safe](attempts-on-safe-defaults.md)
 - [Attempts to break the sequencing in the brokers](attempts-on-sequences.md)
+
+## Found while making Weir cheaper and larger
+
+- [A job with a tiny budget took a checkpoint for every few rows](a-checkpoint-for-every-few-rows.md)
+- [A backup's place that had once been full stayed full, in silence](a-full-place-stayed-full.md)
+- [`weir up` did not return for a job that writes no ledger](a-job-without-a-ledger-never-came-up.md)
+- [An outsider could reset a group whose coordinator had left and come back](a-returning-coordinator-forgot-members.md)
+- [A snapshot met a table that a waiting operator had borrowed](borrowed-while-saved.md)
+- [A checkpoint could be decided after old disks had lost its pre-commit](decision-outlives-a-lost-pre-commit.md)
+- [A broker served a deleted value from memory after its tombstone had gone](deleted-values-were-served-from-memory.md)
+- [A checkpoint lost half of a page](half-a-page.md)
+- [Half a request held up everybody's flush](half-a-request-held-up-every-flush.md)
+- [With 1,000 producers, writes timed out without any fault](many-producers-timed-out.md)
+- [Restoring one machine stopped a running cluster](one-restored-machine-stopped-the-cluster.md)
+- [A better packer would have refused old checkpoints](packed-otherwise.md)
+- [A broker crashed on a partition that was newer than its view](partition-newer-than-the-view.md)
+- [A retry was refused once its records had been copied to a segment](retries-of-copied-records-were-refused.md)
