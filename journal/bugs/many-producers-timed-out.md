@@ -24,3 +24,7 @@ At first nobody waited before the slice was used up. One seed of two still faile
 A relay had one request of 8,192 batches under way for each leader, and filled it with the lowest partitions first. Now it sends as many requests as it takes to give each partition at least half of one.
 
 **Tests.** The first three of `log/tests/simulated/small_requests.rs`. The first two were seen to fail.
+
+## On a quiet computer
+
+Three runs in turn with 0.1.0, at `13490fe5`, refused nothing. They took 1.66, 1.48 and 1.42 cores, against 4.65, 4.93 and 4.85. The p99 was 514, 600 and 431 ms, against 1,077, 670 and 584.
