@@ -17,3 +17,8 @@ A job whose state fits still ends its epoch at half its budget.
 
 **Wrong guesses.** A wait that nothing wakes, and overlapping checkpoints: each barrier came within 1 ms after the commit before it.
 Timers that were behind: all 202 requests for a barrier were because of output. The debug log now gives that reason.
+
+## The first fix went too far
+
+It used the new rule also for cutting timers short in an epoch that is closing. Eight tests of event time then failed, one with 274,683 results in memory where 100,000 are allowed.
+Now only the request for an early barrier waits for the slack.

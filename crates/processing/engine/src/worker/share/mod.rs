@@ -353,10 +353,11 @@ impl Share {
             self.has_caught_up.set(true);
             self.reporter.report(Progress::CaughtUp);
         }
-        let is_over_budget = self.is_full_of_output(dataflow);
+        let (is_over_budget, is_full) =
+            (buffered_bytes(dataflow) > self.output_budget(), self.is_full_of_output(dataflow));
         match self.closing.get() {
-            None if (is_over_budget || is_behind) && !self.is_crowded.replace(true) => {
-                tracing::debug!(is_over_budget, is_behind, "asking for the barrier");
+            None if (is_full || is_behind) && !self.is_crowded.replace(true) => {
+                tracing::debug!(is_full, is_behind, "asking for the barrier");
                 self.reporter.report(Progress::Crowded(self.epoch.get()));
             }
             Some(closing) if is_over_budget && !closing.is_curtailed && !dataflow.timed_sources.is_empty() => {
