@@ -20,3 +20,7 @@ two voters have restarted would cost a recovery when nothing was lost.
 `a_lost_change_is_missed_though_a_new_leaders_empty_entry_has_its_index`.
 
 **What remains.** If a voter's folder is new as well, the leader notes that before it begins the timeline. A loss of one or two changes can then still pass that check.
+
+## The fix broke restores
+
+A restore renames the timeline that it has begun. After the fix, the record of that timeline's start kept the old name, so a restored cluster turned its own stores away. Seed 2 of `seeds_with_backups_pass` found it. The start now takes the name too.

@@ -112,7 +112,7 @@ impl Timelines {
     /// Makes the timeline that has just begun the first of `incarnation`.
     pub(crate) fn leave_behind(&mut self, incarnation: u64) {
         self.latest.incarnation = incarnation;
-        self.starts.last_mut().into_iter().for_each(|start| start.incarnation = incarnation);
+        self.starts.last_mut().into_iter().for_each(|start| *start = Position { index: start.index, ..self.latest });
     }
 }
 
