@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use weir_catalog::Catalog;
 use weir_runtime::Address;
+use weir_runtime::rpc::{Origin, origin};
 use weir_simulation::{Cluster, Trial, mangle};
 use weir_simulator::{Simulation, check_seeds};
 
-use crate::recording::{GREETING_BYTES, apply, payload, record};
+use crate::recording::{apply, payload, record};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -46,8 +47,9 @@ fn garbage_on_any_port_harms_nobody() {
         for _ in 0..1000 {
             let ((source, frame), address) = (simulation.pick(&requests), simulation.pick(&addresses));
             let garbage = mangled(&simulation, &frame);
-            // Whoever knows the greeting is one of the cluster, and is believed.
-            let is_greeted = garbage.get(..GREETING_BYTES) == frame.get(..GREETING_BYTES);
+            // Whoever knows the greeting is one of the cluster, and is believed. Any range of versions with ours will do.
+            let (tag, realm) = (frame.first_chunk().copied().unwrap_or_default(), trial.cluster.tool().cluster.realm());
+            let is_greeted = origin(tag, realm, &mut &garbage[..]) == Origin::Ours;
             if source.port / 100 != address.port / 100 || !is_greeted && address.port != Cluster::KAFKA_PORT {
                 send(&simulation, &address, garbage).await;
             }
