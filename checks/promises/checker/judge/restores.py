@@ -88,8 +88,10 @@ def consumers_skip_nothing(record: Any, check: Check) -> None:
                     due = gaps.pop(due)
                 check("P95", offset == due, f"{place} goes on at {offset}, and by `log_gaps` at {due}", listing)
                 due = offset + 1
-            while due in gaps and gaps[due] <= partition["end"]:
-                due = gaps.pop(due)
+            last = due
+            while last in gaps:
+                last = gaps.pop(last)
+            check("P95", last in (due, partition["end"]), f"{place} does not end with its gap, at {last}", listing)
             check("P95", not gaps, f"{place} has no such gaps as {gaps}", listing)
 
 

@@ -49,7 +49,8 @@ fn garbage_on_any_port_harms_nobody() {
             let garbage = mangled(&simulation, &frame);
             // Whoever knows the greeting is one of the cluster, and is believed. Any range of versions with ours will do.
             let (tag, realm) = (frame.first_chunk().copied().unwrap_or_default(), trial.cluster.tool().cluster.realm());
-            let is_greeted = origin(tag, realm, &mut &garbage[..]) == Origin::Ours;
+            let has_tag_and_realm = garbage.get(..12) == frame.get(..12);
+            let is_greeted = has_tag_and_realm && origin(tag, realm, &mut &garbage[..]) == Origin::Ours;
             if source.port / 100 != address.port / 100 || !is_greeted && address.port != Cluster::KAFKA_PORT {
                 send(&simulation, &address, garbage).await;
             }
