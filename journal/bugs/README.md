@@ -218,6 +218,7 @@ Independent attempts to break those fixes:
 - [A job with a tiny budget took a checkpoint for every few rows](a-checkpoint-for-every-few-rows.md)
 - [A backup's place that had once been full stayed full, in silence](a-full-place-stayed-full.md)
 - [`weir up` did not return for a job that writes no ledger](a-job-without-a-ledger-never-came-up.md)
+- [A new local cluster found its own port taken](a-probe-kept-a-port-taken.md)
 - [An outsider could reset a group whose coordinator had left and come back](a-returning-coordinator-forgot-members.md)
 - [A snapshot met a table that a waiting operator had borrowed](borrowed-while-saved.md)
 - [A checkpoint could be decided after old disks had lost its pre-commit](decision-outlives-a-lost-pre-commit.md)

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use tokio::net::TcpSocket;
 
 use crate::{Machine, Ports, Role};
 
@@ -99,9 +100,15 @@ impl Claims {
     }
 }
 
+/// It does not listen. A child that another thread is starting has the socket for a moment, and would keep the port taken.
 fn is_unused(block: u32) -> bool {
+    let bind = |port: u32| {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, port as u16).into())
+    };
     let mut ports = block * BLOCK_PORTS..(block + 1) * BLOCK_PORTS;
-    ports.all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port as u16)).is_ok())
+    ports.all(|port| bind(port).is_ok())
 }
 
 /// The longer stretch of blocks on either side of the `outgoing` ports, any of which a connection could take
