@@ -22,3 +22,4 @@ Timers that were behind: all 202 requests for a barrier were because of output. 
 
 It used the new rule also for cutting timers short in an epoch that is closing. Eight tests of event time then failed, one with 274,683 results in memory where 100,000 are allowed.
 Now only the request for an early barrier waits for the slack.
+And it waits only if the interval is at most a minute. With an hour, `output_that_outgrows_its_budget_brings_the_barrier_forward` failed: a small worker was over its budget, and asked for no barrier.

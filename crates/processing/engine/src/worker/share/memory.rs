@@ -1,5 +1,7 @@
 //! Keeping a worker to its memory budget.
 
+use std::time::Duration;
+
 use futures::future::LocalBoxFuture;
 use weir_state::{StateError, StateFailure};
 
@@ -10,6 +12,8 @@ use crate::report::{ArchiveReport, abridged};
 
 /// What a worker's buffers take beyond the 64 MiB that it is allowed beside its budget.
 const BUFFER_BYTES: u64 = 32 << 20;
+/// With a longer interval, output that is over its budget does not wait for the usual barrier.
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
 impl Share {
     /// Pages get what archives and output leave.
@@ -22,7 +26,8 @@ impl Share {
     /// With state beyond memory, output must get the chance to be parked first, however small the budget is.
     pub(super) fn is_full_of_output(&self, dataflow: &Dataflow) -> bool {
         let (budget, output) = (&self.context.budget, buffered_bytes(dataflow));
-        output > self.output_budget() && (output > budget.slack() as u64 || budget.has_room_for_all())
+        let may_wait = output <= budget.slack() as u64 && self.context.environment.settings.interval <= LONGEST_WAIT;
+        output > self.output_budget() && (!may_wait || budget.has_room_for_all())
     }
 
     /// A wait, while a sink puts some of its output aside.
