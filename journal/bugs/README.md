@@ -220,6 +220,7 @@ Independent attempts to break those fixes:
 - [`weir up` did not return for a job that writes no ledger](a-job-without-a-ledger-never-came-up.md)
 - [A new local cluster found its own port taken](a-probe-kept-a-port-taken.md)
 - [An outsider could reset a group whose coordinator had left and come back](a-returning-coordinator-forgot-members.md)
+- [A worker that could not read its pages was never left out](a-worker-without-stores-was-not-found.md)
 - [A snapshot met a table that a waiting operator had borrowed](borrowed-while-saved.md)
 - [A checkpoint could be decided after old disks had lost its pre-commit](decision-outlives-a-lost-pre-commit.md)
 - [A broker served a deleted value from memory after its tombstone had gone](deleted-values-were-served-from-memory.md)

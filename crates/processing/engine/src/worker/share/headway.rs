@@ -4,9 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::rc::Rc;
 use std::task::Poll;
 
-use weir_health::timeouts::UNANSWERED;
+use weir_health::timeouts::{STALL, UNANSWERED};
+use weir_runtime::{Moment, Task};
 use weir_store::{AppenderOptions, PROBE};
 
 use super::Share;
@@ -25,8 +27,10 @@ pub(super) struct Waits {
     /// How many rounds have done anything while an epoch was closing.
     pub closing_rounds: Cell<u64>,
     is_on_storage: Cell<bool>,
-    /// Whether a slow restore has yet to show that the worker can write.
-    is_in_doubt: Cell<bool>,
+    /// Whether a slow restore or checkpoint has yet to show that the worker can write.
+    is_in_doubt: Rc<Cell<bool>>,
+    /// The write that shows it, for the epoch that began to close then.
+    trial: RefCell<Option<(Moment, Task)>>,
     /// As it last told them.
     steps: Cell<u64>,
 }
@@ -56,18 +60,41 @@ impl Waits {
             outcome = &mut restore => return outcome,
         }
         let write = async {
-            self.is_in_doubt.set(true);
-            environment.depot().appender(AppenderOptions::default()).write_parts(&[PROBE.into()]).await;
-            self.is_in_doubt.set(false);
+            self.try_to_write(environment).await;
             Ok(())
         };
         futures::try_join!(restore, write).map(|_| ())
+    }
+
+    fn try_to_write(&self, environment: &Environment) -> impl Future<Output = ()> + use<> {
+        let (is_in_doubt, environment) = (self.is_in_doubt.clone(), environment.clone());
+        async move {
+            is_in_doubt.set(true);
+            environment.depot().appender(AppenderOptions::default()).write_parts(&[PROBE.into()]).await;
+            is_in_doubt.set(false);
+        }
     }
 }
 
 impl Share {
     pub(super) fn headway(&self, dataflow: &Dataflow) -> Headway {
         let (tally, waits) = (self.context.environment.store.tally(), &self.waits);
+        // Pages are read after the restore, when they are needed. So an epoch that is slow to close raises the same doubt.
+        if let Some(since) = self.closing.get().map(|it| it.since).filter(|&since| self.now() - since >= STALL)
+            && waits.trial.borrow().as_ref().is_none_or(|(tried, _)| *tried != since)
+        {
+            let environment = &self.context.environment;
+            waits.trial.replace(Some((since, environment.host.spawn(waits.try_to_write(environment)))));
+        }
+        // From then on, records that only wait for another worker's barrier, or for room there, do not wait for storage.
+        let tried =
+            self.closing.get().filter(|it| waits.trial.borrow().as_ref().is_some_and(|(at, _)| *at == it.since));
+        let exchange = self.exchange.borrow();
+        let can_go_on = |stage| {
+            tried.is_none_or(|it| {
+                stage == it.stage && exchange.is_aligned(stage, self.epoch.get()) && exchange.has_room_after(stage)
+            })
+        };
         // While it uploads it goes on with the next epoch, and what it reads for that does not help the checkpoint.
         let reads = if self.snapshots.is_uploading() { 0 } else { tally.reads.get() };
         let unanswered = dataflow.inputs.iter().flat_map(|(name, input)| {
@@ -82,8 +109,9 @@ impl Share {
         Headway {
             steps: waits.steps.get(),
             waits_for_storage: waits.is_on_storage.get()
+                || waits.is_in_doubt.get()
                 || self.snapshots.is_uploading()
-                || dataflow.nodes.iter().any(|placed| !placed.node.is_settled()),
+                || dataflow.nodes.iter().any(|placed| !placed.node.is_settled() && can_go_on(placed.stage)),
             silent_peers,
             unanswered: unanswered.collect(),
         }
