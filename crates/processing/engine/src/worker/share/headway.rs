@@ -80,7 +80,7 @@ impl Share {
     pub(super) fn headway(&self, dataflow: &Dataflow) -> Headway {
         let (tally, waits) = (self.context.environment.store.tally(), &self.waits);
         // Pages are read after the restore, when they are needed. So an epoch that is slow to close raises the same doubt.
-        if let Some(since) = self.closing.get().map(|it| it.since).filter(|&since| self.now() - since >= STALL)
+        if let Some(since) = self.closing.get().map(|it| it.since).filter(|&since| self.now() - since >= 3 * STALL)
             && waits.trial.borrow().as_ref().is_none_or(|(tried, _)| *tried != since)
         {
             let environment = &self.context.environment;
