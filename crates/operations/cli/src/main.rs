@@ -6,6 +6,7 @@ mod clients;
 mod cluster;
 mod credentials;
 mod epoch;
+mod help;
 mod idle;
 mod import;
 mod job;
@@ -20,7 +21,7 @@ mod users;
 use std::env::current_exe;
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 use output::say;
 
@@ -103,7 +104,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let command = Command::parse();
+    let matches = help::grouped(Command::command()).get_matches();
+    let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     // A new crate is source code, which is no secret.
     if !matches!(command, Command::New(_)) {
         weir_cluster::make_new_files_private();
