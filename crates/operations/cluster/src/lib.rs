@@ -31,6 +31,7 @@ mod private;
 mod process;
 pub mod settings;
 mod status;
+pub mod topics;
 mod usage;
 
 use std::path::Path;

@@ -17,6 +17,12 @@ export const nothing = (text) => html("p", { class: "nothing" }, text);
 
 export const toned = (tone, text) => html("span", { class: tone }, text);
 
+export function action(text, act) {
+  const element = html("button", { type: "button", class: "action" }, text);
+  element.addEventListener("click", act);
+  return element;
+}
+
 // Each column is a heading, a function that gives a row's cell, and perhaps a class.
 export function table(columns, rows, isSuspect = () => false) {
   const headings = columns.map(([heading, , kind]) => html("th", { class: kind }, heading));

@@ -1,10 +1,15 @@
 // Lag over time. It grows by a second every second, and falls at each commit.
 
+import { query } from "./api.js";
 import { nothing, svg } from "./dom.js";
 import { clock, seconds, time } from "./format.js";
 
 const [HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [190, 46, 8, 10, 22];
 const SHORTEST_SPAN_MS = 30_000;
+const ENOUGH_COMMITS = 30;
+
+// The commits before the epoch `before`.
+let recalled = { before: null, commits: [] };
 
 export function lag(overview, width) {
   if (!overview.lag) return nothing("Lag is not known yet.");
@@ -35,7 +40,7 @@ export function lag(overview, width) {
 
 // Pairs of a time and the lag then, in seconds.
 function history({ job, at_ms, lag }) {
-  const commits = job?.checkpoints ?? [];
+  const commits = withEarlier(job?.checkpoints ?? []);
   const age = (at, commit) => [at, Math.max(at - commit.covers_ms, 0) / 1000];
   const teeth = commits.flatMap((commit, place) => {
     const after = age(commit.committed_at_ms, commit);
@@ -43,6 +48,20 @@ function history({ job, at_ms, lag }) {
   });
   const past = teeth.length ? teeth : [[at_ms - seconds(lag) * 1000, 0]];
   return [...past, [Math.max(at_ms, past.at(-1)[0]), seconds(lag)]];
+}
+
+// A new coordinator knows of few commits. The ledger has the times of those before, and lag was at least the time since each.
+function withEarlier(commits) {
+  const before = commits[0]?.epoch;
+  if (!(before > 1) || commits.length >= ENOUGH_COMMITS) return commits;
+  if (recalled.before !== before) {
+    const asked = (recalled = { before, commits: [] });
+    const sql = `SELECT extract(epoch FROM committed_at) * 1000 FROM epochs WHERE epoch < ${before} ORDER BY epoch DESC LIMIT ${ENOUGH_COMMITS}`;
+    const note = ({ rows }) => (asked.commits = rows.map(([at]) => ({ committed_at_ms: +at, covers_ms: +at })).reverse());
+    // A job that writes to PostgreSQL has no such table here.
+    query(sql).then(note, () => {});
+  }
+  return [...recalled.commits, ...commits].slice(-ENOUGH_COMMITS);
 }
 
 function roundUp(value) {

@@ -1,25 +1,20 @@
 // Asks for the overview every two seconds while the page is in view, and draws each section from it.
 
+import { every, read } from "./api.js";
 import { checkpoints } from "./checkpoints.js";
+import { nothing } from "./dom.js";
 import { clock } from "./format.js";
 import { graph } from "./graph.js";
 import { figures, health, silence } from "./health.js";
 import { lag } from "./lag.js";
-import "./sql.js";
+import { groups, topics } from "./log.js";
 import { counts, keys, machines, recoveries, workers } from "./tables.js";
 
 const PERIOD_MS = 2000;
-// Without a quorum, an answer takes about four seconds.
-const PATIENCE_MS = 8000;
+const LOG_PERIOD_MS = 6000;
 const SECTIONS = { figures, lag, workers, graph, checkpoints, keys, counts, recoveries, machines };
 
 let last = null;
-
-async function ask() {
-  const response = await fetch(new URL("/api/overview", location.origin), { signal: AbortSignal.timeout(PATIENCE_MS) });
-  if (!response.ok) throw new Error((await response.json()).error);
-  return response.json();
-}
 
 function replace(id, draw) {
   const element = document.getElementById(id);
@@ -42,12 +37,14 @@ function show(overview) {
   for (const [id, draw] of Object.entries(SECTIONS)) replace(id, (width) => draw(overview, width));
 }
 
-async function refresh() {
-  try {
-    if (!document.hidden) await ask().then(show, (error) => lead("critical", silence(last, error), true));
-  } finally {
-    setTimeout(refresh, PERIOD_MS);
-  }
+function showLog(draw) {
+  for (const [id, section] of Object.entries({ topics, groups })) replace(id, () => draw(section));
 }
 
-refresh();
+every(PERIOD_MS, () => read("/api/overview").then(show, (error) => lead("critical", silence(last, error), true)));
+every(LOG_PERIOD_MS, () =>
+  read("/api/topics").then(
+    (listing) => showLog((section) => section(listing)),
+    (error) => showLog(() => nothing(error.message)),
+  ),
+);

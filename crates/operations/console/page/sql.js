@@ -1,22 +1,38 @@
-// The SQL box. Every value comes as the ledger's own text, so no number passes through a float.
+// The SQL box. A row that names a place in the log, as those of `rejects` do, gets a link to its record.
 
-import { table, toned } from "./dom.js";
+import { query } from "./api.js";
+import { action, table, toned } from "./dom.js";
 import { exactly, time } from "./format.js";
 
 const form = document.getElementById("sql");
 const [button, outcome, rows] = [form.querySelector("button"), document.getElementById("sql-outcome"), document.getElementById("rows")];
 
-async function ask(sql) {
-  const request = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify({ sql }) };
-  const response = await fetch(new URL("/api/sql", location.origin), request);
-  const answer = await response.json();
-  if (!response.ok) throw new Error(answer.error);
-  return answer;
+const PLACE = ["topic", "log_partition", "log_offset"];
+
+export const quoted = (mark, text) => mark + text.replaceAll(mark, mark + mark) + mark;
+
+// Puts `sql` in the box, and runs it.
+export function run(sql) {
+  if (button.disabled) return;
+  form.elements.sql.value = sql;
+  form.requestSubmit();
+  form.scrollIntoView();
+}
+
+// Each condition gets a query of its own, which reads only the stretch that it names.
+export function showRecords(topic, conditions) {
+  const select = `SELECT log_partition, log_offset, timestamp, key, coalesce(value, value_bytes::text) AS value FROM log.${quoted('"', topic)}`;
+  run(conditions.map((condition) => `${select} WHERE ${condition}`).join("\nUNION ALL "));
 }
 
 function show(answer, took) {
   const kind = (place) => (answer.rows.every((row) => /^-?[\d.]+$/.test(row[place] ?? "0")) ? "number" : null);
   const columns = answer.columns.map((name, place) => [name, (row) => row[place] ?? toned("quiet", "null"), kind(place)]);
+  if (PLACE.every((name) => answer.columns.includes(name))) {
+    const link = ([topic, partition, offset]) => () =>
+      showRecords(topic ?? "", [`log_partition = ${BigInt(partition ?? -1)} AND log_offset = ${BigInt(offset ?? -1)}`]);
+    columns.push(["", (row) => action("record", link(PLACE.map((name) => row[answer.columns.indexOf(name)])))]);
+  }
   rows.replaceChildren(table(columns, answer.rows));
   const count = `${exactly(answer.rows.length)} ${answer.rows.length === 1 ? "row" : "rows"} in ${time(took)}`;
   outcome.replaceChildren(answer.is_cut_short ? toned("warning", `Only the first ${count}. Use psql for all.`) : count);
@@ -30,7 +46,7 @@ form.addEventListener("submit", async (event) => {
   rows.replaceChildren();
   const began = performance.now();
   try {
-    show(await ask(form.elements.sql.value), (performance.now() - began) / 1000);
+    show(await query(form.elements.sql.value), (performance.now() - began) / 1000);
   } catch (error) {
     outcome.replaceChildren(toned("critical", error.message));
   }

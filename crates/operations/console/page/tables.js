@@ -1,7 +1,8 @@
 // The sections that are plain tables.
 
-import { html, meter, nothing, table, toned } from "./dom.js";
+import { action, html, meter, nothing, table, toned } from "./dom.js";
 import { bytes, clock, date, duration, exactly, percent, rate, roughly, seconds } from "./format.js";
+import { quoted, run } from "./sql.js";
 
 // Of a thousand, only the worst are worth drawing every two seconds.
 const MOST_WORKERS = 40;
@@ -47,13 +48,15 @@ export function counts({ job }) {
   if (!rows.length) return nothing(Object.keys(job.counts).length ? "None so far." : "Nothing is counted: see count_by.");
   const columns = [
     ["What", (row) => row.name],
-    ["Reason", (row) => html("code", {}, row.label), "prose"],
+    ["Reason", (row) => html("code", {}, row.name === "rejects" ? rejected(row.label) : row.label), "prose"],
     ["Share", (row) => meter(row.share, percent(row.share))],
     ["Last epoch", (row) => exactly(row.latest), "number"],
     ["In all", (row) => exactly(row.total), "number"],
   ];
   return table(columns, rows);
 }
+
+const rejected = (reason) => action(reason, () => run(`SELECT * FROM rejects WHERE reason = ${quoted("'", reason)} ORDER BY epoch DESC LIMIT 20`));
 
 export function recoveries({ recoveries }) {
   if (!recoveries.length) return nothing("None is known.");

@@ -9,6 +9,7 @@ mod pages;
 mod plan;
 mod sql;
 mod status;
+mod topics;
 
 use crate::Routes;
 
@@ -23,6 +24,7 @@ const AREAS: &[fn(Routes) -> Routes] = &[
     plan::routes,
     sql::routes,
     status::routes,
+    topics::routes,
 ];
 
 pub(crate) fn routes() -> Routes {

@@ -12,6 +12,7 @@ macro_rules! files {
 
 /// Each file's path and content.
 const FILES: &[(&str, &str)] = files![
+    "api.js",
     "base.css",
     "checkpoints.js",
     "dom.js",
@@ -22,6 +23,7 @@ const FILES: &[(&str, &str)] = files![
     "icon.svg",
     "lag.js",
     "layout.js",
+    "log.js",
     "main.js",
     "sql.js",
     "tables.js",

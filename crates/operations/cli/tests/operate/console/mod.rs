@@ -25,6 +25,7 @@ fn the_page_shows_a_cluster_runs_sql_and_names_the_worker_that_is_slowed() {
 
     every_section_is_filled(&browser);
     sql_is_answered_exactly_and_escaped(&browser);
+    records_are_shown_of_a_topic_and_of_a_reject(&browser);
     a_slow_worker_is_named_on_the_first_screen(&browser, &cluster.process("m3", Role::Worker).unwrap());
     assert_eq!(browser.complaints(), Vec::<String>::new());
     sql_is_limited_and_its_errors_are_shown(&browser);
@@ -68,6 +69,22 @@ fn sql_is_answered_exactly_and_escaped(browser: &Browser) {
     let outcome = run(browser, &format!("SELECT 9007199254740993, '{markup}', count(*) > 0, NULL FROM bills"));
     assert!(outcome.starts_with("1 row"), "{outcome}");
     assert_eq!(browser.text("#rows td"), format!("9007199254740993\n{markup}\nt\nnull"));
+}
+
+fn records_are_shown_of_a_topic_and_of_a_reject(browser: &Browser) {
+    // The tables are drawn anew all the time, so finding and clicking must be one step.
+    let choose = |section: &str, text: &str| {
+        let all = format!("[...document.querySelectorAll('{section} .action')]");
+        browser.evaluate(&format!("{all}.find((it) => it.textContent == '{text}').click()"))
+    };
+    browser.wait_for("#groups tbody", "hold:jobreadings");
+    browser.wait_for("#topics tbody", "retention.ms=-1");
+    choose("#topics", "contracts");
+    browser.wait_for("#rows tbody", r#""account":"#);
+    choose("#counts", "duplicate");
+    browser.wait_for("#rows tbody", "duplicate");
+    choose("#rows", "record");
+    assert_eq!(browser.wait_for("#rows tbody tr", r#""milli_wh":"#).lines().count(), 1);
 }
 
 fn sql_is_limited_and_its_errors_are_shown(browser: &Browser) {
@@ -115,6 +132,13 @@ fn recoveries_and_counts_outlive_their_coordinator(browser: &Browser, cluster: &
     );
     let counted: Vec<_> = job.counts.0["rejects"].iter().map(|(reason, count)| format!("{reason}{count}")).collect();
     assert_eq!(browser.text("#rows tbody tr"), counted.join("\n"));
+
+    // The chart has two points for each commit, and more commits than this coordinator has made.
+    let drawn = || browser.evaluate("document.querySelector('#lag .curve').points.length").as_u64().unwrap() / 2;
+    let reaches_back = |status: &weir_cluster::Status| {
+        status.job.as_ref().is_some_and(|job| drawn() > job.checkpoints.len() as u64 + 4)
+    };
+    cluster.wait_until("charted", Duration::from_secs(120), reaches_back).unwrap();
 }
 
 /// A skewed workload, for longer than the test lasts.

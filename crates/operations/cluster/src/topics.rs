@@ -1,0 +1,84 @@
+//! The log's topics, and how far behind each group of consumers is.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use serde::Serialize;
+use weir_catalog::incarnations::ListGaps;
+use weir_catalog::log::{CommittedOffsets, ListGroups, PartitionSizes, Survey};
+
+use crate::job::query;
+use crate::machine::Site;
+
+const MOST_GROUPS: usize = 100;
+/// A group whose offsets take more is listed without them.
+const MOST_GROUP_BYTES: usize = 1 << 20;
+
+/// The topics, and the first groups by id.
+#[derive(Debug, Serialize)]
+pub struct Listing {
+    topics: Vec<Topic>,
+    groups: Vec<Group>,
+    has_more_groups: bool,
+}
+
+#[derive(Debug, Serialize)]
+struct Topic {
+    name: String,
+    settings: BTreeMap<String, String>,
+    records: i64,
+    /// Of one copy.
+    bytes: u64,
+    /// Each partition's next offset. It is text, since JSON's readers round large numbers.
+    ends: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+struct Group {
+    id: String,
+    /// By topic, how many records follow its offsets.
+    lag: BTreeMap<String, i64>,
+}
+
+/// Asks the voters.
+pub async fn list(site: &Site) -> Result<Listing> {
+    let mut ids = query(site, ListGroups { from: String::new(), most: MOST_GROUPS + 1 }).await?;
+    let has_more_groups = ids.len() > MOST_GROUPS;
+    ids.truncate(MOST_GROUPS);
+    let ask = |id: &String| query(site, CommittedOffsets { group: id.clone(), most_bytes: MOST_GROUP_BYTES });
+    let offsets = try_join_all(ids.iter().map(ask)).await?;
+    let (layout, bounds) = query(site, Survey).await?;
+    let (sizes, mut gaps) = (query(site, PartitionSizes).await?, BTreeMap::<_, Vec<_>>::new());
+    for gap in query(site, ListGaps).await?.offsets {
+        let id = layout.topics.get(&gap.topic).and_then(|topic| topic.partition(gap.partition));
+        gaps.entry(id).or_default().push(gap.first_offset..gap.next_offset);
+    }
+    let records_from = |id: weir_catalog::log::PartitionId, offset: i64| {
+        let held = bounds[id.0 as usize];
+        let count = |it: &Range<i64>| (it.end.min(held.end) - it.start.max(held.start).max(offset)).max(0);
+        count(&(0..held.end)) - gaps.get(&Some(id)).into_iter().flatten().map(count).sum::<i64>()
+    };
+
+    let topics = layout.topics.iter().map(|(name, topic)| {
+        let ids = (0..).map_while(|number| topic.partition(number));
+        Topic {
+            name: name.clone(),
+            settings: topic.config.0.clone(),
+            records: ids.clone().map(|id| records_from(id, 0)).sum(),
+            bytes: ids.clone().map(|id| sizes[id.0 as usize]).sum(),
+            ends: ids.map(|id| bounds[id.0 as usize].end.to_string()).collect(),
+        }
+    });
+    let groups = ids.into_iter().zip(offsets).map(|(id, offsets)| {
+        let mut lag = BTreeMap::new();
+        for (partition, committed) in offsets.unwrap_or_default() {
+            if let Some((topic, _)) = layout.name_of(partition) {
+                *lag.entry(topic.to_owned()).or_default() += records_from(partition, committed.offset);
+            }
+        }
+        Group { id, lag }
+    });
+    Ok(Listing { topics: topics.collect(), groups: groups.collect(), has_more_groups })
+}
