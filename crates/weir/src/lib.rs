@@ -62,6 +62,7 @@
 //! | keep many sorted values for each key | [`OrderedMap`] |
 //! | drop records that were sent twice | [`Keyed::dedup_by`], [`Stream::dedup_by`] |
 //! | let the log take what it refuses by default | [`Pipeline::tolerate`] |
+//! | keep a topic beyond the log's retention | [`Pipeline::keep_for_ever`] |
 //! | look things up in a small table | [`Broadcast`] |
 //! | set bad records aside | [`SideOutput`] |
 //! | write results | [`ledger::Ledger`], [`ledger::Row`], [`topics::Topics`] |

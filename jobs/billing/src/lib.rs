@@ -28,7 +28,7 @@ pub fn billing(pipeline: &Pipeline) {
 pub type Bills = Keyed<BillKey, BillRow>;
 
 /// Like [`billing`], with a `last_stage` of one's own between the bills and the ledger.
-pub fn billing_with(pipeline: &Pipeline, last_stage: fn(Bills) -> Bills) {
+pub fn billing_with(pipeline: &Pipeline, last_stage: impl FnOnce(Bills) -> Bills) {
     let (rejects, intervals, held) = (pipeline.side_output(), pipeline.side_output(), pipeline.side_output());
 
     let readings = weir::log::read_json(pipeline, "readings", validate::reading).divert_errors(&rejects);
@@ -40,6 +40,9 @@ pub fn billing_with(pipeline: &Pipeline, last_stage: fn(Bills) -> Bills) {
         pipeline.tolerate(topic, Hazard::Repeats);
         pipeline.tolerate(topic, Hazard::Reordering);
     }
+    // A bill can be explained only with its terms, which may be years older than its readings.
+    pipeline.keep_for_ever("contracts");
+    pipeline.keep_for_ever("prices");
 
     // There are few tariffs and every meter needs one, so prices go to the meters rather than the other way.
     let prices = prices

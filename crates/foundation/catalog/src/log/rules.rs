@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::Log;
+use super::{Log, TopicConfig};
 use crate::job::{JobRelease, ReleaseId};
 use crate::{Catalog, Command, Context, Query};
 
@@ -41,6 +41,9 @@ pub struct Rules {
 struct TopicRules {
     /// If the job reads it, what the job tolerates there.
     job_tolerates: Option<BTreeSet<Hazard>>,
+    /// Whether a job has asked that it be kept for ever.
+    #[serde(default)]
+    is_lasting: bool,
 }
 
 /// What a topic does about a [`Hazard`].
@@ -57,6 +60,13 @@ pub enum Ruling {
 impl Rules {
     pub(super) fn is_input(&self, topic: &str) -> bool {
         self.by_topic.get(topic).is_some_and(|rules| rules.job_tolerates.is_some())
+    }
+
+    /// Adds what a job has asked for to the `config` of `topic`, unless that says otherwise.
+    pub(super) fn add_defaults(&self, topic: &str, config: &mut TopicConfig) {
+        if self.by_topic.get(topic).is_some_and(|rules| rules.is_lasting) {
+            config.0.entry("retention.ms".to_owned()).or_insert_with(|| "-1".to_owned());
+        }
     }
 
     /// What `topic` does about `hazard`.
@@ -97,6 +107,15 @@ impl Log {
         }
     }
 
+    fn make_lasting(&mut self, name: &str) {
+        if !std::mem::replace(&mut self.layout.rules.by_topic.entry(name.to_owned()).or_default().is_lasting, true) {
+            if let Some(topic) = self.layout.topics.get_mut(name) {
+                self.layout.rules.add_defaults(name, &mut topic.config);
+            }
+            self.layout_changed();
+        }
+    }
+
     fn change_rules(&mut self, change: impl FnOnce(&mut Rules)) {
         let before = self.layout.rules.clone();
         change(&mut self.layout.rules);
@@ -113,6 +132,9 @@ pub struct DeclareInputs {
     pub release: ReleaseId,
     /// Each topic, and what the program tolerates there.
     pub topics: BTreeMap<String, BTreeSet<Hazard>>,
+    /// Those to keep for ever. It is set only the first time, so that an administrator can change it.
+    #[serde(default)]
+    pub lasting: BTreeSet<String>,
 }
 
 impl Command for DeclareInputs {
@@ -128,6 +150,7 @@ impl Command for DeclareInputs {
                 rules.by_topic.retain(|_, topic| *topic != TopicRules::default());
                 rules.knows_inputs = true;
             });
+            self.lasting.iter().for_each(|name| catalog.log.make_lasting(name));
         }
     }
 }

@@ -64,12 +64,13 @@ pub enum TopicRefusal {
 impl Command for CreateTopic {
     type Reply = Result<(), TopicRefusal>;
 
-    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+    fn apply(mut self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
         log.check_new_topic(&self.name, self.partitions)?;
         if self.config.compacts() && log.feeds_job(&self.name) {
             return Err(TopicRefusal::JobNeedsIt);
         }
         if !self.is_trial {
+            log.layout.rules.add_defaults(&self.name, &mut self.config);
             log.layout.topics.entry(self.name.clone()).or_default().config = self.config;
             log.grow_topic(self.name, self.partitions);
         }

@@ -44,10 +44,12 @@ impl Inputs {
         let topics = job.sources.iter().flat_map(|(name, source)| {
             held_topics(name, &**source).map(|topic| (topic, job.tolerated.get(name).cloned().unwrap_or_default()))
         });
+        let lasting = job.lasting.iter().filter_map(|name| job.sources.get(name)?.held_topic()).collect();
         Inputs {
             host: host.clone(),
             meta: meta.clone(),
-            declaration: Some(DeclareInputs { release: settings.program.release, topics: topics.collect() }).into(),
+            declaration: Some(DeclareInputs { release: settings.program.release, topics: topics.collect(), lasting })
+                .into(),
             holdups: RefCell::default(),
             sources: job.sources.clone(),
             added: RefCell::default(),

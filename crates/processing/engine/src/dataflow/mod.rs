@@ -67,6 +67,8 @@ pub(crate) struct Outline {
     pub sources: BTreeMap<String, Rc<dyn Partitions>>,
     /// What the job tolerates in each source.
     pub tolerated: BTreeMap<String, BTreeSet<Hazard>>,
+    /// The sources whose topics are to be kept for ever.
+    pub lasting: BTreeSet<String>,
     pub sinks: BTreeMap<String, Rc<dyn Sink>>,
     pub states: BTreeSet<String>,
     pub chart: Chart,

@@ -152,6 +152,17 @@ impl Pipeline {
         self.require(complaint, move |dataflow| dataflow.outline.sources.contains_key(&name));
     }
 
+    /// Has Weir's log keep the topic that `source` reads for ever, whatever the cluster's retention. That suits small
+    /// topics without which old results cannot be explained, such as prices.
+    ///
+    /// It sets the topic's `retention.ms` to -1, once, unless that is set already. An administrator can change it.
+    pub fn keep_for_ever(&self, source: &str) {
+        let name = source.to_owned();
+        self.dataflow().outline.lasting.insert(name.clone());
+        let complaint = format!("the job keeps `{source}` for ever, but has no such source");
+        self.require(complaint, move |dataflow| dataflow.outline.sources.contains_key(&name));
+    }
+
     /// What sources and sinks need in order to reach their systems.
     pub fn environment(&self) -> &Environment {
         &self.0.context.environment

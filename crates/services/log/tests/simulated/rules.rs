@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kafka_protocol::messages::produce_response::PartitionProduceResponse;
-use weir_catalog::log::{DeclareInputs, Hazard, ListRefusals};
+use weir_catalog::log::{ConfigureTopic, DeclareInputs, Hazard, ListRefusals, Survey};
 use weir_kafka::{Batch, BatchBuilder, Compression, Error, ErrorCode, Sequence};
 use weir_simulator::{check_seeds, simulate};
 
@@ -15,7 +15,7 @@ const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
 /// Has a job read the topic.
 async fn declare(world: &World, tolerated: &[Hazard]) {
     let topics = [(TOPIC.to_owned(), BTreeSet::from_iter(tolerated.iter().copied()))].into();
-    world.cluster.meta.execute(DeclareInputs { release: Default::default(), topics }).await;
+    world.cluster.meta.execute(DeclareInputs { release: Default::default(), topics, lasting: BTreeSet::new() }).await;
     world.simulation.sleep(seconds(1)).await;
 }
 
@@ -143,5 +143,21 @@ fn the_wrong_clock_of_a_broker_and_its_voter_changes_neither_what_is_taken_nor_i
         let mut records = fetched.responses.remove(0).partitions.remove(0).records.unwrap();
         let appended = Batch::split_from(&mut records).unwrap().unwrap().max_timestamp();
         assert!((before - 500..=now_ms(&world) + 500).contains(&appended), "{} ms off", appended - before);
+    });
+}
+
+#[test]
+fn a_job_has_a_topic_kept_for_ever_until_an_administrator_says_otherwise() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let age_after_a_start = async || {
+            let (topics, lasting) = ([(TOPIC.to_owned(), BTreeSet::new())].into(), [TOPIC.to_owned()].into());
+            world.cluster.meta.execute(DeclareInputs { release: Default::default(), topics, lasting }).await;
+            world.cluster.query(Survey).await.0.topics[TOPIC].config.age_ms()
+        };
+        assert_eq!(age_after_a_start().await, Some(u64::MAX));
+        let changes = [("retention.ms".to_owned(), None)].into();
+        world.cluster.meta.execute(ConfigureTopic { name: TOPIC.to_owned(), changes, is_trial: false }).await.unwrap();
+        assert_eq!(age_after_a_start().await, None);
     });
 }
