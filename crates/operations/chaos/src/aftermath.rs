@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use weir_catalog::extents::{Census, ListCopies};
 use weir_catalog::ledger::ListPrepared;
-use weir_clients::{Ledger, Target, block_on, offsets_by_epoch};
+use weir_clients::{Ledger, Row, Target, block_on, offsets_by_epoch};
 use weir_cluster::{LocalCluster, Role};
 use weir_meta::Voters;
 use weir_oracle::Oracle;
@@ -25,6 +25,11 @@ pub(crate) fn examine(cluster: &LocalCluster, target: &Target, recorder: &Record
     block_on(async |host| {
         copy_log(&host, target, recorder).await?;
         copy_epochs(target, recorder).await?;
+        if cluster.config().settings.job.is_some() {
+            let sql = "SELECT account, month, readings, epoch FROM bills_changes";
+            let change = |row: &Row| Ok(([row.get(0)?, row.get(1)?, row.get(2)?], row.get(3)?));
+            recorder.add(Event::FinalChanges(Ledger::new(target, 0).query(sql, change).await?));
+        }
         recorder.add(Event::Leftovers(leftovers(&host, cluster).await?));
         anyhow::Ok(())
     })?;

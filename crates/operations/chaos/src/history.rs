@@ -23,6 +23,8 @@ pub type Micros = u64;
 pub type Partition = String;
 /// 64 bits that stand for a record's timestamp, key and value.
 pub type Digest = u64;
+/// A bill's account, month and count of readings. The count grows with each change.
+pub type Change = [i64; 3];
 
 /// One line of a history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +50,15 @@ pub enum Event {
     Sent(Sent),
     /// A consumer was given records while faults raged.
     Tailed(Stretch),
+    /// A consumer of the job's own topic was given records.
+    Announced {
+        /// The number of their partition.
+        partition: usize,
+        /// What they say, in order.
+        changes: Vec<Change>,
+    },
+    /// Afterwards, the ledger of a job with such a topic had these changes, each with its epoch.
+    FinalChanges(Vec<(Change, u64)>),
     /// A statement on the ledger ended.
     Read(Read),
     /// Afterwards, the log held these records.

@@ -62,6 +62,10 @@ pub struct Options {
     /// The time between checkpoints
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     interval: Duration,
+    /// Run this program in place of the billing job, and also check the topic that it writes. It must do what
+    /// jobs/billing/examples/billing-announced.rs does
+    #[arg(long, value_name = "PATH")]
+    job: Option<PathBuf>,
     /// A new folder for the cluster, its logs and the history [default: a temporary one, kept only after a failure]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -102,6 +106,7 @@ fn record(weir: &Path, options: &Options, dir: &Path) -> Result<()> {
     let settings = Settings {
         interval: options.interval,
         partitions: options.machines.max(options.workers).into(),
+        job: options.job.as_ref().map(std::path::absolute).transpose()?,
         // The check at the end reads every epoch's changes.
         kept_changes: Settings::default().retention,
         ..Settings::default()
@@ -114,7 +119,10 @@ fn record(weir: &Path, options: &Options, dir: &Path) -> Result<()> {
     println!("Seed {seed}: {} machines and {} workers in {}.", options.machines, options.workers, dir.display());
 
     let mut nemesis = Nemesis::start(&cluster, &target, &recorder)?;
-    let clients = Clients::start(&target, &recorder, options.meters, seed);
+    let mut clients = Clients::start(&target, &recorder, options.meters, seed);
+    if options.job.is_some() {
+        clients.listen(&target, &recorder);
+    }
     let mut rounds = schedule::draw(seed, options.machines.into(), &options.only, options.longest_limp);
     let mut outcome = nemesis.await_commits(&clients);
     while outcome.is_ok() && nemesis.faults() < options.faults {

@@ -31,6 +31,23 @@ fn every_promise_holds_through_mixed_faults() {
 }
 
 #[test]
+fn a_consumer_of_the_jobs_topic_gets_each_change_once_and_in_order() {
+    let job = std::path::Path::new(WEIR).with_file_name("examples/billing-announced");
+    let kinds = "kill-process,kill-machine,kill-all,zombie,crash-point,partition,old-disk";
+    let honest = chaos(&format!("--seed 6 --faults 8 --only {kinds} --job {}", job.display()));
+    assert!(judge(&honest).findings[&Promise::OutputComesOnce].examined > 3000);
+
+    let is_announcement = |it: &Event| matches!(it, Event::Announced { changes, .. } if !changes.is_empty());
+    let first = honest.0.iter().position(is_announcement).unwrap();
+    for (is_lost, comes_last) in [(true, false), (false, true), (true, true)] {
+        let mut history = honest.clone();
+        let event = if is_lost { history.0.remove(first) } else { history.0[first].clone() };
+        history.0.extend(comes_last.then_some(event));
+        assert_eq!(judge(&history).broken(), [Promise::OutputComesOnce]);
+    }
+}
+
+#[test]
 fn every_promise_holds_while_machines_limp() {
     let kinds = "narrow-link,lossy-link,narrow-disk,slow-processor";
     let verdict = judge(&chaos(&format!("--seed 5 --faults 4 --only {kinds}")));

@@ -1,6 +1,7 @@
 //! The producers, the consumer and the readers. No fault touches them, and they can reach every machine.
 
 mod consumer;
+mod listener;
 mod producer;
 mod reader;
 
@@ -56,6 +57,11 @@ impl Clients {
             watchers.hire(target, recorder, async move |post| reader::read(post, node).await);
         }
         Clients { producers, watchers, settled }
+    }
+
+    /// Adds a consumer of the job's announcements.
+    pub fn listen(&mut self, target: &Target, recorder: &Recorder) {
+        self.watchers.hire(target, recorder, listener::listen);
     }
 
     /// The time before which every record that was sent has met its fate.

@@ -1,5 +1,6 @@
 //! Decides from a history, and nothing else, whether each promise was kept.
 
+mod announcements;
 mod ledger;
 mod log;
 mod progress;
@@ -24,6 +25,7 @@ pub enum Promise {
     EpochsAreWhole,
     EpochsComeInOrder,
     EpochsNeverChange,
+    OutputComesOnce,
     CommitsResume,
     NothingIsLeftOver,
     NothingPanics,
@@ -42,6 +44,7 @@ impl Promise {
             Promise::EpochsAreWhole => "A statement sees whole epochs, in all tables at once".into(),
             Promise::EpochsComeInOrder => "No statement, on any node, sees less than an earlier one saw".into(),
             Promise::EpochsNeverChange => "No epoch that was seen is rolled back or rewritten".into(),
+            Promise::OutputComesOnce => "The job's topic has each change once, in the order of epochs".into(),
             Promise::CommitsResume => format!("With enough alive, every record is committed within {RESUME_LIMIT:?}"),
             Promise::NothingIsLeftOver => "Afterwards nothing is pre-committed, orphaned or short of copies".into(),
             Promise::NothingPanics => "No process breaks an invariant".into(),
@@ -85,6 +88,7 @@ pub fn judge(history: &History) -> Verdict {
         (Promise::CommitsResume, progress::commits_resume(history)),
     ];
     let mut verdict = Verdict { faults: BTreeMap::new(), findings: findings.into() };
+    verdict.findings.extend(announcements::come_once_and_in_order(history).map(|it| (Promise::OutputComesOnce, it)));
     let mut reports =
         [Promise::NothingIsLeftOver, Promise::NothingPanics, Promise::TheRunFinishes].map(|it| (it, None));
     for event in &history.0 {
