@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use weir_clients::load::{self, Plan, Town, Workload};
+use weir_clients::verify::{Progress, carry_on};
 use weir_clients::{Access, Target};
 use weir_cluster::{Config, LocalCluster, Role};
 use weir_oracle::{History, Oracle, Part};
@@ -148,10 +149,18 @@ pub struct Verify {
     /// Check only one of N parts, counted from 0. If all N pass, on any computers, the whole ledger is right
     #[arg(long, value_name = "I/N", default_value_t = Part::WHOLE)]
     part: Part,
+    /// Carry on from what this file says was checked, and bring it up to date [default: DIR/verified, with --dir]
+    #[arg(long, value_name = "FILE", conflicts_with = "part")]
+    progress: Option<PathBuf>,
+    /// Check every epoch again. The log must still have every record
+    #[arg(long)]
+    from_start: bool,
 }
 
 impl Verify {
     pub fn run(self) -> Result<()> {
+        let in_dir = self.place.dir.as_ref().filter(|_| self.part == Part::WHOLE).map(|dir| dir.join("verified"));
+        let file = self.progress.or(in_dir);
         let (target, config) = self.place.target()?;
         ensure!(!target.ledger.is_empty(), "--kafka needs --ledger as well");
         let lacks_history = self.imported.is_none();
@@ -165,16 +174,21 @@ impl Verify {
             _ => Oracle::default(),
         };
         let progress = |done, all| show_progress(&format!("{done} of {all} epochs"));
-        let verdict = weir_clients::verify::verify_part(&target, self.part, oracle, progress);
+        let checked = match file.as_ref().filter(|_| !self.from_start) {
+            Some(file) => Progress::new(oracle).or_saved(file, &target)?,
+            None => Progress::new(oracle),
+        };
+        let checked = carry_on(&target, self.part, checked, progress);
         show_progress("");
-        let verdict = verdict?;
+        let checked = checked?;
+        let verdict = checked.verdict().clone();
         // `awaits_import` may have been turned off since the import.
         ensure!(
             verdict.differences.is_empty() || !lacks_history,
             "{verdict}\nThat holds only if the job started from no import. If it did, this says nothing against the ledger"
         );
         say!("{}", verdict.passed()?)?;
-        Ok(())
+        file.map_or(Ok(()), |file| checked.save(&file))
     }
 }
 

@@ -121,19 +121,63 @@ fn verify_accepts_a_topic_that_has_grown() {
     assert!(succeed(cluster.dir(), "verify --dir .").starts_with("Every bill is right"));
 }
 
-#[test]
-fn verify_says_that_it_cannot_check_once_records_have_expired() {
-    let cluster = cluster(Settings { retention: Duration::from_secs(1), ..Settings::default() });
-    succeed(cluster.dir(), "load --dir . --meters 100 --seconds 10 --speed 0");
+/// Waits until a check from the first epoch is refused, and gives the refusal.
+fn await_expiry(cluster: &LocalCluster) -> String {
     let began = Instant::now();
-    let refusal = loop {
-        let output = Command::new(WEIR).args(["verify", "--dir", "."]).current_dir(cluster.dir()).output().unwrap();
+    loop {
+        let mut verify = Command::new(WEIR);
+        let output = verify.args(["verify", "--dir", ".", "--from-start"]).current_dir(cluster.dir()).output().unwrap();
         if !output.status.success() {
-            break String::from_utf8(output.stderr).unwrap();
+            return String::from_utf8(output.stderr).unwrap();
         }
         assert!(began.elapsed() < Duration::from_secs(120), "nothing expires");
-    };
+    }
+}
+
+#[test]
+fn verify_carries_on_once_records_have_expired_but_cannot_start_over() {
+    let cluster = cluster(Settings::default());
+    let dir = cluster.dir();
+    succeed(dir, "load --dir . --meters 100 --seconds 10 --speed 0");
+    let first = succeed(dir, "verify --dir . --progress first");
+    succeed(dir, "set retention 1s --dir .");
+    let refusal = await_expiry(&cluster);
     assert!(refusal.contains("cannot check the ledger") && !refusal.contains("start over"), "{refusal}");
+    assert!(refusal.contains("of readings"), "{refusal}");
+    succeed(dir, "set retention 1h --dir .");
+    weir_clients::block_on(async |host| {
+        let terms = ["contracts", "prices"].map(|topic| [0, 1, 2].map(|it| weir_kafka::TopicPartition::new(topic, it)));
+        let client = weir_kafka::Client::new(&host, cluster.kafka());
+        let starts = client.list_offsets(terms.as_flattened(), weir_kafka::Position::Earliest).await;
+        assert_eq!(starts.unwrap(), [0; 6], "contracts and prices are kept for ever");
+    });
+
+    // The same meters come again, so their contracts overlap with those of the first run.
+    succeed(dir, "load --dir . --meters 100 --seconds 30 --speed 0");
+    for _ in 0..2 {
+        let later = succeed(dir, "verify --dir . --progress first");
+        assert!(
+            later.starts_with("Every bill is right") && later.split(" from ").next() != first.split(" from ").next()
+        );
+    }
+
+    let mut saved = std::fs::read(dir.join("first")).unwrap();
+    let middle = saved.len() / 2;
+    saved[middle] ^= 1;
+    std::fs::write(dir.join("verified"), saved).unwrap();
+    fail(dir, "verify --dir .", "verified is damaged");
+}
+
+#[test]
+fn verify_does_not_carry_on_from_another_clusters_progress() {
+    let [one, other] = [1, 2].map(|seed| {
+        let cluster = cluster(Settings::default());
+        succeed(cluster.dir(), &format!("load --dir . --meters 100 --seconds 10 --speed 0 --seed {seed}"));
+        cluster
+    });
+    succeed(other.dir(), "verify --dir .");
+    std::fs::copy(other.dir().join("verified"), one.dir().join("verified")).unwrap();
+    assert!(succeed(one.dir(), "verify --dir .").contains("Every bill is right"));
 }
 
 #[test]

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use crate::shards::{Shards, shard_of, share};
 use crate::{BillRow, DAY_SECONDS, Money, Part};
 
 /// Every bill, by account and month.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Accounts(Shards<BTreeMap<(i64, i64), BillRow>>);
 
 /// Priced readings, on their way to a bill.

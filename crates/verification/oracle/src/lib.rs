@@ -32,6 +32,8 @@ mod validate;
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 pub use compare::Differences;
 pub use history::History;
 pub use part::{Part, Share};
@@ -47,8 +49,10 @@ const INTERVAL_SECONDS: i64 = 900;
 const DAY_SECONDS: i64 = 86_400;
 
 /// Follows the log epoch by epoch, and knows what each must write.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Oracle {
+    /// Only an oracle of the whole is saved.
+    #[serde(skip)]
     part: Part,
     epoch: u64,
     tariffs: Tariffs,
@@ -64,12 +68,17 @@ impl Oracle {
         Oracle { meters: Meters::imported(history, meters), ..Oracle::default() }
     }
 
+    /// The one that it began with.
+    pub fn history(&self) -> Option<History> {
+        self.meters.history
+    }
+
     /// Makes a new oracle answer for one part only.
     ///
     /// It then takes slices made by [`LogSlice::for_share`], the bills, intervals and held rows whose first key is in
     /// the part, and all rejects.
     pub fn for_share(mut self, share: &Share) -> Oracle {
-        assert_eq!(self.epoch, 0, "only a new oracle can be given a share");
+        assert!(self.epoch == 0 || share.part == Part::WHOLE, "only a new oracle can be given a share");
         self.meters.keep_only(share);
         Oracle { part: share.part, ..self }
     }

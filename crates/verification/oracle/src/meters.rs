@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use crate::accounts::Charge;
 use crate::interleave::{self, Claims, Memory};
@@ -13,10 +14,10 @@ use crate::{DAY_SECONDS, HeldRow, History, INTERVAL_SECONDS, IntervalRow, Part, 
 
 const MEMORY_SECONDS: i64 = 35 * DAY_SECONDS;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Meters {
     shards: Shards<Shard>,
-    history: Option<History>,
+    pub history: Option<History>,
 }
 
 /// What all meters share during one epoch.
@@ -89,7 +90,7 @@ impl Meters {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Shard {
     meters: BTreeMap<i64, Meter>,
     /// By meter, then by the interval's start. No inner map is empty.
@@ -97,7 +98,7 @@ struct Shard {
 }
 
 /// Accepted readings of one interval.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Usage {
     readings: i64,
     milli_wh: i64,
@@ -192,7 +193,7 @@ impl Shard {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Meter {
     /// The intervals to which the log added a reading, in order.
     intervals: Vec<Interval>,
@@ -201,6 +202,7 @@ struct Meter {
     contracts: Periods<Contract>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Interval {
     start: i64,
     seen: u128,

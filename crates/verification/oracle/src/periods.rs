@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use crate::interleave::{self, Claims, Memory};
 use crate::validate::{Contract, Price};
 use crate::{Position, Reason};
 
 /// The accepted prices of every tariff.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Tariffs(BTreeMap<i64, Periods<Price>>);
 
 impl Tariffs {
@@ -48,6 +50,7 @@ impl Period for Contract {
 }
 
 /// Periods that do not overlap, in order. One that comes before all others is as cheap to add as one after them.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Periods<T>(VecDeque<T>);
 
 impl<T> Default for Periods<T> {

@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 /// Rows of the four billing tables: either what one epoch wrote, or the tables as they stand.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,7 +37,7 @@ impl Rows {
 }
 
 /// A row of `bills`. The fields are its columns.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[expect(missing_docs)]
 pub struct BillRow {
     pub account: i64,
@@ -95,7 +96,7 @@ pub struct Position {
 }
 
 /// One of the billing job's inputs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[expect(missing_docs)]
 pub enum Topic {
     Readings,
@@ -162,7 +163,7 @@ impl FromStr for Reason {
 }
 
 /// An amount in units of 10^-12 of the currency. As text it is in whole units, like `NUMERIC(38,12)`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Money(pub i128);
 
 const DECIMALS: u32 = 12;

@@ -1,6 +1,7 @@
 //! Splits work by id, so that threads can share it.
 
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 /// A prime, so that regular ids spread evenly too.
 const SHARDS: usize = 61;
@@ -8,6 +9,7 @@ const SHARDS: usize = 61;
 const PARALLEL_ITEMS: usize = 10_000;
 
 /// One `S` for each share of the ids.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Shards<S>(Vec<S>);
 
 impl<S: Default> Default for Shards<S> {

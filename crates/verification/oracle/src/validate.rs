@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::interleave::Claims;
 use crate::positions::Positions;
@@ -98,7 +98,7 @@ pub(crate) struct Reading {
     pub milli_wh: i64,
 }
 
-#[derive(Clone, Copy, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Contract {
     pub meter: i64,
     pub from: i64,
@@ -107,7 +107,7 @@ pub(crate) struct Contract {
     pub tariff: i64,
 }
 
-#[derive(Clone, Copy, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Price {
     pub tariff: i64,
     pub from: i64,

@@ -21,8 +21,8 @@ const SLOW_ANSWER: Duration = Duration::from_secs(5);
 
 pub(super) fn expired((topic, partition): (Topic, i32)) -> anyhow::Error {
     anyhow!(
-        "cannot check the ledger: that takes every record from the first, and some in partition {partition} of {} \
-         have expired. This says nothing against the ledger",
+        "cannot check the ledger: records in partition {partition} of {} have expired before they were checked. \
+         This says nothing against the ledger",
         topic.name()
     )
 }
@@ -57,9 +57,11 @@ impl Reader {
     pub async fn send_epochs(
         mut self,
         share: &Share,
+        starts: &Offsets,
         epochs: &BTreeMap<u64, Offsets>,
         output: &Sender<Result<LogSlice>>,
     ) -> Result<()> {
+        self.cursors.iter_mut().for_each(|it| it.next_offset = starts.get(&it.partition).copied().unwrap_or(0));
         for offsets in epochs.values() {
             let mut slice = LogSlice::for_share(share);
             let push = |position, timestamp, value: Option<&[u8]>| slice.push(position, timestamp, value);

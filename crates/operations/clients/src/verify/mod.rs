@@ -6,10 +6,13 @@
 //! The tables are read first, each piece as of one epoch, and compared when the oracle has got to that epoch. So every
 //! row of them is compared, however long the check takes and whatever has expired.
 //!
+//! A check can carry on from the [`Progress`] of an earlier one, and then needs only the records since.
+//!
 //! Several computers can each check a [`Part`]. All read the whole log and all rejects, but only their own other rows.
 
 mod gaps;
 mod log;
+mod progress;
 mod tables;
 
 use std::collections::BTreeMap;
@@ -18,7 +21,7 @@ use std::sync::mpsc::sync_channel;
 use std::thread::{self, Scope};
 
 use anyhow::{Context, Result, ensure};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use weir_kafka::Position;
 use weir_oracle::{Differences, LogSlice, Oracle, Part, Share, Topic};
@@ -27,6 +30,8 @@ use weir_runtime::Host;
 use crate::{Ledger, Offsets, Target, block_on, offsets_by_epoch};
 use gaps::Gaps;
 use log::Reader;
+use progress::Mark;
+pub use progress::Progress;
 use tables::{Fetched, Piece};
 
 const MOST_LOG_READERS: usize = 8;
@@ -34,7 +39,7 @@ const MOST_LOG_READERS: usize = 8;
 const MOST_LEDGER_READERS: u32 = 7;
 
 /// What was compared, and what differed. The three counts of rows add up over the parts of a check.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
     /// How many epochs were checked.
     pub epochs: usize,
@@ -63,22 +68,25 @@ pub struct Verdict {
 /// `oracle` must be new. `progress` hears how many epochs are done, and of how many. An error means that the check
 /// could not be finished, or that the epochs themselves make no sense.
 pub fn verify(target: &Target, oracle: Oracle, progress: impl FnMut(usize, usize)) -> Result<Verdict> {
-    verify_part(target, Part::WHOLE, oracle, progress)
+    Ok(carry_on(target, Part::WHOLE, Progress::new(oracle), progress)?.verdict)
 }
 
-/// Like [`verify`], for one part of the rows.
+/// Like [`verify`], for the epochs after those that are `checked`, or for one part of the rows.
 ///
+/// A part must begin with the first epoch: a new contract may make it answer for a meter that it has not followed.
 /// Parts need not run at the same time. If all pass, so would the whole, up to the earliest of their last epochs.
-pub fn verify_part(
+pub fn carry_on(
     target: &Target,
     part: Part,
-    oracle: Oracle,
+    checked: Progress,
     mut progress: impl FnMut(usize, usize),
-) -> Result<Verdict> {
+) -> Result<Progress> {
+    let Progress { oracle, reached, verdict: before } = checked;
+    let (first, starts) = reached.map(|mark| (mark.epoch, mark.offsets)).unwrap_or_default();
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let (log_readers, ledger_readers) = (cores.min(MOST_LOG_READERS), (cores as u32).min(MOST_LEDGER_READERS));
     let drained = block_on(async |host| {
-        check_log_is_whole(&host, target).await?;
+        check_log_is_whole(&host, target, &starts).await?;
         target.drain(&host).await
     })?;
     let mut pieces: Vec<Piece> = thread::scope(|scope| {
@@ -87,32 +95,38 @@ pub fn verify_part(
     })?;
     ensure!(pieces.iter().all(|piece| piece.epoch >= drained), "the ledger has gone back from epoch {drained}");
     let last = pieces.iter().fold(drained, |last, piece| last.max(piece.epoch));
-    let (epochs, all_rejects) = block_on(async |host| survey(&host, target, last).await)?;
+    let (mut epochs, all_rejects) = block_on(async |host| survey(&host, target, first, last).await)?;
     let gaps = &block_on(async |_| Gaps::fetch(&mut Ledger::new(target, 0)).await)?;
-    let covered = epochs.values().last().context("no epoch has committed")?;
+    let covered = &epochs.values().last().context("no epoch has committed")?.clone();
+    epochs.remove(&first);
     let records = || covered.iter().map(|(&partition, &end)| (partition.0, gaps.records_before(partition, end)));
     let mut verdict = Verdict {
-        epochs: epochs.len(),
+        epochs: before.epochs + epochs.len(),
         records: records().map(|(_, records)| records).sum(),
         readings: records().filter(|(topic, _)| *topic == Topic::Readings).map(|(_, records)| records).sum(),
+        bills: 0,
         part,
-        ..Verdict::default()
+        ..before
     };
     let share = find_share(target, part, covered, gaps, log_readers)?;
     let mut oracle = oracle.for_share(&share);
-    let (numbers, mut rejects) = (Vec::from_iter(epochs.keys().copied()), 0);
+    let (numbers, mut rejects) = (Vec::from_iter(epochs.keys().copied()), verdict.rejects);
+    let mut check_tables = |verdict: &mut Verdict, oracle: &Oracle, epoch| {
+        for piece in pieces.extract_if(.., |piece| piece.epoch == epoch) {
+            verdict.bills += piece.rows.bills.len();
+            verdict.differences.append(oracle.check_piece_of_tables(piece.part, piece.rows));
+        }
+    };
+    check_tables(&mut verdict, &oracle, first);
     thread::scope(|scope| {
-        let mut next_slice = read_log(scope, target, &share, &epochs, gaps, log_readers);
+        let mut next_slice = read_log(scope, target, &share, &starts, &epochs, gaps, log_readers);
         let fetch = async move |ledger: &mut Ledger, epoch| tables::fetch_epoch(ledger, epoch, part).await;
         let fetched = read_ledger(scope, target, part, &numbers, ledger_readers as usize, fetch);
         for (done, (&epoch, fetched)) in numbers.iter().zip(fetched).enumerate() {
             let fetched = fetched?;
             rejects += fetched.rows.rejects.len();
             verdict.check_epoch(&mut oracle, epoch, next_slice()?, fetched);
-            for piece in pieces.extract_if(.., |piece| piece.epoch == epoch) {
-                verdict.bills += piece.rows.bills.len();
-                verdict.differences.append(oracle.check_piece_of_tables(piece.part, piece.rows));
-            }
+            check_tables(&mut verdict, &oracle, epoch);
             progress(done + 1, epochs.len());
         }
         anyhow::Ok(())
@@ -121,7 +135,9 @@ pub fn verify_part(
     if rejects != all_rejects {
         verdict.differences.add(|| format!("rejects has {all_rejects} rows, but its epochs wrote {rejects}"));
     }
-    Ok(verdict)
+    let reached = block_on(async |_| Mark::fetch(&mut Ledger::new(target, 0), last).await)?;
+    ensure!(reached.is_some(), "the ledger has gone back from epoch {last}");
+    Ok(Progress { oracle, reached, verdict })
 }
 
 impl fmt::Display for Verdict {
@@ -161,19 +177,20 @@ impl Verdict {
     }
 }
 
-/// Every total depends on every record so far.
-async fn check_log_is_whole(host: &Host, target: &Target) -> Result<()> {
+/// Every total depends on every record that is not `checked` yet.
+async fn check_log_is_whole(host: &Host, target: &Target, checked: &Offsets) -> Result<()> {
     let starts = target.log_offsets(host, Position::Earliest).await?;
-    starts.into_iter().find(|(_, start)| *start > 0).map_or(Ok(()), |(partition, _)| Err(log::expired(partition)))
+    let cut = starts.iter().find(|(partition, start)| *start > checked.get(partition).unwrap_or(&0));
+    cut.map_or(Ok(()), |(&partition, _)| Err(log::expired(partition)))
 }
 
-/// The epochs up to `last`, with their offsets, and how many rejects they have in all.
-async fn survey(host: &Host, target: &Target, last: u64) -> Result<(BTreeMap<u64, Offsets>, usize)> {
+/// The epochs from `first` to `last`, with their offsets, and how many rejects there are up to the last.
+async fn survey(host: &Host, target: &Target, first: u64, last: u64) -> Result<(BTreeMap<u64, Offsets>, usize)> {
     let ends = target.log_ends(host).await?;
     let mut ledger = Ledger::new(target, 0);
-    let listed = format!("SELECT epoch FROM epochs WHERE epoch <= {last} ORDER BY epoch");
+    let listed = format!("SELECT epoch FROM epochs WHERE epoch >= {first} AND epoch <= {last} ORDER BY epoch");
     let listed: Vec<u64> = ledger.query(&listed, |row| row.get(0)).await?;
-    let mut epochs = offsets_by_epoch(&mut ledger, 0, last).await?;
+    let mut epochs = offsets_by_epoch(&mut ledger, first, last).await?;
     ensure!(epochs.keys().eq(&listed), "the tables epochs and epoch_offsets do not list the same epochs");
 
     let mut later = &ends;
@@ -222,17 +239,18 @@ fn read_log<'scope>(
     scope: &'scope Scope<'scope, '_>,
     target: &'scope Target,
     share: &'scope Share,
+    starts: &'scope Offsets,
     epochs: &'scope BTreeMap<u64, Offsets>,
     gaps: &'scope Gaps,
     threads: usize,
 ) -> impl FnMut() -> Result<LogSlice> {
-    let ends = epochs.values().last().expect("there is an epoch");
+    let ends = epochs.values().last().unwrap_or(starts);
     let start_reader = |index| {
         let (output, slices) = mpsc::channel(1);
         let partitions = ends.keys().copied().skip(index).step_by(threads).collect();
         scope.spawn(move || {
             let read = async |host| {
-                Reader::new(&host, target, partitions, ends, gaps).send_epochs(share, epochs, &output).await
+                Reader::new(&host, target, partitions, ends, gaps).send_epochs(share, starts, epochs, &output).await
             };
             if let Err(error) = block_on(read) {
                 // If nobody listens, the check has failed already.
