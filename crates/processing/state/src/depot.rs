@@ -58,6 +58,7 @@ impl Files for Depot {
             return Files::read_many(&self.store, spans).await;
         }
         let bucket = self.bucket.as_ref().ok_or(StateError::NoBucket)?;
+        let _pending = self.store.tally().begin();
         self.store.tally().reads.update(|count| count + 1);
         let (objects, extents): (Vec<Span>, Vec<Span>) = spans.iter().partition(|span| span.extent.is_object());
         let reads = futures::try_join!(bucket.read_many(&objects), Files::read_many(&self.store, &extents))?;

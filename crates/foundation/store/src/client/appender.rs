@@ -88,6 +88,7 @@ impl Appender {
 
     /// As [`Appender::stage`], for bytes that lie in several buffers. They get one span.
     pub async fn stage_parts(&self, parts: &[Bytes]) -> Written {
+        let _pending = self.store.tally.begin();
         let _turn = self.turn.lock().await;
         let mut retries = RETRIES;
         // A store that fails at once is avoided for no longer than a pause, so the write keeps a list of its own.

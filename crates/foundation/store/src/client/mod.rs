@@ -82,6 +82,7 @@ impl Store {
 
     /// As [`Store::read`] for each span, in order. Small spans share one request to each store.
     pub async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
+        let _pending = self.tally.begin();
         let outcome = reader::read(self, spans).await;
         self.tally.reads.update(|count| count + 1);
         outcome

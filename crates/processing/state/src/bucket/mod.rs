@@ -96,6 +96,7 @@ impl Bucket {
 
     /// Makes `parts` durable as one new object, however long that takes.
     pub async fn write_parts(&self, parts: &[Bytes]) -> Written {
+        let _pending = self.store.tally().begin();
         let hold = self.store.allocate_object().await;
         let length = parts.iter().map(|part| part.len() as u64).sum();
         let span = Span { extent: hold.extent(), offset: 0, length };

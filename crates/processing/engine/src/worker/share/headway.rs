@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
 
-use weir_health::timeouts::{STALL, UNANSWERED};
+use weir_health::timeouts::UNANSWERED;
 use weir_runtime::{Moment, Task};
 use weir_store::{AppenderOptions, PROBE};
 
@@ -79,22 +79,16 @@ impl Waits {
 impl Share {
     pub(super) fn headway(&self, dataflow: &Dataflow) -> Headway {
         let (tally, waits) = (self.context.environment.store.tally(), &self.waits);
-        // Pages are read after the restore, when they are needed. So an epoch that is slow to close raises the same doubt.
-        if let Some(since) = self.closing.get().map(|it| it.since).filter(|&since| self.now() - since >= 3 * STALL)
+        // Records may also wait for another worker's barrier, or for room there.
+        let waits_for_state = tally.is_waiting() && dataflow.nodes.iter().any(|placed| !placed.node.is_settled());
+        // Pages are read after the restore, when they are needed. So an epoch that waits long for them raises the same doubt.
+        if let Some(since) = self.closing.get().map(|it| it.since).filter(|&since| self.now() - since >= UNANSWERED)
+            && waits_for_state
             && waits.trial.borrow().as_ref().is_none_or(|(tried, _)| *tried != since)
         {
             let environment = &self.context.environment;
             waits.trial.replace(Some((since, environment.host.spawn(waits.try_to_write(environment)))));
         }
-        // From then on, records that only wait for another worker's barrier, or for room there, do not wait for storage.
-        let tried =
-            self.closing.get().filter(|it| waits.trial.borrow().as_ref().is_some_and(|(at, _)| *at == it.since));
-        let exchange = self.exchange.borrow();
-        let can_go_on = |stage| {
-            tried.is_none_or(|it| {
-                stage == it.stage && exchange.is_aligned(stage, self.epoch.get()) && exchange.has_room_after(stage)
-            })
-        };
         // While it uploads it goes on with the next epoch, and what it reads for that does not help the checkpoint.
         let reads = if self.snapshots.is_uploading() { 0 } else { tally.reads.get() };
         let unanswered = dataflow.inputs.iter().flat_map(|(name, input)| {
@@ -111,7 +105,7 @@ impl Share {
             waits_for_storage: waits.is_on_storage.get()
                 || waits.is_in_doubt.get()
                 || self.snapshots.is_uploading()
-                || dataflow.nodes.iter().any(|placed| !placed.node.is_settled() && can_go_on(placed.stage)),
+                || waits_for_state,
             silent_peers,
             unanswered: unanswered.collect(),
         }
