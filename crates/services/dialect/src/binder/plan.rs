@@ -7,6 +7,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, JoinConstraint, JoinType, NullEquality};
 use datafusion::logical_expr::logical_plan::{Filter, Join, Projection, Sort, Union};
+use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use datafusion::sql::sqlparser::ast::OrderByExpr;
 
@@ -85,7 +86,17 @@ impl Binder<'_> {
     ) -> Result<LogicalPlan> {
         // The rows that choose a subquery are found apart from the rest of the plan, so other conditions go first.
         let (choosing, others): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|it| self.chooses_subquery(it));
-        let mut groups = [others, choosing].into_iter().filter_map(|group| group.into_iter().reduce(Expr::and));
+        // Those without a subquery go before any is joined, so that `FROM a, b WHERE …` gets its keys from them.
+        let has_dependent = |it: &Expr| it.column_refs().into_iter().any(|column| self.dependent_of(column).is_some());
+        let (dependent, plain): (Vec<_>, Vec<_>) = match others.iter().any(has_dependent) {
+            true => others
+                .into_iter()
+                .flat_map(split_conjunction_owned)
+                .partition(|it| it.is_volatile() || has_dependent(it)),
+            false => (Vec::new(), others),
+        };
+        let mut groups =
+            [plain, dependent, choosing].into_iter().filter_map(|group| group.into_iter().reduce(Expr::and));
         groups.try_fold(plan, |plan, condition| {
             let plan = self.provide(plan, [&condition])?;
             Ok(LogicalPlan::Filter(Filter::try_new(condition, plan.into())?))
