@@ -82,6 +82,10 @@ pub(crate) fn check_constants(expr: &Expr) -> Result<()> {
     Ok(())
 }
 
+pub(crate) fn kernel_of(function: &ScalarUDF) -> Option<&Kernel> {
+    function.inner().downcast_ref::<Call>().map(|call| &call.kernel)
+}
+
 fn value_of_call(expr: &Expr) -> Option<ScalarValue> {
     evaluate_call(expr)?.ok()
 }

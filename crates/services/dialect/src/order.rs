@@ -3,18 +3,15 @@
 //! DataFusion compares, sorts, groups and joins by a value's bits. That is wrong for `1.0` and `1.00`, `0` and `-0`, and
 //! `1 day` and `24 hours`. So it is only ever given *keys*, whose bits compare as the values should.
 
-use std::sync::Arc;
-
 use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::{Expr, Operator, binary_expr};
 
 use crate::error::{Result, SqlState};
-use crate::kernel::{Input, IntoKernel};
+use crate::numeric::Numeric;
 use crate::numeric::fixed::{self, Fixed};
-use crate::numeric::{Numeric, storage};
 use crate::signatures::{Form, Implementation, Signatures};
 use crate::typed::Typed;
-use crate::types::{Interval, Type};
+use crate::types::Type;
 
 const COMPARISONS: [(&str, Operator); 6] = {
     use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
@@ -38,16 +35,12 @@ impl Typed {
     /// What stands for it in sorts, groups and joins.
     pub fn key(self) -> Typed {
         match self.data_type {
-            DataType::Float32 => Self::compute("key", |value: f32| Ok(float_key(value.into())), vec![self]),
-            DataType::Float64 => Self::compute("key", |value: f64| Ok(float_key(value)), vec![self]),
+            DataType::Float32 | DataType::Float64 => Self::helper("key", DataType::Int64, vec![self]),
             DataType::LargeBinary => self.numeric_key(),
-            DataType::Interval(_) => {
-                let (.., kernel) = (|value: Interval| Ok(Fixed { units: value.span(), scale: 0 })).into_kernel();
-                Self::compute_as("key", kernel, fixed::data_type(0), vec![self])
-            }
+            DataType::Interval(_) => Self::helper("key", fixed::data_type(0), vec![self]),
             DataType::Struct(_) => match self.kind() {
                 Some(Type::Array(element)) => self.array_key(*element),
-                Some(Type::Jsonb) => Self::on_text("key", crate::json::key, vec![self], Type::Bytes),
+                Some(Type::Jsonb) => Self::helper("key", DataType::Binary, vec![self]),
                 _ => {
                     let error =
                         SqlState::UNKNOWN_FUNCTION.error("type json has no equality and no order; cast it to jsonb");
@@ -59,8 +52,7 @@ impl Typed {
     }
 
     fn numeric_key(self) -> Typed {
-        let kernel = |inputs: &[Input], _, _: &DataType| storage::keys(&inputs[0]);
-        Self::compute_as("key", Arc::new(kernel), DataType::Binary, vec![self])
+        Self::helper("key", DataType::Binary, vec![self])
     }
 
     /// Compares two values of one type, or two floats.

@@ -9,9 +9,7 @@ use crate::ambient;
 use crate::array::Items;
 use crate::binder::{name_in, refuse_if};
 use crate::error::{Result, unsupported};
-use crate::kernel::IntoKernel;
-use crate::numeric::fixed::{self, Fixed};
-use crate::numeric::{Numeric, constrain};
+use crate::numeric::fixed;
 use crate::typed::Typed;
 use crate::types::{Declared, FIXED_DIGITS, Type};
 
@@ -177,8 +175,7 @@ impl TypeName {
             }
             (Some(_), _) | (_, None | Some(Declared::Unit(_) | Declared::Varchar(None))) => value.cast(self.kind)?,
             (_, Some(Declared::Varchar(Some(length)))) => {
-                let cut = |text: &str, length: i32| Ok(text.chars().take(length as usize).collect::<String>());
-                Typed::compute("varchar", cut, vec![value.cast(Type::Text)?, Typed::constant(length)])
+                Typed::helper("varchar", Type::Text.data_type(), vec![value.cast(Type::Text)?, Typed::constant(length)])
             }
             (_, Some(Declared::Name)) => value.cast(Type::Text)?.cut_to_name(),
             (_, Some(Declared::Char)) if is_text => {
@@ -198,13 +195,9 @@ impl TypeName {
             }
             (_, Some(Declared::Numeric(precision, scale))) => {
                 let arguments = vec![value.cast(Type::Numeric)?, Typed::constant(precision), Typed::constant(scale)];
-                if precision > FIXED_DIGITS.into() || !(0..=precision).contains(&scale) {
-                    return Ok(Typed::compute("constrain", constrain, arguments));
-                }
-                let to_fixed = |value: Numeric, precision: i32, scale: i32| {
-                    Fixed::exactly(&constrain(value, precision, scale)?, scale as u32).ok_or_else(fixed::overflow)
-                };
-                Typed::compute_as("constrain", to_fixed.into_kernel().2, fixed::data_type(scale as i8), arguments)
+                let is_fixed = precision <= FIXED_DIGITS.into() && (0..=precision).contains(&scale);
+                let result = if is_fixed { fixed::data_type(scale as i8) } else { Type::Numeric.data_type() };
+                Typed::helper("constrain", result, arguments)
             }
             _ => return Err(unsupported(format_args!("this cast to {}", self.name()))),
         })

@@ -189,7 +189,7 @@ impl Typed {
     /// As results are written, which for a `boolean` is not what the cast gives.
     pub fn output_text(self) -> Result<Typed> {
         match self.kind() {
-            Some(Type::Boolean) => Ok(Self::compute("boolout", boolean_output, vec![self])),
+            Some(Type::Boolean) => Ok(Self::helper("boolout", DataType::Utf8, vec![self])),
             _ => self.cast(Type::Text),
         }
     }
@@ -243,7 +243,7 @@ impl Typed {
     /// Holds a `numeric` in the general way.
     pub fn with_own_scale(self) -> Typed {
         match self.data_type {
-            DataType::Decimal128(..) => Self::compute("with_own_scale", |value: Numeric| Ok(value), vec![self]),
+            DataType::Decimal128(..) => Self::helper("with_own_scale", DataType::LargeBinary, vec![self]),
             _ => self,
         }
     }
@@ -346,6 +346,6 @@ pub fn from_text(texts: &ArrayRef, kind: Type) -> Result<ArrayRef> {
     }
 }
 
-fn boolean_output(value: bool) -> Result<String> {
+pub(crate) fn boolean_output(value: bool) -> Result<String> {
     Ok(String::from(if value { "t" } else { "f" }))
 }

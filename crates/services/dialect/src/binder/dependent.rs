@@ -10,11 +10,11 @@ use datafusion::common::{Column, JoinType, NullEquality};
 use datafusion::logical_expr::logical_plan::Aggregate;
 use datafusion::logical_expr::{Expr as Planned, ExprSchemable, LogicalPlan};
 
+use super::Binder;
 use super::aggregate::AggregateCall;
 use super::condition::equality;
 use super::plan::{columns_of, join, join_by_keys, named, projection};
 use super::shared::{keep, share};
-use super::{Binder, refuse_if};
 use crate::error::{Result, SqlError, unsupported};
 use crate::typed::Typed;
 use crate::types::Type;
@@ -148,15 +148,14 @@ impl Binder<'_> {
 
     /// DataFusion would take a float's -0 for 0 here, though the subquery may tell them apart.
     fn without_negative_zeros(&mut self, plan: LogicalPlan, columns: &[Planned]) -> Result<LogicalPlan> {
-        let check = |value: Option<f64>| {
-            let is_negative_zero = value.is_some_and(|value| value == 0.0 && value.is_sign_negative());
-            refuse_if(is_negative_zero, "a float of -0 from the outer query in this subquery").map(|()| true)
-        };
         let mut checks = Vec::new();
         for column in columns {
             let value = Typed::new(column.clone(), column.get_type(plan.schema())?);
             if value.data_type.is_floating() {
-                checks.push(Typed::compute("is_not_negative_zero", check, vec![value.cast(Type::Double)?]).expr);
+                checks.push(
+                    Typed::helper("is_not_negative_zero", Type::Boolean.data_type(), vec![value.cast(Type::Double)?])
+                        .expr,
+                );
             }
         }
         self.filter(plan, checks)

@@ -4,6 +4,7 @@
 
 use std::rc::Rc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::utils::{conjunction, disjunction};
 use datafusion::logical_expr::{Expr as Planned, LogicalPlan, lit, scalar_subquery, try_cast};
@@ -18,7 +19,7 @@ use super::query::{Body, OpenQuery};
 use super::select::Block;
 use super::shared::share;
 use super::{Binder, Relation, refuse_if};
-use crate::error::{Result, SqlState, too_many_rows, unsupported};
+use crate::error::{Result, SqlState, unsupported};
 use crate::typed::Typed;
 
 /// A subquery's rows for one outer row: `values`, on the rows of `input` that meet `conditions`.
@@ -46,8 +47,9 @@ impl Binder<'_> {
                 let declared = value.declared;
                 let calls = vec![self.any_of(value), self.count(Typed::constant(1i64))];
                 let [value, count] = self.depend(input, conditions, calls);
-                let is_single = |count: i64| if count > 1 { Err(too_many_rows()) } else { Ok(true) };
-                Ok(value.only_if(Typed::compute("is_single", is_single, vec![count]).expr)?.declared_as(declared))
+                Ok(value
+                    .only_if(Typed::helper("is_single", DataType::Boolean, vec![count]).expr)?
+                    .declared_as(declared))
             }
             _ => {
                 let relation = self.close_query(query)?;

@@ -61,7 +61,7 @@ pub(crate) fn register(table: &mut Signatures) {
 }
 
 /// The cast to `numeric(precision, scale)`.
-pub(crate) fn constrain(value: Numeric, precision: i32, scale: i32) -> Result<Numeric> {
+pub fn constrain(value: Numeric, precision: i32, scale: i32) -> Result<Numeric> {
     let rounded = value.round(scale);
     if rounded.units.abs() >= power_of_ten((precision - scale.min(0)) as u32) {
         return Err(SqlState::OUT_OF_RANGE.error(format!("the value does not fit numeric({precision},{scale})")));

@@ -19,7 +19,7 @@ const ZONE: &str = r"(?: *([+-])(?:(\d\d?)(?::(\d\d)(?::(\d\d))?)?|(\d\d)(\d\d))
 
 impl Date {
     /// Reads `2027-01-31`. A time and a zone may follow, and are ignored.
-    pub(super) fn parse(text: &str) -> Result<Date> {
+    pub fn parse(text: &str) -> Result<Date> {
         read_timestamp(text, "date").map(|(date, ..)| date)
     }
 }
@@ -35,7 +35,7 @@ impl Time {
 
 impl Timestamp {
     /// Reads a date, and perhaps a time. A zone may follow, and is ignored.
-    pub(super) fn parse(text: &str) -> Result<Timestamp> {
+    pub fn parse(text: &str) -> Result<Timestamp> {
         let (date, time, _) = read_timestamp(text, "timestamp")?;
         date.at(time)
     }
@@ -52,6 +52,12 @@ impl TimestampTz {
         zone.as_ref().unwrap_or(default).moment_of(date.at(time)?)
     }
 
+    /// Reads a date, a time and a zone, and refuses a text that names no zone.
+    pub fn parse_with_zone(text: &str) -> Result<TimestampTz> {
+        let (date, time, zone) = read_timestamp(text, "timestamptz")?;
+        zone.ok_or_else(|| unreadable(text, "a time with its zone", "2027-01-31T23:59:59Z"))?.moment_of(date.at(time)?)
+    }
+
     pub(super) fn names_zone(text: &str) -> bool {
         matches!(read_timestamp(text, "timestamptz"), Ok((.., Some(_))))
     }
@@ -60,6 +66,9 @@ impl TimestampTz {
 fn read_timestamp(text: &str, kind: &str) -> Result<(Date, Time, Option<Zone>)> {
     const DATE: &str = r"(\d{4})(?:-(\d\d?)-(\d\d?)|/(\d\d?)/(\d\d?)|(\d\d)(\d\d))";
     static FORM: LazyLock<Regex> = LazyLock::new(|| form(&format!("{DATE}(?:(?: +|t){CLOCK}{ZONE}| {ZONE})?")));
+    if let Some(read) = read_rfc_3339(text.as_bytes()) {
+        return Ok(read);
+    }
     let unreadable = || unreadable(text, kind, if kind == "date" { "2027-01-31" } else { "2027-01-31 23:59:59+01" });
     let text = trim(text).ok_or_else(unreadable)?;
     if text.eq_ignore_ascii_case("epoch") {
@@ -74,6 +83,38 @@ fn read_timestamp(text: &str, kind: &str) -> Result<(Date, Time, Option<Zone>)> 
     let has_zone = (first..first + 8).any(|group| parts.get(group).is_some());
     let zone = has_zone.then(|| read_zone(&parts, first).ok_or_else(unreadable)).transpose()?;
     Ok((date, read_clock(&parts, 8)?, zone))
+}
+
+/// Reads the forms that records have, `2027-01-31` and `2027-01-31T23:59:59.5Z`, without a regex. It refuses nothing.
+fn read_rfc_3339(text: &[u8]) -> Option<(Date, Time, Option<Zone>)> {
+    let digits =
+        |all: &[u8]| all.iter().try_fold(0, |sum, it| it.is_ascii_digit().then(|| sum * 10 + i64::from(it - b'0')));
+    let below = |limit: i64, pair: &[u8]| digits(pair).filter(|number| *number < limit);
+    let (day @ [_, _, _, _, b'-', _, _, b'-', _, _], rest) = text.split_first_chunk()? else { return None };
+    let date = Date::new(digits(&day[..4])?, digits(&day[5..7])?, digits(&day[8..])?).ok()?;
+    if rest.is_empty() {
+        return Some((date, Time(0), None));
+    }
+    let (clock @ [b'T' | b' ', _, _, b':', _, _, b':', _, _], mut rest) = rest.split_first_chunk()? else {
+        return None;
+    };
+    let mut micros =
+        below(24, &clock[1..3])? * HOUR + below(60, &clock[4..6])? * MINUTE + below(60, &clock[7..])? * SECOND;
+    if let [b'.', after @ ..] = rest {
+        let count =
+            Some(after.iter().take_while(|it| it.is_ascii_digit()).count()).filter(|it| (1..=9).contains(it))?;
+        micros += (digits(&after[..count])? as f64 / f64::from(10u32.pow(count as u32)) * 1e6).round_ties_even() as i64;
+        rest = &after[count..];
+    }
+    let seconds_east = match rest {
+        [] => None,
+        [b'Z'] => Some(0),
+        [sign @ (b'+' | b'-'), _, _, b':', _, _] => {
+            Some((below(16, &rest[1..3])? * 3600 + below(60, &rest[4..])? * 60) * if *sign == b'-' { -1 } else { 1 })
+        }
+        _ => return None,
+    };
+    Some((date, Time(micros), seconds_east.map(Zone::Fixed)))
 }
 
 /// Reads what [`CLOCK`] captured, from group `first` on.
