@@ -6,6 +6,7 @@ mod clients;
 mod cluster;
 mod credentials;
 mod epoch;
+mod explain;
 mod help;
 mod idle;
 mod import;
@@ -36,6 +37,8 @@ enum Command {
     Demo(weir_bench::DemoOptions),
     /// Make a crate for a job of your own, with an example and its test. See docs/tutorial.md.
     New(new::New),
+    /// Check a job that is written in SQL, with no cluster, and show its plan and the state that it keeps.
+    Explain(explain::Explain),
     /// Start a cluster on this computer, or whatever of it is down, and return when it serves.
     Up(cluster::Up),
     /// Give the job of a cluster that was made with --awaits-import its first state, and so start it.
@@ -132,6 +135,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(options) => weir_bench::demo(&current_exe()?, &options),
         Command::New(new) => new.run(),
+        Command::Explain(explain) => explain.run(),
         Command::Up(up) => up.run(),
         Command::Import(import) => import.run(),
         Command::Meters(meters) => meters.run(),

@@ -1,12 +1,10 @@
 //! What flows between operators.
 
-use std::collections::BTreeMap;
-
 use datafusion::arrow::array::{ArrayRef, UInt64Array, new_empty_array};
 use datafusion::arrow::compute::{concat, take_arrays};
 use datafusion::arrow::datatypes::DataType;
 
-use crate::rows;
+use crate::rows::{self, Rows};
 
 /// Rows that are added to a relation or taken from it. An update is one of each.
 #[derive(Clone, Debug)]
@@ -23,6 +21,12 @@ impl Changes {
         Self { columns: types.iter().map(new_empty_array).collect(), weights: Vec::new() }
     }
 
+    /// The columns of encoded rows, each of which comes with its weight.
+    pub fn from_rows<'a>(rows: impl Iterator<Item = (&'a [u8], i64)>, types: &[DataType]) -> Self {
+        let (rows, weights) = rows.unzip();
+        Self { columns: rows::decode(rows, types), weights }
+    }
+
     /// The number of rows.
     pub fn len(&self) -> usize {
         self.weights.len()
@@ -37,7 +41,11 @@ impl Changes {
         self.columns.iter().map(|column| column.data_type().clone()).collect()
     }
 
+    /// `rows` must ascend.
     pub(crate) fn take(&self, rows: &[usize]) -> Self {
+        if rows.len() == self.len() {
+            return self.clone();
+        }
         let indices = UInt64Array::from_iter_values(rows.iter().map(|&row| row as u64));
         Self {
             columns: take_arrays(&self.columns, &indices, None).expect("the rows exist"),
@@ -56,32 +64,12 @@ impl Changes {
         }
     }
 
-    pub(crate) fn encode(&self) -> Vec<Vec<u8>> {
-        rows::encode(&self.columns, self.len())
+    pub(crate) fn encode(&self) -> Rows {
+        Rows::encode(&self.columns, self.len())
     }
 
-    /// The same change, with each row at most once and no weight of 0.
-    pub(crate) fn netted(&self) -> Self {
-        let mut net = Net::default();
-        self.encode().into_iter().zip(&self.weights).for_each(|(row, &weight)| net.add(row, weight));
-        net.finish(&self.types())
-    }
-}
-
-/// Adds up the weights of encoded rows.
-#[derive(Default)]
-pub(crate) struct Net(BTreeMap<Vec<u8>, i64>);
-
-impl Net {
-    pub fn add(&mut self, row: Vec<u8>, weight: i64) {
-        *self.0.entry(row).or_default() += weight;
-    }
-
-    pub fn finish(mut self, types: &[DataType]) -> Changes {
-        self.0.retain(|_, weight| *weight != 0);
-        Changes {
-            columns: rows::decode(self.0.keys().map(Vec::as_slice), types),
-            weights: self.0.into_values().collect(),
-        }
+    /// Whether a column of `row` is `NULL`.
+    pub(crate) fn has_null(&self, row: usize) -> bool {
+        self.columns.iter().any(|column| column.is_null(row))
     }
 }

@@ -1,43 +1,38 @@
-//! `GROUP BY`. A group that changes gives up its old row and gets a new one, once an epoch.
+//! `GROUP BY`. A group that changes gives up its old row and gets a new one.
 //!
-//! A group has one entry with its counts and sums. For `min`, `max` and `DISTINCT` it has one more for each value, whose
-//! name is the call's number and the value, so the next least is at hand when the least is deleted.
+//! A group has one entry: the number of its rows, each call's total, and the heads of its bags. A call has a bag of its
+//! values if it is `DISTINCT`, or if it is a `min` or `max` that must find the runner-up when its winner is deleted.
 
-use std::collections::BTreeMap;
-use std::slice::from_ref;
-
-use datafusion::arrow::array::{Array, ArrayRef, new_empty_array};
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::ScalarValue;
 use serde::{Deserialize, Serialize};
-use weir_dialect::{Result, SqlState};
+use weir_dialect::{Formula, Result, SqlState};
+use weir_runtime::faults::planted;
 
 use super::Step;
-use super::sum::Sum;
-use crate::changes::Changes;
+use super::partials::{Partials, group_of};
+use super::total::Total;
+use crate::bag::Bag;
 use crate::entries::Entries;
-use crate::expressions::Expressions;
-use crate::rows;
+use crate::failures::Failure;
+use crate::net::Change;
+use crate::rows::{self, put_integer, take_integer, take_wide};
 
-/// The name of a group's first entry.
-const TOTALS: &[u8] = &[];
-
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Aggregate {
     /// The keys, and then one argument for each call.
-    pub values: Expressions,
+    pub values: Vec<Formula>,
     pub calls: Vec<Call>,
-    pub input_only_adds: bool,
 }
 
 /// It ignores `NULL`s.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Call {
     pub function: Function,
-    /// Equal values count once. It is never set for a function that picks a value.
-    pub distinct: bool,
+    /// Whether it has a bag. For a count, a sum or an average, that means that equal values count once.
+    pub keeps_values: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Function {
     Count,
     /// 1 if there is any value, and else 0.
@@ -50,117 +45,168 @@ pub(crate) enum Function {
     Only,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-struct Totals {
+impl Function {
+    pub fn picks(self) -> bool {
+        matches!(self, Self::Least | Self::Greatest | Self::Only)
+    }
+}
+
+/// One group's entry, decoded.
+#[derive(Default)]
+struct Group<'a> {
+    key: &'a [u8],
     rows: i64,
-    /// For each call, how many values it has, and their sum if it needs that.
-    calls: Vec<(i64, Sum)>,
+    totals: Vec<Total>,
+    /// For each call, if any keeps its values.
+    bags: Vec<Bag<'a>>,
 }
 
 impl Aggregate {
-    pub fn apply(&self, input: &Changes, Step { entries, failures, types }: Step) -> Changes {
-        let (_, values) = self.values.evaluate(input, failures);
-        let (keys, arguments) = values.columns.split_at(values.columns.len() - self.calls.len());
-        let (key_types, result_types) = types.split_at(keys.len());
-        // Without keys there is one group, even if it has no rows.
-        let mut groups = BTreeMap::from_iter(keys.is_empty().then(|| (Vec::new(), Vec::new())));
-        for (row, key) in rows::encode(keys, values.len()).into_iter().enumerate() {
-            groups.entry(key).or_default().push(row);
-        }
-        let encoded = self.calls.iter().zip(arguments).map(|(call, argument)| match call.keeps_values() {
-            true => rows::encode(from_ref(argument), values.len()),
-            false => Vec::new(),
-        });
-        let encoded = Vec::from_iter(encoded);
-
-        let mut output = Vec::new();
-        for (key, members) in &groups {
-            let before: Option<Totals> = entries.get(key, TOTALS);
-            let old = before.as_ref().map(|totals| self.finish(entries, key, totals, result_types));
-            let mut totals = before.unwrap_or(Totals { rows: 0, calls: vec![Default::default(); self.calls.len()] });
-            totals.rows += members.iter().map(|&row| values.weights[row]).sum::<i64>();
-            for (number, (call, (count, sum))) in self.calls.iter().zip(&mut totals.calls).enumerate() {
-                for &row in members.iter().filter(|&&row| arguments[number].is_valid(row)) {
-                    let mut weight = values.weights[row];
-                    if call.keeps_values() {
-                        let copies = entries.add(key, &[&prefix(number)[..], &encoded[number][row]].concat(), weight);
-                        if call.distinct {
-                            weight = i64::from(copies + weight > 0) - i64::from(copies > 0);
-                        }
-                    }
-                    *count += weight;
-                    if matches!(call.function, Function::Sum | Function::Average) {
-                        sum.add(&arguments[number], row, weight);
-                    }
-                }
-                if self.input_only_adds && call.keeps_values() && !call.distinct {
-                    forget_losers(entries, key, number, call.function);
-                }
-            }
-            let after = Some(totals).filter(|totals| totals.rows != 0 || keys.is_empty());
-            entries.set(key, TOTALS, after.as_ref());
-            let new = after.map(|totals| self.finish(entries, key, &totals, result_types));
-            if old != new {
-                output.extend([(old, -1), (new, 1)].into_iter().filter_map(|(row, weight)| Some((key, row?, weight))));
-            }
-        }
-
-        output.retain(|(key, results, weight)| {
-            let Err(error) = results else { return true };
-            failures.add(error.clone(), &rows::decode([&key[..]].into_iter(), key_types), 0, *weight);
-            false
-        });
-        let mut columns = rows::decode(output.iter().map(|(key, ..)| &key[..]), key_types);
-        for (number, kind) in result_types.iter().enumerate() {
-            columns.push(column_of(output.iter().flat_map(|(_, results, _)| results).map(|it| &it[number]), kind));
-        }
-        Changes { columns, weights: output.iter().map(|(.., weight)| *weight).collect() }
+    pub fn keys(&self) -> &[Formula] {
+        &self.values[..self.values.len() - self.calls.len()]
     }
 
-    fn finish(&self, entries: &Entries, key: &[u8], totals: &Totals, types: &[DataType]) -> Result<Vec<ScalarValue>> {
-        let inputs = &self.values.types[self.values.types.len() - self.calls.len()..];
-        let result = |(number, (count, sum)): (usize, &(i64, Sum))| match self.calls[number].function {
-            Function::Count => Ok(ScalarValue::from(*count)),
-            Function::CountToOne => Ok(ScalarValue::from(*count.min(&1))),
-            Function::Only if totals.rows > 1 => {
+    pub fn arguments(&self) -> &[Formula] {
+        &self.values[self.keys().len()..]
+    }
+
+    pub(super) fn empty_totals(&self) -> impl Iterator<Item = Total> {
+        self.calls.iter().zip(self.arguments()).map(|(call, argument)| Total::new(call.function, argument.data_type()))
+    }
+
+    pub(super) fn apply(&self, partials: Partials, step: &mut Step) {
+        let (sorted, calls, batch_rows) = (partials.values.sorted(), self.calls.len(), step.output.batch_rows);
+        let mut values = sorted.chunk_by(|a, b| a.key == b.key).peekable();
+        let (mut group, mut old, mut new, mut bytes) = (Group::default(), Vec::new(), Vec::new(), Vec::new());
+        for first in (0..partials.rows.len()).step_by(batch_rows) {
+            let numbers = first..partials.rows.len().min(first + batch_rows);
+            let stored = step.get_each(numbers.clone().map(|number| partials.keys.rows.get(number)));
+            for changes in values.clone().take_while(|changes| numbers.contains(&group_of(changes[0].key))) {
+                let number = group_of(changes[0].key);
+                self.load(partials.keys.rows.get(number), stored[number - first].as_deref(), &mut group);
+                self.announce(&mut group, changes, step.entries);
+            }
+            for (number, stored) in numbers.zip(stored) {
+                self.load(partials.keys.rows.get(number), stored.as_deref(), &mut group);
+                let before = stored.as_ref().and_then(|_| self.finish(&group, step.output.types, &mut old));
+                group.rows += partials.rows[number];
+                bytes.clear();
+                partials.totals[number * calls..][..calls].iter().for_each(|total| total.put(&mut bytes));
+                self.merge(&mut group, &mut &bytes[..]);
+                if let Some(changes) = values.next_if(|changes| group_of(changes[0].key) == number) {
+                    self.change_values(&mut group, changes, step.entries);
+                }
+                let entry = self.encode(&group, &mut bytes);
+                if entry != stored.as_deref() {
+                    step.entries.set(group.key, &[], entry);
+                }
+                let after = self.finish(&group, step.output.types, &mut new);
+                if before != after {
+                    self.emit(group.key, before, -1, step);
+                    self.emit(group.key, after, 1, step);
+                }
+            }
+        }
+    }
+
+    pub(super) fn restate(&self, keys: &[Vec<u8>], step: &mut Step) {
+        let (mut group, mut row) = (Group::default(), Vec::new());
+        for (key, stored) in keys.iter().zip(step.get_each(keys.iter().map(Vec::as_slice))) {
+            self.load(key, stored.as_deref(), &mut group);
+            self.emit(key, stored.and_then(|_| self.finish(&group, step.output.types, &mut row)), 1, step);
+        }
+    }
+
+    fn load<'a>(&self, key: &'a [u8], mut stored: Option<&[u8]>, group: &mut Group<'a>) {
+        (group.key, group.rows) = (key, stored.as_mut().map_or(0, take_integer));
+        group.totals.clear();
+        group.totals.extend(self.empty_totals());
+        stored.iter_mut().for_each(|rest| self.merge(group, rest));
+        group.bags.clear();
+        if self.calls.iter().any(|call| call.keeps_values) {
+            group.bags.extend(self.calls.iter().enumerate().map(|(number, call)| match &mut stored {
+                Some(rest) if call.keeps_values => Bag::take_head(key, number as u8, rest),
+                _ => Bag::empty(key, number as u8),
+            }));
+        }
+    }
+
+    fn merge(&self, group: &mut Group, totals: &mut &[u8]) {
+        group.totals.iter_mut().zip(&self.calls).for_each(|(total, call)| total.merge(totals, call.function));
+    }
+
+    /// `None` if the group needs no entry. Without keys there is one group, even if it has no rows.
+    fn encode<'b>(&self, group: &Group, bytes: &'b mut Vec<u8>) -> Option<&'b [u8]> {
+        bytes.clear();
+        put_integer(bytes, group.rows);
+        group.totals.iter().for_each(|total| total.put(bytes));
+        group
+            .bags
+            .iter()
+            .zip(&self.calls)
+            .filter(|(_, call)| call.keeps_values)
+            .for_each(|(bag, _)| bag.put_head(bytes));
+        let is_empty =
+            group.rows == 0 && group.totals.iter().all(Total::is_empty) && group.bags.iter().all(Bag::is_empty);
+        (!is_empty || group.key.is_empty()).then_some(&bytes[..])
+    }
+
+    fn announce(&self, group: &mut Group, changes: &[Change], entries: &mut dyn Entries) {
+        for Change { item, .. } in changes {
+            let (number, value) = (usize::from(item[0]), &item[1..]);
+            group.bags[number].will_update(value, entries);
+            if group.totals[number].best().is_some_and(|best| best == value) {
+                group.bags[number].will_read(self.calls[number].function == Function::Greatest, 8, entries);
+            }
+        }
+    }
+
+    fn change_values(&self, group: &mut Group, changes: &[Change], entries: &mut dyn Entries) {
+        for changes in changes.chunk_by(|a, b| a.item[0] == b.item[0]) {
+            let number = usize::from(changes[0].item[0]);
+            let (function, total, bag) =
+                (self.calls[number].function, &mut group.totals[number], &mut group.bags[number]);
+            let mut has_lost_best = false;
+            for &Change { item, weight, .. } in changes {
+                let (value, before) = (&item[1..], bag.add(&item[1..], weight, entries));
+                let gained = i64::from(before + weight != 0) - i64::from(before != 0);
+                match function {
+                    Function::Count | Function::CountToOne => total.count += gained,
+                    Function::Sum | Function::Average => total.add_units(take_wide(&mut &*value), gained),
+                    _ if gained < 0 => has_lost_best |= total.best().is_some_and(|best| best == value),
+                    _ => total.offer(value, function),
+                }
+            }
+            if let Some(best) = total.best().filter(|_| has_lost_best && !planted("views-deleted-extreme-stays")) {
+                *best = bag.outermost(function == Function::Greatest, entries).unwrap_or_default();
+            }
+        }
+    }
+
+    /// The group's row, if it has one.
+    fn finish<'b>(&self, group: &Group, types: &[DataType], row: &'b mut Vec<u8>) -> Option<Result<&'b [u8]>> {
+        if group.rows == 0 && !group.key.is_empty() {
+            return None;
+        }
+        group.key.clone_into(row);
+        let mut calls = self.calls.iter().zip(self.arguments()).zip(&group.totals).zip(&types[self.keys().len()..]);
+        let outcome = calls.try_for_each(|(((call, argument), total), result)| match call.function {
+            Function::Only if group.rows > 1 => {
                 Err(SqlState::TOO_MANY_ROWS.error("more than one row returned by a subquery used as an expression"))
             }
-            _ if *count == 0 => Ok(ScalarValue::try_from(&types[number])?),
-            Function::Sum => sum.finish(&inputs[number], None, &types[number]),
-            Function::Average => sum.finish(&inputs[number], Some(*count), &types[number]),
-            function => {
-                let winner = best_first(entries, key, number, function).take(1);
-                Ok(ScalarValue::try_from_array(&rows::decode(winner, from_ref(&types[number]))[0], 0)?)
+            function => total.finish(function, argument.data_type(), result, row),
+        });
+        Some(outcome.map(|()| &row[..]))
+    }
+
+    fn emit(&self, key: &[u8], row: Option<Result<&[u8]>>, weight: i64, step: &mut Step) {
+        match row {
+            Some(Ok(row)) => step.output.push(&[row], weight),
+            Some(Err(error)) => {
+                let keys = rows::decode(vec![key], &step.output.types[..self.keys().len()]);
+                step.failures.push((Failure::new(error, &keys, 0), weight));
             }
-        };
-        totals.calls.iter().enumerate().map(result).collect()
-    }
-}
-
-impl Call {
-    fn keeps_values(self) -> bool {
-        self.distinct || matches!(self.function, Function::Least | Function::Greatest | Function::Only)
-    }
-}
-
-fn best_first<'a>(entries: &'a Entries, key: &[u8], call: usize, function: Function) -> impl Iterator<Item = &'a [u8]> {
-    let mut values = entries.scan::<i64>(key, &prefix(call)).map(|(value, _)| value);
-    std::iter::from_fn(move || if function == Function::Greatest { values.next_back() } else { values.next() })
-}
-
-fn forget_losers(entries: &mut Entries, key: &[u8], call: usize, function: Function) {
-    let losers = best_first(entries, key, call, function).skip(1).map(|value| [&prefix(call), value].concat());
-    Vec::from_iter(losers).iter().for_each(|name| entries.set::<i64>(key, name, None));
-}
-
-fn prefix(call: usize) -> [u8; 4] {
-    (call as u32).to_be_bytes()
-}
-
-fn column_of<'a>(values: impl Iterator<Item = &'a ScalarValue>, kind: &DataType) -> ArrayRef {
-    let mut values = values.cloned().peekable();
-    match values.peek() {
-        Some(_) => ScalarValue::iter_to_array(values).expect("a call's results have one type"),
-        None => new_empty_array(kind),
+            None => {}
+        }
     }
 }

@@ -1,115 +1,226 @@
-//! Inner and outer joins on equal keys, with any further condition.
+//! Inner and outer joins on equal keys, with any further condition. Each key has a bag of rows for each side.
 //!
-//! The left side's changes meet the right side's rows as they were, and then the right side's changes meet the left
-//! side's rows as they are now. So a pair whose two rows arrive in one epoch appears once.
+//! One side's changes meet the other side's rows as they were, and then the other side's changes meet the first side's
+//! rows as they are now. So a pair whose two rows arrive together appears once.
+//!
+//! It holds a batch of changes, a batch of their partners and a batch of pairs at a time, however many rows a key has.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
-use datafusion::arrow::array::{Array, new_null_array};
-use datafusion::arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+use weir_dialect::Formula;
+use weir_runtime::faults::planted;
 
 use super::Step;
-use crate::changes::{Changes, Net};
-use crate::expressions::Expressions;
-use crate::rows;
+use crate::bag::{Bag, Cursor, Held};
+use crate::changes::Changes;
+use crate::expressions::{evaluate, select};
+use crate::failures::Failures;
+use crate::net::{Change, Net};
+use crate::rows::{AFTER_ALL, NULL, Rows};
+
+/// So many rows of each large bag are read ahead.
+const FIRST_PAGE: usize = 128;
 
 /// Each pair of fields has the left side's first.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Join {
-    pub keys: [Expressions; 2],
+    pub keys: [Vec<Formula>; 2],
     /// Over the columns of both sides.
-    pub condition: Option<Expressions>,
+    pub condition: Option<Formula>,
     /// Whether a row without a match appears, padded with `NULL`s.
     pub pads: [bool; 2],
     pub nulls_match: bool,
+    /// The number of columns.
+    pub widths: [usize; 2],
 }
 
-/// The entry of a row. Its name is the side, and then the row.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Held {
+/// A batch of one side's changes, on its way past the other side's rows.
+struct Meeting<'a> {
+    join: &'a Join,
+    side: usize,
+    changes: &'a [Change<'a>],
+    /// For each change, how many rows it has matched.
+    matches: Vec<i64>,
+    partner_rows: Rows,
+    partners: Vec<Partner>,
+}
+
+struct Partner {
+    /// The number of its key in the batch, and the changes that have this key.
+    key: usize,
+    changes: Range<usize>,
     copies: i64,
-    /// How many rows of the other side it matches. It is only counted for a side that is padded.
-    matches: i64,
-}
-
-impl Held {
-    fn padded_copies(self) -> i64 {
-        if self.matches == 0 { self.copies } else { 0 }
-    }
+    gained_matches: i64,
 }
 
 impl Join {
-    pub fn apply(&self, inputs: [&Changes; 2], mut step: Step) -> Changes {
-        let types = inputs.map(Changes::types);
-        let mut padded = [Net::default(), Net::default()];
-        let [left, right] = [0, 1].map(|side| self.meet(side, &inputs[side].netted(), &types, &mut padded, &mut step));
-        let [lone_left, lone_right] = padded;
-        let [lone_left, lone_right] = [(0, lone_left), (1, lone_right)].map(|(side, rows)| {
-            let rows = rows.finish(&types[side]);
-            let nulls = types[1 - side].iter().map(|kind| new_null_array(kind, rows.len())).collect();
-            Changes { columns: left_first(side, rows.columns, nulls), weights: rows.weights }
-        });
-        Changes::concat(&[&left, &right, &lone_left, &lone_right])
+    pub(super) fn route(&self, side: usize, input: &Changes, failures: &mut Failures, net: &mut Net) {
+        let (sound, values) = evaluate(&self.keys[side], input, failures);
+        let (keys, rows) = (values.encode(), input.encode());
+        for (at, row) in sound.into_iter().map(|row| rows.get(row)).enumerate() {
+            if self.nulls_match || !values.has_null(at) {
+                net.add(keys.get(at), &[row], values.weights[at]);
+            } else if self.pads[side] {
+                // The other side has no such key, and rows with a NULL spread over all workers.
+                let [.., a, b, c] = SipHasher13::new().hash(row).to_be_bytes();
+                net.add(&[AFTER_ALL, side as u8, a, b, c], &[row], values.weights[at]);
+            }
+        }
     }
 
-    /// Gives the pairs that `changes` of one side make or unmake, and notes the padded rows that come and go.
-    fn meet(
-        &self,
-        side: usize,
-        changes: &Changes,
-        types: &[Vec<DataType>; 2],
-        padded: &mut [Net; 2],
-        Step { entries, failures, .. }: &mut Step,
-    ) -> Changes {
-        let other = 1 - side;
-        let (sound, key_values) = self.keys[side].evaluate(changes, failures);
-        let (changes, keys) = (changes.take(&sound), key_values.encode());
-        let can_match = |row| self.nulls_match || key_values.columns.iter().all(|column| column.is_valid(row));
-
-        let mut candidates = Vec::new();
-        for row in (0..changes.len()).filter(|&row| can_match(row)) {
-            let found = entries.scan::<Held>(&keys[row], &[other as u8]);
-            candidates.extend(found.map(|(partner, held)| (row, partner.to_vec(), held.copies)));
-        }
-        let own = changes.take(&Vec::from_iter(candidates.iter().map(|(row, ..)| *row)));
-        let partners = rows::decode(candidates.iter().map(|(_, partner, _)| &partner[..]), &types[other]);
-        let weights = own.weights.iter().zip(&candidates).map(|(weight, (.., copies))| weight * copies).collect();
-        let pairs = Changes { columns: left_first(side, own.columns, partners), weights };
-        let passed =
-            self.condition.as_ref().map_or_else(|| (0..pairs.len()).collect(), |it| it.select(&pairs, failures));
-
-        let (mut own_matches, mut gained_matches) = (vec![0; changes.len()], BTreeMap::<_, i64>::new());
-        for (row, partner, copies) in passed.iter().map(|&pair| &candidates[pair]) {
-            own_matches[*row] += copies;
-            if self.pads[other] {
-                *gained_matches.entry((&keys[*row], partner)).or_default() += changes.weights[*row];
+    pub(super) fn apply(&self, nets: &[Net; 2], step: &mut Step) {
+        // The padded side goes last, so that a row which arrives with its match is never padded.
+        for side in if self.pads[0] { [1, 0] } else { [0, 1] } {
+            for changes in nets[side].sorted().chunks(step.output.batch_rows) {
+                self.meet(side, changes, step);
             }
         }
-        let mut update = |side: usize, key: &[u8], row: &[u8], change: &dyn Fn(Held) -> Held| {
-            let name = [&[side as u8], row].concat();
-            let before = entries.get(key, &name).unwrap_or_default();
-            let after = change(before);
-            entries.set(key, &name, Some(&after).filter(|held| held.copies != 0));
-            if self.pads[side] {
-                padded[side].add(row.into(), after.padded_copies() - before.padded_copies());
+    }
+
+    fn meet(&self, side: usize, changes: &[Change], step: &mut Step) {
+        let (by_key, other) = (Vec::from_iter(changes.chunk_by(|a, b| a.key == b.key)), 1 - side);
+        let mut bags = Bag::load::<2>(by_key.iter().map(|changes| changes[0].key), step.entries);
+        for (changes, bags) in by_key.iter().zip(&bags) {
+            bags[other].will_read(false, FIRST_PAGE, step.entries);
+            changes.iter().for_each(|change| bags[side].will_update(change.item, step.entries));
+        }
+        let (mut meeting, mut range) = (Meeting::new(self, side, changes), 0..0);
+        for (key, changes) in by_key.iter().enumerate() {
+            range = range.end..range.end + changes.len();
+            meeting.read_partners(key, range.clone(), &mut bags, step);
+        }
+        meeting.settle(&mut bags, step);
+
+        let mut counts = meeting.matches.into_iter();
+        for (changes, bags) in by_key.iter().zip(&mut bags) {
+            for (change, matches) in changes.iter().zip(&mut counts) {
+                let matches = if self.pads[side] { matches } else { 0 };
+                let changed = |held: Held| Held { copies: held.copies + change.weight, matches };
+                self.pad(side, change.item, bags[side].update(change.item, changed, step.entries), step);
             }
+            bags.iter().for_each(|bag| bag.save(step.entries));
+        }
+    }
+
+    pub(super) fn restate(&self, keys: &[Vec<u8>], step: &mut Step) {
+        let bags = Bag::load::<2>(keys.iter().map(Vec::as_slice), step.entries);
+        bags.iter().flatten().for_each(|bag| bag.will_read(false, FIRST_PAGE, step.entries));
+        let mut pairs = Pairs::default();
+        for (side, bags) in bags.iter().flat_map(|bags| [(0, bags), (1, bags)]).filter(|it| it.0 == 0 || self.pads[1]) {
+            let mut cursor = Cursor::new(FIRST_PAGE);
+            while let Some(page) = bags[side].next_page(&mut cursor, step.entries) {
+                page.iter().for_each(|(row, held)| self.pad(side, row, [Held::default(), held], step));
+                let mut cursor = Cursor::new(FIRST_PAGE);
+                while side == 0
+                    && let Some(partners) = bags[1].next_page(&mut cursor, step.entries)
+                {
+                    for (left, right) in page.iter().flat_map(|left| partners.iter().map(move |right| (left, right))) {
+                        pairs.push([left.0, right.0], left.1.copies * right.1.copies, (0, 0));
+                        if step.output.fills_batch(&pairs.rows) {
+                            self.emit(&mut pairs, step, |_| {});
+                        }
+                    }
+                }
+            }
+        }
+        self.emit(&mut pairs, step, |_| {});
+    }
+
+    /// Emits the pairs that meet the condition, and tells `matched` where each came from.
+    fn emit(&self, pairs: &mut Pairs, step: &mut Step, matched: impl FnMut((usize, usize))) {
+        let batch = Changes::from_rows(pairs.rows.iter().zip(pairs.weights.drain(..)), step.output.types);
+        let passed = match &self.condition {
+            Some(condition) => select(condition, &batch, step.failures),
+            None => (0..batch.len()).collect(),
         };
-        for ((key, partner), gained) in gained_matches {
-            update(other, key, partner, &|held| Held { matches: held.matches + gained, ..held });
+        passed.iter().map(|&pair| pairs.origins[pair]).for_each(matched);
+        step.output.push_batch(batch.take(&passed));
+        pairs.rows.clear();
+        pairs.origins.clear();
+    }
+
+    /// Emits the padded rows that come or go with a change of what is held of `row`.
+    fn pad(&self, side: usize, row: &[u8], held: [Held; 2], step: &mut Step) {
+        let [before, after] = held.map(|held| if held.matches == 0 { held.copies } else { 0 });
+        if self.pads[side] && before != after {
+            step.output.push(&left_first(side, row, &vec![NULL; self.widths[1 - side]]), after - before);
         }
-        let (matchable, lone): (Vec<_>, Vec<_>) =
-            changes.encode().into_iter().enumerate().partition(|it| can_match(it.0));
-        for (row, bytes) in matchable {
-            let matches = if self.pads[side] { own_matches[row] } else { 0 };
-            update(side, &keys[row], &bytes, &|held| Held { copies: held.copies + changes.weights[row], matches });
-        }
-        if self.pads[side] {
-            lone.into_iter().for_each(|(row, bytes)| padded[side].add(bytes, changes.weights[row]));
-        }
-        pairs.take(&passed)
     }
 }
 
-fn left_first<T: Clone>(side: usize, own: Vec<T>, other: Vec<T>) -> Vec<T> {
-    if side == 0 { [own, other] } else { [other, own] }.concat()
+#[derive(Default)]
+struct Pairs {
+    rows: Rows,
+    weights: Vec<i64>,
+    /// Each one's change and partner.
+    origins: Vec<(usize, usize)>,
+}
+
+impl Pairs {
+    fn push(&mut self, sides: [&[u8]; 2], weight: i64, origin: (usize, usize)) {
+        self.rows.push(&sides);
+        self.weights.push(weight);
+        self.origins.push(origin);
+    }
+}
+
+impl<'a> Meeting<'a> {
+    fn new(join: &'a Join, side: usize, changes: &'a [Change<'a>]) -> Self {
+        let matches = vec![0; changes.len()];
+        Self { join, side, changes, matches, partner_rows: Rows::default(), partners: Vec::new() }
+    }
+
+    fn read_partners(&mut self, key: usize, changes: Range<usize>, bags: &mut [[Bag; 2]], step: &mut Step) {
+        let mut cursor = Cursor::new(FIRST_PAGE);
+        while let Some(page) = bags[key][1 - self.side].next_page(&mut cursor, step.entries) {
+            for (row, Held { copies, .. }) in page.iter() {
+                self.partner_rows.push(&[row]);
+                self.partners.push(Partner { key, changes: changes.clone(), copies, gained_matches: 0 });
+            }
+            if step.output.fills_batch(&self.partner_rows) {
+                self.settle(bags, step);
+            }
+        }
+    }
+
+    /// Pairs the partners that it holds with their changes, notes their new matches, and forgets them.
+    fn settle(&mut self, bags: &mut [[Bag; 2]], step: &mut Step) {
+        let (mut pairs, other) = (Pairs::default(), 1 - self.side);
+        let ignores_copies = planted("views-join-ignores-copies");
+        for partner in 0..self.partners.len() {
+            let copies = if ignores_copies { 1 } else { self.partners[partner].copies };
+            for change in self.partners[partner].changes.clone() {
+                let Change { item, weight, .. } = self.changes[change];
+                pairs.push(
+                    left_first(self.side, item, self.partner_rows.get(partner)),
+                    weight * copies,
+                    (change, partner),
+                );
+                if step.output.fills_batch(&pairs.rows) {
+                    self.emit(&mut pairs, step);
+                }
+            }
+        }
+        self.emit(&mut pairs, step);
+        for (Partner { key, gained_matches, .. }, row) in self.partners.drain(..).zip(self.partner_rows.iter()) {
+            if self.join.pads[other] && gained_matches != 0 && !planted("views-padded-row-stays") {
+                let changed = |held: Held| Held { matches: held.matches + gained_matches, ..held };
+                self.join.pad(other, row, bags[key][other].update(row, changed, step.entries), step);
+            }
+        }
+        self.partner_rows.clear();
+    }
+
+    fn emit(&mut self, pairs: &mut Pairs, step: &mut Step) {
+        self.join.emit(pairs, step, |(change, partner)| {
+            self.matches[change] += self.partners[partner].copies;
+            self.partners[partner].gained_matches += self.changes[change].weight;
+        });
+    }
+}
+
+fn left_first<'a>(side: usize, own: &'a [u8], other: &'a [u8]) -> [&'a [u8]; 2] {
+    if side == 0 { [own, other] } else { [other, own] }
 }

@@ -1,67 +1,97 @@
 //! The operators. The dialect's binder reduces subqueries, `DISTINCT` and set operations to these.
+//!
+//! An epoch's changes may reach a keyed operator in any number of pieces, and, but for [`latest`], in any order. So a
+//! deletion can come before its insertion. That does no harm, since an operator's output is a function of its state,
+//! whatever that is, and it emits only the difference.
 
 mod aggregate;
+mod exchange;
 mod join;
 mod latest;
+mod output;
+mod partials;
 mod rank;
-mod sum;
+mod threshold;
+mod total;
 
-use datafusion::arrow::datatypes::DataType;
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+use weir_dialect::Formula;
 
 pub(crate) use self::aggregate::{Aggregate, Call, Function};
+pub use self::exchange::{Receiver, Sender};
 pub(crate) use self::join::Join;
+use self::output::Output;
 pub(crate) use self::rank::{Numbering, Rank};
+pub(crate) use self::threshold::Threshold;
 use crate::changes::Changes;
 use crate::entries::Entries;
-use crate::expressions::Expressions;
+use crate::expressions::{evaluate, select};
 use crate::failures::Failures;
+use crate::plan::{Node, Source};
 
+#[derive(Serialize, Deserialize)]
 pub(crate) enum Operator {
-    /// The records of the source of that name.
-    Source(String),
-    /// Rows that are there from the first epoch on.
-    Constant(Changes),
+    Source(Source),
+    /// Encoded rows that are there from the first epoch on.
+    Constant {
+        rows: Vec<Vec<u8>>,
+        #[serde(skip)]
+        decoded: OnceLock<Changes>,
+    },
     /// Keeps the latest record for each value of these columns.
     Latest(Vec<usize>),
-    Project(Expressions),
-    Filter(Expressions),
+    Project(Vec<Formula>),
+    Filter(Formula),
     Union,
     Join(Join),
+    Threshold(Threshold),
     Aggregate(Aggregate),
     Rank(Rank),
 }
 
-/// What an operator works with in one epoch.
-pub(crate) struct Step<'a> {
-    pub entries: &'a mut Entries,
-    pub failures: &'a mut Failures,
-    /// Of its output.
-    pub types: &'a [DataType],
+/// What whoever runs a plan has to do for a node.
+pub enum Role<'a> {
+    /// Read and [decode](Source::decoder) records, and drop repeats.
+    Source(&'a Source),
+    /// Emit these rows once, on one worker.
+    Constant(&'a Changes),
+    /// Call [`Node::apply`] for each batch of each input.
+    Stateless,
+    /// Connect each input's [`Node::sender`] on each worker to the [`Node::receiver`] on the worker that owns the key.
+    Keyed,
 }
 
-impl Operator {
-    /// It is called in the first epoch, and in each in which an input has changes.
-    pub fn apply(&self, inputs: &[&Changes], step: Step) -> Changes {
-        match self {
-            Self::Source(_) if inputs.is_empty() => Changes::none(step.types),
-            Self::Source(_) | Self::Union => Changes::concat(inputs),
-            Self::Constant(rows) => rows.clone(),
-            Self::Latest(key) => latest::apply(key, inputs[0], step),
-            Self::Project(values) => values.evaluate(inputs[0], step.failures).1,
-            Self::Filter(condition) => inputs[0].take(&condition.select(inputs[0], step.failures)),
-            Self::Join(join) => join.apply([inputs[0], inputs[1]], step),
-            Self::Aggregate(aggregate) => aggregate.apply(inputs[0], step),
-            Self::Rank(rank) => rank.apply(inputs[0], step),
+/// What a keyed operator works with.
+struct Step<'a> {
+    entries: &'a mut dyn Entries,
+    failures: &'a mut Failures,
+    output: Output<'a>,
+}
+
+type Send<'a> = dyn FnMut(&[u8], &[u8]) + 'a;
+
+impl Node {
+    /// What kind of node it is.
+    pub fn role(&self) -> Role<'_> {
+        match &*self.operator {
+            Operator::Source(source) => Role::Source(source),
+            Operator::Constant { rows, decoded } => Role::Constant(
+                decoded.get_or_init(|| Changes::from_rows(rows.iter().map(|row| (&row[..], 1)), &self.types)),
+            ),
+            Operator::Project(_) | Operator::Filter(_) | Operator::Union => Role::Stateless,
+            _ => Role::Keyed,
         }
     }
 
-    /// Whether it only adds rows, if its inputs only do.
-    pub fn keeps_adding(&self) -> bool {
-        match self {
-            Self::Source(_) | Self::Constant(_) | Self::Project(_) | Self::Filter(_) | Self::Union => true,
-            Self::Join(join) => join.pads == [false; 2],
-            Self::Aggregate(aggregate) => aggregate.calls.is_empty(),
-            Self::Latest(_) | Self::Rank(_) => false,
+    /// What a node that is [stateless](Role::Stateless) makes of one batch.
+    pub fn apply(&self, input: &Changes, failures: &mut Failures) -> Changes {
+        match &*self.operator {
+            Operator::Project(values) => evaluate(values, input, failures).1,
+            Operator::Filter(condition) => input.take(&select(condition, input, failures)),
+            Operator::Union => input.clone(),
+            _ => unreachable!("the node is not stateless"),
         }
     }
 }

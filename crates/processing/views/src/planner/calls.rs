@@ -7,6 +7,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
 use weir_dialect::Result;
 
+use super::query::IN_THE_READER;
 use super::refuse;
 use crate::operators::{Call, Function, Numbering};
 
@@ -22,22 +23,24 @@ pub(super) fn aggregate(expression: &Expr, input: &DFSchema) -> Result<(Call, Ex
         "count" => Function::Count,
         // The result of floats depends on their order, and taking one away does not undo its rounding.
         "sum" | "avg" if kind.is_floating() => {
-            return Err(refuse("a sum or an average of floats", "Cast them to numeric"));
+            return Err(refuse(&format!("{name}() of floats"), "Cast them to numeric"));
         }
         "sum" | "avg" | "min" | "max" if matches!(kind, DataType::Interval(_)) => {
-            return Err(refuse(&format!("{name} of intervals"), "Use extract(epoch FROM …)"));
+            return Err(refuse(&format!("{name}() of intervals"), "Use extract(epoch FROM …)"));
         }
         "sum" | "avg" if distinct && kind == DataType::LargeBinary => {
             return Err(refuse(&format!("{name}(DISTINCT …) of numerics without a scale"), "Cast them to one"));
+        }
+        "min" | "max" if matches!(kind, DataType::Struct(_)) => {
+            return Err(refuse(&format!("{name}() of arrays"), IN_THE_READER));
         }
         "sum" => Function::Sum,
         "avg" => Function::Average,
         "min" | "bool_and" | "every" | "any_value" => Function::Least,
         "max" | "bool_or" => Function::Greatest,
-        _ => return Err(refuse(name, "Compute it in the query that reads the view")),
+        _ => return Err(refuse(&format!("{name}()"), IN_THE_READER)),
     };
-    let distinct = distinct && !matches!(function, Function::Least | Function::Greatest);
-    Ok((Call { function, distinct }, argument))
+    Ok((Call { function, keeps_values: distinct }, argument))
 }
 
 /// The only call of a window, which must number rows.

@@ -1,28 +1,34 @@
 //! Reads a job's statements, and makes its [`Plan`].
 
 mod calls;
+mod facts;
+mod graph;
 mod query;
 mod source;
+mod statements;
+mod subqueries;
 mod tested;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::catalog::{MemorySchemaProvider, SchemaProvider, TableProvider};
 use datafusion::common::Column;
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::execution::SessionState;
 use datafusion::prelude::SessionConfig;
-use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, CreateView, Ident, ObjectName, Spanned, Statement};
+use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, CreateView, Ident, ObjectName};
 use weir_dialect::{Bound, Context, Limits, Result, Room, SqlError, SqlState};
 
-use crate::operators::Operator;
-use crate::plan::{Node, Plan, Relation, RelationKind};
-use crate::rows;
+use self::graph::Graph;
+use self::statements::Statement;
+use crate::plan::{Plan, Relation, RelationKind, fingerprint};
 
-struct Planner {
-    plan: Plan,
+struct Planner<'a> {
+    graph: Graph,
+    /// The plan that the new one is to replace.
+    earlier: Option<&'a Plan>,
     /// The relations so far, for the binder. They have no rows.
     tables: MemorySchemaProvider,
     session: SessionState,
@@ -30,44 +36,67 @@ struct Planner {
     kept: Vec<(Arc<dyn TableProvider>, usize)>,
     /// Of the query that is being planned. See [`tested`].
     read_exactly: HashSet<Column>,
+    /// The definitions of the relations that the current statement reads.
+    read_relations: BTreeSet<u128>,
 }
 
 impl Plan {
     /// Plans the statements in `text`, or says which of them cannot be kept up to date, and why.
     pub fn new(text: &str) -> Result<Plan> {
-        // The session only plans, so it needs no room for rows.
-        let limits = Limits { threads: 1, memory_bytes: 0, disk_bytes: 0, folder: Default::default() };
-        let mut planner = Planner {
-            plan: Plan { nodes: Vec::new(), relations: Vec::new() },
-            tables: MemorySchemaProvider::new(),
-            session: weir_dialect::session(SessionConfig::new(), Room::new(limits)).build(),
-            kept: Vec::new(),
-            read_exactly: HashSet::new(),
-        };
-        let (text, source_names) = source::as_tables(text)?;
-        for statement in weir_dialect::parse(&text)? {
-            let (line, outcome) = match &statement {
-                Statement::CreateTable(table) if source_names.contains(&table.name.span().start) => {
-                    (table.name.span().start.line, planner.source(table))
-                }
-                Statement::CreateView(view) => (view.name.span().start.line, planner.view(view)),
-                other => (other.span().start.line, Err(unknown_statement())),
-            };
-            outcome.map_err(|error| error.state.error(format!("line {line}: {error}")))?;
-        }
-        Ok(planner.plan)
+        plan(text, None)
+    }
+
+    /// The same, for a job that replaces `earlier`. A view whose statement has not changed, nor any that it depends on,
+    /// keeps its nodes, even if this release would plan it otherwise.
+    pub fn after(earlier: &Plan, text: &str) -> Result<Plan> {
+        plan(text, Some(earlier))
     }
 }
 
-impl Planner {
+fn plan(text: &str, earlier: Option<&Plan>) -> Result<Plan> {
+    // The session only plans, so it needs no room for rows.
+    let limits = Limits { threads: 1, memory_bytes: 0, disk_bytes: 0, folder: Default::default() };
+    let mut planner = Planner {
+        graph: Graph::new(),
+        earlier,
+        tables: MemorySchemaProvider::new(),
+        session: weir_dialect::session(SessionConfig::new(), Room::new(limits)).build(),
+        kept: Vec::new(),
+        read_exactly: HashSet::new(),
+        read_relations: BTreeSet::new(),
+    };
+    for statement in statements::split(text, &Vec::from_iter(text.split_inclusive('\n')))? {
+        planner.statement(&statement).map_err(|error| statement.locate(error))?;
+    }
+    // What runs is always what was read back.
+    Plan::from_bytes(&planner.graph.finish().to_bytes())
+}
+
+impl Planner<'_> {
+    fn statement(&mut self, statement: &Statement) -> Result<()> {
+        self.read_relations.clear();
+        if !statement.has(0, "create") {
+            return Err(unknown_statement());
+        } else if statement.has(1, "sink") {
+            return self.sink(statement);
+        }
+        match statement.parse()? {
+            ast::Statement::CreateTable(table) if statement.has(1, "source") => self.source(&table),
+            ast::Statement::CreateView(view) => self.view(&view),
+            _ => Err(unknown_statement()),
+        }
+    }
+
     fn view(&mut self, view: &CreateView) -> Result<()> {
         let is_plain = !(view.or_replace || view.or_alter || view.temporary || view.if_not_exists);
         if !is_plain || view.options != CreateTableOptions::None {
             return Err(unknown_statement());
         }
+        self.begin(&view.name)?;
         let Bound { plan, mut names, repeatable, parameters, .. } = self.bind(&view.query)?;
         if !repeatable || !parameters.is_empty() {
-            return Err(refuse("now(), random() or a parameter", "Put the value in a source, and join with that"));
+            let what = "now(), CURRENT_DATE, CURRENT_TIMESTAMP, random() or a parameter";
+            return Err(refuse(what, "Put the value in a source, and join with that"));
         }
         if view.columns.len() > names.len() {
             return Err(SqlState::SYNTAX.error("the view has more names than its query has columns"));
@@ -75,40 +104,47 @@ impl Planner {
         names.iter_mut().zip(&view.columns).for_each(|(name, column)| *name = folded(&column.name));
         let node = self.query(&plan)?;
         let kind = if view.materialized { RelationKind::MaterializedView } else { RelationKind::View };
-        self.declare(&view.name, &names, kind, node)
+        self.declare(&view.to_string(), &names, kind, node)
     }
 
     fn bind(&self, query: &ast::Query) -> Result<Bound> {
-        let context = Context::new(&self.tables);
-        weir_dialect::bind(query, &context)
+        weir_dialect::bind(query, &Context::new(&self.tables))
     }
 
-    fn declare(&mut self, name: &ObjectName, columns: &[String], kind: RelationKind, node: usize) -> Result<()> {
-        let name = match &name.0[..] {
-            [part] if let Some(name) = part.as_ident() => folded(name),
+    /// Makes `name` the owner of the nodes to come.
+    fn begin(&mut self, name: &ObjectName) -> Result<()> {
+        self.graph.owner = match &name.0[..] {
+            [part] if let Some(name) = part.as_ident() => self.new_name(name)?,
             _ => return Err(refuse("a name with a schema", "Leave the schema out")),
         };
-        if self.tables.table_exist(&name) {
-            return Err(SqlState::DUPLICATE_ALIAS.error(format!("relation \"{name}\" already exists")));
-        }
-        if let Some((_, twice)) = columns.iter().enumerate().find(|(at, column)| columns[..*at].contains(column)) {
-            return Err(SqlState::AMBIGUOUS_COLUMN.error(format!("column \"{twice}\" specified more than once")));
-        }
-        let fields =
-            columns.iter().zip(&self.plan.nodes[node].types).map(|(name, it)| Field::new(name, it.clone(), true));
-        let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
-        self.tables.register_table(name.clone(), Arc::new(EmptyTable::new(schema.clone())))?;
-        self.plan.relations.push(Relation { name, schema, kind, node });
         Ok(())
     }
 
-    fn add(&mut self, operator: Operator, inputs: &[usize], types: Vec<DataType>) -> Result<usize> {
-        if let Some(kind) = types.iter().find(|kind| !rows::can_hold(kind)) {
-            return Err(refuse(&format!("a value of the type {kind}"), "Cast it to text"));
+    fn new_name(&self, name: &Ident) -> Result<String> {
+        let name = folded(name);
+        match self.tables.table_exist(&name) || self.graph.plan.sinks.iter().any(|sink| sink.name == name) {
+            true => Err(SqlState::DUPLICATE_ALIAS.error(format!("\"{name}\" already exists. Choose another name"))),
+            false => Ok(name),
         }
-        let only_adds = operator.keeps_adding() && inputs.iter().all(|&input| self.plan.nodes[input].only_adds);
-        self.plan.nodes.push(Node { operator, inputs: inputs.into(), types, only_adds });
-        Ok(self.plan.nodes.len() - 1)
+    }
+
+    fn declare(&mut self, statement: &str, columns: &[String], kind: RelationKind, mut node: usize) -> Result<()> {
+        if let Some((_, twice)) = columns.iter().enumerate().find(|(at, column)| columns[..*at].contains(column)) {
+            let message = format!("column \"{twice}\" specified more than once. Give each a name of its own");
+            return Err(SqlState::AMBIGUOUS_COLUMN.error(message));
+        }
+        let (name, definition) = (self.graph.owner.clone(), fingerprint(&(statement, &self.read_relations)));
+        let mut key = self.graph.facts[node].key();
+        if let Some(earlier) = self.earlier
+            && let Some(same) = earlier.relation(&name).filter(|it| it.definition == definition)
+        {
+            (node, key) = (self.graph.import(earlier, same.node)?, same.key.clone());
+        }
+        let fields = columns.iter().zip(&self.graph.plan.nodes[node].types);
+        let schema = Arc::new(Schema::new(Vec::from_iter(fields.map(|(name, it)| Field::new(name, it.clone(), true)))));
+        self.tables.register_table(name.clone(), Arc::new(EmptyTable::new(schema.clone())))?;
+        self.graph.plan.relations.push(Relation { name, schema, kind, node, key, definition });
+        Ok(())
     }
 }
 
@@ -121,5 +157,8 @@ fn refuse(what: &str, way_round: &str) -> SqlError {
 }
 
 fn unknown_statement() -> SqlError {
-    SqlState::NOT_SUPPORTED.error("a job has only plain CREATE SOURCE, CREATE VIEW and CREATE MATERIALIZED VIEW")
+    SqlState::NOT_SUPPORTED.error(
+        "a job cannot have this statement. It has only plain CREATE SOURCE, CREATE VIEW, CREATE MATERIALIZED VIEW and \
+         CREATE SINK",
+    )
 }

@@ -1,30 +1,31 @@
 //! Turns the binder's plan of a query into nodes.
 
-use std::slice::from_ref;
 use std::sync::Arc;
 
 use datafusion::arrow::array::new_null_array;
-use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::{DataType, Field};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, JoinType, NullEquality};
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::{MemTable, source_as_provider};
 use datafusion::logical_expr::{
     self as logical, Expr, FetchType, Limit, LogicalPlan, SkipType, SortExpr, TableScan, Window,
 };
-use weir_dialect::Result;
+use weir_dialect::{Formula, Result, SqlError, Type};
 
 use super::{Planner, calls, refuse, tested};
 use crate::changes::Changes;
-use crate::expressions::Expressions;
 use crate::operators::{Aggregate, Call, Function, Join, Numbering, Operator, Rank};
+
+pub(super) const IN_THE_READER: &str = "Compute it in the query that reads the view";
+/// A call's number is one byte.
+const MOST_CALLS: usize = 256;
 
 /// A node, with the names by which the plan knows its columns.
 #[derive(Clone)]
-struct Rows {
-    node: usize,
-    schema: DFSchema,
+pub(super) struct Rows {
+    pub node: usize,
+    pub schema: DFSchema,
 }
 
 /// Which rows the operators above would drop anyway.
@@ -36,7 +37,7 @@ struct Wanted {
     first: Option<u64>,
 }
 
-impl Planner {
+impl Planner<'_> {
     pub(super) fn query(&mut self, plan: &LogicalPlan) -> Result<usize> {
         let plan = self.session.optimize(plan)?;
         let outer = std::mem::replace(&mut self.read_exactly, tested::read_exactly(&plan)?);
@@ -61,19 +62,17 @@ impl Planner {
                 });
                 let mut input = self.rows(&projection.input, Wanted { ceilings: renamed.collect(), ..wanted })?;
                 let values = self.compile(&projection.expr, &mut input)?;
-                self.add(Operator::Project(values), &[input.node], types_of(&schema))?
+                self.graph.project(input.node, values)?
             }
             LogicalPlan::Filter(filter) => {
                 let ceilings = [wanted.ceilings, calls::ceilings(&filter.predicate)].concat();
-                let mut input = self.rows(&filter.input, Wanted { ceilings, first: None })?;
-                let condition = self.compile(from_ref(&filter.predicate), &mut input)?;
-                let node = self.add(Operator::Filter(condition), &[input.node], types_of(&input.schema))?;
-                return self.select(Rows { node, ..input }, &schema);
+                let input = self.rows(&filter.input, Wanted { ceilings, first: None })?;
+                return self.filter(input, &filter.predicate).and_then(|rows| self.select(rows, &schema));
             }
             LogicalPlan::Union(union) => {
                 let inputs = union.inputs.iter().map(|input| Ok(self.rows(input, Wanted::default())?.node));
                 let inputs = inputs.collect::<Result<Vec<_>>>()?;
-                self.add(Operator::Union, &inputs, types_of(&schema))?
+                self.graph.add(Operator::Union, &inputs, types_of(&schema))?
             }
             LogicalPlan::Join(join) => return self.join(join).and_then(|rows| self.select(rows, &schema)),
             LogicalPlan::Aggregate(aggregate) => {
@@ -98,7 +97,11 @@ impl Planner {
                 };
             }
             LogicalPlan::Limit(limit) => return self.limit(limit),
-            _ => return Err(refuse(&format!("{}", plan.display()), "Compute it in the query that reads the view")),
+            LogicalPlan::RecursiveQuery(_) => return Err(refuse("a RECURSIVE query", IN_THE_READER)),
+            LogicalPlan::Unnest(_) => {
+                return Err(refuse("a function that gives rows, such as unnest()", IN_THE_READER));
+            }
+            _ => return Err(refuse(&plan.display().to_string(), IN_THE_READER)),
         };
         Ok(Rows { node, schema })
     }
@@ -106,8 +109,9 @@ impl Planner {
     fn scan(&mut self, scan: &TableScan) -> Result<Rows> {
         let table = source_as_provider(&scan.source)?;
         let schema = nullable(&DFSchema::try_from_qualified_schema(scan.table_name.clone(), &table.schema())?)?;
-        let relation = self.plan.relations.iter().find(|relation| relation.name == scan.table_name.table());
+        let relation = self.graph.plan.relation(scan.table_name.table());
         let node = if let (Some(relation), true) = (relation, table.is::<EmptyTable>()) {
+            self.read_relations.insert(relation.definition);
             relation.node
         } else if let Some((_, node)) = self.kept.iter().find(|(known, _)| Arc::ptr_eq(known, &table)) {
             *node
@@ -119,25 +123,32 @@ impl Planner {
             let batch = constants.batches[0].try_read().expect("nobody writes to it")[0].clone();
             self.constant(Changes { columns: batch.columns().into(), weights: vec![1; batch.num_rows()] })?
         } else {
-            return Err(refuse(scan.table_name.table(), "List the rows with VALUES, or put them in a source"));
+            let what = "a table that is computed, as by generate_series() or a RECURSIVE query";
+            return Err(refuse(what, "List the rows with VALUES, or put them in a source"));
         };
         Ok(Rows { node, schema })
     }
 
     fn constant(&mut self, rows: Changes) -> Result<usize> {
         let types = rows.types();
-        self.add(Operator::Constant(rows), &[], types)
+        let can_encode = types.iter().all(|kind| Type::of(kind).is_some());
+        let rows = if can_encode { rows.encode().iter().map(Vec::from).collect() } else { Vec::new() };
+        self.graph.add(Operator::Constant { rows, decoded: Default::default() }, &[], types)
     }
 
-    fn aggregate(
+    pub(super) fn aggregate(
         &mut self,
         input: usize,
-        values: Expressions,
-        calls: Vec<Call>,
+        values: Vec<Formula>,
+        mut calls: Vec<Call>,
         types: Vec<DataType>,
     ) -> Result<usize> {
-        let input_only_adds = self.plan.nodes[input].only_adds;
-        self.add(Operator::Aggregate(Aggregate { values, calls, input_only_adds }), &[input], types)
+        if calls.len() > MOST_CALLS {
+            return Err(refuse(&format!("over {MOST_CALLS} aggregates in one query"), "Make two views of it"));
+        }
+        let has_deletes = !self.graph.facts[input].only_adds;
+        calls.iter_mut().filter(|call| call.function.picks()).for_each(|call| call.keeps_values = has_deletes);
+        self.graph.add(Operator::Aggregate(Aggregate { values, calls }), &[input], types)
     }
 
     fn join(&mut self, join: &logical::Join) -> Result<Rows> {
@@ -151,13 +162,30 @@ impl Planner {
         let (mut left, mut right) =
             (self.rows(&join.left, Wanted::default())?, self.rows(&join.right, Wanted::default())?);
         let (left_keys, right_keys): (Vec<_>, Vec<_>) = join.on.iter().cloned().unzip();
-        let condition = self.provide_subqueries(join.filter.as_slice(), &mut left)?;
+        let condition = self.provide_subqueries(join.filter.as_slice(), &mut left)?.pop();
+        let own_columns = right.schema.fields().len();
         let keys = [self.compile(&left_keys, &mut left)?, self.compile(&right_keys, &mut right)?];
-        let schema = left.schema.join(&right.schema)?;
-        let condition =
-            join.filter.as_ref().map(|_| Expressions::compile(&condition, &schema, &self.session)).transpose()?;
-        let join = Join { keys, condition, pads, nulls_match: join.null_equality == NullEquality::NullEqualsNull };
-        Ok(Rows { node: self.add(Operator::Join(join), &[left.node, right.node], types_of(&schema))?, schema })
+        // Both sides may have been given the value of the same subquery.
+        let fields = right.schema.iter().enumerate().map(|(at, (table, field))| match at < own_columns {
+            true => (table.cloned(), field.clone()),
+            false => (None, Arc::new(Field::clone(field).with_name(format!("{} on the right", field.name())))),
+        });
+        right.schema = DFSchema::new_with_metadata(fields.collect(), Default::default())?;
+        self.pair([left, right], keys, condition, pads, join.null_equality == NullEquality::NullEqualsNull)
+    }
+
+    pub(super) fn pair(
+        &mut self,
+        sides: [Rows; 2],
+        keys: [Vec<Formula>; 2],
+        condition: Option<Expr>,
+        pads: [bool; 2],
+        nulls_match: bool,
+    ) -> Result<Rows> {
+        let (schema, widths) =
+            (sides[0].schema.join(&sides[1].schema)?, sides.each_ref().map(|it| it.schema.fields().len()));
+        let join = Join { keys, condition: formulas(condition.as_slice(), &schema)?.pop(), pads, nulls_match, widths };
+        Ok(Rows { node: self.graph.add(Operator::Join(join), &sides.map(|it| it.node), types_of(&schema))?, schema })
     }
 
     fn window(&mut self, window: &Window, wanted: &Wanted, schema: &DFSchema) -> Result<Rows> {
@@ -165,8 +193,9 @@ impl Planner {
         let number = schema.columns().pop().expect("a window adds a column");
         let most = wanted.ceilings.iter().filter(|(column, _)| *column == number).map(|(_, most)| *most).min();
         // One new row could renumber all the others.
-        let most =
-            most.ok_or_else(|| refuse("numbers for all rows", "Keep the first few, as with WHERE number <= 10"))?;
+        let most = most.ok_or_else(|| {
+            refuse(&format!("{}() for all rows", call.fun.name()), "Keep the first few, as with WHERE number <= 10")
+        })?;
         let input = self.rows(&window.input, Wanted::default())?;
         let ranked =
             self.rank(input, &call.params.partition_by, &call.params.order_by, numbering, most, &number.name)?;
@@ -209,60 +238,41 @@ impl Planner {
     ) -> Result<Rows> {
         let keys = Vec::from_iter(partition.iter().chain(order.iter().map(|item| &item.expr)).cloned());
         let keys = self.compile(&keys, &mut input)?;
-        let order = order.iter().map(|item| SortOptions::new(!item.asc, item.nulls_first)).collect();
-        let rank = Rank { keys, order, numbering, most, input_only_adds: self.plan.nodes[input.node].only_adds };
-        let schema = with_column(&input.schema, name, DataType::UInt64)?;
-        Ok(Rows { node: self.add(Operator::Rank(rank), &[input.node], types_of(&schema))?, schema })
+        let (order, most) =
+            (order.iter().map(|item| (!item.asc, item.nulls_first)).collect(), most.try_into().unwrap_or(i64::MAX));
+        let rank = Rank { keys, order, numbering, most, input_only_adds: self.graph.facts[input.node].only_adds };
+        let schema = with_column(&input.schema, name, DataType::Int64)?;
+        Ok(Rows { node: self.graph.add(Operator::Rank(rank), &[input.node], types_of(&schema))?, schema })
     }
 
     /// Just the columns of `schema`.
-    fn select(&mut self, rows: Rows, schema: &DFSchema) -> Result<Rows> {
+    pub(super) fn select(&mut self, rows: Rows, schema: &DFSchema) -> Result<Rows> {
         if rows.schema.columns() == schema.columns() {
             return Ok(rows);
         }
         let columns = Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
-        let values = Expressions::compile(&columns, &rows.schema, &self.session)?;
-        Ok(Rows { node: self.add(Operator::Project(values), &[rows.node], types_of(schema))?, schema: schema.clone() })
-    }
-
-    /// It may add columns to the end of `input`.
-    fn compile(&mut self, expressions: &[Expr], input: &mut Rows) -> Result<Expressions> {
-        let expressions = self.provide_subqueries(expressions, input)?;
-        Expressions::compile(&expressions, &input.schema, &self.session)
-    }
-
-    /// Joins the value of each subquery that stands alone to all rows of `input`, and puts that column in its place.
-    fn provide_subqueries(&mut self, expressions: &[Expr], input: &mut Rows) -> Result<Vec<Expr>> {
-        let mut provide = |part: Expr| {
-            let Expr::ScalarSubquery(subquery) = &part else { return Ok(Transformed::no(part)) };
-            let (rows, schema) = (self.query(&subquery.subquery)?, nullable(subquery.subquery.schema())?);
-            let value = Expressions::compile(&[Expr::Column(schema.columns().remove(0))], &schema, &self.session)?;
-            let only = vec![Call { function: Function::Only, distinct: false }];
-            let value = self.aggregate(rows, value, only, types_of(&schema))?;
-
-            let no_keys = |schema| Expressions::compile(&[], schema, &self.session);
-            let keys = [no_keys(&input.schema)?, no_keys(&schema)?];
-            let join = Operator::Join(Join { keys, condition: None, pads: [false; 2], nulls_match: false });
-            let name = format!("subquery {value}");
-            input.schema = with_column(&input.schema, &name, schema.field(0).data_type().clone())?;
-            input.node = self.add(join, &[input.node, value], types_of(&input.schema))?;
-            Ok(Transformed::yes(Expr::Column(Column::new_unqualified(name))))
-        };
-        expressions.iter().map(|it| Ok(it.clone().transform_down(&mut provide)?.data)).collect()
+        Ok(Rows { node: self.graph.project(rows.node, formulas(&columns, &rows.schema)?)?, schema: schema.clone() })
     }
 }
 
-fn types_of(schema: &DFSchema) -> Vec<DataType> {
+pub(super) fn types_of(schema: &DFSchema) -> Vec<DataType> {
     schema.fields().iter().map(|field| field.data_type().clone()).collect()
 }
 
-fn nullable(schema: &DFSchema) -> Result<DFSchema> {
+pub(super) fn formulas(expressions: &[Expr], input: &DFSchema) -> Result<Vec<Formula>> {
+    let with_advice = |error: SqlError| error.state.error(format!("in a view, {error}. {IN_THE_READER}"));
+    expressions.iter().map(|expression| Formula::new(expression, input).map_err(with_advice)).collect()
+}
+
+/// Any column may be `NULL`, and a row's number is a `bigint` from the start.
+pub(super) fn nullable(schema: &DFSchema) -> Result<DFSchema> {
+    let held = |kind: &DataType| if *kind == DataType::UInt64 { DataType::Int64 } else { kind.clone() };
     let fields =
-        schema.iter().map(|(table, it)| (table.cloned(), Field::new(it.name(), it.data_type().clone(), true).into()));
+        schema.iter().map(|(table, it)| (table.cloned(), Field::new(it.name(), held(it.data_type()), true).into()));
     Ok(DFSchema::new_with_metadata(fields.collect(), Default::default())?)
 }
 
-fn with_column(schema: &DFSchema, name: &str, kind: DataType) -> Result<DFSchema> {
+pub(super) fn with_column(schema: &DFSchema, name: &str, kind: DataType) -> Result<DFSchema> {
     let column = vec![(None, Arc::new(Field::new(name, kind, true)))];
     Ok(schema.join(&DFSchema::new_with_metadata(column, Default::default())?)?)
 }

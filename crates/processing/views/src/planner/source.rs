@@ -1,73 +1,178 @@
-//! `CREATE SOURCE`, which has the syntax of `CREATE TABLE`.
+//! The statements that name a topic: `CREATE SOURCE` and `CREATE SINK`.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use datafusion::arrow::array::{ArrayRef, StringArray};
 use datafusion::arrow::datatypes::DataType;
+use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
-    ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, SqlOption, Statement, TableConstraint,
+    self, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, SqlOption, TableConstraint,
 };
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::ParserError;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
-use weir_dialect::{Result, SqlError, SqlState};
+use datafusion::sql::sqlparser::tokenizer::Token;
+use weir_dialect::{Argument, Declared, Interval, Result, SqlError, SqlState, StoredType, Type, TypeName};
 
+use super::statements::Statement;
 use super::{Planner, folded};
 use crate::operators::Operator;
-use crate::plan::RelationKind;
+use crate::plan::{Dedup, RelationKind, Sink, Source, SourceColumn};
 
-/// Writes `TABLE ` over each `SOURCE` that follows `CREATE`, which moves no position. Also gives where their names are.
-pub(super) fn as_tables(text: &str) -> Result<(String, Vec<Location>)> {
-    let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(ParserError::from)?;
-    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
-    let is = |token: &Token, keyword: &str| matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(keyword));
-    let (mut lines, mut names) = (Vec::from_iter(text.split('\n').map(str::to_owned)), Vec::new());
-    for [create, source, name] in tokens.array_windows() {
-        if is(&create.token, "create") && is(&source.token, "source") {
-            let line = &mut lines[source.span.start.line as usize - 1];
-            let (start, _) = line.char_indices().nth(source.span.start.column as usize - 1).expect("the word is there");
-            line.replace_range(start..start + "SOURCE".len(), "TABLE ");
-            names.push(name.span.start);
-        }
-    }
-    Ok((lines.join("\n"), names))
-}
+/// As in PostgreSQL.
+const MOST_COLUMNS: usize = 1600;
+const FORM_OF_SOURCE: &str = "cannot read this source. Write CREATE SOURCE name (column TYPE, …) WITH (topic = 'NAME')";
 
-impl Planner {
+impl Planner<'_> {
     pub(super) fn source(&mut self, table: &CreateTable) -> Result<()> {
-        let names = Vec::from_iter(table.columns.iter().map(|column| folded(&column.name)));
-        let types = table.columns.iter().map(|column| self.type_of(column)).collect::<Result<Vec<_>>>()?;
-        let (topic, key) = (topic_of(table)?, key_of(table, &names)?);
-        let name = table.name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default();
-        let mut node = self.add(Operator::Source(name), &[], types.clone())?;
-        if !key.is_empty() {
-            // Keys are compared as bytes, which tell `1.0` from `1.00` and `0` from `-0`.
-            let is_loose =
-                |kind: &DataType| kind.is_floating() || matches!(kind, DataType::LargeBinary | DataType::Interval(_));
-            if key.iter().any(|&column| is_loose(&types[column])) {
-                return Err(invalid("a primary key cannot be a float, an interval, or a numeric without a scale"));
-            }
-            node = self.add(Operator::Latest(key.clone()), &[node], types)?;
+        self.begin(&table.name)?;
+        let plain = CreateTableBuilder::new(table.name.clone()).columns(table.columns.clone());
+        let plain = plain.constraints(table.constraints.clone()).table_options(table.table_options.clone()).build();
+        if plain.to_string() != table.to_string() || table.columns.is_empty() {
+            return Err(invalid(FORM_OF_SOURCE));
+        } else if table.columns.len() > MOST_COLUMNS {
+            return Err(invalid(&format!(
+                "a source may have {MOST_COLUMNS} columns. Declare only those that views read"
+            )));
         }
-        self.declare(&table.name, &names, RelationKind::Source { topic, key }, node)
+        let names = Vec::from_iter(table.columns.iter().map(|column| folded(&column.name)));
+        let mut columns = table.columns.iter().map(|column| self.column(column)).collect::<Result<Vec<_>>>()?;
+        let (mut options, key) = (options_of(table)?, key_of(table, &names)?);
+        key.iter().for_each(|&column| columns[column].not_null = true);
+        let topic = self.new_topic(options.remove("topic").ok_or_else(|| invalid(FORM_OF_SOURCE))?)?;
+        let dedup = dedup_of(options, &names)?;
+        if dedup.is_some() && !key.is_empty() {
+            return Err(invalid(
+                "a source with a primary key cannot have \"dedup_by\". The latest record of each key counts",
+            ));
+        }
+        // Keys and ids are compared as bytes, which tell `1.0` from `1.00` and `0` from `-0`.
+        let is_loose = |it: &&SourceColumn| {
+            it.kind.0.is_floating()
+                || matches!(it.kind.0, DataType::LargeBinary | DataType::Interval(_) | DataType::Struct(_))
+        };
+        let compared = key.iter().chain(dedup.iter().flat_map(|dedup| &dedup.columns));
+        if let Some(SourceColumn { name, .. }) = compared.map(|&column| &columns[column]).find(is_loose) {
+            return Err(invalid(&format!(
+                "an id or a primary key cannot have \"{name}\", which is a float, an interval, JSON, or a numeric without \
+                 a scale. Give it another type"
+            )));
+        }
+        let types = Vec::from_iter(columns.iter().map(|column| column.kind.0.clone()));
+        let source = Source { topic: topic.clone(), key: key.clone(), dedup, columns };
+        let mut node = self.graph.add(Operator::Source(source), &[], types.clone())?;
+        if !key.is_empty() {
+            node = self.graph.add(Operator::Latest(key.clone()), &[node], types)?;
+        }
+        self.declare(&table.to_string(), &names, RelationKind::Source { topic, key }, node)
     }
 
-    /// That of a cast to the column's type.
-    fn type_of(&self, column: &ColumnDef) -> Result<DataType> {
+    pub(super) fn sink(&mut self, statement: &Statement) -> Result<()> {
+        let tokens = Vec::from_iter(statement.tokens.iter().map(|it| &it.token));
+        let has_keywords = statement.has(3, "from") && statement.has(5, "with") && statement.has(7, "topic");
+        let (
+            [_, _, _, _, _, _, Token::LParen, _, Token::Eq, Token::SingleQuotedString(topic), Token::RParen],
+            Some(name),
+            Some(view),
+            true,
+        ) = (&tokens[..], statement.word(2), statement.word(4), has_keywords)
+        else {
+            return Err(invalid("cannot read this sink. Write CREATE SINK name FROM view WITH (topic = 'NAME')"));
+        };
+        let view = folded(&view);
+        if self.graph.plan.relation(&view).is_none_or(|it| it.kind != RelationKind::MaterializedView) {
+            return Err(invalid(&format!("\"{view}\" is no materialized view. Make it one, before its sink")));
+        }
+        let sink = Sink { name: self.new_name(&name)?, view, topic: self.new_topic(topic.clone())? };
+        self.graph.plan.sinks.push(sink);
+        Ok(())
+    }
+
+    fn new_topic(&self, topic: String) -> Result<String> {
+        let plan = &self.graph.plan;
+        let reads = |kind: &RelationKind| matches!(kind, RelationKind::Source { topic: known, .. } if *known == topic);
+        let reader = plan.relations.iter().find(|it| reads(&it.kind)).map(|it| &it.name);
+        let is_legal = |it: u8| it.is_ascii_alphanumeric() || b"._-".contains(&it);
+        match reader.or(plan.sinks.iter().find(|it| it.topic == topic).map(|it| &it.name)) {
+            Some(user) => Err(invalid(&format!("{user} has the topic '{topic}' already. Use each topic once"))),
+            None if (1..250).contains(&topic.len()) && topic.bytes().all(is_legal) => Ok(topic),
+            None => Err(invalid(
+                "this \"topic\" is no topic's name. Use 1 to 249 letters, digits, dots, hyphens and underscores",
+            )),
+        }
+    }
+
+    fn column(&self, column: &ColumnDef) -> Result<SourceColumn> {
+        let name = folded(&column.name);
+        let (digits, length) = match TypeName::of(&column.data_type).map(|it| (it.kind, it.declared)) {
+            Ok((Type::Numeric, Some(Declared::Numeric(precision, scale)))) => (Some((precision, scale)), None),
+            Ok((Type::Text, Some(Declared::Varchar(length)))) => (None, length.map(|it| it as usize)),
+            Ok((kind, None | Some(Declared::Unit(_)))) if !matches!(kind, Type::Array(_) | Type::Oid) => (None, None),
+            _ => {
+                let kind = &column.data_type;
+                return Err(invalid(&format!(
+                    "column \"{name}\" cannot have the type {kind}. Use TEXT, or JSONB for an array"
+                )));
+            }
+        };
+        // It is held as the result of a cast to its type is.
         let cast = format!("SELECT CAST(x AS {}) FROM (VALUES (NULL::text)) AS v (x)", column.data_type);
-        let [Statement::Query(query)] = &weir_dialect::parse(&cast)?[..] else { unreachable!("it is one query") };
-        Ok(self.bind(query)?.plan.schema().field(0).data_type().clone())
+        let [ast::Statement::Query(query)] = &weir_dialect::parse(&cast)?[..] else { unreachable!("it is one query") };
+        let kind = StoredType(self.bind(query)?.plan.schema().field(0).data_type().clone());
+        let not_null = column.options.iter().any(|it| it.option == ColumnOption::NotNull);
+        Ok(SourceColumn { name, kind, not_null, digits, length })
     }
 }
 
-fn topic_of(table: &CreateTable) -> Result<String> {
-    match &table.table_options {
-        CreateTableOptions::With(options)
-            if let [SqlOption::KeyValue { key, value: Expr::Value(value) }] = &options[..]
-                && let Some(topic) = value.value.clone().into_string()
-                && folded(key) == "topic"
-                && table.query.is_none() =>
-        {
-            Ok(topic)
+fn options_of(table: &CreateTable) -> Result<BTreeMap<String, String>> {
+    let CreateTableOptions::With(written) = &table.table_options else { return Err(invalid(FORM_OF_SOURCE)) };
+    let mut options = BTreeMap::new();
+    for option in written {
+        let SqlOption::KeyValue { key, value } = option else { return Err(invalid(FORM_OF_SOURCE)) };
+        let (key, text) =
+            (folded(key), if let Expr::Value(it) = value { it.value.clone().into_string() } else { None });
+        let problem = match text {
+            _ if !["topic", "dedup_by", "dedup_for"].contains(&&*key) => {
+                "is unknown. There are topic, dedup_by and dedup_for"
+            }
+            None => "needs a text. Put its value in single quotes",
+            Some(_) if options.contains_key(&key) => "is given twice. Leave one out",
+            Some(text) => {
+                options.insert(key, text);
+                continue;
+            }
+        };
+        return Err(invalid(&format!("the option \"{key}\" {problem}")));
+    }
+    Ok(options)
+}
+
+fn dedup_of(options: BTreeMap<String, String>, names: &[String]) -> Result<Option<Dedup>> {
+    let (id, horizon) = match (options.get("dedup_by"), options.get("dedup_for")) {
+        (Some(id), Some(horizon)) => (id, horizon),
+        (None, None) => return Ok(None),
+        _ => {
+            return Err(invalid(
+                "\"dedup_by\" and \"dedup_for\" go together. Write dedup_by = 'id', dedup_for = '35 days'",
+            ));
         }
-        _ => Err(invalid("a source ends with WITH (topic = 'NAME')")),
+    };
+    let position = |name: &str| {
+        let found =
+            [name.into(), name.to_ascii_lowercase()].iter().find_map(|it| names.iter().position(|known| known == it));
+        found.ok_or_else(|| {
+            invalid(&format!("\"dedup_by\" names '{name}', which is no column of the source. Declare it"))
+        })
+    };
+    let columns = id.split(',').map(|name| position(name.trim().trim_matches('"'))).collect::<Result<_>>()?;
+    let text: ArrayRef = Arc::new(StringArray::from(vec![horizon.as_str()]));
+    let interval = weir_dialect::from_text(&text, Type::Interval).ok().and_then(|it| Interval::reader(&it)(0));
+    // A month has no fixed length, and a bare number would be seconds.
+    let interval = interval.filter(|it| it.months == 0 && horizon.trim().parse::<f64>().is_err());
+    let micros =
+        interval.and_then(|it| u64::try_from(i128::from(it.days) * 86_400_000_000 + i128::from(it.micros)).ok());
+    match micros {
+        Some(micros @ 1000..) => Ok(Some(Dedup { horizon: Duration::from_micros(micros), columns })),
+        _ => Err(invalid("\"dedup_for\" is no length of time. Write it like '35 days' or '12 hours'")),
     }
 }
 

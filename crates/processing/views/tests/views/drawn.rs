@@ -30,7 +30,7 @@ fn every_epoch_of_a_drawn_view_is_what_postgresql_answers() {
                 }
             }
         }
-        let mut pair = postgres.pair(&queries);
+        let mut pair = postgres.pair_with_seed(&queries, seed);
         pair.ignores_scales = true;
         for _ in 0..EPOCHS {
             draw.changes(&mut pair);
@@ -75,17 +75,22 @@ impl Draw {
         let (from, p) = self.source(depth);
         match self.chance.random_range(0..13) {
             0 => format!("SELECT * FROM {from} WHERE {}", self.condition(&p)),
-            1 | 2 => format!("SELECT * FROM {from} WHERE {}", self.subquery_condition(&p, depth)),
+            1 => format!("SELECT * FROM {from} WHERE {}", self.subquery_condition(&p, depth)),
+            2 => {
+                format!("SELECT * FROM {from} WHERE {} AND {}", self.subquery_condition(&p, depth), self.condition(&p))
+            }
             3 => format!("SELECT {} FROM {from}", self.values(&p, &p)),
             4 => format!("SELECT {} AS x, y, s FROM {from}", self.scalar_subquery(&p, depth)),
             5 | 6 => self.grouped(&from, &p),
             7..=9 => {
-                let ((other, q), kind) = (self.source(depth), self.pick(&["", "LEFT", "RIGHT", "FULL"]));
+                let ((other, q), kind) =
+                    (self.source(depth), self.pick(&[",", "JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]));
                 let key = self.pick(&["P.x = Q.x", "P.x = Q.x", "P.s = Q.s", "P.y = Q.y", "P.x = Q.y AND P.s = Q.s"]);
                 let more = self.pick(&["", "", " AND P.y < Q.y", " AND Q.s <> 'a'", " AND (P.x > 1 OR Q.y IS NULL)"]);
                 format!(
-                    "SELECT {} FROM {from} {kind} JOIN {other} ON {}",
+                    "SELECT {} FROM {from} {kind} {other} {} {}",
                     self.values(&p, &q),
+                    if kind == "," { "WHERE" } else { "ON" },
                     named(key + &more, &p, &q)
                 )
             }
@@ -167,12 +172,17 @@ impl Draw {
     fn subquery_condition(&mut self, p: &str, depth: u32) -> String {
         let ((from, q), not) = (self.source(depth), self.pick(&["", "NOT"]));
         let link = named(self.link(), p, &q);
-        match self.chance.random_range(0..6) {
+        match self.chance.random_range(0..7) {
             0 | 1 => format!("{not} EXISTS (SELECT 1 FROM {from} WHERE {link})"),
             2 => format!("{p}.x {not} IN (SELECT x FROM {from} WHERE {link})"),
             3 => format!("({p}.s, {p}.y) {not} IN (SELECT s, y FROM {from})"),
             4 => format!("{p}.y >= {} (SELECT y FROM {from} WHERE {link})", self.pick(&["ANY", "ALL"])),
-            _ => format!("{p}.x >= {}", self.scalar_subquery(p, depth)),
+            _ => format!(
+                "{p}.{} {} {}",
+                self.pick(&["x", "x", "y"]),
+                self.pick(&[">=", ">", "<", "<=", "=", "<>"]),
+                self.scalar_subquery(p, depth)
+            ),
         }
     }
 

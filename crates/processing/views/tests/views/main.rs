@@ -1,5 +1,11 @@
 //! After every epoch, each view is what a real PostgreSQL answers for its query.
 
+mod both_ways;
+mod decoding;
 mod drawn;
 mod pair;
+mod records;
+mod stored;
+mod tpch;
+mod tpch_files;
 mod traps;

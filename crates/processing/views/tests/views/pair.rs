@@ -1,19 +1,21 @@
 //! The same sources, views and changes in a `Runner` and in PostgreSQL.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use datafusion::arrow::array::AsArray;
 use datafusion::catalog::MemorySchemaProvider;
 use datafusion::physical_plan::collect;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::Statement;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
 use tokio::runtime::Runtime;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 use weir_dialect::{Context, Limits, Room};
 use weir_servers::postgres::Server;
-use weir_views::{Changes, Plan, Runner};
+use weir_views::{Changes, Message, Plan, Runner};
 
-type Row = Vec<Option<String>>;
+use crate::records::{Row, View};
 
 /// Their columns and types. `log` only grows, and the others have the primary key `id`.
 const SOURCES: [&str; 3] = ["log", "a", "b"];
@@ -30,11 +32,16 @@ pub struct Pair<'a> {
     postgres: &'a Postgres,
     pub runner: Runner,
     queries: Vec<String>,
-    /// What each view's changes add up to.
-    views: Vec<BTreeMap<Row, i64>>,
+    views: Vec<View>,
+    /// Decides how an epoch's messages are ordered and cut.
+    chance: StdRng,
     records: BTreeMap<String, Vec<(String, i64)>>,
     /// Of equal values such as `1.0` and `1.00`, either system may pick either.
     pub ignores_scales: bool,
+    /// An epoch reaches an operator in up to so many pieces.
+    pub most_pieces: usize,
+    /// How often the last epoch read or wrote an entry.
+    pub accesses: u64,
 }
 
 pub fn job(queries: &[String]) -> String {
@@ -60,13 +67,31 @@ impl Postgres {
 
     /// With empty sources, and a view for each query.
     pub fn pair(&self, queries: &[impl ToString]) -> Pair<'_> {
+        self.pair_with_seed(queries, 0)
+    }
+
+    /// With most seeds, batches and bags are so small that a few rows fill them.
+    pub fn pair_with_seed(&self, queries: &[impl ToString], seed: u64) -> Pair<'_> {
         for name in SOURCES {
             self.run(&format!("DROP TABLE IF EXISTS {name}; CREATE TABLE {name} ({})", columns(name))).unwrap();
         }
         let queries = Vec::from_iter(queries.iter().map(ToString::to_string));
-        let runner = Runner::new(Plan::new(&job(&queries)).unwrap_or_else(|error| panic!("{error}: {queries:?}")));
-        let views = vec![BTreeMap::new(); queries.len()];
-        Pair { postgres: self, runner, queries, views, records: BTreeMap::new(), ignores_scales: false }
+        let plan = Plan::new(&job(&queries)).unwrap_or_else(|error| panic!("{error}: {queries:?}"));
+        let (plan, mut chance) = (Plan::from_bytes(&plan.to_bytes()).unwrap(), StdRng::seed_from_u64(seed));
+        let [batch_rows, inline_bytes] = [[1, 5, 2048], [0, 40, 256]].map(|sizes| *sizes.choose(&mut chance).unwrap());
+        let (runner, views) =
+            (Runner::with_sizes(plan, batch_rows, inline_bytes), vec![View::default(); queries.len()]);
+        Pair {
+            postgres: self,
+            runner,
+            queries,
+            views,
+            chance,
+            records: BTreeMap::new(),
+            ignores_scales: false,
+            most_pieces: 3,
+            accesses: 0,
+        }
     }
 
     /// The rows, or the error's code.
@@ -105,17 +130,28 @@ impl Pair<'_> {
     }
 
     pub fn run_epoch(&mut self) {
-        let records = std::mem::take(&mut self.records).into_iter().map(|(name, rows)| (name, self.batch(&rows)));
-        let changes = self.runner.run_epoch(&records.collect());
-        for (at, view) in self.views.iter_mut().enumerate() {
-            let Changes { columns, weights } = &changes[&format!("v{at}")];
-            let texts = Vec::from_iter(columns.iter().map(|column| weir_dialect::to_text(column).unwrap()));
-            let texts = Vec::from_iter(texts.iter().map(|column| Vec::from_iter(column.as_string::<i32>())));
-            for (row, weight) in weights.iter().enumerate() {
-                *view.entry(texts.iter().map(|column| column[row].map(str::to_owned)).collect()).or_default() += weight;
+        let records =
+            std::mem::take(&mut self.records).into_iter().map(|(name, rows)| (name, self.batch(&rows))).collect();
+        let deliver = &mut |mut messages: Vec<Message>| {
+            messages.shuffle(&mut self.chance);
+            messages
+                .chunks(messages.len().div_ceil(self.chance.random_range(1..=self.most_pieces)))
+                .map(Vec::from)
+                .collect()
+        };
+        let before = self.runner.accesses();
+        let changes = self.runner.run_epoch_in_pieces(&records, deliver);
+        self.accesses = self.runner.accesses() - before;
+        for (at, (view, query)) in self.views.iter_mut().zip(&self.queries).enumerate() {
+            let name = format!("v{at}");
+            let rows = view.change(&changes[&name]).rows();
+            if let Some(key) = &self.runner.plan().relations.iter().find(|it| it.name == name).unwrap().key {
+                let keys = BTreeSet::from_iter(rows.iter().map(|row| Vec::from_iter(key.iter().map(|&it| &row[it]))));
+                assert_eq!(keys.len(), rows.len(), "{key:?} is no key of {query}");
             }
-            view.retain(|_, copies| *copies != 0);
-            assert!(view.values().all(|copies| *copies > 0), "{}: {view:?}", self.queries[at]);
+            if let Some(restated) = self.runner.restate(&name) {
+                assert_eq!(View::default().change(&restated), view, "restated: {query}");
+            }
         }
     }
 
@@ -126,8 +162,8 @@ impl Pair<'_> {
         for (at, (query, view)) in self.queries.iter().zip(&self.views).enumerate() {
             let (name, normal) =
                 (format!("v{at}"), |row: Row| if self.ignores_scales { without_scales(row) } else { row });
-            let rows = view.iter().flat_map(|(row, copies)| vec![row.clone(); *copies as usize]).collect();
-            let ours = self.runner.failure(&name).map_or(Ok(rows), |failure| Err(failure.error.state.code().into()));
+            let ours =
+                self.runner.failure(&name).map_or(Ok(view.rows()), |failure| Err(failure.error.state.code().into()));
             let [ours, theirs] = [ours, self.postgres.run(query)].map(|answer| {
                 let mut rows = Vec::from_iter(answer?.into_iter().map(normal));
                 rows.sort();

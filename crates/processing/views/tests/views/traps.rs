@@ -23,7 +23,7 @@ fn a_row_that_fails_hides_its_views_until_it_is_corrected() {
     assert_eq!(pair.runner.failure("v0"), None);
     pair.put("a", "1, 0").put("a", "2, 1").put("a", "3, 1").put("b", "2, 1").check();
     let failure = pair.runner.failure("v0").unwrap();
-    assert_eq!((&*failure.error.message, &*failure.row), ("division by zero", "(1, 0)"));
+    assert_eq!((&*failure.error.message, &*failure.row), ("division by zero", "(1, 0, NULL, NULL, NULL, NULL)"));
     assert!((1..5).all(|view| pair.runner.failure(&format!("v{view}")).is_some()));
     pair.put("a", "1, 3").delete("a", 3).delete("b", 2).check();
     assert!((0..6).all(|view| pair.runner.failure(&format!("v{view}")).is_none()));
@@ -88,16 +88,18 @@ fn an_epoch_costs_what_its_changes_do_and_deleted_rows_leave_no_state() {
         "SELECT id FROM a ORDER BY id DESC LIMIT 3",
         "SELECT id FROM a WHERE id NOT IN (SELECT id FROM b)",
         "SELECT a.id FROM a FULL JOIN b USING (id)",
+        "SELECT id FROM a WHERE id > (SELECT max(id) FROM b)",
+        "SELECT a.id FROM a, a AS c, b WHERE a.id = b.id AND b.id = c.id AND EXISTS (SELECT FROM b WHERE id = a.id)",
     ]);
+    pair.most_pieces = 1;
     pair.put("b", "-1").check();
     let empty = pair.runner.entries();
     for id in 0..1000 {
         pair.put("a", &format!("{id}, 1"));
     }
     pair.check();
-    let before = pair.runner.accesses();
     pair.delete("a", 999).put("b", "5").check();
-    assert!(pair.runner.accesses() - before < 100, "{}", pair.runner.accesses() - before);
+    assert!(pair.accesses < 100, "{}", pair.accesses);
     for id in 0..1000 {
         pair.delete("a", id);
     }
@@ -113,7 +115,7 @@ fn extremes_of_a_source_that_only_grows_keep_only_the_winners() {
         pair.put("log", &id.to_string());
     }
     pair.check();
-    assert_eq!(pair.runner.entries(), 6);
+    assert!(pair.runner.state().map(|(_, parts)| parts.concat().len()).sum::<usize>() < 100);
 }
 
 #[test]
@@ -147,10 +149,36 @@ fn what_cannot_be_kept_exactly_is_refused_with_its_line_and_a_way_round() {
         ("SELECT 1; CREATE SOURCE s (x int)", "WITH (topic"),
         ("SELECT 1; CREATE SOURCE s (x int UNIQUE) WITH (topic = 't')", "only constraints"),
         ("SELECT 1; CREATE SOURCE s (x numeric PRIMARY KEY) WITH (topic = 't')", "a primary key cannot"),
+        ("SELECT 1; CREATE SOURCE s (x int[]) WITH (topic = 't')", "JSONB for an array"),
+        ("SELECT 1; CREATE SOURCE s (x int) WITH (topic = 'a')", "Use each topic once"),
+        ("SELECT 1; CREATE SOURCE s (x int) WITH (topic = 'a b')", "Use 1 to 249"),
+        ("SELECT 1; CREATE SOURCE s (x int) WITH (topic = 't', format = 'avro')", "is unknown"),
+        ("SELECT 1; CREATE SOURCE s (x int) WITH (topic = 't', dedup_by = 'x')", "go together"),
+        ("SELECT 1; CREATE SOURCE s (x int) WITH (topic = 't', dedup_by = 'y', dedup_for = '1 day')", "no column"),
+        ("SELECT 1; CREATE SOURCE s (x int) WITH (topic = 't', dedup_by = 'x', dedup_for = '35')", "like '35 days'"),
+        ("SELECT 1; CREATE SINK s FROM a WITH (topic = 't')", "is no materialized view"),
+        ("SELECT 1; CREATE SINK s FROM v0 WITH (topic = 'log')", "Use each topic once"),
+        ("SELECT 1; CREATE SINK s AS SELECT 1", "Write CREATE SINK name FROM"),
+        ("SELECT 1 CREATE VIEW w AS SELECT 1", "end this statement with ;"),
+        ("SELECT cardinality(ARRAY[k, k]) FROM a", "in the query that reads the view"),
+        ("SELECT * FROM generate_series(1, 3)", "List the rows"),
         ("SELECT 'é'; CREATE SOURCE a (x int) WITH (topic = 't')", "already exists"),
     ] {
         let error = Plan::new(&job(&[query.into()])).err().unwrap_or_else(|| panic!("{query} is accepted"));
-        assert!(error.message.starts_with("line 4: ") && error.message.contains(words), "{query}: {error}");
+        assert!(error.message.starts_with("line 4, column ") && error.message.contains(words), "{query}: {error}");
+    }
+}
+
+#[test]
+fn a_refusal_points_at_the_word_that_it_names() {
+    for (query, position) in [
+        ("SELECT id,\n  'é', sum(f) FROM a GROUP BY id", "line 5, column 8: "),
+        ("SELECT id\n  FROM a WHERE missing > 0", "line 5, column 16: "),
+        ("SELECT id\n  FROM a ORDER BY id OFFSET 1", "line 5, column 22: "),
+        ("SELECT id\n  FROM a WHERE (k > )", "line 5, column 21: "),
+    ] {
+        let error = Plan::new(&job(&[query.into()])).err().unwrap();
+        assert!(error.message.starts_with(position), "{query}: {error}");
     }
 }
 

@@ -5,7 +5,7 @@ use std::{ops::Range, rc::Rc};
 use crate::{Block, Malformed, Printer, Shape};
 use serde::de::DeserializeOwned;
 
-use super::layout::{Member, members_of};
+use super::layout::{Member, Node, members_of};
 use super::tokens;
 
 /// Templates of so many bytes in all are remembered.
@@ -42,6 +42,12 @@ impl Objects {
             }
         }
         Ok(())
+    }
+
+    /// The members of the objects of a shape, if that is known: each name, and its slot unless its value is nested.
+    pub fn members(&self, shape_number: usize) -> Option<impl Iterator<Item = (&str, Option<usize>)>> {
+        let slot = |value: &Node| if let Node::Slot(slot) = value { Some(*slot) } else { None };
+        Some(self.0.layouts[shape_number].as_ref()?.iter().map(move |member| (&*member.name, slot(&member.value))))
     }
 
     /// The record's object, unless its text has to be judged.

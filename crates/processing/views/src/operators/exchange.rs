@@ -1,0 +1,155 @@
+//! The two halves of a keyed operator, before and after its exchange.
+//!
+//! Both add up what they get. So a very busy key costs its owner one message for many thousands of rows, and costs the
+//! state one change for each epoch.
+
+use std::mem::take;
+
+use weir_runtime::faults::planted;
+
+use super::latest::{self, Latest};
+use super::partials::Partials;
+use super::{Operator, Output, Send, Step};
+use crate::changes::Changes;
+use crate::entries::Entries;
+use crate::failures::Failures;
+use crate::net::Net;
+use crate::plan::Node;
+use crate::rows::{put_integer, take_integer};
+
+/// A sender holds back about this much, which stays in the processor's cache.
+const HELD_BYTES: usize = 1 << 20;
+
+/// Turns one input's changes into messages, each for the owner of a key.
+pub struct Sender {
+    node: Node,
+    input: usize,
+    net: Net,
+    partials: Partials,
+}
+
+/// Gathers the messages for one worker's keys, and applies them to the state.
+pub struct Receiver {
+    node: Node,
+    nets: [Net; 2],
+    partials: Partials,
+    latest: Latest,
+}
+
+impl Node {
+    /// For the input with this number, of a node that is [keyed](crate::Role::Keyed).
+    pub fn sender(&self, input: usize) -> Sender {
+        Sender { node: self.clone(), input, net: Net::default(), partials: Partials::default() }
+    }
+
+    /// For a node that is [keyed](crate::Role::Keyed).
+    pub fn receiver(&self) -> Receiver {
+        Receiver {
+            node: self.clone(),
+            nets: Default::default(),
+            partials: Partials::default(),
+            latest: Latest::default(),
+        }
+    }
+}
+
+impl Sender {
+    /// Calls `send` with keys and their messages. It may hold about a megabyte back.
+    pub fn push(&mut self, input: &Changes, failures: &mut Failures, send: &mut Send<'_>) {
+        match &*self.node.operator {
+            Operator::Latest(key) => latest::send(key, input, send),
+            Operator::Aggregate(aggregate) => self.partials.add(aggregate, input, failures),
+            Operator::Join(join) => join.route(self.input, input, failures, &mut self.net),
+            Operator::Threshold(threshold) => threshold.route(self.input, input, failures, &mut self.net),
+            Operator::Rank(rank) => rank.route(input, failures, &mut self.net),
+            _ => unreachable!("the node is not keyed"),
+        }
+        if self.net.bytes() + self.partials.bytes() > HELD_BYTES {
+            self.flush(send);
+        }
+    }
+
+    /// Sends all that it has held back. That must be done before each barrier.
+    pub fn flush(&mut self, send: &mut Send<'_>) {
+        if !planted("views-partial-sums-miss-the-barrier") || self.partials.bytes() > 512 {
+            take(&mut self.partials).send(send);
+        }
+        let mut message = Vec::new();
+        for change in take(&mut self.net).iter() {
+            message.clear();
+            put_integer(&mut message, change.weight);
+            message.extend_from_slice(change.item);
+            send(change.key, &message);
+        }
+    }
+}
+
+impl Receiver {
+    /// Call this once in a node's life, on the owner of the empty key. A total without `GROUP BY` then gets its row.
+    pub fn begin(&mut self) {
+        if let Operator::Aggregate(aggregate) = &*self.node.operator
+            && aggregate.keys().is_empty()
+        {
+            self.partials.group(aggregate, &[]);
+        }
+    }
+
+    /// Takes what a sender of the input with this number has sent. It touches no state.
+    pub fn receive(&mut self, input: usize, key: &[u8], mut message: &[u8]) {
+        match &*self.node.operator {
+            Operator::Latest(_) => self.latest.receive(key, message),
+            Operator::Aggregate(aggregate) => self.partials.receive(aggregate, key, message),
+            _ => {
+                let weight = take_integer(&mut message);
+                self.nets[input].add(key, &[message], weight);
+            }
+        }
+    }
+
+    /// The size of what it has gathered.
+    pub fn bytes(&self) -> usize {
+        self.nets[0].bytes() + self.nets[1].bytes() + self.partials.bytes() + self.latest.bytes()
+    }
+
+    /// Applies what it has gathered, and emits the changes of its output. That must be done before each barrier, and may
+    /// be done at any other time.
+    pub fn apply(&mut self, entries: &mut dyn Entries, failures: &mut Failures, emit: &mut dyn FnMut(Changes)) {
+        let step = &mut Step { output: Output::new(&self.node.types, entries.batch_rows(), emit), entries, failures };
+        let nets = take(&mut self.nets);
+        match &*self.node.operator {
+            Operator::Latest(_) => take(&mut self.latest).apply(step),
+            Operator::Aggregate(aggregate) => aggregate.apply(take(&mut self.partials), step),
+            Operator::Join(join) => join.apply(&nets, step),
+            Operator::Threshold(threshold) => threshold.apply(&nets, step),
+            Operator::Rank(rank) => rank.apply(&nets[0], step),
+            _ => unreachable!("the node is not keyed"),
+        }
+        step.output.flush();
+    }
+
+    /// Emits the node's whole output for `keys`, but for rows that fail. It changes no state.
+    pub fn restate(&mut self, keys: &[Vec<u8>], entries: &mut dyn Entries, emit: &mut dyn FnMut(Changes)) {
+        let (batch_rows, failures) = (entries.batch_rows(), &mut Failures::new());
+        let step = &mut Step { output: Output::new(&self.node.types, batch_rows, emit), entries, failures };
+        for keys in keys.chunks(batch_rows) {
+            match &*self.node.operator {
+                Operator::Latest(_) => latest::restate(keys, step),
+                Operator::Aggregate(aggregate) => aggregate.restate(keys, step),
+                Operator::Join(join) => join.restate(keys, step),
+                Operator::Threshold(threshold) if keys.iter().any(Vec::is_empty) => threshold.restate(step),
+                Operator::Rank(rank) => rank.restate(keys, step),
+                _ => {}
+            }
+            step.failures.clear();
+        }
+        step.output.flush();
+    }
+}
+
+impl Step<'_> {
+    /// The entry of each of `keys` whose name is empty.
+    pub(super) fn get_each<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]> + Clone) -> Vec<Option<Vec<u8>>> {
+        keys.clone().for_each(|key| self.entries.will_get(key, &[]));
+        keys.map(|key| self.entries.get(key, &[])).collect()
+    }
+}

@@ -1,0 +1,95 @@
+//! The nodes of a plan that is being made. Equal nodes are one, and neighbouring projections are merged.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use weir_dialect::{Formula, Result, SqlState, Type};
+
+use super::facts::Facts;
+use super::refuse;
+use crate::expressions::types_of;
+use crate::operators::Operator;
+use crate::plan::{Node, Plan, RelationKind, fingerprint};
+
+const MOST_NODES: usize = 20_000;
+
+pub(super) struct Graph {
+    pub plan: Plan,
+    /// For each node.
+    pub facts: Vec<Facts>,
+    /// That of new nodes.
+    pub owner: String,
+    by_id: BTreeMap<u128, usize>,
+}
+
+impl Graph {
+    pub fn new() -> Self {
+        Self { plan: Plan::empty(), facts: Vec::new(), owner: String::new(), by_id: BTreeMap::new() }
+    }
+
+    pub fn add(&mut self, operator: Operator, inputs: &[usize], types: Vec<DataType>) -> Result<usize> {
+        if let Some(kind) = types.iter().find(|kind| Type::of(kind).is_none()) {
+            return Err(refuse(&format!("a value of the type {kind}"), "Cast it to text"));
+        }
+        let input_ids = Vec::from_iter(inputs.iter().map(|&input| self.plan.nodes[input].id));
+        let id =
+            fingerprint(&(&operator, input_ids, Vec::from_iter(types.iter().cloned().map(weir_dialect::StoredType))));
+        self.insert(Node { id, owner: self.owner.clone(), inputs: inputs.into(), types, operator: Arc::new(operator) })
+    }
+
+    pub fn project(&mut self, input: usize, values: Vec<Formula>) -> Result<usize> {
+        let (below, only_copy) =
+            (&self.plan.nodes[input], |all: &[Formula]| all.iter().all(|it| it.as_column().is_some()));
+        if values.iter().map(Formula::as_column).eq((0..below.types.len()).map(Some)) {
+            return Ok(input);
+        }
+        if let Operator::Project(inner) = &*below.operator
+            && (only_copy(inner) || only_copy(&values) && self.plan.relations.iter().all(|view| view.node != input))
+        {
+            return self.project(below.inputs[0], values.iter().map(|it| it.over(inner)).collect::<Result<_>>()?);
+        }
+        let types = types_of(&values);
+        self.add(Operator::Project(values), &[input], types)
+    }
+
+    /// Adds a node of another plan as it is, with all that it reads.
+    pub fn import(&mut self, other: &Plan, node: usize) -> Result<usize> {
+        let mut positions = Vec::new();
+        for (node, is_needed) in other.nodes.iter().zip(other.needed_by([node])) {
+            let inputs = node.inputs.iter().map(|&input| positions[input]).collect();
+            let copy = Node { inputs, owner: self.owner.clone(), ..node.clone() };
+            positions.push(if is_needed { self.insert(copy)? } else { usize::MAX });
+        }
+        Ok(positions[node])
+    }
+
+    fn insert(&mut self, node: Node) -> Result<usize> {
+        let position = *self.by_id.entry(node.id).or_insert(self.plan.nodes.len());
+        if position == MOST_NODES {
+            return Err(
+                SqlState::TOO_COMPLEX.error(format!("a job may have {MOST_NODES} operators. Leave some views out"))
+            );
+        } else if position == self.plan.nodes.len() {
+            self.facts.push(Facts::of(&node, &self.facts));
+            self.plan.nodes.push(node);
+        }
+        Ok(position)
+    }
+
+    /// Without the nodes that no source and no materialized view needs.
+    pub fn finish(self) -> Plan {
+        let mut plan = self.plan;
+        let is_needed =
+            plan.needed_by(plan.relations.iter().filter(|it| it.kind != RelationKind::View).map(|it| it.node));
+        let mut positions = Vec::new();
+        for (mut node, is_needed) in std::mem::take(&mut plan.nodes).into_iter().zip(&is_needed) {
+            positions.push(plan.nodes.len());
+            node.inputs.iter_mut().for_each(|input| *input = positions[*input]);
+            plan.nodes.extend(is_needed.then_some(node));
+        }
+        plan.relations.retain(|relation| is_needed[relation.node]);
+        plan.relations.iter_mut().for_each(|relation| relation.node = positions[relation.node]);
+        plan
+    }
+}

@@ -1,0 +1,99 @@
+//! Cuts a job's text into statements, and says where in it an error lies.
+
+use datafusion::sql::sqlparser::ast::{self, Ident};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use weir_dialect::{Result, SqlError, SqlState};
+
+const MOST_BYTES: usize = 1 << 20;
+const MOST_STATEMENTS: usize = 1000;
+
+pub(super) struct Statement<'a> {
+    /// Without white space and comments. There is at least one.
+    pub tokens: Vec<TokenWithSpan>,
+    /// The lines of the whole job.
+    lines: &'a [&'a str],
+}
+
+pub(super) fn split<'a>(text: &str, lines: &'a [&'a str]) -> Result<Vec<Statement<'a>>> {
+    let too_large = || SqlState::LIMIT_EXCEEDED.error(format!("a job may have 1 MiB and {MOST_STATEMENTS} statements"));
+    if text.len() > MOST_BYTES {
+        return Err(too_large());
+    }
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
+    let mut tokens =
+        tokens.map_err(|it| at(it.location, SqlState::SYNTAX.error(format!("syntax error: {}", it.message))))?;
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    let parts = tokens.split(|it| it.token == Token::SemiColon).filter(|tokens| !tokens.is_empty());
+    let statements = Vec::from_iter(parts.map(|tokens| Statement { tokens: tokens.into(), lines }));
+    if statements.len() > MOST_STATEMENTS { Err(too_large()) } else { Ok(statements) }
+}
+
+impl Statement<'_> {
+    /// Whether the token at `position` is `keyword`.
+    pub fn has(&self, position: usize, keyword: &str) -> bool {
+        self.word(position).is_some_and(|word| word.quote_style.is_none() && word.value.eq_ignore_ascii_case(keyword))
+    }
+
+    pub fn word(&self, position: usize) -> Option<Ident> {
+        let TokenWithSpan { token: Token::Word(word), span } = self.tokens.get(position)? else { return None };
+        Some(word.to_ident(*span))
+    }
+
+    /// A source has the syntax of a table, and is parsed as one. Positions in errors are those of the job's text.
+    pub fn parse(&self) -> Result<ast::Statement> {
+        if let Some(second) = (1..self.tokens.len()).find(|&at| self.has(at, "create")) {
+            let line = self.tokens[second].span.start.line;
+            return Err(SqlState::SYNTAX.error(format!("syntax error: end this statement with ; before line {line}")));
+        }
+        let is_source = self.has(1, "source");
+        let (start, end) = (self.tokens[0].span.start, self.tokens[self.tokens.len() - 1].span.end);
+        let mut text = "\n".repeat(start.line as usize - 1) + &" ".repeat(start.column as usize - 1);
+        match self.tokens.get(1).filter(|_| is_source) {
+            Some(it) => {
+                text.extend([self.between(start, it.span.start), "TABLE ".into(), self.between(it.span.end, end)])
+            }
+            None => text += &self.between(start, end),
+        }
+        weir_dialect::parse(&text)?.pop().ok_or_else(|| SqlState::SYNTAX.error("syntax error: this is no statement"))
+    }
+
+    fn between(&self, start: Location, end: Location) -> String {
+        let part = |number: u64| {
+            let line = self.lines.get(number as usize - 1).copied().unwrap_or_default().chars();
+            let line = line.take(if number == end.line { end.column as usize - 1 } else { usize::MAX });
+            line.skip(if number == start.line { start.column as usize - 1 } else { 0 })
+        };
+        (start.line..=end.line).flat_map(part).collect()
+    }
+
+    /// Puts a position before `error`: that of the word which it names, if that appears once, or else the statement's.
+    ///
+    /// An error names a word by quoting it, by following it with a parenthesis, or by writing it in capitals.
+    pub fn locate(&self, error: SqlError) -> SqlError {
+        let sentence = error.message.split(". ").next().unwrap_or_default();
+        let parts = sentence.split_inclusive(|it: char| !it.is_alphanumeric() && it != '_');
+        let mut named = parts.filter_map(|part| {
+            let word = part.trim_end_matches(|it: char| !it.is_alphanumeric() && it != '_');
+            let is_keyword = word.len() > 1 && word.bytes().all(|it| it.is_ascii_uppercase());
+            (!word.is_empty() && (is_keyword || part.ends_with(['"', '(']))).then_some(word)
+        });
+        let places = named.find_map(|word| {
+            let is_it = |at: &usize| self.word(*at).is_some_and(|it| it.value.eq_ignore_ascii_case(word));
+            Some(Vec::from_iter((0..self.tokens.len()).filter(is_it))).filter(|places| !places.is_empty())
+        });
+        // The parser ends its own messages with their position.
+        if let Some((message, place)) = error.message.rsplit_once(" at Line: ")
+            && let Some((line, column)) = place.split_once(", Column: ")
+            && let (Ok(line), Ok(column)) = (line.parse(), column.parse())
+        {
+            return at(Location { line, column }, error.state.error(message));
+        }
+        let place = places.filter(|it| it.len() == 1 && error.state != SqlState::SYNTAX).map_or(0, |it| it[0]);
+        at(self.tokens[place].span.start, error)
+    }
+}
+
+fn at(Location { line, column }: Location, error: SqlError) -> SqlError {
+    error.state.error(format!("line {line}, column {column}: {error}"))
+}

@@ -1,0 +1,123 @@
+//! Subqueries that stand alone and give one value. The binder has made joins of all others.
+
+use std::slice::from_ref;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator as Comparison, lit, when};
+use weir_dialect::{Formula, Result};
+
+use super::Planner;
+use super::query::{Rows, formulas, nullable, types_of, with_column};
+use crate::operators::{Call, Function, Operator, Threshold};
+
+impl Planner<'_> {
+    /// It may add columns to the end of `input`.
+    pub(super) fn compile(&mut self, expressions: &[Expr], input: &mut Rows) -> Result<Vec<Formula>> {
+        let expressions = self.provide_subqueries(expressions, input)?;
+        formulas(&expressions, &input.schema)
+    }
+
+    /// Joins the value of each subquery to all rows of `input`, and puts that column in its place.
+    pub(super) fn provide_subqueries(&mut self, expressions: &[Expr], input: &mut Rows) -> Result<Vec<Expr>> {
+        let mut rows = Some(input.clone());
+        let provided = expressions.iter().map(|it| self.provide(it, &mut rows)).collect();
+        *input = rows.expect("it stays");
+        provided
+    }
+
+    fn provide(&mut self, expression: &Expr, input: &mut Option<Rows>) -> Result<Expr> {
+        let provide = |part: Expr| {
+            let Expr::ScalarSubquery(subquery) = &part else { return Ok(Transformed::no(part)) };
+            let value = self.only_value(&subquery.subquery)?;
+            let column = Column::new_unqualified(value.schema.field(0).name());
+            *input = Some(match input.take() {
+                Some(rows) if rows.schema.has_column(&column) => rows,
+                Some(rows) => self.pair([rows, value], Default::default(), None, [false; 2], false)?,
+                None => value,
+            });
+            Ok(Transformed::yes(Expr::Column(column)))
+        };
+        Ok(expression.clone().transform_down(provide)?.data)
+    }
+
+    /// Exactly one row, of one column.
+    fn only_value(&mut self, subquery: &LogicalPlan) -> Result<Rows> {
+        let (rows, schema) = (self.query(subquery)?, nullable(subquery.schema())?);
+        let value = formulas(&[Expr::Column(schema.columns().remove(0))], &schema)?;
+        let only = vec![Call { function: Function::Only, keeps_values: false }];
+        let node = self.aggregate(rows, value, only, types_of(&schema))?;
+        let schema = with_column(&DFSchema::empty(), &format!("subquery {node}"), schema.field(0).data_type().clone())?;
+        Ok(Rows { node, schema })
+    }
+
+    /// The rows that meet `condition`, perhaps with more columns.
+    pub(super) fn filter(&mut self, mut input: Rows, condition: &Expr) -> Result<Rows> {
+        let parts = conjuncts(condition);
+        if !parts.iter().any(|part| with_subquery(part).is_some()) {
+            let condition = self.compile(from_ref(condition), &mut input)?.remove(0);
+            input.node = self.graph.add(Operator::Filter(condition), &[input.node], types_of(&input.schema))?;
+            return Ok(input);
+        }
+        for parts in parts.chunk_by(|a, b| with_subquery(a).or(with_subquery(b)).is_none()) {
+            input = match with_subquery(parts[0]) {
+                Some((value, comparison, bound)) => self.compare(input, value, comparison, bound)?,
+                None => {
+                    let guard = |earlier, next: &&Expr| when(earlier, (*next).clone()).otherwise(lit(false));
+                    self.filter(input, &parts[1..].iter().try_fold(parts[0].clone(), guard)?)?
+                }
+            };
+        }
+        Ok(input)
+    }
+
+    /// Compares without pairing each row with the `bound`, so that a change of that costs only the rows which it affects.
+    fn compare(&mut self, input: Rows, value: &Expr, comparison: Comparison, bound: &Expr) -> Result<Rows> {
+        let mut other = None;
+        let (bound, other) = (self.provide(bound, &mut other)?, other.expect("the bound has a subquery"));
+        let (mut value, mut bound) = (formulas(from_ref(value), &input.schema)?, formulas(&[bound], &other.schema)?);
+        if comparison == Comparison::Eq {
+            let other = Rows { node: self.graph.project(other.node, bound.clone())?, ..other };
+            let schema = with_column(&DFSchema::empty(), "bound", bound[0].data_type().clone())?;
+            let (keys, own) =
+                ([value, formulas(&[Expr::Column(schema.columns().remove(0))], &schema)?], input.schema.clone());
+            let pairs = self.pair([input, Rows { schema, ..other }], keys, None, [false; 2], false)?;
+            return self.select(pairs, &own);
+        }
+        let threshold = Threshold {
+            values: [value.remove(0), bound.remove(0)].into(),
+            passes_above: matches!(comparison, Comparison::Gt | Comparison::GtEq),
+            passes_equal: matches!(comparison, Comparison::LtEq | Comparison::GtEq),
+        };
+        let node =
+            self.graph.add(Operator::Threshold(threshold), &[input.node, other.node], types_of(&input.schema))?;
+        Ok(Rows { node, ..input })
+    }
+}
+
+/// The conditions that must all be true, in the order in which they guard each other.
+fn conjuncts(condition: &Expr) -> Vec<&Expr> {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Comparison::And, right }) => {
+            [conjuncts(left), conjuncts(right)].concat()
+        }
+        Expr::Case(Case { expr: None, when_then_expr: branches, else_expr: Some(otherwise) })
+            if let [(when, then)] = &branches[..]
+                && **otherwise == lit(false) =>
+        {
+            [conjuncts(when), conjuncts(then)].concat()
+        }
+        _ => vec![condition],
+    }
+}
+
+/// The parts of a comparison of a row's value with one that comes from subqueries alone.
+fn with_subquery(condition: &Expr) -> Option<(&Expr, Comparison, &Expr)> {
+    use Comparison::{Eq, Gt, GtEq, Lt, LtEq};
+    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Eq | Gt | GtEq | Lt | LtEq), right }) = condition else {
+        return None;
+    };
+    let has_subquery = |it: &Expr| it.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_)))).unwrap_or(false);
+    let ways = [(&**left, *op, &**right), (&**right, op.swap()?, &**left)];
+    ways.into_iter().find(|(value, _, bound)| !has_subquery(value) && has_subquery(bound) && !bound.any_column_refs())
+}

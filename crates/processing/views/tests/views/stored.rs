@@ -1,0 +1,113 @@
+//! A stored plan and its operators' entries last from release to release, and an upgrade keeps what has not changed.
+//!
+//! `format-1.json` is a plan of `stored.sql`, and `format-1.entries` its state after [`run`]. `WEIR_RENEW_SAMPLES=1` writes
+//! both anew, which is right only until format 1 is released. After that, raise `FORMAT`, and go on reading these.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use weir_views::Plan;
+
+use crate::records::Job;
+
+const TEXT: &str = include_str!("stored.sql");
+
+fn sample(name: &str, renewed: impl FnOnce() -> String) -> String {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/views").join(name);
+    if std::env::var_os("WEIR_RENEW_SAMPLES").is_some() {
+        std::fs::write(&path, renewed()).unwrap();
+    }
+    std::fs::read_to_string(path).unwrap()
+}
+
+fn json(plan: &Plan) -> String {
+    String::from_utf8(plan.to_bytes()).unwrap().replace("{\"id\"", "\n{\"id\"") + "\n"
+}
+
+/// Checks the answers, and gives the state.
+fn run(plan: Plan) -> String {
+    let mut job = Job::new(plan);
+    let event =
+        |it| format!(r#"{{"id":"e{it}","customer":{},"units":{it},"used_at":"2027-01-01T{it:02}:30:00Z"}}"#, it / 22);
+    job.put("events", (0..24).map(event));
+    job.put("events", [r#"{"id":"t","customer":2,"units":9,"used_at":"2027-01-01T00:00:00Z","tags":{"kind":"test"}}"#]);
+    job.put("plans", [r#"{"customer":0,"price":0.5,"credit":100,"name":"Ada","risk":0.25}"#]);
+    job.put("plans", [r#"{"customer":1,"price":0.125,"credit":"20.5","name":"Brook","risk":0.75}"#]);
+    let answers = Vec::from_iter(job.run_epoch().values().map(|view| view.text()));
+    let balances = "0 -15.500000 2027-01-01 21:00:00+00, 1 14.875000 2027-01-01 23:00:00+00";
+    assert_eq!(answers, [balances, "0 none, 3 e0", "1 14.88", "BRO t"]);
+    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    job.runner.state().map(|(node, parts)| format!("{node} {}\n", parts.map(hex).join("/"))).collect()
+}
+
+#[test]
+fn the_stored_plan_gives_the_same_answers_and_the_same_state() {
+    let planned = json(&Plan::new(TEXT).unwrap());
+    let stored = sample("format-1.json", || planned.clone());
+    let plan = Plan::from_bytes(stored.as_bytes()).unwrap();
+    assert_eq!(json(&plan), stored);
+    assert_eq!(json(&Plan::after(&plan, TEXT).unwrap()), stored, "an upgrade that changes nothing must keep all state");
+    assert_eq!(planned, stored, "the planner has changed");
+    let entries = run(plan);
+    assert_eq!(entries, sample("format-1.entries", || entries.clone()));
+}
+
+#[test]
+fn a_plan_of_a_later_release_is_refused() {
+    let stored = json(&Plan::new(TEXT).unwrap());
+    for (old, new, words) in
+        [("\"format\":1", "\"format\":2", "Run the newer release"), ("date_trunc", "later", "with later")]
+    {
+        let error = Plan::from_bytes(stored.replace(old, new).as_bytes()).err().unwrap();
+        assert!(error.message.contains(words), "{error}");
+    }
+}
+
+/// The relations of `new` whose nodes `old` lacks.
+fn changed(old: &Plan, new: &Plan) -> String {
+    let known = BTreeSet::from_iter(old.nodes.iter().map(|node| node.id));
+    let changed = new.relations.iter().filter(|it| !known.contains(&new.nodes[it.node].id));
+    Vec::from_iter(changed.map(|it| &*it.name)).join(" ")
+}
+
+#[test]
+fn a_node_keeps_its_id_unless_what_it_computes_changes() {
+    let plan = Plan::new(TEXT).unwrap();
+    let more = "CREATE MATERIALIZED VIEW more AS SELECT id FROM events; CREATE VIEW usage";
+    for (old, new, expected) in [
+        ("CREATE VIEW usage", more, "more"),
+        ("usage", "hourly /* a new name */", ""),
+        ("balance", "rest", ""),
+        ("avg(", "min(", "rich"),
+        ("'hour'", "'day'", "usage balances rich"),
+        ("VARCHAR(20)", "TEXT", "plans balances rich riskiest"),
+    ] {
+        assert_eq!(changed(&plan, &Plan::after(&plan, &TEXT.replace(old, new)).unwrap()), expected, "{new}");
+    }
+}
+
+#[test]
+fn an_unchanged_statement_keeps_the_nodes_that_an_earlier_planner_gave_it() {
+    let mut earlier = Plan::new(TEXT).unwrap();
+    earlier.nodes.iter_mut().for_each(|node| node.id ^= 1);
+    let later = Plan::after(&earlier, &TEXT.replace("LIMIT 1", "LIMIT 1 OFFSET 0")).unwrap();
+    assert_eq!(changed(&earlier, &later), "riskiest");
+    assert_eq!(later.nodes.len(), earlier.nodes.len());
+    run(later);
+}
+
+#[test]
+fn explaining_names_each_key_and_the_state_that_grows_without_bound() {
+    let text = Plan::new(TEXT).unwrap().explain();
+    for words in [
+        "keeps each id for 35 d, to drop repeats",
+        "balances (customer, balance, latest) from #10: one row for each customer",
+        "at most one row",
+        "of usage grows with each new (customer, hour)",
+    ] {
+        assert!(text.contains(words), "{words}:\n{text}");
+    }
+    let keyed = "CREATE SOURCE s (k INT PRIMARY KEY) WITH (topic = 's'); CREATE MATERIALIZED VIEW v AS SELECT a.k FROM s a, s b";
+    assert!(Plan::new(keyed).unwrap().explain().ends_with("No state grows without bound.\n"));
+    assert!(Plan::new(&keyed.replace("PRIMARY KEY", "")).unwrap().explain().contains("grows with every record of s"));
+}
