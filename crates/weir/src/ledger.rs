@@ -1,6 +1,6 @@
 //! The ledger as a sink: tables that any PostgreSQL client can read, a whole epoch at a time.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -119,8 +119,14 @@ impl Ledger {
 
     /// The table of `T`, which is created if it does not exist. Pass it to [`weir_engine::Stream::write_to`].
     pub fn table<T: Row>(&self) -> Table<T> {
+        self.table_of(T::schema())
+    }
+
+    /// A table whose columns are known only when the job runs. Write to its [buffer](Table::buffer).
+    #[doc(hidden)]
+    pub fn table_of<T>(&self, schema: TableSchema) -> Table<T> {
         let mut buffers = self.buffers.borrow_mut();
-        buffers.push(RowBuffer::new(T::schema()));
+        buffers.push(RowBuffer::new(schema));
         Table { buffers: self.buffers.clone(), index: buffers.len() - 1, rows: std::marker::PhantomData }
     }
 }
@@ -130,6 +136,14 @@ pub struct Table<T> {
     buffers: Buffers,
     index: usize,
     rows: std::marker::PhantomData<fn(T)>,
+}
+
+impl<T> Table<T> {
+    /// The rows of the open transaction.
+    #[doc(hidden)]
+    pub fn buffer(&self) -> RefMut<'_, RowBuffer> {
+        RefMut::map(self.buffers.borrow_mut(), |buffers| &mut buffers[self.index])
+    }
 }
 
 impl<T: Row> Destination<T> for Table<T> {
@@ -157,7 +171,7 @@ impl<T: Row> Destination<T> for Table<T> {
     }
 
     fn write(&mut self, rows: &[T]) -> anyhow::Result<()> {
-        let buffer = &mut self.buffers.borrow_mut()[self.index];
+        let buffer = &mut *self.buffer();
         for row in rows {
             let mut cells = if row.is_deletion() { buffer.delete() } else { buffer.upsert() };
             row.write(&mut cells);

@@ -20,7 +20,9 @@ use weir_runtime::Moment;
 
 pub use weir_kafka::UNREADABLE;
 
-use self::decode::{BatchDecoder, Decoder, Json, Origin};
+use self::decode::{BatchDecoder, Json};
+#[doc(hidden)]
+pub use self::decode::{Decoder, Origin, Rows};
 pub use self::topic::Topic;
 
 /// One partition may fill a fetch: each one of old records costs the broker a query of the catalog.
@@ -110,7 +112,13 @@ pub fn read_json<Fields: DeserializeOwned + 'static, T: 'static>(
 }
 
 fn source<Decode: Decoder>(pipeline: &Pipeline, topic: &str, decode: Decode) -> Stream<Decode::Output> {
-    let (environment, ignore) = (pipeline.environment(), |_: Record<'_>| ());
+    pipeline.source(topic, locate(pipeline.environment(), topic, decode))
+}
+
+/// The cluster's `topic` as a source, wherever it lies.
+#[doc(hidden)]
+pub fn locate<Decode: Decoder>(environment: &Environment, topic: &str, decode: Decode) -> Topic<Decode> {
+    let ignore = |_: Record<'_>| ();
     let source = match &environment.connections.kafka {
         Some(kafka) => {
             let (prefix, cluster) =
@@ -123,7 +131,7 @@ fn source<Decode: Decoder>(pipeline: &Pipeline, topic: &str, decode: Decode) -> 
         }
         None => Topic::built_in(built_in_client(environment), topic, environment.settings.partitions, ignore),
     };
-    pipeline.source(topic, source.decoded_by(decode))
+    source.decoded_by(decode)
 }
 
 /// A process is told of the brokers that there were when its machine first started it. The catalog knows the rest.

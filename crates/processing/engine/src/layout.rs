@@ -49,6 +49,11 @@ pub struct Changes {
     pub dropped: BTreeSet<String>,
 }
 
+impl Changes {
+    /// Among what an upgrade drops, it stands for all states, sources, sinks and tables that the new program lacks.
+    pub const ANY_PART: &str = "any part";
+}
+
 /// Every reason why a program cannot carry on from a checkpoint.
 #[derive(Debug, thiserror::Error)]
 #[error("{}. Nothing was changed. See docs/changing.md", .0.join("; "))]
@@ -58,7 +63,7 @@ impl Layout {
     /// Refuses a program that would misread anything of this layout, or lose anything but what it `drops`.
     pub fn admit(&self, past: Past<'_>, new: &Layout, drops: &BTreeSet<String>) -> Result<Changes, Misfit> {
         let changes = Changes { added: new.names_beyond(self), dropped: self.names_beyond(new) };
-        let lost = changes.dropped.difference(drops).map(|name| {
+        let lost = changes.dropped.difference(drops).filter(|_| !drops.contains(Changes::ANY_PART)).map(|name| {
             let caveat = if name.starts_with(SINK) { ", and a sink cannot be dropped unasked" } else { "" };
             format!(
                 "it holds `{name}`, which this job does not have{caveat}: give that its old name and parameters \

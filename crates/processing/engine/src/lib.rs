@@ -32,6 +32,8 @@ pub use pipeline::{
     Job, Keyed, Operator, OrderedMap, Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink,
     Skip, Source, Spilling, SpillingBroadcast, SpillingReplica, State, Stream,
 };
+#[doc(hidden)]
+pub use pipeline::{BatchOperator, BatchOutput, BatchSetup, Common, Keys, Maps, Names};
 pub use settings::{Environment, ProgramId, Settings};
 pub use time::{Arrival, Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};
 pub use weir_catalog::log::Hazard;

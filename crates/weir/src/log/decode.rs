@@ -27,17 +27,24 @@ pub trait Decoder: 'static {
 
 /// Neighbouring records of one batch of columns.
 pub struct Rows<'a> {
-    objects: &'a Objects,
-    indexes: Range<usize>,
-    printer: &'a mut Printer,
-    origin: Origin,
-    base_offset: i64,
+    /// The batch.
+    pub objects: &'a Objects,
+    /// Which of its records.
+    pub indexes: Range<usize>,
+    /// For those that have to be read as text.
+    pub printer: &'a mut Printer,
+    /// Where the batch lies.
+    pub origin: Origin,
+    /// The offset of its first record.
+    pub base_offset: i64,
 }
 
 /// What all records of a batch share.
 #[derive(Clone, Copy)]
-pub(super) struct Origin {
+pub struct Origin {
+    /// The partition that holds them.
     pub partition: u32,
+    /// As in [`Record::appended_ms`].
     pub appended_ms: Option<i64>,
 }
 

@@ -294,7 +294,7 @@ impl Shell<'_> {
                 }))
             }
             Effect::Complete(generation, manifest) => {
-                self.completing = Some((generation, manifest.offsets.clone()));
+                self.completing = Some((generation, committer.inputs.needed_by(&manifest)));
                 // When checkpoints overlap, there may never be a moment between two steps.
                 match self.watching.as_mut().and_then(FutureExt::now_or_never) {
                     Some(news) => self.step.replace(Box::pin(ready(Ok(news)))),

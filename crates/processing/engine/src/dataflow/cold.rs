@@ -24,6 +24,8 @@ pub(crate) struct Cold<K, V> {
     pub archive: RefCell<Archive<K, V>>,
     pub context: Rc<Context>,
     pub options: ArchiveOptions,
+    /// Archives in one pool have the memory of one archive between them. This is its place there, and the pool's size.
+    pool: (usize, Rc<Cell<usize>>),
     names: Option<Names<K, V>>,
     frozen: Cell<Option<(LocalBoxFuture<'static, ArchiveSnapshot>, i64)>>,
 }
@@ -42,7 +44,14 @@ impl<K: Key, V: Data> Cold<K, V> {
     pub fn new(context: &Rc<Context>, kind: ArchiveKind, retention: Option<u64>) -> Cold<K, V> {
         let options = ArchiveOptions { kind, retention, ..ArchiveOptions::default() };
         let archive = RefCell::new(Archive::open(&context.storage, context.tokens(), options, []));
-        Cold { archive, context: context.clone(), options, names: None, frozen: Cell::new(None) }
+        Cold {
+            archive,
+            context: context.clone(),
+            options,
+            pool: (0, Rc::new(1.into())),
+            names: None,
+            frozen: Cell::new(None),
+        }
     }
 
     pub fn of_maps<N: Name>(context: &Rc<Context>) -> Cold<K, V> {
@@ -56,6 +65,10 @@ impl<K: Key, V: Data> Cold<K, V> {
             },
         };
         Cold { names: Some(names), ..Cold::new(context, ArchiveKind::Maps, None) }
+    }
+
+    pub fn in_pool(self, pool: (usize, Rc<Cell<usize>>)) -> Cold<K, V> {
+        Cold { pool, ..self }
     }
 
     /// The manifests in a checkpoint, and the time up to which values had expired.
@@ -82,6 +95,7 @@ impl<K: Key, V: Data> Saved for Cold<K, V> {
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> Result<()> {
         let (manifests, now) = self.decode(&descriptions)?;
         manifests.iter().try_for_each(|manifest| manifest.check_tokens::<K>(&self.context.tokenizer))?;
+        let memory = memory / self.pool.1.get();
         // Every record asks these filters, so they are worth more than anything else that the memory could hold.
         let more = if matches!(self.options.kind, ArchiveKind::Expiring(_)) { memory / 2 } else { 0 };
         self.reopen(ArchiveOptions { memory_bytes: memory + more, ..self.options }, &manifests);
@@ -107,7 +121,7 @@ impl<K: Key, V: Data> Saved for Cold<K, V> {
     }
 
     fn is_archive(&self) -> bool {
-        true
+        self.pool.0 == 0
     }
 
     fn memory_bytes(&self) -> usize {

@@ -1,5 +1,6 @@
 //! One worker's instance of a job: what the pipeline API builds, and what the worker drives.
 
+mod batched;
 mod chart;
 mod cold;
 mod combiner;
@@ -18,9 +19,11 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use futures::future::LocalBoxFuture;
 use weir_catalog::job::Epoch;
 use weir_catalog::log::Hazard;
 
+pub(crate) use self::batched::BatchNode;
 pub(crate) use self::chart::{Chart, Outlet, Trace};
 pub(crate) use self::cold::Cold;
 pub(crate) use self::combiner::Combiner;
@@ -59,7 +62,15 @@ pub(crate) struct Dataflow {
     pub versions: BTreeMap<String, u32>,
     /// See [`Layout::upstream`].
     pub upstream: BTreeMap<String, (String, BTreeSet<String>)>,
+    /// How many [`Maps`](crate::Maps) there are.
+    pub maps: Rc<Cell<usize>>,
+    /// By the name of the state that each reads.
+    pub upgrade_checks: BTreeMap<String, UpgradeCheck>,
 }
+
+/// See [`Pipeline::common`](crate::Pipeline::common).
+pub(crate) type UpgradeCheck =
+    Box<dyn Fn(BTreeSet<String>) -> LocalBoxFuture<'static, anyhow::Result<BTreeSet<String>>>>;
 
 /// What the coordinator needs to know of a job.
 #[derive(Default)]

@@ -39,6 +39,12 @@ pub trait Partitions: 'static {
     /// Says that nothing before `offsets` will be read again, and that all from there on may be.
     async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()>;
 
+    /// The offset to release, for a reader that has got to `offset` and left this [fingerprint](Reader::fingerprint). It
+    /// is an earlier one while the reader goes through old records again.
+    fn still_needs(&self, offset: i64, _fingerprint: &str) -> i64 {
+        offset
+    }
+
     /// The partitions that have appeared beside `known`. The coordinator asks twice in an interval, and an error ends
     /// the generation.
     ///

@@ -1,7 +1,9 @@
 //! The API in which jobs are written.
 
+mod batches;
 mod connector;
 mod keyed;
+mod maps;
 mod operator;
 mod ordered_map;
 mod spilling;
@@ -17,9 +19,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::log::Hazard;
 
+pub use self::batches::{BatchOperator, BatchOutput, BatchSetup, Common};
 pub(crate) use self::connector::held_topics;
 pub use self::connector::{Appended, Commit, Destination, Partitions, Reader, Recovery, Sink, Skip, Source};
 pub use self::keyed::{Either, Keyed};
+pub use self::maps::{Keys, Maps, Names};
 pub use self::operator::{Current, Interrupt, Operator, Output, Setup};
 pub use self::ordered_map::{Entries, OrderedMap};
 pub use self::spilling::{HeapSize, Spilling, SpillingBroadcast, SpillingReplica};

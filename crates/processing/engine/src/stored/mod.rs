@@ -40,7 +40,7 @@ pub struct Fit {
     pub changes: Changes,
     /// The names of its sinks.
     pub sinks: BTreeSet<String>,
-    /// The topics that are held for the sources which the checkpoint lacks.
+    /// The topics that are held for the sources which the checkpoint lacks, or which it will read again.
     pub added_topics: BTreeSet<String>,
 }
 
@@ -51,11 +51,16 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
         let Some((checkpoint, generation)) = latest else { return Ok(Default::default()) };
         let manifest = read(environment, checkpoint).await?;
         let changes = manifest.admit(&program.layout, drops).with_context(|| misfit(checkpoint.epoch))?;
-        Ok((Fit { generation: Some(generation), changes, ..Fit::default() }, manifest))
+        let restored = program.restored_for_checks(environment, job, &manifest).await?;
+        Ok((Fit { generation: Some(generation), changes, ..Fit::default() }, manifest, restored))
     });
-    let (fit, mut manifest) = fit.await?;
+    let (fit, mut manifest, restored) = fit.await?;
     let outline = &program.dataflow.outline;
     let mut added_topics = BTreeSet::new();
+    for check in restored.upgrade_checks.values() {
+        let sources = manifest.offsets.keys().chain(manifest.former_sources.keys()).cloned().collect();
+        added_topics.extend(check(sources).await.context("nothing was changed")?);
+    }
     for (name, source) in outline.sources.iter().filter(|(name, _)| !manifest.offsets.contains_key(*name)) {
         let unfit = || format!("Nothing was changed, since this program could not read the source `{name}`");
         let identity = source.identity().await.with_context(unfit)?;
@@ -89,6 +94,19 @@ impl Program {
     fn new(environment: &Environment, job: &Job) -> Result<Program> {
         let dataflow = job.instantiate(&Context::new(environment, WorkerIndex(0), 1))?;
         Ok(Program { layout: dataflow.layout(environment), dataflow })
+    }
+
+    /// Another instance of `job`, with the states that its checks of an upgrade read.
+    async fn restored_for_checks(&self, environment: &Environment, job: &Job, manifest: &Manifest) -> Result<Dataflow> {
+        if self.dataflow.upgrade_checks.is_empty() {
+            return Ok(Dataflow::default());
+        }
+        let Program { dataflow, .. } = Program::new(environment, job)?;
+        for name in dataflow.upgrade_checks.keys() {
+            let parts = manifest.state.iter().filter(|part| part.name == *name);
+            dataflow.states[name].restore(parts.map(|part| part.description.clone()).collect(), 0).await?;
+        }
+        Ok(dataflow)
     }
 
     /// Fails unless it can read what `manifest` has of the state `name`.

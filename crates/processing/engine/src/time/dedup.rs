@@ -47,9 +47,28 @@ impl<K: Key, V: Data> Keyed<K, V> {
     /// # Panics
     /// Unless it comes straight after the first `key_by`. Or if the same source has another `dedup_by`: checkpoints know
     /// it by its source's name.
-    pub fn dedup_by<I: Key>(self, mut id: impl FnMut(&V) -> Option<I> + 'static, horizon: Duration) -> Keyed<K, V> {
+    pub fn dedup_by<I: Key>(self, id: impl FnMut(&V) -> Option<I> + 'static, horizon: Duration) -> Keyed<K, V> {
         let (stamped, origin) = self.with_append_times();
-        let sighted = stamped.map_values(move |(appended_ms, value)| Sighting {
+        stamped.dedup_stamped(origin, id, horizon)
+    }
+}
+
+impl<K: Key, V: 'static> Stream<(K, (Option<i64>, V))> {
+    /// Like [`Keyed::dedup_by`], for records of `source` that have their append times, and are on their keys' workers.
+    #[doc(hidden)]
+    pub fn dedup_in_place<I: Key>(self, source: &str, id: fn(&V) -> Option<I>, horizon: Duration) -> Stream<(K, V)> {
+        Keyed::in_place(self).dedup_stamped(source.into(), id, horizon).into_stream()
+    }
+}
+
+impl<K: Key, V: 'static> Keyed<K, (Option<i64>, V)> {
+    fn dedup_stamped<I: Key>(
+        self,
+        origin: Rc<str>,
+        mut id: impl FnMut(&V) -> Option<I> + 'static,
+        horizon: Duration,
+    ) -> Keyed<K, V> {
+        let sighted = self.map_values(move |(appended_ms, value)| Sighting {
             id: id(&value),
             appended_ms: appended_ms.unwrap_or(NEVER),
             value: Cell::new(Some(value)),

@@ -1,0 +1,130 @@
+//! Operators that take whole batches, and wait for their state where they stand. Jobs in SQL are made of these.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use anyhow::Result;
+use weir_catalog::Key;
+
+use super::{Data, Emitter, Maps, Pipeline, SideOutput, Stream};
+use crate::dataflow::{BatchNode, UpgradeCheck, Values};
+use crate::protocol::Stage;
+use crate::report::PartKind;
+
+/// A step that gets records as they come, whatever their keys. It may touch only the state of keys that its worker owns.
+///
+/// An error stops the job, and nothing of the epoch is committed.
+pub trait BatchOperator: 'static {
+    /// What it takes in.
+    type Input: 'static;
+    /// What it emits.
+    type Output: 'static;
+
+    /// Called once in each generation, after the state has been restored and before the first record.
+    fn start(&mut self, _output: &BatchOutput<Self::Output>) -> Result<()> {
+        Ok(())
+    }
+
+    /// Handles some records.
+    fn process(&mut self, batch: Vec<Self::Input>, output: &BatchOutput<Self::Output>) -> Result<()>;
+
+    /// Called when all of an epoch's records have been handled. What it writes and emits still belongs to that epoch.
+    fn end_epoch(&mut self, output: &BatchOutput<Self::Output>) -> Result<()>;
+}
+
+/// The output of a [`BatchOperator`].
+pub struct BatchOutput<T>(Emitter<T>);
+
+impl<T> BatchOutput<T> {
+    /// Hands `record` to the next step.
+    pub fn emit(&self, record: T) {
+        self.0.emit(record);
+    }
+
+    /// Lets the worker do other things, and returns when there is room for more output.
+    pub fn pause(&self) {
+        self.0.context.pause();
+    }
+}
+
+/// Gives a [`BatchOperator`] its state and its side outputs while it is being built.
+pub struct BatchSetup {
+    pipeline: Pipeline,
+    stage: Stage,
+}
+
+impl BatchSetup {
+    /// An ordered map of bytes for each key. Checkpoints know it by `name` alone, whatever the operator is called.
+    pub fn maps<K: Key>(&self, name: &str) -> Maps<K> {
+        Maps::new(&self.pipeline, name)
+    }
+
+    /// Lets the operator emit into `side_output`.
+    pub fn emitter<T: 'static>(&self, side_output: &SideOutput<T>) -> Emitter<T> {
+        side_output.emitter(Rc::new(Cell::new(self.stage)))
+    }
+}
+
+impl<T: 'static> Stream<T> {
+    /// Runs the operator that `build` makes, on the workers where the records are.
+    #[doc(hidden)]
+    pub fn process_batches<O: BatchOperator<Input = T>>(
+        self,
+        name: &str,
+        build: impl FnOnce(&BatchSetup) -> O,
+    ) -> Stream<O::Output> {
+        let (pipeline, name) = (self.pipeline.clone(), self.pipeline.claim(name));
+        self.chart(&name, PartKind::Operator);
+        let operator = build(&BatchSetup { pipeline: pipeline.clone(), stage: self.stage });
+        let next = Stream { origin: name.clone(), ..self.follower(self.stage) };
+        let output = BatchOutput(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
+        let node = BatchNode::new(pipeline.context(), operator, output);
+        pipeline.add_node(name.clone(), next.stage, node.clone());
+        self.attach(name, move |batch| node.consume(batch));
+        next
+    }
+}
+
+/// One value of the whole job, which checkpoints keep. All workers must end each epoch with the same.
+pub struct Common<T>(Rc<Values<u8, T>>);
+
+impl<T: Clone + Default> Common<T> {
+    /// The value, once the state has been restored.
+    pub fn get(&self) -> T {
+        self.0.table.borrow().get(&0).cloned().unwrap_or_default()
+    }
+
+    /// Replaces it.
+    pub fn set(&self, value: T) {
+        *self.0.table.borrow_mut().entry(&0) = value;
+    }
+}
+
+#[doc(hidden)]
+impl Pipeline {
+    /// Which worker this is, and how many there are.
+    pub fn share(&self) -> (usize, usize) {
+        (self.context().here.0, self.context().workers)
+    }
+
+    /// The [`Common`] value called `name`.
+    ///
+    /// Before this program may take over the job, `check` is given the latest checkpoint's value, and the names of all
+    /// sources that the job has ever read. It refuses the upgrade, or names the topics that it will read again.
+    pub fn common<T: Data + Clone + Default>(
+        &self,
+        name: &str,
+        check: impl AsyncFn(T, BTreeSet<String>) -> Result<BTreeSet<String>> + 'static,
+    ) -> Common<T> {
+        let (values, check) = (Rc::new(Values::broadcast(self.context(), name)), Rc::new(check));
+        self.add_state(name, values.clone());
+        let common = Common(values.clone());
+        let check: UpgradeCheck = Box::new(move |sources| {
+            let (check, value) = (check.clone(), common.get());
+            Box::pin(async move { check(value, sources).await })
+        });
+        self.dataflow().upgrade_checks.insert(name.to_owned(), check);
+        Common(values)
+    }
+}

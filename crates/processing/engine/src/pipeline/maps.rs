@@ -1,0 +1,191 @@
+//! The state of a [`BatchOperator`](super::BatchOperator).
+
+use std::cell::RefCell;
+use std::ops::Bound;
+use std::rc::Rc;
+use std::task::Poll;
+
+use anyhow::Result;
+use futures::FutureExt;
+use tokio::sync::mpsc;
+use weir_catalog::Key;
+use weir_runtime::Task;
+use weir_state::{ArchiveSnapshot, Fetched, Miss, NameRange, StateError, decode, scan_archive_in_steps};
+
+use super::Pipeline;
+use crate::dataflow::{Cold, Context};
+
+/// A millisecond or two of work, after which the worker gets a turn.
+const ACCESSES_BETWEEN_PAUSES: usize = 2048;
+/// So many fetches keep what they have brought in memory.
+const MOST_FETCHES_KEPT: usize = 4;
+
+type Bytes = Vec<u8>;
+
+/// The lowest and the highest of some names.
+pub type Names<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
+
+/// Like an [`OrderedMap`](super::OrderedMap), but a read returns only when it has its answer.
+///
+/// Each read of what is not in memory costs a round trip to a store. Reads that were announced share one.
+pub struct Maps<K> {
+    cold: Rc<Cold<K, Bytes>>,
+    announced: Vec<Read<K>>,
+    /// Whether the last call was an announcement. The first after any other call forgets those before it.
+    is_announcing: bool,
+    fetched: Vec<Fetched>,
+    name: Bytes,
+    accesses: usize,
+}
+
+enum Read<K> {
+    Entry(K, Bytes),
+    Range { names: NameRange, is_backward: bool, most: usize },
+}
+
+impl<K: Key> Maps<K> {
+    pub(super) fn new(pipeline: &Pipeline, name: &str) -> Maps<K> {
+        // A job has many of these, and they must leave room for the filters of its `dedup_by`.
+        let count = pipeline.dataflow().maps.clone();
+        let pool = (count.replace(count.get() + 1), count);
+        let cold = Rc::new(Cold::of_maps::<Bytes>(pipeline.context()).in_pool(pool));
+        pipeline.add_state(name, cold.clone());
+        let (announced, is_announcing, fetched, name, accesses) = Default::default();
+        Maps { cold, announced, is_announcing, fetched, name, accesses }
+    }
+
+    /// Whether this worker owns `key`.
+    pub fn owns(&self, key: &K) -> bool {
+        self.cold.context.tokens().contains(key.token(&self.cold.context.tokenizer))
+    }
+
+    /// Announces a [`Maps::get`].
+    pub fn will_get(&mut self, key: K, name: &[u8]) {
+        self.announce(Read::Entry(key, name.into()));
+    }
+
+    /// Announces a [`Maps::scan`].
+    pub fn will_scan(&mut self, key: &K, names: Names<'_>, is_backward: bool, most: usize) {
+        self.announce(Read::Range { names: self.range(key, names), is_backward, most });
+    }
+
+    /// The value that `key` has under `name`.
+    pub fn get(&mut self, key: &K, name: &[u8]) -> Option<Bytes> {
+        self.access(1);
+        name.clone_into(&mut self.name);
+        loop {
+            let answer = self.cold.archive.borrow_mut().get_named(key, &self.name);
+            match answer {
+                Ok(value) => return value,
+                Err(miss) => self.fetch(miss),
+            }
+        }
+    }
+
+    /// Sets that value, or deletes it.
+    pub fn set(&mut self, key: &K, name: &[u8], value: Option<&Bytes>) {
+        self.access(1);
+        name.clone_into(&mut self.name);
+        self.cold.archive.borrow_mut().set_named(key, &self.name, value);
+    }
+
+    /// The first `most` entries of `key` that have these `names`, or the last.
+    pub fn scan(&mut self, key: &K, names: Names<'_>, is_backward: bool, most: usize) -> Vec<(Bytes, Bytes)> {
+        let (mut unread, mut found) = (self.range(key, names), Vec::new());
+        while found.len() < most {
+            let wanted = most - found.len();
+            let take = |name, value, _| found.push((name, value));
+            if self.cold.archive.borrow().read_range(&mut unread, is_backward, wanted, take) || found.len() == most {
+                break;
+            }
+            self.fetch(unread.miss(is_backward, most - found.len()));
+        }
+        self.access(4 + found.len());
+        found
+    }
+
+    /// All keys that have entries now.
+    pub fn keys(&mut self) -> Keys<K> {
+        let (context, snapshot) = (self.cold.context.clone(), self.cold.archive.borrow_mut().snapshot());
+        let (sender, receiver) = mpsc::channel(1);
+        let scan = async move {
+            let ArchiveSnapshot { manifest, holds: _holds } = snapshot.await;
+            let (keys, mut last) = (RefCell::new(Vec::new()), None);
+            let note = |mut entry: &[u8], _: &[u8]| {
+                let key: K = decode(&mut entry).expect("an entry begins with its key");
+                if last.as_ref() != Some(&key) {
+                    keys.borrow_mut().push(last.insert(key).clone());
+                }
+            };
+            let hand_over = |some| sender.send(some).map(|_| context.waker.wake());
+            let pause = async || hand_over(Ok(Some(keys.take()))).await;
+            let end = scan_archive_in_steps::<K>(&context.storage, context.tokens(), &[manifest], note, pause).await;
+            hand_over(end.map(|()| None)).await;
+        };
+        let context = self.cold.context.clone();
+        Keys { _scan: context.environment.host.spawn(scan), context, receiver }
+    }
+
+    fn range(&self, key: &K, (low, high): Names<'_>) -> NameRange {
+        self.cold.archive.borrow().range::<Bytes>(key, (low.map(Vec::from), high.map(Vec::from)))
+    }
+
+    fn announce(&mut self, read: Read<K>) {
+        if !std::mem::replace(&mut self.is_announcing, true) {
+            self.announced.clear();
+            self.fetched.clear();
+        }
+        self.announced.push(read);
+    }
+
+    fn access(&mut self, count: usize) {
+        self.is_announcing = false;
+        self.accesses += count;
+        if self.accesses >= ACCESSES_BETWEEN_PAUSES {
+            self.accesses = 0;
+            self.cold.context.pause();
+        }
+    }
+
+    /// Brings what was missed, and as much of what was announced as takes little memory.
+    fn fetch(&mut self, miss: Miss) {
+        let fetching = {
+            let (archive, mut others) = (&mut *self.cold.archive.borrow_mut(), Vec::new());
+            self.announced.retain(|read| {
+                let miss = match read {
+                    Read::Entry(key, name) => archive.get_named(key, name).err(),
+                    Read::Range { names, is_backward, most } => {
+                        let is_known = archive.read_range(&mut names.clone(), *is_backward, *most, |_: Bytes, _, _| ());
+                        (!is_known).then(|| names.miss(*is_backward, *most))
+                    }
+                };
+                miss.map(|miss| others.push(miss)).is_some()
+            });
+            // A fetch may leave some out, so the one that is needed now has its own.
+            futures::future::join(archive.fetch_missed(vec![miss]), archive.fetch_missed(others))
+        };
+        let (context, woken) = (&self.cold.context, self.cold.context.clone());
+        let mut task = context.environment.host.spawn(fetching.inspect(move |_| woken.waker.wake()));
+        let (needed, announced) = context.wait_for(|| (&mut task).now_or_never().map_or(Poll::Pending, Poll::Ready));
+        self.fetched.pop();
+        if !announced.is_empty() {
+            self.fetched.truncate(MOST_FETCHES_KEPT - 1);
+            self.fetched.insert(0, announced);
+        }
+        self.fetched.push(needed);
+    }
+}
+
+/// The keys of some [`Maps`].
+pub struct Keys<K> {
+    context: Rc<Context>,
+    receiver: mpsc::Receiver<Result<Option<Vec<K>>, StateError>>,
+    _scan: Task,
+}
+
+impl<K> Keys<K> {
+    /// The next few thousand at most, until there are no more.
+    pub fn take_some(&mut self) -> Result<Option<Vec<K>>> {
+        Ok(self.context.wait_for(|| self.receiver.try_recv().map_or(Poll::Pending, Poll::Ready))?)
+    }
+}
