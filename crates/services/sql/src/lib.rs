@@ -25,6 +25,7 @@ mod source;
 mod statement;
 mod values;
 mod variables;
+pub mod views;
 
 use std::convert::Infallible;
 use std::io;

@@ -115,7 +115,7 @@ impl Session {
             Some(_) => return Err(epoch_is_held()),
             None => Rc::new(source.snapshot(settings.epoch()).await?),
         };
-        Ok(source.view(snapshot, settings.skips_expired(), self.now.unwrap_or_else(SystemTime::now)))
+        source.view(snapshot, settings.skips_expired(), self.now.unwrap_or_else(SystemTime::now)).await
     }
 
     pub fn holds_epoch(&self) -> bool {

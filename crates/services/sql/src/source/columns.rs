@@ -18,7 +18,7 @@ pub(super) fn schema(relation: &Relation) -> SchemaRef {
     Arc::new(Schema::new(relation.columns.iter().map(field).collect::<Vec<_>>()))
 }
 
-pub(super) fn data_type(kind: ColumnType) -> DataType {
+pub(crate) fn data_type(kind: ColumnType) -> DataType {
     match kind {
         ColumnType::BigInt => DataType::Int64,
         ColumnType::Numeric { scale } => DataType::Decimal128(38, scale as i8),
@@ -67,6 +67,9 @@ fn null_buffer(column: &Column) -> NullBuffer {
 /// A constant as a cell of a key column, if it has exactly that column's type.
 pub(super) fn key_value(constant: &ScalarValue, kind: ColumnType) -> Option<Value> {
     match constant {
+        // A view's narrower integers are stored as `bigint`.
+        ScalarValue::Int16(value) if kind == ColumnType::BigInt => value.map(|it| Value::Integer(it.into())),
+        ScalarValue::Int32(value) if kind == ColumnType::BigInt => value.map(|it| Value::Integer(it.into())),
         _ if constant.data_type() != data_type(kind) => None,
         ScalarValue::Int64(value) | ScalarValue::TimestampMicrosecond(value, _) => value.map(Value::Integer),
         ScalarValue::Decimal128(units, ..) => units.map(Value::Numeric),

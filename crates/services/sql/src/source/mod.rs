@@ -2,12 +2,13 @@
 //!
 //! A snapshot stays in the node. A query borrows it: it asks for plans and for bytes, and decodes them in its backend.
 
-mod columns;
+pub(crate) mod columns;
 mod expiry;
 mod filters;
 mod log;
 mod patience;
 mod rows;
+pub(crate) mod shown;
 mod table;
 
 use std::cell::RefCell;
@@ -28,10 +29,12 @@ use weir_runtime::{Host, Moment};
 
 use self::log::{Log, Stretch};
 use self::patience::Patience;
+use self::shown::ViewRelation;
 pub(crate) use self::table::LedgerTables;
 use crate::error::{Result, SqlError, SqlState};
 use crate::quota::Quota;
 use crate::variables::EXPIRED_CHANGES;
+use crate::views::{HIDDEN, StoredView, read_directory};
 
 /// How long a statement waits to learn the newest epoch. Enough for an election.
 const HEAD_PATIENCE: Duration = Duration::from_secs(2);
@@ -40,7 +43,12 @@ pub(crate) struct Source {
     host: Host,
     meta: Meta,
     reader: Reader,
+    /// Those of the epoch that was read last.
+    latest_views: RefCell<Option<(Epoch, Arc<[StoredView]>)>>,
 }
+
+/// The job's materialized views, if the cluster has ever run a job in SQL.
+type StoredViews = Option<Arc<[StoredView]>>;
 
 /// What `weir.epoch` says.
 #[derive(Clone, PartialEq, Eq)]
@@ -53,6 +61,7 @@ pub(crate) enum EpochChoice {
 pub(crate) struct View {
     host: Host,
     pub snapshot: Rc<Snapshot>,
+    views: StoredViews,
     log: Log,
     skips_expired: bool,
     pub now: SystemTime,
@@ -71,7 +80,7 @@ pub(crate) struct Version {
 
 impl Source {
     pub fn new(host: Host, meta: Meta, reader: Reader) -> Self {
-        Self { host, meta, reader }
+        Self { host, meta, reader, latest_views: RefCell::default() }
     }
 
     /// The tables as of `epoch`, or else as of the newest epoch that anybody has seen.
@@ -85,10 +94,23 @@ impl Source {
         }
     }
 
-    pub fn view(&self, snapshot: Rc<Snapshot>, skips_expired: bool, now: SystemTime) -> View {
+    pub async fn view(&self, snapshot: Rc<Snapshot>, skips_expired: bool, now: SystemTime) -> Result<View> {
+        let views = self.stored_views(&snapshot).await?;
         let (opened, patience) = (self.host.now(), RefCell::new(Patience::new()));
         let log = Log::new(&self.host, &self.meta);
-        View { host: self.host.clone(), snapshot, log, skips_expired, now, opened, patience }
+        Ok(View { host: self.host.clone(), snapshot, views, log, skips_expired, now, opened, patience })
+    }
+
+    async fn stored_views(&self, snapshot: &Snapshot) -> Result<StoredViews> {
+        let latest = self.latest_views.borrow().clone();
+        if let Some((_, views)) = latest.filter(|(epoch, _)| *epoch == snapshot.epoch()) {
+            return Ok(Some(views));
+        }
+        let views = self.host.timeout(patience::MOST, read_directory(snapshot)).await;
+        let views: StoredViews =
+            views.map_err(|_| unavailable("reach the ledger's files"))?.map_err(read_failed)?.map(Into::into);
+        self.latest_views.replace(views.clone().map(|views| (snapshot.epoch(), views)));
+        Ok(views)
     }
 }
 
@@ -111,6 +133,7 @@ impl View {
         let relations = self.snapshot.relations().clone();
         Contents {
             relations,
+            views: self.views.clone(),
             topics: self.snapshot.topics().clone(),
             expired: self.snapshot.latest_expired(),
             gaps: self.snapshot.epoch_gaps().to_vec(),
@@ -179,6 +202,7 @@ impl View {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Contents {
     relations: Arc<[Relation]>,
+    views: StoredViews,
     topics: Arc<[String]>,
     /// The latest epoch whose changes are gone.
     expired: Epoch,
@@ -191,7 +215,20 @@ pub(crate) struct Contents {
 impl Contents {
     /// By each table's name, the positions of its key's columns.
     pub fn keys(&self) -> std::collections::HashMap<String, Vec<usize>> {
-        self.relations.iter().map(|relation| (relation.name.clone(), relation.key.clone())).collect()
+        let tables = self.tables().map(|relation| (relation.name.clone(), relation.key.clone()));
+        tables.chain(self.views("").map(|view| (view.name, view.key))).collect()
+    }
+
+    /// The relations that are shown as they are stored.
+    fn tables(&self) -> impl Iterator<Item = &Relation> {
+        self.relations.iter().filter(|relation| self.views.is_none() || !relation.name.starts_with(HIDDEN))
+    }
+
+    /// The others, or at least those whose names begin with `beginning`.
+    fn views(&self, beginning: &str) -> impl Iterator<Item = ViewRelation> {
+        let views = self.views.iter().flat_map(|views| views.iter());
+        let views = views.filter(move |view| view.name.starts_with(beginning) || beginning.starts_with(&view.name));
+        views.flat_map(|view| ViewRelation::all_of(view, &self.relations))
     }
 }
 

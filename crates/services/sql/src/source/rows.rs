@@ -9,8 +9,9 @@ use futures::future::ready;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use weir_dialect::{Part, Source};
-use weir_ledger::{Piece, Relation, Scan, Slices, Value};
+use weir_ledger::{ColumnType, Piece, Relation, Scan, Slices, Value};
 
+use super::shown::Shown;
 use super::{Loan, columns, read_failed};
 
 /// One read is decoded while the next is under way.
@@ -27,6 +28,7 @@ pub(super) struct Rows {
     scan: Scan,
     relation: Relation,
     schema: SchemaRef,
+    shown: Option<Shown>,
     /// Those of all keys.
     most_rows: u64,
     /// How many of its rows the ledger knows of without reading any.
@@ -36,10 +38,16 @@ pub(super) struct Rows {
 
 impl Rows {
     /// Fails if reading would, for example because changes have expired.
-    pub async fn survey(scan: Scan, relation: Relation, schema: SchemaRef, loan: Loan) -> Result<Self> {
+    pub async fn survey(
+        scan: Scan,
+        relation: Relation,
+        schema: SchemaRef,
+        shown: Option<Shown>,
+        loan: Loan,
+    ) -> Result<Self> {
         let count = loan.count(Scan { keys: None, ..scan.clone() }).await?;
         let counted_rows = if scan.keys.is_none() { count.first } else { 0 };
-        Ok(Self { scan, relation, schema, most_rows: count.last, counted_rows, loan })
+        Ok(Self { scan, relation, schema, shown, most_rows: count.last, counted_rows, loan })
     }
 
     pub fn threads_worth_having(&self) -> usize {
@@ -77,7 +85,10 @@ impl Source for Rows {
     }
 
     fn key(&self) -> Option<usize> {
-        self.schema.index_of(&self.relation.columns[self.relation.lookup_column?].name).ok()
+        let stored = &self.relation.columns[self.relation.lookup_column?];
+        let (place, field) = self.schema.fields().find(&stored.name)?;
+        // A view keeps some keys as text, such as `1.0` and `1.00`, which are equal and yet lie apart.
+        (stored.kind != ColumnType::Text || field.data_type().is_string()).then_some(place)
     }
 
     /// Each epoch's changes are in an order of their own, so every slice would read the borders of them all again.
@@ -88,23 +99,32 @@ impl Source for Rows {
     fn read(&self, Part { slices, slice_count: count, keys }: Part) -> BoxStream<'static, Result<(u32, RecordBatch)>> {
         let keys = self.scan.keys.clone().or_else(|| self.key_values(&keys?));
         let (scan, schema, loan) = (Scan { keys, ..self.scan.clone() }, self.schema.clone(), self.loan.clone());
+        let shown = self.shown.clone();
         let part = move |first: u32| {
             let wanted = first..slices.end.min(first + SLICES_AT_ONCE);
             let piece = loan.clone().plan(Scan { slices: Slices { wanted, count }, ..scan.clone() });
-            let (schema, loan) = (schema.clone(), loan.clone());
-            async move { Result::<_>::Ok(read(piece.await?, schema, loan)) }
+            let (schema, shown, loan) = (schema.clone(), shown.clone(), loan.clone());
+            async move { Result::<_>::Ok(read(piece.await?, schema, shown, loan)) }
         };
         stream::iter((slices.start..slices.end).step_by(SLICES_AT_ONCE as usize)).then(part).try_flatten().boxed()
     }
 }
 
-fn read(piece: Piece, schema: SchemaRef, loan: Loan) -> impl Stream<Item = Result<(u32, RecordBatch)>> {
+fn read(
+    piece: Piece,
+    schema: SchemaRef,
+    shown: Option<Shown>,
+    loan: Loan,
+) -> impl Stream<Item = Result<(u32, RecordBatch)>> {
     let Piece { reads, mut decoder } = piece;
     let files = stream::iter(reads).map(move |spans| loan.clone().read(spans)).buffered(READS_AHEAD);
     let batches = files.map(move |files| {
         let slice = decoder.next_slice().expect("each read has its step");
         let batch = decoder.decode(files?).map_err(read_failed)?;
-        Ok((slice, columns::record_batch(batch, &schema)?))
+        match &shown {
+            Some(shown) => Ok((slice, shown.batch(batch)?)),
+            None => Ok((slice, columns::record_batch(batch, &schema)?)),
+        }
     });
     batches.try_filter(|(_, batch)| ready(batch.num_rows() > 0))
 }

@@ -15,7 +15,9 @@ use weir_ledger::{Epoch, EpochFilter, Relation, Scan};
 
 use super::log::Topic;
 use super::rows::Rows;
+use super::shown::{Shown, ViewRelation};
 use super::{Contents, Lender, Loan, columns, expiry, filters};
+use crate::error::SqlError;
 
 /// A table with this before its name is in the schema `log`.
 const TOPIC_PREFIX: &str = "log.";
@@ -36,7 +38,11 @@ impl LedgerTables {
     }
 
     fn relation(&self, name: &str) -> Option<&Relation> {
-        self.contents.relations.iter().find(|relation| relation.name == name)
+        self.contents.tables().find(|relation| relation.name == name)
+    }
+
+    fn view(&self, name: &str) -> Option<ViewRelation> {
+        self.contents.views(name).find(|view| view.name == name)
     }
 }
 
@@ -44,21 +50,28 @@ impl LedgerTables {
 impl SchemaProvider for LedgerTables {
     fn table_names(&self) -> Vec<String> {
         let topics = self.contents.topics.iter().map(|topic| format!("{TOPIC_PREFIX}{topic}"));
-        self.contents.relations.iter().map(|relation| relation.name.clone()).chain(topics).collect()
+        let tables = self.contents.tables().map(|it| it.name.clone()).filter(|name| self.view(name).is_none());
+        tables.chain(self.contents.views("").map(|view| view.name)).chain(topics).collect()
     }
 
     fn table_exist(&self, name: &str) -> bool {
-        self.relation(name).is_some() || self.topic(name).is_some()
+        self.relation(name).is_some() || self.view(name).is_some() || self.topic(name).is_some()
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
         if let Some(topic) = self.topic(name) {
             return Ok(Some(Arc::new(Topic::new(topic, self.loan.clone()))));
         }
-        let Some(relation) = self.relation(name).cloned() else { return Ok(None) };
+        let (relation, shown, problem) = match (self.view(name), self.relation(name)) {
+            (Some(view), _) => (view.stored, Some(view.shown), view.problem),
+            (None, Some(relation)) => (relation.clone(), None, None),
+            (None, None) => return Ok(None),
+        };
         Ok(Some(Arc::new(Table {
-            schema: columns::schema(&relation),
+            schema: shown.as_ref().map_or_else(|| columns::schema(&relation), |shown| shown.schema.clone()),
             relation,
+            shown,
+            problem,
             contents: self.contents.clone(),
             loan: self.loan.clone(),
         })))
@@ -68,6 +81,9 @@ impl SchemaProvider for LedgerTables {
 #[derive(Debug)]
 struct Table {
     relation: Relation,
+    /// For a materialized view: how it is shown, and why it has no answer.
+    shown: Option<Shown>,
+    problem: Option<SqlError>,
     contents: Arc<Contents>,
     schema: SchemaRef,
     loan: Loan,
@@ -135,9 +151,11 @@ impl TableProvider for Table {
         conditions: &[Expr],
         _: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let scan = self.narrowest_scan(projection, conditions, session);
+        self.problem.clone().map_or(Ok(()), Err)?;
+        let shown = self.shown.as_ref().map(|shown| shown.project(projection)).transpose()?;
+        let scan = self.narrowest_scan(shown.as_ref().map(Shown::cells).as_ref().or(projection), conditions, session);
         let schema = datafusion::common::project_schema(&self.schema, projection)?;
-        let rows = Rows::survey(scan, self.relation.clone(), schema, self.loan.clone()).await?;
+        let rows = Rows::survey(scan, self.relation.clone(), schema, shown, self.loan.clone()).await?;
         let threads = rows.threads_worth_having().min(session.config().target_partitions());
         Ok(weir_dialect::scan(Arc::new(rows), threads))
     }
