@@ -48,7 +48,7 @@ impl TestCluster {
             self.machines().iter().for_each(|machine| self.supervise(machine));
         }
         let drops = drops.iter().map(|name| (*name).to_owned()).collect();
-        let program = Program { path: format!("/job-{number}"), digest: number.to_string(), drops };
+        let program = Program { path: format!("/job-{number}"), digest: number.to_string(), drops, plan: None };
         self.programs.jobs.borrow_mut().insert(Some(program.digest.clone()), job.clone());
         let mut tool = self.tool();
         tool.settings.program.digest = Some(program.digest.clone());

@@ -23,6 +23,9 @@ use crate::Launch;
 /// The file that this process runs, even if another has since taken its path.
 pub const OWN_IMAGE: &str = "/proc/self/exe";
 
+/// The environment variable that gives `weir` the [plan](Program::plan) of a job in SQL.
+pub const PLAN_VARIABLE: &str = "WEIR_PLAN";
+
 const NO_WRAPPER: &str = "Its digest would not cover the job's code: give the job's own program";
 
 /// Changes whenever a file does.
@@ -74,7 +77,7 @@ impl Image {
     /// As a program that nobody has deployed. It can be asked only the questions that check something.
     pub fn on_trial(&self) -> Result<Vouched> {
         ensure!(self.is_executable, "{} is a script, or no program at all. {NO_WRAPPER}", self.path.display());
-        Ok(Vouched { image: self.clone(), is_on_trial: true })
+        Ok(Vouched { image: self.clone(), is_on_trial: true, plan: None })
     }
 }
 
@@ -83,9 +86,18 @@ impl Image {
 pub struct Vouched {
     image: Image,
     is_on_trial: bool,
+    plan: Option<String>,
 }
 
 impl Vouched {
+    /// If `program` is a job in SQL: this process's own file, which must be `weir`, with the plan to run.
+    pub fn of_plan(program: &Program) -> Result<Option<Vouched>> {
+        let Some(plan) = program.plan.clone() else { return Ok(None) };
+        let stamp = stamp_of(&fs::metadata(OWN_IMAGE)?);
+        let image = Image { path: OWN_IMAGE.into(), digest: program.digest.clone(), stamp, is_executable: true };
+        Ok(Some(Vouched { image, is_on_trial: false, plan: Some(plan) }))
+    }
+
     /// Where it is.
     pub fn path(&self) -> &Path {
         &self.image.path
@@ -107,6 +119,10 @@ impl Vouched {
         let told = (Launch { program, ..launch.clone() }, self.image.stamp);
         let mut command = Command::new(self.path());
         command.env(Launch::VARIABLE, serde_json::to_string(&told).expect("it can always be written as JSON"));
+        match &self.plan {
+            Some(plan) => command.env(PLAN_VARIABLE, plan),
+            None => command.env_remove(PLAN_VARIABLE),
+        };
         if self.is_own_image() {
             command.arg0("weir");
         }
@@ -124,6 +140,11 @@ pub(crate) fn check_own_image(vouched: &ProgramId, stamp: Stamp) -> Result<()> {
         fs::read_link(own)?.display()
     );
     Ok(())
+}
+
+/// The SHA-256 of a job's statements.
+pub fn digest_of_text(text: &str) -> String {
+    hexadecimal(digest::digest(&digest::SHA256, text.as_bytes()))
 }
 
 pub(crate) fn hexadecimal(digest: digest::Digest) -> String {

@@ -197,13 +197,14 @@ pub(crate) fn summarize(catalog: &Catalog, listing: &Listing, taken_at_ms: i64) 
     }
 }
 
-/// Each program that `catalog` names, and whether the job needs it in order to run.
+/// Each program that `catalog` names, and whether the job needs it in order to run. A job in SQL has no file to copy.
 pub(crate) fn programs_of(catalog: &Catalog) -> Vec<(Program, bool)> {
     let release = JobRelease.answer(catalog);
     let needed = release.program.into_iter().chain(release.next).map(|program| (program, true));
     let kept = ListSavepoints.answer(catalog).into_values().flatten().filter_map(|savepoint| savepoint.program);
     let mut seen = BTreeSet::new();
     let all = needed.chain(kept.chain(release.outdated).map(|program| (program, false)));
+    let all = all.filter(|(program, _)| program.plan.is_none());
     all.filter(|(program, _)| seen.insert((program.digest.clone(), program.path.clone()))).collect()
 }
 

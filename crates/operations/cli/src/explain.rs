@@ -22,6 +22,7 @@ impl Explain {
             plan.relations.iter().any(|it| it.kind == RelationKind::MaterializedView),
             "{file} has no CREATE MATERIALIZED VIEW, so the job would have no result. Add one"
         );
+        crate::program::check_statements(&self.file, &Default::default(), false)?;
         Ok(say!("{}", plan.explain().trim_end())?)
     }
 }

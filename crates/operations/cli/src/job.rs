@@ -12,7 +12,7 @@ use weir::program::Vouched;
 use weir_catalog::job::Refusal;
 use weir_cluster::Config;
 use weir_cluster::job::{self, Found, Release, Upgraded};
-use weir_cluster::machine::copy_of;
+use weir_cluster::machine::{copy_of, sql};
 use weir_console::Target;
 
 use crate::output::say;
@@ -22,7 +22,7 @@ use crate::program::{find, rebuilt};
 pub struct Upgrade {
     #[command(flatten)]
     target: Target,
-    /// The new program. Every machine must have the same file at this path
+    /// The new .sql file or program. Every machine must have the same program at this path
     #[arg(long, value_name = "PATH")]
     job: PathBuf,
     /// Let the new program do without this state, source, sink or table, or a `past of NAME`. A state is then lost for good
@@ -36,7 +36,9 @@ pub struct Upgrade {
 impl Upgrade {
     pub fn run(self) -> Result<()> {
         let path = absolute(&self.job)?.to_str().context("the program's path is not UTF-8")?.to_owned();
-        let request = job::Upgrade { path, drops: self.drop.into_iter().collect(), is_rehearsal: self.check };
+        let statements = sql::is_sql(&self.job).then(|| sql::read_statements(&self.job)).transpose()?;
+        let request =
+            job::Upgrade { path, drops: self.drop.into_iter().collect(), is_rehearsal: self.check, statements };
         let Upgraded { digest, changes, absent, first_epoch, awaits_import } =
             self.target.client()?.post("/api/upgrade", &request)?;
         say!("The program with the SHA-256 {digest} fits the job's state.")?;
@@ -137,6 +139,11 @@ fn exporter(target: &Target, name: &str, file: Option<&Path>) -> Result<Vouched>
     if let (None, Some(file)) = (&taken.program, file) {
         return rebuilt(file);
     }
+    let is_sql = taken.program.as_ref().is_some_and(|program| program.plan.is_some());
+    ensure!(
+        !is_sql,
+        "nothing was exported. A job in SQL moves to another cluster with `weir backup` and `weir restore`"
+    );
     let release: Release = client.get("/api/release")?;
     let mut programs = Vec::from_iter(taken.program.into_iter().chain(release.program));
     programs.dedup_by(|one, other| (&one.digest, &one.path) == (&other.digest, &other.path));

@@ -35,7 +35,7 @@ static ALLOCATOR: weir::Allocator = weir::Allocator;
 enum Command {
     /// Start a cluster, bill a simulated town, crash a machine, and show that every bill is right.
     Demo(weir_bench::DemoOptions),
-    /// Make a crate for a job of your own, with an example and its test. See docs/tutorial.md.
+    /// Make a job of your own from an example: a file of SQL, or a crate with its test. See docs/tutorial.md.
     New(new::New),
     /// Check a job that is written in SQL, with no cluster, and show its plan and the state that it keeps.
     Explain(explain::Explain),

@@ -1,4 +1,4 @@
-//! `weir new`, which makes a job's crate from `template/`.
+//! `weir new`, which makes a job's crate or its file of SQL from `template/`.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -10,6 +10,7 @@ use clap::Args;
 use crate::output::say;
 
 const MANIFEST: &str = include_str!("../template/Cargo.toml.in");
+const STATEMENTS: &str = include_str!("../template/usage.sql");
 const PLAIN_FILES: [(&str, &str); 3] = [
     ("src/main.rs", include_str!("../template/src/main.rs")),
     ("src/tests.rs", include_str!("../template/src/tests.rs")),
@@ -27,10 +28,16 @@ pub struct New {
     /// The folder with Weir's source [default: where this program was built from]
     #[arg(long, value_name = "PATH")]
     weir: Option<PathBuf>,
+    /// Make NAME.sql, a job that needs no compiler
+    #[arg(long, conflicts_with = "weir")]
+    sql: bool,
 }
 
 impl New {
     pub fn run(self) -> Result<()> {
+        if self.sql {
+            return write_statements(self.dir);
+        }
         let source = Source::open(self.weir)?;
         let name = self.dir.file_name().unwrap_or(self.dir.as_os_str()).to_string_lossy();
         check_name(&name, &source)?;
@@ -56,6 +63,17 @@ impl New {
         say!("{} goes on from there.", source.dir.join("docs/tutorial.md").display())?;
         Ok(())
     }
+}
+
+fn write_statements(mut path: PathBuf) -> Result<()> {
+    if !weir_cluster::machine::sql::is_sql(&path) {
+        path.add_extension("sql");
+    }
+    let name = path.display();
+    ensure!(!path.exists(), "{name} exists already. Nothing was changed. Choose another name");
+    fs::write(&path, STATEMENTS).with_context(|| format!("cannot write {name}"))?;
+    say!("Made {name}, which bills usage. Next:")?;
+    Ok(say!("  weir up --dir data --job {name}")?)
 }
 
 fn check_name(name: &str, source: &Source) -> Result<()> {

@@ -4,10 +4,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use weir::program::{Image, OWN_IMAGE, Vouched};
+use weir::Connections;
+use weir::program::{Image, OWN_IMAGE, Vouched, digest_of_text};
 use weir_catalog::job::Program;
-use weir_cluster::machine::{check_versions, copy_of, digest_of, is_weir};
+use weir_cluster::machine::{check_versions, copy_of, digest_of, is_weir, sql};
 use weir_cluster::{Config, LocalCluster, Status};
+use weir_sqljob::SqlJob;
 
 /// For a new cluster's machines to start, and to agree on the job's program.
 const NAMING_PATIENCE: Duration = Duration::from_secs(120);
@@ -16,6 +18,16 @@ const NAMING_PAUSE: Duration = Duration::from_millis(300);
 /// Fails if `job` cannot be run, is a script, or says that it was built with a release of Weir that cannot talk to this one.
 pub fn check_build(job: &Path) -> Result<()> {
     check_versions(Image::read(job)?.on_trial()?.path())
+}
+
+/// Fails unless the statements in `job` can run with these `connections`.
+pub fn check_statements(job: &Path, connections: &Connections, awaits_import: bool) -> Result<()> {
+    ensure!(connections.postgres.is_none(), "a job in SQL writes to Weir's own ledger: leave out [postgres]");
+    ensure!(!awaits_import, "a job in SQL cannot import: send the history to its topics");
+    let planned =
+        SqlJob::plan(&sql::read_statements(job)?, None, 0).with_context(|| format!("in {}", job.display()))?;
+    ensure!(connections.kafka.is_none() || !planned.has_sinks(), "CREATE SINK cannot write to Apache Kafka");
+    Ok(())
 }
 
 /// Fails if the `program` that `cluster` runs is such a one. Gives whether a copy was there to be asked.
@@ -38,8 +50,14 @@ pub fn check_deployed_build(cluster: &LocalCluster, program: &Program) -> Result
 
 /// What to tell somebody who has rebuilt the job's `program`, and may think that the cluster runs the new build.
 pub fn undeployed(Program { path, digest, .. }: &Program) -> Option<String> {
-    (digest_of(Path::new(path)).ok()? != *digest).then(|| {
-        format!("The job runs an earlier build than is now at {path}. To deploy that, run `weir upgrade --job {path}`.")
+    let (now, kind) = match sql::is_sql(path.as_ref()) {
+        true => (digest_of_text(&sql::read_statements(path.as_ref()).ok()?), "version"),
+        false => (digest_of(path.as_ref()).ok()?, "build"),
+    };
+    (now != *digest).then(|| {
+        format!(
+            "The job runs an earlier {kind} than is now at {path}. To deploy that, run `weir upgrade --job {path}`."
+        )
     })
 }
 
@@ -58,6 +76,7 @@ pub fn deployed(config: &Config) -> Result<Vouched> {
         std::thread::sleep(NAMING_PAUSE);
     };
     let Program { path, digest, .. } = &program;
+    ensure!(!sql::is_sql(path.as_ref()), "nothing was done. A job in SQL cannot import");
     let advice =
         || undeployed(&program).unwrap_or(format!("Put the job's program, with the SHA-256 {digest}, at {path}."));
     find(&program, None)?.with_context(|| format!("nothing was done. {}", advice()))
@@ -67,7 +86,7 @@ pub fn deployed(config: &Config) -> Result<Vouched> {
 pub fn rebuilt(file: &Path) -> Result<Vouched> {
     let image = Image::read(file)?;
     let (path, digest) = (file.to_string_lossy().into(), image.digest().to_owned());
-    let program = image.vouched_by(&Program { path, digest, drops: Default::default() })?;
+    let program = image.vouched_by(&Program { path, digest, drops: Default::default(), plan: None })?;
     check_versions(program.path()).map(|()| program)
 }
 

@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use weir::ask::Changes;
+use weir_cluster::machine::sql::{PlanRequest, Planned};
 use weir_cluster::{Config, Role};
 use weir_meta::Meta;
 use weir_runtime::{Address, Host, real};
+use weir_sqljob::SqlJob;
 use weir_store::Store;
 
 #[derive(Subcommand)]
@@ -39,12 +42,24 @@ pub enum Command {
         #[arg(long)]
         question: String,
     },
+    #[command(hide = true)]
+    PlanSql,
 }
 
-/// This program doubles as that of the billing job.
-fn billing() -> Result<()> {
-    let Err(error) = weir::Launch::from_environment()?.serve(weir::Job::new(weir_billing::billing));
-    Err(error)
+/// This program doubles as that of every job in SQL, and of the billing job.
+fn job() -> Result<impl Fn(&weir::Pipeline) + Clone + Sync + 'static> {
+    let planned = std::env::var(weir::program::PLAN_VARIABLE).ok().map(|plan| SqlJob::load(&plan)).transpose()?;
+    Ok(move |pipeline: &weir::Pipeline| match &planned {
+        Some(job) => job.lay_out(pipeline),
+        None => weir_billing::billing(pipeline),
+    })
+}
+
+fn plan(PlanRequest { statements, previous, release }: PlanRequest) -> Result<Planned> {
+    let previous = previous.as_deref().map(SqlJob::load).transpose()?;
+    let job = SqlJob::plan(&statements, previous.as_ref(), release)?;
+    let before = previous.map(|previous| previous.views().clone()).unwrap_or_default();
+    Ok(Planned { plan: job.store(), views: Changes { added: job.views() - &before, dropped: &before - job.views() } })
 }
 
 #[derive(Args)]
@@ -61,7 +76,7 @@ impl Command {
                 Some(place.name.clone())
             }
             Command::Coordinator | Command::Worker => weir::Launch::machine(),
-            Command::Ask { .. } | Command::Backend { .. } => None,
+            Command::Ask { .. } | Command::Backend { .. } | Command::PlanSql => None,
         }
     }
 
@@ -75,10 +90,17 @@ impl Command {
             Command::Backend { threads, memory_bytes, disk_bytes, folder } => {
                 Ok(weir_sql::run_backend(weir_sql::Limits { threads, memory_bytes, disk_bytes, folder })?)
             }
-            Command::Coordinator | Command::Worker => billing(),
+            Command::Coordinator | Command::Worker => {
+                let Err(error) = weir::Launch::from_environment()?.serve(weir::Job::new(job()?));
+                Err(error)
+            }
+            Command::PlanSql => {
+                let answer = plan(serde_json::from_reader(std::io::stdin().lock())?);
+                Ok(serde_json::to_writer(std::io::stdout(), &answer.map_err(|error| format!("{error:#}")))?)
+            }
             Command::Ask { question } => {
                 let question: weir::ask::Question = serde_json::from_str(&question)?;
-                question.answer_aloud(weir_billing::billing);
+                question.answer_aloud(job()?);
                 Ok(())
             }
         }

@@ -17,4 +17,5 @@ mod power_cut;
 mod released;
 mod s3;
 mod sql;
+mod sql_jobs;
 mod tutorial;

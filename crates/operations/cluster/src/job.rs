@@ -28,7 +28,7 @@ use weir_engine::stored;
 use weir_meta::{Identity, Meta};
 use weir_runtime::version::Versions;
 
-use crate::machine::Site;
+use crate::machine::{Site, sql};
 use crate::process::NODE_VARIABLE;
 use crate::{Machine, Role};
 
@@ -53,6 +53,9 @@ pub struct Upgrade {
     /// Whether only to check, and change nothing.
     #[serde(default)]
     pub is_rehearsal: bool,
+    /// For a job in SQL, what its file says. No machine needs that file then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub statements: Option<String>,
 }
 
 /// An upgrade that was not refused.
@@ -74,17 +77,29 @@ pub struct Upgraded {
 pub async fn upgrade(
     site: &Site,
     intent: Option<Intent>,
-    Upgrade { path, drops, is_rehearsal }: Upgrade,
+    Upgrade { path, drops, is_rehearsal, statements }: Upgrade,
 ) -> Result<Upgraded> {
     ensure!(
         Path::new(&path).is_absolute(),
         "give the program's absolute path, which must be the same on every machine"
     );
     let here = site.machine().name;
-    let image =
-        site.programs.read(Path::new(&path)).await.with_context(|| format!("nothing was changed: on {here}"))?;
-    let program = site.programs.hold(Program { digest: image.digest().to_owned(), path, drops });
-    let outcome = prepare_and_ask(site, intent, &program, is_rehearsal).await;
+    let (program, views) = match statements {
+        Some(statements) => {
+            let planned = sql::plan(path, statements, release(site).await?, drops).await;
+            planned.map(|(program, views)| (program, Some(views))).context("nothing was changed")?
+        }
+        None => {
+            let image = site.programs.read(Path::new(&path)).await;
+            let image = image.with_context(|| format!("nothing was changed: on {here}"))?;
+            (Program { digest: image.digest().to_owned(), path, drops, plan: None }, None)
+        }
+    };
+    let program = site.programs.hold(program);
+    let mut outcome = prepare_and_ask(site, intent, &program, is_rehearsal).await;
+    if let (Ok((_, upgraded)), Some(views)) = (&mut outcome, views) {
+        upgraded.changes = views;
+    }
     let (release, mut upgraded) = match outcome {
         Ok((Some(release), upgraded)) => (release, upgraded),
         outcome => {
@@ -107,7 +122,10 @@ async fn prepare_and_ask(
     program: &Program,
     is_rehearsal: bool,
 ) -> Result<(Option<ReleaseId>, Upgraded)> {
-    let copy = site.keep_from_path(program).await?;
+    let copy = match Vouched::of_plan(program)? {
+        Some(planned) => planned,
+        None => site.keep_from_path(program).await?,
+    };
     let question = Question::Check { build: spoken(site).await?, drops: program.drops.clone() };
     let check = async || ask::<stored::Fit>(site, &copy, &launch(site), &question).await;
     let changes = check().await?.changes;
@@ -142,13 +160,14 @@ async fn distribute(site: &Site, program: &Program) -> Result<Vec<String>> {
         }
     }
     ensure!(problems.is_empty(), "every machine needs that very program: {}. Nothing was changed", problems.join("; "));
-    Ok(absent)
+    Ok(if program.plan.is_some() { Vec::new() } else { absent })
 }
 
 /// Copies `program` to where this machine will run it from, or says why it cannot.
 pub async fn keep_program(site: &Site, program: &Program) -> Option<String> {
     site.programs.expect_upgrade();
     site.tidy_programs(Some(program)).await;
+    program.plan.is_none().then_some(())?;
     site.keep_from_path(program).await.err().map(|error| format!("{error:#}"))
 }
 

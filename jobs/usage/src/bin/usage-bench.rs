@@ -2,6 +2,7 @@
 //! has counted once, and prints the lag, and what the workers took.
 
 use std::cell::Cell;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +14,7 @@ use weir_kafka::{Client, Producer, ProducerSettings};
 use weir_runtime::Host;
 
 const PATIENCE: Duration = Duration::from_secs(120);
-const CUSTOMERS: u64 = 10_000;
+const JANUARY_MS: i64 = 1_798_761_600_000;
 
 #[derive(Parser)]
 struct Options {
@@ -32,12 +33,17 @@ struct Options {
     worker_memory_mib: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Run this job instead: the file of `weir new --sql`, or `usage-billing`. Three customers then have half of the events.
+    #[arg(long, value_name = "JOB")]
+    billing: Option<PathBuf>,
+    #[arg(long, default_value_t = 10_000)]
+    customers: u64,
 }
 
 fn main() -> Result<()> {
     let (options, this) = (Options::parse(), std::env::current_exe()?);
     let settings = Settings {
-        job: Some(this.with_file_name("weir-usage")),
+        job: Some(options.billing.as_ref().map_or(Ok(this.with_file_name("weir-usage")), std::path::absolute)?),
         worker_memory_mib: options.worker_memory_mib,
         // Or the log would take twice the disk that the ids do.
         retention: Duration::from_secs(20),
@@ -75,7 +81,14 @@ fn measure(cluster: &LocalCluster, options: &Options) -> Result<()> {
 /// Adds the units of each different event to `units`.
 async fn send(host: &Host, cluster: &LocalCluster, options: &Options, units: &Cell<u64>) -> Result<()> {
     let (client, random) = (Client::new(host, cluster.kafka()), Tokenizer::new(options.seed.into()));
-    let producer = Producer::new(&client, ProducerSettings::default(), &["events"], |_| {}).await?;
+    let topics = &["events", "prices", "credits"][..if options.billing.is_some() { 3 } else { 1 }];
+    let producer = Producer::new(&client, ProducerSettings::default(), topics, |_| {}).await?;
+    let terms = [r#""since":"2027-01-01T00:00:00Z","until":"2027-02-01T00:00:00Z","price":0.25"#, r#""credit":9000.5"#];
+    for (topic, terms) in topics[1..].iter().filter_map(|name| producer.topic(name)).zip(terms) {
+        for record in (0..options.customers).map(|customer| format!(r#"{{"customer":{customer},{terms}}}"#)) {
+            producer.send(topic, host.wall_clock_ms(), None, Some(record.as_bytes()), 0).await;
+        }
+    }
     let (topic, began) = (producer.topic("events").expect("the producer was made for it"), host.now());
     let draw = |number: u64, which: u64| random.integer(4 * number + which).0;
     for newest in 0..options.ids {
@@ -86,8 +99,12 @@ async fn send(host: &Host, cluster: &LocalCluster, options: &Options, units: &Ce
         for number in [newest].into_iter().chain(repeated) {
             let mut id = format!("{:016x}{:016x}", draw(number, 0), draw(number, 1));
             [20, 16, 12, 8].into_iter().for_each(|place| id.insert(place, '-'));
-            let (customer, used) = (draw(number, 2) % CUSTOMERS, 1 + number % 1000);
-            let event = format!(r#"{{"id":"{id}","customer":{customer},"units":{used}}}"#);
+            let customers = if options.billing.is_some() && number % 2 == 0 { 3 } else { options.customers };
+            let (customer, used) = (draw(number, 2) % customers, 1 + number % 1000);
+            // An hour goes by in a minute.
+            let at = jiff::Timestamp::from_millisecond(JANUARY_MS + (number * 60_000 / options.rate) as i64)?;
+            let time = options.billing.as_ref().map(|_| format!(r#","used_at":"{at:.3}""#)).unwrap_or_default();
+            let event = format!(r#"{{"id":"{id}","customer":{customer},"units":{used}{time}}}"#);
             let partition = (draw(newest, 2) % u64::from(Settings::default().partitions)) as i32;
             producer.send_to(topic, partition, host.wall_clock_ms(), None, Some(event.as_bytes()), 0).await;
         }
@@ -112,5 +129,7 @@ async fn follow(host: &Host, cluster: &LocalCluster, options: &Options) -> Resul
         let sql = format!("SELECT coalesce(sum(next_offset), 0) FROM epoch_offsets WHERE epoch = {epoch}");
         covered = ledger.query(&sql, |row| row.get(0)).await?[0];
     }
-    Ok((worst_lag, ledger.query("SELECT sum(units) FROM usage", |row| row.get(0)).await?[0]))
+    let sum =
+        if options.billing.is_some() { "(4 * sum(charged))::bigint FROM balances" } else { "sum(units) FROM usage" };
+    Ok((worst_lag, ledger.query(&format!("SELECT {sum}"), |row| row.get(0)).await?[0]))
 }

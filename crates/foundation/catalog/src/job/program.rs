@@ -29,6 +29,9 @@ pub struct Program {
     /// The states, sources, sinks and tables of the checkpoint that it may do without, and the expired records or
     /// the former input of sources that come back.
     pub drops: BTreeSet<String>,
+    /// For a job in SQL, what its statements were planned as. `weir` runs this, and needs the file no more.
+    #[serde(default)]
+    pub plan: Option<String>,
 }
 
 impl Program {

@@ -159,7 +159,7 @@ fn the_first_program_is_the_one_that_most_machines_have_and_stays_so() {
     let machines = ["m1", "m2", "m3"].map(planned).into();
     fixture.execute(fixture.stores[0], settings::Found { machines, settings: Settings::default() });
     let mut offer = |machine: &str, digest: &str| {
-        let program = Program { path: "/job".into(), digest: digest.into(), drops: BTreeSet::new() };
+        let program = Program { path: "/job".into(), digest: digest.into(), drops: BTreeSet::new(), plan: None };
         fixture.execute(fixture.stores[0], OfferFirstProgram { machine: machine.into(), program });
         JobRelease.answer(&fixture.catalog).program.map(|program| program.digest)
     };
@@ -175,7 +175,7 @@ fn offers_are_counted_again_when_the_job_gets_fewer_machines() {
     let planned = |name: &str| crate::plan::PlannedMachine { name: name.into(), workers: 1, ..Default::default() };
     let machines = ["m1", "m2"].map(planned).into();
     fixture.execute(fixture.stores[0], settings::Found { machines, settings: Settings::default() });
-    let program = Program { path: "/job".into(), digest: "right".into(), drops: BTreeSet::new() };
+    let program = Program { path: "/job".into(), digest: "right".into(), drops: BTreeSet::new(), plan: None };
     fixture.execute(fixture.stores[0], OfferFirstProgram { machine: "m1".into(), program: program.clone() });
     assert_eq!(JobRelease.answer(&fixture.catalog).program, None);
     fixture.catalog.plan.wanted.machines[1].workers = 0;

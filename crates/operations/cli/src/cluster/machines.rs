@@ -32,6 +32,10 @@ pub struct Configure {
 
 impl Configure {
     pub fn run(self) -> Result<()> {
+        // The job's path is that on the machines, which this computer may not be one of.
+        if self.options.job.as_ref().is_some_and(|job| job.exists()) {
+            self.options.check_statements()?;
+        }
         let workers = self.options.workers.unwrap_or(self.hosts.len().try_into()?);
         let mut config =
             Config::spread(&self.hosts, workers, self.options.spread(), self.options.settings(Settings::default())?)?;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use weir::Connections;
+use weir_cluster::machine::sql;
 use weir_cluster::{Config, Settings, Spread};
 
 /// What a new cluster may choose.
@@ -35,7 +36,7 @@ pub struct Options {
     /// The time between checkpoints [default: 10s]
     #[arg(long, value_parser = humantime::parse_duration)]
     interval: Option<Duration>,
-    /// The program of the job to run, in place of the billing job
+    /// The job to run, as a .sql file or a program, in place of the billing job
     #[arg(long, value_name = "PATH")]
     pub job: Option<PathBuf>,
     /// How long the log keeps records [default: 7days]
@@ -57,6 +58,12 @@ pub struct Options {
 }
 
 impl Options {
+    /// Fails if the job is written in SQL, and cannot run.
+    pub fn check_statements(&self) -> Result<()> {
+        let Some(job) = self.job.as_ref().filter(|job| sql::is_sql(job)) else { return Ok(()) };
+        crate::program::check_statements(job, &self.connections()?.unwrap_or_default(), self.awaits_import)
+    }
+
     pub fn spread(&self) -> Spread {
         Spread {
             zones: self.zones,

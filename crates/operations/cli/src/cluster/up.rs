@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use weir_cluster::machine::own_command;
+use weir_cluster::machine::{own_command, sql};
 use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, Status};
 
 use super::options::{Options, zones_of};
@@ -67,7 +67,8 @@ impl Up {
     }
 
     fn create(&self) -> Result<LocalCluster> {
-        if let Some(job) = &self.options.job {
+        self.options.check_statements()?;
+        if let Some(job) = self.options.job.as_ref().filter(|job| !sql::is_sql(job)) {
             ensure!(job.is_file(), "--job {} is not a program: build the job, and give its path", job.display());
             check_build(&std::path::absolute(job)?)?;
         }

@@ -4,7 +4,7 @@
 //! FILE` is applied, and `rust` must be a quotation from the job's source.
 
 mod new;
-mod shell;
+pub mod shell;
 
 use std::collections::BTreeSet;
 use std::fs;

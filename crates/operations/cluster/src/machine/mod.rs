@@ -39,7 +39,7 @@ use ownership::Owner;
 pub(crate) use ownership::{is_folder, is_of_first_release};
 use programs::Programs;
 pub(crate) use programs::download_program;
-pub use programs::{PIECE_PATH, Piece, ProgramReport, check_versions, copy_of, digest_of, is_weir};
+pub use programs::{PIECE_PATH, Piece, ProgramReport, check_versions, copy_of, digest_of, is_weir, sql};
 pub use requests::{Requests, Unanswered};
 pub use restart::own_command;
 pub use restore::restore;

@@ -76,7 +76,7 @@ pub struct Status {
     pub backup_ms: Option<i64>,
     /// Why it takes no writes, if it is closed.
     pub closed: Option<String>,
-    /// The job's program, unless it is the built-in one. Unknown without a quorum.
+    /// The job's program, unless it is the built-in one. Unknown without a quorum. Its plan is left out.
     pub program: Option<Program>,
     /// The machines that were found silent or slow, and have not yet passed their trials.
     pub suspects: BTreeMap<String, Verdict>,
@@ -207,7 +207,10 @@ impl Status {
                 && catalog.as_ref().is_some_and(|it| it.import != ImportProgress::Over),
             backup_ms: catalog.as_ref().and_then(|catalog| catalog.backup_ms),
             closed: catalog.as_ref().and_then(|catalog| catalog.closure.as_ref().map(ToString::to_string)),
-            program: catalog.as_ref().and_then(|catalog| catalog.release.program.clone()),
+            program: catalog
+                .as_ref()
+                .and_then(|catalog| catalog.release.program.clone())
+                .map(|it| Program { plan: None, ..it }),
             problems: problem.into_iter().chain(host.credentials().and_then(|it| it.warning())).collect(),
             processes: lists.concat(),
             disks,

@@ -126,7 +126,7 @@ impl Run {
         let (host, job) = (self.simulation.host(), self.job(program));
         let digest = self.programs.replace(self.programs.get() + 1).to_string();
         self.cluster.programs.install(Some(digest.clone()), job.clone());
-        let file = job::Program { path: format!("/job-{digest}"), digest, drops: Program::droppable() };
+        let file = job::Program { path: format!("/job-{digest}"), digest, drops: Program::droppable(), plan: None };
         let meta = Meta::join(&host, self.cluster.tool()).await;
         let mut tool = self.cluster.environments()(&host, meta.clone());
         tool.settings.program.digest = Some(file.digest.clone());

@@ -9,6 +9,7 @@
 
 mod build;
 mod copies;
+pub mod sql;
 mod upkeep;
 
 use std::cell::RefCell;
@@ -179,6 +180,9 @@ impl Site {
     /// The file to run for `release`.
     pub(crate) async fn find_program(&self, release: &Release) -> Result<Vouched> {
         let program = release.program.as_ref().context("the job has no program yet: see `weir status`")?;
+        if let Some(planned) = Vouched::of_plan(program)? {
+            return Ok(planned);
+        }
         let Program { path, digest, .. } = program;
         let own = async || self.programs.own_image().await?.vouched_by(program);
         if self.config().settings.job.is_none()
@@ -251,10 +255,16 @@ impl Site {
             path: path.to_string_lossy().into(),
             digest: image.digest().to_owned(),
             drops: BTreeSet::new(),
+            plan: None,
         };
         let Some(path) = path else {
             return Ok(program(&self.weir, self.programs.own_image().await?));
         };
+        if sql::is_sql(path) {
+            let planned =
+                sql::plan(path.to_string_lossy().into(), sql::read_statements(path)?, Release::default(), [].into());
+            return Ok(planned.await?.0);
+        }
         let program = program(path, &self.programs.read(path).await?);
         self.keep_from_path(&program).await.map(|_| program)
     }

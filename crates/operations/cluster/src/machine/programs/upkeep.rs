@@ -56,7 +56,7 @@ impl Site {
     }
 
     async fn look_after(&self, program: &Program) -> Result<()> {
-        if self.sound_copy(program).await?.is_some() {
+        if program.plan.is_some() || self.sound_copy(program).await?.is_some() {
             return Ok(());
         }
         let can_wait = !self.is_keeper_of_weir() && is_running_file(&self.weir);

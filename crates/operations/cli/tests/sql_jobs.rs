@@ -1,0 +1,137 @@
+//! The job of `weir new --sql` on real processes, with kcat and psql.
+
+use std::fs;
+
+use crate::command::{fail, succeed};
+use crate::tutorial::shell::Shell;
+
+/// `events FIRST LAST` gives each of 100 customers 2 units in each of those rounds. Odd rounds lie in the second hour.
+const HELPERS: &str = r#"
+connect() {
+    KAFKA=$(weir status --dir data | awk '$1 == "kafka" { print $2 }')
+    LEDGER=postgresql://weir@$(weir status --dir data | awk '$1 == "ledger" { print $2 }')/weir
+}
+send() { kcat -b "$KAFKA" -P -t "$1" -K'|' -Z -X enable.idempotence=true; }
+ask() { psql "$LEDGER" -Atqc "$1" 2>&1 || true; }
+wait_for() {
+    local covered='SELECT sum(next_offset) FROM epoch_offsets WHERE epoch = (SELECT max(epoch) FROM epochs)'
+    for try in {1..900}; do [[ $(ask "$covered") == $1 ]] && return; sleep 0.2; done; false
+}
+events() {
+    for round in $(seq $1 $2); do
+        seq 100 | sed "s/.*/&|{\"id\": \"$round-&\", \"customer\": &, \"units\": 2, \"used_at\": \"2027-01-01T0$((round % 2)):30:00Z\"}/"
+        sleep 0.02
+    done
+}
+price() { sed "s/.*/&|{\"customer\": &, \"since\": \"2027-01-01T0$1:00:00Z\", \"until\": \"2027-01-01T0$(($1 + 1)):00:00Z\", \"price\": $2}/"; }
+"#;
+
+fn start(dir: &std::path::Path, machines: u32) -> Shell {
+    let mut shell = Shell::start(dir, dir, &dir.join("data"));
+    shell.run(HELPERS);
+    shell.run(&format!(
+        r#"weir new --sql usage
+        weir up --dir data --job usage.sql --interval 500ms --partitions 4 --machines {machines}; connect
+        (seq 100 | price 0 0.01; seq 100 | price 1 0.02) | send prices
+        seq 99 | sed 's/.*/{{"customer": &}}|{{"customer": &, "credit": 7}}/' | send credits
+        "#
+    ));
+    shell
+}
+
+#[test]
+fn usage_is_billed_once_through_repeats_a_destroyed_machine_a_rescale_and_a_restore() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut shell = start(dir.path(), 5);
+    let mut run = |commands: &str| shell.run(&format!("{commands}\n")).trim().to_owned();
+    // The plan is in the catalog, so nothing needs the file again.
+    run(r#"rm usage.sql; (events 1 200; events 101 150) | send events &
+        sleep 2; kill -9 $(weir status --dir data | awk '$1 == "m2" && $2 == "machine" { print $3 }')
+        sleep 1; rm -r data/m2; wait $!; wait_for 25299"#);
+    let balances = "ask 'SELECT charged, balance, count(*) FROM balances GROUP BY 1, 2 ORDER BY 2'";
+    assert_eq!(run(balances), "6.000000|-6.000000|1\n6.000000|1.000000|99");
+    assert_eq!(
+        run("ask 'SELECT hour, units FROM usage WHERE customer = 7 ORDER BY 1'"),
+        "2027-01-01 00:00:00+00|200\n2027-01-01 01:00:00+00|200"
+    );
+
+    run(r#"weir up --dir data; weir rescale --dir data --workers 3
+        echo 7 | price 1 0.03 | send prices
+        printf '%s\n' '{"customer": 8}|' '{"customer": 100}|{"customer": 100, "credit": 7}' '1|{"customer": "1"}' | send credits
+        wait_for 25303"#);
+    let corrected = "6.000000|-6.000000|1\n8.000000|-1.000000|1\n6.000000|1.000000|98";
+    assert_eq!(run(balances), corrected);
+    assert_eq!(run("ask 'SELECT customer FROM overdrawn_changes WHERE deleted'"), "100");
+    assert_eq!(run(r#"ask "SELECT topic FROM rejects WHERE reason LIKE '%customer%'""#), "credits");
+    assert_eq!(
+        run(
+            r#"sleep 2; kcat -b "$KAFKA" -C -t alerts -eq -Z -f '%k %s\n' | sort -s -k1,1 | tr -d '{}":' | sed s/customer//g"#
+        ),
+        "100 100\n100 NULL\n7 7\n8 8"
+    );
+
+    run("weir backup --dir data --to copy --final; weir down --dir data; rm -r data
+        weir restore --dir data --from copy --machines 3; connect; events 200 201 | send events
+        for try in {1..900}; do [[ $(ask 'SELECT sum(units) FROM usage') == 40200 ]] && break; sleep 0.2; done");
+    assert_eq!(run(balances), "6.040000|-6.040000|1\n8.060000|-1.060000|1\n6.040000|0.960000|98");
+}
+
+#[test]
+fn an_upgrade_adds_changes_and_drops_views_and_a_kept_epoch_has_the_old_ones() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut shell = start(dir.path(), 3);
+    let mut run = |commands: &str| shell.run(&format!("{commands}\n")).trim().to_owned();
+    run("events 1 3 | send events; wait_for 599; weir epoch keep before --dir data");
+
+    let (job, upgrade) = (dir.path().join("usage.sql"), "upgrade --dir data --job usage.sql");
+    let first = fs::read_to_string(&job).unwrap();
+    let added = "CREATE MATERIALIZED VIEW days AS SELECT used_at::date AS \"Day\", nullif(customer::int % 2, 0) AS odd,
+        avg(units), 600 / (count(*) - 200) AS part FROM events GROUP BY 1, 2;";
+    fs::write(&job, format!("\u{feff}{}{added}", first.replace("credit, 0", "credit, 1")).replace('\n', "\r\n"))
+        .unwrap();
+    assert!(succeed(&dir, upgrade).contains("New: days"));
+    run("for try in {1..900}; do [[ $(ask 'TABLE days') == *catching* ]] || break; sleep 0.2; done");
+    assert_eq!(
+        run(r#"ask 'SELECT "Day", odd, pg_typeof(odd), avg, part FROM days ORDER BY odd'"#),
+        "2027-01-01|1|integer|2.0000000000000000|-12\n2027-01-01||integer|2.0000000000000000|-12"
+    );
+    assert_eq!(
+        run("for it in '= 0' '= 1' 'IS NULL'; do ask \"SELECT count(*) FROM days WHERE odd $it\"; done"),
+        "0\n1\n1"
+    );
+    assert_eq!(run("ask 'SELECT count(*) FROM balances JOIN usage USING (customer) WHERE balance > 0'"), "200");
+
+    let failure = run("events 4 4 | send events; wait_for 699; ask 'SELECT count(*) FROM days'");
+    assert!(failure.contains("\"days\" has no answer: division by zero, for the row (2027-01-01, "), "{failure}");
+    assert_eq!(run("events 5 5 | send events; wait_for 799; ask 'SELECT sum(part) FROM days'"), "24");
+
+    fs::write(&job, first.replace("sum(units)", "sum(unit)")).unwrap();
+    fail(&dir, upgrade, "column \"unit\" does not exist");
+    fs::write(&job, first).unwrap();
+    fail(&dir, upgrade, "--drop days");
+    assert!(succeed(&dir, &format!("{upgrade} --drop days")).contains("Dropped: days"));
+    assert_eq!(
+        run(r"ask '\dt' | cut -d'|' -f2 | grep -v _changes | xargs"),
+        "balances epoch_offsets epochs log_gaps overdrawn rejects usage"
+    );
+    let owed = "SELECT balance FROM balances WHERE customer = 100";
+    assert_eq!(run(&format!("ask '{owed}'; ask \"SET weir.epoch = 'before'; {owed}\"")), "-0.160000\n-0.100000");
+}
+
+#[test]
+fn a_job_that_cannot_run_is_refused_before_a_cluster_is_made() {
+    let dir = tempfile::tempdir().unwrap();
+    let source = "CREATE SOURCE s (a INT) WITH (topic = 's');\nCREATE MATERIALIZED VIEW";
+    for (statements, reason) in [
+        (String::new(), "add a CREATE SOURCE"),
+        (format!("{source} v AS SELECT now()"), "line 2"),
+        (format!("{source} v AS SELECT a AS epoch FROM s"), "rename yours"),
+        (format!("{source} rejects AS SELECT a FROM s"), "choose another"),
+    ] {
+        fs::write(dir.path().join("job.sql"), statements).unwrap();
+        fail(&dir, "up --dir data --job job.sql", reason);
+    }
+    fail(&dir, "up --dir data --job none.sql", "cannot read none.sql");
+    fail(&dir, "new --sql job", "exists already");
+    assert!(!dir.path().join("data").exists());
+}

@@ -1,0 +1,74 @@
+//! Jobs in SQL. The catalog has their plans, and `weir` itself runs those, so machines keep no copies.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
+use weir::ask::{Changes, Question};
+use weir::program::{OWN_IMAGE, digest_of_text};
+use weir_catalog::job::{Program, Release};
+
+const LONGEST_FILE_BYTES: u64 = 512 << 10;
+const PLANNING_PATIENCE: Duration = Duration::from_secs(60);
+
+/// What `weir plan-sql` reads. It is a process of its own, so that no statement can stop a machine.
+#[derive(Serialize, Deserialize)]
+pub struct PlanRequest {
+    /// The job.
+    pub statements: String,
+    /// The plan that it takes over from.
+    pub previous: Option<String>,
+    /// The number of the release that it will be.
+    pub release: u64,
+}
+
+/// What `weir plan-sql` prints, unless it refuses.
+#[derive(Serialize, Deserialize)]
+pub struct Planned {
+    /// For the catalog.
+    pub plan: String,
+    /// The materialized views that come and go.
+    pub views: Changes,
+}
+
+/// Whether the job at `path` is written in SQL.
+pub fn is_sql(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("sql"))
+}
+
+/// The statements of such a job.
+pub fn read_statements(path: &Path) -> Result<String> {
+    let is_long = path.metadata().is_ok_and(|file| file.len() > LONGEST_FILE_BYTES);
+    ensure!(!is_long, "{} has over 512 KiB: put long lists of values in a source", path.display());
+    Ok(weir_runtime::text::read(path)?)
+}
+
+/// Plans the `statements` from `path`, to follow the newest program of `release`.
+pub(crate) async fn plan(
+    path: String,
+    statements: String,
+    release: Release,
+    mut drops: BTreeSet<String>,
+) -> Result<(Program, Changes)> {
+    let (digest, previous) = (digest_of_text(&statements), release.next.or(release.program).and_then(|it| it.plan));
+    drops.extend(previous.as_ref().map(|_| Changes::ANY_PART.to_owned()));
+    let request = serde_json::to_vec(&PlanRequest { statements, previous, release: release.id.0 + 1 })?;
+    let ask = async {
+        let mut command = tokio::process::Command::new(OWN_IMAGE);
+        command.arg0("weir").arg("plan-sql").env_remove(crate::process::NODE_VARIABLE).kill_on_drop(true);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        child.stdin.take().expect("it is piped").write_all(&request).await?;
+        child.wait_with_output().await
+    };
+    let answer = tokio::time::timeout(PLANNING_PATIENCE, ask).await.ok().transpose()?;
+    let answer = answer.filter(|answer| answer.status.success()).context("the statements are too complex to plan")?;
+    let Planned { plan, views } = Question::answer_in(&answer.stdout).with_context(|| format!("in {path}"))?;
+    if let Some(view) = views.dropped.difference(&drops).next() {
+        anyhow::bail!("{path} lacks the materialized view \"{view}\". Put it back, or let it go with `--drop {view}`");
+    }
+    Ok((Program { path, digest, drops, plan: Some(plan) }, views))
+}

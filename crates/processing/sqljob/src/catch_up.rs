@@ -1,0 +1,210 @@
+//! How the parts that an upgrade adds get the past of their inputs.
+//!
+//! A part's name covers all that leads to it. So one that the checkpoint knows is *kept*, with its state, and all after
+//! a new part are new. Those are *behind* until they have had each kept input's *history*: all of its rows as of the upgrade.
+//! A node with state gives that from its state, in the first epoch. A source reads its topic again, over any number of
+//! epochs. A node without state passes history on.
+
+use std::cell::{Cell, OnceCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use anyhow::{Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use weir::log::Record;
+use weir::{Environment, Partitions, Pipeline};
+use weir_engine::Common;
+use weir_views::{Changes, Plan, Role};
+
+use crate::job::Output;
+
+/// What flows from one part to the next.
+#[derive(Clone)]
+pub(crate) struct Batch {
+    pub changes: Changes,
+    /// Whether the kept parts have had these rows before.
+    pub is_history: bool,
+}
+
+pub(crate) struct Part {
+    /// That of its state.
+    pub name: String,
+    pub inputs: Vec<usize>,
+    kind: Kind,
+}
+
+#[derive(PartialEq)]
+enum Kind {
+    Source { topic: String },
+    Stateless,
+    Stateful,
+    Output { label: String },
+}
+
+/// What each checkpoint says of the parts.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Known {
+    /// Counts the upgrades that have added parts.
+    round: u64,
+    /// The round in which each part was added.
+    added: BTreeMap<String, u64>,
+    behind: BTreeSet<String>,
+    /// All that a source has ever read.
+    topics: BTreeSet<String>,
+}
+
+/// What follows from that for one generation.
+struct Duties {
+    round: u64,
+    parts: Vec<Duty>,
+    topics: BTreeSet<String>,
+}
+
+/// Where one part stands as a generation begins.
+#[derive(Clone, Copy)]
+pub(crate) struct Duty {
+    /// The round in which it was added.
+    pub added: u64,
+    /// No checkpoint has it yet.
+    pub is_new: bool,
+    pub is_behind: bool,
+    /// It is kept, and has to give its history, or to pass that of its inputs on.
+    pub gives_history: bool,
+    /// It is a source that has to read its topic from the beginning.
+    pub replays: bool,
+}
+
+pub(crate) struct CatchUp {
+    pub parts: Rc<[Part]>,
+    known: Common<Known>,
+    duties: OnceCell<Duties>,
+    /// For each source, whether this worker has yet to get back to where it was in the topic.
+    pub is_replaying: Vec<Cell<bool>>,
+}
+
+impl CatchUp {
+    pub fn new(pipeline: &Pipeline, plan: &Plan, outputs: &[Output]) -> Rc<CatchUp> {
+        let nodes = plan.nodes.iter().map(|node| Part {
+            name: format!("node {:032x}", node.id),
+            inputs: node.inputs.clone(),
+            kind: match node.role() {
+                Role::Source(source) => Kind::Source { topic: source.topic.clone() },
+                Role::Stateless => Kind::Stateless,
+                Role::Constant(_) | Role::Keyed => Kind::Stateful,
+            },
+        });
+        let outputs = outputs.iter().map(|output| Part {
+            name: output.view.table.clone(),
+            inputs: vec![output.node],
+            kind: Kind::Output { label: output.label() },
+        });
+        let parts: Rc<[Part]> = nodes.chain(outputs).collect();
+        let (environment, checked) = (pipeline.environment().clone(), parts.clone());
+        let known = pipeline
+            .common("the job's parts", async move |known, read| check(&environment, &checked, known, read).await);
+        Rc::new(CatchUp { is_replaying: vec![Cell::new(false); parts.len()], parts, known, duties: OnceCell::new() })
+    }
+
+    /// This and what follows may be called only once the state has been restored.
+    pub fn duty(&self, part: usize) -> Duty {
+        self.duties().parts[part]
+    }
+
+    pub fn round(&self) -> u64 {
+        self.duties().round
+    }
+
+    /// The changes in `batches` that are news to `part`.
+    pub fn news(&self, part: usize, batches: Vec<Batch>) -> impl Iterator<Item = Changes> + use<> {
+        let takes_history = self.duty(part).is_behind || weir_runtime::faults::planted("kept-part-takes-history");
+        batches.into_iter().filter(move |batch| takes_history || !batch.is_history).map(|batch| batch.changes)
+    }
+
+    /// Notes at the end of an epoch whether any worker `is_replaying`.
+    pub fn end_epoch(&self, is_replaying: bool) {
+        let Duties { round, parts, topics } = self.duties();
+        let parts = || self.parts.iter().map(|part| part.name.clone()).zip(parts);
+        let known = Known {
+            round: *round,
+            added: parts().map(|(name, duty)| (name, duty.added)).collect(),
+            behind: parts().filter(|(_, duty)| duty.is_behind && is_replaying).map(|(name, _)| name).collect(),
+            topics: topics.clone(),
+        };
+        if known != self.known.get() {
+            self.known.set(known);
+        }
+    }
+
+    fn duties(&self) -> &Duties {
+        self.duties.get_or_init(|| Duties::new(&self.parts, self.known.get()).unwrap_or_else(|error| panic!("{error}")))
+    }
+}
+
+impl Duties {
+    fn new(parts: &[Part], known: Known) -> Result<Duties> {
+        let has_new = parts.iter().any(|part| !known.added.contains_key(&part.name));
+        ensure!(
+            !has_new || !parts.iter().any(|part| known.behind.contains(&part.name)),
+            "the views of the last upgrade are still catching up. Wait until they can be read, or leave them out"
+        );
+        let (round, mut topics) = (known.round + u64::from(has_new), known.topics.clone());
+        let (mut duties, mut is_wanted) = (Vec::new(), vec![false; parts.len()]);
+        for (place, part) in parts.iter().enumerate().rev() {
+            let added = known.added.get(&part.name).copied();
+            let is_behind = added.is_none() || known.behind.contains(&part.name);
+            // State gives all of its history before the round's first checkpoint.
+            let gives_history = !is_behind && is_wanted[place] && (has_new || part.kind != Kind::Stateful);
+            if is_behind || gives_history && part.kind == Kind::Stateless {
+                part.inputs.iter().for_each(|&input| is_wanted[input] = true);
+            }
+            let was_read = matches!(&part.kind, Kind::Source { topic } if !topics.insert(topic.clone()));
+            let replays = was_read && (is_behind || gives_history);
+            duties.push(Duty {
+                added: added.unwrap_or(round),
+                is_new: added.is_none(),
+                is_behind,
+                gives_history,
+                replays,
+            });
+        }
+        duties.reverse();
+        Ok(Duties { round, parts: duties, topics })
+    }
+}
+
+/// Refuses an upgrade whose new parts could not get all of their history. Gives the topics that it will read again.
+async fn check(
+    environment: &Environment,
+    parts: &[Part],
+    known: Known,
+    read: BTreeSet<String>,
+) -> Result<BTreeSet<String>> {
+    let read_by_others = &read - &known.topics;
+    let (duties, mut replayed) = (Duties::new(parts, known)?.parts, BTreeSet::new());
+    for (place, part) in parts.iter().enumerate() {
+        let Kind::Source { topic } = &part.kind else { continue };
+        ensure!(!read_by_others.contains(topic), "a job in Rust has read the topic '{topic}'. Use a new cluster");
+        if duties[place].replays {
+            let beginnings = weir::log::locate(environment, topic, |_: Record<'_>| ()).start().await?;
+            if let Some((partition, offset)) = beginnings.into_iter().find(|&(_, offset)| offset > 0) {
+                bail!(
+                    "{} needs all records of the topic '{topic}', and those before offset {offset} of partition \
+                     {partition} have expired. Leave the source as it was, and build on a view that groups or joins it",
+                    needing(parts, &duties, place).map_or("the new job".into(), |label| format!("the {label}"))
+                );
+            }
+            replayed.insert(topic.clone());
+        }
+    }
+    Ok(replayed)
+}
+
+/// An output that the history of `source` has to reach.
+fn needing<'a>(parts: &'a [Part], duties: &[Duty], source: usize) -> Option<&'a String> {
+    let mut reached = BTreeSet::from([source]);
+    parts.iter().zip(duties).enumerate().find_map(|(place, (part, duty))| {
+        let takes_history = duty.is_behind || duty.gives_history && part.kind == Kind::Stateless;
+        (takes_history && part.inputs.iter().any(|input| reached.contains(input))).then(|| reached.insert(place))?;
+        if let Kind::Output { label } = &part.kind { Some(label) } else { None }
+    })
+}

@@ -1,0 +1,96 @@
+//! Lays a plan out as a pipeline.
+
+use std::rc::Rc;
+
+use weir::ledger::Ledger;
+use weir::topics::Topics;
+use weir::{Pipeline, SideOutput, Stream};
+use weir_views::{Plan, Role};
+
+use crate::catch_up::CatchUp;
+use crate::health::{self, Failed};
+use crate::job::Output;
+use crate::{publish, sink, source, steps, table};
+
+/// More would keep a barrier waiting.
+const MOST_BUFFERED_BYTES: usize = 8 << 20;
+
+/// What all parts need while they are laid out. A *part* is a node of the plan, or an [`Output`], numbered in that order.
+pub(crate) struct Graph<'a> {
+    pub pipeline: &'a Pipeline,
+    pub plan: Rc<Plan>,
+    pub catch_up: Rc<CatchUp>,
+    pub failures: SideOutput<Failed>,
+    /// How much input each part with state may gather and net, before it works on that.
+    pub buffer_bytes: usize,
+}
+
+pub(crate) fn lay_out(pipeline: &Pipeline, plan: &Rc<Plan>, outputs: &[Output]) {
+    let (ledger, rejects) = (Ledger::new(pipeline), pipeline.side_output());
+    let buffers = outputs.len() + plan.nodes.iter().filter(|node| matches!(node.role(), Role::Keyed)).count();
+    let buffer_bytes = (pipeline.environment().settings.memory_budget as usize / 8 / buffers).min(MOST_BUFFERED_BYTES);
+    let catch_up = CatchUp::new(pipeline, plan, outputs);
+    let graph = Graph {
+        pipeline,
+        plan: plan.clone(),
+        catch_up: catch_up.clone(),
+        failures: pipeline.side_output(),
+        buffer_bytes,
+    };
+
+    let mut streams = Vec::new();
+    for (part, node) in plan.nodes.iter().enumerate() {
+        let inputs = Vec::from_iter(node.inputs.iter().map(|&input| branch(&mut streams[input])));
+        streams.push(Some(match node.role() {
+            Role::Source(source) => source::read(&graph, part, source, &rejects),
+            Role::Constant(rows) => steps::constant(&graph, part, rows),
+            Role::Stateless => steps::stateless(&graph, part, inputs),
+            Role::Keyed => steps::keyed(&graph, part, inputs),
+        }));
+    }
+    rejects.into_stream().count_by(source::REJECTS, |_| "malformed").write_to(ledger.table());
+
+    let outputs = || (plan.nodes.len()..).zip(outputs);
+    let sent =
+        Vec::from_iter(outputs().map(|(part, it)| publish::send(&graph, part, it, branch(&mut streams[it.node]))));
+    let views = outputs().filter(|(_, it)| it.topic.is_none()).map(|(part, it)| (part, it.view.clone())).collect();
+    let (health, judged) = health::judge(pipeline, &catch_up, graph.failures.into_stream(), views);
+    let mut judged = Some(judged);
+    branch(&mut judged).write_to(ledger.table());
+    let topics = (!plan.sinks.is_empty()).then(|| Topics::new(pipeline));
+    for ((part, output), sent) in outputs().zip(sent) {
+        // This puts the view in the stage in which its health is known.
+        let sent = sent.merge(branch(&mut judged).flat_map(|_| None));
+        let edits = publish::show(sent, output, &plan.nodes[output.node].types, health.of(part), buffer_bytes);
+        match topics.as_ref().zip(output.topic.as_ref()) {
+            Some((topics, topic)) => sink::write(pipeline, edits, &output.view, health.of(part), topics, topic),
+            None => edits.write_to(table::ViewTable::new(&ledger, &output.view)),
+        }
+    }
+}
+
+/// One more stream with all records of `stream`.
+fn branch<T: Clone + 'static>(stream: &mut Option<Stream<T>>) -> Stream<T> {
+    let (kept, copy) = stream.take().expect("it is always put back").tee();
+    *stream = Some(kept);
+    copy
+}
+
+impl Graph<'_> {
+    /// An expression costs a microsecond or two for each batch, so several of the engine's batches make one.
+    pub fn batch_rows(&self) -> usize {
+        4 * self.pipeline.environment().settings.batch_records.max(1)
+    }
+
+    /// What the console calls the node `part`. Its state has another name, which does not depend on the other statements.
+    pub fn label(&self, part: usize) -> String {
+        format!("{}, step {part}", self.plan.nodes[part].owner)
+    }
+}
+
+impl Output {
+    /// What the console calls it.
+    pub fn label(&self) -> String {
+        self.topic.as_ref().map_or_else(|| format!("view {}", self.view.name), |topic| format!("sink to {topic}"))
+    }
+}

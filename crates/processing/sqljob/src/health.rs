@@ -1,0 +1,208 @@
+//! Which views have an answer at the end of an epoch.
+//!
+//! A row on which an expression fails goes no further, and is counted for its part, with its weight. The change that
+//! corrects the row fails in the same way with the opposite weight. At each barrier all workers hear which parts have
+//! such rows, and whether anybody is still reading history.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::rc::Rc;
+
+use anyhow::Result;
+use weir::ledger::{Cells, Row, TableSchema};
+use weir::{Emitter, Pipeline, Stream};
+use weir_catalog::TokenRange;
+use weir_dialect::{SqlError, SqlState};
+use weir_engine::{BatchOperator, BatchOutput, BatchSetup, Maps};
+use weir_runtime::faults::planted;
+use weir_sql::views::{StoredView, directory_schema};
+use weir_views::{Failure, Failures};
+
+use crate::catch_up::CatchUp;
+use crate::exchange::{Hashed, deliver};
+use crate::graph::Graph;
+
+/// What PostgreSQL says of a materialized view that has not been filled.
+const NOT_READY: SqlState = SqlState::new("55000");
+/// The entry with the sum of a part's weights. It comes back to 0 even if a new release words a failure otherwise.
+const TOTAL: &[u8] = &[];
+
+/// A part, an error that names a row, and that row's weight.
+pub(crate) type Failed = (usize, SqlError, i64);
+
+/// The rows that have lately failed in one part.
+pub(crate) struct Failing {
+    pub part: usize,
+    pub rows: Failures,
+    emitter: Emitter<Failed>,
+}
+
+impl Failing {
+    pub fn new(graph: &Graph<'_>, setup: &BatchSetup, part: usize) -> Failing {
+        Failing { part, rows: Failures::new(), emitter: setup.emitter(&graph.failures) }
+    }
+
+    pub fn report(&mut self) {
+        for (Failure { error, row }, weight) in self.rows.drain(..) {
+            self.emitter.emit((self.part, error.state.error(format!("{error}, for the row {row}")), weight));
+        }
+    }
+}
+
+/// Why each part has no answer in the epoch that is ending.
+#[derive(Clone, Default)]
+pub(crate) struct Health(Rc<RefCell<Vec<Option<SqlError>>>>);
+
+impl Health {
+    /// Tells whether `part` has an answer, to operators that end an epoch after the [`judge`].
+    pub fn of(&self, part: usize) -> Box<dyn Fn() -> bool> {
+        let problems = self.0.clone();
+        Box::new(move || problems.borrow()[part].is_none() || planted("view-is-shown-without-an-answer"))
+    }
+}
+
+/// The one row of the ledger's directory of views.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Directory(String);
+
+impl Row for Directory {
+    fn schema() -> TableSchema {
+        directory_schema()
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.integer(0).text(&self.0);
+    }
+}
+
+/// Keeps count of `failures`. Each of `views` comes with its part.
+pub(crate) fn judge(
+    pipeline: &Pipeline,
+    catch_up: &Rc<CatchUp>,
+    failures: Stream<Failed>,
+    views: Vec<(usize, StoredView)>,
+) -> (Health, Stream<Directory>) {
+    let ((here, workers), health, keying) = (pipeline.share(), Health::default(), catch_up.clone());
+    let failures = deliver(failures.map(move |failed| (key_of(&keying, failed.0), failed)));
+    let reports = failures.process_batches("failing rows", |setup| Counting {
+        counts: setup.maps("counts of failing rows"),
+        first: BTreeMap::new(),
+        changed: (0..catch_up.parts.len()).collect(),
+        catch_up: catch_up.clone(),
+        workers,
+    });
+    let directory = deliver(reports).process_batches("health of the views", |_| Judging {
+        reports: Vec::new(),
+        health: health.clone(),
+        catch_up: catch_up.clone(),
+        views: Some(views).filter(|_| here == 0),
+        written: None,
+    });
+    (health, directory)
+}
+
+/// A part that is dropped and added again begins with no failures.
+fn key_of(catch_up: &CatchUp, part: usize) -> String {
+    format!("{} of round {}", catch_up.parts[part].name, catch_up.duty(part).added)
+}
+
+/// Adds to an entry that is a count, and gives the count before. A count of 0 takes no room.
+pub(crate) fn add<K: weir::Key>(maps: &mut Maps<K>, key: &K, name: &[u8], weight: i64) -> Result<i64> {
+    let before: i64 = maps.get(key, name).map_or(Ok(0), |count| postcard::from_bytes(&count))?;
+    let after =
+        Some(before + weight).filter(|&after| after != 0).map(|after| postcard::to_stdvec(&after)).transpose()?;
+    maps.set(key, name, after.as_ref());
+    Ok(before)
+}
+
+/// From one worker: a failure of each of its parts that has any, and whether it is still reading history.
+type Report = (BTreeMap<usize, SqlError>, bool);
+
+struct Counting {
+    /// For each part, the weight of each error.
+    counts: Maps<String>,
+    first: BTreeMap<usize, SqlError>,
+    /// The parts for which `first` may be out of date.
+    changed: BTreeSet<usize>,
+    catch_up: Rc<CatchUp>,
+    workers: usize,
+}
+
+impl BatchOperator for Counting {
+    type Input = (String, Failed);
+    type Output = (Hashed, Report);
+
+    fn process(&mut self, failures: Vec<(String, Failed)>, _: &BatchOutput<Self::Output>) -> Result<()> {
+        let names = failures.iter().map(|(_, (_, error, _))| postcard::to_stdvec(error));
+        let names = names.collect::<Result<Vec<_>, _>>()?;
+        failures.iter().zip(&names).for_each(|((key, _), name)| self.counts.will_get(key.clone(), name));
+        for ((key, (part, _, weight)), name) in failures.iter().zip(&names) {
+            add(&mut self.counts, key, name, *weight)?;
+            add(&mut self.counts, key, TOTAL, *weight)?;
+            self.changed.insert(*part);
+        }
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, output: &BatchOutput<Self::Output>) -> Result<()> {
+        let changed = std::mem::take(&mut self.changed).into_iter().map(|part| (part, key_of(&self.catch_up, part)));
+        let changed = Vec::from_iter(changed.filter(|(_, key)| self.counts.owns(key)));
+        changed.iter().for_each(|(_, key)| self.counts.will_get(key.clone(), TOTAL));
+        for (part, key) in changed {
+            self.first.remove(&part);
+            if self.counts.get(&key, TOTAL).is_some() {
+                let (error, _) = &self.counts.scan(&key, (Bound::Excluded(TOTAL), Bound::Unbounded), false, 1)[0];
+                self.first.insert(part, postcard::from_bytes(error)?);
+            }
+        }
+        let is_replaying = self.catch_up.is_replaying.iter().any(|source| source.get());
+        for worker in (0..self.workers).filter(|_| is_replaying || !self.first.is_empty()) {
+            output.emit((Hashed(TokenRange::share(worker, self.workers).first.0), (self.first.clone(), is_replaying)));
+        }
+        Ok(())
+    }
+}
+
+struct Judging {
+    reports: Vec<Report>,
+    health: Health,
+    catch_up: Rc<CatchUp>,
+    /// On the worker that writes the directory.
+    views: Option<Vec<(usize, StoredView)>>,
+    written: Option<Directory>,
+}
+
+impl BatchOperator for Judging {
+    type Input = (Hashed, Report);
+    type Output = Directory;
+
+    fn process(&mut self, reports: Vec<(Hashed, Report)>, _: &BatchOutput<Directory>) -> Result<()> {
+        self.reports.extend(reports.into_iter().map(|(_, report)| report));
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, output: &BatchOutput<Directory>) -> Result<()> {
+        let is_replaying = self.reports.iter().any(|(_, is_replaying)| *is_replaying);
+        let mut failures = BTreeMap::from_iter(self.reports.drain(..).flat_map(|(failures, _)| failures));
+        let mut problems: Vec<Option<SqlError>> = Vec::new();
+        for (place, part) in self.catch_up.parts.iter().enumerate() {
+            problems.push(match is_replaying && self.catch_up.duty(place).is_behind {
+                true => Some(NOT_READY.error("it is still catching up from the log")),
+                false => part.inputs.iter().find_map(|&input| problems[input].clone()).or(failures.remove(&place)),
+            });
+        }
+        self.catch_up.end_epoch(is_replaying);
+        if let Some(views) = &mut self.views {
+            for (part, StoredView { name, problem, .. }) in views.iter_mut() {
+                *problem = problems[*part].as_ref().map(|it| it.state.error(format!("\"{name}\" has no answer: {it}")));
+            }
+            let directory = Directory(serde_json::to_string(&Vec::from_iter(views.iter().map(|(_, view)| view)))?);
+            if self.written.replace(directory.clone()).as_ref() != Some(&directory) {
+                output.emit(directory);
+            }
+        }
+        self.health.0.replace(problems);
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! A job's plan, and the names of what it stores.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Serialize};
+use weir::Pipeline;
+use weir::ledger::{ColumnType, TableSchema};
+use weir_catalog::log::check_topic_name;
+use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
+use weir_views::{Plan, Relation, RelationKind, Role};
+
+use crate::source::REJECTS;
+
+/// Begins a stored job. The plan inside has a version of its own.
+const HEADING: &str = "weir-sql-1:";
+/// A process is given the job in one variable of its environment, and Linux allows 128 KiB for each.
+const MOST_STORED_BYTES: usize = 120 << 10;
+/// The engine numbers a job's stages with one byte.
+const MOST_EXCHANGES_IN_A_ROW: usize = 200;
+
+/// A job in SQL that has been planned, and can run.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SqlJob {
+    plan: Vec<u8>,
+    /// The stored name of each view and sink, by all that decides its rows.
+    ///
+    /// A name passes only from one job to its direct successor, so a table never misses an epoch.
+    names: BTreeMap<String, String>,
+    names_made: u64,
+    views: BTreeSet<String>,
+}
+
+/// A materialized view, or a sink.
+#[derive(Clone)]
+pub(crate) struct Output {
+    /// The node that gives its changes.
+    pub node: usize,
+    /// The name of its table is that of its state too. A sink has such a name, but no table.
+    pub view: StoredView,
+    pub topic: Option<String>,
+}
+
+impl SqlJob {
+    /// Plans `statements`, or says what is wrong with them. The job takes over from `previous` as the cluster's `release`.
+    pub fn plan(statements: &str, previous: Option<&SqlJob>, release: u64) -> Result<SqlJob> {
+        let plan = match previous {
+            Some(previous) => Plan::after(&Plan::from_bytes(&previous.plan)?, statements)?,
+            None => Plan::new(statements)?,
+        };
+        check_shape(&plan)?;
+        let (mut names, mut names_made) = (BTreeMap::new(), previous.map_or(0, |it| it.names_made));
+        let outputs = outputs(&plan, |signature| {
+            let name = previous.and_then(|it| it.names.get(&signature).cloned()).unwrap_or_else(|| {
+                names_made += 1;
+                format!("{HIDDEN}{release}_{names_made}")
+            });
+            Some(names.entry(signature).or_insert(name).clone())
+        })?;
+        ensure!(!outputs.is_empty(), "the job would show nothing: add a CREATE MATERIALIZED VIEW");
+        let views = outputs.into_iter().map(|output| output.view.name).collect();
+        let job = SqlJob { plan: plan.to_bytes(), names, names_made, views };
+        ensure!(job.store().len() <= MOST_STORED_BYTES, "the plan is too large: put long lists of values in a source");
+        Ok(job)
+    }
+
+    /// What the catalog keeps.
+    pub fn store(&self) -> String {
+        let bytes = postcard::to_stdvec(self).expect("a vector takes every write");
+        HEADING.to_owned() + &BASE64_STANDARD.encode(zstd::encode_all(&bytes[..], 9).expect("so it does here"))
+    }
+
+    /// Reads that, and plans nothing again.
+    pub fn load(stored: &str) -> Result<SqlJob> {
+        let stored = stored.strip_prefix(HEADING).context("a later release of Weir has planned the job")?;
+        let job: SqlJob = postcard::from_bytes(&zstd::decode_all(&BASE64_STANDARD.decode(stored)?[..])?)?;
+        Plan::from_bytes(&job.plan)?;
+        Ok(job)
+    }
+
+    /// The names of its materialized views.
+    pub fn views(&self) -> &BTreeSet<String> {
+        &self.views
+    }
+
+    /// Whether it writes to any topic.
+    pub fn has_sinks(&self) -> bool {
+        self.names.len() > self.views.len()
+    }
+
+    /// Lays the job out, as the function of a job in Rust does.
+    pub fn lay_out(&self, pipeline: &Pipeline) {
+        let has_ledger = pipeline.environment().connections.postgres.is_none();
+        assert!(has_ledger, "a job in SQL writes to Weir's own ledger, and cannot have the setting `postgres`");
+        let plan = Plan::from_bytes(&self.plan).expect("it has been read before");
+        let outputs = outputs(&plan, |signature| self.names.get(&signature).cloned()).expect("they have been checked");
+        crate::graph::lay_out(pipeline, &Rc::new(plan), &outputs);
+    }
+}
+
+fn check_shape(plan: &Plan) -> Result<()> {
+    let (mut depths, mut topics) = (Vec::new(), Vec::new());
+    for node in &plan.nodes {
+        let before = node.inputs.iter().map(|&input| depths[input]).max().unwrap_or(0);
+        ensure!(before < MOST_EXCHANGES_IN_A_ROW, "a row may pass {MOST_EXCHANGES_IN_A_ROW} joins and groups at most");
+        depths.push(before + usize::from(matches!(node.role(), Role::Keyed)));
+        if let Role::Source(source) = node.role() {
+            topics.push(&source.topic);
+        }
+    }
+    ensure!(!topics.is_empty(), "the job would read nothing: add a CREATE SOURCE");
+    topics.extend(plan.sinks.iter().map(|sink| &sink.topic));
+    for (place, topic) in topics.iter().enumerate() {
+        check_topic_name(topic)?;
+        ensure!(!topics[..place].contains(topic), "the topic '{topic}' can have only one source or sink");
+    }
+    Ok(())
+}
+
+/// Signatures are stored, so their form must not change.
+fn outputs(plan: &Plan, mut name_of: impl FnMut(String) -> Option<String>) -> Result<Vec<Output>> {
+    let mut outputs = Vec::new();
+    for relation in plan.relations.iter().filter(|it| it.kind == RelationKind::MaterializedView) {
+        let columns = columns_of(relation).with_context(|| format!("the ledger cannot hold \"{}\"", relation.name))?;
+        let sinks = plan.sinks.iter().filter(|sink| sink.view == relation.name);
+        for topic in [None].into_iter().chain(sinks.map(|sink| Some(sink.topic.clone()))) {
+            let (name, key, id) = (relation.name.clone(), relation.key.clone(), plan.nodes[relation.node].id);
+            let fields = topic.as_ref().map(|_| Vec::from_iter(columns.iter().map(|column| &column.name)));
+            let signature = serde_json::to_string(&(topic.as_ref().unwrap_or(&name), fields, format!("{id:x}"), &key))?;
+            let table = name_of(signature).context("the job lacks a name")?;
+            let view = StoredView { name, table, columns: columns.clone(), key, problem: None };
+            outputs.push(Output { node: relation.node, view, topic });
+        }
+    }
+    Ok(outputs)
+}
+
+fn columns_of(Relation { name, schema, .. }: &Relation) -> Result<Vec<StoredColumn>> {
+    TableSchema::new(name).column("any", ColumnType::Text).validate().map_err(|problem| anyhow!(problem))?;
+    ensure!(name != REJECTS && !name.starts_with(HIDDEN), "the ledger uses that name itself; choose another");
+    let mut columns = Vec::new();
+    for (name, kind) in schema.fields().iter().map(|field| (field.name(), field.data_type())) {
+        ensure!(
+            name != "epoch" && name != "deleted",
+            "the ledger adds a column \"{name}\" itself; rename yours with AS"
+        );
+        columns.push(StoredColumn::new(name, kind).with_context(|| format!("cast the column \"{name}\" to text"))?);
+    }
+    Ok(columns)
+}

@@ -1,0 +1,28 @@
+//! Runs a job that is written in SQL on the engine.
+//!
+//! `weir-views` plans the statements and has the operators. A [`SqlJob`] is that plan as the catalog keeps it, and lays
+//! out an ordinary pipeline:
+//!
+//! ```text
+//! topic ─► source ─► steps ═► steps ═► … ═► publish ─► table of the ledger
+//!            │         │        │            ▲    ╚══► sink ─► topic
+//!         rejects      └────────┴═► health ══╝
+//! ```
+//!
+//! The operators pass changes on as they come. A view shows them at the end of an epoch, and only if it has an answer: no
+//! row fails above it, and it has all of its input's past. `docs/sql-jobs.md` is for users.
+
+mod catch_up;
+mod exchange;
+mod graph;
+mod health;
+mod job;
+mod publish;
+mod replay;
+mod sink;
+mod source;
+mod steps;
+mod table;
+
+pub use self::job::SqlJob;
+pub use self::replay::HistoryRead;

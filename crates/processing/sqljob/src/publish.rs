@@ -1,0 +1,272 @@
+//! Nets a view's changes, and holds them back until the view has an answer.
+//!
+//! So a view's table goes from one right answer to the next, and its `_changes` and its sinks never have anything else.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::rc::Rc;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use datafusion::arrow::datatypes::DataType;
+use weir::{Key, Stream, Tokenizer};
+use weir_dialect::SqlState;
+use weir_engine::{BatchOperator, BatchOutput, Maps};
+use weir_runtime::faults::{planted, reached};
+use weir_views::{Changes, Failure, Rows};
+
+use crate::catch_up::{Batch, CatchUp};
+use crate::exchange::{BUCKETS, Outbox, Parcel, bucket_of, deliver, unpack};
+use crate::graph::Graph;
+use crate::health::{Failing, add};
+use crate::job::Output;
+
+/// The ledger holds no longer text.
+const LONGEST_ROW_BYTES: usize = 4 << 20;
+const ROWS_AT_ONCE: usize = 1024;
+/// What a change takes in memory beside its bytes.
+const CHANGE_BYTES: usize = 64;
+/// An entry's name is one of these, and then a change that is held back, or a row whose copies it counts.
+const HELD: u8 = 0;
+const COPIES: u8 = 1;
+
+/// Rows to write. A weight says which copy of its row each is, from 1, and is negative for one that is deleted.
+pub(crate) struct Edits(pub Changes);
+
+/// Sends each change to the worker that owns the bucket of its key.
+pub(crate) fn send(graph: &Graph<'_>, part: usize, output: &Output, changes: Stream<Batch>) -> Stream<Bytes> {
+    let parcels = changes.process_batches(&format!("{}, input", output.label()), |setup| Sending {
+        key: output.view.key.clone(),
+        outbox: Outbox::new(graph.pipeline),
+        catch_up: graph.catch_up.clone(),
+        failing: Failing::new(graph, setup, part),
+    });
+    deliver(parcels).map(|(_, parcel)| parcel)
+}
+
+/// A row as bytes that sort by its bucket, and keep the rows of one key together: the bucket, [`HELD`], the length of
+/// the key, the key, and the row. In a view without a key, that is empty.
+struct Change<'a>(&'a [u8]);
+
+impl<'a> Change<'a> {
+    const NAME_AT: usize = size_of::<u16>();
+    const KEY_AT: usize = Self::NAME_AT + 1 + size_of::<u32>();
+
+    fn write(tokenizer: &Tokenizer, key: Option<&[u8]>, row: &[u8], out: &mut Vec<u8>) {
+        let (bucket, key) = (bucket_of(tokenizer, key.unwrap_or(row)), key.unwrap_or_default());
+        out.clear();
+        for bytes in [&bucket.to_be_bytes()[..], &[HELD], &(key.len() as u32).to_be_bytes(), key, row] {
+            out.extend_from_slice(bytes);
+        }
+    }
+
+    fn bucket(&self) -> u16 {
+        u16::from_be_bytes([self.0[0], self.0[1]])
+    }
+
+    fn name(&self) -> &'a [u8] {
+        &self.0[Self::NAME_AT..]
+    }
+
+    /// All up to the end of the key, and the row.
+    fn split(&self) -> (&'a [u8], &'a [u8]) {
+        let length = self.0[..Self::KEY_AT].last_chunk().expect("it has a length");
+        self.0.split_at(Self::KEY_AT + u32::from_be_bytes(*length) as usize)
+    }
+}
+
+struct Sending {
+    key: Option<Vec<usize>>,
+    outbox: Outbox,
+    catch_up: Rc<CatchUp>,
+    failing: Failing,
+}
+
+impl BatchOperator for Sending {
+    type Input = Batch;
+    type Output = Parcel;
+
+    fn process(&mut self, batches: Vec<Batch>, output: &BatchOutput<Parcel>) -> Result<()> {
+        let (tokenizer, mut change) = (self.outbox.tokenizer, Vec::new());
+        for Changes { columns, weights } in self.catch_up.news(self.failing.part, batches) {
+            let key = self.key.as_ref().map(|key| Vec::from_iter(key.iter().map(|&column| columns[column].clone())));
+            let (keys, rows) =
+                (key.map(|key| Rows::encode(&key, weights.len())), Rows::encode(&columns, weights.len()));
+            for (place, weight) in weights.into_iter().enumerate() {
+                let row = rows.get(place);
+                if row.len() > LONGEST_ROW_BYTES {
+                    let error = SqlState::LIMIT_EXCEEDED.error("a row of a materialized view may have 4 MiB");
+                    self.failing.rows.push((Failure { error, row: format!("of {} bytes", row.len()) }, weight));
+                    continue;
+                }
+                Change::write(&tokenizer, keys.as_ref().map(|keys| keys.get(place)), row, &mut change);
+                self.outbox.add(Change(&change).bucket().token(&tokenizer), &change, &weight.to_le_bytes(), output);
+            }
+        }
+        self.failing.report();
+        self.end_epoch(output)
+    }
+
+    fn end_epoch(&mut self, output: &BatchOutput<Parcel>) -> Result<()> {
+        self.outbox.send_all(output);
+        Ok(())
+    }
+}
+
+/// Gives the edits that lead from the view's last answer to its next, at the end of each epoch in which it `has_answer`.
+pub(crate) fn show(
+    sent: Stream<Bytes>,
+    output: &Output,
+    types: &[DataType],
+    has_answer: Box<dyn Fn() -> bool>,
+    buffer_bytes: usize,
+) -> Stream<Edits> {
+    sent.process_batches(&output.label(), |setup| Showing {
+        types: types.into(),
+        has_key: output.view.key.is_some(),
+        has_answer,
+        buffer: BTreeMap::new(),
+        bytes: 0,
+        buffer_bytes,
+        maps: setup.maps(&output.view.table),
+        may_hold_any: !planted("held-changes-are-forgotten"),
+    })
+}
+
+struct Showing {
+    types: Vec<DataType>,
+    has_key: bool,
+    has_answer: Box<dyn Fn() -> bool>,
+    /// The weight of each [`Change`] of this epoch.
+    buffer: BTreeMap<Vec<u8>, i64>,
+    bytes: usize,
+    buffer_bytes: usize,
+    maps: Maps<u16>,
+    /// Whether `maps` may have changes that are held back.
+    may_hold_any: bool,
+}
+
+impl BatchOperator for Showing {
+    type Input = Bytes;
+    type Output = Edits;
+
+    fn process(&mut self, parcels: Vec<Bytes>, _: &BatchOutput<Edits>) -> Result<()> {
+        for (change, weight) in parcels.iter().flat_map(|parcel| unpack(parcel)) {
+            let net = self.buffer.entry(change.into()).or_insert_with(|| {
+                self.bytes += change.len() + CHANGE_BYTES;
+                0
+            });
+            *net += i64::from_le_bytes(weight.try_into()?);
+        }
+        if self.bytes > self.buffer_bytes { self.hold_back() } else { Ok(()) }
+    }
+
+    fn end_epoch(&mut self, output: &BatchOutput<Edits>) -> Result<()> {
+        if !(self.has_answer)() {
+            return self.hold_back();
+        }
+        let mut ready = Vec::new();
+        if self.may_hold_any {
+            self.hold_back()?;
+            self.release(&mut ready, output)?;
+        }
+        for change in self.take_buffer() {
+            self.add_ready(change, &mut ready, output)?;
+        }
+        self.emit(&mut ready, output)
+    }
+}
+
+impl Showing {
+    fn take_buffer(&mut self) -> Vec<(Vec<u8>, i64)> {
+        self.bytes = 0;
+        std::mem::take(&mut self.buffer).into_iter().filter(|(_, weight)| *weight != 0).collect()
+    }
+
+    fn hold_back(&mut self) -> Result<()> {
+        for changes in self.take_buffer().chunks(ROWS_AT_ONCE) {
+            reached("view-holds-changes-back");
+            self.may_hold_any = true;
+            let changes = || changes.iter().map(|(change, weight)| (Change(change), *weight));
+            changes().for_each(|(change, _)| self.maps.will_get(change.bucket(), change.name()));
+            changes().try_for_each(|(it, weight)| add(&mut self.maps, &it.bucket(), it.name(), weight).map(drop))?;
+        }
+        Ok(())
+    }
+
+    /// Makes ready all that was held back.
+    fn release(&mut self, ready: &mut Vec<(Vec<u8>, i64)>, output: &BatchOutput<Edits>) -> Result<()> {
+        let (buckets, end) =
+            (Vec::from_iter((0..BUCKETS).filter(|it| self.maps.owns(it))), Bound::Excluded(&[COPIES][..]));
+        buckets.iter().for_each(|it| self.maps.will_scan(it, (Bound::Excluded(&[HELD]), end), false, ROWS_AT_ONCE));
+        for bucket in buckets {
+            let mut after = Some(vec![HELD]);
+            while let Some(name) = after {
+                let held = self.maps.scan(&bucket, (Bound::Excluded(&name), end), false, ROWS_AT_ONCE);
+                after = held.get(ROWS_AT_ONCE - 1).map(|(name, _)| name.clone());
+                for (name, weight) in held {
+                    self.maps.set(&bucket, &name, None);
+                    self.add_ready(
+                        ([&bucket.to_be_bytes(), &name[..]].concat(), postcard::from_bytes(&weight)?),
+                        ready,
+                        output,
+                    )?;
+                }
+            }
+        }
+        self.may_hold_any = false;
+        Ok(())
+    }
+
+    /// Changes come in order, and those of one key are emitted together.
+    fn add_ready(
+        &mut self,
+        change: (Vec<u8>, i64),
+        ready: &mut Vec<(Vec<u8>, i64)>,
+        output: &BatchOutput<Edits>,
+    ) -> Result<()> {
+        if ready.len() >= ROWS_AT_ONCE && !(self.has_key && have_one_key(&ready[ready.len() - 1], &change)) {
+            self.emit(ready, output)?;
+        }
+        ready.push(change);
+        Ok(())
+    }
+
+    fn emit(&mut self, ready: &mut Vec<(Vec<u8>, i64)>, output: &BatchOutput<Edits>) -> Result<()> {
+        let (mut edits, types) = (Vec::new(), &self.types);
+        // With `None`, it emits what is left.
+        let mut edit = |edit| {
+            edits.extend(edit);
+            if edits.len() >= if Option::is_some(&edit) { ROWS_AT_ONCE } else { 1 } {
+                output.emit(Edits(Changes::from_rows(edits.drain(..), types)));
+                output.pause();
+            }
+        };
+        if self.has_key {
+            for changes in ready.chunk_by(have_one_key) {
+                let ([(change, weight @ (-1 | 1))] | [(change, weight @ 1), (_, -1)] | [(_, -1), (change, weight @ 1)]) =
+                    changes
+                else {
+                    anyhow::bail!("by a bug in Weir it is wrong: several rows have one key");
+                };
+                edit(Some((Change(change).split().1, *weight)));
+            }
+        } else {
+            let changes = || ready.iter().map(|(it, weight)| (Change(it).bucket(), Change(it).split().1, *weight));
+            changes().for_each(|(bucket, row, _)| self.maps.will_get(bucket, &[&[COPIES], row].concat()));
+            for (bucket, row, weight) in changes() {
+                let before = add(&mut self.maps, &bucket, &[&[COPIES], row].concat(), weight)?;
+                ensure!(before + weight >= 0, "by a bug in Weir it is wrong: it deletes a row that it lacks");
+                (before + 1..=before + weight).for_each(|copy| edit(Some((row, copy))));
+                (before + weight + 1..=before).for_each(|copy| edit(Some((row, -copy))));
+            }
+        }
+        edit(None);
+        ready.clear();
+        Ok(())
+    }
+}
+
+fn have_one_key((one, _): &(Vec<u8>, i64), (other, _): &(Vec<u8>, i64)) -> bool {
+    Change(one).split().0 == Change(other).split().0
+}

@@ -1,0 +1,224 @@
+//! From a topic's records to batches of columns, and `rejects`.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use anyhow::Result;
+use bytes::{Bytes, BytesMut};
+use datafusion::arrow::datatypes::DataType;
+use serde::{Deserialize, Serialize};
+use weir::ledger::ColumnType::{BigInt, Text};
+use weir::ledger::{Cells, TableSchema};
+use weir::log::{Origin, Record, Rows};
+use weir::{SideOutput, Stream};
+use weir_columns::Malformed;
+use weir_engine::{BatchOperator, BatchOutput};
+use weir_runtime::faults::planted;
+use weir_views::{Changes, Decoded, Source};
+
+use crate::catch_up::Batch;
+use crate::exchange::{Outbox, Parcel, deliver, unpack};
+use crate::graph::Graph;
+use crate::replay::Replayable;
+
+pub(crate) const REJECTS: &str = "rejects";
+const FULL_BATCH_BYTES: usize = 1 << 20;
+const ROOM_BYTES: usize = 32 << 10;
+
+/// One record.
+pub(crate) struct Read {
+    pub partition: u32,
+    pub offset: i64,
+    pub is_history: bool,
+    /// The row, or why there is none.
+    row: Result<Row, String>,
+}
+
+struct Row {
+    /// The id of `dedup_by`, and then the values.
+    bytes: Bytes,
+    /// `None` if it has no id.
+    id_bytes: Option<usize>,
+    about: About,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct About {
+    weight: i64,
+    is_history: bool,
+    appended_ms: Option<i64>,
+    /// Each reading of the topic has ids of its own, and is known by the round in which it began.
+    reading: u64,
+}
+
+pub(crate) struct Reject {
+    topic: Rc<str>,
+    partition: u32,
+    offset: i64,
+    reason: String,
+}
+
+pub(crate) fn read(graph: &Graph<'_>, part: usize, source: &Source, rejects: &SideOutput<Reject>) -> Stream<Batch> {
+    let (pipeline, catch_up) = (graph.pipeline, graph.catch_up.clone());
+    let decoder = Decoder(RefCell::new((source.decoder(), BytesMut::new())));
+    let topic = Rc::new(weir::log::locate(pipeline.environment(), &source.topic, decoder));
+    let replayable = Replayable { topic, catch_up: catch_up.clone(), part, fingerprints: Default::default() };
+    let topic: Rc<str> = source.topic.as_str().into();
+    let sort = move |Read { partition, offset, is_history, row }| {
+        let duty = catch_up.duty(part);
+        let is_history = is_history && !duty.is_behind;
+        let reading =
+            if is_history && !planted("history-is-taken-for-repeats") { catch_up.round() } else { duty.added };
+        match row {
+            Ok(row) => Some(Ok(Row { about: About { is_history, reading, ..row.about }, ..row })),
+            // It was listed when it was first read.
+            Err(_) if is_history => None,
+            Err(reason) => Some(Err(Reject { topic: topic.clone(), partition, offset, reason })),
+        }
+    };
+    let mut rows = pipeline.source(&source.topic, replayable).flat_map(sort).divert_errors(rejects);
+    if let Some(dedup) = &source.dedup {
+        let without_ids = pipeline.side_output();
+        let with_ids =
+            rows.map(|row| if row.id_bytes.is_some() { Ok(row) } else { Err(row) }).divert_errors(&without_ids);
+        let parcels =
+            with_ids.process_batches(&format!("ids of {}", source.topic), |_| SendingById(Outbox::new(pipeline)));
+        let arrived = deliver(parcels).flat_map(|(_, parcel)| rows_in(&parcel));
+        let first = arrived.dedup_in_place(&source.topic, |row| Some(row.about.reading), dedup.horizon);
+        rows = first.map(|(_, row)| row).merge(without_ids.into_stream());
+    }
+    let (types, full_rows) = (graph.plan.nodes[part].types.clone(), graph.batch_rows());
+    rows.process_batches(&graph.label(part), |_| Gather { types, full_rows, rows: Vec::new(), bytes: Vec::new() })
+}
+
+/// With room for the next rows, so that they need no allocation each.
+struct Decoder(RefCell<(weir_views::Decoder, BytesMut)>);
+
+impl weir::log::Decoder for Decoder {
+    type Output = Read;
+
+    fn record(&self, Record { partition, offset, appended_ms, key, value, .. }: Record<'_>) -> Read {
+        let (decoder, room) = &mut *self.0.borrow_mut();
+        Read::new(Origin { partition, appended_ms }, offset, decoder.record(key, value), room)
+    }
+
+    fn rows(&self, rows: Rows<'_>, output: &mut Vec<Read>) -> Result<(), Malformed> {
+        let (Rows { objects, indexes, printer, origin, base_offset }, (decoder, room)) =
+            (rows, &mut *self.0.borrow_mut());
+        decoder.rows(objects, indexes, printer, &mut |index, decoded| {
+            output.push(Read::new(origin, base_offset + index as i64, decoded, room));
+        })
+    }
+}
+
+impl Read {
+    fn new(origin: Origin, offset: i64, decoded: Result<Decoded<'_>, String>, room: &mut BytesMut) -> Read {
+        let row = decoded.map(|Decoded { row, id, weight }| {
+            if room.capacity() < 3 * row.len() {
+                room.reserve(ROOM_BYTES);
+            }
+            // The engine keeps text more cheaply than bytes, so each byte of an id stands for the character of that number.
+            match id.unwrap_or_default() {
+                id if id.is_ascii() => room.extend_from_slice(id),
+                id => room.extend_from_slice(String::from_iter(id.iter().copied().map(char::from)).as_bytes()),
+            }
+            let id_bytes = id.map(|_| room.len());
+            room.extend_from_slice(row);
+            let about = About { weight, is_history: false, appended_ms: origin.appended_ms, reading: 0 };
+            Row { bytes: room.split().freeze(), id_bytes, about }
+        });
+        Read { partition: origin.partition, offset, is_history: false, row }
+    }
+}
+
+impl Row {
+    fn split(&self) -> (&[u8], &[u8]) {
+        self.bytes.split_at(self.id_bytes.unwrap_or(0))
+    }
+}
+
+/// Sends each row to the worker that owns its id.
+struct SendingById(Outbox);
+
+impl BatchOperator for SendingById {
+    type Input = Row;
+    type Output = Parcel;
+
+    fn process(&mut self, rows: Vec<Row>, output: &BatchOutput<Parcel>) -> Result<()> {
+        let mut message = Vec::new();
+        for row in rows {
+            let (id, values) = row.split();
+            message.clear();
+            message = postcard::to_extend(&row.about, message)?;
+            message.extend_from_slice(values);
+            self.0.add(self.0.tokenizer.bytes(id), id, &message, output);
+        }
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, output: &BatchOutput<Parcel>) -> Result<()> {
+        self.0.send_all(output);
+        Ok(())
+    }
+}
+
+/// Each with its id and its append time.
+fn rows_in(parcel: &Bytes) -> Vec<(String, (Option<i64>, Row))> {
+    let row = |(id, message): (&[u8], _)| {
+        let (about, values): (About, _) = postcard::take_from_bytes(message).expect("its sender wrote it");
+        let row = Row { bytes: parcel.slice_ref(values), id_bytes: None, about };
+        (str::from_utf8(id).expect("an id is text").to_owned(), (about.appended_ms, row))
+    };
+    unpack(parcel).map(row).collect()
+}
+
+/// Turns rows into columns.
+struct Gather {
+    types: Vec<DataType>,
+    full_rows: usize,
+    /// Where the values of each are in `bytes`.
+    rows: Vec<(Range<usize>, About)>,
+    bytes: Vec<u8>,
+}
+
+impl BatchOperator for Gather {
+    type Input = Row;
+    type Output = Batch;
+
+    fn process(&mut self, rows: Vec<Row>, output: &BatchOutput<Batch>) -> Result<()> {
+        for row in rows {
+            let start = self.bytes.len();
+            self.bytes.extend_from_slice(row.split().1);
+            self.rows.push((start..self.bytes.len(), row.about));
+            if self.rows.len() >= self.full_rows || self.bytes.len() >= FULL_BATCH_BYTES {
+                self.end_epoch(output)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, output: &BatchOutput<Batch>) -> Result<()> {
+        for is_history in [true, false] {
+            let mut rows = self.rows.iter().filter(|(_, about)| about.is_history == is_history).peekable();
+            if rows.peek().is_some() {
+                let rows = rows.map(|(place, about)| (&self.bytes[place.clone()], about.weight));
+                output.emit(Batch { changes: Changes::from_rows(rows, &self.types), is_history });
+            }
+        }
+        self.rows.clear();
+        self.bytes.clear();
+        Ok(())
+    }
+}
+
+impl weir::ledger::Row for Reject {
+    fn schema() -> TableSchema {
+        let table = TableSchema::new(REJECTS).column("topic", Text);
+        table.column("log_partition", BigInt).column("log_offset", BigInt).column("reason", Text)
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.text(&self.topic).integer(self.partition.into()).integer(self.offset).text(&self.reason);
+    }
+}

@@ -1,0 +1,241 @@
+//! The plan's nodes as operators of the engine.
+
+use std::rc::Rc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use weir::Stream;
+use weir_engine::{BatchOperator, BatchOutput, Maps, Names};
+use weir_runtime::faults::{planted, reached};
+use weir_views::{Changes, Entries, Plan, Receiver, Sender};
+
+use crate::catch_up::{Batch, CatchUp};
+use crate::exchange::{Outbox, Parcel, deliver, unpack};
+use crate::graph::Graph;
+use crate::health::Failing;
+
+/// Rows that are there from the start.
+pub(crate) fn constant(graph: &Graph<'_>, part: usize, rows: &Changes) -> Stream<Batch> {
+    let rows = Some(rows.clone()).filter(|rows| graph.pipeline.share().0 == 0 && !rows.is_empty());
+    let nothing = graph.pipeline.side_output().into_stream();
+    nothing.process_batches(&graph.label(part), |_| Constant { catch_up: graph.catch_up.clone(), part, rows })
+}
+
+struct Constant {
+    catch_up: Rc<CatchUp>,
+    part: usize,
+    /// Only one worker has them.
+    rows: Option<Changes>,
+}
+
+impl BatchOperator for Constant {
+    type Input = ();
+    type Output = Batch;
+
+    fn process(&mut self, _: Vec<()>, _: &BatchOutput<Batch>) -> Result<()> {
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, output: &BatchOutput<Batch>) -> Result<()> {
+        let duty = self.catch_up.duty(self.part);
+        if let Some(changes) = self.rows.take().filter(|_| duty.is_new || duty.gives_history) {
+            output.emit(Batch { changes, is_history: duty.gives_history });
+        }
+        Ok(())
+    }
+}
+
+/// A filter, a projection or a union.
+pub(crate) fn stateless(graph: &Graph<'_>, part: usize, inputs: Vec<Stream<Batch>>) -> Stream<Batch> {
+    let (plan, catch_up) = (graph.plan.clone(), graph.catch_up.clone());
+    let input = inputs.into_iter().reduce(Stream::merge).expect("it has an input");
+    input.process_batches(&graph.label(part), |it| Stateless { plan, catch_up, failing: Failing::new(graph, it, part) })
+}
+
+struct Stateless {
+    plan: Rc<Plan>,
+    catch_up: Rc<CatchUp>,
+    failing: Failing,
+}
+
+impl BatchOperator for Stateless {
+    type Input = Batch;
+    type Output = Batch;
+
+    fn process(&mut self, batches: Vec<Batch>, output: &BatchOutput<Batch>) -> Result<()> {
+        let (node, duty) = (&self.plan.nodes[self.failing.part], self.catch_up.duty(self.failing.part));
+        for batch in batches {
+            let is_history = batch.is_history && !duty.is_behind;
+            let changes = match is_history {
+                false => node.apply(&batch.changes, &mut self.failing.rows),
+                // Its failures were counted the first time.
+                true if duty.gives_history => node.apply(&batch.changes, &mut Vec::new()),
+                true => continue,
+            };
+            self.failing.report();
+            if !changes.is_empty() {
+                output.emit(Batch { changes, is_history });
+            }
+        }
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, _: &BatchOutput<Batch>) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// A node with state, and an exchange for each of its inputs.
+pub(crate) fn keyed(graph: &Graph<'_>, part: usize, inputs: Vec<Stream<Batch>>) -> Stream<Batch> {
+    let (node, label) = (&graph.plan.nodes[part], graph.label(part));
+    let inputs = inputs.into_iter().enumerate().map(|(input, stream)| {
+        let parcels = stream.process_batches(&format!("{label}, input {}", input + 1), |setup| Sending {
+            sender: node.sender(input),
+            outbox: Outbox::new(graph.pipeline),
+            catch_up: graph.catch_up.clone(),
+            failing: Failing::new(graph, setup, part),
+        });
+        deliver(parcels).map(move |(_, parcel)| (input, parcel))
+    });
+    inputs.reduce(Stream::merge).expect("it has an input").process_batches(&label, |setup| Receiving {
+        receiver: node.receiver(),
+        state: State {
+            maps: setup.maps(&graph.catch_up.parts[part].name),
+            batch_rows: graph.batch_rows(),
+            key: Vec::new(),
+            value: Vec::new(),
+        },
+        buffer_bytes: graph.buffer_bytes,
+        catch_up: graph.catch_up.clone(),
+        failing: Failing::new(graph, setup, part),
+    })
+}
+
+struct Sending {
+    sender: Sender,
+    outbox: Outbox,
+    catch_up: Rc<CatchUp>,
+    failing: Failing,
+}
+
+impl Sending {
+    /// With no `changes`, sends all that the sender holds.
+    fn send(&mut self, changes: Option<Changes>, output: &BatchOutput<Parcel>) {
+        let Sending { sender, outbox, failing, .. } = self;
+        let mut send = |key: &[u8], message: &[u8]| outbox.add(outbox.tokenizer.bytes(key), key, message, output);
+        match changes {
+            Some(changes) => sender.push(&changes, &mut failing.rows, &mut send),
+            None => sender.flush(&mut send),
+        }
+        outbox.send_all(output);
+        failing.report();
+    }
+}
+
+impl BatchOperator for Sending {
+    type Input = Batch;
+    type Output = Parcel;
+
+    fn process(&mut self, batches: Vec<Batch>, output: &BatchOutput<Parcel>) -> Result<()> {
+        self.catch_up.news(self.failing.part, batches).for_each(|changes| self.send(Some(changes), output));
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, output: &BatchOutput<Parcel>) -> Result<()> {
+        self.send(None, output);
+        Ok(())
+    }
+}
+
+struct Receiving {
+    receiver: Receiver,
+    state: State,
+    buffer_bytes: usize,
+    catch_up: Rc<CatchUp>,
+    failing: Failing,
+}
+
+impl BatchOperator for Receiving {
+    type Input = (usize, Bytes);
+    type Output = Batch;
+
+    /// History goes first, so that no part hears of a deletion before it has the row.
+    fn start(&mut self, output: &BatchOutput<Batch>) -> Result<()> {
+        let duty = self.catch_up.duty(self.failing.part);
+        if duty.is_new && self.state.maps.owns(&Vec::new()) {
+            self.receiver.begin();
+        }
+        if duty.gives_history && !planted("state-gives-no-history") {
+            let mut all = self.state.maps.keys();
+            while let Some(keys) = all.take_some()? {
+                self.receiver.restate(&keys, &mut self.state, &mut emit_to(output, true));
+            }
+        }
+        Ok(())
+    }
+
+    fn process(&mut self, parcels: Vec<(usize, Bytes)>, output: &BatchOutput<Batch>) -> Result<()> {
+        for (input, parcel) in parcels {
+            unpack(&parcel).for_each(|(key, message)| self.receiver.receive(input, key, message));
+            if self.receiver.bytes() > self.buffer_bytes {
+                reached("operator-gets-an-epoch-in-pieces");
+                self.end_epoch(output)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, output: &BatchOutput<Batch>) -> Result<()> {
+        self.receiver.apply(&mut self.state, &mut self.failing.rows, &mut emit_to(output, false));
+        self.failing.report();
+        Ok(())
+    }
+}
+
+fn emit_to(output: &BatchOutput<Batch>, is_history: bool) -> impl FnMut(Changes) {
+    move |changes| {
+        if !changes.is_empty() {
+            output.emit(Batch { changes, is_history });
+            output.pause();
+        }
+    }
+}
+
+struct State {
+    maps: Maps<Vec<u8>>,
+    batch_rows: usize,
+    /// Room for those in hand.
+    key: Vec<u8>,
+    value: Vec<u8>,
+}
+
+fn copied<'a>(bytes: &[u8], room: &'a mut Vec<u8>) -> &'a Vec<u8> {
+    bytes.clone_into(room);
+    room
+}
+
+impl Entries for State {
+    fn get(&mut self, key: &[u8], name: &[u8]) -> Option<Vec<u8>> {
+        self.maps.get(copied(key, &mut self.key), name)
+    }
+
+    fn set(&mut self, key: &[u8], name: &[u8], value: Option<&[u8]>) {
+        self.maps.set(copied(key, &mut self.key), name, value.map(|value| copied(value, &mut self.value)));
+    }
+
+    fn scan(&mut self, key: &[u8], names: Names<'_>, backward: bool, most: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
+        self.maps.scan(copied(key, &mut self.key), names, backward, most)
+    }
+
+    fn will_get(&mut self, key: &[u8], name: &[u8]) {
+        self.maps.will_get(key.into(), name);
+    }
+
+    fn will_scan(&mut self, key: &[u8], names: Names<'_>, backward: bool, most: usize) {
+        self.maps.will_scan(copied(key, &mut self.key), names, backward, most);
+    }
+
+    fn batch_rows(&self) -> usize {
+        self.batch_rows
+    }
+}

@@ -1,0 +1,149 @@
+//! Failing rows and upgrades, step by step.
+
+use std::time::Duration;
+
+use weir_catalog::log::Retention;
+use weir_engine::stored::change_settings;
+use weir_kafka::{Position, TopicPartition};
+use weir_simulator::{PlantedBug, Simulation, check_seeds};
+
+use crate::trial::{Record, Trial, settings, view};
+
+const USAGE: &str = "
+    CREATE SOURCE events (id BIGINT NOT NULL, customer BIGINT NOT NULL, units BIGINT NOT NULL)
+        WITH (topic = 'events', dedup_by = 'id', dedup_for = '1 day');
+    CREATE SOURCE seats (customer BIGINT PRIMARY KEY, seats BIGINT NOT NULL) WITH (topic = 'seats');
+    CREATE MATERIALIZED VIEW usage AS SELECT customer, sum(units)::bigint AS units FROM events GROUP BY 1";
+const COUNTS: &str = "CREATE MATERIALIZED VIEW counts AS SELECT count(*), max(id) FROM events";
+
+fn event(id: u64) -> Record {
+    (id.to_string(), Some(format!(r#"{{"id":{id},"customer":{},"units":6}}"#, id % 3)))
+}
+
+fn seats(customer: u64, seats: u64) -> Record {
+    (format!(r#"{{"customer":{customer}}}"#), Some(format!(r#"{{"customer":{customer},"seats":{seats}}}"#)))
+}
+
+fn with_sink(condition: &str) -> String {
+    format!(
+        "{USAGE}; CREATE MATERIALIZED VIEW shares AS
+            SELECT customer, units / seats AS seats FROM usage JOIN seats USING (customer) WHERE {condition};
+        CREATE SINK shares_out FROM shares WITH (topic = 'shares')"
+    )
+}
+
+async fn sink_by_key(trial: &Trial) -> Vec<Record> {
+    trial.settle().await;
+    // The topics commit a moment after the ledger.
+    trial.cluster.simulation().sleep(Duration::from_secs(2)).await;
+    let mut records = trial.records("shares").await;
+    records.sort_by(|one, other| one.0.cmp(&other.0));
+    records
+}
+
+async fn keep_log_for(trial: &Trial, age_ms: u64) {
+    let edit = |settings: &weir_catalog::settings::Settings| {
+        let mut settings = settings.clone();
+        settings.log.retention = Retention { age_ms, ..Retention::default() };
+        Ok(settings)
+    };
+    change_settings(&trial.cluster.tool().meta, edit, async |_, _| unreachable!()).await.unwrap();
+}
+
+#[test]
+fn a_failing_row_hides_its_views_and_silences_their_sinks_until_it_is_corrected() {
+    let story = async |simulation: Simulation| {
+        let trial = Trial::start(&simulation, settings(), &with_sink("true")).await;
+        trial.send("events", (0..3).map(event)).await;
+        trial.send("seats", [seats(1, 2), seats(2, 3)]).await;
+        assert_eq!(trial.view("shares").await.unwrap(), ["1|3", "2|2"]);
+        trial.send("seats", [seats(1, 0)]).await;
+        let error = trial.view("shares").await.unwrap_err();
+        assert!(
+            error.message.starts_with("\"shares\" has no answer: division by zero, for the row (1, 6, "),
+            "{error}"
+        );
+        assert_eq!(error.state.code(), "22012");
+
+        trial.send("events", [event(5)]).await;
+        assert_eq!(trial.view("usage").await.unwrap(), ["0|6", "1|6", "2|12"]);
+        trial.rescale(2);
+        trial.send("events", [event(8)]).await;
+        assert_eq!(trial.view("shares_changes").await, Err(error));
+        trial.send("seats", [seats(1, 2)]).await;
+        assert_eq!(trial.view("shares").await.unwrap(), ["1|3", "2|6"], "an answer is wrong");
+        assert_eq!(trial.view("shares_changes").await.unwrap().len(), 3, "an answer is wrong");
+        assert_eq!(sink_by_key(&trial).await, [seats(1, 3), seats(2, 2), seats(2, 6)]);
+        assert!(trial.judge().await.failures > 0);
+    };
+    check_seeds(0..2, story);
+    for bug in ["view-is-shown-without-an-answer", "held-changes-are-forgotten"] {
+        PlantedBug::new(bug, "an answer is wrong").assert_caught(0..1, story);
+    }
+}
+
+#[test]
+fn a_sink_whose_view_is_changed_gets_the_difference() {
+    let story = async |simulation: Simulation| {
+        let trial = Trial::start(&simulation, settings(), &with_sink("customer < 2")).await;
+        trial.send("events", (0..3).map(event)).await;
+        trial.send("seats", (0..3).map(|customer| seats(customer, 1))).await;
+        trial.settle().await;
+        trial.upgrade(&with_sink("customer > 0")).await.unwrap();
+        let expected = [seats(0, 6), (seats(0, 6).0, None), seats(1, 6), seats(2, 6)];
+        assert_eq!(sink_by_key(&trial).await, expected, "the sink is wrong");
+        trial.judge().await;
+    };
+    check_seeds(0..2, story);
+    PlantedBug::new("sink-keeps-rows-of-its-former-view", "the sink is wrong").assert_caught(0..1, story);
+}
+
+#[test]
+fn once_records_have_expired_a_view_can_build_on_state_but_not_on_them() {
+    check_seeds(0..1, async |simulation| {
+        let trial = Trial::start(&simulation, settings(), USAGE).await;
+        keep_log_for(&trial, 1000).await;
+        trial.send("events", (0..30).map(event)).await;
+        trial.send("seats", [seats(1, 5)]).await;
+        let partitions = [TopicPartition::new("events", 0)];
+        let earliest = async || trial.cluster.log().list_offsets(&partitions, Position::Earliest).await.unwrap();
+        trial.until("records expire", async || earliest().await != [0]).await;
+
+        let refusal = trial.upgrade(&format!("{USAGE}; {COUNTS}")).await.unwrap_err();
+        assert!(refusal.contains("the view counts needs all records of the topic 'events'"), "{refusal}");
+        trial.upgrade(&with_sink("true")).await.unwrap();
+        assert_eq!(trial.view("shares").await.unwrap(), ["1|12"]);
+        assert_eq!(trial.judge().await.behind, [].into());
+    });
+}
+
+#[test]
+fn a_view_that_catches_up_over_many_epochs_and_crashes_keeps_the_log_and_appears_whole() {
+    let story = async |simulation: Simulation| {
+        let trial = Trial::start(&simulation, settings(), USAGE).await;
+        trial.send("events", (0..45_000).map(|id| event(id % 44_000))).await;
+        trial.settle().await;
+        let slowed = simulation.clone();
+        simulation
+            .on_fact(move |read: &weir_sqljob::HistoryRead| slowed.keep_busy(Duration::from_millis(read.0 as u64)));
+        trial.upgrade(&format!("{USAGE}; {COUNTS}")).await.unwrap();
+        keep_log_for(&trial, 1000).await;
+        let is_behind =
+            async || view(&trial.snapshot().await, "counts").await.is_err_and(|it| it.state.code() == "55000");
+        trial.until("the view catches up", is_behind).await;
+        let first = trial.snapshot().await.epoch();
+        trial.until("it has come some way", async || trial.snapshot().await.epoch() > first).await;
+
+        trial.rescale(0);
+        let refusal = trial.upgrade(&format!("{}; {COUNTS}", with_sink("true"))).await.unwrap_err();
+        assert!(refusal.contains("still catching up"), "{refusal}");
+        trial.send("events", (43_990..44_010).map(event)).await;
+        simulation.sleep(Duration::from_secs(200)).await;
+        trial.rescale(2);
+        trial.cluster.crash_a_machine();
+        assert_eq!(trial.view("counts").await.unwrap(), ["44010|44009"], "counts is wrong");
+        assert_eq!(Vec::from_iter(trial.judge().await.behind.keys()), ["counts", "job_1"]);
+    };
+    assert!(check_seeds(0..2, story).reached["replay-is-resumed"] > 0);
+    PlantedBug::new("replay-holds-nothing", "in vain").assert_caught(0..1, story);
+}

@@ -1,0 +1,152 @@
+//! A simulated cluster that runs one job in SQL after another.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir::Settings;
+use weir_catalog::job::{Epoch, JobRelease};
+use weir_dialect::SqlError;
+use weir_kafka::{BatchReader, Consumer, Position, Producer, TopicPartition, partition_for_key};
+use weir_ledger::{Reader, Snapshot};
+use weir_simulator::Simulation;
+use weir_sql::views::read_view;
+use weir_sqljob::SqlJob;
+use weir_testing::TestCluster;
+
+use crate::judge::{covered, lines};
+
+pub const PARTITIONS: u32 = 3;
+pub const PATIENCE: Duration = Duration::from_secs(300);
+
+/// A key, and a value unless it is null.
+pub type Record = (String, Option<String>);
+
+pub struct Trial {
+    pub cluster: TestCluster,
+    reader: Reader,
+    /// The statements of each job, and its plan. The ledger shows the job `N` by an empty view, `job_N`.
+    pub jobs: RefCell<Vec<(String, SqlJob)>>,
+    /// By topic and partition.
+    pub sent: RefCell<BTreeMap<(String, i64), Vec<Record>>>,
+}
+
+pub fn settings() -> Settings {
+    Settings { workers: 5, interval: Duration::from_secs(1), partitions: PARTITIONS, ..Settings::default() }
+}
+
+fn plan(statements: &str, earlier: &[(String, SqlJob)]) -> (String, SqlJob) {
+    let statements = format!("{statements}; CREATE MATERIALIZED VIEW job_{} AS SELECT 1 AS one", earlier.len());
+    let job = SqlJob::plan(&statements, earlier.last().map(|(_, job)| job), earlier.len() as u64).unwrap();
+    (statements, SqlJob::load(&job.store()).unwrap())
+}
+
+impl Trial {
+    pub async fn start(simulation: &Simulation, settings: Settings, statements: &str) -> Trial {
+        let (statements, job) = plan(statements, &[]);
+        let jobs = RefCell::new(vec![(statements, job.clone())]);
+        let cluster = TestCluster::on_with(simulation.clone(), settings, move |pipeline| job.lay_out(pipeline)).await;
+        let reader = Reader::new(simulation.host(), cluster.tool().meta, cluster.tool().store);
+        let trial = Trial { cluster, reader, jobs, sent: RefCell::default() };
+        trial.settle().await;
+        trial
+    }
+
+    /// Returns once the new job has taken over.
+    pub async fn upgrade(&self, statements: &str) -> Result<(), String> {
+        let (statements, job) = plan(statements, &self.jobs.borrow());
+        let laid_out = job.clone();
+        let upgrading =
+            self.cluster.upgrade(move |pipeline| laid_out.lay_out(pipeline), &[weir::ask::Changes::ANY_PART]);
+        upgrading.await.map_err(|error| format!("{error:#}"))?;
+        self.jobs.borrow_mut().push((statements, job));
+        self.until("the job is upgraded", async || self.cluster.tool().meta.query(JobRelease).await.next.is_none())
+            .await;
+        Ok(())
+    }
+
+    pub async fn send(&self, topic: &str, records: impl IntoIterator<Item = Record>) {
+        let producer = Producer::new(self.cluster.log(), Default::default(), &[topic], |_| {}).await.unwrap();
+        let (handle, now_ms) = (producer.topic(topic).unwrap(), self.cluster.simulation().host().wall_clock_ms());
+        for (key, value) in records {
+            let partition = partition_for_key(key.as_bytes(), PARTITIONS as i32);
+            producer
+                .send_to(handle, partition, now_ms, Some(key.as_bytes()), value.as_deref().map(str::as_bytes), 0)
+                .await;
+            self.sent.borrow_mut().entry((topic.to_owned(), partition.into())).or_default().push((key, value));
+        }
+        producer.flush().await.unwrap();
+    }
+
+    /// Stops or starts workers until there are so many.
+    pub fn rescale(&self, count: usize) {
+        for (place, machine) in self.cluster.machines().iter().enumerate() {
+            match machine.process(&format!("worker-{place}")) {
+                worker if place >= count => worker.stop(),
+                worker if !worker.is_running() => worker.start(),
+                _ => {}
+            }
+        }
+    }
+
+    pub async fn snapshot(&self) -> Snapshot {
+        self.reader.snapshot().await
+    }
+
+    pub async fn until(&self, what: &str, condition: impl AsyncFn() -> bool) {
+        let wait = async {
+            while !condition().await {
+                self.cluster.simulation().sleep(Duration::from_millis(100)).await;
+            }
+        };
+        if self.cluster.simulation().host().timeout(PATIENCE, wait).await.is_err() {
+            panic!("waited in vain until {what}: {:?}", self.cluster.report().await.and_then(|report| report.problem));
+        }
+    }
+
+    /// Waits for an epoch of the newest job that has all records, old and new.
+    pub async fn settle(&self) -> Epoch {
+        let marker = format!("job_{}", self.jobs.borrow().len() - 1);
+        self.until("all is committed", async || {
+            let snapshot = self.snapshot().await;
+            let (has_caught_up, covered) = (read_view(&snapshot, &marker).await.is_ok(), covered(&snapshot).await);
+            has_caught_up && self.sent.borrow().iter().all(|(place, sent)| covered.get(place) == Some(&sent.len()))
+        })
+        .await;
+        self.cluster.commit().await
+    }
+
+    /// The rows of a view, once all is committed.
+    pub async fn view(&self, name: &str) -> Result<Vec<String>, SqlError> {
+        self.settle().await;
+        view(&self.snapshot().await, name).await
+    }
+
+    /// All records of `topic`, partition by partition.
+    pub async fn records(&self, topic: &str) -> Vec<Record> {
+        let (client, mut reader, mut records) = (self.cluster.log(), BatchReader::default(), Vec::new());
+        let partitions = Vec::from_iter((0..PARTITIONS as i32).map(|number| TopicPartition::new(topic, number)));
+        let text = |bytes: &[u8]| String::from_utf8(bytes.into()).unwrap();
+        for (partition, end) in partitions.iter().zip(client.list_offsets(&partitions, Position::Latest).await.unwrap())
+        {
+            let (mut consumer, mut next) = (Consumer::new(client, Default::default(), vec![(partition.clone(), 0)]), 0);
+            while next < end {
+                for batch in &consumer.next().await.unwrap().batches {
+                    let read = reader.records(batch, std::mem::replace(&mut next, batch.next_offset())).unwrap();
+                    records.extend(read.map(Result::unwrap).map(|it| (text(it.key.unwrap()), it.value.map(text))));
+                }
+            }
+        }
+        records
+    }
+}
+
+/// Sorted, each with `|` between its values.
+pub async fn view(snapshot: &Snapshot, name: &str) -> Result<Vec<String>, SqlError> {
+    let mut rows = Vec::new();
+    for batch in read_view(snapshot, name).await? {
+        rows.extend(lines(&batch.columns()[..batch.schema().index_of("epoch").unwrap()]));
+    }
+    rows.sort();
+    Ok(rows)
+}
