@@ -172,7 +172,7 @@ impl TestCluster {
     }
 
     /// Like [`TestCluster::set_timestamp_ms`], and also sets all machines' clocks, which then run on. They begin at the
-    /// start of 2027. No watermark passes them, and the horizon of a `dedup_by` goes by them.
+    /// start of 2027. No watermark passes them. The horizon of a `dedup_by` ignores the jump: to pass that, sleep.
     pub fn set_time_ms(&self, time_ms: i64) {
         let lead_ms = time_ms - self.simulation.host().wall_clock_ms();
         let jump_ms = lead_ms - self.clocks_lead_ms.replace(lead_ms);

@@ -8,8 +8,10 @@ use weir_catalog::sessions::Role;
 use weir_kafka::{Error, ErrorCode};
 use weir_testing::{TestCluster, run};
 
-const HOUR_MS: i64 = 3_600_000;
-const HORIZON: Duration = Duration::from_secs(24 * 3600);
+/// Only time that really passes counts, so these tests have short hours.
+const HOUR: Duration = Duration::from_secs(10);
+const HORIZON: Duration = HOUR.saturating_mul(24);
+const YEAR_MS: i64 = 365 * 86_400_000;
 
 /// A key, an id unless that is `-`, and a note.
 type Event = (String, Option<String>, String);
@@ -48,8 +50,12 @@ async fn send(cluster: &TestCluster, events: &[&str]) {
     cluster.send_all("events", events.iter().map(|event| (event.split(' ').next().unwrap(), event))).await;
 }
 
-fn let_hours_pass(cluster: &TestCluster, hours: i64) {
-    cluster.machines().iter().for_each(|machine| machine.jump_clock(hours * HOUR_MS));
+async fn let_hours_pass(cluster: &TestCluster, hours: u32) {
+    cluster.simulation().sleep(hours * HOUR).await;
+}
+
+fn jump_clocks(cluster: &TestCluster, by_ms: i64) {
+    cluster.machines().iter().for_each(|machine| machine.jump_clock(by_ms));
 }
 
 fn set_workers_running(cluster: &TestCluster, are_running: bool) {
@@ -97,7 +103,7 @@ fn the_horizon_goes_by_when_records_were_appended_and_not_by_their_timestamps_or
             for (hours, timestamp, note) in
                 [(0, 1, "0"), (23, 1 << 40, "23"), (2, 1, "25"), (23, -1, "48"), (99, 1, "147")]
             {
-                let_hours_pass(cluster, hours);
+                let_hours_pass(cluster, hours).await;
                 cluster.set_timestamp_ms(timestamp);
                 send(cluster, &[&format!("a 1 {note}")]).await;
                 cluster.simulation().sleep(Duration::from_secs(3)).await;
@@ -111,6 +117,34 @@ fn the_horizon_goes_by_when_records_were_appended_and_not_by_their_timestamps_or
 }
 
 #[test]
+fn no_jump_of_the_clocks_makes_a_repeat_count_whenever_the_job_reads_it() {
+    for is_read_at_once in [true, false] {
+        run(within_keys, async move |cluster| {
+            send(cluster, &["a 0 first"]).await;
+            cluster.commit().await;
+            if !is_read_at_once {
+                set_workers_running(cluster, false);
+            }
+            // Ahead, right again, behind, and right again. Each time there is a new id, and all others come again.
+            for (id, jump_ms) in [(1, YEAR_MS), (2, -YEAR_MS), (3, -YEAR_MS), (4, YEAR_MS)] {
+                jump_clocks(cluster, jump_ms);
+                cluster.set_timestamp_ms(1);
+                send(cluster, &[&format!("a {id} first")]).await;
+                cluster.simulation().sleep(Duration::from_secs(3)).await;
+                cluster.send_all("events", (0..=id).map(|id| ("a", format!("a {id} again")))).await;
+            }
+            let_hours_pass(cluster, 25).await;
+            send(cluster, &["a 1 later", "a 3 later"]).await;
+            if !is_read_at_once {
+                set_workers_running(cluster, true);
+            }
+            let expected = ["a 0 first", "a 1 first", "a 1 later", "a 2 first", "a 3 first", "a 3 later", "a 4 first"];
+            assert_eq!(cluster.rows("lines").await, expected);
+        });
+    }
+}
+
+#[test]
 fn an_id_is_kept_for_a_repeat_that_waits_in_a_partition_which_is_read_later() {
     run(across_keys, async |cluster| {
         let keys = || (0..20).map(|key| key.to_string());
@@ -118,7 +152,7 @@ fn an_id_is_kept_for_a_repeat_that_waits_in_a_partition_which_is_read_later() {
         cluster.commit().await;
         set_workers_running(cluster, false);
         cluster.send_all("others", (0..20_000).map(|_| ("b", "b 0 filler")).chain([("b", "b 1 again")])).await;
-        let_hours_pass(cluster, 100);
+        let_hours_pass(cluster, 100).await;
         cluster.send_all("events", keys().map(|key| (key, "c 2 later"))).await;
         // Barriers fall while the one partition is being read, after all others have ended.
         cluster.machines().iter().for_each(|machine| machine.process("log").pause());
@@ -136,7 +170,7 @@ fn an_id_that_is_used_again_after_the_horizon_counts_again_though_that_is_read_f
         set_workers_running(cluster, false);
         let ahead = (0..20_000).map(|_| "b 0 filler");
         cluster.send_all("others", ahead.chain(["b 1 first", "b 1 again"]).map(|event| ("b", event))).await;
-        let_hours_pass(cluster, 100);
+        let_hours_pass(cluster, 100).await;
         send(cluster, &["a 1 first", "a 1 again"]).await;
         set_workers_running(cluster, true);
         assert_eq!(cluster.rows("lines").await, ["a 1 first", "b 0 filler", "b 1 first"]);
@@ -151,7 +185,8 @@ fn expired_ids_give_their_room_back() {
         let ids_of =
             async |key| cluster.look_up("dedup_by after events", key, None).await.unwrap().states[0].entries.len();
         assert_eq!(ids_of("7").await, 1);
-        let_hours_pass(cluster, 25);
+        // Ids are kept for ten minutes beyond their horizon.
+        cluster.simulation().sleep(25 * HOUR + Duration::from_secs(600)).await;
         send(cluster, &["a 1 new"]).await;
         cluster.simulation().sleep(Duration::from_secs(5)).await;
         assert_eq!([ids_of("7").await, ids_of("a").await], [0, 1]);

@@ -1,5 +1,6 @@
 //! Topics as sources, read over the Kafka protocol.
 
+mod clock_errors;
 mod decode;
 mod kept;
 mod topic;
@@ -20,6 +21,7 @@ use weir_runtime::Moment;
 
 pub use weir_kafka::UNREADABLE;
 
+use self::clock_errors::KnownErrors;
 use self::decode::{BatchDecoder, Json};
 #[doc(hidden)]
 pub use self::decode::{Decoder, Origin, Rows};
@@ -129,7 +131,8 @@ pub fn locate<Decode: Decoder>(environment: &Environment, topic: &str, decode: D
                 )
                 .witnessed_by(format!("{prefix}-witness-{cluster:016x}"))
         }
-        None => Topic::built_in(built_in_client(environment), topic, environment.settings.partitions, ignore),
+        None => Topic::built_in(built_in_client(environment), topic, environment.settings.partitions, ignore)
+            .timed_by(&environment.meta),
     };
     source.decoded_by(decode)
 }
@@ -226,6 +229,7 @@ impl<Decode: Decoder> Source for Topic<Decode> {
             latest_batches: Vec::new(),
             offsets: offsets.into_iter().collect(),
             append_time: if self.is_built_in() { built_in_append_time } else { Batch::append_time },
+            clock_errors: self.catalog.as_ref().map(|meta| KnownErrors::new(meta, &self.name)),
             decode: self.decode.clone(),
         }
     }
@@ -243,6 +247,7 @@ pub struct TopicReader<Decode> {
     /// Each partition and its next offset, in the consumer's order.
     offsets: Vec<(u32, i64)>,
     append_time: fn(&Batch) -> Option<i64>,
+    clock_errors: Option<KnownErrors>,
     decode: Rc<Decode>,
 }
 
@@ -333,16 +338,25 @@ impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
         kept::write(self.consumer.fingerprint(index, offset), self.consumer.testimony(index, offset))
     }
 
-    fn appended(&self, unused: usize) -> Option<Appended> {
+    fn poll_appended(&mut self, task: &mut Context<'_>, unused: usize) -> Poll<Option<Appended>> {
         let (index, read) = &self.latest_read;
-        let unused = &read[read.len() - unused..];
-        let first = *unused.first()?;
+        let (partition, unused) = (self.offsets[*index].0, &read[read.len() - unused..]);
+        let (Some(&first), Some(&last)) = (unused.first(), unused.last()) else { return Poll::Ready(None) };
+        let errors = match &mut self.clock_errors {
+            Some(errors) => Some(ready!(errors.poll(task, partition, last))),
+            None => None,
+        };
+        let append_time = |batch: &Batch| {
+            let error_ms = errors.map_or(0, |errors| errors.error_ms(batch.base_offset()));
+            Some((self.append_time)(batch)?.saturating_sub(error_ms))
+        };
         let batches = &self.latest_batches[self.latest_batches.partition_point(|it| it.next_offset() <= first)..];
-        let at_ms = (self.append_time)(batches.first()?)?;
-        let later = batches.iter().find(|batch| (self.append_time)(batch) != Some(at_ms));
-        let records =
-            later.map_or(unused.len(), |later| unused.partition_point(|&offset| offset < later.base_offset()));
-        Some(Appended { partition: self.offsets[*index].0, at_ms, records })
+        Poll::Ready(batches.first().and_then(append_time).map(|at_ms| {
+            let later = batches.iter().find(|batch| append_time(batch) != Some(at_ms));
+            let records =
+                later.map_or(unused.len(), |later| unused.partition_point(|&offset| offset < later.base_offset()));
+            Appended { partition, at_ms, records }
+        }))
     }
 
     fn gather_until(&self, moment: Moment) {

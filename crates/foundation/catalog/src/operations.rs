@@ -289,6 +289,7 @@ queries! {
     log::LayoutVersion = 15,
     log::Survey = 16,
     log::ListRefusals = 70,
+    log::ReadClockErrors = 250,
     log::ReadSequences = 60,
     log::DueMerges = 61,
 

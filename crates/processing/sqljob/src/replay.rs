@@ -169,8 +169,8 @@ impl<S: Source<Record = Read>> Reader<Read> for ReplayingReader<S> {
         ))
     }
 
-    fn appended(&self, unused: usize) -> Option<Appended> {
-        self.reader.get()?.appended(unused)
+    fn poll_appended(&mut self, task: &mut Context<'_>, unused: usize) -> Poll<Option<Appended>> {
+        self.reader.get_mut().map_or(Poll::Ready(None), |reader| reader.poll_appended(task, unused))
     }
 
     fn gather_until(&self, moment: Moment) {

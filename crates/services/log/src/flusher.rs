@@ -168,7 +168,8 @@ async fn flush(
     pages: &mut Vec<Page>,
     urgency: Urgency,
 ) -> Vec<Decision> {
-    let Chunk { bytes, ranges, batches, pages: staged_pages, .. } = assemble(broker, &decisions, pages);
+    let appended_ms = broker.clock.now_ms();
+    let Chunk { bytes, ranges, batches, pages: staged_pages, .. } = assemble(broker, &decisions, pages, appended_ms);
     let bytes = Bytes::from(bytes.into_boxed_slice());
     // They came in once, and go out to two other machines.
     broker.meta.vitals().carry(3 * bytes.len());
@@ -176,7 +177,7 @@ async fn flush(
         decisions.iter_mut().flat_map(|it| it.batches.drain(..)).for_each(|(pending, fate)| pending.settle(fate));
     }
     broker.sequencer.count_notes(ranges.iter().map(|range| range.pieces.len()).max().unwrap_or(0));
-    let append = Append { chunk: Span::default(), max_record_bytes, ranges, pages: staged_pages };
+    let append = Append { chunk: Span::default(), max_record_bytes, appended_ms, ranges, pages: staged_pages };
     let appended = commit(broker, appender, &bytes, append, urgency).await;
     *pages = appended.pages;
 
@@ -199,8 +200,7 @@ async fn flush(
     refused
 }
 
-fn assemble(broker: &Broker, decisions: &[Decision], pages: &[Page]) -> Chunk {
-    let now_ms = broker.clock.now_ms();
+fn assemble(broker: &Broker, decisions: &[Decision], pages: &[Page], now_ms: i64) -> Chunk {
     let all = decisions.iter().flat_map(|decision| &decision.batches);
     let mut chunk = Chunk::with_room_for(all.map(|(pending, _)| &pending.batch));
     for Decision { partition, draft, batches } in decisions {

@@ -10,6 +10,7 @@ use async_trait::async_trait;
 use weir_catalog::log::{JOB_HOLD, check_topic_name};
 use weir_engine::Partitions;
 use weir_kafka::{Client, Error, Metadata, OutsideKafka, Position, TopicId, TopicPartition};
+use weir_meta::Meta;
 use weir_runtime::{Address, Host};
 
 use super::Record;
@@ -27,6 +28,8 @@ pub struct Topic<Decode> {
     /// Those that the next reader goes on from.
     pub(super) fingerprints: Cell<BTreeMap<u32, String>>,
     pub(super) witness_group: Option<String>,
+    /// Where to ask by how much the log's clock has jumped.
+    pub(super) catalog: Option<Meta>,
     pub(super) decode: Rc<Decode>,
 }
 
@@ -63,16 +66,20 @@ impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
         Topic { client: self.client.sharing_brokers_with(client), ..self }
     }
 
+    pub(super) fn timed_by(self, meta: &Meta) -> Self {
+        Topic { catalog: Some(meta.clone()), ..self }
+    }
+
     fn new(client: Client, name: &str, home: Home, decode: Decode) -> Self {
-        let (id, fingerprints) = Default::default();
-        Topic { client, name: name.to_owned(), home, id, fingerprints, witness_group: None, decode: Rc::new(decode) }
+        let (id, fingerprints, witness_group, catalog) = Default::default();
+        Topic { client, name: name.to_owned(), home, id, fingerprints, witness_group, catalog, decode: Rc::new(decode) }
     }
 }
 
 impl<Decode> Topic<Decode> {
     pub(super) fn decoded_by<Other>(self, decode: Other) -> Topic<Other> {
-        let Topic { client, name, home, id, fingerprints, witness_group, decode: _ } = self;
-        Topic { client, name, home, id, fingerprints, witness_group, decode: Rc::new(decode) }
+        let Topic { client, name, home, id, fingerprints, witness_group, catalog, decode: _ } = self;
+        Topic { client, name, home, id, fingerprints, witness_group, catalog, decode: Rc::new(decode) }
     }
 
     pub(super) fn locate<T: Copy>(&self, by_number: &BTreeMap<u32, T>) -> Vec<(TopicPartition, T)> {

@@ -16,6 +16,9 @@ pub struct Append {
     pub chunk: Span,
     /// The [limit](super::LogLimits::max_record_bytes) that the broker applied.
     pub max_record_bytes: usize,
+    /// The append time that the broker gave the batches.
+    #[serde(rename = "t")]
+    pub appended_ms: i64,
     /// One for each partition that was sent a batch.
     pub ranges: Vec<StagedRange>,
     /// Pages that an earlier reply asked for.
@@ -101,9 +104,10 @@ impl Command for Append {
         // Otherwise one broker might refuse a batch for good, and another's earlier flush then store it.
         let has_limit = self.max_record_bytes == log.layout.limits.max_record_bytes;
         let broker = log.layout.broker_of(context.session).map(|broker| broker.id).filter(|_| has_limit);
+        let origin_ms = self.appended_ms.saturating_sub_unsigned(context.running_ms);
         let (mut are_taken, mut wasted_bytes) = (Vec::new(), 0);
         for range in &self.ranges {
-            let is_taken = log.take(extents, range, rest.split_off_front(range.bytes()), broker);
+            let is_taken = log.take(extents, range, rest.split_off_front(range.bytes()), broker, origin_ms);
             wasted_bytes += if is_taken { 0 } else { range.bytes() };
             are_taken.push(is_taken);
         }
@@ -125,7 +129,14 @@ impl Command for Append {
 }
 
 impl Log {
-    fn take(&mut self, extents: &mut Extents, range: &StagedRange, mut span: Span, broker: Option<BrokerId>) -> bool {
+    fn take(
+        &mut self,
+        extents: &mut Extents,
+        range: &StagedRange,
+        mut span: Span,
+        broker: Option<BrokerId>,
+        origin_ms: i64,
+    ) -> bool {
         // Another broker's range would be safe to take, but the leader's readers would not hear of it.
         let partition = self.partitions.get_mut(range.partition.0 as usize).filter(|partition| !partition.is_output);
         let Some(partition) = partition.filter(|partition| broker.is_some() && partition.leader == broker) else {
@@ -137,6 +148,7 @@ impl Log {
             return false;
         }
         for piece in &range.pieces {
+            partition.note_clock_error(origin_ms.saturating_sub(*self.clock_origin_ms.get_or_insert(origin_ms)));
             let span = span.split_off_front(piece.bytes.into());
             let offset = partition.push(span, piece.records, piece.max_timestamp);
             if (1..=piece.bytes).contains(&piece.note_bytes) {

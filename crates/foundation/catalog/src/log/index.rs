@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
 use super::segments::Segments;
-use super::{BrokerId, PartitionId, Sequences, StagedPage};
+use super::{BrokerId, ClockErrors, PartitionId, Sequences, StagedPage};
 use crate::extents::{BLOCK_BYTES, Extents, Span};
 use crate::{Catalog, Query};
 
@@ -19,6 +19,8 @@ const ENCODED_ENTRY_BYTES: u64 = 72;
 pub(super) struct Partition {
     pub leader: Option<BrokerId>,
     pub bounds: Bounds,
+    #[serde(default)]
+    pub clock_errors: ClockErrors,
     /// In order of offset, with gaps only where offsets have [jumped](super::gaps). Levels never rise from one to the next.
     pub entries: Vec<Entry>,
     /// Its records before those.

@@ -6,6 +6,7 @@
 
 mod aging;
 mod append;
+mod clock_errors;
 mod config;
 mod gaps;
 mod groups;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use crate::sessions::{NodeId, Role};
 use crate::{Catalog, Context, Event};
 pub use append::{Append, Appended, StagedPage, StagedPiece, StagedRange};
+pub use clock_errors::{ClockErrors, ReadClockErrors};
 pub use config::{LEAST_COMPACTION_LAG_MS, TopicConfig};
 pub use groups::{
     CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, ListGroups,
@@ -75,6 +77,9 @@ pub struct Log {
     spreading: spread::Spreading,
     /// How long the cluster has run. Things expire by this, so that a wall clock that leaps ahead deletes nothing.
     clock_ms: u64,
+    /// The time of day at which that was 0, as the first append had it. [`ClockErrors`] count from this.
+    #[serde(default)]
+    clock_origin_ms: Option<i64>,
     /// Where a new partition's records begin. Readers may remember one of its name from before a loss.
     #[serde(default)]
     first_offset: i64,

@@ -93,7 +93,8 @@ impl Fixture {
         let pages: Vec<_> = self.pages.iter().map(stage).collect();
         let chunk = self.stage(100 * (ranges.iter().map(|range| range.pieces.len()).sum::<usize>() + pages.len()));
         let max_record_bytes = LogLimits::default().max_record_bytes;
-        let Appended { are_taken, pages, .. } = self.apply(Append { chunk, max_record_bytes, ranges, pages }).unwrap();
+        let Appended { are_taken, pages, .. } =
+            self.apply(Append { chunk, max_record_bytes, appended_ms: 0, ranges, pages }).unwrap();
         self.pages = pages;
         are_taken
     }

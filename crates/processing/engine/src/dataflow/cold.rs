@@ -1,6 +1,6 @@
 //! State in sorted files, as checkpoints and tools see it: archives, ordered maps, and the ids of `dedup_by`.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
 use anyhow::Result;
@@ -27,6 +27,7 @@ pub(crate) struct Cold<K, V> {
     /// Archives in one pool have the memory of one archive between them. This is its place there, and the pool's size.
     pool: (usize, Rc<Cell<usize>>),
     names: Option<Names<K, V>>,
+    on_import: OnceCell<Adapt<V>>,
     frozen: Cell<Option<(LocalBoxFuture<'static, ArchiveSnapshot>, i64)>>,
 }
 
@@ -38,6 +39,7 @@ struct Names<K, V> {
     put: Put<K, V>,
 }
 
+type Adapt<V> = Box<dyn Fn(&mut V)>;
 type Put<K, V> = fn(&Cold<K, V>, &[u8], &V) -> Result<()>;
 
 impl<K: Key, V: Data> Cold<K, V> {
@@ -50,6 +52,7 @@ impl<K: Key, V: Data> Cold<K, V> {
             options,
             pool: (0, Rc::new(1.into())),
             names: None,
+            on_import: OnceCell::new(),
             frozen: Cell::new(None),
         }
     }
@@ -69,6 +72,11 @@ impl<K: Key, V: Data> Cold<K, V> {
 
     pub fn in_pool(self, pool: (usize, Rc<Cell<usize>>)) -> Cold<K, V> {
         Cold { pool, ..self }
+    }
+
+    /// Has `adapt` change each value that comes from another cluster.
+    pub fn on_import(&self, adapt: impl Fn(&mut V) + 'static) {
+        self.on_import.get_or_init(|| Box::new(adapt));
     }
 
     /// The manifests in a checkpoint, and the time up to which values had expired.
@@ -195,7 +203,8 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
     fn load(&self, entry: Entry<'_>) -> Result<()> {
         let key: K = decode(&mut { entry.key })?;
         if owns(&self.context, &key) {
-            let value = decode(&mut { entry.value })?;
+            let mut value = decode(&mut { entry.value })?;
+            self.on_import.get().inspect(|adapt| adapt(&mut value));
             match &self.names {
                 Some(names) => (names.put)(self, entry.key, &value)?,
                 None => self.archive.borrow_mut().put(&key, entry.slot.unwrap_or(0), &value),

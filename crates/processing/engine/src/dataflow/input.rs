@@ -82,8 +82,8 @@ impl<S: Source> Input for SourceInput<S> {
             std::task::ready!(outcome)?;
         }
         let mut count = self.unfed.len().min(helping);
-        if let (Some(context), Some(reader), 1..) = (&self.context, &self.reader, count) {
-            let appended = reader.appended(self.unfed.len());
+        if let (Some(context), Some(reader), 1..) = (&self.context, &mut self.reader, count) {
+            let appended = std::task::ready!(reader.poll_appended(task, self.unfed.len()));
             context.appended_ms.set(appended.map(|it| it.at_ms));
             self.last_appended_ms.extend(appended.map(|it| (it.partition, it.at_ms)));
             count = appended.map_or(count, |it| it.records.clamp(1, count));

@@ -106,9 +106,10 @@ pub trait Reader<T>: 'static {
     }
 
     /// When the input appended the first of the last `unused` records of the latest read, if it knows. That must be the
-    /// same whenever the record is read, and come from no producer's clock. [`dedup_by`](crate::Keyed::dedup_by) goes by it.
-    fn appended(&self, _unused: usize) -> Option<Appended> {
-        None
+    /// same whenever the record is read, and come from no producer's clock. [`dedup_by`](crate::Keyed::dedup_by) goes by it,
+    /// so it should leave out any jumps of the input's own.
+    fn poll_appended(&mut self, _task: &mut Context<'_>, _unused: usize) -> Poll<Option<Appended>> {
+        Poll::Ready(None)
     }
 
     /// Says that no barrier is expected soon. Until `moment` it may let records gather, each for a second at most, so as
@@ -132,7 +133,7 @@ pub trait Reader<T>: 'static {
     }
 }
 
-/// Records in a row that were appended together. See [`Reader::appended`].
+/// Records in a row that were appended together. See [`Reader::poll_appended`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Appended {
     /// The partition that holds them.

@@ -30,7 +30,7 @@ impl<K: Key, V: Data> Keyed<K, V> {
     ///
     /// Ids are compared whole. The horizon begins when the log appended the value that was kept, so the result is the
     /// same however late the job reads the records, whatever their timestamps, and whatever crashes. With a source
-    /// that has no [append times](crate::Reader::appended), ids are kept for ever.
+    /// that has no [append times](crate::Reader::poll_appended), ids are kept for ever.
     ///
     /// ```
     /// # use std::time::Duration;
@@ -77,6 +77,8 @@ impl<K: Key, V: 'static> Keyed<K, (Option<i64>, V)> {
             setup.pipeline.want_append_times();
             let kind = ArchiveKind::Expiring(|mut kept| try_decode(&mut kept).expect("`Kept` begins with `last`"));
             let (ids, horizon_ms) = (Archive::new(setup, "ids", kind, None), milliseconds(horizon));
+            let now_ms = ids.cold.context.environment.host.wall_clock_ms();
+            ids.cold.on_import(move |kept: &mut Kept| kept.renew(now_ms));
             let repeats = setup.pipeline.dataflow().outline.chart.counter("repeats");
             Dedup { ids, horizon_ms, repeats, origin, values: PhantomData }
         })
@@ -148,6 +150,18 @@ struct Kept {
     last: i64,
     /// All of their append times, unless `last` is the only one.
     all: Vec<i64>,
+}
+
+impl Kept {
+    /// Begins a new horizon as well. Each cluster's log takes its own jumps and stops off its append times, so those of
+    /// another cluster may seem older than they are.
+    fn renew(&mut self, now_ms: i64) {
+        if self.all.is_empty() {
+            self.all.push(self.last);
+        }
+        self.all.push(now_ms);
+        self.last = self.last.max(now_ms);
+    }
 }
 
 impl<K: Key, I: Key, V> Dedup<K, I, V> {

@@ -221,6 +221,7 @@ impl World {
         let append = Append {
             chunk: setting.write(bytes),
             max_record_bytes: LogLimits::default().max_record_bytes,
+            appended_ms: 0,
             ranges: vec![StagedRange { partition: PARTITION, base_offset: draft.base_offset, pieces }],
             pages: Vec::new(),
         };

@@ -21,7 +21,11 @@ impl Fixture {
         for _ in 0..extents {
             let chunk = self.write(writer);
             let page = StagedPage { partition: PartitionId(0), bytes: 1000, level: 0, base_offset: 0, next_offset: 0 };
-            self.execute(writer, Append { chunk, max_record_bytes: 0, ranges: Vec::new(), pages: vec![page] }).unwrap();
+            self.execute(
+                writer,
+                Append { chunk, max_record_bytes: 0, appended_ms: 0, ranges: Vec::new(), pages: vec![page] },
+            )
+            .unwrap();
             self.execute(writer, DropHold(vec![chunk.extent]));
         }
     }
