@@ -1,8 +1,10 @@
 //! Makes a value of its cells. Each step mirrors one of the serializer.
 
+use serde::de::value::SeqDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
 
 use crate::layout::Place;
+use crate::serializer::{BYTE_LIST_ARM, BYTE_LIST_TAG};
 use crate::{Error, join_wide, narrow};
 
 type Result<T> = std::result::Result<T, Error>;
@@ -46,11 +48,18 @@ impl<S: Source> Joiner<'_, S> {
     }
 
     #[inline(always)]
-    fn items<T>(self, read: impl FnOnce(&mut Items<'_, S>) -> Result<T>) -> Result<T> {
-        let left = narrow(self.0.cell()?)?;
+    fn items<T>(self, length: i64, read: impl FnOnce(&mut Items<'_, S>) -> Result<T>) -> Result<T> {
+        let left = narrow(length)?;
         self.within(0, |Joiner(source)| {
             let mut items = Items { start: source.place(), source, left };
             read(&mut items).and_then(|value| if items.left == 0 { Ok(value) } else { Err(Error::Invalid) })
+        })
+    }
+
+    #[cold]
+    fn byte_list<'de, V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.within(BYTE_LIST_ARM, |Joiner(source)| {
+            SeqDeserializer::new(source.bytes()?.iter().copied()).deserialize_seq(visitor)
         })
     }
 }
@@ -109,12 +118,16 @@ impl<'de, S: Source> Deserializer<'de> for Joiner<'_, S> {
 
     #[inline(always)]
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        self.items(|items| visitor.visit_seq(items))
+        match self.0.cell()? {
+            BYTE_LIST_TAG => self.byte_list(visitor),
+            length => self.items(length, |items| visitor.visit_seq(items)),
+        }
     }
 
     #[inline(always)]
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        self.items(|items| visitor.visit_map(items))
+        let length = self.0.cell()?;
+        self.items(length, |items| visitor.visit_map(items))
     }
 
     #[inline(always)]

@@ -171,22 +171,4 @@ impl Target for TileRow<'_> {
         self.tile[self.cells % TILE_COLUMNS][self.row % TILE_ROWS] = cell;
         self.cells = self.cells.wrapping_add(1);
     }
-
-    #[inline(always)]
-    fn put_bytes(&mut self, _: &[u8]) -> Result<(), Error> {
-        Err(Error::Unsupported)
-    }
-
-    #[inline(always)]
-    fn enter(&mut self, _: i64, _: u32) -> Result<Place, Error> {
-        Err(Error::Unsupported)
-    }
-
-    #[inline(always)]
-    fn place(&self) -> Place {
-        ROOT
-    }
-
-    #[inline(always)]
-    fn go_to(&mut self, _: Place) {}
 }

@@ -1,25 +1,43 @@
 //! Turns a value into *cells*: one integer for each number, flag, tag and length.
 
-use serde::ser::{self, Serialize, Serializer};
+use std::any::type_name;
+
+use serde::ser::{self, Serialize, SerializeSeq, Serializer};
 
 use crate::Error;
-use crate::layout::Place;
+use crate::layout::{Place, ROOT};
 
 type Done = Result<(), Error>;
 
-/// Where cells go.
+/// A cell takes eight bytes until it is packed. So a list of at least this many bytes is kept as text is.
+const LONG_BYTE_LIST: usize = 1024;
+/// What such a list has in place of its length, and the arm that its bytes are in.
+pub(crate) const BYTE_LIST_TAG: i64 = -1;
+pub(crate) const BYTE_LIST_ARM: u32 = 1;
+
+/// Where cells go. Unless it has more methods than the first, it takes only values that are made of numbers alone.
 pub(crate) trait Target {
     fn put(&mut self, cell: i64);
 
-    fn put_bytes(&mut self, bytes: &[u8]) -> Done;
+    #[inline(always)]
+    fn put_bytes(&mut self, _bytes: &[u8]) -> Done {
+        Err(Error::Unsupported)
+    }
 
     /// Puts `tag`, and goes on in the chain of `arm`. Gives the place to come back to.
-    fn enter(&mut self, tag: i64, arm: u32) -> Result<Place, Error>;
+    #[inline(always)]
+    fn enter(&mut self, _tag: i64, _arm: u32) -> Result<Place, Error> {
+        Err(Error::Unsupported)
+    }
 
     /// The column that was last used.
-    fn place(&self) -> Place;
+    #[inline(always)]
+    fn place(&self) -> Place {
+        ROOT
+    }
 
-    fn go_to(&mut self, place: Place);
+    #[inline(always)]
+    fn go_to(&mut self, _place: Place) {}
 
     /// Goes back to the `start` of a chain, after one of the values that share it. Each takes at least one cell, so that a
     /// few bytes cannot stand for any number of them.
@@ -29,6 +47,13 @@ pub(crate) trait Target {
             self.put(0);
         }
         self.go_to(start);
+    }
+}
+
+impl Target for Vec<u8> {
+    #[inline(always)]
+    fn put(&mut self, byte: i64) {
+        self.push(byte as u8);
     }
 }
 
@@ -144,6 +169,21 @@ impl<'a, T: Target> Serializer for Splitter<'a, T> {
     #[inline(always)]
     fn serialize_seq(self, length: Option<usize>) -> Result<Arm<'a, T>, Error> {
         self.arm(length.ok_or(Error::Unsupported)? as i64, 0)
+    }
+
+    /// Serde gives a `Vec<u8>` as any other list, and only the name of its items' type tells.
+    #[inline(always)]
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Done {
+        let mut items = items.into_iter();
+        let (fewest, most) = items.size_hint();
+        if type_name::<I::Item>() == type_name::<&u8>() && fewest >= LONG_BYTE_LIST {
+            let (arm, mut bytes) = (self.arm(BYTE_LIST_TAG, BYTE_LIST_ARM)?, Vec::with_capacity(fewest));
+            items.try_for_each(|byte| byte.serialize(Splitter(&mut bytes)))?;
+            return arm.target.put_bytes(&bytes).map(|()| arm.target.go_to(arm.fork));
+        }
+        let mut list = self.serialize_seq(most.filter(|&most| most == fewest))?;
+        items.try_for_each(|item| list.serialize_element(&item))?;
+        list.end()
     }
 
     #[inline(always)]

@@ -175,3 +175,14 @@ fn a_field_that_is_sometimes_left_out_is_refused_rather_than_misread() {
     }
     assert_eq!(pack_values([Sparse { first: 1, second: None }], &mut Vec::new()), Err(Error::Unsupported));
 }
+
+#[test]
+fn a_long_list_of_bytes_takes_no_more_than_its_length_and_comes_back_among_short_ones() {
+    let values =
+        [0, 3, 1 << 20, 1023, 1024, 5].map(|length| (vec![length as u8 ^ 0x85; length], vec![-1i8; length % 2000]));
+    let (mut packer, mut bytes) = (Packer::default(), Vec::new());
+    packer.extend(&values).unwrap();
+    assert!(packer.most_bytes() < 1_100_000, "{} bytes", packer.most_bytes());
+    packer.finish(&mut bytes);
+    assert!(unpack_values::<(Vec<u8>, Vec<i8>)>(&mut &bytes[..]).unwrap() == values);
+}
