@@ -80,6 +80,9 @@ impl Launch {
 
     /// Does [`Launch::run`] on this thread.
     pub fn serve(self, job: Job) -> anyhow::Result<Infallible> {
+        if self.identity.role == Role::Worker {
+            weir_allocator::keep_freed_memory();
+        }
         self.on_host(async |host| self.clone().run(host, job).await)
     }
 

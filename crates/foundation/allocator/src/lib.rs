@@ -31,6 +31,18 @@ pub const HEAP_TUNING: (&str, &str) = (
      glibc.malloc.trim_threshold=67108864",
 );
 
+/// Makes the C library's heap keep all that is freed.
+///
+/// At a recovery a worker frees all of its state, and at once needs as much again. Getting that back from the kernel
+/// takes about as long as unpacking the state does.
+pub fn keep_freed_memory() {
+    // SAFETY: it only sets a number, under the library's own lock.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::mallopt(libc::M_TRIM_THRESHOLD, -1);
+    }
+}
+
 const LEAST_MEDIUM_BYTES: usize = 8 << 10;
 /// A mapping is zeroed afresh each time, and wastes part of its last huge page. Below this the heap is cheaper.
 const LEAST_LARGE_BYTES: usize = 8 << 20;

@@ -25,6 +25,7 @@ pub(super) struct Run {
     pub members: Vec<Member>,
     /// The epoch that the workers are in, or are closing.
     pub epoch: Epoch,
+    first_epoch: Epoch,
     pub step: Step,
     /// At most two, of which the first is being completed.
     pub prepared: VecDeque<Prepared>,
@@ -86,6 +87,7 @@ impl Run {
             failure: None,
             members,
             epoch: restored.next_epoch(),
+            first_epoch: restored.next_epoch(),
             identities: restored.identities.clone(),
             former_sources: restored.former_sources.clone(),
             former_sinks: restored.former_sinks.clone(),
@@ -238,8 +240,10 @@ impl Run {
             watermark_ms: manifest.clock.known_watermark(),
             manifest: Some(Box::new(manifest)),
         });
-        // However long a checkpoint takes, the next epoch gets time to read something.
-        let barrier_at = if *is_hurried { now } else { (*injected_at + period).max(now + period / 10) };
+        // However long a checkpoint takes, the next epoch gets time to read something. The first has waited for pages to
+        // come back and so covers little, and the lag grows until a commit has covered more.
+        let least = period / if self.epoch == self.first_epoch && !self.catching_up.is_empty() { 2 } else { 10 };
+        let barrier_at = if *is_hurried { now } else { (*injected_at + period).max(now + least) };
         (self.epoch, self.step) = (self.epoch.next(), Step::Open { barrier_at });
     }
 

@@ -41,6 +41,8 @@ pub struct Budget {
     left: Cell<usize>,
     /// By pages in memory, and by waiting records.
     pub(super) used: Cell<usize>,
+    /// How many sheets records have to wait for, until a snapshot has packed them.
+    unpacked: Cell<usize>,
     pub(super) operators: RefCell<Vec<Weak<Pages>>>,
     /// How many bytes had been put when a page last left.
     evicted_up_to: Cell<usize>,
@@ -92,6 +94,7 @@ impl Budget {
             page_limit,
             left: Cell::new(bytes),
             used: Cell::new(0),
+            unpacked: Cell::new(0),
             operators: RefCell::default(),
             evicted_up_to: Cell::new(0),
             epochs: Cell::new(0),
@@ -135,6 +138,12 @@ impl Budget {
     /// Whether even the slack is used up.
     pub fn is_exhausted(&self) -> bool {
         self.is_exceeded() && self.used() > self.room() + self.slack()
+    }
+
+    /// Whether records have to wait while a snapshot packs their pages. The worker is woken when that ends.
+    #[inline]
+    pub fn is_packing(&self) -> bool {
+        self.unpacked.get() > 0
     }
 
     /// Whether all pages would fit.
@@ -225,6 +234,13 @@ impl Budget {
 
     pub(crate) fn value_limit(&self) -> usize {
         self.bytes.max(LEAST_VALUE_LIMIT)
+    }
+
+    pub(super) fn count_unpacked(&self, is_unpacked: bool) {
+        self.unpacked.update(|count| if is_unpacked { count + 1 } else { count - 1 });
+        if !self.is_packing() {
+            self.waker.wake();
+        }
     }
 
     pub(super) fn wake(&self) {

@@ -351,6 +351,7 @@ impl Pages {
     /// Makes records for `page` wait while a snapshot has yet to pack a table's part of it, or ends that.
     pub(crate) fn set_unpacked(&self, page: PageId, is_unpacked: bool) {
         self.change(page, |page| page.unpacked = if is_unpacked { page.unpacked + 1 } else { page.unpacked - 1 });
+        self.budget.count_unpacked(is_unpacked);
     }
 
     /// The pages that may leave memory, each with how many records it gets in an epoch for each of its bytes.

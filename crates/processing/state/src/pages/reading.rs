@@ -12,6 +12,9 @@ use weir_runtime::faults::{planted, reached};
 
 use super::{Addresses, Page, PageHold, PageId, Pages, PagingCost, Presence, StateFailure};
 
+/// While all pages fit, so many reads are under way that unpacking never waits for one.
+const ROUND_TRIPS_OF_A_RESTORE: usize = 8;
+
 /// The sizes of pages that have been asked for, and are not in memory yet.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Incoming {
@@ -197,10 +200,15 @@ impl Pages {
         self.directory.borrow().in_order().filter(|page| pages[page.index()].is_awaited()).collect()
     }
 
-    /// Asks for the first few pages of `wanted`, unless enough have been asked for. Two round trips can overlap.
+    /// Asks for the first few pages of `wanted`, unless enough have been asked for. At least two round trips can overlap.
     fn read_ahead<I: IntoIterator<Item = PageId>>(self: &Rc<Self>, wanted: impl FnOnce() -> I) {
-        if self.incoming.get().packed_bytes < self.round_trip_bytes() && !self.is_borrowed() {
-            self.request(wanted());
+        let round_trips = if self.budget.has_room_for_all() { ROUND_TRIPS_OF_A_RESTORE } else { 1 };
+        let is_short = || self.incoming.get().packed_bytes < round_trips * self.round_trip_bytes();
+        if is_short() && !self.is_borrowed() {
+            let mut wanted = wanted().into_iter().peekable();
+            while is_short() && wanted.peek().is_some() {
+                self.request(wanted.by_ref());
+            }
         }
     }
 

@@ -63,8 +63,8 @@ impl Coordinator {
         let report = CheckpointReport { committed_at_ms, covers_ms, decision, commit, total, ..report };
         (self.report.counts, self.report.latest_counts, self.report.watermark_ms) =
             (counts, latest_counts, watermark_ms);
-        let took_ms = total.as_millis() as u64;
-        tracing::info!(generation = run.generation.0, epoch = epoch.0, took_ms, "an epoch is committed");
+        let [took_ms, lag_ms] = [total, self.freshness.lag(committed_at_ms).peak].map(|time| time.as_millis() as u64);
+        tracing::info!(generation = run.generation.0, epoch = epoch.0, took_ms, lag_ms, "an epoch is committed");
         push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
         (self.report.committed, self.report.problem) = (epoch, None);
         self.failures = 0;

@@ -67,7 +67,6 @@ pub(super) struct Coordinator {
 }
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "there is only one")]
 enum Phase {
     /// Waits for [`Effect::Recover`], for `not_before`, and for workers.
     Preparing {
@@ -213,6 +212,11 @@ impl Coordinator {
             Event::Brokers(brokers) => self.stalls.brokers = *brokers,
             Event::Recovered(generation, checkpoint) => {
                 self.stalls.note_own_step();
+                tracing::info!(
+                    generation = generation.0,
+                    epoch = checkpoint.epoch.0,
+                    "the sinks are at the checkpoint"
+                );
                 let Phase::Preparing { recovered, .. } = &mut self.phase else { panic!("recovered while running") };
                 (self.report.generation, self.report.committed) = (generation, checkpoint.epoch);
                 self.report.counts = checkpoint.counts.clone();

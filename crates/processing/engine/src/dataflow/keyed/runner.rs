@@ -17,6 +17,9 @@ use crate::pipeline::{Current, Interrupt, Operator, Output, Setup};
 const MOST_BATCHES_RESUMED: usize = 32;
 /// Or after this long.
 const TIME_SLICE: Duration = Duration::from_millis(2);
+/// During a restore, records may wait that take this long, and this many for each that has been timed.
+const LOOK_AHEAD: Duration = Duration::from_millis(50);
+const LOOK_AHEAD_PER_RECORD: usize = 64;
 /// Prefetches overlap the work best in small bursts, but each burst costs a call.
 const RECORDS_PER_PREFETCH: usize = 8;
 
@@ -146,7 +149,7 @@ impl<O: Operator> Runner<O> {
     pub fn is_full(&self) -> bool {
         self.parked.is_full()
             || self.pages.has_servable(true)
-            || self.pages.is_reading() && (self.context.budget.has_room_for_all() || self.context.budget.is_exhausted())
+            || self.pages.is_reading() && (self.context.budget.is_exhausted() || self.knows_enough_to_restore())
             || self.has_long_queues()
     }
 
@@ -183,6 +186,14 @@ impl<O: Operator> Runner<O> {
     /// Parked records hold their pages, which must first be able to leave.
     fn may_load(&self) -> bool {
         self.parked.is_empty() || !self.context.budget.is_exhausted()
+    }
+
+    /// After a restore, it takes waiting records to show which pages are needed. A few for each page are enough.
+    fn knows_enough_to_restore(&self) -> bool {
+        let (budget, records) = (&self.context.budget, self.queues.borrow().len());
+        // The first few show how slow the operator is.
+        let most = self.speed.records_in(LOOK_AHEAD).min(LOOK_AHEAD_PER_RECORD * self.speed.records);
+        (records > most || self.pages.usage().waiting_bytes > budget.slack() / 2) && budget.has_room_for_all()
     }
 
     /// Whether the queues take too much memory, or would keep a barrier waiting for too long.

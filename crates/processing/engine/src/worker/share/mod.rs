@@ -306,7 +306,9 @@ impl Share {
 
     fn read_sources(&self, dataflow: &mut Dataflow, task: &mut task::Context<'_>, helping: usize) -> Option<usize> {
         let closing = self.closing.get();
-        if closing.map_or_else(|| self.context.clock.is_behind(), |closing| !closing.waits_for_sources(dataflow)) {
+        // While a snapshot is packed, records could only join their pages' queues, and would delay its commit.
+        let must_wait = || self.context.clock.is_behind() || self.context.budget.is_packing();
+        if closing.map_or_else(must_wait, |closing| !closing.waits_for_sources(dataflow)) {
             return None;
         }
         let mut served = None;
