@@ -217,7 +217,15 @@ fn two_workers_that_cannot_reach_each_other_do_not_stop_the_job() {
 fn output_that_outgrows_its_budget_brings_the_barrier_forward() {
     let settings =
         Settings { workers: 2, interval: Duration::from_secs(3600), memory_budget: 1024, ..Settings::default() };
-    run_with(settings, counting(), async |cluster| {
+    // With state beyond its memory, a worker would put its output aside instead.
+    let job = |pipeline: &Pipeline| {
+        weir::log::read(pipeline, "numbers", |record| str::from_utf8(record.value.unwrap()).unwrap().parse().unwrap())
+            .key_by(|number: u64| (number, ()))
+            .into_stream()
+            .map(|(number, ())| Counted(number, 1))
+            .write_to(Ledger::new(pipeline).table());
+    };
+    run_with(settings, job, async |cluster| {
         let first = cluster.commit().await;
         send_round(cluster).await;
         cluster.simulation().sleep(Duration::from_secs(10)).await;

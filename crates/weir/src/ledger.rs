@@ -103,7 +103,6 @@ impl Ledger {
             }
             None => Rc::new(Tables {
                 ledger: weir_ledger::Ledger::new(host.clone(), meta.clone(), store.clone()),
-                store: store.clone(),
                 buffers: buffers.clone(),
                 spares: Rc::default(),
                 batch_transactions: settings.batch_transactions.max(1),
@@ -183,7 +182,6 @@ impl<T: Row> Destination<T> for Table<T> {
 
 struct Tables {
     ledger: weir_ledger::Ledger,
-    store: weir_ledger::Store,
     buffers: Buffers,
     /// The last epoch's buffers, emptied. Growing new ones costs more than filling them does.
     spares: Buffers,
@@ -230,8 +228,8 @@ impl Sink for Tables {
     }
 
     fn make_room(&self) -> Option<LocalBoxFuture<'static, ()>> {
-        let (buffers, store) = (self.buffers.clone(), self.store.clone());
-        Some(Box::pin(async move { weir_ledger::park(&buffers, &store).await }))
+        let (buffers, ledger) = (self.buffers.clone(), self.ledger.clone());
+        Some(Box::pin(async move { ledger.write_early(&buffers).await }))
     }
 
     async fn check(&self) -> anyhow::Result<()> {

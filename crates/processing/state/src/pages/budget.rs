@@ -26,7 +26,11 @@ const MOST_PAGE_BYTES: usize = 1 << 20;
 /// However small the budget, this much may be under way, so that records do not wait for one round trip each.
 const LEAST_SLACK_BYTES: usize = 256 << 10;
 const MOST_SLACK_BYTES: usize = 6 << 20;
+/// A snapshot begins to be written while it is packed, once it takes this part of the budget.
+const BUDGET_PER_WRITE: usize = 32;
 const LEAST_VALUE_LIMIT: usize = 1 << 20;
+/// Pages fit between the pieces of queues once those take only this part of the memory that they are spread over.
+const SPARSEST_QUEUES: usize = 32;
 /// About what a record takes while it waits.
 const RECORD_BYTES: f32 = 24.0;
 
@@ -46,6 +50,7 @@ pub struct Budget {
     pub(super) operators: RefCell<Vec<Weak<Pages>>>,
     /// How many bytes had been put when a page last left.
     evicted_up_to: Cell<usize>,
+    spanned_by_queues: Cell<usize>,
     epochs: Cell<u64>,
     /// Of this epoch, and of the last.
     pub(super) cost: Cell<PagingCost>,
@@ -97,6 +102,7 @@ impl Budget {
             unpacked: Cell::new(0),
             operators: RefCell::default(),
             evicted_up_to: Cell::new(0),
+            spanned_by_queues: Cell::new(0),
             epochs: Cell::new(0),
             cost: Cell::default(),
             last_cost: Cell::default(),
@@ -193,15 +199,19 @@ impl Budget {
         let room = self.room();
         // So that pages leave and come back several at a time.
         let margin = (room / 8).min(self.slack());
-        if self.used() > room {
-            self.evict_down_to(&operators, room - margin / 2);
+        let scattered = self.scattered_bytes(&operators).saturating_sub(self.slack());
+        if self.used() > room || self.used() + scattered > room && !self.has_room_for_all() {
+            self.evict_down_to(&operators, (room - margin / 2).saturating_sub(scattered).max(margin));
         }
         if self.used() > room {
             self.relieve(&operators, self.used() - room + margin);
         } else if self.has_room_for_all() {
             operators.iter().filter(|pages| pages.usage().waiting_bytes > 0).for_each(Pages::read_awaited);
         }
-        if self.unwritten_bytes() > room.min(self.slack() / 4) {
+        let snapshot_bytes = self.blobs.put_bytes.get() - self.blobs.flushed_bytes.get();
+        if self.unwritten_bytes() > room.min(self.slack() / 4)
+            || snapshot_bytes > self.slack().max(self.bytes / BUDGET_PER_WRITE)
+        {
             let blobs = self.blobs.clone();
             self.start_unless_running(&self.flushing, async move { blobs.flush().await });
         }
@@ -291,6 +301,13 @@ impl Budget {
                 pages.read_fullest(bytes - relieved);
             }
         }
+    }
+
+    /// The memory that queues have given back in small pieces between those of other queues, where no page fits.
+    fn scattered_bytes(&self, operators: &[Rc<Pages>]) -> usize {
+        let waiting: usize = operators.iter().map(|pages| pages.usage().waiting_bytes).sum();
+        self.spanned_by_queues.update(|bytes| bytes.clamp(waiting, SPARSEST_QUEUES * waiting));
+        self.spanned_by_queues.get() - waiting
     }
 
     fn unwritten_bytes(&self) -> usize {

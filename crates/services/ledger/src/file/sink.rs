@@ -67,6 +67,11 @@ impl<'a> FileSink<'a> {
         self.written.iter().map(|written| written.span).collect()
     }
 
+    /// The same, each with what keeps it alive.
+    pub fn into_written(self) -> Vec<Written> {
+        self.written
+    }
+
     async fn append(&mut self, confirmation: Confirmation) {
         if self.waiting.is_empty() {
             return;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use weir_catalog::ledger::{ColumnSchema, ColumnType, TableSchema};
 
 use super::cells::{Cells, is_narrow};
+use super::early::EarlyPart;
 use super::parked::Parked;
 use crate::column::Batch;
 use crate::error::{ReadError, RowError};
@@ -33,6 +34,8 @@ const FULL_ROWS: usize = 1 << 30;
 #[derive(Clone, Debug)]
 pub struct RowBuffer {
     schema: Arc<TableSchema>,
+    /// The oldest rows, if they are in files of the ledger already.
+    pub(super) early: Vec<EarlyPart>,
     /// The oldest parts. As a rule there is only one part, which is `cells`.
     pub(super) parked: Vec<Parked>,
     full: Vec<Cells>,
@@ -45,7 +48,7 @@ impl RowBuffer {
     pub fn new(schema: impl Into<Arc<TableSchema>>) -> Self {
         let schema = schema.into();
         let kinds = stored_columns(&schema).take(epoch_position(&schema)).map(|(_, kind)| kind);
-        Self { cells: Cells::new(kinds.collect()), schema, parked: Vec::new(), full: Vec::new() }
+        Self { cells: Cells::new(kinds.collect()), schema, early: Vec::new(), parked: Vec::new(), full: Vec::new() }
     }
 
     /// Starts a row that is added, or that replaces the one with its key. Give a value for every column, in order.
@@ -71,7 +74,7 @@ impl RowBuffer {
 
     /// How many rows were written, counting every write of a key.
     pub fn rows(&self) -> usize {
-        let parked = self.parked.iter().map(|part| part.rows);
+        let parked = self.parked.iter().map(|part| part.rows).chain(self.early.iter().map(|part| part.rows));
         parked.chain(self.full.iter().map(Cells::rows)).sum::<usize>() + self.cells.rows()
     }
 
@@ -93,6 +96,7 @@ impl RowBuffer {
 
     /// Forgets the rows, and keeps their memory for the next.
     pub fn clear(&mut self) {
+        self.early.clear();
         self.parked.clear();
         self.full.clear();
         self.cells.clear();

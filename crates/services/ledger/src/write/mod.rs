@@ -3,6 +3,7 @@
 mod buffer;
 mod cells;
 mod chains;
+mod early;
 mod extents;
 mod parked;
 mod sort;
@@ -14,6 +15,7 @@ use std::rc::Rc;
 pub use buffer::{Row, RowBuffer};
 use cells::Cells;
 use chains::{ChainEnds, MOST_OVERSIZE};
+use early::early_appends;
 pub(crate) use extents::EXTENTS;
 use extents::Extents;
 pub use parked::park;
@@ -71,12 +73,13 @@ impl Ledger {
         for schema in buffers.iter().map(|buffer| buffer.schema()) {
             schema.validate().map_err(|problem| Refusal::InvalidSchema { table: schema.name.clone(), problem })?;
         }
+        let early = early_appends(&buffers);
         loop {
             let mut sink = FileSink::new(&self.extents.appender);
             let staged = self.stage(&buffers, &mut sink).await;
             let (tables, chains) =
                 staged.map_err(|error| Refusal::Files(format!("parked rows cannot be read: {error}")))?;
-            let written = sink.written();
+            let written = [early.clone(), sink.written()].concat();
             let last_extent = written.last().map(|span| span.extent);
 
             crash_point("ledger-before-prepare");
@@ -91,6 +94,7 @@ impl Ledger {
                 // to one that has been deleted. The next attempt links to none.
                 Err(Refusal::Files(_)) => {
                     reached("ledger-prepare-rewritten");
+                    self.check_early(&early).await?;
                     last_extent.into_iter().for_each(|extent| self.extents.appender.abandon(extent));
                 }
                 Err(refusal) => return Err(refusal),
@@ -161,24 +165,29 @@ impl Ledger {
     ) -> Result<(Vec<TableFiles>, Chains), ReadError> {
         let (mut earlier, mut parts) = (self.chains.take(), Vec::new());
         for buffer in buffers {
+            let parts = parts.push_mut(Vec::new());
             for part in 0..buffer.parts() {
                 let (schema, cells) = (buffer.schema(), buffer.part(part).await?);
                 if cells.rows() > 0 {
                     // Rows that did not fit in memory at once are not kept there for the next epoch.
-                    let ends = Some(earlier.remove(&schema.name).unwrap_or_default()).filter(|_| buffer.parts() == 1);
-                    parts.push((schema, self.encode(schema, &cells, ends, sink).await));
+                    let ends = Some(earlier.remove(&schema.name).unwrap_or_default());
+                    parts.push(self.encode(schema, &cells, ends.filter(|_| cells.rows() == buffer.rows()), sink).await);
                 }
             }
         }
         let mut staged = sink.stage().await.into_iter().peekable();
         let (mut tables, mut chains) = (Vec::new(), Chains::new());
-        for (schema, contents) in parts {
-            let files = Vec::from_iter(staged.by_ref().take(contents.len()));
-            tables.push(match staged.next_if(|next| next.file.is_index) {
-                Some(index) => TableFiles::indexed(schema, index.file, files.iter().flat_map(Listed::chain)),
-                None => TableFiles::new(schema, files.iter().map(|listed| listed.file).collect()),
-            });
-            chains.extend(schema.is_keyed().then(|| (schema.name.clone(), ChainEnds::new(&files, contents))));
+        for (buffer, parts) in buffers.iter().zip(parts) {
+            let schema = buffer.schema();
+            tables.extend(buffer.early.iter().map(|part| TableFiles::new(schema, part.files.clone())));
+            for contents in parts {
+                let files = Vec::from_iter(staged.by_ref().take(contents.len()));
+                tables.push(match staged.next_if(|next| next.file.is_index) {
+                    Some(index) => TableFiles::indexed(schema, index.file, files.iter().flat_map(Listed::chain)),
+                    None => TableFiles::new(schema, files.iter().map(|listed| listed.file).collect()),
+                });
+                chains.extend(schema.is_keyed().then(|| (schema.name.clone(), ChainEnds::new(&files, contents))));
+            }
         }
         Ok((tables, chains))
     }

@@ -1,6 +1,6 @@
 //! Rows of an open transaction that wait in the stores, because one epoch has more output than fits in memory.
 //!
-//! Only this process holds them. If it dies they are deleted, and the epoch is replayed.
+//! This is for other stores than the ledger, which writes its own files [early](super::early). Only this process holds them. If it dies they are deleted, and the epoch is replayed.
 
 use std::cell::RefCell;
 use std::fmt;

@@ -139,15 +139,22 @@ fn over_a_gigabyte_under_one_key_is_scanned() {
 }
 
 #[test]
-fn the_last_write_of_a_key_wins_though_earlier_ones_were_parked() {
-    weir_simulator::simulate(0, async |simulation| {
+fn the_last_write_of_a_key_wins_though_earlier_ones_were_parked_or_written_early() {
+    [false, true].into_iter().for_each(check_parts_that_leave_memory);
+}
+
+fn check_parts_that_leave_memory(are_written_early: bool) {
+    weir_simulator::simulate(0, async move |simulation| {
         let cluster = Cluster::start(&simulation, 3, None).await;
         let client = cluster.client(&simulation).await;
         let table = TableSchema::new("documents").key("number", ColumnType::BigInt).column("part", ColumnType::BigInt);
         client.ledger.declare(&table).await.unwrap();
         let buffers = std::cell::RefCell::new(vec![RowBuffer::new(table)]);
         for part in 0..4 {
-            weir_ledger::park(&buffers, &client.store).await;
+            match are_written_early {
+                true => client.ledger.write_early(&buffers).await,
+                false => weir_ledger::park(&buffers, &client.store).await,
+            }
             assert_eq!(buffers.borrow()[0].bytes(), 0);
             for number in part..10 {
                 buffers.borrow_mut()[0].upsert().integer(number).integer(part).finish().unwrap();

@@ -1,7 +1,5 @@
 //! Keeping a worker to its memory budget.
 
-use std::time::Duration;
-
 use futures::future::LocalBoxFuture;
 use weir_state::{StateError, StateFailure};
 
@@ -12,8 +10,8 @@ use crate::report::{ArchiveReport, abridged};
 
 /// What a worker's buffers take beyond the 64 MiB that it is allowed beside its budget.
 const BUFFER_BYTES: u64 = 32 << 20;
-/// With a longer interval, output that is over its budget does not wait for the usual barrier.
-const LONGEST_WAIT: Duration = Duration::from_secs(60);
+/// While state is beyond memory, output may take this part of the budget. Encoding it takes as much again, and more.
+const BUDGET_PER_OUTPUT: u64 = 8;
 
 impl Share {
     /// Pages get what archives and output leave.
@@ -26,8 +24,7 @@ impl Share {
     /// With state beyond memory, output must get the chance to be parked first, however small the budget is.
     pub(super) fn is_full_of_output(&self, dataflow: &Dataflow) -> bool {
         let (budget, output) = (&self.context.budget, buffered_bytes(dataflow));
-        let may_wait = output <= budget.slack() as u64 && self.context.environment.settings.interval <= LONGEST_WAIT;
-        output > self.output_budget() && (!may_wait || budget.has_room_for_all())
+        output > self.output_budget() && (output > budget.slack() as u64 || budget.has_room_for_all())
     }
 
     /// A wait, while a sink puts some of its output aside.
@@ -36,15 +33,10 @@ impl Share {
     /// each epoch costs a read of that state.
     pub(super) fn park_output(&self, dataflow: &Dataflow) -> Option<LocalBoxFuture<'static, ()>> {
         let (budget, output) = (&self.context.budget, buffered_bytes(dataflow));
-        (output > self.output_budget() / 2).then_some(())?;
-        let is_too_much = match budget.has_room_for_all() {
-            true => self.closing.get().is_some() && output > 2 * self.output_budget(),
-            false => {
-                let left =
-                    self.left_by_archives(dataflow).saturating_sub(self.context.environment.settings.memory_budget);
-                output > left.max(budget.slack() as u64).min(2 * self.output_budget())
-            }
-        };
+        let (most, share) =
+            (2 * self.output_budget(), self.context.environment.settings.memory_budget / BUDGET_PER_OUTPUT);
+        let is_too_much = output > share.max(budget.slack() as u64).min(most)
+            && (self.closing.get().is_some() && output > most || !budget.has_room_for_all());
         let mut sinks = dataflow.outline.sinks.values().filter(|sink| is_too_much && sink.buffered_bytes() > 0);
         sinks.find_map(|sink| sink.make_room())
     }
