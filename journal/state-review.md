@@ -30,6 +30,6 @@ Values grow, shrink and are removed. Both hash each key's records in order. They
 ## Seen by reading, not tried and not fixed
 
 - An operator that waits in `for_each_changed` with a value of a spilling broadcast in hand keeps that table's pages from loading. A later operator that reads the table may then fill up and stall both.
-- A `Vec<u8>` is packed by way of 8 bytes for each byte. A value of that type near the budget takes eight times as much while it is saved or read.
-- `dedup_by` forgets by the log's clock. If that jumps forward by more than the horizon while the job is caught up, all ids are forgotten.
+- A `Vec<u8>` is packed by way of 8 bytes for each byte. A value of that type near the budget takes eight times as much while it is saved or read. Since then, a list of 1,024 bytes or more is packed as text.
+- `dedup_by` forgot by the log's clock. That is [fixed since](bugs/a-jump-of-the-clocks-forgot-ids.md).
 - An `Expiring` value that is written with a time that has passed now goes before `end_epoch`. In 0.1.0 it went just after.

@@ -23,3 +23,9 @@ Timers that were behind: all 202 requests for a barrier were because of output. 
 It used the new rule also for cutting timers short in an epoch that is closing. Eight tests of event time then failed, one with 274,683 results in memory where 100,000 are allowed.
 Now only the request for an early barrier waits for the slack.
 And it waits only if the interval is at most a minute. With an hour, `output_that_outgrows_its_budget_brings_the_barrier_forward` failed: a small worker was over its budget, and asked for no barrier.
+
+## The minute is gone again
+
+A later review found that the rule of one minute could decide nothing in a real worker: from a budget of 512 KiB up, half the budget is at least the slack.
+It only told that one test from seed 212. The test's job had more state than its 1 KiB, and a real worker in that position puts its output aside and asks for no barrier.
+So the test's job now has no state. Its budget, its input and its 10 s are as they were.
