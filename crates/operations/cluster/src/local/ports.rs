@@ -22,13 +22,22 @@ const OUTGOING_PORTS: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 /// Gives `machine` ports that the `others` of the cluster in `dir` do not have, with room for twice its workers or more.
 pub(super) fn assign(dir: &Path, machine: &mut Machine, others: &[Machine]) -> Result<()> {
     let count = (u32::from(Ports::FIXED) + 2 * u32::from(machine.workers)).next_multiple_of(BLOCK_PORTS);
-    let blocks_of = |other: &Machine| {
-        let end = u32::from(other.address(Role::Worker).port) + u32::from(other.most_workers.unwrap_or(other.workers));
-        (u32::from(other.ports.internal) / BLOCK_PORTS..end.div_ceil(BLOCK_PORTS)).chain([block_for_clients(other)])
-    };
     machine.ports = Ports::starting_at(claim(dir, count, &others.iter().flat_map(blocks_of).collect())?);
     machine.most_workers.get_or_insert(count as u16 - Ports::FIXED);
     Ok(())
+}
+
+/// Claims those of the `machines`' ports that no cluster has. A claim also lapses when its folder is moved.
+pub(super) fn renew(dir: &Path, machines: &[Machine]) -> Result<()> {
+    let claims = Claims::lock()?;
+    let mut lapsed = machines.iter().flat_map(blocks_of).filter(|&block| claims.owner(block).is_none());
+    Ok(lapsed.try_for_each(|block| claims.give(block, dir))?)
+}
+
+fn blocks_of(machine: &Machine) -> impl Iterator<Item = u32> {
+    let end =
+        u32::from(machine.address(Role::Worker).port) + u32::from(machine.most_workers.unwrap_or(machine.workers));
+    (u32::from(machine.ports.internal) / BLOCK_PORTS..end.div_ceil(BLOCK_PORTS)).chain([block_for_clients(machine)])
 }
 
 /// Claims `count` consecutive ports, outside the `taken` blocks, and returns the first.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use weir_runtime::real;
 
-use super::{CONFIG_FILE, LocalCluster};
+use super::{CONFIG_FILE, LocalCluster, ports};
 use crate::process::LOCAL_VARIABLE;
 use crate::status::UNSOUND_PROGRAM;
 use crate::{Machine, Role, Status, machine};
@@ -30,6 +30,7 @@ impl LocalCluster {
     pub fn up_checking(&self, mut check: impl FnMut(&Status) -> Result<()>) -> Result<Status> {
         // Without them, machines that serve would seem to be down.
         self.config.operator_credentials()?;
+        ports::renew(&self.dir, &self.config.machines)?;
         let started = self.start_missing()?;
         self.wait_for_machines(&started, &mut check, |status| status.unready_stores == 0)?;
         if self.config.settings.job.is_none() {
