@@ -26,7 +26,7 @@ pub fn grouped(weir: Command) -> Command {
     for group in commands.chunk_by(|(one, _), (other, _)| one.0 == other.0) {
         text += &format!("\n{}:\n", GROUPS[group[0].0.0].0);
         for (_, command) in group {
-            text += &format!("  {:13}{}\n", command.get_name(), command.get_about().unwrap_or_default());
+            text += &format!("  {:15}{}\n", command.get_name(), command.get_about().unwrap_or_default());
         }
     }
     weir.help_template(text + "\nOptions:\n{options}\n\n`weir help COMMAND` tells more.")
