@@ -73,7 +73,7 @@ impl Place {
             for path in &paths {
                 match path.rsplit('/').next().and_then(Name::parse).filter(|name| self.path(name) == *path) {
                     Some(name) => _ = listing.names.insert(name),
-                    None => listing.stray = Some(path.clone()),
+                    None => _ = listing.stray.get_or_insert_with(|| path.clone()),
                 }
             }
             if paths.len() < most {
