@@ -88,7 +88,7 @@ impl Operator {
     fn drain_and_remove_it_while_the_leader_dies(&self) {
         fail(self.cluster.dir(), "remove m6 --dir .", "run `weir drain m6` first");
         self.cluster.wait_until_whole(PATIENCE).unwrap();
-        assert!(self.progress().machines[5].copies > 0);
+        self.cluster.wait_until("using m6", PATIENCE, |_| self.progress().machines[5].copies > 0).unwrap();
         let of_serving = self.cluster.back_up("m6").unwrap();
         self.submit(&Request::Drain("m6".into()));
         self.cluster.status().leader(Role::Meta).unwrap().kill();

@@ -60,7 +60,8 @@ impl Site {
             return until("each record to be rejected once", || rejected().as_ref() == Ok(&offsets));
         }
         self.weir(&format!("load --dir {dir} --meters 20 --seconds 20 --speed 100"));
-        let verdict = self.weir(&format!("verify --dir {dir}"));
+        self.weir(&format!("verify --dir {dir}"));
+        let verdict = self.weir(&format!("verify --dir {dir} --from-start"));
         assert!(verdict.starts_with("Every bill is right"), "{verdict}");
     }
 
@@ -206,11 +207,14 @@ fn retention_leaves_a_quiet_partitions_reader_in_range() {
     site.weir("down --dir live");
     site.weir("reincarnate --dir live");
     site.weir("up --dir live");
-    let in_contracts = |arguments: &str| site.kcat("live", &format!("-t contracts {arguments}"));
-    let mut other = in_contracts("-P -X enable.idempotence=true").stdin(Stdio::piped()).spawn().unwrap();
+    let brokers = weir_cluster::LocalCluster::open(WEIR, &site.path("live")).unwrap().kafka();
+    weir_clients::block_on(async |host| weir_kafka::Client::new(&host, brokers).create_topic("other", 1).await)
+        .unwrap();
+    let in_other = |arguments: &str| site.kcat("live", &format!("-t other {arguments}"));
+    let mut other = in_other("-P -X enable.idempotence=true").stdin(Stdio::piped()).spawn().unwrap();
     other.stdin.take().unwrap().write_all(b"elsewhere\n").unwrap();
     assert!(other.wait().unwrap().success());
-    until("retention", || in_contracts("-C -e -o beginning").output().unwrap().stdout.is_empty());
+    until("retention", || in_other("-C -e -o beginning").output().unwrap().stdout.is_empty());
 
     site.weir("set retention 1h --dir live");
     site.send("live", "new", 2);

@@ -60,7 +60,7 @@ fn a_file_that_names_another_log_leads_no_worker_there() {
     succeed(other.dir(), "load --dir . --meters 900 --seconds 60 --speed 60");
     restart_from_edited_file(&cluster, "m3", &format!("[kafka]\nbrokers = ['{}']", other.kafka()[0]));
     await_commits(&cluster);
-    assert!(succeed(cluster.dir(), "verify --dir .").starts_with("Every bill is right"));
+    assert!(succeed(cluster.dir(), "verify --dir . --from-start").starts_with("Every bill is right"));
     assert_reported(&cluster, "has `kafka.brokers` at");
 }
 
@@ -72,7 +72,7 @@ fn a_file_with_a_short_retention_deletes_nothing_and_a_broken_one_stops_no_proce
     // The job tells the log how far it has got every five seconds.
     (0..8).for_each(|_| drop(await_commits(&cluster)));
     assert_eq!(log_start(&cluster), 0);
-    assert!(succeed(cluster.dir(), "verify --dir .").starts_with("Every bill is right"));
+    assert!(succeed(cluster.dir(), "verify --dir . --from-start").starts_with("Every bill is right"));
     assert_reported(&cluster, "has `kept_changes` at 1s, and the cluster at 2h; it has `retention` at 1s");
 
     fs::write(LocalCluster::config_path(cluster.dir()), "id = ").unwrap();

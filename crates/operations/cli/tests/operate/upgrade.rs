@@ -86,7 +86,7 @@ pub fn send(dir: &Path, script: &str) {
 
 pub fn load(dir: &Path, script: &str) {
     send(dir, script);
-    succeed(dir, "verify --dir .");
+    succeed(dir, "verify --dir . --from-start");
 }
 
 pub fn states(dir: &Path, arguments: &str) -> Value {
@@ -127,7 +127,7 @@ fn the_job_is_upgraded_under_load_and_refuses_to_lose_state() {
     wait_until(|| running(&cluster, "m2") == ["next"; 2] && running(&cluster, "m3") == ["next"; 2]);
 
     assert!(loading.wait().unwrap().success());
-    assert!(succeed(dir, "verify --dir .").starts_with("Every bill is right"));
+    assert!(succeed(dir, "verify --dir . --from-start").starts_with("Every bill is right"));
 }
 
 #[test]

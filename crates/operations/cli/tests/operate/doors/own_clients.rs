@@ -21,7 +21,7 @@ fn a_secured_cluster_bills_what_a_producer_sends_and_a_reader_checks() {
     succeed(dir, &format!("{load} --kafka {broker} --authority-file credentials/authority.pem {}", login("producer")));
     fail(dir, &format!("verify --dir . {}", login("producer")), "Read on the topic");
     succeed(dir, &format!("verify --dir . {}", login("reader")));
-    succeed(dir, "verify --dir .");
+    succeed(dir, "verify --dir . --from-start");
 
     let logs = cluster.0.log_tails(usize::MAX);
     assert!(logs.contains("refused a login"));
