@@ -354,10 +354,16 @@ impl Cluster {
             && self.runs() == runs
     }
 
-    /// Whether the log has any records, although it is set to keep them only for seconds.
+    /// Whether the log has any records, although it is set to keep them only for seconds. Billing keeps its terms for ever.
     pub(crate) async fn has_overdue_records(&self) -> bool {
         let retention = self.query(ReadSettings).await.expect("the cluster was founded").log.retention;
-        retention.age_ms < 60_000 && self.query(Survey).await.1.iter().any(|bounds| bounds.start < bounds.end)
+        if retention.age_ms >= 60_000 {
+            return false;
+        }
+        let (layout, bounds) = self.query(Survey).await;
+        let is_kept =
+            |id| matches!(layout.name_of(weir_catalog::log::PartitionId(id)), Some(("contracts" | "prices", _)));
+        bounds.iter().zip(0..).any(|(bounds, id)| bounds.start < bounds.end && !is_kept(id))
     }
 
     pub(crate) fn mark_of_store(&self, machine: &Machine) -> String {
