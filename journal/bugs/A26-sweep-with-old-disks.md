@@ -21,7 +21,7 @@ first repeats the check: it deletes nothing, and reports, while the bucket has a
 Conditional uploads would have mended only the first.
 
 **Fix.** An id ends in 24 bits that the writer draws for each object, mixed with its clock's nanoseconds, so even a clone of running machines draws others. The catalog remembers the ids since the last sweep.
-A sweep that has found dead objects uploads a flag, lists the flags and all that is new, and deletes only if all of that is its own (`state/src/bucket/copies.rs`). So at most one copy ever deletes, and it stops once it meets the other's objects.
+A sweep that has found dead objects uploads a flag, lists the flags and all that is new, and deletes only if all of that is its own (`store/src/bucket/copies.rs`). So at most one copy ever deletes, and it stops once it meets the other's objects.
 A cluster that sees the other's objects beyond its own counter gives up its checkpoints, and its recovery refuses. The one that is ahead goes on, and says what to delete. No conditional writes are needed.
 A first form kept the flags among the objects, and never got to them if objects came faster than they were listed. `a_job_recovers_and_sweeps_beside_listings_that_take_minutes` showed that.
 

@@ -19,7 +19,7 @@ Every time limit in the tree was then read, for whether the work behind it start
 | --- | --- | --- |
 | a fetch from Kafka, 13 s | doubles up to 10 minutes, but only if the broker took the connection | `a_fetch_may_take_a_quarter_of_a_minute` in `kafka/src/consumer/leader_tests/slow.rs` |
 | every other question to Apache Kafka: 1 to 5 s for a try, and 15 s for all, so that 3 s were too slow | a broker that runs into a limit is timed, and all limits grow by what that shows (`kafka/src/acquaintance.rs`) | `every_answer_may_take_longer_than_the_silence_that_is_reported`, there too |
-| any request to a bucket, 80 s | one attempt goes on beside the next ones, for a time that doubles without end (`state/src/bucket/retry.rs`) | `a_job_recovers_and_sweeps_beside_listings_that_take_minutes` in `simulation/tests/traps/bucket.rs` |
+| any request to a bucket, 80 s | one attempt goes on beside the next ones, for a time that doubles without end (`store/src/bucket/retry.rs`) | `a_job_recovers_and_sweeps_beside_listings_that_take_minutes` in `simulation/tests/traps/bucket.rs` |
 | a login to PostgreSQL, 10 s | one that was given up goes on, and the next get twice what it took (`postgres/src/login.rs`) | `a_login_may_take_longer_than_its_first_limit` in `testing/tests/sinks/postgres/failures.rs` |
 | a broker's read from the stores, 10 s | doubles (`log/src/history.rs`) | `a_batch_is_read_from_disks_that_take_a_quarter_of_a_minute_for_it` in `log/tests/simulated/reading.rs` |
 | the question for new partitions, 10 s | doubles | none |

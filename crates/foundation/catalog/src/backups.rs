@@ -248,7 +248,7 @@ impl Catalog {
         while self.extents.release_spared() {}
     }
 
-    /// The confirmed bytes of each extent that has any, and each object, in order. The length of an object is not known.
+    /// The confirmed bytes of each extent on the stores, and each object, in order. The length of an object is not known.
     pub fn contents(&self) -> impl Iterator<Item = Span> {
         self.extents.contents()
     }

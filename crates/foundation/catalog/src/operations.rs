@@ -233,6 +233,9 @@ commands! {
     // Objects.
     extents::AllocateObject = 47,
     extents::ClaimObjects = 48,
+    extents::NoteUpload = 230,
+    extents::FinishOffload = 231,
+    extents::PauseOffloads = 232,
 
     // The plan.
     plan::ChangePlan = 49,
@@ -323,6 +326,9 @@ queries! {
     extents::LastObject = 37,
     extents::ClaimedObjects = 38,
     extents::ForeignObjects = 39,
+    extents::SettingsVersion = 230,
+    extents::DueOffloads = 231,
+    extents::ListOffloaded = 232,
 
     // The plan.
     plan::ReadPlan = 40,

@@ -18,7 +18,8 @@ impl Query for Miscounted {
 
     fn answer(&self, Catalog { extents, log, ledger, job, .. }: &Catalog) -> Self::Reply {
         let mut excess: Self::Reply = extents.references_besides_holds().collect();
-        for extent in log.references().chain(ledger.references()).chain(job.references()) {
+        let of_services = log.references().chain(ledger.references()).chain(job.references());
+        for extent in of_services.chain(extents.references_of_offloads()) {
             *excess.entry(extent).or_default() -= 1;
         }
         excess.retain(|_, excess| *excess != 0);

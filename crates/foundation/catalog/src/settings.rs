@@ -125,6 +125,7 @@ impl Catalog {
             self.log.follow_settings(settings.log, settings.log_limits);
             self.ledger.retention = settings.ledger;
         }
+        self.extents.note_new_settings();
         self.revise_plan();
     }
 }

@@ -4,6 +4,7 @@
 //! and three copies in different zones. The catalog ([`weir_catalog::extents`]) says which extents exist,
 //! how long they are and where they lie. This crate moves the bytes: [`Store`] writes and reads them from
 //! any process, and [`serve`] keeps one machine's copies, and repairs, moves, scrubs and deletes them.
+//! A [`Bucket`] keeps extents as objects, outside the cluster.
 //!
 //! ```no_run
 //! # async fn example(host: weir_runtime::Host, meta: weir_meta::Meta) -> Result<(), weir_store::ReadError> {
@@ -16,12 +17,14 @@
 //! ```
 
 pub mod blocks;
+mod bucket;
 mod client;
 mod protocol;
 mod server;
 #[cfg(feature = "simulator")]
 mod simulated;
 
+pub use bucket::{Bucket, ObjectError, Objects, object_name};
 pub use client::{Appender, AppenderOptions, Hold, PROBE, ReadError, Store, Tally, Written};
 pub use protocol::show_formats;
 pub use server::{Balancing, ServeError, Settings, copy_of_file, file_name, serve};

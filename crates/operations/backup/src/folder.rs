@@ -39,9 +39,9 @@ impl Objects for Folder {
         Ok(file.read(vec![within]).await.map_err(explain)?.pop())
     }
 
-    async fn list(&self, _: &str, after: Option<&str>, most: usize) -> Result<Vec<String>, ObjectError> {
-        let names = self.disk.list().await.map_err(explain)?.into_iter().map(|(name, _)| name);
-        Ok(names.filter(|name| Some(name.as_str()) > after).take(most).collect())
+    async fn list_sized(&self, _: &str, after: Option<&str>, most: usize) -> Result<Vec<(String, u64)>, ObjectError> {
+        let files = self.disk.list().await.map_err(explain)?.into_iter();
+        Ok(files.filter(|(name, _)| Some(name.as_str()) > after).take(most).collect())
     }
 
     async fn delete(&self, names: &[String]) -> Result<(), ObjectError> {

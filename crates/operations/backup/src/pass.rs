@@ -91,7 +91,8 @@ impl<'a> Passes<'a> {
         self.spare(SpareExtents::From(ExtentId(0))).await?;
         self.make_own(&catalog).await?;
 
-        let is_dead = |name: &&Name| matches!(name, Name::Piece(piece) if !catalog.extents.contains(piece.extent));
+        let has_left = |extent| !catalog.extents.contains(extent) || catalog.extents.is_offloaded(extent);
+        let is_dead = |name: &&Name| matches!(name, Name::Piece(piece) if has_left(piece.extent));
         let dead_pieces = Vec::from_iter(self.listing.names.iter().filter(is_dead).cloned());
         if planted("backup-deletes-before-its-point") {
             place.delete(&dead_pieces).await?;
@@ -238,7 +239,10 @@ impl<'a> Passes<'a> {
     /// They go in the order of their ids, so the oldest log, which retention is about to delete, is let go first.
     async fn copy_extents(&mut self, catalog: &Catalog) -> Result<()> {
         let Copier { host, origin, place } = self.copier;
-        let bucket = origin.bucket(&catalog.plan).map(|objects| Place::bucket(host, objects));
+        let objects = origin.bucket(&catalog.plan);
+        let bucket = objects.clone().map(|objects| Place::bucket(host, objects));
+        // An extent may move there before it has been copied.
+        self.store = self.store.clone().with_bucket(move |_| objects.clone());
         let copy = async |piece: Piece| {
             let (piece, stored) = match piece.extent.is_object() {
                 true => self.read_object(bucket.as_ref(), piece.extent).await?,
@@ -275,11 +279,11 @@ impl<'a> Passes<'a> {
     }
 
     async fn read_object(&self, bucket: Option<&Place>, extent: ExtentId) -> Result<(Piece, Vec<Bytes>)> {
-        let bucket = bucket.context("the job has state in a bucket, but its settings name none")?;
+        let bucket = bucket.context("the cluster has data in a bucket, but its settings name none")?;
         let count = |stored: &[u8]| stored.len() as u64 / blocks::stored_bytes(1);
         let is_sound = |stored: &[u8]| blocks::are_sound(extent, 0..count(stored), stored);
         let stored = bucket.read(&weir_state::object_name(self.meta.cluster(), extent), is_sound).await;
-        let stored = stored.with_context(|| format!("cannot copy the job's state from {}", bucket.location()))?;
+        let stored = stored.with_context(|| format!("cannot copy from {}", bucket.location()))?;
         Ok((Piece { extent, first: 0, end: count(&stored) }, vec![stored]))
     }
 }

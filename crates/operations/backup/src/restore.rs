@@ -123,7 +123,7 @@ impl Restore<'_> {
         Ok(())
     }
 
-    /// Puts the job's objects into its bucket, unless that has them still.
+    /// Puts the cluster's objects into its bucket, unless that has them still.
     pub async fn fill_bucket(&self, objects: Rc<dyn Objects>) -> Result<()> {
         let Backup { place, listing, .. } = self.backup;
         let bucket = Place::bucket(&place.host, objects);

@@ -116,7 +116,7 @@ async fn store(host: Host, meta: Meta, config: &Config) -> Result<()> {
 async fn log(host: Host, meta: Meta, _: &Config) -> Result<()> {
     let address = own_address(&meta);
     let settings = weir_log::Settings::new(address.clone());
-    let store = Store::new(host.clone(), meta.clone());
+    let store = Store::new(host.clone(), meta.clone()).with_bucket(weir::S3Objects::of_cluster);
     let Err(error) = weir_log::serve(host, meta, store, settings).await;
     Err(error).with_context(|| format!("cannot listen on {address}: stop what uses that port, or change `ports.kafka`"))
 }

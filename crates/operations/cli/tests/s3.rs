@@ -1,12 +1,18 @@
-//! The billing job on real processes, with its snapshots on a real S3 server.
+//! The billing job on real processes, with its snapshots and its log on a real S3 server.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::process::Command;
 use std::time::Duration;
 
+use weir::Connections;
+use weir_catalog::Query;
+use weir_catalog::extents::{Census, Locate};
 use weir_catalog::job::{Job, JobState};
+use weir_catalog::log::{ConfigureTopic, FindRecords, PartitionId, Want};
 use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, Status};
-use weir_meta::Voters;
+use weir_kafka::{BatchReader, Client, Consumer, Producer, TopicPartition};
+use weir_meta::{Meta, Voters};
 use weir_servers::s3::S3Server;
 
 use crate::command::{WEIR, fail, succeed};
@@ -14,6 +20,7 @@ use crate::command::{WEIR, fail, succeed};
 const WORKLOAD: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../../checks/workloads/run backfill --meters 2000 --seconds 300 --seed 1");
 const HISTORY: &str = "7,1796082300,20";
+const TOPIC: &str = "numbers";
 const PATIENCE: Duration = Duration::from_secs(90);
 
 #[test]
@@ -116,18 +123,114 @@ fn a_stand_in_checks_new_keys_though_the_old_ones_no_longer_work() {
     await_commits(&cluster);
 }
 
-fn cluster(section: &str, awaits_import: bool) -> LocalCluster {
+/// The cluster has no job, so all that is in the bucket is log, and a broker sweeps.
+#[test]
+fn settled_log_moves_to_the_bucket_and_is_read_followed_and_deleted_there() {
+    let mut server = S3Server::start();
+    let settings = Settings { retention: Duration::from_secs(2), ..Settings::default() };
+    let layout =
+        Layout { machines: 3, workers: 0, connections: connections(&server.section()), settings, ..Layout::default() };
+    let cluster = LocalCluster::create_temporary(WEIR, &layout).unwrap();
+    cluster.up().unwrap();
+    let dir = cluster.dir();
+    with_client(&cluster, async |client| client.create_topic(TOPIC, 1).await.unwrap());
+    set_retention(&cluster, "-1");
+    send(&cluster, 0..5000);
+    await_move(&cluster, 4999);
+    assert!(can_read(&cluster, 0..5000, PATIENCE));
+
+    server.kill();
+    restart_brokers(&cluster);
+    send(&cluster, 5000..6000);
+    assert!(can_read(&cluster, 5000..6000, PATIENCE) && !can_read(&cluster, 0..1, Duration::from_secs(2)));
+    server.write_credentials("a-wrong-secret");
+    server.restart();
+    assert!(!can_read(&cluster, 0..1, Duration::from_secs(2)));
+    server.write_credentials(S3Server::SECRET);
+    await_move(&cluster, 5999);
+
+    fail(dir, "set s3 default --dir .", "cannot move back to the stores");
+    fail(dir, "set s3.prefix elsewhere --dir .", "is missing, and the log needs it");
+    std::fs::rename(server.bucket_folder().join("some/job"), server.bucket_folder().join("elsewhere")).unwrap();
+    succeed(dir, "set s3.prefix elsewhere --dir .");
+    assert!(can_read(&cluster, 0..6000, PATIENCE));
+    let logs = cluster.log_tails(1000);
+    assert!(!logs.contains("a-wrong-secret") && !logs.contains(S3Server::SECRET));
+
+    set_retention(&cluster, "1000");
+    let is_empty = |_: &Status| server.objects().iter().all(|file| file.to_str().unwrap().contains("0-sweep-"));
+    cluster.wait_until("the bucket to be swept", PATIENCE * 2, is_empty).unwrap();
+}
+
+/// Waits until the record at `offset` is only in the bucket, and no more is to follow.
+fn await_move(cluster: &LocalCluster, offset: i64) {
+    let has_moved = |_: &Status| {
+        let want = Want { partition: PartitionId(0), offset, timestamp: i64::MIN, bytes: 1 };
+        let extent = ask(cluster, FindRecords(vec![want]))[0].1[0].span.extent;
+        let location = ask(cluster, Locate(vec![extent])).remove(0);
+        location.is_some_and(|it| it.replicas.is_empty()) && ask(cluster, Census).settled_extents == 0
+    };
+    cluster.wait_until("rid of its log", PATIENCE, has_moved).unwrap();
+    restart_brokers(cluster);
+}
+
+/// They then have no records in memory.
+fn restart_brokers(cluster: &LocalCluster) {
+    cluster.processes().iter().filter(|process| process.role == Role::Log).for_each(|broker| broker.kill());
+}
+
+fn with_client<T>(cluster: &LocalCluster, work: impl AsyncFnOnce(Client) -> T) -> T {
+    weir_runtime::real::run(cluster.dir(), async |host| work(Client::new(&host, cluster.kafka())).await)
+}
+
+fn set_retention(cluster: &LocalCluster, milliseconds: &str) {
+    let changes = [("retention.ms".into(), Some(milliseconds.into()))].into();
+    weir_runtime::real::run(cluster.dir(), async |host| {
+        let meta = Meta::join(&host, cluster.config().import_launch(None).identity).await;
+        meta.execute(ConfigureTopic { name: TOPIC.into(), changes, is_trial: false }).await.unwrap();
+    });
+}
+
+fn send(cluster: &LocalCluster, numbers: Range<i64>) {
+    with_client(cluster, async |client| {
+        let producer = Producer::new(&client, Default::default(), &[TOPIC], |_| {}).await.unwrap();
+        for number in numbers {
+            producer.send(producer.topic(TOPIC).unwrap(), number, None, Some(number.to_string().as_bytes()), 0).await;
+        }
+        producer.flush().await.unwrap();
+    });
+}
+
+/// Whether these records come in time. Any other is a failure.
+fn can_read(cluster: &LocalCluster, mut numbers: Range<i64>, patience: Duration) -> bool {
+    weir_runtime::real::run(cluster.dir(), async |host| {
+        let assignment = vec![(TopicPartition::new(TOPIC, 0), numbers.start)];
+        let mut consumer = Consumer::new(&Client::new(&host, cluster.kafka()), Default::default(), assignment);
+        let mut reader = BatchReader::default();
+        let reading = async {
+            while !numbers.is_empty() {
+                let fetched = consumer.next().await.unwrap();
+                for batch in &fetched.batches {
+                    for record in reader.records(batch, fetched.from_offset).unwrap().map(Result::unwrap) {
+                        assert_eq!(record.value.unwrap(), numbers.next().unwrap().to_string().as_bytes());
+                    }
+                }
+            }
+        };
+        host.timeout(patience, reading).await.is_ok()
+    })
+}
+
+fn connections(section: &str) -> Connections {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, section).unwrap();
+    Config::load_connections(file.path()).unwrap()
+}
+
+fn cluster(section: &str, awaits_import: bool) -> LocalCluster {
     let settings =
         Settings { interval: Duration::from_millis(500), partitions: 3, awaits_import, ..Settings::default() };
-    let layout = Layout {
-        machines: 3,
-        workers: 2,
-        connections: Config::load_connections(file.path()).unwrap(),
-        settings,
-        ..Layout::default()
-    };
+    let layout = Layout { machines: 3, workers: 2, connections: connections(section), settings, ..Layout::default() };
     LocalCluster::create_temporary(WEIR, &layout).unwrap()
 }
 
@@ -155,7 +258,11 @@ fn await_problem(cluster: &LocalCluster, complaint: &str) {
 }
 
 fn job(cluster: &LocalCluster) -> Job {
+    ask(cluster, JobState)
+}
+
+fn ask<Q: Query>(cluster: &LocalCluster, query: Q) -> Q::Reply {
     let identity = cluster.config().import_launch(None).identity;
-    let ask = async |host| Voters::new(&host, identity.cluster, &identity.voters).query(JobState).await.unwrap();
+    let ask = async |host| Voters::new(&host, identity.cluster, &identity.voters).query(query).await.unwrap();
     weir_runtime::real::run(cluster.dir(), ask)
 }

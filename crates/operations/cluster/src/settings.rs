@@ -7,11 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use weir::S3Objects;
 use weir_catalog::intents::Intent;
 use weir_catalog::job::{Epoch, ImportProgress, ImportState};
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::settings;
 use weir_engine::stored;
+use weir_meta::Meta;
+use weir_store::Store;
 
 pub use crate::config::show_setting;
 use crate::job::{check_systems, next_checkpoint, query};
@@ -72,10 +75,14 @@ pub async fn set(site: &Site, intent: Option<Intent>, Set { name, value, patienc
         let edited = under(shared).with_setting(&name, &value)?;
         Ok(edited.settings.to_catalog(&edited.connections))
     };
-    let check = async |shared: &settings::Settings, systems| {
-        check_systems(site, checker.as_deref(), shared, systems, config.workers()).await
+    let change = async |meta: &Meta| {
+        let check = async |shared: &settings::Settings, systems| {
+            check_log(site, meta, shared).await?;
+            check_systems(site, checker.as_deref(), shared, systems, config.workers()).await
+        };
+        stored::change_settings(meta, edit, check).await
     };
-    let (from, to) = site.for_operator(intent, async |meta| stored::change_settings(meta, edit, check).await).await?;
+    let (from, to) = site.for_operator(intent, change).await?;
 
     let (old, new) = (under(&from), under(&to));
     let is_waiting = new.settings.awaits_import && query(site, ImportState).await? != ImportProgress::Over;
@@ -90,6 +97,16 @@ pub async fn set(site: &Site, intent: Option<Intent>, Set { name, value, patienc
     let values = |name: &String| [&old, &new].map(|settings| settings.get(name).cloned().unwrap_or_default());
     let both = old.keys().chain(new.keys()).map(|name| (name.clone(), values(name).into()));
     Ok(Changed { settings: both.filter(|(_, (old, new))| old != new).collect(), job })
+}
+
+/// Fails if `new` leads away from log that has moved to the bucket. Other keys for the same folder do not.
+async fn check_log(site: &Site, meta: &Meta, new: &settings::Settings) -> Result<()> {
+    let folder = |shared| Settings::from_catalog(shared).1.s3.map(|s3| (s3.endpoint, s3.region, s3.bucket, s3.prefix));
+    let old = stored::settings(meta).await;
+    if folder(&old) != folder(new) {
+        Store::new(site.host.clone(), meta.clone()).with_bucket(S3Objects::of_cluster).check_offloaded(new).await?;
+    }
+    Ok(())
 }
 
 async fn current(site: &Site) -> Result<Config> {

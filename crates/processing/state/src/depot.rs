@@ -61,7 +61,8 @@ impl Files for Depot {
         let _pending = self.store.tally().begin();
         self.store.tally().reads.update(|count| count + 1);
         let (objects, extents): (Vec<Span>, Vec<Span>) = spans.iter().partition(|span| span.extent.is_object());
-        let reads = futures::try_join!(bucket.read_many(&objects), Files::read_many(&self.store, &extents))?;
+        let of_objects = async { bucket.read_many(&objects).await.map_err(|loss| StateError::Unreadable(loss.0)) };
+        let reads = futures::try_join!(of_objects, Files::read_many(&self.store, &extents))?;
         let (mut objects, mut extents) = (reads.0.into_iter(), reads.1.into_iter());
         let next = |span: &Span| if span.extent.is_object() { objects.next() } else { extents.next() };
         Ok(spans.iter().filter_map(next).collect())

@@ -10,7 +10,6 @@
 //! `spans()`; nothing here ever deletes anything. To restore, give a new owner the manifests of all the old ones.
 
 mod archive;
-mod bucket;
 mod depot;
 mod encoding;
 mod index;
@@ -26,7 +25,6 @@ pub use archive::{
     Archive, ArchiveKind, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
     Miss, Name, NameRange, check_archive, check_maps, scan_archive, scan_archive_in_steps, split_name,
 };
-pub use bucket::{Bucket, ObjectError, Objects, object_name};
 pub use depot::{Depot, DepotWriter};
 pub use encoding::{
     Assurance, EncodingError, Unfit, check_noted, check_type, decode, encode, encode_checked, try_decode,
@@ -38,6 +36,7 @@ pub use pages::{
 pub use shape::Shape;
 pub use storage::{FileWriter, Files, Holds, StateError, Storage};
 pub use table::{Entry, Table, TableManifest, TableSnapshot, Turn, check_table, heap_bytes, scan_table};
+pub use weir_store::{Bucket, ObjectError, Objects, object_name};
 
 /// The encoding of keys and values, of tables' pages, of archives' runs and of their manifests. A checkpoint builds on
 /// files of those before it, so its own manifest names this version for all of them.

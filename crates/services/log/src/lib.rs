@@ -156,6 +156,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _minding = host.spawn(stall::watch(broker.clone()));
     let _measuring = host.spawn(load::watch(broker.clone()));
     let _reporting = host.spawn(broker.clone().keep_time_and_refusals());
+    let _offloading = host.spawn(broker.store.clone().keep_offloading(broker.settings.rewrite_interval));
     let _dismissal = broker::Dismissal(broker.clone());
     Ok(door::keep(broker.clone(), listener).await)
 }

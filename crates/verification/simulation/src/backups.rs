@@ -37,6 +37,16 @@ const CRASH_POINTS: [&str; 5] = [
 /// Then the cluster is closed, copied, destroyed and restored, while its clients run on. They must notice only a delay.
 pub async fn story_with_backups(simulation: Simulation) {
     let shape = Shape { has_bucket: simulation.chance(0.3), ..Shape::draw(&simulation) };
+    story_of(simulation, shape).await;
+}
+
+/// The same, while the log moves to a bucket.
+pub async fn story_with_offloaded_backups(simulation: Simulation) {
+    let shape = Shape { has_bucket: true, ..Shape::draw(&simulation).offloading_log() };
+    story_of(simulation, shape).await;
+}
+
+async fn story_of(simulation: Simulation, shape: Shape) {
     let trial = Trial::start(&simulation, shape).await;
     let vault = Rc::new(Vault::new(&simulation, &trial.cluster));
     // Two processes cannot share a simulated folder.

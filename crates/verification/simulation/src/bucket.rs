@@ -11,9 +11,12 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 use weir_catalog::extents::{DeadObjects, ExtentId};
 use weir_catalog::job::JobState;
+use weir_catalog::settings::Settings;
+use weir_meta::Meta;
+use weir_runtime::Host;
 use weir_runtime::faults::reached;
 use weir_simulator::{Machine, Simulation};
-use weir_state::{ObjectError, Objects};
+use weir_store::{ObjectError, Objects, Store};
 
 use crate::Cluster;
 
@@ -36,6 +39,37 @@ pub struct SimulatedBucket {
     loses_state: Rc<Cell<bool>>,
     listing_time: Rc<Cell<Duration>>,
     gets: Rc<Cell<u64>>,
+}
+
+/// Where the settings lead a cluster's brokers.
+pub struct Buckets {
+    first: SimulatedBucket,
+    /// Any settings that have `s3` name this one.
+    pub other: SimulatedBucket,
+    misled: RefCell<Option<String>>,
+}
+
+impl Buckets {
+    pub(crate) fn new(first: &SimulatedBucket) -> Buckets {
+        Buckets { first: first.clone(), other: SimulatedBucket::new(&first.simulation), misled: RefCell::default() }
+    }
+
+    /// Leads the next broker of `machine` to the other bucket, whatever the settings say.
+    pub fn mislead(&self, machine: Option<&Machine>) {
+        self.misled.replace(machine.map(|it| it.name().to_owned()));
+    }
+
+    pub(crate) fn named_by(&self, settings: &Settings) -> &SimulatedBucket {
+        if weir_engine::Settings::from_catalog(settings).1.s3.is_some() { &self.other } else { &self.first }
+    }
+
+    /// A client of the stores that can use these.
+    pub(crate) fn store(self: Rc<Self>, host: &Host, meta: &Meta) -> Store {
+        let is_misled = self.misled.borrow().as_ref() == Some(&meta.identity().machine);
+        Store::new(host.clone(), meta.clone()).with_bucket(move |settings| {
+            Some(Rc::new(if is_misled { &self.other } else { self.named_by(settings) }.clone()))
+        })
+    }
 }
 
 impl SimulatedBucket {
@@ -192,13 +226,19 @@ impl Objects for SimulatedBucket {
         Ok(Some(bytes.into()))
     }
 
-    async fn list(&self, folder: &str, after: Option<&str>, most: usize) -> Result<Vec<String>, ObjectError> {
+    async fn list_sized(
+        &self,
+        folder: &str,
+        after: Option<&str>,
+        most: usize,
+    ) -> Result<Vec<(String, u64)>, ObjectError> {
         let (folder, after) = (format!("{folder}/"), after.unwrap_or_default().to_owned());
         if !self.listing_time.get().is_zero() {
             self.simulation.sleep(self.listing_time.get()).await;
         }
-        let is_wanted = move |name: &&String| name.starts_with(&folder) && **name > after;
-        self.serve(move |contents| contents.keys().filter(is_wanted).take(most).cloned().collect()).await
+        let is_wanted = move |(name, _): &(&String, &Bytes)| name.starts_with(&folder) && **name > after;
+        let sized = |(name, bytes): (&String, &Bytes)| (name.clone(), bytes.len() as u64);
+        self.serve(move |contents| contents.iter().filter(is_wanted).take(most).map(sized).collect()).await
     }
 
     async fn delete(&self, names: &[String]) -> Result<(), ObjectError> {

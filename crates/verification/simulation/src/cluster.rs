@@ -22,7 +22,7 @@ use weir_store::Store;
 
 use crate::operator::Place;
 use crate::supervisor::{Programs, Supervisor};
-use crate::{Operator, Output, Shape, SimulatedBucket};
+use crate::{Buckets, Operator, Output, Shape, SimulatedBucket};
 
 const PROBER_PORT: u16 = 6999;
 const COORDINATOR_PORT: u16 = 7200;
@@ -38,6 +38,8 @@ pub struct Cluster {
     pub machines: Vec<Machine>,
     /// Its bucket.
     pub bucket: SimulatedBucket,
+    /// That of its log, and another.
+    pub buckets: Rc<Buckets>,
     /// Whether the job's processes are given the bucket when they start.
     pub uses_bucket: Rc<Cell<bool>>,
     pub(crate) programs: Rc<Programs>,
@@ -71,6 +73,7 @@ impl Cluster {
         let cluster = Cluster {
             shape,
             machines,
+            buckets: Rc::new(Buckets::new(&bucket)),
             bucket,
             uses_bucket,
             programs: Rc::default(),
@@ -204,8 +207,13 @@ impl Cluster {
 
     fn run_broker(&self, machine: &Machine) {
         let settings = weir_log::Settings { listen: machine.address(Self::KAFKA_PORT), ..self.shape.log.clone() };
+        let buckets = self.shape.offloads_log.then(|| self.buckets.clone());
         self.run(machine, Role::Log, 0, Some(Self::KAFKA_PORT), async move |host, meta| {
-            weir_log::serve(host.clone(), meta.clone(), Store::new(host, meta), settings.clone()).await
+            let store = match buckets.clone() {
+                Some(buckets) => buckets.store(&host, &meta),
+                None => Store::new(host.clone(), meta.clone()),
+            };
+            weir_log::serve(host, meta, store, settings.clone()).await
         });
     }
 

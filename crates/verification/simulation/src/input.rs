@@ -178,6 +178,36 @@ impl Input {
         self.history.borrow().consumed.iter().map(last).collect()
     }
 
+    /// Demands that all that the log keeps is still as the consumer has read it.
+    pub(crate) async fn read_again(&self, simulation: &Simulation, cluster: &Cluster) {
+        let (client, mut reader) = (Client::new(&simulation.host(), cluster.brokers()), BatchReader::default());
+        for Position { topic, partition, offset: last } in self.last_positions() {
+            let name = [TopicPartition::new(topic.name(), partition)];
+            let starts = client.list_offsets(&name, weir_kafka::Position::Earliest).await;
+            let mut offset = starts.expect("cannot list offsets")[0];
+            let mut consumer = Consumer::new(&client, ConsumerSettings::default(), vec![(name[0].clone(), offset)]);
+            while offset <= last {
+                let fetched = consumer.next().await.expect("cannot read the log");
+                for batch in &fetched.batches {
+                    for record in reader.records(batch, fetched.from_offset).expect("the log served a broken batch") {
+                        let (record, history) =
+                            (record.expect("the log served a broken record"), self.history.borrow());
+                        let number = history.log[&Position { topic, partition, offset }];
+                        let (Message { timestamp, value, .. }, key) =
+                            (&history.sent[number].message, number.to_le_bytes());
+                        let found = (record.offset, record.timestamp, record.key, record.value);
+                        assert_eq!(
+                            found,
+                            (offset, *timestamp, Some(&key[..]), value.as_deref()),
+                            "the log has changed"
+                        );
+                        offset += 1;
+                    }
+                }
+            }
+        }
+    }
+
     /// Whether every record has been answered, and the consumer has read all that were acknowledged.
     pub fn is_settled(&self) -> bool {
         let history = self.history.borrow();

@@ -23,6 +23,7 @@ mod import;
 mod input;
 mod limping;
 mod mangle;
+mod offload;
 mod operator;
 mod output;
 mod planted;
@@ -36,8 +37,8 @@ mod upgrades;
 mod workload;
 
 pub use ailment::{Ailment, Symptom};
-pub use backups::story_with_backups;
-pub use bucket::SimulatedBucket;
+pub use backups::{story_with_backups, story_with_offloaded_backups};
+pub use bucket::{Buckets, SimulatedBucket};
 pub use cluster::Cluster;
 pub use hindrance::{Hindrance, Port};
 pub use input::Input;
@@ -50,5 +51,5 @@ pub use settings::Administrator;
 pub use shape::Shape;
 pub use trial::{
     Trial, story, story_with_bucket, story_with_changes, story_with_few_zones, story_with_growth, story_with_import,
-    story_with_import_in_parts, story_with_little_memory, story_with_next_release,
+    story_with_import_in_parts, story_with_little_memory, story_with_next_release, story_with_offloading,
 };

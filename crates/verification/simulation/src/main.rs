@@ -9,7 +9,7 @@ use clap::{Parser, ValueEnum};
 use weir_simulation::{
     PLANTED_BUGS, story, story_with_backups, story_with_bucket, story_with_changes, story_with_few_zones,
     story_with_growth, story_with_import, story_with_import_in_parts, story_with_little_memory,
-    story_with_next_release,
+    story_with_next_release, story_with_offloading,
 };
 use weir_simulator::{Campaign, Counts, Failure, Simulation, Summary, try_simulate};
 
@@ -83,6 +83,8 @@ enum Story {
     ImportInParts,
     /// Snapshots go to a bucket that has a storm of its own.
     Bucket,
+    /// So does the log.
+    Offloading,
     /// Nearly all of the job's state spills.
     LittleMemory,
 }
@@ -99,6 +101,7 @@ impl Story {
             Story::Import => story_with_import(simulation).await,
             Story::LittleMemory => story_with_little_memory(simulation).await,
             Story::ImportInParts => story_with_import_in_parts(simulation).await,
+            Story::Offloading => story_with_offloading(simulation).await,
             Story::Bucket => story_with_bucket(simulation).await,
         }
     }

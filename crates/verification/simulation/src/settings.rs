@@ -55,12 +55,20 @@ impl Administrator {
             self.possible.borrow_mut().push(edited.clone());
             Ok(edited)
         };
-        let check = async |settings: &Settings, systems| {
+        let check = async |settings: &Settings, systems: stored::Systems| {
+            if systems.bucket {
+                self.cluster.buckets.clone().store(&host, &meta).check_offloaded(settings).await?;
+            }
             let connections = weir_engine::Settings::from_catalog(settings).1;
             let environment = Environment { connections, ..self.cluster.environments()(&host, meta.clone()) };
             stored::check_systems(&environment, &Job::new(weir_billing::billing), systems).await
         };
-        stored::change_settings(&meta, edit, check).await.map(drop)
+        let outcome = stored::change_settings(&meta, edit, check).await.map(drop);
+        // A check of the bucket pauses the log's moves for as long as its session lasts.
+        if self.cluster.shape.offloads_log {
+            host.spawn(meta.leave()).detach();
+        }
+        outcome
     }
 
     /// Leads the job to other outside systems, unless that is refused.

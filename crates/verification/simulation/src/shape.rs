@@ -28,6 +28,8 @@ pub struct Shape {
     pub import_parts: Option<u32>,
     /// Whether snapshots go to a bucket.
     pub has_bucket: bool,
+    /// Whether settled log does.
+    pub offloads_log: bool,
     /// Whether its workers come and go as the plan says, for an [`Operator`](crate::Operator).
     pub is_changeable: bool,
     /// Whether a job in event time runs beside billing, and is upgraded all the while.
@@ -72,6 +74,7 @@ impl Shape {
             job: weir_engine::Settings { workers, ..weir_engine::Settings::default() },
             import_parts: None,
             has_bucket: false,
+            offloads_log: false,
             is_changeable: false,
             has_upgrades: false,
             has_next_release: false,
@@ -101,6 +104,12 @@ impl Shape {
         shape
     }
 
+    /// The same, with a log that settles within seconds, and then moves to the bucket.
+    pub fn offloading_log(mut self) -> Shape {
+        (self.offloads_log, self.log_policy.retention.age_ms, self.log.rewrite_interval) = (true, 1000, SECOND * 2);
+        self
+    }
+
     /// A random shape.
     pub fn draw(simulation: &Simulation) -> Shape {
         let sizes = [(1, 1), (3, 3), (4, 4), (5, 5), (5, 5), (5, 5), (5, 5), (5, 5), (6, 6), (7, 5)];
@@ -118,6 +127,7 @@ impl Shape {
             job: draw_job(simulation, zones),
             import_parts: None,
             has_bucket: false,
+            offloads_log: false,
             is_changeable: false,
             has_upgrades: false,
             has_next_release: false,

@@ -16,7 +16,7 @@ use weir_store::Store;
 use crate::copies::{CopyCheck, check_present};
 use crate::storm::Storm;
 use crate::upgrades::Upgrades;
-use crate::{Administrator, Cluster, Input, Operator, Output, Shape, builds};
+use crate::{Administrator, Cluster, Input, Operator, Output, Shape, builds, offload};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Within this, commits must resume once enough is alive.
@@ -50,6 +50,12 @@ pub async fn story_with_bucket(simulation: Simulation) {
     (shape.has_bucket, shape.job.awaits_import) = (true, simulation.chance(0.4));
     shape.import_parts = simulation.pick(&[None, Some(2)]);
     story_of(simulation, shape).await;
+}
+
+/// As [`story`] or [`story_with_changes`], with snapshots and settled log in such a bucket.
+pub async fn story_with_offloading(simulation: Simulation) {
+    let shape = Shape { has_bucket: true, is_changeable: simulation.chance(0.3), ..Shape::draw(&simulation) };
+    story_of(simulation, shape.offloading_log()).await;
 }
 
 /// As [`story`], with an operator who rescales, drains and restarts all through the storm.
@@ -205,6 +211,7 @@ pub struct Trial {
     upgrades: Option<Upgrades>,
     _watching: Task,
     _watching_bucket: Option<Task>,
+    _offloading: Option<[Task; 2]>,
 }
 
 impl Trial {
@@ -221,6 +228,11 @@ impl Trial {
         let watching = simulation.host().spawn(watch_transactions(simulation.clone(), cluster.clone()));
         let watch_bucket = || simulation.host().spawn(cluster.bucket.clone().watch(cluster.clone()));
         let _watching_bucket = cluster.shape.has_bucket.then(watch_bucket);
+        let _offloading = cluster.shape.offloads_log.then(|| {
+            let configuring =
+                simulation.host().spawn(offload::set_keeps_all(simulation.clone(), cluster.clone(), true));
+            [configuring, simulation.host().spawn(offload::watch(simulation.clone(), cluster.clone()))]
+        });
         Trial {
             simulation: simulation.clone(),
             input,
@@ -229,6 +241,7 @@ impl Trial {
             upgrades,
             _watching: watching,
             _watching_bucket,
+            _offloading,
         }
     }
 
@@ -308,6 +321,10 @@ impl Trial {
         self.expect_epoch(EVENTUALLY, "an epoch that covers the whole log", is_billed).await;
         self.eventually("every copy and voter to be whole", async || cluster.is_whole().await).await;
         check_present(cluster).await;
+        if cluster.shape.offloads_log {
+            simulation.within(EVENTUALLY, "the log to be read again", input.read_again(simulation, cluster)).await;
+            offload::set_keeps_all(simulation.clone(), cluster.clone(), false).await;
+        }
 
         let host = simulation.host();
         let judge = async {

@@ -56,6 +56,9 @@ async fn crash_at(simulation: &Simulation, name: &str) {
     shape.job.awaits_import = is_of_import;
     shape.import_parts = name.starts_with("import-part").then_some(3);
     shape.has_bucket = name.starts_with("bucket-");
+    if name.starts_with("offload-") {
+        shape = shape.offloading_log();
+    }
     shape.is_changeable = name.starts_with("plan-");
     shape.has_upgrades = name.starts_with("upgrade-");
     let is_of_rewrite = name.ends_with("-rewrite");

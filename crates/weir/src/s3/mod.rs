@@ -1,4 +1,4 @@
-//! Snapshots in S3, through the `object_store` crate. Retries, checksums and deletion are the engine's.
+//! Objects in S3, through the `object_store` crate. Retries, checksums and deletion are the store's.
 
 mod answers;
 mod credentials;
@@ -7,6 +7,7 @@ mod tests;
 
 use std::error::Error;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     runtime.expect("the operating system has no room for two threads")
 });
 
-/// The engine gives up on a request much sooner, by a limit that depends on its size.
+/// The caller gives up on a request much sooner, by a limit that depends on its size.
 const LONGEST_REQUEST: Duration = Duration::from_secs(86_400);
 
 /// One prefix of one bucket.
@@ -44,6 +45,11 @@ impl S3Objects {
     pub fn new(settings: &S3) -> S3Objects {
         let location = format!("s3://{}/{}", settings.bucket, settings.prefix);
         S3Objects { location, client: client(AmazonS3Builder::from_env(), settings) }
+    }
+
+    /// The bucket that a cluster's `settings` name, if any.
+    pub fn of_cluster(settings: &weir_catalog::settings::Settings) -> Option<Rc<dyn Objects>> {
+        Some(Rc::new(S3Objects::new(&weir_engine::Settings::from_catalog(settings).1.s3?)))
     }
 
     async fn send<T: Send + 'static, Reply: Future<Output = object_store::Result<T>> + Send + 'static>(
@@ -81,14 +87,19 @@ impl Objects for S3Objects {
         .await
     }
 
-    async fn list(&self, folder: &str, after: Option<&str>, most: usize) -> Result<Vec<String>, ObjectError> {
+    async fn list_sized(
+        &self,
+        folder: &str,
+        after: Option<&str>,
+        most: usize,
+    ) -> Result<Vec<(String, u64)>, ObjectError> {
         let (folder, after) = (Path::from(folder), after.and_then(|after| Path::parse(after).ok()));
         self.send(async move |client| {
             let objects = match after {
                 Some(after) => client.list_with_offset(Some(&folder), &after),
                 None => client.list(Some(&folder)),
             };
-            objects.take(most).map_ok(|object| object.location.into()).try_collect().await
+            objects.take(most).map_ok(|object| (object.location.into(), object.size)).try_collect().await
         })
         .await
     }

@@ -69,9 +69,13 @@ impl Extents {
     /// Lets go of some of the extents that no backup needs any more, and says whether there may be more.
     pub(crate) fn release_spared(&mut self) -> bool {
         let extents = Vec::from_iter(std::iter::from_fn(|| self.spared.pop_unneeded()).take(RELEASED_AT_ONCE));
+        // The backup may have passed an offloaded extent, and not yet its object.
+        let objects = Vec::from_iter(extents.iter().filter_map(|extent| self.offloads.objects.get(extent).copied()));
+        objects.iter().for_each(|object| self.retain(*object));
         let scope = self.spared.scope.take();
         extents.iter().for_each(|extent| self.release(*extent));
         self.spared.scope = scope;
+        objects.into_iter().for_each(|object| self.release(object));
         extents.len() == RELEASED_AT_ONCE
     }
 
@@ -81,7 +85,7 @@ impl Extents {
 
     pub(crate) fn contents(&self) -> impl Iterator<Item = Span> {
         let spans = self.extents.iter().map(|(id, it)| Span { extent: *id, offset: 0, length: it.confirmed_bytes });
-        spans.filter(|span| span.length > 0 || span.extent.is_object())
+        spans.filter(|span| self.needs_copies(span.extent) || span.extent.is_object())
     }
 
     pub(crate) fn forget_stores(&mut self) {

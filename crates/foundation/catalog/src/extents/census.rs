@@ -23,8 +23,14 @@ pub struct Health {
     pub unavailable: u64,
     /// How many extents are alive.
     pub extents: u64,
-    /// Their confirmed bytes, counted once.
+    /// Their confirmed bytes on the stores, counted once.
     pub bytes: u64,
+    /// The bytes of those that have moved to the bucket.
+    #[serde(default)]
+    pub offloaded_bytes: u64,
+    /// How many more would move there, if the cluster has one.
+    #[serde(default)]
+    pub settled_extents: u64,
     /// How many stores are up and have checked their disks.
     pub ready_stores: usize,
     /// How many stores take no new copies, for lack of space.
@@ -60,7 +66,9 @@ impl Query for Census {
                 .max(unreviewed.unwrap_or(0).min(extents.extents.len() as u64)),
             unavailable: with_fewer_than(1),
             extents: extents.extents.len() as u64,
-            bytes: extents.bytes,
+            bytes: extents.bytes.wrapping_sub(extents.offloads.bytes),
+            offloaded_bytes: extents.offloads.bytes,
+            settled_extents: extents.offloads.settled.len() as u64,
             ready_stores: extents.each_store().filter(|(id, _)| extents.is_ready(*id)).count(),
             full_stores: extents.stores.iter().filter(|store| store.is_full).count(),
         }
@@ -68,11 +76,11 @@ impl Query for Census {
 }
 
 impl Extents {
-    /// Brings an extent's part in the counts up to date. An empty one has none.
+    /// Brings an extent's part in the counts up to date. An empty or offloaded one has none.
     pub(super) fn count(&mut self, id: ExtentId) {
         let extent = &self.extents[&id];
         let sound = extent.copies.iter().filter(|copy| copy.state == CopyState::Sound);
-        let redundancy = (extent.confirmed_bytes > 0).then(|| Redundancy {
+        let redundancy = self.needs_copies(id).then(|| Redundancy {
             anywhere: self.independent(sound.clone(), |copy| copy.store).len() as u8,
             on_ready_stores: self.independent(sound.filter(|copy| self.is_ready(copy.store)), |copy| copy.store).len()
                 as u8,

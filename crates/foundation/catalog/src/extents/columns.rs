@@ -28,6 +28,14 @@ pub(crate) struct Columns {
     /// And these for each extent of the log.
     log_ids: Differences,
     last_writes: Differences,
+    /// The extents that may move to the bucket.
+    #[serde(default)]
+    settled: Differences,
+    /// Those that have, and their objects.
+    #[serde(default)]
+    offloaded: Differences,
+    #[serde(default)]
+    objects: Differences,
 }
 
 /// All extents, without anything that can be worked out from them.
@@ -35,6 +43,10 @@ pub(crate) struct Columns {
 pub struct Unindexed {
     extents: PagedMap<ExtentId, Extent>,
     pub(crate) last_writes: PagedMap<ExtentId, u64>,
+    #[serde(skip)]
+    settled: PagedMap<ExtentId, ()>,
+    #[serde(skip)]
+    objects: PagedMap<ExtentId, ExtentId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -86,18 +98,25 @@ impl Extents {
             columns.log_ids.push(id.0);
             columns.last_writes.push(*last_write);
         }
+        for (id, ()) in self.offloads.settled.iter_from(first).take_while(|(id, _)| is_inside(id)) {
+            columns.settled.push(id.0);
+        }
+        for (id, object) in self.offloads.objects.iter_from(first).take_while(|(id, _)| is_inside(id)) {
+            columns.offloaded.push(id.0);
+            columns.objects.push(object.0);
+        }
         (columns, next)
     }
 
     /// Empties all that [`Extents::index`] fills, and says how many extents there were.
     pub(crate) fn forget_all(&mut self) -> usize {
         self.stores.iter_mut().for_each(|store| store.copies = PagedMap::default());
-        (self.repair_queue, self.fetches) = Default::default();
+        (self.repair_queue, self.fetches, self.offloads.settled, self.offloads.objects) = Default::default();
         std::mem::take(&mut self.extents).len()
     }
 
     /// Takes in `all`, and says how many they are. Fails if one names a store that there is not.
-    pub(crate) fn index(&mut self, Unindexed { extents: all, .. }: Unindexed) -> Option<usize> {
+    pub(crate) fn index(&mut self, Unindexed { extents: all, settled, objects, .. }: Unindexed) -> Option<usize> {
         let (mut lists, mut queue) = (vec![Vec::new(); self.stores.len()], Vec::new());
         for (&id, extent) in all.iter() {
             queue.extend(extent.queued_at.map(|urgency| ((urgency, id), ())));
@@ -112,6 +131,7 @@ impl Extents {
         }
         queue.sort_unstable();
         (self.extents, self.repair_queue) = (all, queue.into_iter().collect());
+        (self.offloads.settled, self.offloads.objects) = (settled, objects);
         Some(self.extents.len())
     }
 }
@@ -133,6 +153,13 @@ impl Unindexed {
         }
         for (id, last_write) in columns.log_ids.numbers().zip(columns.last_writes.numbers()) {
             self.last_writes.insert(ExtentId(id), last_write);
+        }
+        for id in columns.settled.numbers().map(ExtentId) {
+            self.extents.get(&id)?;
+            self.settled.insert(id, ());
+        }
+        for (id, object) in columns.offloaded.numbers().zip(columns.objects.numbers()) {
+            self.objects.insert(ExtentId(id), ExtentId(object));
         }
         Some(())
     }

@@ -24,6 +24,7 @@ mod drain;
 mod duties;
 mod fitness;
 mod objects;
+mod offload;
 mod passes;
 mod placement;
 mod reading;
@@ -47,6 +48,9 @@ pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesFrom, DutiesSince, Duty, News, NewsFor};
 pub use fitness::{Fitness, UnfitStores};
 pub use objects::{AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, ForeignObjects, LastObject};
+pub use offload::{
+    DueOffloads, FinishOffload, ListOffloaded, NoteUpload, Offload, OffloadWork, PauseOffloads, SettingsVersion,
+};
 pub use placement::Layout;
 pub use reading::{ListCopies, Locate, Location, Replica};
 pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};
@@ -89,6 +93,8 @@ pub struct Extents {
     last_copy: CopyId,
     #[serde(default)]
     spared: backups::Spared,
+    #[serde(default)]
+    offloads: offload::Offloads,
     /// The copies that are being fetched.
     #[serde(default)]
     fetches: BTreeMap<CopyId, ExtentId>,
@@ -156,6 +162,11 @@ impl Extents {
     /// How long an extent is, or 0 if it does not live.
     pub fn confirmed_bytes(&self, extent: ExtentId) -> u64 {
         self.extents.get(&extent).map_or(0, |extent| extent.confirmed_bytes)
+    }
+
+    /// Whether the stores have to keep any bytes of `extent`.
+    pub fn needs_copies(&self, extent: ExtentId) -> bool {
+        self.confirmed_bytes(extent) > 0 && !self.is_offloaded(extent)
     }
 
     /// Whether `span` is alive and confirmed, so that a command may reference it.
@@ -227,6 +238,7 @@ impl Extents {
             self.count_as(id, None);
             self.bytes = self.bytes.wrapping_sub(self.confirmed_bytes(id));
             self.moves.remove(&id);
+            self.forget_offload(id);
             self.extents.remove(&id);
         }
     }
@@ -264,6 +276,7 @@ impl Extents {
         for (_, extent) in held.copied().collect::<Vec<_>>() {
             self.drop_hold(session, extent);
         }
+        self.end_offloads_of(session);
         if let Some(store) = self.store_of(session) {
             self.distrust(store);
         }

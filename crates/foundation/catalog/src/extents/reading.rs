@@ -16,6 +16,9 @@ pub struct Location {
     pub sealed_bytes: Option<u64>,
     /// Its copies, but for those that are still being fetched.
     pub replicas: Vec<Replica>,
+    /// The object that has taken their place, if the extent is offloaded.
+    #[serde(default)]
+    pub object: Option<ExtentId>,
 }
 
 /// One copy, and how to reach it.
@@ -48,7 +51,8 @@ impl Extents {
             Replica { copy: copy.id, store: copy.store, machine, zone, session: store.session, address, is_doubtful }
         };
         let replicas = extent.copies.iter().filter(|copy| copy.state != CopyState::Wanted).map(replica).collect();
-        Some(Location { extent: id, sealed_bytes: extent.sealed_bytes(), replicas })
+        let object = self.offloads.objects.get(&id).copied();
+        Some(Location { extent: id, sealed_bytes: extent.sealed_bytes(), replicas, object })
     }
 }
 

@@ -45,7 +45,7 @@ impl Extents {
         let leaving = extent.copies.iter().filter(|copy| self.is_expected(copy) && !self.stays(copy.store)).count();
         let urgency = Urgency { failed_repairs: extent.failed_repairs, copies: (copies + leaving) as u8 };
         // An empty extent has nothing to copy. But its writer may be idle, and would keep a drain waiting for ever.
-        let needs_claim = extent.confirmed_bytes > 0 || (extent.is_open && leaving > 0);
+        let needs_claim = self.needs_copies(id) || (extent.is_open && leaving > 0);
         self.enqueue(id, (copies < wanted && needs_claim).then_some(urgency));
         self.count(id);
     }

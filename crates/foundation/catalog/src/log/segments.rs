@@ -156,6 +156,7 @@ impl Command for Rewrite {
         }
 
         self.segment.iter().for_each(|segment| extents.retain(segment.span.extent));
+        self.segment.iter().filter(|_| compaction.is_none()).for_each(|segment| extents.settle(segment.span.extent));
         cut_before(&mut partition.entries, to);
         let segments = &mut partition.segments;
         let mut later = segments.entries.split_off(segments.entries.partition_point(|it| it.next_offset <= from));

@@ -81,6 +81,12 @@ pub struct Run {
     pub directory_bytes: u32,
 }
 
+impl super::Log {
+    pub(crate) fn references_of_sequences(&self) -> impl Iterator<Item = ExtentId> {
+        self.partitions.iter().flat_map(|partition| partition.sequences.references())
+    }
+}
+
 impl Sequences {
     pub(super) fn add_note(&mut self, extents: &mut Extents, offset: i64, span: Span) {
         extents.retain(span.extent);

@@ -35,6 +35,7 @@ impl Stake {
             SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) => Stake::Housekeeping,
             CloseCluster(_) | ReopenCluster(_) => Stake::Promise,
             FenceOutput(_) | PrepareOutput(_) | AbortOutput(_) => Stake::Housekeeping,
+            NoteUpload(_) | FinishOffload(_) | PauseOffloads(_) => Stake::Housekeeping,
             CommitOutput(_) => Stake::Promise,
             // It gives the checkpoint whose transactions the coordinator will commit.
             BeginGeneration(_) => Stake::Telling,

@@ -30,6 +30,7 @@ pub(super) struct Directory {
 /// A [`Location`], ready for use.
 pub(super) struct Copies {
     pub(super) sealed_bytes: Option<u64>,
+    pub(super) object: Option<ExtentId>,
     /// Best first. Always reading the same copy keeps the other stores' caches free for other extents.
     pub(super) sources: Vec<Source>,
 }
@@ -67,7 +68,7 @@ impl Directory {
         found
     }
 
-    pub(super) fn learn(&self, Location { extent, sealed_bytes, mut replicas }: Location) -> Rc<Copies> {
+    pub(super) fn learn(&self, Location { extent, sealed_bytes, mut replicas, object }: Location) -> Rc<Copies> {
         if self.meta.crowd().is_large() && !replicas.is_empty() {
             // Most of what a crowd reads is each member's own. The rest, like broadcast state, they all want at once.
             let first = self.meta.session().0 as usize % replicas.len();
@@ -76,7 +77,7 @@ impl Directory {
         let own = self.meta.identity();
         replicas.sort_by_key(|replica| (replica.is_doubtful, replica.machine != own.machine, replica.zone != own.zone));
         let sources = replicas.into_iter().map(|replica| self.source(replica)).collect();
-        let copies = Rc::new(Copies { sealed_bytes, sources });
+        let copies = Rc::new(Copies { sealed_bytes, object, sources });
         let mut extents = self.extents.borrow_mut();
         if extents.len() == MOST_EXTENTS {
             extents.pop_first();

@@ -4,6 +4,7 @@ mod appender;
 mod directory;
 mod hedge;
 mod hold;
+mod offloaded;
 mod open_extent;
 mod peer;
 mod reader;
@@ -30,17 +31,19 @@ pub static PROBE: &[u8] = &[0; 2048];
 /// A process's way to the stores. Clones share connections, and what is known of extents and stores.
 #[derive(Clone)]
 pub struct Store {
-    host: Host,
-    meta: Meta,
+    pub(crate) host: Host,
+    pub(crate) meta: Meta,
     directory: Rc<Directory>,
     hedges: Rc<Hedges>,
     tally: Rc<Tally>,
+    bucket: Option<Rc<offloaded::BucketAccess>>,
 }
 
 impl Store {
     /// A client whose extents are held by the session of `meta`.
     pub fn new(host: Host, meta: Meta) -> Store {
-        Store { directory: Directory::new(&host, &meta), hedges: Rc::default(), tally: Rc::default(), host, meta }
+        let (hedges, tally, bucket) = Default::default();
+        Store { directory: Directory::new(&host, &meta), hedges, tally, bucket, host, meta }
     }
 
     /// How its reads and writes get on.
@@ -83,7 +86,7 @@ impl Store {
     /// As [`Store::read`] for each span, in order. Small spans share one request to each store.
     pub async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
         let _pending = self.tally.begin();
-        let outcome = reader::read(self, spans).await;
+        let outcome = self.read_anywhere(spans).await;
         self.tally.reads.update(|count| count + 1);
         outcome
     }

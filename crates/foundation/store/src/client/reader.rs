@@ -22,7 +22,7 @@ use crate::protocol::{Reply, Request, Unread};
 /// How many requests one read may have under way.
 const PARALLEL_REQUESTS: usize = 8;
 
-/// Why bytes cannot be read. Trying again will not help.
+/// Why bytes cannot be read. Trying again will not help, unless they are offloaded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     /// Nothing held or referenced the extent.
@@ -40,6 +40,14 @@ pub enum ReadError {
         extent: ExtentId,
         /// The block.
         block: u64,
+    },
+    /// The extent has moved to the bucket, which is failing, or lacks a sound object. The process's log says which.
+    #[error("{extent} has moved to the bucket, where its object {:016x} cannot be read", object.0)]
+    Offloaded {
+        /// The extent.
+        extent: ExtentId,
+        /// Its object.
+        object: ExtentId,
     },
 }
 
@@ -116,7 +124,7 @@ fn check(span: Span, copies: Option<&Rc<Copies>>) -> Result<Rc<Copies>, ReadErro
     if copies.sealed_bytes.is_some_and(|sealed| span.blocks().end > sealed.div_ceil(BLOCK_BYTES)) {
         return Err(ReadError::Unconfirmed(span));
     }
-    Ok(copies.clone())
+    copies.object.map_or_else(|| Ok(copies.clone()), |object| Err(ReadError::Offloaded { extent: span.extent, object }))
 }
 
 /// Groups pieces by the store to ask next, and sets aside those that have no copy left to try.

@@ -5,6 +5,7 @@
 mod bucket;
 mod bucket_copies;
 mod decisions;
+mod offload;
 mod overlap;
 mod snapshots;
 mod testing;

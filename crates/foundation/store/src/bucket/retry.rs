@@ -121,7 +121,11 @@ pub struct Troubles {
 impl Troubles {
     pub fn current(&self, now: Moment) -> Option<String> {
         let loss = self.loss.borrow().clone().filter(|(at, _)| now - *at < LOSS_IS_TOLD_FOR).map(|(_, loss)| loss);
-        loss.or_else(|| self.failing.borrow().iter().find_map(Weak::upgrade).map(|error| error.to_string()))
+        loss.or_else(|| self.failing().map(|error| error.to_string()))
+    }
+
+    pub fn failing(&self) -> Option<Rc<ObjectError>> {
+        self.failing.borrow().iter().find_map(Weak::upgrade)
     }
 
     pub fn note_loss(&self, now: Moment, loss: String) {

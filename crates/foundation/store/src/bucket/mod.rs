@@ -1,10 +1,11 @@
-//! State in a bucket of objects, such as S3's.
+//! Extents in a bucket of objects, such as S3's.
 //!
 //! The catalog names each object before it is uploaded, and counts who needs it, as it does for an extent. An object
 //! is written whole and never changed, in the store's own format of checksummed blocks. So all that is asked of the
 //! bucket is that an upload which it has acknowledged can be read back.
 
 mod copies;
+mod offload;
 mod reading;
 mod retry;
 mod sweep;
@@ -16,15 +17,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::{Buf, Bytes};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use weir_catalog::extents::{ExtentId, LastObject, Span};
 use weir_catalog::sessions::ClusterId;
 use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_runtime::faults::crash_point;
-use weir_store::{Store, Written, blocks};
 
 use self::retry::{Straggler, Troubles};
+use crate::{Store, Written, blocks};
 
 /// The most reads that one process has under way.
 const READS_IN_FLIGHT: usize = 32;
@@ -46,7 +47,17 @@ pub trait Objects {
     async fn get(&self, name: &str, range: std::ops::Range<u64>) -> Result<Option<Bytes>, ObjectError>;
 
     /// The first `most` names in `folder` that sort after `after`, in order, each with the folder in front.
-    async fn list(&self, folder: &str, after: Option<&str>, most: usize) -> Result<Vec<String>, ObjectError>;
+    async fn list(&self, folder: &str, after: Option<&str>, most: usize) -> Result<Vec<String>, ObjectError> {
+        Ok(self.list_sized(folder, after, most).await?.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// The same, with each object's size.
+    async fn list_sized(
+        &self,
+        folder: &str,
+        after: Option<&str>,
+        most: usize,
+    ) -> Result<Vec<(String, u64)>, ObjectError>;
 
     /// Deletes those of `names` that exist.
     async fn delete(&self, names: &[String]) -> Result<(), ObjectError>;
@@ -76,6 +87,8 @@ pub struct Bucket {
     /// Only this cluster writes here, so others may share the bucket.
     folder: Rc<str>,
     reads: Rc<Semaphore>,
+    /// For the one read that [goes on](Bucket::read_unless_failing) while requests fail.
+    trial: Rc<Mutex<()>>,
     troubles: Rc<Troubles>,
     /// Whether a sweep is held up by objects of a copy of the cluster.
     is_shared: Rc<Cell<bool>>,
@@ -90,8 +103,20 @@ impl Bucket {
         let folder = folder_of(meta.cluster()).into();
         let reads = Rc::new(Semaphore::new(READS_IN_FLIGHT));
         let check_patience = Rc::new(Cell::new(retry::LEAST_PATIENCE));
-        let (troubles, is_shared, check_straggler) = Default::default();
-        Bucket { host, meta, store, objects, folder, reads, troubles, is_shared, check_patience, check_straggler }
+        let (trial, troubles, is_shared, check_straggler) = Default::default();
+        Bucket {
+            host,
+            meta,
+            store,
+            objects,
+            folder,
+            reads,
+            trial,
+            troubles,
+            is_shared,
+            check_patience,
+            check_straggler,
+        }
     }
 
     /// Makes `parts` durable as one new object, however long that takes.

@@ -1,15 +1,15 @@
 //! Ranged reads. A request costs far more than its bytes, so neighbours share one.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use weir_catalog::extents::{DeadObjects, ExtentId, Span};
 use weir_runtime::faults::{planted, reached};
-use weir_store::blocks;
 
-use super::{Bucket, READS_IN_FLIGHT};
-use crate::StateError;
+use super::{Bucket, ObjectError, READS_IN_FLIGHT};
+use crate::blocks;
 
 /// Up to this many unwanted blocks (128 KiB) are read to save a request.
 const WIDEST_GAP: u64 = 32;
@@ -17,6 +17,10 @@ const WIDEST_GAP: u64 = 32;
 const MOST_BLOCKS: u64 = 1024;
 /// Bytes can be damaged on their way, too.
 const TRIES_FOR_SOUND_BYTES: usize = 4;
+/// How often a read that may give up looks whether requests are failing.
+const LOOK_PERIOD: Duration = Duration::from_millis(250);
+/// For how long one of those reads goes on all the same.
+const LONGEST_TRIAL: Duration = Duration::from_secs(120);
 
 /// Blocks of one object that are read together.
 #[derive(Debug, PartialEq)]
@@ -29,7 +33,7 @@ struct Request {
 
 impl Bucket {
     /// The bytes of each span, in order, verified against their checksums. This waits for as long as the bucket is away.
-    pub async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, StateError> {
+    pub async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, ObjectError> {
         let mut outputs = vec![Vec::new(); spans.len()];
         let fetch = async |request: Request| self.fetch(&request).await.map(|stored| (request, stored));
         let mut replies = stream::iter(plan(spans)).map(fetch).buffered(READS_IN_FLIGHT);
@@ -42,7 +46,25 @@ impl Bucket {
         Ok(outputs.into_iter().map(Bytes::from).collect())
     }
 
-    async fn fetch(&self, request: &Request) -> Result<Bytes, StateError> {
+    /// The same, but of all that are under way while requests fail, only one waits. The others give up, so that they free
+    /// what their callers need for reading from the stores. The cause is logged.
+    pub(crate) async fn read_unless_failing(&self, spans: &[Span]) -> Option<Vec<Bytes>> {
+        let giving_up = async {
+            while self.troubles.failing().is_none() || planted("offloaded-reads-never-give-up") {
+                self.host.sleep(LOOK_PERIOD).await;
+            }
+            if let Ok(_trial) = self.trial.try_lock() {
+                self.host.sleep(LONGEST_TRIAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = giving_up => None,
+            outcome = self.read_many(spans) => outcome.ok(),
+        }
+    }
+
+    async fn fetch(&self, request: &Request) -> Result<Bytes, ObjectError> {
         let _turn = self.reads.acquire().await.expect("the semaphore is never closed");
         let name = self.name_of(request.object);
         let range = blocks::stored_bytes(request.blocks.start)..blocks::stored_bytes(request.blocks.end);
@@ -60,13 +82,16 @@ impl Bucket {
         Err(self.loss(request.object, "is damaged. Put a sound copy back").await)
     }
 
-    async fn loss(&self, object: ExtentId, fate: &str) -> StateError {
+    async fn loss(&self, object: ExtentId, fate: &str) -> ObjectError {
         let loss = format!("the object {} in {} {fate}", self.name_of(object), self.objects.location());
         // A read may outlive its run, or its generation.
         if self.meta.query(DeadObjects(vec![object])).await.is_empty() {
+            if self.problem().is_none() {
+                tracing::warn!("{loss}");
+            }
             self.troubles.note_loss(self.host.now(), loss.clone());
         }
-        StateError::Unreadable(loss)
+        ObjectError(loss)
     }
 }
 

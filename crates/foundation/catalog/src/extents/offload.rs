@@ -1,0 +1,268 @@
+//! Moving settled extents from the stores to the cluster's bucket.
+//!
+//! An *offloaded* extent keeps its id, so no span changes. In place of copies it has one [object](super::objects), which it
+//! references. So sweeps, backups and restores treat that object as any other.
+//!
+//! One broker uploads the object, and [says so](NoteUpload). A broker on another machine reads all of it back, since the
+//! bucket's name may lead the first to the wrong server. Only [its word](FinishOffload) drops the copies.
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::{planted, reached};
+
+use super::{CopyState, ExtentId, Extents, Placement, Span};
+use crate::paged::PagedMap;
+use crate::plan::Duty;
+use crate::sessions::{Role, Session, SessionId};
+use crate::{Catalog, Command, Context, Query};
+
+/// One query looks at so many extents.
+const SEARCHED_EXTENTS: usize = 4096;
+/// A broker asks again after so many steps, so that it never works from a stale list.
+const MOST_STEPS: usize = 4;
+/// Each step passes to another broker this often, so that one which cannot reach the bucket holds nothing up.
+const TURN_MS: u64 = 60_000;
+/// No more are begun while so many uploads wait to be read back.
+const MOST_UPLOADS: usize = 256;
+/// An upload that nobody could read back in this time is made again.
+const UPLOAD_LIFE_MS: u64 = 300_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Offloads {
+    /// The extents that may go, and are still on the stores.
+    pub settled: PagedMap<ExtentId, ()>,
+    /// Those that have gone, each with its object.
+    pub objects: PagedMap<ExtentId, ExtentId>,
+    /// Their confirmed bytes.
+    pub bytes: u64,
+    uploads: BTreeMap<ExtentId, Upload>,
+    paused_by: BTreeSet<SessionId>,
+    settings_version: u64,
+}
+
+/// An object that has yet to be read back. This has a reference to it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Upload {
+    object: ExtentId,
+    uploader: SessionId,
+    noted_ms: u64,
+}
+
+impl Offloads {
+    fn is_open_to(&self, extent: ExtentId, settings_version: u64) -> bool {
+        let is_current = settings_version == self.settings_version && self.paused_by.is_empty();
+        self.settled.contains_key(&extent) && (is_current || planted("offload-ignores-settings"))
+    }
+}
+
+impl Extents {
+    /// Says that `extent` will seldom be read, so that it may leave the stores once it is sealed.
+    pub fn settle(&mut self, extent: ExtentId) {
+        if self.needs_copies(extent) {
+            self.offloads.settled.insert(extent, ());
+        }
+    }
+
+    /// Whether `extent` has moved to the bucket.
+    pub fn is_offloaded(&self, extent: ExtentId) -> bool {
+        self.offloads.objects.contains_key(&extent)
+    }
+
+    /// The settings may name another bucket now, which has none of the uploads.
+    pub(crate) fn note_new_settings(&mut self) {
+        self.offloads.settings_version += 1;
+        self.drop_uploads(|_| !planted("offload-ignores-settings"));
+    }
+
+    pub(crate) fn references_of_offloads(&self) -> impl Iterator<Item = ExtentId> {
+        let Offloads { objects, uploads, .. } = &self.offloads;
+        objects.iter().map(|(_, object)| *object).chain(uploads.values().map(|upload| upload.object))
+    }
+
+    pub(super) fn end_offloads_of(&mut self, session: SessionId) {
+        self.offloads.paused_by.remove(&session);
+        self.drop_uploads(|upload| upload.uploader == session);
+    }
+
+    /// Lets go of what an extent that is dying has in the bucket.
+    pub(super) fn forget_offload(&mut self, extent: ExtentId) {
+        self.offloads.settled.remove(&extent);
+        if let Some(upload) = self.offloads.uploads.remove(&extent) {
+            self.release(upload.object);
+        }
+        if let Some(object) = self.offloads.objects.remove(&extent) {
+            self.offloads.bytes = self.offloads.bytes.wrapping_sub(self.confirmed_bytes(extent));
+            self.release(object);
+        }
+    }
+
+    fn drop_uploads(&mut self, is_dropped: impl Fn(&Upload) -> bool) {
+        let dropped = Vec::from_iter(self.offloads.uploads.extract_if(.., |_, upload| is_dropped(upload)));
+        dropped.into_iter().for_each(|(_, upload)| self.release(upload.object));
+    }
+}
+
+/// Asks how often the settings have been written. Whoever asks this first, and for them second, has none older.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SettingsVersion;
+
+impl Query for SettingsVersion {
+    type Reply = u64;
+
+    fn answer(&self, catalog: &Catalog) -> u64 {
+        catalog.extents.offloads.settings_version
+    }
+}
+
+/// Asks what a broker has to do for the bucket.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DueOffloads {
+    /// Who asks.
+    pub broker: SessionId,
+    /// The first extent to look at.
+    pub from: ExtentId,
+}
+
+/// The answer to [`DueOffloads`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OffloadWork {
+    /// Whole extents, each with the object to read back. Without one it is to be uploaded.
+    pub steps: Vec<(Span, Option<ExtentId>)>,
+    /// Where to look next, if there may be more.
+    pub rest: Option<ExtentId>,
+    /// Whether this broker sweeps the bucket, because the cluster has no coordinator.
+    pub sweeps: bool,
+}
+
+impl Query for DueOffloads {
+    type Reply = OffloadWork;
+
+    fn answer(&self, Catalog { extents, sessions, plan, history, job, log, .. }: &Catalog) -> OffloadWork {
+        let planned = |role| {
+            plan.wanted.machines.iter().filter(|it| it.duty == Duty::Serving && it.roles.contains(&role)).count()
+        };
+        let brokers = Vec::from_iter(sessions.up(Role::Log).filter(|broker| broker.is_fit()));
+        let has_job = planned(Role::Coordinator) > 0 || job.latest.is_some();
+        let sweeps = !has_job && brokers.first().is_some_and(|first| first.id == self.broker);
+        let (mut work, offloads) = (OffloadWork { sweeps, ..OffloadWork::default() }, &extents.offloads);
+        if !offloads.paused_by.is_empty() {
+            return work;
+        }
+        // No producer may depend on the bucket.
+        let with_sequences = LazyCell::new(|| BTreeSet::from_iter(log.references_of_sequences()));
+        let now_ms = history.running_ms();
+        let may_check_itself = planned(Role::Log) == 1 || planted("uploader-checks-itself");
+        for (searched, (&id, ())) in offloads.settled.iter_from(self.from).enumerate() {
+            if searched == SEARCHED_EXTENTS || work.steps.len() == MOST_STEPS {
+                work.rest = Some(id);
+                break;
+            }
+            let (extent, upload) = (&extents.extents[&id], offloads.uploads.get(&id));
+            let has_room = upload.is_some() || offloads.uploads.len() < MOST_UPLOADS;
+            if extent.is_open || !has_room || with_sequences.contains(&id) {
+                continue;
+            }
+            let upload = upload.filter(|upload| now_ms < upload.noted_ms + UPLOAD_LIFE_MS);
+            let is_near = |broker: &Session, copy: &Placement| {
+                copy.state == CopyState::Sound && extents.stores[copy.store.index()].zone == broker.zone
+            };
+            let mut able = Vec::from_iter(brokers.iter().filter(|broker| match upload {
+                Some(upload) => broker.id != upload.uploader || may_check_itself,
+                None => extent.copies.iter().any(|copy| is_near(broker, copy)),
+            }));
+            if able.is_empty() && upload.is_none() {
+                able.extend(&brokers);
+            }
+            let turn = id.0.wrapping_add(now_ms / TURN_MS).checked_rem(able.len() as u64);
+            if turn.is_some_and(|turn| able[turn as usize].id == self.broker) {
+                let whole = Span { extent: id, offset: 0, length: extent.confirmed_bytes };
+                work.steps.push((whole, upload.map(|upload| upload.object)));
+            }
+        }
+        work
+    }
+}
+
+/// An object that has the bytes of an extent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Offload {
+    /// The extent.
+    pub extent: ExtentId,
+    /// The object.
+    pub object: ExtentId,
+    /// The [version](SettingsVersion) of the settings that led the sender to the bucket.
+    pub settings_version: u64,
+}
+
+/// The bucket has acknowledged the sender's upload.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NoteUpload(pub Offload);
+
+impl Command for NoteUpload {
+    type Reply = ();
+
+    fn apply(self, Catalog { extents, .. }: &mut Catalog, context: &Context) {
+        let Offload { extent, object, settings_version } = self.0;
+        let is_own = object.is_object() && extents.holds.contains(&(context.session, object));
+        if is_own && !extents.is_open(extent) && extents.offloads.is_open_to(extent, settings_version) {
+            extents.retain(object);
+            let upload = Upload { object, uploader: context.session, noted_ms: context.running_ms };
+            if let Some(earlier) = extents.offloads.uploads.insert(extent, upload) {
+                extents.release(earlier.object);
+            }
+        }
+    }
+}
+
+/// The sender has read all of an upload back, and found it sound. So the stores' copies go.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FinishOffload(pub Offload);
+
+impl Command for FinishOffload {
+    type Reply = ();
+
+    fn apply(self, Catalog { extents, .. }: &mut Catalog, _: &Context) {
+        let Offload { extent, object, settings_version } = self.0;
+        let (bytes, offloads) = (extents.confirmed_bytes(extent), &mut extents.offloads);
+        let is_noted = offloads.uploads.get(&extent).is_some_and(|upload| upload.object == object);
+        if !is_noted || !offloads.is_open_to(extent, settings_version) {
+            return reached("offload-is-refused");
+        }
+        reached("extent-is-offloaded");
+        offloads.uploads.remove(&extent);
+        offloads.settled.remove(&extent);
+        offloads.objects.insert(extent, object);
+        offloads.bytes = offloads.bytes.wrapping_add(bytes);
+        extents.drop_copies(extent, |_| true);
+        extents.review(extent);
+    }
+}
+
+/// No extent leaves the stores until the sender's session ends. So what it finds in a bucket stays all that is needed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PauseOffloads;
+
+impl Command for PauseOffloads {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) {
+        catalog.extents.offloads.paused_by.insert(context.session);
+    }
+}
+
+/// Asks for the objects of some offloaded extents, from this extent on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListOffloaded(pub ExtentId);
+
+impl Query for ListOffloaded {
+    /// The bytes of each object, and the extent to go on from.
+    type Reply = (Vec<Span>, Option<ExtentId>);
+
+    fn answer(&self, Catalog { extents, .. }: &Catalog) -> Self::Reply {
+        let mut all = extents.offloads.objects.iter_from(self.0);
+        let span = |(&extent, &object)| Span { extent: object, offset: 0, length: extents.confirmed_bytes(extent) };
+        (all.by_ref().take(4 * SEARCHED_EXTENTS).map(span).collect(), all.next().map(|(extent, _)| *extent))
+    }
+}

@@ -1,0 +1,149 @@
+//! A broker's part in [moving settled extents](weir_catalog::extents::DueOffloads) to the bucket.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_catalog::extents::{
+    BLOCK_BYTES, DueOffloads, ExtentId, FinishOffload, ListOffloaded, NoteUpload, Offload, PauseOffloads,
+    SettingsVersion, Span,
+};
+use weir_catalog::settings::{ReadSettings, Settings};
+use weir_runtime::faults::{crash_point, planted};
+
+use super::{Bucket, ObjectError, PAGE, READS_IN_FLIGHT};
+use crate::{Store, blocks};
+
+/// How much is read at a time.
+const PART_BYTES: u64 = 1024 * BLOCK_BYTES;
+/// A read waits for ever for stores that are away, but other extents can move meanwhile.
+const LONGEST_READ: Duration = Duration::from_secs(60);
+const ROUNDS_BETWEEN_SWEEPS: u32 = 6;
+
+impl Store {
+    /// Looks every `period` for settled extents, and helps to move them to the cluster's bucket.
+    pub async fn keep_offloading(self, period: Duration) {
+        while self.can_open_bucket() {
+            let version = self.meta.query(SettingsVersion).await;
+            let bucket = self.meta.query(ReadSettings).await.and_then(|settings| self.open_bucket(&settings));
+            let _offloading = bucket.map(|bucket| self.host.spawn(bucket.offload(version, period)));
+            self.meta.watch(SettingsVersion, &version).await;
+        }
+    }
+
+    /// Fails unless the bucket that `settings` name has every offloaded extent, at its full length.
+    ///
+    /// That stays true for as long as this session lasts, since no more are offloaded until then.
+    pub async fn check_offloaded(&self, settings: &Settings) -> Result<(), ObjectError> {
+        self.meta.execute(PauseOffloads).await;
+        let (mut needed, mut rest) = (Vec::new(), Some(ExtentId(0)));
+        while let Some(from) = rest {
+            let (some, next) = self.meta.query(ListOffloaded(from)).await;
+            needed.extend(some);
+            rest = next;
+        }
+        if needed.is_empty() {
+            return Ok(());
+        }
+        let bucket = self.open_bucket(settings).ok_or_else(|| {
+            ObjectError("some of the log is only in the bucket, and cannot move back to the stores".to_owned())
+        })?;
+        bucket.check().await?;
+        needed.sort_unstable();
+        let checks = stream::iter(needed.chunks(PAGE * 9 / 10)).map(|objects| bucket.check_listed(objects));
+        checks.buffer_unordered(READS_IN_FLIGHT).try_collect().await
+    }
+}
+
+impl Bucket {
+    async fn offload(self, settings_version: u64, period: Duration) -> Infallible {
+        let (mut from, mut sweeping) = (ExtentId(0), None);
+        loop {
+            let work = self.meta.query(DueOffloads { broker: self.meta.session(), from }).await;
+            let sweep = || self.host.spawn(self.clone().keep_sweeping(period * ROUNDS_BETWEEN_SWEEPS));
+            sweeping = work.sweeps.then(|| sweeping.unwrap_or_else(sweep));
+            for (span, object) in work.steps {
+                let outcome = match object {
+                    Some(object) => self.read_back(span, object, settings_version).await,
+                    None => self.upload(span, settings_version).await,
+                };
+                if let Err(error) = outcome {
+                    tracing::warn!("{} of the log stays on the stores for now: {error}", span.extent);
+                    self.host.sleep(period).await;
+                }
+            }
+            from = work.rest.unwrap_or_default();
+            if work.rest.is_none() {
+                self.host.sleep(period).await;
+            }
+        }
+    }
+
+    async fn upload(&self, span: Span, settings_version: u64) -> Result<(), ObjectError> {
+        // Each object that a catalog from old disks names would hide one of the signs that the bucket is newer.
+        if !planted("offload-skips-check") {
+            self.check().await?;
+        }
+        let mut parts = Vec::new();
+        for part in parts_of(span) {
+            let read = self.host.timeout(LONGEST_READ, self.store.read(part)).await;
+            let read = read.map_err(|_| ObjectError("no store that has it answers".to_owned()))?;
+            parts.push(read.map_err(|error| ObjectError(error.to_string()))?);
+            // A machine that is busy with this must not be taken for a slow one.
+            self.meta.vitals().carry(2 * part.length as usize);
+        }
+        crash_point("offload-before-upload");
+        let written = self.write_parts(&parts).await;
+        crash_point("offload-after-upload");
+        let offload = Offload { extent: span.extent, object: written.span.extent, settings_version };
+        self.meta.execute(NoteUpload(offload)).await;
+        Ok(())
+    }
+
+    async fn read_back(&self, span: Span, object: ExtentId, settings_version: u64) -> Result<(), ObjectError> {
+        for part in parts_of(Span { extent: object, ..span }).filter(|_| !planted("offload-skips-reading-back")) {
+            self.read_many(&[part]).await.map_err(|_| {
+                ObjectError(format!(
+                    "its upload {} is missing or damaged. Does {} lead to the same server on every machine?",
+                    self.name_of(object),
+                    self.objects.location()
+                ))
+            })?;
+            self.meta.vitals().carry(part.length as usize);
+        }
+        crash_point("offload-before-finish");
+        self.meta.execute(FinishOffload(Offload { extent: span.extent, object, settings_version })).await;
+        crash_point("offload-after-finish");
+        Ok(())
+    }
+
+    /// Fails unless the bucket lists all of these `objects`, which are in order.
+    async fn check_listed(&self, objects: &[Span]) -> Result<(), ObjectError> {
+        let mut listed = BTreeMap::new();
+        for object in objects {
+            let name = self.name_of(object.extent);
+            if listed.last_key_value().is_none_or(|(last, _)| *last < name) {
+                let after = self.name_of(ExtentId(object.extent.0 - 1));
+                let page = self.insist("list", 0, || self.objects.list_sized(&self.folder, Some(&after), PAGE)).await;
+                listed = BTreeMap::from_iter(page);
+            }
+            let fate = match listed.get(&name) {
+                Some(&size) if size == blocks::stored_bytes(object.blocks().end) => continue,
+                Some(_) => "has the wrong size",
+                None => "is missing",
+            };
+            return Err(ObjectError(format!(
+                "the object {name} in {} {fate}, and the log needs it. Copy all of the cluster's folder there first",
+                self.objects.location()
+            )));
+        }
+        Ok(())
+    }
+}
+
+fn parts_of(span: Span) -> impl Iterator<Item = Span> {
+    (0..span.length)
+        .step_by(PART_BYTES as usize)
+        .map(move |start| span.slice(start..span.length.min(start + PART_BYTES)))
+}

@@ -1,0 +1,76 @@
+//! Following extents that have moved to the bucket.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use weir_catalog::extents::{ExtentId, Span};
+use weir_catalog::settings::{ReadSettings, Settings};
+use weir_runtime::faults::reached;
+
+use super::{ReadError, Store, reader};
+use crate::{Bucket, Objects};
+
+type Open = dyn Fn(&Settings) -> Option<Rc<dyn Objects>>;
+
+/// A process's way to whichever bucket the settings name.
+pub(super) struct BucketAccess {
+    open: Box<Open>,
+    /// The one that was last read from, with the job's settings of that time.
+    latest: RefCell<Option<(String, Bucket)>>,
+}
+
+impl Store {
+    /// Lets it read and move offloaded extents. `open` gives the bucket that some settings name, if they name one.
+    pub fn with_bucket(self, open: impl Fn(&Settings) -> Option<Rc<dyn Objects>> + 'static) -> Store {
+        Store { bucket: Some(Rc::new(BucketAccess { open: Box::new(open), latest: RefCell::default() })), ..self }
+    }
+
+    pub(crate) fn can_open_bucket(&self) -> bool {
+        self.bucket.is_some()
+    }
+
+    pub(crate) fn open_bucket(&self, settings: &Settings) -> Option<Bucket> {
+        let objects = (self.bucket.as_ref()?.open)(settings)?;
+        Some(Bucket::new(self.host.clone(), self.meta.clone(), Store { bucket: None, ..self.clone() }, objects))
+    }
+
+    /// Reads each span from where its extent is. That may change meanwhile, but only from the stores to the bucket.
+    pub(super) async fn read_anywhere(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
+        let (mut outcome, mut objects) = (reader::read(self, spans).await, BTreeMap::new());
+        while let Err(ReadError::Offloaded { extent, object }) = outcome {
+            let known = |span: &Span| Some((span.extent, self.directory.known(span.extent)?.object?));
+            objects.extend(spans.iter().filter_map(known).chain([(extent, object)]));
+            let stored = Vec::from_iter(spans.iter().copied().filter(|span| !objects.contains_key(&span.extent)));
+            outcome = reader::read(self, &stored).await;
+        }
+        let Some((&extent, &object)) = objects.first_key_value() else { return outcome };
+        let mut stored = outcome?.into_iter();
+        let Some(offloaded) = Box::pin(self.read_objects(spans, &objects)).await else {
+            let alive = self.directory.locate(objects.keys().copied().collect()).await;
+            let gone = objects.into_keys().find(|extent| !alive.contains_key(extent));
+            return Err(gone.map_or(ReadError::Offloaded { extent, object }, ReadError::Gone));
+        };
+        let mut offloaded = offloaded.into_iter();
+        let next = |span: &Span| if objects.contains_key(&span.extent) { offloaded.next() } else { stored.next() };
+        Ok(spans.iter().filter_map(next).collect())
+    }
+
+    async fn read_objects(&self, spans: &[Span], objects: &BTreeMap<ExtentId, ExtentId>) -> Option<Vec<Bytes>> {
+        reached("offloaded-extent-is-read");
+        let in_object = |span: &Span| Some(Span { extent: *objects.get(&span.extent)?, ..*span });
+        let spans = Vec::from_iter(spans.iter().filter_map(in_object));
+        self.current_bucket().await?.read_unless_failing(&spans).await
+    }
+
+    async fn current_bucket(&self) -> Option<Bucket> {
+        let access = self.bucket.as_ref()?;
+        let settings = self.meta.query(ReadSettings).await?;
+        let mut latest = access.latest.borrow_mut();
+        if latest.as_ref().is_none_or(|(job, _)| *job != settings.job) {
+            *latest = self.open_bucket(&settings).map(|bucket| (settings.job, bucket));
+        }
+        latest.as_ref().map(|(_, bucket)| bucket.clone())
+    }
+}

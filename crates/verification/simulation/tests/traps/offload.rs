@@ -1,0 +1,209 @@
+//! Settled log in a bucket.
+
+use bytes::Bytes;
+use futures::future::join_all;
+use weir_catalog::extents::{Census, ExtentId, LastObject, ListOffloaded};
+use weir_catalog::log::Survey;
+use weir_engine::Connections;
+use weir_engine::connections::S3;
+use weir_kafka::{Client, Consumer, TopicPartition};
+use weir_simulation::{Administrator, Shape, Trial, story_with_offloaded_backups, story_with_offloading};
+use weir_simulator::{Machine, PlantedBug, Process, Simulation, check_seeds};
+
+use super::{MINUTE, SECOND, processes, running, strike};
+
+#[test]
+fn seeds_in_which_the_log_moves_to_a_bucket_pass() {
+    let summary = check_seeds(0..80, story_with_offloading);
+    for case in ["extent-is-offloaded", "offloaded-extent-is-read", "offload-is-refused"] {
+        assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
+    }
+}
+
+#[test]
+fn log_in_a_bucket_is_backed_up_and_restored() {
+    check_seeds(0..24, story_with_offloaded_backups);
+}
+
+#[test]
+fn uploads_that_the_bucket_acknowledges_and_loses_cost_no_copy() {
+    let story = async |simulation: Simulation| {
+        let trial = offloading(&simulation).await;
+        trial.cluster.bucket.set_loses_state(true);
+        simulation.sleep(SECOND * 30).await;
+        trial.cluster.bucket.set_loses_state(false);
+        until_more_has_moved(&simulation, &trial).await;
+        trial.finish().await;
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("offload-skips-reading-back", "the log needs an object").assert_caught(0..3, story);
+}
+
+#[test]
+fn nor_does_a_machine_that_the_buckets_name_leads_to_another_server() {
+    let story = async |simulation: Simulation| {
+        let trial = offloading(&simulation).await;
+        // It leads a partition, and so has copies to upload.
+        let leader = trial.cluster.query(Survey).await.0.brokers[0].address.host.clone();
+        let (buckets, machine) = (&trial.cluster.buckets, &simulation.machine(&leader));
+        buckets.mislead(Some(machine));
+        machine.process("log").crash();
+        simulation.until(MINUTE * 10, "uploads to go astray", || buckets.other.ids().len() >= 10).await;
+        buckets.mislead(None);
+        machine.process("log").crash();
+        trial.finish().await;
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("uploader-checks-itself", "the log needs an object").assert_caught(0..3, story);
+}
+
+#[test]
+fn the_settings_lead_only_to_a_bucket_that_has_all_of_the_log() {
+    let story = async |simulation: Simulation| {
+        let trial = offloading(&simulation).await;
+        let (old, new) = (&trial.cluster.bucket, &trial.cluster.buckets.other);
+        let administrator = Administrator::new(&simulation, &trial.cluster);
+        let s3 = S3 { bucket: "new".into(), prefix: "".into(), endpoint: None, region: None, credentials_file: None };
+        let switch = async || administrator.connect(Connections { s3: Some(s3.clone()), ..Default::default() }).await;
+        assert!(format!("{:#}", switch().await.unwrap_err()).contains("is missing, and the log needs it"));
+
+        // This broker has read an upload back that the copy will lack, and says so only after the switch.
+        let bucket = old.clone();
+        let late = strike(&simulation, "offload-before-finish", move |process: &Process| {
+            process.pause();
+            bucket.set_away(true);
+        });
+        let late = late.await;
+        simulation.sleep(SECOND / 5).await;
+        let needed = trial.cluster.query(ListOffloaded(ExtentId(0))).await.0;
+        let mut copy = old.with_contents(|contents| contents.clone());
+        copy.retain(|name, _| needed.iter().any(|it| name.ends_with(&format!("{:016x}", it.extent.0))));
+        if !copy.is_empty() {
+            new.with_contents(|it| it.extend(copy.iter().map(|(name, bytes)| (name.clone(), bytes.slice(1..)))));
+            assert!(format!("{:#}", switch().await.unwrap_err()).contains("has the wrong size"));
+        }
+        new.with_contents(|contents| *contents = copy);
+        switch().await.unwrap();
+        late.resume();
+        until_more_has_moved(&simulation, &trial).await;
+        trial.finish().await;
+    };
+    check_seeds(0..4, story);
+    PlantedBug::new("offload-ignores-settings", "the log needs an object").assert_caught(0..20, story);
+}
+
+#[test]
+fn objects_that_are_missing_damaged_or_swapped_give_no_record_until_they_are_back() {
+    check_seeds(0..6, async |simulation| {
+        let trial = offloading(&simulation).await;
+        until_all_has_moved(&simulation, &trial).await;
+        let (bucket, way) = (&trial.cluster.bucket, simulation.seed() % 3);
+        let sound = bucket.with_contents(|contents| contents.clone());
+        let spoil = |((name, bytes), other): ((&String, &Bytes), &Bytes)| match way {
+            0 => (name.clone(), bytes.iter().map(|byte| !byte).collect()),
+            1 => (name.clone(), other.iter().copied().cycle().take(bytes.len()).collect()),
+            _ => (name.clone(), bytes.clone()),
+        };
+        bucket.with_contents(|it| *it = sound.iter().zip(sound.values().cycle().skip(1)).map(spoil).collect());
+        bucket.set_denies_objects(way == 2);
+        assert!(simulation.host().timeout(MINUTE, read_first(&simulation, &trial)).await.is_err());
+
+        bucket.with_contents(|contents| contents.extend(sound));
+        bucket.set_denies_objects(false);
+        trial.finish().await;
+    });
+}
+
+/// Here the job has its snapshots on the stores, and brokers keep no records in memory.
+#[test]
+fn consumers_that_wait_for_the_bucket_hold_up_neither_producers_nor_the_job() {
+    let story = async |simulation: Simulation| {
+        let trial = offloading(&simulation).await;
+        simulation.sleep(MINUTE).await;
+        trial.cluster.bucket.set_away(true);
+        let consumers = join_all((0..200).map(async |_| {
+            loop {
+                read_first(&simulation, &trial).await;
+                simulation.sleep(SECOND * 5).await;
+            }
+        }));
+        let keeping_up = async {
+            simulation.sleep(SECOND * 10).await;
+            for _ in 0..4 {
+                simulation.within(SECOND * 15, "the job to keep up", trial.expect_to_catch_up()).await;
+            }
+        };
+        futures::future::select(Box::pin(consumers), Box::pin(keeping_up)).await;
+        trial.cluster.bucket.set_away(false);
+        until_more_has_moved(&simulation, &trial).await;
+        trial.finish().await;
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("offloaded-reads-never-give-up", "the job to keep up").assert_caught(0..3, story);
+}
+
+/// If all machines have old disks, only the bucket can show it. Brokers must not count on until it no longer does.
+#[test]
+fn nothing_moves_to_a_bucket_that_knows_more_than_the_voters() {
+    let story = async |simulation: Simulation| {
+        let trial = running(&simulation, Shape { has_bucket: true, ..shape() }).await;
+        until_more_has_moved(&simulation, &trial).await;
+        let (cluster, bucket) = (&trial.cluster, &trial.cluster.bucket);
+        bucket.set_away(true);
+        simulation.sleep(SECOND * 10).await;
+        let last = cluster.query(LastObject).await;
+        cluster.machines.iter().for_each(Machine::cut_power);
+        simulation.sleep(SECOND).await;
+        let of_lost_future = weir_store::object_name(cluster.tool().cluster, ExtentId(last.0 + 1));
+        bucket.with_contents(|contents| contents.insert(of_lost_future.clone(), Bytes::new()));
+        let before = bucket.ids();
+        bucket.set_away(false);
+        cluster.machines.iter().for_each(Machine::start);
+        simulation.sleep(MINUTE).await;
+        assert_eq!((bucket.ids(), cluster.query(LastObject).await), (before, last), "a newer bucket was changed");
+
+        bucket.with_contents(|contents| contents.remove(&of_lost_future));
+        trial.finish().await;
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("offload-skips-check", "a newer bucket was changed").assert_caught(0..3, story);
+}
+
+fn shape() -> Shape {
+    let mut shape = Shape::usual(2).offloading_log();
+    (shape.job.interval, shape.job.partitions, shape.log.tail_bytes) = (SECOND, 2, 0);
+    shape
+}
+
+/// A cluster that has some of its log in the bucket, and nothing else.
+async fn offloading(simulation: &Simulation) -> Trial {
+    let trial = running(simulation, shape()).await;
+    trial.input.quicken();
+    simulation.sleep(SECOND * 30).await;
+    until_more_has_moved(simulation, &trial).await;
+    trial
+}
+
+async fn until_more_has_moved(simulation: &Simulation, trial: &Trial) {
+    let before = trial.cluster.query(Census).await.offloaded_bytes;
+    let moving = async {
+        while trial.cluster.query(Census).await.offloaded_bytes <= before {
+            simulation.sleep(SECOND).await;
+        }
+    };
+    simulation.within(MINUTE * 10, "more of the log to move", moving).await;
+}
+
+async fn until_all_has_moved(simulation: &Simulation, trial: &Trial) {
+    trial.input.stop();
+    simulation.sleep(MINUTE).await;
+    // They may have read ahead.
+    processes(trial, "log").iter().for_each(Process::crash);
+}
+
+/// Waits until the oldest readings, or any later ones, are given for offset 0.
+async fn read_first(simulation: &Simulation, trial: &Trial) {
+    let client = Client::new(&simulation.host(), trial.cluster.brokers());
+    let mut consumer = Consumer::new(&client, Default::default(), vec![(TopicPartition::new("readings", 0), 0)]);
+    while consumer.next().await.unwrap().next_offset == 0 {}
+}
