@@ -72,6 +72,11 @@ impl Mark {
 }
 
 impl History {
+    /// For records that come under the cluster's retention after their marks have gone. Nothing more may be written.
+    pub fn demand_mark(&mut self) {
+        self.bytes_written += 1;
+    }
+
     /// The time of each mark, and where the partitions of `topic` ended then.
     pub fn marks_of(&self, topic: &Topic) -> impl Iterator<Item = (u64, Vec<i64>)> {
         self.marks.iter().map(|mark| (mark.clock_ms, topic.ids().map(|id| mark.end_of(id)).collect()))

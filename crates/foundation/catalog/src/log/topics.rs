@@ -150,6 +150,9 @@ impl Command for ConfigureTopic {
             return Err(TopicRefusal::JobNeedsIt);
         }
         if !self.is_trial && config != topic.config {
+            if topic.config.age_ms().is_some() && config.age_ms().is_none() {
+                log.history.demand_mark();
+            }
             topic.config = config;
             // The next tick says what is old enough by the new settings.
             topic.ids().for_each(|id| log.partitions[id.0 as usize].segments.ripe_end = 0);
