@@ -9,7 +9,7 @@ use weir::Connections;
 use weir_catalog::Query;
 use weir_catalog::extents::{Census, Locate};
 use weir_catalog::job::{Job, JobState};
-use weir_catalog::log::{ConfigureTopic, FindRecords, PartitionId, Want};
+use weir_catalog::log::{ConfigureTopic, FindRecords, Survey, Want};
 use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, Status};
 use weir_kafka::{BatchReader, Client, Consumer, Producer, TopicPartition};
 use weir_meta::{Meta, Voters};
@@ -165,7 +165,8 @@ fn settled_log_moves_to_the_bucket_and_is_read_followed_and_deleted_there() {
 /// Waits until the record at `offset` is only in the bucket, and no more is to follow.
 fn await_move(cluster: &LocalCluster, offset: i64) {
     let has_moved = |_: &Status| {
-        let want = Want { partition: PartitionId(0), offset, timestamp: i64::MIN, bytes: 1 };
+        let partition = ask(cluster, Survey).0.topics[TOPIC].partition(0).unwrap();
+        let want = Want { partition, offset, timestamp: i64::MIN, bytes: 1 };
         let extent = ask(cluster, FindRecords(vec![want]))[0].1[0].span.extent;
         let location = ask(cluster, Locate(vec![extent])).remove(0);
         location.is_some_and(|it| it.replicas.is_empty()) && ask(cluster, Census).settled_extents == 0

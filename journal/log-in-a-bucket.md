@@ -1,0 +1,39 @@
+# Settled log moves to the bucket
+
+## The problem
+
+At list prices, 35 days of log on disks were $10 of the $17 that a billion readings cost. Recoding leaves about 4 bytes a reading, but three copies of those
+at $0.08 a GB-month cost ten times what one copy does in a bucket at $0.023.
+
+## The choice: an extent keeps its id
+
+Only the first was built. The others were ruled out on paper, so they have no numbers.
+
+1. **The catalog gives an extent an object in place of its copies** (`catalog/extents/offload.rs`). The store's client follows it there (`store/client/offloaded.rs`), and no reader of the log changed.
+   The object is an ordinary one, so the sweep, its guards against copies and old disks, backups and restores needed a few lines.
+2. **Write segments straight to the bucket.** That saves three copies of 4 bytes a reading on the disks and the network. But recoding would then stop in an outage, when the disks most need it.
+3. **Copy a segment to an object, and change the index.** Pages of the index hold spans, so each would have to be written again, and the move would have to know every format.
+
+## What keeps it safe
+
+| danger | guard | planted bug |
+| --- | --- | --- |
+| The bucket acknowledges an upload, and lacks it | all of it is read back, and checked, before the copies go | `offload-skips-reading-back` |
+| The bucket's name leads one machine to another server | a broker on another machine reads it back | `uploader-checks-itself` |
+| `weir set s3` races with a move | the check pauses moves until its session ends, and new settings void the uploads under way | `offload-ignores-settings` |
+| Brokers of a cluster with old disks name objects, until the bucket no longer looks newer and is swept | each upload first looks for newer objects | `offload-skips-check` |
+| Consumers of old log wait through an outage in all 32 places that a broker has for reads from history, which the job shares | while requests fail, one read waits and the others give up | `offloaded-reads-never-give-up` |
+| A new leader needs producers' sequence numbers from the bucket | an extent stays while any of them lie in it | none |
+
+The check of a new bucket compares its listing's sizes with the catalog. Reading each object's end, as the check of state does, would take a request for each, where this takes one for 900.
+
+## What we found
+
+- A backup lets go of extents in the order of their ids, and objects come last. So letting go of a dead, offloaded extent would have deleted an object that was yet to be copied. This was found by reading.
+- A topic that gave up its own retention kept its old records until some topic was written to, since only a write made a mark. Seed 31 of the new story found it.
+
+## What is left
+
+- Nothing scrubs the bucket. A sweep notices a missing object, but damage is found only by a reader.
+- An image of all disks that is taken during an upload, and started after the move has finished, sweeps that object if the bucket has nothing newer. It has the copies itself, but the newer disks do not.
+- A backup that follows the cluster copies such an extent twice: from the stores, and then as an object.
