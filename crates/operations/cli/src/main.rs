@@ -8,7 +8,6 @@ mod credentials;
 mod epoch;
 mod explain;
 mod help;
-mod hot_code;
 mod idle;
 mod import;
 mod job;
@@ -117,9 +116,6 @@ fn main() -> ExitCode {
     if matches!(command, Command::Role(_)) {
         // Linux names a process after its file, and a machine starts these from `/proc/self/exe`.
         _ = std::fs::write("/proc/self/comm", "weir");
-    }
-    if matches!(command, Command::Machine(_)) {
-        hot_code::use_huge_pages();
     }
     let machine = match &command {
         Command::Machine(machine) => Some(machine.name().to_owned()),
