@@ -152,7 +152,7 @@ fn settled_log_moves_to_the_bucket_and_is_read_followed_and_deleted_there() {
     fail(dir, "set s3 default --dir .", "cannot move back to the stores");
     fail(dir, "set s3.prefix elsewhere --dir .", "is missing, and the log needs it");
     std::fs::rename(server.bucket_folder().join("some/job"), server.bucket_folder().join("elsewhere")).unwrap();
-    succeed(dir, "set s3.prefix elsewhere --dir .");
+    succeed(dir, &format!("set s3.prefix elsewhere --job {WEIR} --dir ."));
     assert!(can_read(&cluster, 0..6000, PATIENCE));
     let logs = cluster.log_tails(1000);
     assert!(!logs.contains("a-wrong-secret") && !logs.contains(S3Server::SECRET));

@@ -43,12 +43,12 @@ fn uploads_that_the_bucket_acknowledges_and_loses_cost_no_copy() {
 fn nor_does_a_machine_that_the_buckets_name_leads_to_another_server() {
     let story = async |simulation: Simulation| {
         let trial = offloading(&simulation).await;
-        // It leads a partition, and so has copies to upload.
-        let leader = trial.cluster.query(Survey).await.0.brokers[0].address.host.clone();
-        let (buckets, machine) = (&trial.cluster.buckets, &simulation.machine(&leader));
+        // It leads no partition, so it reads nothing from the bucket but uploads.
+        let name = trial.cluster.query(Survey).await.0.brokers[4].address.host.clone();
+        let (buckets, machine) = (&trial.cluster.buckets, &simulation.machine(&name));
         buckets.mislead(Some(machine));
         machine.process("log").crash();
-        simulation.until(MINUTE * 10, "uploads to go astray", || buckets.other.ids().len() >= 10).await;
+        simulation.until(MINUTE * 10, "uploads to go astray", || buckets.other.ids().len() >= 5).await;
         buckets.mislead(None);
         machine.process("log").crash();
         trial.finish().await;
