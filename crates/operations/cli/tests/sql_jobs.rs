@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use weir_servers::kafka::Broker;
+
 use crate::command::{fail, succeed};
 use crate::tutorial::shell::Shell;
 
@@ -17,6 +19,7 @@ wait_for() {
     local covered='SELECT sum(next_offset) FROM epoch_offsets WHERE epoch = (SELECT max(epoch) FROM epochs)'
     for try in {1..900}; do [[ $(ask "$covered") == $1 ]] && return; sleep 0.2; done; false
 }
+caught_up() { for try in {1..900}; do [[ $(ask "$1") == *catching* ]] || break; sleep 0.2; done; ask "$1"; }
 events() {
     for round in $(seq $1 $2); do
         seq 100 | sed "s/.*/&|{\"id\": \"$round-&\", \"customer\": &, \"units\": 2, \"used_at\": \"2027-01-01T0$((round % 2)):30:00Z\"}/"
@@ -74,6 +77,31 @@ fn usage_is_billed_once_through_repeats_a_destroyed_machine_a_rescale_and_a_rest
         weir restore --dir data --from copy --machines 3; connect; events 200 201 | send events
         for try in {1..900}; do [[ $(ask 'SELECT sum(units) FROM usage') == 40200 ]] && break; sleep 0.2; done");
     assert_eq!(run(balances), "6.040000|-6.040000|1\n8.060000|-1.060000|1\n6.040000|0.960000|98");
+    run("weir new --sql usage; echo 'CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM events' >> usage.sql");
+    succeed(&dir, "upgrade --dir data --job usage.sql");
+    assert_eq!(run("caught_up 'SELECT count FROM total'"), "20100");
+}
+
+#[test]
+fn a_source_reads_apache_kafka_and_reads_it_again_for_a_new_view() {
+    let (broker, dir) = (Broker::start(), tempfile::tempdir().unwrap());
+    let (java, mut shell) = (broker.java_client(), Shell::start(dir.path(), dir.path(), &dir.path().join("data")));
+    java.run(
+        r#"create t 2; begin a; send a t 0 {"n":100}; abort a; send - t 0 {"n":1} {"n":2}; send - t 1 {"n":2} bad"#,
+    );
+    fs::write(dir.path().join("kafka.toml"), format!("[kafka]\nbrokers = ['{}']", broker.address)).unwrap();
+    let first = "CREATE SOURCE s (n INT) WITH (topic = 't', dedup_by = 'n', dedup_for = '1 day');
+        CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM s;";
+    fs::write(dir.path().join("job.sql"), first).unwrap();
+    succeed(&dir, "up --dir data --job job.sql --machines 1 --workers 2 --interval 500ms --connections kafka.toml");
+    shell.run(&format!("{HELPERS}connect; wait_for 6\n"));
+
+    let added = "CREATE MATERIALIZED VIEW squares AS SELECT sum(n * n) AS squares FROM s";
+    fs::write(dir.path().join("job.sql"), format!("{first}{added}")).unwrap();
+    succeed(&dir, "upgrade --dir data --job job.sql");
+    java.run(r#"send - t 1 {"n":3}"#);
+    let both = "wait_for 7; caught_up 'SELECT sum, squares, (SELECT count(*) FROM rejects) FROM total, squares'\n";
+    assert_eq!(shell.run(both), "6|14|1\n");
 }
 
 #[test]
@@ -90,7 +118,7 @@ fn an_upgrade_adds_changes_and_drops_views_and_a_kept_epoch_has_the_old_ones() {
     fs::write(&job, format!("\u{feff}{}{added}", first.replace("credit, 0", "credit, 1")).replace('\n', "\r\n"))
         .unwrap();
     assert!(succeed(&dir, upgrade).contains("New: days"));
-    run("for try in {1..900}; do [[ $(ask 'TABLE days') == *catching* ]] || break; sleep 0.2; done");
+    run("caught_up 'SELECT FROM days'");
     assert_eq!(
         run(r#"ask 'SELECT "Day", odd, pg_typeof(odd), avg, part FROM days ORDER BY odd'"#),
         "2027-01-01|1|integer|2.0000000000000000|-12\n2027-01-01||integer|2.0000000000000000|-12"

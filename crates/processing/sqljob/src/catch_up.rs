@@ -18,6 +18,9 @@ use weir_views::{Changes, Plan, Role};
 
 use crate::job::Output;
 
+/// Followed by a topic, it is what an upgrade drops in order to read only what is left of that.
+pub(crate) const EXPIRED_RECORDS_OF: &str = "expired records of ";
+
 /// What flows from one part to the next.
 #[derive(Clone)]
 pub(crate) struct Batch {
@@ -30,6 +33,8 @@ pub(crate) struct Part {
     /// That of its state.
     pub name: String,
     pub inputs: Vec<usize>,
+    /// It is a source whose history may begin wherever its topic now does.
+    pub may_lack_expired: bool,
     kind: Kind,
 }
 
@@ -78,15 +83,16 @@ pub(crate) struct CatchUp {
     pub parts: Rc<[Part]>,
     known: Common<Known>,
     duties: OnceCell<Duties>,
-    /// For each source, whether this worker has yet to get back to where it was in the topic.
+    /// For each source, whether at the latest barrier this worker had yet to get back to where it was in the topic.
     pub is_replaying: Vec<Cell<bool>>,
 }
 
 impl CatchUp {
-    pub fn new(pipeline: &Pipeline, plan: &Plan, outputs: &[Output]) -> Rc<CatchUp> {
+    pub fn new(pipeline: &Pipeline, plan: &Plan, outputs: &[Output], partial_topics: &BTreeSet<String>) -> Rc<CatchUp> {
         let nodes = plan.nodes.iter().map(|node| Part {
             name: format!("node {:032x}", node.id),
             inputs: node.inputs.clone(),
+            may_lack_expired: matches!(node.role(), Role::Source(source) if partial_topics.contains(&source.topic)),
             kind: match node.role() {
                 Role::Source(source) => Kind::Source { topic: source.topic.clone() },
                 Role::Stateless => Kind::Stateless,
@@ -96,6 +102,7 @@ impl CatchUp {
         let outputs = outputs.iter().map(|output| Part {
             name: output.view.table.clone(),
             inputs: vec![output.node],
+            may_lack_expired: false,
             kind: Kind::Output { label: output.label() },
         });
         let parts: Rc<[Part]> = nodes.chain(outputs).collect();
@@ -186,10 +193,13 @@ async fn check(
         ensure!(!read_by_others.contains(topic), "a job in Rust has read the topic '{topic}'. Use a new cluster");
         if duties[place].replays {
             let beginnings = weir::log::locate(environment, topic, |_: Record<'_>| ()).start().await?;
-            if let Some((partition, offset)) = beginnings.into_iter().find(|&(_, offset)| offset > 0) {
+            if let Some((partition, offset)) =
+                beginnings.into_iter().find(|&(_, offset)| offset > 0 && !part.may_lack_expired)
+            {
                 bail!(
                     "{} needs all records of the topic '{topic}', and those before offset {offset} of partition \
-                     {partition} have expired. Leave the source as it was, and build on a view that groups or joins it",
+                     {partition} have expired. Leave the source as it was, and build on a view that groups or joins it. \
+                     Or let new and changed views lack those records, with `--drop '{EXPIRED_RECORDS_OF}{topic}'`",
                     needing(parts, &duties, place).map_or("the new job".into(), |label| format!("the {label}"))
                 );
             }

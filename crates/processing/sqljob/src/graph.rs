@@ -1,5 +1,6 @@
 //! Lays a plan out as a pipeline.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use weir::ledger::Ledger;
@@ -25,11 +26,11 @@ pub(crate) struct Graph<'a> {
     pub buffer_bytes: usize,
 }
 
-pub(crate) fn lay_out(pipeline: &Pipeline, plan: &Rc<Plan>, outputs: &[Output]) {
+pub(crate) fn lay_out(pipeline: &Pipeline, plan: &Rc<Plan>, outputs: &[Output], partial_topics: &BTreeSet<String>) {
     let (ledger, rejects) = (Ledger::new(pipeline), pipeline.side_output());
     let buffers = outputs.len() + plan.nodes.iter().filter(|node| matches!(node.role(), Role::Keyed)).count();
     let buffer_bytes = (pipeline.environment().settings.memory_budget as usize / 8 / buffers).min(MOST_BUFFERED_BYTES);
-    let catch_up = CatchUp::new(pipeline, plan, outputs);
+    let catch_up = CatchUp::new(pipeline, plan, outputs, partial_topics);
     let graph = Graph {
         pipeline,
         plan: plan.clone(),

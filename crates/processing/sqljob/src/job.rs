@@ -12,6 +12,7 @@ use weir_catalog::log::check_topic_name;
 use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
 use weir_views::{Plan, Relation, RelationKind, Role};
 
+use crate::catch_up::EXPIRED_RECORDS_OF;
 use crate::source::REJECTS;
 
 /// Begins a stored job. The plan inside has a version of its own.
@@ -31,6 +32,8 @@ pub struct SqlJob {
     names: BTreeMap<String, String>,
     names_made: u64,
     views: BTreeSet<String>,
+    /// The topics whose expired records its new views may do without.
+    partial_topics: BTreeSet<String>,
 }
 
 /// A materialized view, or a sink.
@@ -61,9 +64,16 @@ impl SqlJob {
         })?;
         ensure!(!outputs.is_empty(), "the job would show nothing: add a CREATE MATERIALIZED VIEW");
         let views = outputs.into_iter().map(|output| output.view.name).collect();
-        let job = SqlJob { plan: plan.to_bytes(), names, names_made, views };
+        let job = SqlJob { plan: plan.to_bytes(), names, names_made, views, partial_topics: BTreeSet::new() };
         ensure!(job.store().len() <= MOST_STORED_BYTES, "the plan is too large: put long lists of values in a source");
         Ok(job)
+    }
+
+    /// Lets its new views begin with what the log still has, of each topic whose expired records the upgrade `drops`.
+    #[must_use]
+    pub fn dropping(self, drops: &BTreeSet<String>) -> SqlJob {
+        let topics = drops.iter().filter_map(|name| name.strip_prefix(EXPIRED_RECORDS_OF));
+        SqlJob { partial_topics: topics.map(String::from).collect(), ..self }
     }
 
     /// What the catalog keeps.
@@ -96,7 +106,7 @@ impl SqlJob {
         assert!(has_ledger, "a job in SQL writes to Weir's own ledger, and cannot have the setting `postgres`");
         let plan = Plan::from_bytes(&self.plan).expect("it has been read before");
         let outputs = outputs(&plan, |signature| self.names.get(&signature).cloned()).expect("they have been checked");
-        crate::graph::lay_out(pipeline, &Rc::new(plan), &outputs);
+        crate::graph::lay_out(pipeline, &Rc::new(plan), &outputs, &self.partial_topics);
     }
 }
 

@@ -3,13 +3,14 @@
 //! The offsets stand still at where the upgrade found them. How far a reader has come on its way back there is kept in
 //! each partition's fingerprint, so a replay goes on after a crash, and with any number of workers.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
 use anyhow::Result;
 use async_trait::async_trait;
+use futures::future::LocalBoxFuture;
 use weir::{Appended, Partitions, Reader, Source};
 use weir_runtime::Moment;
 use weir_runtime::faults::{planted, reached, show};
@@ -38,6 +39,10 @@ struct Mark<'a> {
 }
 
 impl Mark<'_> {
+    fn write(&self) -> String {
+        format!("{} {} {}", self.round, self.offset, self.of_topic)
+    }
+
     fn read(fingerprint: &str) -> Option<Mark<'_>> {
         let mut words = fingerprint.splitn(3, ' ');
         Some(Mark { round: words.next()?.parse().ok()?, offset: words.next()?.parse().ok()?, of_topic: words.next()? })
@@ -77,7 +82,7 @@ impl<S: Source<Record = Read>> Source for Replayable<S> {
 
     fn open(&self, offsets: Offsets) -> ReplayingReader<S> {
         let (topic, catch_up, fingerprints) = (self.topic.clone(), self.catch_up.clone(), self.fingerprints.take());
-        ReplayingReader { topic, catch_up, part: self.part, offsets, fingerprints, reader: OnceCell::new() }
+        ReplayingReader { topic, catch_up, part: self.part, offsets, fingerprints, earliest: None, reader: None }
     }
 
     fn insist_on(&self, identity: &str) {
@@ -96,39 +101,58 @@ pub(crate) struct ReplayingReader<S: Source> {
     /// The checkpoint's. Records before these are history.
     offsets: Offsets,
     fingerprints: BTreeMap<u32, String>,
-    /// Where to begin is known only once the state has been restored: by the first read, or the first barrier.
-    reader: OnceCell<S::Reader>,
+    /// Asks where the topic begins now, for a replay that may do without expired records.
+    earliest: Option<LocalBoxFuture<'static, Result<Offsets>>>,
+    /// The first read opens it, since where to begin is known only once the state has been restored.
+    reader: Option<S::Reader>,
 }
 
 impl<S: Source<Record = Read>> ReplayingReader<S> {
-    fn reader(&self) -> &S::Reader {
-        self.reader.get_or_init(|| {
-            let (mut beginnings, mut fingerprints) = (self.offsets.clone(), BTreeMap::new());
-            for (&partition, beginning) in &mut beginnings {
-                let mark = self.fingerprints.get(&partition).and_then(|it| Mark::read(it));
-                if self.catch_up.duty(self.part).replays {
-                    let resumed = mark.as_ref().filter(|it| it.round == self.catch_up.round()).map(|it| it.offset);
-                    resumed.filter(|resumed| resumed < beginning).inspect(|_| reached("replay-is-resumed"));
-                    *beginning = resumed.unwrap_or(0);
-                }
-                let mark = mark.filter(|mark| mark.offset == *beginning && !mark.of_topic.is_empty());
-                fingerprints.extend(mark.map(|mark| (partition, mark.of_topic.to_owned())));
+    /// Where this generation begins to read `partition`.
+    fn beginning(&self, partition: u32) -> Mark<'_> {
+        let (round, mark) = (self.catch_up.round(), self.fingerprints.get(&partition).and_then(|it| Mark::read(it)));
+        let offset = match self.catch_up.duty(self.part).replays {
+            true => mark.as_ref().filter(|mark| mark.round == round).map_or(0, |mark| mark.offset),
+            false => self.offsets[&partition],
+        };
+        Mark { round, offset, of_topic: mark.filter(|mark| mark.offset == offset).map_or("", |mark| mark.of_topic) }
+    }
+
+    fn poll_open(&mut self, task: &mut Context<'_>) -> Poll<Result<S::Reader>> {
+        let mut earliest = Offsets::new();
+        if self.catch_up.parts[self.part].may_lack_expired && self.is_replaying(0) {
+            let topic = self.topic.clone();
+            let asking = self.earliest.get_or_insert_with(|| Box::pin(async move { topic.start().await }));
+            let answer = ready!(asking.as_mut().poll(task));
+            self.earliest = None;
+            earliest = answer?;
+        }
+        let (mut beginnings, mut fingerprints) = (Offsets::new(), BTreeMap::new());
+        for (&partition, &end_of_history) in &self.offsets {
+            let Mark { offset, of_topic, .. } = self.beginning(partition);
+            if 0 < offset && offset < end_of_history {
+                reached("replay-is-resumed");
             }
-            self.catch_up.is_replaying[self.part].set(beginnings != self.offsets);
-            self.topic.resume_after(fingerprints);
-            self.topic.open(beginnings)
-        })
+            let kept = earliest.get(&partition).map_or(offset, |&earliest| earliest.clamp(offset, end_of_history));
+            beginnings.insert(partition, kept);
+            fingerprints.extend((kept == offset && !of_topic.is_empty()).then(|| (partition, of_topic.to_owned())));
+        }
+        self.topic.resume_after(fingerprints);
+        Poll::Ready(Ok(self.topic.open(beginnings)))
     }
 
     fn is_replaying(&self, unused: usize) -> bool {
         self.catch_up.duty(self.part).replays
-            && self.reader().offsets(unused).iter().any(|(partition, read)| *read < self.offsets[partition])
+            && match &self.reader {
+                Some(reader) => reader.offsets(unused).iter().any(|(partition, read)| *read < self.offsets[partition]),
+                None => self.offsets.iter().any(|(&partition, &end)| self.beginning(partition).offset < end),
+            }
     }
 
-    /// Where the topic's reader is, given one of [`Reader::offsets`].
-    fn position(&self, partition: u32, offset: i64) -> i64 {
-        match self.catch_up.is_replaying[self.part].get() {
-            true => offset.min(self.reader().offsets(0)[&partition]),
+    /// Where the topic's `reader` is at a barrier, given one of [`Reader::offsets`].
+    fn position(&self, reader: &S::Reader, partition: u32, offset: i64) -> i64 {
+        match self.catch_up.duty(self.part).replays {
+            true => offset.min(reader.offsets(0)[&partition]),
             false => offset,
         }
     }
@@ -136,56 +160,57 @@ impl<S: Source<Record = Read>> ReplayingReader<S> {
 
 impl<S: Source<Record = Read>> Reader<Read> for ReplayingReader<S> {
     fn poll_read(&mut self, task: &mut Context<'_>, records: &mut Vec<Read>) -> Poll<Result<()>> {
-        let (before, _) = (records.len(), self.reader());
-        ready!(self.reader.get_mut().expect("it has just been opened").poll_read(task, records))?;
-        if self.catch_up.is_replaying[self.part].get() {
+        if self.reader.is_none() {
+            self.reader = Some(ready!(self.poll_open(task))?);
+        }
+        let (before, is_replaying) = (records.len(), self.is_replaying(0));
+        ready!(self.reader.as_mut().expect("it has just been opened").poll_read(task, records))?;
+        if is_replaying {
             records[before..].iter_mut().for_each(|read| read.is_history = read.offset < self.offsets[&read.partition]);
-            self.catch_up.is_replaying[self.part].set(self.is_replaying(0));
             show(|| HistoryRead(records.len() - before));
         }
         Poll::Ready(Ok(()))
     }
 
     fn offsets(&self, unused: usize) -> Offsets {
-        let Some(reader) = self.reader.get() else { return self.offsets.clone() };
-        reader
-            .offsets(unused)
-            .into_iter()
-            .map(|(partition, read)| (partition, read.max(self.offsets[&partition])))
-            .collect()
+        let Some(reader) = &self.reader else { return self.offsets.clone() };
+        let offsets = reader.offsets(unused).into_iter();
+        offsets.map(|(partition, read)| (partition, read.max(self.offsets[&partition]))).collect()
     }
 
     /// No barrier falls inside a read of history, so at a barrier the topic's reader is where the job is.
+    ///
+    /// The engine asks this last of all before each barrier, so it also notes whether the replay is over.
     fn owed(&self, unused: usize) -> usize {
-        self.reader().owed(unused).max(if self.is_replaying(unused) { unused } else { 0 })
+        let is_replaying = self.is_replaying(unused);
+        self.catch_up.is_replaying[self.part].set(is_replaying);
+        self.reader.as_ref().map_or(0, |reader| reader.owed(unused)).max(if is_replaying { unused } else { 0 })
     }
 
     fn fingerprint(&self, partition: u32, offset: i64) -> Option<String> {
-        let (reader, offset) = (self.reader(), self.position(partition, offset));
-        Some(format!(
-            "{} {offset} {}",
-            self.catch_up.round(),
-            reader.fingerprint(partition, offset).unwrap_or_default()
-        ))
+        let Some(reader) = &self.reader else { return Some(self.beginning(partition).write()) };
+        let offset = self.position(reader, partition, offset);
+        let of_topic = &reader.fingerprint(partition, offset).unwrap_or_default();
+        Some(Mark { round: self.catch_up.round(), offset, of_topic }.write())
     }
 
     fn poll_appended(&mut self, task: &mut Context<'_>, unused: usize) -> Poll<Option<Appended>> {
-        self.reader.get_mut().map_or(Poll::Ready(None), |reader| reader.poll_appended(task, unused))
+        self.reader.as_mut().map_or(Poll::Ready(None), |reader| reader.poll_appended(task, unused))
     }
 
     fn gather_until(&self, moment: Moment) {
-        self.reader.get().inspect(|reader| reader.gather_until(moment));
+        self.reader.iter().for_each(|reader| reader.gather_until(moment));
     }
 
     fn backlog(&self) -> Option<u64> {
-        self.reader.get()?.backlog()
+        self.reader.as_ref()?.backlog()
     }
 
     fn unanswered(&self) -> Vec<(u32, i64)> {
-        self.reader.get().map(Reader::unanswered).unwrap_or_default()
+        self.reader.as_ref().map(Reader::unanswered).unwrap_or_default()
     }
 
     fn is_at_end(&self, partition: u32, offset: i64) -> bool {
-        self.reader.get().is_some_and(|reader| reader.is_at_end(partition, self.position(partition, offset)))
+        self.reader.as_ref().is_some_and(|it| it.is_at_end(partition, self.position(it, partition, offset)))
     }
 }

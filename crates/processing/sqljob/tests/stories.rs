@@ -99,7 +99,7 @@ fn a_sink_whose_view_is_changed_gets_the_difference() {
 }
 
 #[test]
-fn once_records_have_expired_a_view_can_build_on_state_but_not_on_them() {
+fn once_records_have_expired_a_view_can_build_on_state_and_does_without_them_only_if_told_to() {
     check_seeds(0..1, async |simulation| {
         let trial = Trial::start(&simulation, settings(), USAGE).await;
         keep_log_for(&trial, 1000).await;
@@ -114,6 +114,14 @@ fn once_records_have_expired_a_view_can_build_on_state_but_not_on_them() {
         trial.upgrade(&with_sink("true")).await.unwrap();
         assert_eq!(trial.view("shares").await.unwrap(), ["1|12"]);
         assert_eq!(trial.judge().await.behind, [].into());
+
+        keep_log_for(&trial, 86_400_000).await;
+        trial.send("events", [event(40), event(41), event(41)]).await;
+        trial.settle().await;
+        trial.upgrade_dropping(&format!("{USAGE}; {COUNTS}"), "expired records of events").await.unwrap();
+        trial.send("events", [event(7), event(42)]).await;
+        assert_eq!(trial.view("counts").await.unwrap(), ["3|42"]);
+        assert_eq!(trial.view("usage").await.unwrap(), ["0|66", "1|66", "2|66"]);
     });
 }
 

@@ -54,8 +54,12 @@ impl Trial {
 
     /// Returns once the new job has taken over.
     pub async fn upgrade(&self, statements: &str) -> Result<(), String> {
+        self.upgrade_dropping(statements, "nothing").await
+    }
+
+    pub async fn upgrade_dropping(&self, statements: &str, dropped: &str) -> Result<(), String> {
         let (statements, job) = plan(statements, &self.jobs.borrow());
-        let laid_out = job.clone();
+        let laid_out = job.clone().dropping(&[dropped.to_owned()].into());
         let upgrading =
             self.cluster.upgrade(move |pipeline| laid_out.lay_out(pipeline), &[weir::ask::Changes::ANY_PART]);
         upgrading.await.map_err(|error| format!("{error:#}"))?;

@@ -24,6 +24,8 @@ pub struct PlanRequest {
     pub previous: Option<String>,
     /// The number of the release that it will be.
     pub release: u64,
+    /// What the operator lets it do without.
+    pub drops: BTreeSet<String>,
 }
 
 /// What `weir plan-sql` prints, unless it refuses.
@@ -56,7 +58,8 @@ pub(crate) async fn plan(
 ) -> Result<(Program, Changes)> {
     let (digest, previous) = (digest_of_text(&statements), release.next.or(release.program).and_then(|it| it.plan));
     drops.extend(previous.as_ref().map(|_| Changes::ANY_PART.to_owned()));
-    let request = serde_json::to_vec(&PlanRequest { statements, previous, release: release.id.0 + 1 })?;
+    let request =
+        serde_json::to_vec(&PlanRequest { statements, previous, release: release.id.0 + 1, drops: drops.clone() })?;
     let ask = async {
         let mut command = tokio::process::Command::new(OWN_IMAGE);
         command.arg0("weir").arg("plan-sql").env_remove(crate::process::NODE_VARIABLE).kill_on_drop(true);
