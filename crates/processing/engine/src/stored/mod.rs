@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail};
 use serde::{Deserialize, Serialize};
 use weir_catalog::job::{Checkpoint, Epoch, Generation, LatestCheckpoint, ListSavepoints, Refusal};
+use weir_state::{StateError, StateFailure};
 
 pub use self::export::{Export, Origin};
 pub use self::lookup::{Found, FoundEntry, FoundState, Lookup, look_up};
@@ -131,7 +132,8 @@ async fn with_latest<T>(
             Err(_) => None,
         };
         let before = std::mem::replace(&mut latest, meta.query(LatestCheckpoint).await);
-        if let Some(error) = error.filter(|error| before == latest || !error.is::<weir_state::StateError>()) {
+        let is_of_files = |error: &anyhow::Error| error.is::<StateError>() || error.is::<StateFailure>();
+        if let Some(error) = error.filter(|error| before == latest || !is_of_files(error)) {
             return Err(error);
         }
     }
