@@ -26,6 +26,18 @@ the exchange bit-packed every byte: that was 11% of the profile in serde, and ab
 as much memory as the ids did, which made those flush and merge more often, and probably explains the bytes. The three changes were made together, so those shares are the profile's, and were not measured one by one.
 A worker's peak memory is 289 MB, against 154.
 
+## Many customers: go through state in its own order
+
+With a million customers, which nothing was tuned to, the job fell two minutes behind. A smaller case showed why: 400,000 customers with their prices and credits, and 1.6 million events, on two workers.
+Operators took keys in the order of their arrival, state lies in the order of their tokens, and each operator's cache held less than its state. So blocks were fetched and unpacked again and again.
+
+| | workers' CPU |
+| --- | --- |
+| keys in the order of arrival | 116 s, and stopped at 87% of the records |
+| parcels wait unopened, and their messages are sorted by token; a view may gather more before it writes to state | 21 s |
+
+That is still far more for each changed customer than the job in Rust pays, which keeps one value for each where SQL has six sorted maps.
+
 ## A view is published only when it has an answer
 
 The first idea was to write every change to the ledger, and mark the view as failing beside it. But the rows of such an epoch would stay

@@ -62,6 +62,33 @@ impl Outbox {
     }
 }
 
+/// Parcels that wait to be worked on together, each with the input that it came from.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    pub parcels: Vec<(usize, Bytes)>,
+    pub bytes: usize,
+}
+
+/// A key and its message, after what they are sorted by and the place of their parcel in its [`Inbox`].
+pub(crate) type Sorted<'a> = (u64, usize, &'a [u8], &'a [u8]);
+
+impl Inbox {
+    pub fn add(&mut self, input: usize, parcel: Bytes) {
+        self.bytes += parcel.len() + size_of::<(usize, Bytes)>();
+        self.parcels.push((input, parcel));
+    }
+
+    /// All messages, in the order of their keys' `place`. Those with one place stay in the order in which they came.
+    pub fn sorted(&self, place: impl Fn(&[u8]) -> u64) -> Vec<Sorted<'_>> {
+        let mut all = Vec::new();
+        for (number, (_, parcel)) in self.parcels.iter().enumerate() {
+            all.extend(unpack(parcel).map(|(key, message)| (place(key), number, key, message)));
+        }
+        all.sort_unstable_by_key(|&(place, number, key, _)| (place, number, key.as_ptr()));
+        all
+    }
+}
+
 /// The keys and messages in a parcel.
 pub(crate) fn unpack(mut parcel: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     std::iter::from_fn(move || {

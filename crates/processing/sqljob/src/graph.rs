@@ -29,7 +29,9 @@ pub(crate) struct Graph<'a> {
 pub(crate) fn lay_out(pipeline: &Pipeline, plan: &Rc<Plan>, outputs: &[Output], partial_topics: &BTreeSet<String>) {
     let (ledger, rejects) = (Ledger::new(pipeline), pipeline.side_output());
     let buffers = outputs.len() + plan.nodes.iter().filter(|node| matches!(node.role(), Role::Keyed)).count();
-    let buffer_bytes = (pipeline.environment().settings.memory_budget as usize / 8 / buffers).min(MOST_BUFFERED_BYTES);
+    // A view's changes all wait for the barrier anyway, and the ledger's share of the memory is free until then.
+    let memory = pipeline.environment().settings.memory_budget as usize;
+    let (buffer_bytes, output_bytes) = ((memory / 8 / buffers).min(MOST_BUFFERED_BYTES), memory / 8 / outputs.len());
     let catch_up = CatchUp::new(pipeline, plan, outputs, partial_topics);
     let graph = Graph {
         pipeline,
@@ -62,7 +64,7 @@ pub(crate) fn lay_out(pipeline: &Pipeline, plan: &Rc<Plan>, outputs: &[Output], 
     for ((part, output), sent) in outputs().zip(sent) {
         // This puts the view in the stage in which its health is known.
         let sent = sent.merge(branch(&mut judged).flat_map(|_| None));
-        let edits = publish::show(sent, output, &plan.nodes[output.node].types, health.of(part), buffer_bytes);
+        let edits = publish::show(sent, output, &plan.nodes[output.node].types, health.of(part), output_bytes);
         match topics.as_ref().zip(output.topic.as_ref()) {
             Some((topics, topic)) => sink::write(pipeline, edits, &output.view, health.of(part), topics, topic),
             None => edits.write_to(table::ViewTable::new(&ledger, &output.view)),

@@ -2,7 +2,6 @@
 //!
 //! So a view's table goes from one right answer to the next, and its `_changes` and its sinks never have anything else.
 
-use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::rc::Rc;
 
@@ -16,7 +15,7 @@ use weir_runtime::faults::{planted, reached};
 use weir_views::{Changes, Failure, Rows};
 
 use crate::catch_up::{Batch, CatchUp};
-use crate::exchange::{BUCKETS, Outbox, Parcel, bucket_of, deliver, unpack};
+use crate::exchange::{BUCKETS, Inbox, Outbox, Parcel, bucket_of, deliver};
 use crate::graph::Graph;
 use crate::health::{Failing, add};
 use crate::job::Output;
@@ -24,8 +23,6 @@ use crate::job::Output;
 /// The ledger holds no longer text.
 const LONGEST_ROW_BYTES: usize = 4 << 20;
 const ROWS_AT_ONCE: usize = 1024;
-/// What a change takes in memory beside its bytes.
-const CHANGE_BYTES: usize = 64;
 /// An entry's name is one of these, and then a change that is held back, or a row whose copies it counts.
 const HELD: u8 = 0;
 const COPIES: u8 = 1;
@@ -125,8 +122,7 @@ pub(crate) fn show(
         types: types.into(),
         has_key: output.view.key.is_some(),
         has_answer,
-        buffer: BTreeMap::new(),
-        bytes: 0,
+        buffer: Inbox::default(),
         buffer_bytes,
         maps: setup.maps(&output.view.table),
         may_hold_any: !planted("held-changes-are-forgotten"),
@@ -137,9 +133,8 @@ struct Showing {
     types: Vec<DataType>,
     has_key: bool,
     has_answer: Box<dyn Fn() -> bool>,
-    /// The weight of each [`Change`] of this epoch.
-    buffer: BTreeMap<Vec<u8>, i64>,
-    bytes: usize,
+    /// This epoch's [`Change`]s, and their weights.
+    buffer: Inbox,
     buffer_bytes: usize,
     maps: Maps<u16>,
     /// Whether `maps` may have changes that are held back.
@@ -151,14 +146,8 @@ impl BatchOperator for Showing {
     type Output = Edits;
 
     fn process(&mut self, parcels: Vec<Bytes>, _: &BatchOutput<Edits>) -> Result<()> {
-        for (change, weight) in parcels.iter().flat_map(|parcel| unpack(parcel)) {
-            let net = self.buffer.entry(change.into()).or_insert_with(|| {
-                self.bytes += change.len() + CHANGE_BYTES;
-                0
-            });
-            *net += i64::from_le_bytes(weight.try_into()?);
-        }
-        if self.bytes > self.buffer_bytes { self.hold_back() } else { Ok(()) }
+        parcels.into_iter().for_each(|parcel| self.buffer.add(0, parcel));
+        if self.buffer.bytes > self.buffer_bytes { self.hold_back() } else { Ok(()) }
     }
 
     fn end_epoch(&mut self, output: &BatchOutput<Edits>) -> Result<()> {
@@ -178,9 +167,20 @@ impl BatchOperator for Showing {
 }
 
 impl Showing {
-    fn take_buffer(&mut self) -> Vec<(Vec<u8>, i64)> {
-        self.bytes = 0;
-        std::mem::take(&mut self.buffer).into_iter().filter(|(_, weight)| *weight != 0).collect()
+    fn take_buffer(&mut self) -> Vec<(Bytes, i64)> {
+        let (buffer, mut netted) = (std::mem::take(&mut self.buffer), Vec::new());
+        for of_bucket in
+            buffer.sorted(|change| Change(change).bucket().into()).chunk_by_mut(|one, other| one.0 == other.0)
+        {
+            of_bucket.sort_unstable_by_key(|&(.., change, _)| change);
+            for equal in of_bucket.chunk_by(|one, other| one.2 == other.2) {
+                let weights =
+                    equal.iter().map(|&(.., weight)| i64::from_le_bytes(weight.try_into().expect("it is a weight")));
+                let ((_, parcel, change, _), weight) = (equal[0], weights.sum());
+                netted.extend((weight != 0).then(|| (buffer.parcels[parcel].1.slice_ref(change), weight)));
+            }
+        }
+        netted
     }
 
     fn hold_back(&mut self) -> Result<()> {
@@ -195,7 +195,7 @@ impl Showing {
     }
 
     /// Makes ready all that was held back.
-    fn release(&mut self, ready: &mut Vec<(Vec<u8>, i64)>, output: &BatchOutput<Edits>) -> Result<()> {
+    fn release(&mut self, ready: &mut Vec<(Bytes, i64)>, output: &BatchOutput<Edits>) -> Result<()> {
         let (buckets, end) =
             (Vec::from_iter((0..BUCKETS).filter(|it| self.maps.owns(it))), Bound::Excluded(&[COPIES][..]));
         buckets.iter().for_each(|it| self.maps.will_scan(it, (Bound::Excluded(&[HELD]), end), false, ROWS_AT_ONCE));
@@ -207,7 +207,7 @@ impl Showing {
                 for (name, weight) in held {
                     self.maps.set(&bucket, &name, None);
                     self.add_ready(
-                        ([&bucket.to_be_bytes(), &name[..]].concat(), postcard::from_bytes(&weight)?),
+                        ([&bucket.to_be_bytes(), &name[..]].concat().into(), postcard::from_bytes(&weight)?),
                         ready,
                         output,
                     )?;
@@ -221,8 +221,8 @@ impl Showing {
     /// Changes come in order, and those of one key are emitted together.
     fn add_ready(
         &mut self,
-        change: (Vec<u8>, i64),
-        ready: &mut Vec<(Vec<u8>, i64)>,
+        change: (Bytes, i64),
+        ready: &mut Vec<(Bytes, i64)>,
         output: &BatchOutput<Edits>,
     ) -> Result<()> {
         if ready.len() >= ROWS_AT_ONCE && !(self.has_key && have_one_key(&ready[ready.len() - 1], &change)) {
@@ -232,7 +232,7 @@ impl Showing {
         Ok(())
     }
 
-    fn emit(&mut self, ready: &mut Vec<(Vec<u8>, i64)>, output: &BatchOutput<Edits>) -> Result<()> {
+    fn emit(&mut self, ready: &mut Vec<(Bytes, i64)>, output: &BatchOutput<Edits>) -> Result<()> {
         let (mut edits, types) = (Vec::new(), &self.types);
         // With `None`, it emits what is left.
         let mut edit = |edit| {
@@ -267,6 +267,6 @@ impl Showing {
     }
 }
 
-fn have_one_key((one, _): &(Vec<u8>, i64), (other, _): &(Vec<u8>, i64)) -> bool {
+fn have_one_key((one, _): &(Bytes, i64), (other, _): &(Bytes, i64)) -> bool {
     Change(one).split().0 == Change(other).split().0
 }

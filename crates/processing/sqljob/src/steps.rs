@@ -4,13 +4,13 @@ use std::rc::Rc;
 
 use anyhow::Result;
 use bytes::Bytes;
-use weir::Stream;
+use weir::{Stream, Tokenizer};
 use weir_engine::{BatchOperator, BatchOutput, Maps, Names};
 use weir_runtime::faults::{planted, reached};
 use weir_views::{Changes, Entries, Plan, Receiver, Sender};
 
 use crate::catch_up::{Batch, CatchUp};
-use crate::exchange::{Outbox, Parcel, deliver, unpack};
+use crate::exchange::{Inbox, Outbox, Parcel, deliver};
 use crate::graph::Graph;
 use crate::health::Failing;
 
@@ -105,6 +105,8 @@ pub(crate) fn keyed(graph: &Graph<'_>, part: usize, inputs: Vec<Stream<Batch>>) 
             key: Vec::new(),
             value: Vec::new(),
         },
+        inbox: Inbox::default(),
+        tokenizer: graph.pipeline.environment().meta.tokenizer(),
         buffer_bytes: graph.buffer_bytes,
         catch_up: graph.catch_up.clone(),
         failing: Failing::new(graph, setup, part),
@@ -150,6 +152,8 @@ impl BatchOperator for Sending {
 struct Receiving {
     receiver: Receiver,
     state: State,
+    inbox: Inbox,
+    tokenizer: Tokenizer,
     buffer_bytes: usize,
     catch_up: Rc<CatchUp>,
     failing: Failing,
@@ -176,8 +180,8 @@ impl BatchOperator for Receiving {
 
     fn process(&mut self, parcels: Vec<(usize, Bytes)>, output: &BatchOutput<Batch>) -> Result<()> {
         for (input, parcel) in parcels {
-            unpack(&parcel).for_each(|(key, message)| self.receiver.receive(input, key, message));
-            if self.receiver.bytes() > self.buffer_bytes {
+            self.inbox.add(input, parcel);
+            if self.inbox.bytes > self.buffer_bytes {
                 reached("operator-gets-an-epoch-in-pieces");
                 self.end_epoch(output)?;
             }
@@ -185,10 +189,27 @@ impl BatchOperator for Receiving {
         Ok(())
     }
 
+    /// State lies in the order of its tokens. Going through it in that order reads each block once, however small the cache is.
     fn end_epoch(&mut self, output: &BatchOutput<Batch>) -> Result<()> {
+        let (inbox, mut keys) = (std::mem::take(&mut self.inbox), 0);
+        for of_key in inbox.sorted(|key| self.tokenizer.bytes(key).0).chunk_by(|one, other| one.0 == other.0) {
+            of_key
+                .iter()
+                .for_each(|&(_, parcel, key, message)| self.receiver.receive(inbox.parcels[parcel].0, key, message));
+            keys += 1;
+            if keys % self.state.batch_rows == 0 {
+                self.apply(output);
+            }
+        }
+        self.apply(output);
+        Ok(())
+    }
+}
+
+impl Receiving {
+    fn apply(&mut self, output: &BatchOutput<Batch>) {
         self.receiver.apply(&mut self.state, &mut self.failing.rows, &mut emit_to(output, false));
         self.failing.report();
-        Ok(())
     }
 }
 

@@ -125,8 +125,10 @@ async fn follow(host: &Host, cluster: &LocalCluster, options: &Options) -> Resul
         let epoch = ledger.newest_epoch().await?;
         let due = covered as f64 / all as f64 * options.ids as f64 / options.rate as f64;
         worst_lag = worst_lag.max((host.now() - began).as_secs_f64() - due);
-        ensure!(worst_lag < PATIENCE.as_secs_f64(), "the job has fallen behind:\n{}", cluster.status());
-        let sql = format!("SELECT coalesce(sum(next_offset), 0) FROM epoch_offsets WHERE epoch = {epoch}");
+        ensure!(worst_lag < PATIENCE.as_secs_f64(), "the job has fallen behind");
+        let sql = format!(
+            "SELECT coalesce(sum(next_offset), 0) FROM epoch_offsets WHERE epoch = {epoch} AND topic = 'events'"
+        );
         covered = ledger.query(&sql, |row| row.get(0)).await?[0];
     }
     let sum =
