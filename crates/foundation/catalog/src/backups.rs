@@ -271,6 +271,8 @@ impl Catalog {
         self.plan.wanted = Blueprint { machines: founding.machines, resting: None };
         self.plan.settings = Some(founding.settings);
         (self.plan.in_force, self.plan.restart) = (self.plan.wanted.clone(), None);
+        self.plan.membership = Default::default();
+        self.plan.membership.version.incarnation = latest.incarnation + 1;
         self.revise_plan();
 
         for machine in self.plan.wanted.machines.clone() {

@@ -90,6 +90,7 @@ impl Catalog {
         }
         self.backups.reopen();
         self.history.timelines.leave_behind(number);
+        self.plan.membership.version.incarnation = number;
         self.incarnations.losses.push(Loss { epochs: EpochGap { after: kept, next: Epoch(number) }, ends });
         self.log.jump_to(first_offset(Epoch(number)));
         self.extents.take_over_objects(number / EPOCHS_PER_OBJECT);

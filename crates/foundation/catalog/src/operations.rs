@@ -241,6 +241,7 @@ commands! {
     plan::ChangePlan = 49,
     plan::Enact = 50,
     plan::Restarted = 51,
+    plan::TookOver = 290,
     settings::Found = 52,
     settings::ChangeSettings = 53,
 

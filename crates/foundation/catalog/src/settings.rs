@@ -61,7 +61,8 @@ impl Command for Found {
             return reached("founding-comes-too-late");
         }
         let version = catalog.history.build_of(context.session).newest;
-        catalog.plan = Plan { revision: catalog.plan.revision, version, ..self.into_plan() };
+        let membership = std::mem::take(&mut catalog.plan.membership);
+        catalog.plan = Plan { revision: catalog.plan.revision, version, membership, ..self.into_plan() };
         catalog.follow_settings();
     }
 }

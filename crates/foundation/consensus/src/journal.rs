@@ -107,6 +107,11 @@ pub fn is_founding(owner: Owner, journal: &[u8]) -> bool {
     after_format(journal) == after_format(&founding_journal(owner))
 }
 
+/// The [tenure](crate::gate) of the voter that last wrote `journal`. It is 0 if that cannot be told.
+pub fn tenure_of(owner: Owner, journal: &[u8]) -> u32 {
+    read(owner, journal).map_or(0, |(ballot, _)| ballot.gate.incarnations[owner.slot].tenure())
+}
+
 /// What follows the first record, if that names a version which this build reads.
 fn after_format(journal: &[u8]) -> Option<&[u8]> {
     (FORMAT.oldest..=FORMAT.version).find_map(|version| {

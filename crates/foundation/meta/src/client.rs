@@ -92,7 +92,7 @@ impl Meta {
         if let Some(time) = crowd.joining_time() {
             host.sleep(Duration::from_micros(host.random() % time.as_micros() as u64)).await;
         }
-        let voters = Voters::new(host, identity.cluster, &identity.voters).among(crowd);
+        let voters = Voters::of(host, &identity).among(crowd);
         let bookmark = match identity.role {
             Role::Store => Some(Bookmark::open(host, identity.cluster, &identity.machine).await),
             _ => None,

@@ -1,4 +1,5 @@
 use serde::{Deserialize, Serialize};
+use weir_catalog::plan::Membership;
 use weir_catalog::sessions::{ClusterId, NodeId, Role};
 use weir_runtime::Address;
 
@@ -9,6 +10,9 @@ pub struct Identity {
     pub cluster: ClusterId,
     /// Where its voters listen, in the order of their slots.
     pub voters: Vec<Address>,
+    /// The moves of votes that those addresses take into account.
+    #[serde(default)]
+    pub membership: Membership,
     /// The name of the process's machine.
     pub machine: String,
     /// The zone of that machine.
@@ -24,8 +28,8 @@ pub struct Identity {
 impl Identity {
     /// The identity of a command or a test, which listens nowhere.
     pub fn tool(cluster: ClusterId, voters: Vec<Address>) -> Identity {
-        let (machine, zone) = (String::new(), String::new());
-        Identity { cluster, voters, machine, zone, role: Role::Tool, index: 0, address: None }
+        let (membership, machine, zone) = Default::default();
+        Identity { cluster, voters, membership, machine, zone, role: Role::Tool, index: 0, address: None }
     }
 
     /// The process's name across its restarts.

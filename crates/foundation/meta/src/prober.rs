@@ -144,9 +144,10 @@ impl Prober {
 
     async fn keep_minding_the_leader(&self) -> Infallible {
         // A call that times out closes its connection, which the session's own calls may have just needed more time on.
-        let voters = Voters::new(&self.host, self.meta.cluster(), &self.meta.identity().voters);
+        let voters = Voters::of(&self.host, self.meta.identity());
         loop {
             self.host.tick(SILENT_MACHINE / 2).await;
+            voters.learn(&self.meta.voters().membership());
             let is_unheard = || self.host.now() - self.meta.last_contact() > SILENT_MACHINE;
             let statuses = if is_unheard() { voters.status(PING).await } else { Vec::new() };
             let followers = statuses.iter().flatten().filter(|status| !status.is_leader).count();

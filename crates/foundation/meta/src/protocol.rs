@@ -1,5 +1,6 @@
 //! What is said on a voter's port.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
 use weir_catalog::changes::Outcome;
 use weir_catalog::pieces::PieceId;
+use weir_catalog::plan::{Membership, MembershipVersion};
 use weir_catalog::sessions::SessionId;
 use weir_catalog::timelines::Position;
 use weir_runtime::Sampler;
@@ -29,6 +31,14 @@ pub(crate) struct Answer {
     /// The cluster's version, or an earlier one.
     pub version: ClusterVersion,
     pub reply: Reply,
+    /// Who the voters are, unless the caller is known to know.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub membership: Option<Arc<Membership>>,
+}
+
+/// A cluster whose votes have never moved spends no bytes on saying so.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// Names all that voters and probers send.
@@ -45,16 +55,29 @@ pub fn show_formats(sampler: &mut impl Sampler) {
 pub(crate) enum Request {
     /// The payload is an envelope from another voter, for the slot `to` of this roster. There is no reply.
     /// `seen` is the latest change in the sender's catalog.
-    Peer { roster: Roster, from: usize, to: usize, seen: Position, folder: FolderReport },
+    Peer {
+        roster: Roster,
+        from: usize,
+        to: usize,
+        seen: Position,
+        folder: FolderReport,
+        #[serde(default, skip_serializing_if = "is_default")]
+        tenure: u32,
+        /// Is sent when it changes, and then every few seconds.
+        #[serde(default, skip_serializing_if = "is_default")]
+        membership: Option<Arc<Membership>>,
+    },
     /// Any voter answers this at once.
     Status,
     /// Only the leader answers this.
     Leader(Caller, Ask),
     /// Any voter answers this at once.
     Clock,
+    /// A successor asks its predecessor to stop for good, and for the [piece](Reply::Journal) of its journal at `offset`.
+    HandOver { membership: Arc<Membership>, offset: usize },
 }
 
-/// Stands for the names of a cluster's voters, in the order of their slots.
+/// Stands for the names of a cluster's founding voters, in the order of their slots.
 ///
 /// Voters with different rosters would take each other for somebody else, so they do not listen to each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +98,9 @@ pub(crate) struct Caller {
     pub seen: Position,
     /// Whether it knows of more than one voter. One that is [alone](VoterStatus::is_alone) is then none of its own.
     pub knows_several: bool,
+    /// The membership that it knows.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub membership: MembershipVersion,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -142,6 +168,11 @@ pub(crate) enum Reply {
     Unwitnessed(Position, Outcome, u64),
     /// Milliseconds since 1970, by this voter's machine.
     Clock(i64),
+    /// The payload is a piece of a journal with this length and digest.
+    Journal {
+        length: usize,
+        digest: u128,
+    },
 }
 
 /// How one voter is doing, by its own account.

@@ -1,5 +1,8 @@
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,14 +12,16 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::Query;
 use weir_catalog::changes::{Outcome, Rewound};
+use weir_catalog::plan::{Change, Membership, MembershipVersion, Plan, RemoveVoter};
 use weir_catalog::sessions::{ClusterId, SessionId};
 use weir_catalog::timelines::Position;
-use weir_runtime::rpc::Client;
+use weir_runtime::faults::planted;
+use weir_runtime::rpc::{Client, Realm};
 use weir_runtime::version::ClusterVersion;
 use weir_runtime::{Address, Backoff, Host, Moment};
 
 use crate::protocol::{Answer, Ask, Caller, LONGEST_WATCH, MetaService, Reply, Request, digest, encode};
-use crate::{Crowd, VoterStatus};
+use crate::{Crowd, Identity, VoterStatus};
 
 /// After a request has waited this long, the other voters are asked whether one of them has taken over.
 const SUSPICION: Duration = Duration::from_millis(400);
@@ -33,11 +38,16 @@ const LONGEST_ALLOWANCE: Duration = Duration::from_secs(10);
 /// Reaches a cluster's voters without a session, and so without changing anything.
 pub struct Voters {
     host: Host,
-    clients: Vec<Client<MetaService>>,
+    realm: Realm,
+    /// The addresses that it began with.
+    given: Vec<Address>,
+    clients: Vec<RefCell<Rc<Client<MetaService>>>>,
+    membership: RefCell<Arc<Membership>>,
     /// The slot to try next.
     guess: Cell<usize>,
     /// The slot that last answered as the leader, or said that it was.
     leader: Cell<usize>,
+    /// Also tells of a new membership.
     leader_moved: Notify,
     /// Held by the one request that searches on behalf of all.
     searching: Mutex<()>,
@@ -52,12 +62,16 @@ pub struct Voters {
 }
 
 impl Voters {
-    /// The voters of `cluster`, which listen on `addresses`.
+    /// The voters of `cluster`, which listen on `addresses`. If some have moved, any of the others tells it so.
     pub fn new(host: &Host, cluster: ClusterId, addresses: &[Address]) -> Voters {
         assert!(!addresses.is_empty(), "a cluster has at least one voter");
+        let client = |address: &Address| RefCell::new(Rc::new(Client::new(host, cluster.realm(), address.clone())));
         Voters {
             host: host.clone(),
-            clients: addresses.iter().map(|address| Client::new(host, cluster.realm(), address.clone())).collect(),
+            realm: cluster.realm(),
+            given: addresses.into(),
+            clients: addresses.iter().map(client).collect(),
+            membership: RefCell::default(),
             guess: Cell::new(0),
             leader: Cell::new(0),
             leader_moved: Notify::new(),
@@ -70,19 +84,98 @@ impl Voters {
         }
     }
 
+    /// The voters as `identity` knows them.
+    pub fn of(host: &Host, identity: &Identity) -> Voters {
+        Voters::new(host, identity.cluster, &identity.voters).knowing(&identity.membership)
+    }
+
+    /// Says that its addresses take `membership` into account, and are to be preferred to that one's.
+    pub(crate) fn knowing(self, membership: &Membership) -> Voters {
+        self.membership.replace(Arc::new(membership.clone()));
+        self
+    }
+
+    /// The newest membership that it has heard of.
+    pub fn membership(&self) -> Arc<Membership> {
+        self.membership.borrow().clone()
+    }
+
+    /// Follows the votes that have moved, if `newer` is news.
+    pub fn learn(&self, newer: &Membership) {
+        if newer.version <= self.membership.borrow().version {
+            return;
+        }
+        let older = self.membership.replace(Arc::new(newer.clone()));
+        for slot in (0..self.clients.len()).filter(|&slot| newer.tenure(slot) != older.tenure(slot)) {
+            let member = newer.members.get(slot).filter(|_| !planted("nobody-follows-a-vote"));
+            let address = member.map_or(&self.given[slot], |member| &member.address);
+            self.clients[slot].replace(Rc::new(self.connect(address)));
+        }
+        self.leader_moved.notify_waiters();
+    }
+
+    /// Waits until it has heard of a later membership than `known`. It asks nobody for one.
+    pub async fn membership_after(&self, known: MembershipVersion) -> Arc<Membership> {
+        while self.membership().version <= known {
+            self.leader_moved.notified().await;
+        }
+        self.membership()
+    }
+
+    /// The change that removes `machine`. If that has a vote, this asks the voters how they are.
+    ///
+    /// `addresses` say where the voter of each machine in `plan` listens, or would.
+    pub async fn removal_of(&self, machine: String, plan: &Plan, addresses: BTreeMap<String, Address>) -> Change {
+        let Some(address) = addresses.get(&machine).filter(|_| plan.needs_voter_of(&machine)) else {
+            return Change::Remove(machine);
+        };
+        self.learn(&plan.membership);
+        let (leaving, seen_under) = (self.connect(address), self.membership().version);
+        let (answer, statuses) =
+            futures::join!(leaving.call(&Request::Status, Vec::new(), SEARCH_LIMIT), self.status(SEARCH_LIMIT));
+        let ready = (0..statuses.len()).filter(|&slot| statuses[slot].is_some_and(|it| !it.is_catching_up)).collect();
+        Change::RemoveVoter(RemoveVoter { machine, is_silent: answer.is_err(), ready, seen_under, addresses })
+    }
+
+    pub(crate) fn connect(&self, address: &Address) -> Client<MetaService> {
+        Client::new(&self.host, self.realm, address.clone())
+    }
+
+    pub(crate) fn client(&self, slot: usize) -> Rc<Client<MetaService>> {
+        self.clients[slot].borrow().clone()
+    }
+
+    pub(crate) async fn call(
+        &self,
+        slot: usize,
+        request: &Request,
+        payload: Vec<Bytes>,
+        limit: Duration,
+    ) -> Option<Answer> {
+        let (answer, _) = self.client(slot).call(request, payload, limit).await.ok()?;
+        answer.membership.iter().for_each(|membership| self.learn(membership));
+        Some(answer)
+    }
+
     pub(crate) fn among(self, crowd: Crowd) -> Voters {
         Voters { crowd: Cell::new(crowd), ..self }
     }
 
     /// Each voter's status, in the order of their slots. `None` is a voter that did not answer within `limit`.
     pub async fn status(&self, limit: Duration) -> Vec<Option<VoterStatus>> {
-        futures::future::join_all((0..self.clients.len()).map(|slot| self.status_of(slot, limit))).await
+        loop {
+            let asking = futures::future::join_all((0..self.clients.len()).map(|slot| self.status_of(slot, limit)));
+            let (known, statuses) = (self.membership().version, asking.await);
+            if self.membership().version == known || !self.membership().has_moves() {
+                return statuses;
+            }
+        }
     }
 
     /// What each voter's clock says, in milliseconds since 1970, as soon as it answers. `None` for one that takes over `limit`.
     pub fn clocks(&self, limit: Duration) -> impl Stream<Item = Option<i64>> + Unpin {
-        FuturesUnordered::from_iter(self.clients.iter().map(move |client| async move {
-            let Reply::Clock(now_ms) = client.call(&Request::Clock, Vec::new(), limit).await.ok()?.0.reply else {
+        FuturesUnordered::from_iter((0..self.clients.len()).map(move |slot| async move {
+            let Reply::Clock(now_ms) = self.call(slot, &Request::Clock, Vec::new(), limit).await?.reply else {
                 return None;
             };
             Some(now_ms)
@@ -201,9 +294,9 @@ impl Voters {
         limit: Duration,
     ) -> Option<Reply> {
         let call = async |ask, payload, seen, limit| {
-            let caller = Caller { session, seen, knows_several: self.clients.len() > 1 };
-            let (Answer { version, reply }, _) =
-                self.clients[slot].call(&Request::Leader(caller, ask), payload, limit).await.ok()?;
+            let caller =
+                Caller { session, seen, knows_several: self.clients.len() > 1, membership: self.membership().version };
+            let Answer { version, reply, .. } = self.call(slot, &Request::Leader(caller, ask), payload, limit).await?;
             self.version.update(|known| known.max(version));
             Some(reply)
         };
@@ -268,19 +361,18 @@ impl Voters {
     }
 
     async fn leader_found_elsewhere(&self, slot: usize) {
+        let tenure = self.membership().tenure(slot);
         loop {
             self.leader_moved.notified().await;
-            if self.leader.get() != slot {
+            if self.leader.get() != slot || self.membership().tenure(slot) != tenure {
                 return;
             }
         }
     }
 
     async fn status_of(&self, slot: usize, limit: Duration) -> Option<VoterStatus> {
-        match self.clients[slot].call(&Request::Status, Vec::new(), limit).await {
-            Ok((Answer { reply: Reply::Status(status), .. }, _)) if !status.is_alone || self.clients.len() == 1 => {
-                Some(status)
-            }
+        match self.call(slot, &Request::Status, Vec::new(), limit).await?.reply {
+            Reply::Status(status) if !status.is_alone || self.clients.len() == 1 => Some(status),
             _ => None,
         }
     }

@@ -42,7 +42,7 @@ pub enum Command {
         #[command(flatten)]
         watch: Watch,
     },
-    /// Take a drained machine out of the cluster for good.
+    /// Take a drained machine out of the cluster for good. If it has a vote, that moves to another machine.
     Remove {
         /// Its name
         machine: String,
@@ -115,12 +115,7 @@ impl Command {
                     .change(&Request::Undrain(machine.clone()), |progress| until(progress, &machine, Duty::Serving))?;
                 Ok(say!("{machine} serves again.")?)
             }
-            Command::Remove { machine, watch } => {
-                watch.change(&Request::Remove(machine.clone()), |_| Ok(None))?;
-                Ok(say!(
-                    "{machine} is removed, and stops by itself. See that nothing starts it, and delete its folder."
-                )?)
-            }
+            Command::Remove { machine, watch } => remove(&machine, &watch),
             Command::Restart { cancel: false, watch } => {
                 restart(&watch)?;
                 Ok(say!("The restart is over.")?)
@@ -216,13 +211,27 @@ fn drain(name: &str, watch: &Watch) -> Result<()> {
     let progress = watch.change(&Request::Drain(name.to_owned()), |progress| until(progress, name, Duty::Draining))?;
     say!("{name} is empty: it has no workers and no copies, and leads neither partitions nor the job.")?;
     if find(&progress, name)?.planned.is_voter {
-        say!(
-            "It still runs a voter, and the voters are fixed, so it cannot be removed. While it is off, the cluster \
-             cannot lose another voter's zone.\nTo replace it: stop it, start a machine with its name, its address \
-             and an empty folder (never format that), and run `weir drain {name} --undo`."
-        )?;
-    } else {
-        say!("Take it out with `weir remove {name}`, or let it serve again with `weir drain {name} --undo`.")?;
+        say!("It still runs a voter, so leave it on: its vote moves to another machine when it is removed.")?;
+    }
+    Ok(say!("Take it out with `weir remove {name}`, or let it serve again with `weir drain {name} --undo`.")?)
+}
+
+fn remove(name: &str, watch: &Watch) -> Result<()> {
+    let before: Progress = watch.target.client()?.get(PLAN_PATH)?;
+    let remaining = |progress: &Progress| Ok(find(progress, name).ok().and_then(|it| it.remaining.clone()));
+    let after = watch.change(&Request::Remove(name.to_owned()), remaining)?;
+    say!("{name} is removed, and stops by itself. See that nothing starts it, and delete its folder.")?;
+    let has_vote = |progress, name| find(progress, name).is_ok_and(|it| it.planned.is_voter);
+    for successor in
+        after.machines.iter().map(|it| &it.planned).filter(|it| it.is_voter && !has_vote(&before, &it.name))
+    {
+        say!("Its vote has moved to {}.", successor.name)?;
+        if successor.is_added && watch.target.dir().is_none() {
+            say!(
+                "So that cluster.toml always leads to the cluster, add to its end:\n\n{}",
+                Machine::section_of(successor)
+            )?;
+        }
     }
     Ok(())
 }
@@ -274,6 +283,8 @@ fn show(progress: &Progress) -> Result<()> {
         )?;
     }
     say!("\ninterval {}", humantime::format_duration(progress.interval))?;
+    let voters = progress.machines.iter().filter(|it| it.planned.is_voter).map(|it| it.planned.name.as_str());
+    say!("voters {}", Vec::from_iter(voters).join(", "))?;
     say!("cluster version {}", progress.version)?;
     let is_ahead = |it: &&MachineProgress| it.build.is_some_and(|build| build.newest > progress.version);
     let ahead = Vec::from_iter(progress.machines.iter().filter(is_ahead).map(|it| it.planned.name.as_str()));

@@ -28,9 +28,9 @@ use weir_engine::stored;
 use weir_meta::{Identity, Meta};
 use weir_runtime::version::Versions;
 
+use crate::Machine;
 use crate::machine::{Site, sql};
 use crate::process::NODE_VARIABLE;
-use crate::{Machine, Role};
 
 /// Where a machine is told to keep a copy of a program.
 pub const KEEP_PATH: &str = "/api/programs";
@@ -309,5 +309,5 @@ pub(crate) const UNANSWERED: &str =
 
 fn tool(site: &Site) -> Identity {
     let config = site.config();
-    Identity::tool(config.id, config.addresses(Role::Meta))
+    config.tool()
 }

@@ -71,6 +71,8 @@ impl Target {
     /// Reads the cluster's description.
     pub fn config(&self) -> Result<Config> {
         match self.local()? {
+            // All machines that its file names may be gone.
+            Some(local) if local.config().membership.has_moves() => Ok(local.config().clone()),
             Some(local) => Config::load(&LocalCluster::config_path(local.dir())),
             None => Config::load_for_command(self.config.as_ref().context("name a cluster, with --dir or --config")?),
         }

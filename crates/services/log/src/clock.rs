@@ -37,7 +37,7 @@ impl Clock {
         let (addresses, start_ms) = (&meta.identity().voters, Cell::new(start_by(host, host.wall_clock_ms())));
         Clock {
             host: host.clone(),
-            voters: Voters::new(host, meta.cluster(), addresses),
+            voters: Voters::of(host, meta.identity()),
             voter_count: addresses.len(),
             own_start_ms: start_ms.clone(),
             start_ms,

@@ -22,6 +22,7 @@ use weir_store::Store;
 
 use crate::operator::Place;
 use crate::supervisor::{Programs, Supervisor};
+use crate::votes::VoterSupervisor;
 use crate::{Buckets, Operator, Output, Shape, SimulatedBucket};
 
 const PROBER_PORT: u16 = 6999;
@@ -160,18 +161,26 @@ impl Cluster {
     /// Starts the voters, and waits until each has its first journal.
     async fn start_voters(&self) {
         let founded = Rc::new(Cell::new(0));
-        for (slot, machine) in self.machines[..self.shape.voters()].iter().enumerate() {
-            let mut settings = weir_meta::Settings::new(self.id, self.tool().voters, slot);
+        let count = if self.shape.has_moving_votes { self.machines.len() } else { self.shape.voters() };
+        for (place, machine) in self.machines[..count].iter().enumerate() {
+            let slot = Some(place).filter(|place| *place < self.shape.voters());
+            let mut settings = weir_meta::Settings::new(self.id, self.tool().voters, slot.unwrap_or_default());
+            settings.machine = machine.name().to_owned();
             settings.compact_after_bytes = self.shape.voter_log_bytes;
             settings.piece_bytes = self.shape.snapshot_piece_bytes;
             settings.founding_stores = self.shape.voters();
-            let (founded, is_new) = (founded.clone(), Cell::new(true));
+            let (founded, is_new) = (founded.clone(), Cell::new(slot.is_some()));
+            let supervisor =
+                self.shape.has_moving_votes.then(|| VoterSupervisor::new(settings.clone(), slot.is_some()));
             machine.run("meta", async move |host| {
                 if is_new.take() {
                     weir_meta::format(&host, &settings).await.expect("no fault strikes before the cluster exists");
                     founded.update(|count| count + 1);
                 }
-                weir_meta::serve(&host, settings.clone()).await
+                match &supervisor {
+                    Some(supervisor) => supervisor.run(&host).await,
+                    None => weir_meta::serve(&host, settings.clone()).await,
+                }
             });
         }
         let is_founded = || founded.get() == self.shape.voters();
@@ -318,7 +327,7 @@ impl Cluster {
         answer.unwrap_or_else(|rewound| panic!("{rewound}"))
     }
 
-    fn observer(&self) -> Rc<Voters> {
+    pub(crate) fn observer(&self) -> Rc<Voters> {
         self.observer.borrow().clone()
     }
 
@@ -332,7 +341,14 @@ impl Cluster {
     pub async fn leading_voter(&self) -> Option<Process> {
         let statuses = self.observer().status(STATUS_LIMIT).await;
         let slot = statuses.iter().position(|status| status.as_ref().is_some_and(|status| status.is_leader))?;
-        Some(self.machines[slot].process("meta"))
+        Some(self.voter(slot).process("meta"))
+    }
+
+    /// The machine that was last heard to have the vote in `slot`.
+    pub fn voter(&self, slot: usize) -> Machine {
+        let membership = self.observer().membership();
+        let successor = self.machines.iter().find(|machine| membership.slot_of(machine.name()) == Some(slot));
+        successor.unwrap_or(&self.machines[slot]).clone()
     }
 
     pub(crate) fn zone_of(&self, machine: &Machine) -> usize {

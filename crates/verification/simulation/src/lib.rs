@@ -34,6 +34,7 @@ mod supervisor;
 mod tables;
 mod trial;
 mod upgrades;
+mod votes;
 mod workload;
 
 pub use ailment::{Ailment, Symptom};
@@ -51,5 +52,6 @@ pub use settings::Administrator;
 pub use shape::Shape;
 pub use trial::{
     Trial, story, story_with_bucket, story_with_changes, story_with_few_zones, story_with_growth, story_with_import,
-    story_with_import_in_parts, story_with_little_memory, story_with_next_release, story_with_offloading,
+    story_with_import_in_parts, story_with_little_memory, story_with_moving_votes, story_with_next_release,
+    story_with_offloading,
 };

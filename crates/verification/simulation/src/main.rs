@@ -9,7 +9,7 @@ use clap::{Parser, ValueEnum};
 use weir_simulation::{
     PLANTED_BUGS, story, story_with_backups, story_with_bucket, story_with_changes, story_with_few_zones,
     story_with_growth, story_with_import, story_with_import_in_parts, story_with_little_memory,
-    story_with_next_release, story_with_offloading,
+    story_with_moving_votes, story_with_next_release, story_with_offloading,
 };
 use weir_simulator::{Campaign, Counts, Failure, Simulation, Summary, try_simulate};
 
@@ -73,6 +73,8 @@ enum Story {
     FewZones,
     /// The operator also adds machines and zones.
     Growth,
+    /// The operator removes voters' machines, so their votes move.
+    MovingVotes,
     /// The machines go to the next release of Weir and back, and the cluster version is raised.
     NextRelease,
     /// Backups are taken during the storm, and the cluster is then restored from a final one.
@@ -98,6 +100,7 @@ impl Story {
             Story::Backups => story_with_backups(simulation).await,
             Story::NextRelease => story_with_next_release(simulation).await,
             Story::Growth => story_with_growth(simulation).await,
+            Story::MovingVotes => story_with_moving_votes(simulation).await,
             Story::Import => story_with_import(simulation).await,
             Story::LittleMemory => story_with_little_memory(simulation).await,
             Story::ImportInParts => story_with_import_in_parts(simulation).await,

@@ -25,8 +25,8 @@ const EVENTUALLY: Duration = Duration::from_secs(300);
 
 /// Changes the shape of a cluster whose [`Shape::is_changeable`](crate::Shape::is_changeable).
 pub struct Operator {
-    simulation: Simulation,
-    cluster: Rc<Cluster>,
+    pub(crate) simulation: Simulation,
+    pub(crate) cluster: Rc<Cluster>,
     _restarting: Vec<Task<Infallible>>,
 }
 
@@ -113,6 +113,7 @@ impl Operator {
         let check = |is_done: bool, remaining| if is_done { Ok(()) } else { Err(remaining) };
         let (cluster, plan) = (&self.cluster, self.cluster.query(ReadPlan).await);
         check(plan.is_enacted() && plan.restart.is_none(), "it is not in force")?;
+        check(plan.membership.members.iter().all(|member| member.predecessor.is_none()), "a vote is moving")?;
         for machine in plan.wanted.machines.iter().filter(|machine| machine.duty != Duty::Serving) {
             check(cluster.query(LoadOf(machine.name.clone())).await.copies == 0, "a drained store has copies")?;
         }

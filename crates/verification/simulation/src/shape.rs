@@ -36,6 +36,8 @@ pub struct Shape {
     pub has_upgrades: bool,
     /// Whether its machines go to the next release of Weir and back, until the cluster version is raised.
     pub has_next_release: bool,
+    /// Whether the [`Operator`](crate::Operator) may remove voters' machines.
+    pub has_moving_votes: bool,
     /// How many of the brokers the job's processes are told of. The others are as if added since they started.
     pub known_brokers: usize,
     /// How often a reader goes on from the list of epochs to the tables.
@@ -78,6 +80,7 @@ impl Shape {
             is_changeable: false,
             has_upgrades: false,
             has_next_release: false,
+            has_moving_votes: false,
             known_brokers: usize::MAX,
             curiosity: 0.05,
             ledger_retention: Retention::default(),
@@ -131,6 +134,7 @@ impl Shape {
             is_changeable: false,
             has_upgrades: false,
             has_next_release: false,
+            has_moving_votes: false,
             known_brokers: usize::MAX,
             curiosity: simulation.pick(&[0.02, 0.05, 0.2]),
             ledger_retention: Retention { epochs, ..Retention::default() },

@@ -359,6 +359,11 @@ impl Storm {
         Some(self.cluster.zone_of(machine)).filter(is_allowed)
     }
 
+    /// Lets the disks of `machine` be given up at any time from now on, if the budget allows that.
+    pub(crate) fn may_give_up(&self, machine: &Machine) -> bool {
+        self.spare_zone(machine).inspect(|&zone| self.disks.set(Disks::Corrupted { zone })).is_some()
+    }
+
     /// The machine comes back with empty disks, or with any earlier copy of them.
     fn lose_disks(&self, victim: &Process) {
         let machine = victim.machine();

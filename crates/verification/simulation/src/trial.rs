@@ -79,6 +79,13 @@ pub async fn story_with_growth(simulation: Simulation) {
     story_of(simulation, Shape { is_changeable: true, newcomers: machines - founders, ..shape }).await;
 }
 
+/// As [`story`], with an operator who drains and removes the voters' machines all through the storm.
+pub async fn story_with_moving_votes(simulation: Simulation) {
+    let (machines, zones) = simulation.pick(&[(5, 1), (5, 4), (7, 3), (7, 3), (8, 5), (8, 8)]);
+    let shape = Shape::draw_for(&simulation, machines, zones);
+    story_of(simulation, Shape { is_changeable: true, has_moving_votes: true, ..shape }).await;
+}
+
 /// As any of the stories above, on workers that have room for only a few keys, so that nearly all state spills.
 pub async fn story_with_little_memory(simulation: Simulation) {
     let mut shape = Shape::draw(&simulation);
@@ -118,13 +125,17 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
         newcomers?.add_newcomers(duration / 3).await;
         None::<Infallible>
     };
+    let meddle = async |operator: &Operator| match trial.cluster.shape.has_moving_votes {
+        true => operator.move_votes(&storm).await,
+        false => operator.meddle(shape_gap).await,
+    };
     tokio::select! {
         biased;
         () = storm.rage(duration) => {}
         never = builds::meddle(&simulation, &trial.cluster, duration / 3), if trial.cluster.shape.has_next_release => match never {},
         Some(never) = add_newcomers => match never {},
         never = keep_growing(&trial, duration), if simulation.chance(0.2) => match never {},
-        Some(never) = async { Some(operator.as_ref()?.meddle(shape_gap).await) } => match never {},
+        Some(never) = async { Some(meddle(operator.as_ref()?).await) } => match never {},
         never = administrator.meddle(settings_gap), if operator.is_some() || simulation.chance(0.4) => match never {},
     }
     trial.cluster.bucket.set_mishaps(0.0);

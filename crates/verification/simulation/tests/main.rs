@@ -20,3 +20,4 @@ mod traps;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+mod votes;

@@ -26,7 +26,7 @@ pub struct PlannedMachine {
     pub zone: String,
     /// What it runs besides workers and a voter.
     pub roles: BTreeSet<Role>,
-    /// Whether it runs a voter, and so can never be removed.
+    /// Whether it has a vote, which [moves](super::RemoveVoter) when it is removed.
     pub is_voter: bool,
     /// How many workers it has.
     pub workers: u16,

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Blueprint, Duty, Flaw, Plan, PlannedMachine};
+use super::{Blueprint, Duty, Flaw, Plan, PlannedMachine, RemoveVoter};
 use crate::sessions::Role;
 use crate::{Catalog, Command, Context};
 
@@ -30,6 +30,8 @@ pub enum Change {
     CancelRestart,
     /// Use all that is new in the build which every machine runs. There is no way back.
     RaiseVersion,
+    /// Move the vote of a machine that has been drained to another, and then forget it.
+    RemoveVoter(RemoveVoter),
 }
 
 /// Makes a [`Change`] to what is wanted, or nothing at all.
@@ -65,10 +67,23 @@ pub enum Refusal {
     #[error("{machine} is still needed, since no serving machine's `{role}` is up: start one first")]
     StandsIn { machine: String, role: Role },
     #[error(
-        "{0} runs a voter, and the voters are fixed. Keep it running, or give its name and address to a new machine \
-         with an empty folder (docs/changing.md)"
+        "{0} has a vote, and no machine can take it. That needs one with a healthy store and no vote, in the zone of {0} \
+         or in a zone without a voter: `weir add` and start one first"
     )]
-    Voter(String),
+    NoSuccessor(String),
+    #[error(
+        "moving the vote of {machine} would endanger the quorum, since the voter of {away} is down or catching up. Start \
+         it, and wait until `weir status` shows no voter catching up"
+    )]
+    QuorumAtRisk { machine: String, away: String },
+    #[error(
+        "{0} is up, but its voter does not answer. Try again, or stop {0} to remove it without its voter's journal"
+    )]
+    VoterIsSilent(String),
+    #[error("the vote of {0} is moving: run `weir remove {0}`, which waits until that machine is removed")]
+    BeingRemoved(String),
+    #[error("the machines changed while their voters were being checked: try again")]
+    VotersChanged,
     #[error(
         "{0} runs the only voter, so its folder has the only copy of the catalog, and it can never be empty. To \
          replace it, stop it, and move its whole folder to the new machine (docs/changing.md)"
@@ -83,11 +98,11 @@ pub enum Refusal {
 fn safe_way(flaw: &Flaw) -> &'static str {
     match flaw {
         Flaw::TooFewVoters { found: 1, .. } => {
-            "The voters are fixed. To grow, found a larger cluster, and move the job there with a savepoint: see \
+            "A cluster gains no voters. To grow, found a larger cluster, and move the job there with a savepoint: see \
              \"Outgrowing the voters\" in docs/changing.md"
         }
         Flaw::TooFewVoters { .. } | Flaw::VotersShareZone(_) => {
-            "The voters are fixed. Give the machine a --zone that the cluster has, or see \"Outgrowing the voters\" in \
+            "A cluster gains no voters. Give the machine a --zone that the cluster has, or see \"Outgrowing the voters\" in \
              docs/changing.md"
         }
         Flaw::TooFewPlaces { .. } => "First add and start a machine that can run it, in another of the cluster's zones",
@@ -128,28 +143,45 @@ impl Plan {
             Change::Rescale(workers) => return self.wanted.rescale(*workers, catalog),
             Change::Add(machine) => return self.wanted.add(machine),
             Change::Drain(name) => return self.wanted.drain(name, catalog),
+            Change::Undrain(name) if self.membership.slot_leaving(name).is_some() => {
+                return Err(Refusal::BeingRemoved(name.clone()));
+            }
             Change::Undrain(name) => return self.wanted.undrain(name, catalog),
             Change::Remove(name) => return self.remove(name, catalog),
+            Change::RemoveVoter(removal) => return self.remove_voter(removal, catalog),
             Change::Restart => self.begin_restart(),
             Change::CancelRestart => (self.restart, self.wanted.resting) = (None, None),
         }
         Ok(())
     }
 
-    fn remove(&mut self, name: &str, catalog: &Catalog) -> Result<(), Refusal> {
+    pub(super) fn remove(&mut self, name: &str, catalog: &Catalog) -> Result<(), Refusal> {
         if self.wanted.duty_of(name) == Duty::Removed {
             return Ok(());
         }
+        self.check_removable(name, catalog)?;
+        if self.needs_voter_of(name) {
+            return Err(Refusal::VotersChanged);
+        }
+        self.forget(name);
+        Ok(())
+    }
+
+    pub(super) fn forget(&mut self, name: &str) {
+        self.wanted.machines.iter_mut().filter(|it| it.name == name).for_each(|it| it.duty = Duty::Removed);
+        self.strike_off(name);
+    }
+
+    pub(super) fn check_removable(&self, name: &str, catalog: &Catalog) -> Result<(), Refusal> {
         let is_needed = |role: &Role| {
             let machines = || catalog.sessions.up(*role).map(|session| &session.node.machine);
             machines().any(|it| it == name) && machines().all(|it| self.wanted.duty_of(it) != Duty::Serving)
         };
         let needed = [Role::Log, Role::Ledger, Role::Coordinator].into_iter().find(is_needed);
-        let voters = self.wanted.voters();
-        let (machine, copies) = (self.wanted.present(name)?, catalog.extents.load_of(name).copies);
-        if machine.is_voter {
-            let refusal = if voters == 1 { Refusal::OnlyVoter } else { Refusal::Voter };
-            return Err(refusal(name.to_owned()));
+        let machine = self.wanted.machine(name).ok_or_else(|| Refusal::NoSuchMachine(name.to_owned()))?;
+        let copies = catalog.extents.load_of(name).copies;
+        if machine.is_voter && self.wanted.voters() == 1 {
+            return Err(Refusal::OnlyVoter(name.to_owned()));
         } else if machine.duty == Duty::Serving || self.in_force.duty_of(name) == Duty::Serving {
             return Err(Refusal::NotDrained(name.to_owned()));
         } else if copies > 0 {
@@ -157,8 +189,6 @@ impl Plan {
         } else if let Some(role) = needed {
             return Err(Refusal::StandsIn { machine: name.to_owned(), role });
         }
-        machine.duty = Duty::Removed;
-        self.strike_off(name);
         Ok(())
     }
 }
@@ -234,7 +264,9 @@ impl fmt::Display for Change {
             Change::Add(machine) => write!(out, "adding {}", machine.name),
             Change::Drain(name) => write!(out, "draining {name}"),
             Change::Undrain(name) => write!(out, "taking {name} back into service"),
-            Change::Remove(name) => write!(out, "removing {name}"),
+            Change::Remove(name) | Change::RemoveVoter(RemoveVoter { machine: name, .. }) => {
+                write!(out, "removing {name}")
+            }
             Change::Restart => write!(out, "restarting one zone at a time"),
             Change::CancelRestart => write!(out, "calling off the restart"),
             Change::RaiseVersion => write!(out, "raising the cluster version"),

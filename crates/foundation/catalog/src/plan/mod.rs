@@ -7,6 +7,7 @@
 mod blueprint;
 mod change;
 mod enact;
+mod membership;
 mod restart;
 mod survival;
 
@@ -16,6 +17,7 @@ use weir_runtime::version::ClusterVersion;
 pub use blueprint::{Blueprint, Duty, PlannedMachine};
 pub use change::{Change, ChangePlan, Refusal};
 pub use enact::{Assignment, AssignmentOf, Enact, PlanNews};
+pub use membership::{Member, Membership, MembershipVersion, Predecessor, RemoveVoter, TookOver};
 pub use restart::{Restart, Restarted};
 pub use survival::{Flaw, Survival};
 
@@ -37,6 +39,9 @@ pub struct Plan {
     pub wanted: Blueprint,
     /// The shape that the job may still be running in.
     pub in_force: Blueprint,
+    /// Who the voters are.
+    #[serde(default)]
+    pub membership: Membership,
     /// The rolling restart that is under way.
     pub restart: Option<Restart>,
     /// The latest change, in words.

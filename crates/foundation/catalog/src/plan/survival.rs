@@ -1,6 +1,6 @@
 //! What a shape of cluster survives.
 //!
-//! A cluster's size is a promise: with three zones, any one may be lost. The voters are fixed and so are each machine's
+//! A cluster's size is a promise: with three zones, any one may be lost. The number of voters is fixed and so are the other
 //! roles, so not every shape keeps it. Founding and every change ask [`Blueprint::flaws`], and refuse one that does not.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -14,6 +14,11 @@
 //! This holds while one voter at a time has really lost something, until its log reaches its floor. Any number
 //! may restart with their disks intact. `journal/boot-gate.md` has the evidence. Beyond that, `reach.rs` keeps out the
 //! voters that are known to have lost something.
+//!
+//! A vote that moves to another machine keeps its slot, and begins a new *tenure*. Its first start there is a start like
+//! any other, from the journal that the old machine has handed over, or from an empty disk if that is lost. Every
+//! incarnation of a later tenure is newer than all of an earlier one. So by the argument above the old machine can never
+//! pass the gate again, nor let anybody through it, whichever disk it comes back with.
 
 #[cfg(test)]
 mod model;
@@ -23,6 +28,9 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 use crate::LogId;
+
+/// The bits of [`Incarnation::count`] above these are the tenure.
+const START_BITS: u32 = 40;
 
 /// One voter's side of the gate, from one start until it stops.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -70,6 +78,8 @@ pub struct Heard {
     pub restarted: Vec<usize>,
     /// This voter had picked too low an incarnation, and is back at the gate with a higher one.
     pub is_superseded: bool,
+    /// This voter's vote has moved to another machine. It is back at the gate for good, and has taken nothing in.
+    pub is_replaced: bool,
     /// The sender is the newest incarnation of its voter. Only then may its probe be answered.
     pub is_from_newest: bool,
     /// So is the addressee. Only then do reports and Raft's messages count.
@@ -82,7 +92,21 @@ pub fn reports_needed(voters: usize) -> usize {
     (voters - majority + 1).min(voters - 1)
 }
 
+impl Incarnation {
+    /// How often its vote had moved to another machine.
+    pub fn tenure(self) -> u32 {
+        (self.count >> START_BITS) as u32
+    }
+}
+
 impl Memory {
+    /// Has the next start of the voter `slot` be one in `tenure`.
+    pub fn in_tenure(mut self, slot: usize, tenure: u32) -> Memory {
+        let count = &mut self.incarnations[slot].count;
+        *count = (u64::from(tenure) << START_BITS).max(*count);
+        self
+    }
+
     /// That of a voter of a new cluster.
     pub fn founding(voters: usize) -> Memory {
         Memory { owed: Some(LogId::START), ..Memory::blank(voters) }
@@ -107,6 +131,10 @@ impl Gate {
     /// Takes in the stamp of a message from the voter `from`.
     pub fn hear(&mut self, from: usize, stamp: &[Incarnation]) -> Heard {
         let mut heard = Heard::default();
+        if stamp[self.slot].tenure() > self.memory.incarnations[self.slot].tenure() {
+            self.close();
+            return Heard { is_replaced: true, ..heard };
+        }
         for (slot, (known, &stamped)) in self.memory.incarnations.iter_mut().zip(stamp).enumerate() {
             if stamped <= *known {
                 continue;

@@ -85,12 +85,18 @@ pub enum Event {
 impl Replica {
     /// Starts from the bytes of a journal, which may be empty, old, torn or damaged. `nonce` must be random.
     pub fn boot(owner: Owner, journal: &[u8], nonce: u64) -> Result<Replica, ForeignJournal> {
+        Replica::boot_in_tenure(owner, journal, nonce, 0)
+    }
+
+    /// The same, for a vote that has moved to another machine `tenure` times.
+    pub fn boot_in_tenure(owner: Owner, journal: &[u8], nonce: u64, tenure: u32) -> Result<Replica, ForeignJournal> {
         let (ballot, log) = journal::read(owner, journal)?;
         if owner.voters == 1 && Condition::of(owner, journal) == Condition::Damaged {
             return Err(ForeignJournal::Damaged);
         }
         let reaches = Vec::from_iter(log.reached.iter().map(|&index| Reach { index, nonce: 0 }));
-        let mut gate = Gate::boot(owner.slot, ballot.gate.clone(), nonce, reports_needed(owner.voters));
+        let memory = ballot.gate.clone().in_tenure(owner.slot, tenure);
+        let mut gate = Gate::boot(owner.slot, memory, nonce, reports_needed(owner.voters));
         if planted("voter-skips-catch-up") {
             let memory = crate::gate::Memory { owed: Some(LogId::START), ..ballot.gate.clone() };
             gate = Gate::boot(owner.slot, memory, nonce, 0);

@@ -22,7 +22,10 @@ impl Replica {
             return;
         }
         let heard = self.gate.hear(from, &stamp);
-        if heard.is_superseded {
+        if heard.is_replaced {
+            self.step_down();
+            return self.others().for_each(|slot| self.discard_letters(slot));
+        } else if heard.is_superseded {
             reached("voter-superseded");
             self.step_down();
             self.others().for_each(|slot| self.discard_letters(slot));

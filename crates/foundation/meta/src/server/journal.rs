@@ -156,7 +156,7 @@ impl Journal {
         Ok(())
     }
 
-    async fn replace(&self, bytes: Bytes) -> io::Result<()> {
+    pub async fn replace(&self, bytes: Bytes) -> io::Result<()> {
         self.file.take();
         let file = self.write_whole(NAME, bytes).await?;
         self.file.replace(Some(file));
@@ -193,10 +193,14 @@ impl Journal {
     }
 
     async fn exists(&self, name: &str) -> io::Result<bool> {
-        Ok(self.disk.list().await?.iter().any(|(listed, _)| listed == name))
+        exists(&*self.disk, name).await
     }
 }
 
-async fn contents(file: &dyn File) -> io::Result<Bytes> {
+pub(super) async fn exists(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    Ok(disk.list().await?.iter().any(|(listed, _)| listed == name))
+}
+
+pub(super) async fn contents(file: &dyn File) -> io::Result<Bytes> {
     Ok(file.read(std::iter::once(0..file.length()).collect()).await?.remove(0))
 }

@@ -5,6 +5,7 @@ mod background;
 mod editing;
 mod founding;
 mod frozen;
+mod handover;
 mod journal;
 mod leadership;
 mod replay;
@@ -17,12 +18,14 @@ mod witnesses;
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 use weir_catalog::incarnations::Succession;
+use weir_catalog::plan::{Membership, MembershipVersion};
 use weir_catalog::sessions::ClusterId;
 use weir_consensus::{Owner, PIECE_BYTES, Replica, TICK, founding_journal, is_founding, sound_length};
 use weir_health::ConnectionId;
@@ -37,6 +40,7 @@ use self::journal::Journal;
 pub(crate) use self::succession::FolderReport;
 pub use self::succession::file_of;
 use self::voter::{Call, Voter};
+use crate::Voters;
 use crate::protocol::{Answer, GATHERING, MetaService, Reply, Request, Roster};
 
 /// How often a link that is in use is tried, and how long that may take besides the bytes that are ahead of it.
@@ -59,6 +63,10 @@ pub struct Settings {
     pub roster: Roster,
     /// This voter's place in that list.
     pub slot: usize,
+    /// How often its vote had moved when it came to this machine.
+    pub tenure: u32,
+    /// The moves that the addresses take into account. If this vote has moved on, the voter only hands over its journal.
+    pub membership: Membership,
     /// The name of its machine.
     pub machine: String,
     /// How much log may pile up before a snapshot replaces it.
@@ -80,6 +88,8 @@ impl Settings {
             voters,
             roster: Roster::default(),
             slot,
+            tenure: 0,
+            membership: Membership::default(),
             machine,
             compact_after_bytes: 4 << 20,
             piece_bytes: PIECE_BYTES,
@@ -106,6 +116,9 @@ pub enum ServeError {
     /// The cluster has been raised beyond its build.
     #[error(transparent)]
     Version(#[from] WrongVersion),
+    /// Its settings no longer hold.
+    #[error("the voters have changed, so this one starts again. If its vote has moved, it then hands over its journal")]
+    Moved,
 }
 
 /// Makes the host's empty folder that of a founding voter. Do this once for each voter, when the cluster is created.
@@ -121,7 +134,7 @@ pub async fn serve(host: &Host, settings: Settings) -> ServeError {
     let journal = Rc::new(Journal::new(host.disk(), &settings));
     let server = match Server::boot(host, &settings, &journal).await {
         Ok(server) => Rc::new(server),
-        Err(error) => return error.into(),
+        Err(error) => return error,
     };
     let taking_part = async {
         if server.is_founding
@@ -147,6 +160,8 @@ pub async fn serve(host: &Host, settings: Settings) -> ServeError {
         let _scrubbing = host.spawn(server.clone().keep_scrubbing(journal.clone()));
         tokio::select! {
             biased;
+            () = server.until_moved(&settings) => ServeError::Moved,
+            never = server.report_takeover(&settings) => match never {},
             wrong = settling => ServeError::Version(wrong),
             error = host.spawn(server.clone().keep_working(journal.clone())) => ServeError::Disk(error),
             error = host.spawn(server.clone().keep_writing(journal)) => ServeError::Disk(error),
@@ -159,12 +174,19 @@ pub async fn serve(host: &Host, settings: Settings) -> ServeError {
         let visitor = Visitor { server: server.clone(), connection: ConnectionId(connections) };
         move |request, payload| visitor.handle(request, payload)
     };
-    tokio::select! {
+    let error = tokio::select! {
         biased;
         error = rpc::serve::<MetaService, _, _>(host, settings.cluster.realm(), address, new_handler) => {
             ServeError::Listen(address.clone(), error)
         }
         error = taking_part => error,
+    };
+    // Its machine may not have heard yet, and would start it with the same settings.
+    match error {
+        ServeError::Moved => {
+            handover::write_note(&*host.disk(), &server.voters.membership()).await.err().map_or(error, ServeError::Disk)
+        }
+        error => error,
     }
 }
 
@@ -172,6 +194,9 @@ struct Server {
     host: Host,
     roster: Roster,
     slot: usize,
+    tenure: u32,
+    /// The way to the others, and the newest membership.
+    voters: Voters,
     has_heard_stranger: Cell<bool>,
     has_heard_former: Cell<bool>,
     has_heard_left_out: Cell<bool>,
@@ -189,31 +214,31 @@ struct Server {
     has_work: Notify,
 }
 
-/// The way to another voter.
+/// What has been sent to another voter.
+#[derive(Default)]
 struct Link {
-    client: rpc::Client<MetaService>,
+    knows_membership: Cell<bool>,
     unchecked_bytes: Cell<u64>,
     is_used: Notify,
 }
 
 impl Server {
-    async fn boot(host: &Host, settings: &Settings, journal: &Journal) -> io::Result<Server> {
-        let bytes = journal.read().await?;
+    async fn boot(host: &Host, settings: &Settings, journal: &Journal) -> Result<Server, ServeError> {
+        let voters = Voters::new(host, settings.cluster, &settings.voters).knowing(&settings.membership);
+        let bytes = handover::starting_journal(host, settings, journal, &voters).await?;
         let is_founding = is_founding(settings.owner(), &bytes);
         let succession = journal.succession().await?;
         let used = if succession == Some(Succession::AfterLoss) { &bytes[..sound_length(&bytes)] } else { &bytes };
-        let replica = Replica::boot(settings.owner(), used, host.random()).map_err(io::Error::other)?;
+        let replica = Replica::boot_in_tenure(settings.owner(), used, host.random(), settings.tenure)
+            .map_err(io::Error::other)?;
         journal.keep_if_damaged(bytes).await?;
-        let link = |address: &Address| Link {
-            client: rpc::Client::new(host, settings.cluster.realm(), address.clone()),
-            unchecked_bytes: Cell::new(0),
-            is_used: Notify::new(),
-        };
         let voter = Voter::new(replica, settings.clone(), succession);
         Ok(Server {
             host: host.clone(),
             roster: settings.roster,
             slot: settings.slot,
+            tenure: settings.tenure,
+            voters,
             has_heard_stranger: Cell::new(false),
             has_heard_former: Cell::new(false),
             has_heard_left_out: Cell::new(false),
@@ -221,7 +246,7 @@ impl Server {
             is_founding,
             is_held_back: Cell::new(true),
             voter: RefCell::new(voter),
-            links: settings.voters.iter().map(link).collect(),
+            links: settings.voters.iter().map(|_| Link::default()).collect(),
             has_input: Notify::new(),
             gathering_changed: Notify::new(),
             write: Cell::new(None),
@@ -233,6 +258,10 @@ impl Server {
     fn feed(&self, input: impl FnOnce(&mut Voter)) {
         input(&mut self.voter.borrow_mut());
         self.has_input.notify_one();
+    }
+
+    fn membership_after(&self, known: MembershipVersion) -> Option<Arc<Membership>> {
+        Some(self.voters.membership()).filter(|membership| membership.version > known)
     }
 
     fn warn_of_stranger(&self) {
@@ -304,12 +333,16 @@ impl Server {
                 Ok(output) => output,
                 Err(wrong) => return wrong,
             };
+            self.voters.learn(self.voter.borrow().membership());
             let (seen, folder) = (self.voter.borrow().position(), self.voter.borrow().folder());
             for (to, envelope) in envelopes {
                 let (link, bytes) = (&self.links[to], postcard::to_stdvec(&envelope).expect("it can be encoded"));
                 link.unchecked_bytes.update(|unchecked| unchecked + bytes.len() as u64);
-                let request = Request::Peer { roster: self.roster, from: self.slot, to, seen, folder };
-                link.client.tell(&request, vec![bytes.into()]);
+                let membership =
+                    self.membership_after(Default::default()).filter(|_| !link.knows_membership.replace(true));
+                let Server { roster, slot: from, tenure, .. } = *self;
+                let request = Request::Peer { roster, from, to, seen, folder, tenure, membership };
+                self.voters.client(to).tell(&request, vec![bytes.into()]);
                 link.is_used.notify_one();
             }
             let is_gathering = self.voter.borrow().is_gathering();
@@ -368,10 +401,12 @@ impl Server {
             link.is_used.notified().await;
             let backlog = Duration::from_millis(link.unchecked_bytes.take() / SLOWEST_LINK_BYTES_PER_MS);
             let pause = self.host.sleep(LINK_CHECK);
-            let outcome = link.client.call(&Request::Status, Vec::new(), limit + backlog).await;
+            let outcome = self.voters.call(slot, &Request::Status, Vec::new(), limit + backlog).await;
             // The next connects first, which takes three round trips more. But a cut that heals must soon be noticed.
-            limit = if outcome.is_err() && limit == LINK_CHECK { 3 * LINK_CHECK } else { LINK_CHECK };
+            limit = if outcome.is_none() && limit == LINK_CHECK { 3 * LINK_CHECK } else { LINK_CHECK };
             pause.await;
+            // It may have started again meanwhile, from an old disk.
+            link.knows_membership.set(false);
         }
     }
 }
@@ -385,19 +420,24 @@ struct Visitor {
 impl Visitor {
     fn handle(&self, request: Request, payload: Bytes) -> impl Future<Output = (Answer, Vec<Bytes>)> + use<> {
         let (responder, reply) = oneshot::channel();
+        let known = if let Request::Leader(caller, _) = &request { caller.membership } else { Default::default() };
         self.server.feed(|voter| match request {
-            Request::Peer { .. } if self.server.is_held_back.get() => {}
+            Request::Peer { .. } | Request::HandOver { .. } if self.server.is_held_back.get() => {}
             Request::Peer { seen, .. } if seen.index > 0 && voter.status().is_alone => self.server.note_rival(),
             Request::Peer { from, seen, .. } if voter.has_given_up(seen) => self.server.warn_of_former(from),
-            Request::Peer { roster, from, to, seen, folder }
+            Request::Peer { roster, from, to, seen, folder, tenure, membership }
                 if (roster, to) == (self.server.roster, self.server.slot) =>
             {
-                match voter.note_folder(from, folder, seen) {
-                    true => voter.receive(seen, &payload),
-                    false => self.server.warn_of_left_out(from),
+                // The boot gate shuts a predecessor out, but only once its successor has spoken.
+                let is_predecessor = tenure < self.server.voters.membership().tenure(from);
+                if !is_predecessor && !voter.note_folder(from, folder, seen) {
+                    return self.server.warn_of_left_out(from);
                 }
+                membership.inspect(|membership| self.server.voters.learn(membership));
+                voter.receive(seen, &payload);
             }
             Request::Peer { .. } => self.server.warn_of_stranger(),
+            Request::HandOver { membership, .. } => self.server.voters.learn(&membership),
             Request::Status => drop(responder.send(Reply::Status(voter.status()))),
             Request::Clock => drop(responder.send(Reply::Clock(self.server.host.wall_clock_ms()))),
             Request::Leader(..) if self.server.has_rival.get() => {}
@@ -410,8 +450,8 @@ impl Visitor {
             }
         });
         // Whatever a leader leaves unanswered, such as all that it holds when it is deposed, is asked again.
-        let version = self.server.voter.borrow().version();
-        async move { (Answer { version, reply: reply.await.unwrap_or(Reply::Retry(None)) }, Vec::new()) }
+        let (version, membership) = (self.server.voter.borrow().version(), self.server.membership_after(known));
+        async move { (Answer { version, membership, reply: reply.await.unwrap_or(Reply::Retry(None)) }, Vec::new()) }
     }
 }
 

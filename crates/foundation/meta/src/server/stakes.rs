@@ -37,6 +37,7 @@ impl Stake {
             FenceOutput(_) | PrepareOutput(_) | AbortOutput(_) => Stake::Housekeeping,
             NoteUpload(_) | FinishOffload(_) | PauseOffloads(_) => Stake::Housekeeping,
             CommitOutput(_) => Stake::Promise,
+            TookOver(_) => Stake::Promise,
             // It gives the checkpoint whose transactions the coordinator will commit.
             BeginGeneration(_) => Stake::Telling,
             AddPartitions(_)

@@ -6,6 +6,7 @@ use tokio::sync::oneshot;
 use weir_catalog::Catalog;
 use weir_catalog::changes::Outcome;
 use weir_catalog::incarnations::Succession;
+use weir_catalog::plan::Membership;
 use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{Envelope, Event, LogId, Replica, Snapshot, Write};
 use weir_health::ConnectionId;
@@ -164,6 +165,18 @@ impl Voter {
                 self.state.replica.set_reluctant(is_suspect);
             }
         }
+    }
+
+    /// Makes way, if it leads, because it is about to stop.
+    pub fn resign(&mut self) {
+        if self.leadership.is_some() {
+            self.state.replica.make_way();
+            self.notice_deposal();
+        }
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.state.catalog.plan.membership
     }
 
     pub fn written(&mut self) {

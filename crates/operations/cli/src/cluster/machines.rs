@@ -51,7 +51,7 @@ impl Configure {
             "Wrote {path}: {machines} machines in {zones} zones, with {voters} voters, {brokers} brokers, \
              {ledgers} ledger nodes and {workers} workers."
         )?;
-        say!("It survives {survival}. Its voters are fixed, so see docs/guarantees.md before you found it.")?;
+        say!("It survives {survival}. Its number of voters is fixed, so see docs/guarantees.md before you found it.")?;
         say!("Make its certificates and first users:")?;
         say!("  weir credentials create --config {path}")?;
         say!("Then copy it to each machine, with that machine's credentials, and there:")?;

@@ -123,7 +123,7 @@ impl Operator {
     fn replace_a_voter(&self) {
         let voter = self.cluster.status().leader(Role::Coordinator).unwrap().machine.clone();
         assert!(self.change(&format!("drain {voter}")).contains("still runs a voter"));
-        fail(self.cluster.dir(), &format!("remove {voter} --dir ."), "the voters are fixed");
+        fail(self.cluster.dir(), &format!("remove {voter} --dir ."), "no machine can take it");
         self.cluster.wipe(&voter).unwrap();
         assert_eq!(self.cluster.status().missing_copies, Some(0));
         self.cluster.up().unwrap();

@@ -23,6 +23,7 @@ mod strangers;
 mod transport;
 mod unheard;
 pub mod upgrade;
+mod votes;
 
 use weir_cluster::LocalCluster;
 

@@ -104,7 +104,7 @@ struct RunningCluster {
 #[async_trait(?Send)]
 impl Origin for RunningCluster {
     fn identity(&self) -> weir_meta::Identity {
-        weir_meta::Identity::tool(self.file.id, self.file.addresses(crate::Role::Meta))
+        self.file.tool()
     }
 
     fn circumstances(&self) -> Circumstances {

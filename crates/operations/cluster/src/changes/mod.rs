@@ -10,13 +10,13 @@ use weir_catalog::extents::LoadOf;
 use weir_catalog::intents::{Intent, LastIntent};
 use weir_catalog::job::{CurrentCoordinator, ImportProgress, ImportState};
 use weir_catalog::log::Survey;
-use weir_catalog::plan::{Change, ChangePlan, Duty, Plan, PlannedMachine, ReadPlan};
+use weir_catalog::plan::{Change, ChangePlan, Duty, Membership, Plan, PlannedMachine, ReadPlan};
 use weir_catalog::sessions::{self, ListSessions, NodeId};
 use weir_catalog::versions::ListBuilds;
 use weir_engine::report::JobReport;
 use weir_engine::stored::Systems;
+use weir_meta::Meta;
 pub use weir_meta::Overtaken;
-use weir_meta::{Identity, Meta};
 use weir_runtime::version::{ClusterVersion, Versions};
 
 use crate::job::{UNANSWERED, check_systems, query, refuse_if_closed};
@@ -39,7 +39,7 @@ pub enum Request {
     Drain(String),
     /// Let it serve again.
     Undrain(String),
-    /// Forget it, once it is empty.
+    /// Forget it, once it is empty. Its vote first moves to another machine, if it has one.
     Remove(String),
     /// Restart every machine, a zone at a time.
     Restart,
@@ -108,7 +108,13 @@ pub async fn submit(site: &Site, intent: Option<Intent>, request: Request) -> Re
     if let Request::Add(machine) = &request {
         check_zone(machine, &plan).context("nothing was changed")?;
     }
-    let change = change_of(request, config.clone())?;
+    let change = match change_of(request, config.clone())? {
+        Change::Remove(name) => {
+            let addresses = config.machines.iter().map(|it| (it.name.clone(), it.address(Role::Meta))).collect();
+            site.voters.removal_of(name, &plan, addresses).await
+        }
+        change => change,
+    };
     let workers = match &change {
         Change::Rescale(workers) => *workers,
         Change::Add(machine) if plan.wanted.machine(&machine.name).is_none() => {
@@ -122,7 +128,7 @@ pub async fn submit(site: &Site, intent: Option<Intent>, request: Request) -> Re
         check_systems(site, None, settings, sinks, workers).await.context("nothing was changed")?;
     }
     let submit = async {
-        let meta = Meta::join(&site.host, Identity::tool(site.config().id, site.config().addresses(Role::Meta))).await;
+        let meta = Meta::join(&site.host, site.config().tool()).await;
         let outcome =
             meta.pursue(site.intent_or_new(intent), async |meta| meta.execute(ChangePlan(change)).await).await;
         site.host.spawn(meta.leave()).detach();
@@ -215,6 +221,8 @@ async fn look(site: &Site) -> Result<Progress> {
             let mut roles = planned.roles.iter().chain((planned.workers > 0).then_some(&sessions::Role::Worker));
             let absent = roles.find(|&&role| own().all(|session| session.node.role != role));
             absent.map(|role| format!("the {role} of {name} has not joined"))
+        } else if let Some(slot) = plan.membership.slot_leaving(name) {
+            Some(vote_remaining(&plan.membership, slot, is_up))
         } else if plan.in_force.duty_of(name) == Duty::Serving {
             Some(format!("the job has not yet left {name}"))
         } else if coordinator.as_ref().is_some_and(|session| session.node.machine == *name) {
@@ -242,6 +250,21 @@ async fn look(site: &Site) -> Result<Progress> {
         restart_hindrance,
         machines: machines.into_iter().zip(loads).map(describe).collect(),
     })
+}
+
+fn vote_remaining(membership: &Membership, slot: usize, is_up: impl Fn(&str) -> bool) -> String {
+    let (to, from) = (&membership.members[slot].machine, membership.predecessor(slot).expect("the vote is moving"));
+    let moving = format!("the vote of {} is moving to {to}", from.machine);
+    if !is_up(to) {
+        format!("{moving}, which is down. Start it, or drain and remove it too")
+    } else if from.address.is_some() && !is_up(&from.machine) {
+        format!(
+            "{moving}, but {0} is down. Start it, or if it is gone for good, run `weir remove {0}` again",
+            from.machine
+        )
+    } else {
+        moving
+    }
 }
 
 /// The job may or may not run on `suspects`, and no change waits for either.

@@ -13,6 +13,7 @@ mod spread;
 mod stale;
 #[cfg(test)]
 mod tests;
+mod voters;
 
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -21,6 +22,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use weir_catalog::job::ImportPart;
+use weir_catalog::plan::Membership;
 use weir_catalog::sessions::ClusterId;
 use weir_engine::Connections;
 use weir_meta::Identity;
@@ -69,6 +71,9 @@ pub struct Config {
     /// The machines. The order of those with the role `meta` numbers the voters, and must never change.
     #[serde(rename = "machine")]
     pub machines: Vec<Machine>,
+    /// Who the voters are, once one has moved. Only the plan says so.
+    #[serde(default, skip_serializing_if = "voters::is_first")]
+    pub membership: Membership,
 }
 
 impl Config {
@@ -127,26 +132,32 @@ impl Config {
         })
     }
 
-    /// The machines that run `role`, which is not `machine` or `worker`.
+    /// The machines that run `role`, which is not `machine` or `worker`. Voters come in the order of their slots.
     pub fn machines_with(&self, role: Role) -> impl Iterator<Item = &Machine> {
-        self.machines.iter().filter(move |machine| machine.roles.contains(&role))
+        let mut machines = Vec::from_iter(self.machines.iter().filter(|machine| machine.roles.contains(&role)));
+        if role == Role::Meta {
+            machines.sort_by_key(|machine| self.membership.slot_of(&machine.name));
+        }
+        machines.into_iter()
     }
 
     /// Where the processes of `role` listen.
     pub fn addresses(&self, role: Role) -> Vec<Address> {
+        if role == Role::Meta && self.membership.has_moves() {
+            return self.membership.members.iter().map(|member| self.address_of(member)).collect();
+        }
         self.machines_with(role).map(|machine| machine.address(role)).collect()
     }
 
     /// What `node` of `machine` needs in order to join the cluster. Voters and machines do not join.
     pub fn identity(&self, machine: &Machine, node: Node) -> Option<Identity> {
         Some(Identity {
-            cluster: self.id,
-            voters: self.addresses(Role::Meta),
             machine: machine.name.clone(),
             zone: machine.zone().to_owned(),
             role: node.role.in_sessions()?,
             index: node.index.into(),
             address: Some(machine.address(node)),
+            ..self.tool()
         })
     }
 
@@ -157,31 +168,13 @@ impl Config {
             zone: machine.zone().to_owned(),
             role: weir_catalog::sessions::Role::Prober,
             address: Some(machine.prober_address()),
-            ..Identity::tool(self.id, self.addresses(Role::Meta))
+            ..self.tool()
         }
-    }
-
-    /// The settings of `machine`'s voter, if it has one.
-    pub fn voter(&self, machine: &Machine) -> Option<weir_meta::Settings> {
-        let slot = self.machines_with(Role::Meta).position(|voter| voter.name == machine.name)?;
-        // A voter's machine can never be removed, and some machine always has a store.
-        let founding_stores =
-            self.machines_with(Role::Meta).filter(|voter| voter.roles.contains(&Role::Store)).count().max(1);
-        Some(weir_meta::Settings {
-            founding_stores,
-            roster: self.roster(),
-            machine: machine.name.clone(),
-            ..weir_meta::Settings::new(self.id, self.addresses(Role::Meta), slot)
-        })
-    }
-
-    pub(crate) fn roster(&self) -> weir_meta::Roster {
-        weir_meta::Roster::of(self.machines_with(Role::Meta).map(|voter| voter.name.as_str()))
     }
 
     /// What an import on this computer is told, or a `part` of one.
     pub fn import_launch(&self, part: Option<ImportPart>) -> weir::Launch {
-        let mut identity = Identity::tool(self.id, self.addresses(Role::Meta));
+        let mut identity = self.tool();
         if let Some(home) = part.and_then(|part| self.home_of(part)) {
             (identity.machine, identity.zone) = (home.name.clone(), home.zone().to_owned());
         }

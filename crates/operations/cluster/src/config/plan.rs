@@ -26,7 +26,7 @@ const ASKING_PATIENCE: Duration = Duration::from_secs(15);
 impl Config {
     /// The cluster as `plan` has it. Only addresses still come from this file, for the machines that are in it.
     pub fn following(&self, plan: &Plan) -> Config {
-        let Some(shared) = &plan.settings else { return self.clone() };
+        let Some(shared) = &plan.settings else { return self.clone().with_membership(&plan.membership) };
         let (settings, connections) = Settings::from_catalog(shared);
         let describe = |planned: &PlannedMachine| {
             let mut machine = Machine::described_in(planned);
@@ -38,13 +38,13 @@ impl Config {
             machine
         };
         let machines = plan.wanted.machines.iter().filter(|it| it.duty != Duty::Removed).map(describe).collect();
-        Config { settings, connections, machines, ..self.clone() }
+        Config { settings, connections, machines, ..self.clone() }.with_membership(&plan.membership)
     }
 
     /// Asks the voters what the cluster is now. This blocks, and needs the operator's credentials if it is secured.
     pub fn as_the_cluster_has_it(&self) -> Result<Config> {
         real::run_as(".".as_ref(), self.operator_credentials()?, async |host| {
-            let voters = Voters::new(&host, self.id, &self.addresses(Role::Meta));
+            let voters = Voters::of(&host, &self.tool());
             let founded = async {
                 let mut plan = voters.query(ReadPlan).await?;
                 while !plan.is_founded() {
@@ -61,7 +61,7 @@ impl Config {
     /// Asks the voters how far the import has got. This blocks too.
     pub fn import_progress(&self) -> Result<ImportProgress> {
         real::run_as(".".as_ref(), self.operator_credentials()?, async |host| {
-            let voters = Voters::new(&host, self.id, &self.addresses(Role::Meta));
+            let voters = Voters::of(&host, &self.tool());
             let answer = host.timeout(ASKING_PATIENCE, voters.query(ImportState)).await;
             Ok(answer.context("the voters do not say how far the import has got: see `weir status`")??)
         })
@@ -121,6 +121,12 @@ impl Machine {
     /// The machine as it was founded or added.
     pub fn described_in(planned: &PlannedMachine) -> Machine {
         toml::from_str(&planned.description).expect("a planned machine was described by `Config::planned`")
+    }
+
+    /// The same as a section of `cluster.toml`.
+    pub fn section_of(planned: &PlannedMachine) -> String {
+        let file = std::collections::BTreeMap::from([("machine", [Machine::described_in(planned)])]);
+        toml::to_string(&file).expect("a description can always be written")
     }
 }
 

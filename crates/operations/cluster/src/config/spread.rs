@@ -85,6 +85,7 @@ impl Config {
             security: None,
             connections: Default::default(),
             machines,
+            membership: Default::default(),
         })
     }
 }

@@ -28,7 +28,7 @@ impl Config {
             let cluster = LocalCluster::described_by(file.clone(), OWN_IMAGE, &dir)?;
             cluster.refuse(cluster.elsewhere(beside))?;
         }
-        Ok(file)
+        Ok(file.after_moves())
     }
 }
 

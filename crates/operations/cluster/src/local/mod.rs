@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
+use weir_catalog::plan::Plan;
 use weir_engine::Connections;
 use weir_runtime::Address;
 
@@ -246,10 +247,21 @@ impl LocalCluster {
 
 /// The cluster in `dir` with the newest plan that any of its machines has heard of, or else as it was formatted.
 fn as_last_known(file: &Config, dir: &Path) -> Config {
+    file.following(&last_known_plan(file, dir))
+}
+
+fn last_known_plan(file: &Config, dir: &Path) -> Plan {
     let folders = || file.machines_with(Role::Meta).map(|voter| dir.join(&voter.name));
-    let plans = folders().map(|folder| remembered_plan(&folder)).filter(|plan| plan.is_founded());
+    // The founding voters may all have been removed. Any other machine's folder has one for a voter only if it took over.
+    let is_successor = |folder: &PathBuf| folder.join(Role::Meta.name()).is_dir() && !folders().any(|it| it == *folder);
+    let successors = fs::read_dir(dir).into_iter().flatten().flatten().filter(|entry| is_successor(&entry.path()));
+    let of_successors = successors.filter_map(|entry| {
+        let plan = remembered_plan(&entry.path());
+        plan.membership.slot_of(entry.file_name().to_str()?).map(|_| plan)
+    });
+    let plans = folders().map(|folder| remembered_plan(&folder)).chain(of_successors).filter(|plan| plan.is_founded());
     let as_formatted = || folders().find_map(|folder| founding_in(&folder)).map(|founding| founding.into_plan());
-    file.following(&plans.max_by_key(|plan| plan.revision).or_else(as_formatted).unwrap_or_default())
+    plans.max_by_key(|plan| (plan.revision, plan.membership.version)).or_else(as_formatted).unwrap_or_default()
 }
 
 impl Drop for LocalCluster {

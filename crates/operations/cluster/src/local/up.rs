@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use weir_runtime::real;
 
 use super::{CONFIG_FILE, LocalCluster, ports};
+use crate::config::{remember_plan, remembered_plan};
 use crate::process::LOCAL_VARIABLE;
 use crate::status::UNSOUND_PROGRAM;
 use crate::{Machine, Role, Status, machine};
@@ -50,6 +51,11 @@ impl LocalCluster {
     pub fn start_with(&self, machine: &str, environment: &[(&str, &str)]) -> Result<()> {
         let dir = self.dir.join(&self.current_config().machine(machine)?.name);
         let log = machine::open_log(&dir, Role::Machine.name())?;
+        // Nobody edits a local cluster's file, whose machines may all have been removed.
+        let plan = super::last_known_plan(&self.file, &self.dir);
+        if plan.membership.has_moves() && remembered_plan(&dir).membership.version < plan.membership.version {
+            remember_plan(&dir, &plan)?;
+        }
         let mut command = Command::new(&self.weir);
         command.arg("machine").arg("--config").arg(self.dir.join(CONFIG_FILE)).args(["--name", machine]);
         command.arg("--dir").arg(&dir).env(LOCAL_VARIABLE, machine).envs(environment.iter().copied());

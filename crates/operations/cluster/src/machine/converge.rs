@@ -5,6 +5,7 @@
 //! A machine that has heard of none runs only its voter, since all else would rest on what its `cluster.toml` says.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -60,8 +61,14 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
             is_fresh = false;
         }
         let restart = plan.restart_due(&name).filter(|_| is_fresh);
-        let newer = tokio::select! {
-            newer = next_plan(&site.host, &site.voters, is_fresh.then_some(plan.revision)) => newer,
+        let mut newer = tokio::select! {
+            newer = next_plan(&site.host, &site.voters, is_fresh.then_some(plan.revision)) => {
+                is_fresh = true;
+                newer
+            }
+            // There may be no quorum until this machine has started the voter whose vote has moved here.
+            _ = site.voters.membership_after(plan.membership.version) => plan.clone(),
+            never = ask_for_voters(site), if !is_fresh => match never {},
             restart = take_turn(site, launcher, restart) => match take_leave(site).await {
                 true => break Ending::Restart(restart),
                 false => continue,
@@ -71,13 +78,15 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
                 continue;
             }
         };
+        site.voters.learn(&newer.membership);
+        newer.membership = (*site.voters.membership()).clone();
         if newer != plan
             && newer.wanted.machine(&name).is_some()
             && let Err(error) = remember_plan(&folder.present_path(), &newer)
         {
             tracing::warn!("cannot keep the plan for the next start: {error:#}");
         }
-        (plan, is_fresh, may_start) = (newer, true, true);
+        (plan, may_start) = (newer, true);
         if plan.wanted.duty_of(&name) == Duty::Removed {
             break Ending::Removed;
         } else if plan.is_founded() && plan.wanted.machine(&name).is_none() {
@@ -103,6 +112,20 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
         if site.processes().len() <= 1 {
             return ending;
         }
+    }
+}
+
+/// All the voters that a machine knows of may have been removed while it was down.
+async fn ask_for_voters(site: &Site) -> Infallible {
+    loop {
+        site.host.sleep(PROBE_PATIENCE).await;
+        // The file may name machines that its plan does not, and the other way.
+        for config in [&*site.config(), &site.file()] {
+            if let Some(plan) = config.plan_after_moves(&site.host, &site.machine().name).await {
+                site.voters.learn(&plan.membership);
+            }
+        }
+        site.host.sleep(HALTED_PAUSE).await;
     }
 }
 
@@ -134,7 +157,8 @@ async fn propose(site: &Site, founding: &Found) {
 /// Starts the processes that are lacking, and stops those that are not wanted. The others are left alone.
 fn converge(site: &Rc<Site>, folder: &Rc<Folder>, running: &mut BTreeMap<String, Task>) {
     let mut before = std::mem::take(running);
-    for node in site.machine().nodes().filter(|node| node.role == Role::Meta || site.has_plan()) {
+    let handing_over = site.config().membership.slot_leaving(&site.machine().name).map(|_| Role::Meta.into());
+    for node in site.machine().nodes().chain(handing_over).filter(|node| node.role == Role::Meta || site.has_plan()) {
         let start = || {
             let (program, folder) = (super::program(site, node), folder.clone());
             site.host.spawn(async move { program.keep_running(&folder).await })

@@ -44,7 +44,7 @@ pub use requests::{Requests, Unanswered};
 pub use restart::own_command;
 pub use restore::restore;
 pub(crate) use restore::{UNFINISHED_FILE, refuse_unfinished};
-pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Site, USAGE_PATH};
+pub use site::{DISK_PATH, FILE_PATH, KNOWN_PLAN_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Site, USAGE_PATH};
 use supervisor::{Code, Program};
 
 use crate::config::{remember_founding, remember_plan, remembered_plan, remembered_version};
@@ -137,7 +137,7 @@ pub fn check(config_path: &Path, name: &str, dir: &Path, is_insecure: bool) -> R
         config.check_exposure(machine)?;
     }
     let answer = real::run_as(".".as_ref(), config.credentials(machine)?, async |host| {
-        let voters = Voters::new(&host, config.id, &config.addresses(Role::Meta));
+        let voters = Voters::of(&host, &config.tool());
         let ask = async { (converge::next_plan(&host, &voters, None).await, voters.query(ListBuilds).await) };
         host.timeout(ADDED_PATIENCE, ask).await
     });
@@ -158,10 +158,13 @@ fn first_plan(file: &Config, name: &str, dir: &Path) -> Result<Plan> {
         let folder = file.security.as_ref().map(|security| security.credentials.join(name));
         let credentials = folder.as_deref().map(Credentials::load).transpose().with_context(|| unknown.to_string())?;
         let answer = real::run_as(".".as_ref(), credentials, async |host| {
-            let voters = Voters::new(&host, file.id, &file.addresses(Role::Meta));
-            host.timeout(ADDED_PATIENCE, converge::next_plan(&host, &voters, None)).await
+            let voters = Voters::of(&host, &file.tool());
+            // A vote may have moved to this machine, and then a quorum may be waiting for it.
+            let hearsay = file.plan_after_moves(&host, name).await.inspect(|plan| voters.learn(&plan.membership));
+            let answer = host.timeout(ADDED_PATIENCE, converge::next_plan(&host, &voters, None)).await;
+            answer.ok().or(hearsay.filter(|plan| plan.wanted.machine(name).is_some()))
         });
-        let Ok(answer) = answer else { bail!("{unknown}. If it was added, try again once the cluster has a quorum") };
+        let Some(answer) = answer else { bail!("{unknown}. If it was added, try again once the cluster has a quorum") };
         plan = answer;
     }
     if plan.wanted.duty_of(name) == Duty::Removed { Err(removed(name)) } else { Ok(plan) }
@@ -229,10 +232,9 @@ fn program(site: &Rc<Site>, node: Node) -> Program {
         let code = Code::Job(site.clone(), Box::new(launch(&config, &machine, node)));
         return Program { node, code, arguments: vec![role], redirections };
     }
-    let cluster = toml::to_string(&*config).expect("a description can always be written");
     Program {
         node,
-        code: Code::Weir(cluster),
+        code: Code::Weir(site.clone()),
         arguments: vec![role, "--name".into(), (&machine.name).into()],
         redirections,
     }

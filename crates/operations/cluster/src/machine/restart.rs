@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use weir_catalog::plan::{Restarted, Revision};
-use weir_meta::{Identity, Meta};
+use weir_meta::Meta;
 
 use super::requests::ANSWER_PATIENCE;
 use super::{Launcher, Site};
-use crate::{Role, Status};
+use crate::Status;
 
 /// Tells the new run which restart it comes of. A machine that crashes and so loses this just restarts once more.
 const RESTART_VARIABLE: &str = "WEIR_RESTARTED_FOR";
@@ -33,7 +33,7 @@ pub(super) async fn take_turn(site: &Site, launcher: &Launcher, restart: Option<
         site.host.sleep(SETTLING).await;
         until_whole(site, |status| !status.ailments.contains_key(&site.machine().name)).await;
         let config = site.config();
-        let meta = Meta::join(&site.host, Identity::tool(config.id, config.addresses(Role::Meta))).await;
+        let meta = Meta::join(&site.host, config.tool()).await;
         meta.execute(Restarted { machine: site.machine().name, restart }).await;
         site.host.spawn(meta.leave()).detach();
         return pending().await;

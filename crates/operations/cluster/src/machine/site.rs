@@ -30,6 +30,8 @@ pub const DISK_PATH: &str = "/disk.json";
 pub const FILE_PATH: &str = "/file.json";
 /// Where it tells whether it could start its processes again.
 pub const PROSPECTS_PATH: &str = "/prospects.json";
+/// Where it tells the last plan that it has heard of, to those who cannot find the voters.
+pub const KNOWN_PLAN_PATH: &str = "/plan.json";
 const MOST_QUESTIONS: usize = 2;
 
 /// Whether a machine has what it needs to start its processes, now and after a restart.
@@ -94,7 +96,7 @@ impl Site {
         Ok(Site {
             host: host.clone(),
             folder,
-            voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
+            voters: Voters::of(host, &config.tool()),
             peers: Peers::new(host, config.id.realm()),
             weir: launcher.weir.clone(),
             is_temporary: launcher.is_temporary,
@@ -131,6 +133,10 @@ impl Site {
         self.plan.replace(plan.clone());
     }
 
+    pub(super) fn file(&self) -> Config {
+        self.file.borrow().clone()
+    }
+
     pub(super) fn note_address(&self, moved: Machine) {
         let (mut file, plan) = (self.file.borrow().clone(), self.plan.borrow().clone());
         match file.machines.iter_mut().find(|machine| machine.name == moved.name) {
@@ -139,6 +145,11 @@ impl Site {
         }
         self.file.replace(file);
         self.follow(&plan);
+    }
+
+    /// The last plan that it has heard of.
+    pub fn known_plan(&self) -> Plan {
+        self.plan.borrow().clone()
     }
 
     pub(super) fn has_plan(&self) -> bool {

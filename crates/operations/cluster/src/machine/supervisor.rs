@@ -38,8 +38,8 @@ pub(super) struct Program {
 
 /// What it runs.
 pub(super) enum Code {
-    /// With the cluster's description.
-    Weir(String),
+    /// With the cluster's description, as it is at the time.
+    Weir(Rc<Site>),
     /// Whichever program is the job's at the time.
     Job(Rc<Site>, Box<Launch>),
 }
@@ -48,11 +48,11 @@ impl Program {
     /// Runs the program again whenever it ends. Cancelling kills it.
     pub async fn keep_running(&self, folder: &Folder) {
         match &self.code {
-            Code::Weir(cluster) => {
+            Code::Weir(site) => {
                 let run = async || {
                     // It may be too long for the environment, and the disk may be full. So it stays in memory here.
                     let mut description = File::from(memfd_create("cluster", MemfdFlags::CLOEXEC)?);
-                    description.write_all(cluster.as_bytes())?;
+                    description.write_all(toml::to_string(&*site.config())?.as_bytes())?;
                     let place = format!("/proc/{}/fd/{}", std::process::id(), description.as_raw_fd());
                     let mut command = Command::new(OWN_IMAGE);
                     command.arg0("weir").env(Config::VARIABLE, place);
@@ -64,7 +64,9 @@ impl Program {
                 let release = site.programs.release();
                 let run = async || {
                     let program = site.programs.reporting(site.find_program(&release).await)?;
-                    self.run_once(folder, program.command(launch, release.id)?.into()).await
+                    let (mut launch, now) = (launch.clone(), site.config().tool());
+                    (launch.identity.voters, launch.identity.membership) = (now.voters, now.membership);
+                    self.run_once(folder, program.command(&launch, release.id)?.into()).await
                 };
                 let keep_running = async {
                     if release.program.is_none() {

@@ -60,7 +60,7 @@ impl<'a> Monitor<'a> {
         Monitor {
             host: host.clone(),
             config,
-            voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
+            voters: Voters::of(host, &config.tool()),
             peers: Peers::new(host, config.id.realm()),
             started: Instant::now(),
             accounts: config.machines.iter().map(|_| Account::default()).collect(),

@@ -139,7 +139,7 @@ impl Status {
 
     /// Machines that have none of the `known` processes are asked for theirs.
     pub(crate) async fn gather(host: &Host, config: &Config, known: Vec<Process>) -> Status {
-        let voters = Voters::new(host, config.id, &config.addresses(Role::Meta));
+        let voters = Voters::of(host, &config.tool());
         let peers = Peers::new(host, config.id.realm());
         let lists = join_all(config.machines.iter().map(|machine| processes_of(host, &peers, machine, &known)));
         let (lists, votes, job) = tokio::join!(lists, voters.status(PROBE_PATIENCE), ask_coordinators(host, config));

@@ -6,7 +6,9 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use weir_cluster::machine::{FILE_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Reading, USAGE_PATH};
+use weir_cluster::machine::{
+    FILE_PATH, KNOWN_PLAN_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Reading, USAGE_PATH,
+};
 use weir_cluster::{Process, Status};
 
 use crate::recent::Recent;
@@ -22,6 +24,7 @@ pub(super) fn routes(routes: Routes) -> Routes {
         .read(USAGE_PATH, usage)
         .read(FILE_PATH, file)
         .read(PROSPECTS_PATH, prospects)
+        .read(KNOWN_PLAN_PATH, known_plan)
 }
 
 async fn status(State(bridge): State<Bridge>) -> Result<Response, Failure> {
@@ -44,4 +47,8 @@ async fn file(State(bridge): State<Bridge>) -> Reply<Vec<String>> {
 
 async fn prospects(State(bridge): State<Bridge>) -> Reply<Prospects> {
     bridge.ask(async |site| site.prospects()).await.map(Json)
+}
+
+async fn known_plan(State(bridge): State<Bridge>) -> Result<Response, Failure> {
+    Ok(Json(bridge.ask(async |site| site.known_plan()).await?).into_response())
 }

@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use tokio::sync::Notify;
+use weir_catalog::plan::Membership;
 use weir_catalog::sessions::SessionId;
 use weir_health::timeouts::{self, LOOK, MISSED_LOOKS};
 use weir_meta::{Identity, Meta, Voters};
@@ -37,6 +38,7 @@ pub(crate) struct Watchdog {
     /// Empty outside the job's code. It keeps its buffer, since it is set for every batch.
     operator: Mutex<String>,
     coordinator: Mutex<Option<Address>>,
+    membership: Mutex<Arc<Membership>>,
 }
 
 impl Watchdog {
@@ -48,8 +50,8 @@ impl Watchdog {
             let is_busy = Notify::new();
             tokio::select! {
                 biased;
-                () = keep_looking(&host, &identity, session, watched, &is_busy) => {}
-                never = keep_session(&host, &identity, session, &is_busy) => match never {},
+                () = keep_looking(&host, &identity, session, watched.clone(), &is_busy) => {}
+                never = keep_session(&host, &identity, session, &watched, &is_busy) => match never {},
             }
         });
         watchdog
@@ -60,6 +62,7 @@ impl Watchdog {
         loop {
             self.turns.fetch_add(1, Ordering::Relaxed);
             self.workers.store(meta.crowd().0, Ordering::Relaxed);
+            *lock(&self.membership) = meta.voters().membership();
             meta.vitals().note_stall(std::mem::take(&mut lock(&self.stall)));
             _ = host.timeout(timeouts::turn(meta.crowd().0), self.is_free.notified()).await;
         }
@@ -137,10 +140,17 @@ async fn sleep_through(host: &Host, looks: u32) -> Duration {
     stall.max(host.sleep_watchfully(due - host.now()).await)
 }
 
-async fn keep_session(host: &Host, identity: &Identity, session: SessionId, is_busy: &Notify) -> Infallible {
-    let voters = Voters::new(host, identity.cluster, &identity.voters);
+async fn keep_session(
+    host: &Host,
+    identity: &Identity,
+    session: SessionId,
+    watched: &Weak<Watchdog>,
+    is_busy: &Notify,
+) -> Infallible {
+    let voters = Voters::of(host, identity);
     loop {
         is_busy.notified().await;
+        watched.upgrade().inspect(|watchdog| voters.learn(&lock(&watchdog.membership)));
         voters.beat_for(session).await;
     }
 }

@@ -4,6 +4,7 @@ mod fitness;
 mod large;
 mod plan;
 mod survival;
+mod votes;
 
 use super::*;
 use crate::Query;

@@ -129,7 +129,7 @@ fn a_drain_that_would_leave_too_little_changes_nothing() {
     assert_eq!(fixture.catalog.plan, founded);
     fixture.drain(0).unwrap();
     assert_eq!(fixture.drain(3), Err(Refusal::TooFewStores { left: 2, needed: 3 }));
-    assert_eq!(fixture.remove(0), Err(Refusal::Voter("0".into())));
+    assert_eq!(fixture.remove(0), Err(Refusal::VotersChanged), "its vote has to move");
 }
 
 #[test]

@@ -17,7 +17,7 @@ fn shape(machines: usize, zones: usize, voters: usize) -> Blueprint {
     Blueprint { machines: machines.collect(), resting: None }
 }
 
-fn founded(machines: usize, zones: usize, voters: usize) -> Fixture {
+pub(super) fn founded(machines: usize, zones: usize, voters: usize) -> Fixture {
     Fixture::new(machines, zones).found(shape(machines, zones, voters))
 }
 
@@ -27,7 +27,7 @@ impl Fixture {
         self
     }
 
-    fn make(&mut self, change: Change) -> Result<Plan, Refusal> {
+    pub(super) fn make(&mut self, change: Change) -> Result<Plan, Refusal> {
         let (before, outcome) = (self.catalog.plan.clone(), self.execute(self.stores[0], ChangePlan(change)));
         assert!(outcome.is_ok() || self.catalog.plan == before);
         outcome

@@ -2,7 +2,7 @@
 
 use stateright::{Checker, HasDiscoveries, Model};
 
-use super::{Bounds, Budget, CAN_ELECT, COMMITS_LAST, Fate, Flaw, ONE_LEADER};
+use super::{Bounds, Budget, CAN_ELECT, COMMITS_LAST, Fate, Flaw, Move, ONE_LEADER};
 
 const THREADS: usize = 4;
 const ALL_FATES: &[Fate] = &[Fate::Answered, Fate::ReplyLost, Fate::ReplyDelayed, Fate::Delayed];
@@ -17,6 +17,9 @@ const THREE: Bounds = Bounds {
     delayed: 0,
     fates: &[Fate::Answered, Fate::ReplyDelayed, Fate::Delayed],
     backups: false,
+    moves: &[],
+    starts_moved: false,
+    comebacks: false,
     budget: Budget::OneDisk,
     flaw: None,
 };
@@ -25,6 +28,7 @@ const THREE_LED: Bounds = Bounds { starts_led: true, campaigns: 1, ..THREE };
 const FIVE: Bounds = Bounds { voters: 5, boots: 1, ..THREE };
 const FIVE_LED: Bounds = Bounds { starts_led: true, campaigns: 1, ..FIVE };
 const FIVE_RESTARTING: Bounds = Bounds { campaigns: 0, boots: 2, ..FIVE_LED };
+const ANY_MOVE: &[Move] = &[Move::Handover, Move::Loss];
 
 /// Searches until all is explored or a property fails, and returns that property.
 fn search(bounds: Bounds) -> Option<&'static str> {
@@ -81,6 +85,43 @@ fn wiping_two_of_three_may_stall_but_loses_no_commit() {
 #[test]
 fn two_old_disks_at_once_are_beyond_the_gate() {
     assert!(search(Bounds { budget: Budget::Unlimited, ..THREE_LED }).is_some());
+}
+
+#[test]
+fn a_vote_of_three_moves_at_any_moment_while_a_disk_is_lost() {
+    let bounds = Bounds { moves: ANY_MOVE, boots: 1, ..THREE_LED };
+    assert_sound(bounds);
+    // It stalls if the other disk is empty, and loses a commit if that is old.
+    assert!(search(Bounds { flaw: Some(Flaw::NoJournalIsHandedOver), ..bounds }).is_some());
+    assert_unsafe(bounds, Flaw::GoesOnAfterHandover);
+}
+
+#[test]
+fn a_removed_voter_of_three_comes_back_while_a_disk_is_lost() {
+    let bounds = Bounds { moves: ANY_MOVE, starts_moved: true, comebacks: true, boots: 1, ..THREE_LED };
+    assert_sound(bounds);
+    assert_unsafe(bounds, Flaw::NoTenure);
+}
+
+#[test]
+fn a_vote_of_five_moves_behind_the_leaders_back() {
+    assert_sound(Bounds { moves: ANY_MOVE, comebacks: true, boots: 0, campaigns: 0, ..FIVE_LED });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn long_moves_among_three() {
+    assert_sound(Bounds { moves: ANY_MOVE, comebacks: true, boots: 1, ..THREE_LED });
+    assert_sound(Bounds { moves: ANY_MOVE, boots: 1, backups: true, entries: 2, ..THREE_LED });
+    assert_sound(Bounds { moves: ANY_MOVE, boots: 0, delayed: 1, ..THREE_LED });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn long_moves_among_five() {
+    assert_sound(Bounds { moves: ANY_MOVE, boots: 0, ..FIVE_LED });
+    assert_sound(Bounds { moves: ANY_MOVE, campaigns: 0, ..FIVE_LED });
+    assert_sound(Bounds { moves: ANY_MOVE, starts_moved: true, comebacks: true, campaigns: 0, ..FIVE_LED });
 }
 
 #[test]

@@ -12,8 +12,8 @@ impl World {
         }
         let renamed = |old: usize| order.iter().position(|&slot| slot == old).expect("every voter has a place");
         reorder(&mut self.voters, &order);
-        for (slot, voter) in self.voters.iter_mut().enumerate() {
-            voter.gate.slot = slot;
+        for voter in self.voters.iter_mut().chain(self.former.as_mut().map(|former| &mut former.voter)) {
+            voter.gate.slot = renamed(voter.gate.slot);
             reorder(&mut voter.gate.reports, &order);
             reorder(&mut voter.gate.memory.incarnations, &order);
             reorder(&mut voter.tally, &order);

@@ -1,6 +1,7 @@
 //! The real [`Gate`] around as little of Raft as its safety rests on. Every step is durable at once.
 
 use super::Flaw;
+use super::moves::Former;
 use crate::LogId;
 use crate::gate::{Gate, Incarnation, Memory, Report, reports_needed};
 
@@ -10,6 +11,7 @@ pub const FIRST_NONCE: u64 = 100;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     pub voters: Vec<Voter>,
+    pub former: Option<Former>,
     pub delayed: Vec<Message>,
     pub boots: u8,
     pub campaigns: u8,
@@ -76,6 +78,7 @@ impl World {
         let founder = |slot| Voter::boot(slot, Disk::empty(Memory::founding(voters)), FIRST_NONCE, None);
         let mut world = World {
             voters: (0..voters).map(founder).collect(),
+            former: None,
             delayed: Vec::new(),
             boots: 0,
             campaigns: 0,
@@ -185,6 +188,10 @@ pub fn pairs(count: usize) -> impl Iterator<Item = (usize, usize)> {
 impl Disk {
     pub fn empty(memory: Memory) -> Disk {
         Disk { memory, term: 0, vote: None, log: Vec::new() }
+    }
+
+    pub fn in_tenure(self, slot: usize, tenure: u32) -> Disk {
+        Disk { memory: self.memory.in_tenure(slot, tenure), ..self }
     }
 }
 

@@ -1,0 +1,118 @@
+//! Replacing the voters' machines, as docs/runbook.md has it.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use weir_cluster::changes::Progress;
+use weir_cluster::{LocalCluster, Machine};
+use weir_console::Client;
+
+use super::incarnations::{Background, Site, until};
+use crate::command::{WEIR, fail};
+
+impl Site {
+    fn change(&self, command: &str) -> String {
+        self.weir(&format!("{command} --dir a --timeout 120s"))
+    }
+
+    fn add_and_drain(&self, new: &str, old: &str) {
+        self.change(&format!("add {new} --zone {old} --roles store,log,ledger,coordinator"));
+        self.change(&format!("drain {old}"));
+    }
+
+    fn await_voters(&self) {
+        until("every voter to have caught up", || self.status("a")["catching_up"] == 0);
+    }
+
+    /// On a busy computer the successor may be in quarantine for a while, and the removal is then refused.
+    fn remove(&self, machine: &str) {
+        until("the machine to be removed", || {
+            self.command(&format!("remove {machine} --dir a --timeout 60s")).status().unwrap().success()
+        });
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut weir = Command::new(WEIR);
+        weir.current_dir(&self.0).args(arguments.split(' ')).stdout(Stdio::null());
+        weir
+    }
+}
+
+fn three_machines(options: &str) -> (Site, LocalCluster) {
+    let site = Site::new();
+    site.weir(&format!("up --dir a --machines 3 --workers 2 --partitions 1 --interval 300ms {options}"));
+    let cluster = LocalCluster::open(WEIR, &site.path("a")).unwrap();
+    (site, cluster)
+}
+
+#[test]
+fn every_founding_machine_is_replaced_under_load_and_the_cluster_is_then_restored() {
+    let (site, cluster) = three_machines("");
+    let mut load = Background(site.command("load --dir a --meters 500 --seconds 30").spawn().unwrap());
+
+    fail(&site.0, "remove m1 --dir a", "run `weir drain m1` first");
+    site.add_and_drain("m4", "m1");
+    cluster.kill("m2").unwrap();
+    fail(&site.0, "remove m1 --dir a", "would endanger the quorum");
+    assert!(site.weir("plan --dir a").contains("voters m1, m2, m3"));
+    cluster.start("m2").unwrap();
+    site.await_voters();
+    // The command is interrupted, and the move goes on.
+    _ = site.command("remove m1 --dir a --timeout 0s").status().unwrap();
+    site.weir("down --dir a");
+    site.start("a");
+    site.remove("m1");
+
+    // This one is lost, disk and all.
+    cluster.wipe("m2").unwrap();
+    site.add_and_drain("m5", "m2");
+    site.remove("m2");
+    site.add_and_drain("m6", "m3");
+    site.remove("m3");
+    assert!(site.weir("plan --dir a").contains("voters m4, m5, m6"));
+    assert!(load.0.wait().unwrap().success());
+
+    site.weir("down --dir a");
+    ["a/m1", "a/m3", "a/m4"].into_iter().for_each(|folder| fs::remove_dir_all(site.path(folder)).unwrap());
+    site.weir("up --dir a");
+    site.await_voters();
+    site.weir("down --dir a");
+    site.weir("reincarnate --dir a");
+    site.weir("up --dir a");
+    site.await_voters();
+    site.weir("backup --dir a --to backup --final");
+    site.weir("down --dir a");
+    site.weir("restore --dir b --from backup");
+    assert!(site.weir("plan --dir b").contains("voters m1, m2, m3"));
+    assert!(site.weir("verify --dir b").starts_with("Every bill is right"));
+}
+
+#[test]
+fn a_file_that_names_no_present_voter_leads_to_the_cluster_and_a_removed_voter_stays_out() {
+    let (site, cluster) = three_machines("--secure");
+    cluster.pause("m1").unwrap();
+    assert!(Command::new("cp").arg("-r").args(["a/m1", "old"].map(|it| site.path(it))).status().unwrap().success());
+    cluster.resume("m1").unwrap();
+    for (new, old) in [("m4", "m1"), ("m5", "m2"), ("m6", "m3")] {
+        site.add_and_drain(new, old);
+        site.remove(old);
+    }
+    site.change("add m7 --zone m1");
+    let progress: Progress = Client::new(&cluster.current_config(), None).unwrap().get("/api/plan").unwrap();
+    let section = Machine::section_of(&progress.machines.last().unwrap().planned);
+    fs::write(site.path("cluster.toml"), fs::read_to_string(site.path("a/cluster.toml")).unwrap() + &section).unwrap();
+    std::os::unix::fs::symlink(site.path("a/credentials"), site.path("credentials")).unwrap();
+
+    assert!(site.weir("plan --config cluster.toml").contains("voters m4, m5, m6"));
+    site.weir("backup --config cluster.toml --to backup");
+    fail(&site.0, "machine --config cluster.toml --name m1 --dir old", "has been removed");
+
+    // There is no quorum until a machine that is in no file, and has lost its folder, has found its vote.
+    site.await_voters();
+    cluster.wipe("m4").unwrap();
+    cluster.kill("m5").unwrap();
+    cluster.start("m5").unwrap();
+    let _m4 = Background(site.command("machine --config cluster.toml --name m4 --dir empty").spawn().unwrap());
+    site.await_voters();
+    site.bill("a");
+}
