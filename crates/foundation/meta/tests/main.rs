@@ -2,6 +2,7 @@
 
 mod common;
 mod crowd;
+mod folders;
 mod pieces;
 mod seeds;
 mod sockets;

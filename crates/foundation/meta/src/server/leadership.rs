@@ -126,20 +126,24 @@ impl Leadership {
             return;
         }
         let (runs, folders) = (state.runs(), state.folders.folders());
+        if runs != self.runs {
+            let change = match succession {
+                Some(succession) => {
+                    Change::Reincarnate(Reincarnation { succession, runs: runs.clone(), folders: folders.clone() })
+                }
+                None => Change::BeginTimeline(runs.clone()),
+            };
+            if state.propose(&encode(&change), self.now_ms).is_none() {
+                return;
+            }
+            self.runs = runs;
+        }
+        // Any entry before a timeline begins would pass for the one that a lost history had in its place.
         if folders != self.folders
             && state.catalog.incarnations.is_news(&folders)
             && state.propose(&encode(&Change::NoteFolders(folders.clone())), self.now_ms).is_some()
         {
-            self.folders = folders.clone();
-        }
-        if runs != self.runs {
-            let change = match succession {
-                Some(succession) => Change::Reincarnate(Reincarnation { succession, runs: runs.clone(), folders }),
-                None => Change::BeginTimeline(runs.clone()),
-            };
-            if state.propose(&encode(&change), self.now_ms).is_some() {
-                self.runs = runs;
-            }
+            self.folders = folders;
         }
     }
 
