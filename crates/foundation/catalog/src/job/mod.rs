@@ -288,6 +288,7 @@ impl Command for CompleteCheckpoint {
         }
         job.adopt(checkpoint, needed, extents)?;
         job.pin(Savepoint { checkpoint, taken_at_ms: context.now_ms, program: job.release.program.clone() }, extents);
+        catalog.ledger.decided = Some((checkpoint.epoch, context.now_ms));
         catalog.switch_program();
         Ok(())
     }

@@ -85,7 +85,7 @@ pub enum Progress {
 pub struct EpochRecord {
     /// Its number.
     pub epoch: Epoch,
-    /// When it became visible, in milliseconds since 1970.
+    /// When its checkpoint was completed, or else when it became visible. In milliseconds since 1970.
     pub committed_at_ms: i64,
     /// What it covers.
     pub offsets: Vec<Offset>,
@@ -245,7 +245,8 @@ impl Ledger {
         }
         transactions.iter().flat_map(|transaction| transaction.extents()).for_each(|extent| extents.release(extent));
 
-        let (committed_at_ms, shown_at_ms) = (context.now_ms, context.running_ms);
+        let decided_at_ms = self.decided.filter(|(decided, _)| *decided == epoch).map(|(_, at_ms)| at_ms);
+        let (committed_at_ms, shown_at_ms) = (decided_at_ms.unwrap_or(context.now_ms), context.running_ms);
         self.visible.push_back(VisibleEpoch { epoch, shown_at_ms, description_digest: digest(&description) });
         self.unarchived.push_back(Arc::new(EpochRecord { epoch, committed_at_ms, offsets: description.offsets }));
         self.expire(shown_at_ms);

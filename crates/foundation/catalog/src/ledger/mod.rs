@@ -74,6 +74,9 @@ pub struct Ledger {
     /// The epochs that can be read as of, however old they are.
     #[serde(default)]
     names: BTreeMap<String, NamedEpoch>,
+    /// The latest epoch whose checkpoint is complete, and since when. A restored cluster may commit that epoch again.
+    #[serde(default)]
+    pub(crate) decided: Option<(Epoch, i64)>,
 }
 
 impl Default for Ledger {
@@ -95,6 +98,7 @@ impl Default for Ledger {
             retired: VecDeque::new(),
             last_retirement: Version::default(),
             names: BTreeMap::new(),
+            decided: None,
         }
     }
 }

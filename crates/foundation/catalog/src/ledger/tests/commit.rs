@@ -119,3 +119,22 @@ fn changes_are_kept_for_their_whole_time_or_number() {
         assert_eq!(books.view().expired, Epoch(expired), "after epoch {epoch}");
     }
 }
+
+#[test]
+fn a_copy_from_between_a_decision_and_its_commit_gives_the_epoch_the_same_time() {
+    use crate::job::{Checkpoint, CompleteCheckpoint};
+    let (mut books, ids) = (Books::new(), [id(0, 1, 0)]);
+    books.prepare(ids[0]).unwrap();
+    let checkpoint = Checkpoint { epoch: Epoch(1), manifest: books.fixture.write(books.writer) };
+    let (generation, extents, seen) = Default::default();
+    let at = |now_ms| crate::Context { session: books.writer, index: 100, now_ms, running_ms: 0 };
+    let decision = CompleteCheckpoint { generation, checkpoint, extents, is_staged: false, seen };
+    decision.apply(&mut books.fixture.catalog, &at(1000)).unwrap();
+
+    let times = [1041, 17_000].map(|now_ms| {
+        let mut copy = books.fixture.catalog.clone();
+        Commit { description: describe(1, 0, &ids), transactions: ids.into() }.apply(&mut copy, &at(now_ms)).unwrap();
+        copy.ledger.unarchived[0].committed_at_ms
+    });
+    assert_eq!(times, [1000, 1000]);
+}
