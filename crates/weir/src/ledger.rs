@@ -165,6 +165,10 @@ impl<T: Row> Destination<T> for Table<T> {
         Some(described.chain(deletes.then(|| "deletes".to_owned())).collect::<Vec<_>>().join(", "))
     }
 
+    fn can_add_columns(&self) -> bool {
+        true
+    }
+
     fn has_key(&self) -> bool {
         T::schema().key_columns > 0
     }

@@ -25,6 +25,15 @@ pub(crate) struct Layout {
     pub stages: BTreeMap<String, Stage>,
     /// For the state of each window or join, its operator, and the sources and operators whose records reach that.
     pub upstream: BTreeMap<String, (String, BTreeSet<String>)>,
+    #[serde(skip)]
+    pub leeway: Leeway,
+}
+
+/// How a checkpoint may differ from the program that carries on from it. An import or an export has none.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Leeway {
+    /// The destinations that [can add columns](crate::Destination::can_add_columns).
+    pub tables: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -43,7 +52,7 @@ pub(crate) struct StateLayout {
 /// How a program that fits a checkpoint differs from the one that took it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
-    /// The states, sources, sinks and tables that the checkpoint does not have.
+    /// The states, sources, sinks, tables and columns that the checkpoint does not have.
     pub added: BTreeSet<String>,
     /// Those that the job does without from now on.
     pub dropped: BTreeSet<String>,
@@ -71,8 +80,14 @@ impl Layout {
             )
         });
         let tables = self.tables.iter().filter_map(|(name, old)| {
-            let new = new.tables.get(name).filter(|new| *new != old)?;
-            Some(format!("`{name}` had ({old}) and now has ({new}): write the new rows to a table with a new name"))
+            let (can_add, new) = (new.leeway.tables.contains(name), new.tables.get(name).filter(|new| *new != old)?);
+            let fits = can_add && added_columns(old, new).or(added_columns(new, old)).is_some();
+            let other_way = if can_add { "only add nullable columns at the end, or " } else { "" };
+            (!fits).then(|| {
+                format!(
+                    "`{name}` had ({old}) and now has ({new}): {other_way}write the new rows to a table with a new name"
+                )
+            })
         });
         let states = self.states.keys().filter_map(|name| self.check_state(new, name).err()).flat_map(|it| it.0);
         let problems: Vec<_> = states.chain(tables).chain(lost).chain(past.missed(self, new, drops)).collect();
@@ -97,8 +112,21 @@ impl Layout {
         let states = self.states.keys().filter(|name| !other.states.contains_key(*name));
         let tables = self.tables.keys().filter(|name| !other.tables.contains_key(*name));
         let sinks = self.sinks.difference(&other.sinks).map(|sink| sink_part(sink));
-        states.chain(self.sources.difference(&other.sources)).chain(tables).cloned().chain(sinks).collect()
+        let columns = self.tables.iter().flat_map(|(table, own)| {
+            let added = other.tables.get(table).and_then(|others| added_columns(others, own));
+            added.into_iter().flatten().map(move |column| format!("column {column} of {table}"))
+        });
+        let parts = states.chain(self.sources.difference(&other.sources)).chain(tables).cloned();
+        parts.chain(sinks).chain(columns).collect()
     }
+}
+
+/// The names of the nullable columns that the description `wide` has beyond `narrow`, if they differ in nothing else.
+fn added_columns<'a>(narrow: &str, wide: &'a str) -> Option<Vec<&'a str>> {
+    const DELETES: &str = ", deletes";
+    let (narrow, wide) = narrow.strip_suffix(DELETES).zip(wide.strip_suffix(DELETES)).unwrap_or((narrow, wide));
+    let added = wide.strip_prefix(narrow)?.strip_prefix(", ")?.split(", ");
+    added.map(|column| Some(column.strip_suffix(" nullable")?.split_once(' ')?.0)).collect()
 }
 
 const SINK: &str = "sink ";

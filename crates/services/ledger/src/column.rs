@@ -119,6 +119,12 @@ impl Column {
         }
     }
 
+    pub(crate) fn nulls(kind: ColumnType, rows: usize) -> Self {
+        let mut values = Self::empty(kind).values;
+        for_any_type!(&mut values, values => values.resize(rows, Default::default()), strings => strings.offsets.resize(rows + 1, 0));
+        Self { values, nulls: (0..rows as u32).collect() }
+    }
+
     pub(crate) fn empty(kind: ColumnType) -> Self {
         Self::from(match kind {
             ColumnType::BigInt | ColumnType::Timestamp => Values::Integers(Vec::new()),

@@ -1,5 +1,6 @@
 //! Upgrades, savepoints and look-ups, racing with crashes.
 
+mod columns;
 mod export;
 mod job;
 mod keys;

@@ -78,7 +78,7 @@ impl TableFiles {
     }
 }
 
-/// Creates a table, unless the same one exists.
+/// Creates a table, or adds nullable columns at its end. It may also have more such columns, and keeps them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Declare(pub TableSchema);
 
@@ -89,10 +89,12 @@ impl Command for Declare {
         let question = CanDeclare(self.0);
         question.answer(catalog)?;
         let (schema, ledger) = (question.0, &mut catalog.ledger);
-        if !ledger.tables.contains_key(&schema.name) {
-            ledger.next_version();
-            ledger.tables.insert(schema.name.clone(), Table::new(schema));
+        match ledger.tables.get_mut(&schema.name) {
+            Some(table) if table.schema.columns.len() >= schema.columns.len() => return Ok(()),
+            Some(table) => table.schema = schema,
+            None => _ = ledger.tables.insert(schema.name.clone(), Table::new(schema)),
         }
+        ledger.next_version();
         Ok(())
     }
 }
@@ -107,8 +109,11 @@ impl Query for CanDeclare {
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
         let CanDeclare(schema) = self;
         schema.validate().map_err(|problem| Refusal::InvalidSchema { table: schema.name.clone(), problem })?;
+        let extends = |wide: &TableSchema, narrow: &TableSchema| wide.narrowings().any(|it| *it == *narrow);
         match catalog.ledger.tables.get(&schema.name) {
-            Some(table) if table.schema != *schema => Err(Refusal::WrongSchema(schema.name.clone())),
+            Some(table) if !extends(&table.schema, schema) && !extends(schema, &table.schema) => {
+                Err(Refusal::WrongSchema(schema.name.clone()))
+            }
             _ => Ok(()),
         }
     }
@@ -135,7 +140,7 @@ impl Command for Prepare {
         for written in &self.tables {
             let table = catalog.ledger.tables.get(&written.table).filter(|table| table.schema.validate().is_ok());
             let table = table.ok_or_else(|| Refusal::NoSuchTable(written.table.clone()))?;
-            if digest(&table.schema) != written.schema_digest {
+            if table.schema.narrowings().all(|schema| digest(&schema) != written.schema_digest) {
                 return Err(Refusal::WrongSchema(written.table.clone()));
             }
         }

@@ -12,7 +12,9 @@ use crate::job::{Epoch, Generation};
 pub enum Refusal {
     #[error("table `{table}` cannot be declared: {problem}")]
     InvalidSchema { table: String, problem: String },
-    #[error("table `{0}` exists with other columns; write those, or use a new table")]
+    #[error(
+        "table `{0}` exists with other columns; write those, with any new ones nullable and last, or use a new table"
+    )]
     WrongSchema(String),
     #[error("there is no table `{0}`; declare it first")]
     NoSuchTable(String),

@@ -1,5 +1,7 @@
 //! What a table looks like.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
 /// The name, columns and key of a table. Every table also has a column `epoch`, which the ledger fills in.
@@ -103,6 +105,14 @@ impl TableSchema {
     /// Whether a row replaces the earlier row with its key.
     pub fn is_keyed(&self) -> bool {
         self.key_columns > 0
+    }
+
+    /// This schema, and each that it may have come from by adding nullable columns at the end.
+    pub(super) fn narrowings(&self) -> impl Iterator<Item = Cow<'_, TableSchema>> {
+        std::iter::successors(Some(Cow::Borrowed(self)), |wider| {
+            let (_, columns) = wider.columns.split_last().filter(|(last, _)| last.nullable)?;
+            Some(Cow::Owned(TableSchema { name: self.name.clone(), columns: columns.to_vec(), ..*self }))
+        })
     }
 
     /// Checks that a job may declare this table.

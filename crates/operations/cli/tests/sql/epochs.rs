@@ -160,3 +160,26 @@ fn answers_that_vary_are_not_remembered() {
         assert_ne!(client.row(sql), client.row(sql));
     }
 }
+
+#[test]
+fn an_added_column_shows_to_later_transactions_and_fails_what_was_prepared_without_it() {
+    let fixture = Fixture::small();
+    let (mut client, mut earlier) = (fixture.client(), fixture.client());
+    let all = "SELECT * FROM held ORDER BY meter LIMIT 1";
+    let run_prepared = |client: &mut Client| {
+        client.send('B', b"\0all\0\0\0\0\0\0\0");
+        client.send('E', b"\0\0\0\0\0");
+        client.send('S', b"");
+        client.answer()
+    };
+    client.send('P', format!("all\0{all}\0\0\0").as_bytes());
+    let before = run_prepared(&mut client).rows;
+    assert_eq!(earlier.rows(&format!("BEGIN; {all}")), before);
+
+    let [_, _, held, ..] = super::fixture::schemas();
+    fixture.write(async |ledger| ledger.declare(&held.nullable("note", weir_ledger::ColumnType::Text)).await.unwrap());
+    assert_eq!(earlier.rows(all), before);
+    assert_eq!(run_prepared(&mut client).state(), "0A000");
+    assert_eq!(client.row("SELECT count(note) = 0 AND count(epoch) > 0 FROM held"), "t");
+    assert_eq!(client.row("SET weir.epoch = 1; SELECT max(epoch) FROM held_changes WHERE note IS NULL"), "1");
+}

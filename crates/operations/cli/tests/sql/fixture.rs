@@ -163,7 +163,7 @@ impl Fixture {
         });
     }
 
-    fn write(&self, work: impl AsyncFnOnce(Ledger)) {
+    pub fn write(&self, work: impl AsyncFnOnce(Ledger)) {
         let config = self.cluster.config();
         weir_runtime::real::run(self.cluster.dir(), async |host| {
             let meta = Meta::join(&host, Identity::tool(config.id, config.addresses(Role::Meta))).await;

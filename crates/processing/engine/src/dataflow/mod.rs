@@ -37,7 +37,7 @@ pub(crate) use self::pipe::{Flush, Pipe};
 pub(crate) use self::saved::{Durable, Saved, SavedState, Snapshot, States, decode_all, encode, save};
 pub(crate) use self::values::{Kind, Values, are_released, bring_key};
 use crate::Environment;
-use crate::layout::{Layout, StateLayout};
+use crate::layout::{Layout, Leeway, StateLayout};
 use crate::pipeline::{Partitions, Sink};
 use crate::protocol::Stage;
 use crate::time::SourceTimes;
@@ -60,6 +60,7 @@ pub(crate) struct Dataflow {
     pub keyed_tables: Vec<(String, Option<Outlet>)>,
     /// The declared versions of states.
     pub versions: BTreeMap<String, u32>,
+    pub leeway: Leeway,
     /// See [`Layout::upstream`].
     pub upstream: BTreeMap<String, (String, BTreeSet<String>)>,
     /// How many [`Maps`](crate::Maps) there are.
@@ -166,7 +167,12 @@ impl Dataflow {
             sinks: self.outline.sinks.keys().cloned().collect(),
             tables: self.tables.clone(),
             upstream: self.upstream.clone(),
+            leeway: Leeway::default(),
         }
+    }
+
+    pub fn layout_with_leeway(&self, environment: &Environment) -> Layout {
+        Layout { leeway: self.leeway.clone(), ..self.layout(environment) }
     }
 
     /// How many states the operator that has `outlet` restates.

@@ -275,6 +275,12 @@ pub trait Destination<T>: 'static {
         None
     }
 
+    /// Whether it describes them as the ledger does, and nullable ones at the end may come and go.
+    #[doc(hidden)]
+    fn can_add_columns(&self) -> bool {
+        false
+    }
+
     /// Whether a record replaces the one that has its key, so that the destination shows each key's latest.
     fn has_key(&self) -> bool {
         false

@@ -70,7 +70,7 @@ impl Job {
 
     pub(crate) fn outline(&self, environment: &Environment) -> Result<(Layout, Outline), Failure> {
         let dataflow = self.instantiate(&Context::new(environment, WorkerIndex(0), 1))?;
-        Ok((dataflow.layout(environment), dataflow.outline))
+        Ok((dataflow.layout_with_leeway(environment), dataflow.outline))
     }
 }
 

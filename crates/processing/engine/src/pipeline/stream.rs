@@ -186,6 +186,7 @@ impl<T: 'static> Stream<T> {
             let is_alike = *tables.entry(name.clone()).or_insert_with(|| columns.clone()) == columns;
             assert!(is_alike, "the job has `{name}` twice, with different columns; rename one");
         }
+        self.pipeline.dataflow().leeway.tables.extend(destination.can_add_columns().then(|| destination.name()));
         self.chart(&destination.name(), PartKind::Sink);
         self.attach(destination.name().into(), move |batch| destination.write(batch));
     }

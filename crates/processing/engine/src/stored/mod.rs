@@ -94,7 +94,7 @@ struct Program {
 impl Program {
     fn new(environment: &Environment, job: &Job) -> Result<Program> {
         let dataflow = job.instantiate(&Context::new(environment, WorkerIndex(0), 1))?;
-        Ok(Program { layout: dataflow.layout(environment), dataflow })
+        Ok(Program { layout: dataflow.layout_with_leeway(environment), dataflow })
     }
 
     /// Another instance of `job`, with the states that its checks of an upgrade read.

@@ -11,13 +11,14 @@ use weir_catalog::ledger::{File, TableSchema};
 use super::chunk::{self, widen};
 use super::released::Parquet;
 use super::sections::{Kind, Sections};
-use super::{Chunk, Contents, Listed, epoch_position, stored_columns};
+use super::{Chunk, Contents, Lacking, Listed, epoch_position, stored_columns};
 use crate::column::{Column, Pick, Values};
 use crate::error::ReadError;
 
 /// A file in memory, whose columns are decoded when first needed.
 pub(crate) struct OpenFile {
     encoded: Encoded,
+    lacking: Lacking,
     rows: usize,
     constant_epoch: Option<Epoch>,
     columns: Vec<Option<Column>>,
@@ -41,20 +42,25 @@ impl OpenFile {
     pub fn new(schema: &TableSchema, listed: &Listed, positions: &[usize], bytes: Bytes) -> Result<Self, ReadError> {
         let Listed { file, chunks, .. } = listed;
         let constant_epoch = (file.epochs.first == file.epochs.last).then_some(file.epochs.first);
-        let (rows, columns) = (file.rows as usize, epoch_position(schema) + usize::from(constant_epoch.is_none()));
+        let (rows, mut columns) = (file.rows as usize, epoch_position(schema) + usize::from(constant_epoch.is_none()));
         let encoded = if positions.is_empty() {
             Some(Encoded::Nothing)
         } else if !chunks.is_empty() {
             let start = listed.bytes_of(positions).start as usize;
-            (chunks.len() == columns).then(|| Encoded::Part { bytes, start, chunks: Arc::clone(chunks) })
+            let is_filled = chunks.len() == columns;
+            columns = chunks.iter().filter(|chunk| !chunk.bytes.is_empty()).count();
+            is_filled.then(|| Encoded::Part { bytes, start, chunks: Arc::clone(chunks) })
         } else if bytes.starts_with(Parquet::MAGIC) {
-            Parquet::open(bytes, rows, columns)?.map(Encoded::Released)
+            Parquet::open(bytes, rows)?.inspect(|parquet| columns = parquet.columns()).map(Encoded::Released)
         } else {
+            columns = Sections::count(&bytes)?;
             let (own_rows, sections) = Sections::of(&bytes, Kind::Whole, columns)?;
             (own_rows == rows).then(|| Encoded::Whole(sections.iter().map(|it| bytes.slice_ref(it)).collect()))
         };
+        let encoded = encoded.ok_or_else(|| not_as_listed(file))?;
+        let lacking = Lacking::new(schema, columns, constant_epoch.is_none())?;
         let columns = stored_columns(schema).map(|_| None).collect();
-        Ok(Self { encoded: encoded.ok_or_else(|| not_as_listed(file))?, rows, constant_epoch, columns })
+        Ok(Self { encoded, lacking, rows, constant_epoch, columns })
     }
 
     /// The file that a chain has for an `epoch`, with only the columns at `positions`, and perhaps only some `rows`.
@@ -74,13 +80,19 @@ impl OpenFile {
         let columns =
             contents.columns.into_iter().zip(stored_columns(schema)).enumerate().map(keep).chain([None]).collect();
         let rows = rows.map_or(contents.rows, |rows| rows.iter().map(Range::len).sum());
-        Self { encoded: Encoded::Nothing, rows, constant_epoch: Some(epoch), columns }
+        Self { encoded: Encoded::Nothing, lacking: Lacking::default(), rows, constant_epoch: Some(epoch), columns }
     }
 
     /// Stands in for a file with these stored columns.
     pub fn of_columns(stored: Vec<Column>) -> Self {
         let rows = stored[0].len();
-        Self { encoded: Encoded::Nothing, rows, constant_epoch: None, columns: stored.into_iter().map(Some).collect() }
+        Self {
+            encoded: Encoded::Nothing,
+            lacking: Lacking::default(),
+            rows,
+            constant_epoch: None,
+            columns: stored.into_iter().map(Some).collect(),
+        }
     }
 
     pub fn rows(&self) -> usize {
@@ -105,7 +117,13 @@ impl OpenFile {
             positions.contains(&position).then(keep).transpose()
         };
         let columns = stored_columns(schema).enumerate().map(part).collect::<Result<_, ReadError>>()?;
-        Ok(Self { encoded: Encoded::Nothing, rows: rows.len(), constant_epoch: None, columns })
+        Ok(Self {
+            encoded: Encoded::Nothing,
+            lacking: Lacking::default(),
+            rows: rows.len(),
+            constant_epoch: None,
+            columns,
+        })
     }
 
     /// A stored column, if it has been [loaded](Self::load).
@@ -122,10 +140,13 @@ impl OpenFile {
             }
             (None, _) => {
                 let (_, kind) = stored_columns(schema).nth(position).expect("the position is that of a column");
+                let Some(place) = self.lacking.place_of(position) else {
+                    return Ok(self.columns[position].insert(Column::nulls(kind, self.rows)));
+                };
                 let column = match &self.encoded {
                     Encoded::Nothing => unreachable!("a file without bytes has all the columns that it needs"),
-                    Encoded::Released(parquet) => parquet.column(position, kind, self.rows)?,
-                    Encoded::Whole(sections) => chunk::take(&mut &sections[position][..], kind, self.rows)?,
+                    Encoded::Released(parquet) => parquet.column(place, kind, self.rows)?,
+                    Encoded::Whole(sections) => chunk::take(&mut &sections[place][..], kind, self.rows)?,
                     Encoded::Part { bytes, start, chunks } => {
                         match (chunks[position].constant(), &chunks[position].bytes) {
                             (Some(value), _) => Values::Integers(vec![value; self.rows]).into(),

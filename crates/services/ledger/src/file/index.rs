@@ -24,7 +24,7 @@ pub(crate) struct Listed {
 }
 
 /// One column of a file.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Chunk {
     /// Where it lies in the file.
     pub bytes: Range<u32>,
@@ -57,7 +57,8 @@ impl Listed {
         if self.chunks.is_empty() && !positions.is_empty() {
             return 0..self.file.span.length;
         }
-        let chunks = positions.iter().filter_map(|&position| self.chunks.get(position));
+        let chunks =
+            positions.iter().filter_map(|&position| self.chunks.get(position)).filter(|it| !it.bytes.is_empty());
         let ranges = chunks.filter(|chunk| chunk.constant().is_none()).map(|chunk| chunk.bytes.clone());
         let all = ranges.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end)).unwrap_or_default();
         all.start.into()..all.end.into()

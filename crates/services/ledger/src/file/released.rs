@@ -18,12 +18,15 @@ pub(super) struct Parquet(SerializedFileReader<Bytes>);
 impl Parquet {
     pub const MAGIC: &[u8] = b"PAR1";
 
-    /// `None` unless the file has so many `rows` and `columns`.
-    pub fn open(bytes: Bytes, rows: usize, columns: usize) -> Result<Option<Parquet>, ReadError> {
+    /// `None` unless the file has so many `rows`.
+    pub fn open(bytes: Bytes, rows: usize) -> Result<Option<Parquet>, ReadError> {
         let file = SerializedFileReader::new(bytes)?;
-        let is_as_listed = matches!(file.metadata().row_groups(),
-            [only] if only.num_rows() == rows as i64 && only.num_columns() == columns);
+        let is_as_listed = matches!(file.metadata().row_groups(), [only] if only.num_rows() == rows as i64);
         Ok(is_as_listed.then_some(Parquet(file)))
+    }
+
+    pub fn columns(&self) -> usize {
+        self.0.metadata().row_group(0).num_columns()
     }
 
     pub fn column(&self, position: usize, kind: ColumnType, rows: usize) -> Result<Column, ReadError> {

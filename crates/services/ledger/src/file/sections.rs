@@ -45,14 +45,24 @@ impl Sections {
     }
 
     /// The number of rows and the sections of a file that must be of this `kind`, with `count` sections.
-    pub fn of(mut bytes: &[u8], kind: Kind, count: usize) -> Result<(usize, Vec<&[u8]>), Error> {
+    pub fn of(bytes: &[u8], kind: Kind, count: usize) -> Result<(usize, Vec<&[u8]>), Error> {
+        let (rows, sections) = Sections::all_of(bytes, kind)?;
+        if sections.len() == count { Ok((rows, sections)) } else { Err(Error::Invalid) }
+    }
+
+    /// How many columns a whole file has.
+    pub fn count(bytes: &[u8]) -> Result<usize, Error> {
+        Ok(Sections::all_of(bytes, Kind::Whole)?.1.len())
+    }
+
+    fn all_of(mut bytes: &[u8], kind: Kind) -> Result<(usize, Vec<&[u8]>), Error> {
         bytes = bytes.strip_prefix(&[kind as u8]).ok_or(Error::Invalid)?;
-        let (rows, mut sections) = (take_count(&mut bytes, MOST_ROWS)?, Vec::with_capacity(count));
-        for _ in 0..count {
+        let (rows, mut sections) = (take_count(&mut bytes, MOST_ROWS)?, Vec::new());
+        while !bytes.is_empty() {
             let length;
             (length, bytes) = bytes.split_first_chunk().ok_or(Error::Truncated)?;
             sections.push(bytes.split_off(..u32::from_le_bytes(*length) as usize).ok_or(Error::Truncated)?);
         }
-        if bytes.is_empty() { Ok((rows, sections)) } else { Err(Error::Invalid) }
+        Ok((rows, sections))
     }
 }

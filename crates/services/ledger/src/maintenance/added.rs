@@ -44,8 +44,10 @@ impl Maintainer {
             return Ok(None);
         }
 
-        let layers =
-            older.iter().zip(snapshot.files(&older, may_share).await?).map(|(run, it)| (Layer::of(run, it), true));
+        let layers = older
+            .iter()
+            .zip(snapshot.files(&table.schema, &older, may_share).await?)
+            .map(|(run, it)| (Layer::of(run, it), true));
         let own = Layer { files: files.to_vec(), overlapping: false, may_replace: true };
         let selection = Selection {
             schema: Arc::clone(&table.schema),

@@ -45,7 +45,7 @@ impl Maintainer {
             hides_deleted: inputs[0].id == table.current[0].id || planted("ledger-forgets-deletes"),
         };
         let role = if table.schema.is_keyed() { Role::Merged } else { Role::Alone };
-        let files = snapshot.files(&inputs, |_| true).await?.into_iter().flatten();
+        let files = snapshot.files(&table.schema, &inputs, |_| true).await?.into_iter().flatten();
         let stream = Stream::from(Vec::from_iter(files.map(|listed| Input { listed, role })));
         let appender = self.appender(&work.claim.table);
         let mut sink = FileSink::new(&appender);

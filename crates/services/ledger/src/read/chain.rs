@@ -13,7 +13,7 @@ use weir_runtime::faults::planted;
 use super::{Input, Role, Selection};
 use crate::column::Column;
 use crate::error::ReadError;
-use crate::file::{ChainReader, Listed, OpenFile};
+use crate::file::{ChainReader, Lacking, Listed, OpenFile};
 use crate::order::{first_failing, token};
 
 /// Those files of one chain whose rows are wanted. Most often that is one file, which needs no other.
@@ -100,7 +100,9 @@ impl Chain {
             })
         };
         let listed_rows = |link| at(link).map(|(_, input)| input.listed.file.rows);
-        let (mut reader, mut opened) = (ChainReader::new(schema, (bytes, listed_rows), positions, pick)?, Vec::new());
+        let (lacking, mut opened) = (Lacking::in_chain(schema, &bytes[0])?, Vec::new());
+        let places = Vec::from_iter(positions.iter().filter_map(|&position| lacking.place_of(position)));
+        let mut reader = ChainReader::new(&lacking.narrow(schema), (bytes, listed_rows), &places, pick)?;
         let mut spared_by_last: Option<Vec<Range<usize>>> = None;
         for link in 0..bytes.len() {
             let (contents, pairing) = reader.advance()?;
@@ -114,6 +116,7 @@ impl Chain {
                 }
             }
             if let Some((_, input)) = at(link) {
+                let contents = lacking.fill(schema, contents);
                 opened.push(OpenFile::of_contents(schema, input.listed.file.epochs.first, positions, contents, rows));
             }
         }

@@ -121,7 +121,7 @@ impl Snapshot {
         self.as_of(*self.view.names.get(name).ok_or_else(|| ReadError::NoSuchName(name.into()))?)
     }
 
-    /// Everything that can be scanned. Relations are only ever added, so their count tells whether they changed.
+    /// Everything that can be scanned.
     pub fn relations(&self) -> &Arc<[Relation]> {
         &self.view.relations
     }
@@ -202,7 +202,7 @@ impl Snapshot {
         if count.first == count.last {
             return Ok(plan_piece(selection, &[], None, &scan.slices));
         }
-        let files = self.files(&runs, is_wanted).await?;
+        let files = self.files(&table.schema, &runs, is_wanted).await?;
         let layers = runs.iter().zip(files).map(|(run, files)| Layer::of(run, files));
         let has_values = |listed: &Listed| {
             let values = |column: usize| listed.chunks.get(*relation.stored.get(column)?)?.values;
@@ -246,10 +246,13 @@ impl Snapshot {
     /// For each run, those of its files that are `wanted`, in order.
     pub(crate) async fn files(
         &self,
+        schema: &TableSchema,
         runs: &[&Run],
         wanted: impl Fn(&File) -> bool,
     ) -> Result<Vec<Vec<Listed>>, ReadError> {
-        self.reader.0.indexes.files(&self.reader.0.store, runs, wanted).await
+        let mut files = self.reader.0.indexes.files(&self.reader.0.store, runs, wanted).await?;
+        files.iter_mut().flatten().try_for_each(|listed| listed.fill(schema))?;
+        Ok(files)
     }
 
     fn target(&self, scan: &Scan) -> Result<Target<'_>, ReadError> {

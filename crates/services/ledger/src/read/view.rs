@@ -45,8 +45,10 @@ impl View {
         let table = |table: TableUpdate| (table.schema.name.clone(), self.updated_table(table, update.head));
         let log_gaps = TableUpdate { schema: TableSchema::of_log_gaps(), unchanged: Vec::new(), changed: Vec::new() };
         let tables: BTreeMap<_, _> = [log_gaps].into_iter().chain(update.tables).map(table).collect();
-        // Tables are never altered or dropped.
-        let relations = match tables.len() == self.tables.len() {
+        // Tables and columns are only ever added.
+        let columns =
+            |tables: &BTreeMap<_, TableView>| tables.values().map(|it| it.schema.columns.len()).sum::<usize>();
+        let relations = match columns(&tables) == columns(&self.tables) {
             true => Arc::clone(&self.relations),
             false => tables.values().flat_map(|table| Relation::all_of(&table.schema)).collect(),
         };

@@ -1,6 +1,7 @@
 //! The ledger on simulated voters and stores.
 
 mod cluster;
+mod columns;
 mod commits;
 mod model;
 mod overlap;

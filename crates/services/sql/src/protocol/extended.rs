@@ -43,14 +43,15 @@ impl Connection {
         if statements.len() > 1 {
             return Err(SqlState::SYNTAX.error("cannot insert multiple commands into a prepared statement").into());
         }
-        let statement = statements.pop();
+        let (statement, mut columns) = (statements.pop(), None);
         // The unnamed statement is about to be bound, which finds the same errors without planning twice.
         if let Some(statement) =
             statement.as_ref().filter(|it| !name.is_empty() && !matches!(it, Statement::Fetch { .. }))
         {
-            types = self.describe(statement, types).await?.0;
+            (types, columns) = self.describe(statement, types).await?;
         }
-        self.named.add_statement(name, Prepared { statement, types, text_bytes }, &self.quota)?;
+        let width = columns.map(|columns| columns.len()).into();
+        self.named.add_statement(name, Prepared { statement, types, text_bytes, width }, &self.quota)?;
         self.link.wire.send(ParseComplete::new());
         Ok(())
     }
@@ -61,6 +62,7 @@ impl Connection {
             Some(statement) => self.describe(statement, prepared.types.clone()).await?,
             None => (prepared.types.clone(), None),
         };
+        prepared.width.update(|width| width.or(columns.as_ref().map(Vec::len)));
         self.link.wire.send(ParameterDescription::new(types));
         match columns {
             Some(columns) => self.link.wire.send_columns(&columns, &[]),

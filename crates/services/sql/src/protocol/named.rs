@@ -32,6 +32,8 @@ pub(super) struct Prepared {
     /// Zero where the client left a parameter's type open.
     pub types: Vec<u32>,
     pub text_bytes: usize,
+    /// How many columns it gave when it was first described. An upgrade may add to what a `*` stands for.
+    pub width: std::cell::Cell<Option<usize>>,
 }
 
 pub(super) struct Portal {

@@ -222,7 +222,12 @@ impl Connection {
             declared.extend(nulls.columns.iter().map(|column| column.kind.oid()));
         }
         let types = self.describe_query(query, declared).await?.parameters;
-        let prepared = Prepared { statement: Some(Statement::Query(query.clone())), types, text_bytes: query.len() };
+        let prepared = Prepared {
+            statement: Some(Statement::Query(query.clone())),
+            types,
+            text_bytes: query.len(),
+            width: None.into(),
+        };
         Ok(self.named.add_statement(name.into(), prepared, &self.quota)?)
     }
 
@@ -230,7 +235,12 @@ impl Connection {
         if !held {
             self.require_block("DECLARE CURSOR")?;
         }
-        let prepared = Prepared { statement: Some(Statement::Query(query.clone())), types: Vec::new(), text_bytes: 0 };
+        let prepared = Prepared {
+            statement: Some(Statement::Query(query.clone())),
+            types: Vec::new(),
+            text_bytes: 0,
+            width: None.into(),
+        };
         let lifetime = if held { Lifetime::HeldIfCommitted } else { Lifetime::Transaction };
         self.open_portal(name.into(), Rc::new(prepared), request, lifetime).await
     }
@@ -248,6 +258,10 @@ impl Connection {
             None => None,
         };
         let columns = cursor.as_ref().map_or(0, |cursor| cursor.columns.len());
+        let is_query = matches!(prepared.statement, Some(Statement::Query(_) | Statement::Execute { .. }));
+        if is_query && prepared.width.get().is_some_and(|width| width != columns) {
+            return Err(SqlState::NOT_SUPPORTED.error("cached plan must not change result type").into());
+        }
         let _size = Portal::reserve(&self.quota, &name, &prepared, &request, columns)?;
         let (cursor, opened) = (cursor.map(|cursor| Rc::new(cursor.into())), self.session.mark());
         self.named.put_portal(name, Portal { prepared, request, cursor, opened, lifetime, has_run: false, _size });

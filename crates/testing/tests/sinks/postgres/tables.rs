@@ -225,5 +225,6 @@ fn the_check_before_an_upgrade_refuses_a_table_that_the_server_would_not_make_an
             assert_eq!(relations(), before);
             Process::new(&host, &connection(&server), stock()).fence(1).await.unwrap();
         }
+        assert_fails(check(stock().nullable("note", ColumnType::Text)).await, "Give the new one another name");
     });
 }

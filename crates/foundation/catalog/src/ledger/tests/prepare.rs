@@ -67,3 +67,24 @@ fn a_transaction_can_be_aborted_until_its_epoch_begins_to_commit() {
     assert_eq!(books.query(ListPrepared), [waiting]);
     assert_eq!(books.query(SurveyWaiting), Waiting { transactions: 2, longest: Duration::ZERO });
 }
+
+#[test]
+fn a_table_gains_only_nullable_columns_at_its_end_and_still_takes_rows_without_them() {
+    let (mut books, narrow) = (Books::new(), schema("totals"));
+    let (wide, version) = (narrow.clone().nullable("note", ColumnType::Text), books.view().version);
+    for declared in [&wide, &narrow, &wide] {
+        assert_eq!(books.execute(Declare(declared.clone())), Ok(()));
+        assert_eq!(
+            (&books.fixture.catalog.ledger.tables["totals"].schema, books.view().version.0),
+            (&wide, version.0 + 1)
+        );
+    }
+    for other in [narrow.clone().nullable("note", ColumnType::Bytes), wide.clone().column("more", ColumnType::Text)] {
+        assert_eq!(books.execute(Declare(other)), Err(Refusal::WrongSchema("totals".into())));
+    }
+    let undeclared = wide.clone().nullable("more", ColumnType::Text);
+    for (writer, (written, fits)) in (0..).zip([(narrow, true), (wide, true), (undeclared, false)]) {
+        let prepare = books.stage(id(1, 1, writer), &written, [0, 0]);
+        assert_eq!(books.execute(prepare).is_ok(), fits, "{written:?}");
+    }
+}

@@ -67,6 +67,7 @@ pub(super) struct Coordinator {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "a coordinator has only one")]
 enum Phase {
     /// Waits for [`Effect::Recover`], for `not_before`, and for workers.
     Preparing {
