@@ -205,7 +205,7 @@ fn describe_aggregate(aggregate: &Aggregate, input: Described) -> Described {
     }
     let growth = growth_by(&keys, &input);
     let unbounded = match bags.is_empty() {
-        true => growth.clone().map(|it| (it, "No group ever leaves, since its source has no deletes")),
+        true => growth.clone().map(|it| (it, "Its source never deletes a record")),
         false => input.growth.map(|it| (it, "Leave DISTINCT, min and max to the query that reads the view")),
     };
     Described { step, names: [keys, calls].concat(), keeps: Some(keeps), growth, unbounded, label: input.label }
@@ -227,9 +227,7 @@ fn describe_rank(rank: &Rank, mut input: Described) -> Described {
     }
     let growth = growth_by(partition, &input);
     let (keeps, unbounded) = match rank.input_only_adds {
-        true => {
-            ("those rows", growth.clone().map(|it| (it, "No partition ever leaves, since its source has no deletes")))
-        }
+        true => ("those rows", growth.clone().map(|it| (it, "Its source never deletes a record"))),
         false => (
             "all rows, in order",
             input.growth.map(|it| (it, "Use ORDER BY and LIMIT in the query that reads the view")),

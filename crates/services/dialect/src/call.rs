@@ -117,6 +117,11 @@ impl ScalarUDFImpl for Call {
         self.name
     }
 
+    /// The binder names each column itself. The default spells out all arguments, again for each level of a nest of calls.
+    fn schema_name(&self, _: &[Expr]) -> datafusion::common::Result<String> {
+        Ok(self.name.into())
+    }
+
     fn signature(&self) -> &logical::Signature {
         &self.signature
     }

@@ -15,9 +15,13 @@ use serde::{Deserialize, Serialize};
 use crate::call::{call, literal};
 use crate::error::{Result, SqlError, SqlState, unsupported};
 use crate::numeric::fixed::{self, Fixed};
+use crate::numeric::storage;
 use crate::stored_kernels;
 use crate::typed::{from_text, to_text};
 use crate::types::Type;
+
+/// Evaluating recurses as deeply as an expression nests.
+const MOST_LEVELS: usize = 500;
 
 const OPERATORS: [(&str, Operator); 10] = [
     ("=", Operator::Eq),
@@ -81,7 +85,7 @@ impl Formula {
     /// Refuses an expression that calls a kernel which has no stored name.
     pub fn new(expression: &Expr, input: &DFSchema) -> Result<Self> {
         let mut steps = Vec::new();
-        add_steps(expression, input, &mut steps)?;
+        add_steps(expression, input, MOST_LEVELS, &mut steps)?;
         steps.try_into()
     }
 
@@ -161,7 +165,7 @@ impl Formula {
     }
 }
 
-/// `before` are the steps before it. After the key of a float, it is one too.
+/// `before` are the steps before it. After the key of a number, it is one too.
 fn describe_constant(text: Option<&str>, kind: &DataType, before: &[Step]) -> String {
     match (text, before.iter().rfind(|step| !matches!(step, Step::Constant(..)))) {
         (None, _) => "NULL".into(),
@@ -170,6 +174,12 @@ fn describe_constant(text: Option<&str>, kind: &DataType, before: &[Step]) -> St
                 && let Ok(key) = text.parse::<i64>() =>
         {
             f64::from_bits(key.unsigned_abs()).copysign(key as f64).to_string()
+        }
+        (Some(text), Some(Step::Call(name, ..)))
+            if name == "key"
+                && let Some(number) = storage::describe_key(text) =>
+        {
+            number
         }
         (Some(text), _) if *kind == DataType::Boolean => (text == "t").to_string(),
         (Some(text), _) if kind.is_numeric() || *kind == DataType::LargeBinary => text.into(),
@@ -190,8 +200,10 @@ impl Step {
     }
 }
 
-fn add_steps(expression: &Expr, input: &DFSchema, steps: &mut Vec<Step>) -> Result<()> {
-    let mut add = |operand: &Expr| add_steps(operand, input, steps);
+fn add_steps(expression: &Expr, input: &DFSchema, levels: usize, steps: &mut Vec<Step>) -> Result<()> {
+    let levels =
+        levels.checked_sub(1).ok_or_else(|| unsupported(format_args!("a chain of {MOST_LEVELS} operators")))?;
+    let mut add = |operand: &Expr| add_steps(operand, input, levels, steps);
     let mut test = |operand: &Expr, name: &str| add(operand).map(|()| Step::Test(name.into()));
     let step = match expression {
         Expr::Alias(alias) => return add(&alias.expr),

@@ -32,7 +32,7 @@ fn bytes_to_text(bytes: &[u8]) -> String {
     })
 }
 
-fn parse_bytes(text: &str) -> Result<Vec<u8>> {
+pub(crate) fn parse_bytes(text: &str) -> Result<Vec<u8>> {
     let Some(digits) = text.strip_prefix("\\x") else {
         return if text.contains('\\') { Err(unsupported("bytea's escape format")) } else { Ok(text.into()) };
     };

@@ -83,7 +83,11 @@ pub(crate) fn name_of(function: &ScalarUDF, arguments: &[DataType], result: &Dat
         None => find(name, arguments, result).is_some(),
     };
     let found = [name.into(), format!("::{name}")].into_iter().find(is_same);
-    found.ok_or_else(|| unsupported(format_args!("this function of arrays, JSON or the catalog (\"{name}\")")))
+    found.ok_or_else(|| match name {
+        "constant" => unsupported("a constant of over 64 KiB"),
+        _ if name.contains("json") => unsupported("building JSON"),
+        _ => unsupported(format_args!("this function of arrays or of the catalog (\"{name}\")")),
+    })
 }
 
 /// Whether the kernel `name` only holds its argument in another way.

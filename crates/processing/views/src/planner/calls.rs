@@ -3,12 +3,12 @@
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
 use weir_dialect::Result;
 
 use super::query::IN_THE_READER;
 use super::refuse;
+use super::subqueries::conjuncts;
 use crate::operators::{Call, Function, Numbering};
 
 /// The call, and its argument.
@@ -72,7 +72,7 @@ pub(super) fn ceilings(condition: &Expr) -> Vec<(Column, u64)> {
         };
         Some((copied_column(value)?.clone(), most.max(0) as u64))
     };
-    split_conjunction(condition).into_iter().filter_map(ceiling).collect()
+    conjuncts(condition).into_iter().filter_map(ceiling).collect()
 }
 
 /// The column whose value `expression` has. The binder casts a row's number to `bigint`.

@@ -11,6 +11,7 @@ mod tested;
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
+use std::thread;
 
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::catalog::{MemorySchemaProvider, SchemaProvider, TableProvider};
@@ -24,6 +25,9 @@ use weir_dialect::{Bound, Context, Limits, Result, Room, SqlError, SqlState};
 use self::graph::Graph;
 use self::statements::Statement;
 use crate::plan::{Plan, Relation, RelationKind, fingerprint};
+
+/// Planning recurses as deeply as expressions nest. Untouched stack costs no memory.
+const STACK_BYTES: usize = 256 << 20;
 
 struct Planner<'a> {
     graph: Graph,
@@ -54,6 +58,15 @@ impl Plan {
 }
 
 fn plan(text: &str, earlier: Option<&Plan>) -> Result<Plan> {
+    thread::scope(|scope| {
+        let planning = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, || plan_here(text, earlier));
+        let planning =
+            planning.map_err(|cause| SqlState::OUT_OF_MEMORY.error(format!("cannot start to plan: {cause}")))?;
+        planning.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+fn plan_here(text: &str, earlier: Option<&Plan>) -> Result<Plan> {
     // The session only plans, so it needs no room for rows.
     let limits = Limits { threads: 1, memory_bytes: 0, disk_bytes: 0, folder: Default::default() };
     let mut planner = Planner {

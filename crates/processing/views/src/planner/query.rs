@@ -76,7 +76,6 @@ impl Planner<'_> {
             }
             LogicalPlan::Join(join) => return self.join(join).and_then(|rows| self.select(rows, &schema)),
             LogicalPlan::Aggregate(aggregate) => {
-                let mut input = self.rows(&aggregate.input, Wanted::default())?;
                 let calls = aggregate.aggr_expr.iter().map(|call| calls::aggregate(call, aggregate.input.schema()));
                 let (mut calls, arguments): (Vec<Call>, Vec<_>) = calls.collect::<Result<_>>()?;
                 for (call, result) in calls.iter_mut().zip(&schema.columns()[aggregate.group_expr.len()..]) {
@@ -84,6 +83,7 @@ impl Planner<'_> {
                         call.function = Function::CountToOne;
                     }
                 }
+                let mut input = self.rows(&aggregate.input, Wanted::default())?;
                 let values = self.compile(&[aggregate.group_expr.clone(), arguments].concat(), &mut input)?;
                 self.aggregate(input.node, values, calls, types_of(&schema))?
             }

@@ -7,6 +7,8 @@ use weir_dialect::{Result, SqlError, SqlState};
 
 const MOST_BYTES: usize = 1 << 20;
 const MOST_STATEMENTS: usize = 1000;
+/// Of a view. A chain such as `1 + 1 + …` becomes a tree as deep as it is long.
+const MOST_WORDS_AND_OPERATORS: usize = 5000;
 
 pub(super) struct Statement<'a> {
     /// Without white space and comments. There is at least one.
@@ -24,6 +26,19 @@ pub(super) fn split<'a>(text: &str, lines: &'a [&'a str]) -> Result<Vec<Statemen
     let mut tokens =
         tokens.map_err(|it| at(it.location, SqlState::SYNTAX.error(format!("syntax error: {}", it.message))))?;
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    // A word processor's spaces and quotes would be taken for letters.
+    let is_odd = |it: &char| it.is_control() || it.is_whitespace() || "“”‘’\u{200b}\u{feff}".contains(*it);
+    for TokenWithSpan { token, span } in &tokens {
+        let odd = match token {
+            Token::Word(word) if word.quote_style.is_none() => word.value.chars().find(is_odd),
+            Token::Char(sign) => Some(*sign).filter(is_odd),
+            _ => None,
+        };
+        if let Some(odd) = odd {
+            let message = format!("syntax error: SQL has no character {odd:?}. Use plain spaces and quotes");
+            return Err(at(span.start, SqlState::SYNTAX.error(message)));
+        }
+    }
     let parts = tokens.split(|it| it.token == Token::SemiColon).filter(|tokens| !tokens.is_empty());
     let statements = Vec::from_iter(parts.map(|tokens| Statement { tokens: tokens.into(), lines }));
     if statements.len() > MOST_STATEMENTS { Err(too_large()) } else { Ok(statements) }
@@ -47,6 +62,17 @@ impl Statement<'_> {
             return Err(SqlState::SYNTAX.error(format!("syntax error: end this statement with ; before line {line}")));
         }
         let is_source = self.has(1, "source");
+        let is_flat = |token: &Token| {
+            matches!(
+                token,
+                Token::Comma | Token::LParen | Token::RParen | Token::Number(..) | Token::SingleQuotedString(_)
+            )
+        };
+        if !is_source && self.tokens.iter().filter(|it| !is_flat(&it.token)).count() > MOST_WORDS_AND_OPERATORS {
+            let message =
+                format!("a view may have {MOST_WORDS_AND_OPERATORS} words and operators. Make several views of it");
+            return Err(SqlState::TOO_COMPLEX.error(message));
+        }
         let (start, end) = (self.tokens[0].span.start, self.tokens[self.tokens.len() - 1].span.end);
         let mut text = "\n".repeat(start.line as usize - 1) + &" ".repeat(start.column as usize - 1);
         match self.tokens.get(1).filter(|_| is_source) {
@@ -75,7 +101,7 @@ impl Statement<'_> {
         let parts = sentence.split_inclusive(|it: char| !it.is_alphanumeric() && it != '_');
         let mut named = parts.filter_map(|part| {
             let word = part.trim_end_matches(|it: char| !it.is_alphanumeric() && it != '_');
-            let is_keyword = word.len() > 1 && word.bytes().all(|it| it.is_ascii_uppercase());
+            let is_keyword = word.len() > 1 && word.bytes().all(|it| it.is_ascii_uppercase() || it == b'_');
             (!word.is_empty() && (is_keyword || part.ends_with(['"', '(']))).then_some(word)
         });
         let places = named.find_map(|word| {
@@ -84,10 +110,11 @@ impl Statement<'_> {
         });
         // The parser ends its own messages with their position.
         if let Some((message, place)) = error.message.rsplit_once(" at Line: ")
-            && let Some((line, column)) = place.split_once(", Column: ")
+            && let Some((line, rest)) = place.split_once(", Column: ")
+            && let (column, rest) = rest.split_at(rest.find(')').unwrap_or(rest.len()))
             && let (Ok(line), Ok(column)) = (line.parse(), column.parse())
         {
-            return at(Location { line, column }, error.state.error(message));
+            return at(Location { line, column }, error.state.error([message, rest].concat()));
         }
         let place = places.filter(|it| it.len() == 1 && error.state != SqlState::SYNTAX).map_or(0, |it| it[0]);
         at(self.tokens[place].span.start, error)

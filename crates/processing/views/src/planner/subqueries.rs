@@ -96,7 +96,7 @@ impl Planner<'_> {
 }
 
 /// The conditions that must all be true, in the order in which they guard each other.
-fn conjuncts(condition: &Expr) -> Vec<&Expr> {
+pub(super) fn conjuncts(condition: &Expr) -> Vec<&Expr> {
     match condition {
         Expr::BinaryExpr(BinaryExpr { left, op: Comparison::And, right }) => {
             [conjuncts(left), conjuncts(right)].concat()

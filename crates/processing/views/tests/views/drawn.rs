@@ -1,5 +1,7 @@
 //! Drawn queries, through drawn changes. `WEIR_SEED` is the first seed, and `WEIR_ROUNDS` says how many of 20 queries.
 
+use std::ops::Range;
+
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -10,45 +12,81 @@ use crate::pair::{Pair, Postgres, job};
 const QUERIES_PER_ROUND: usize = 20;
 const EPOCHS: usize = 8;
 
+fn seeds(rounds: u64) -> Range<u64> {
+    let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    setting("WEIR_SEED", 0)..setting("WEIR_SEED", 0) + setting("WEIR_ROUNDS", rounds)
+}
+
 #[test]
 fn every_epoch_of_a_drawn_view_is_what_postgresql_answers() {
-    let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
-    let (first, rounds) = (setting("WEIR_SEED", 0u64), setting("WEIR_ROUNDS", 25));
-    let (postgres, mut refused, mut rows) = (Postgres::start(), 0, 0);
-    for seed in first..first + rounds {
-        println!("seed {seed}");
-        let mut draw = Draw { chance: StdRng::seed_from_u64(seed), aliases: 0 };
-        let mut queries = Vec::new();
-        while queries.len() < QUERIES_PER_ROUND {
-            let query = draw.query(3);
-            match Plan::new(&job(std::slice::from_ref(&query))) {
-                Ok(_) => queries.push(query),
-                Err(error) => {
-                    assert_eq!(error.state.code(), "0A000", "{error}: {query}");
-                    println!("refused: {error}");
-                    refused += 1;
-                }
-            }
-        }
-        let mut pair = postgres.pair_with_seed(&queries, seed);
+    let (postgres, mut refused, mut rows, mut compared) = (Postgres::start(), 0, 0, 0);
+    for seed in seeds(25) {
+        let mut draw = Draw::new(seed, false);
+        let mut pair = postgres.pair_with_seed(&draw.queries(), seed);
         pair.ignores_scales = true;
         for _ in 0..EPOCHS {
             draw.changes(&mut pair);
             rows += pair.check();
         }
+        (refused, compared) = (refused + draw.refused, compared + QUERIES_PER_ROUND);
     }
-    let compared = rounds as usize * QUERIES_PER_ROUND;
     println!("{compared} queries agreed on {rows} rows, and {refused} more were refused");
     assert!(refused * 10 < compared && rows > compared * EPOCHS);
+}
+
+/// PostgreSQL cannot judge this: which rows reach a division depends on its plan.
+#[test]
+fn failures_depend_on_the_rows_and_not_on_the_epochs_in_which_they_came() {
+    let (postgres, mut counts) = (Postgres::start(), Vec::new());
+    for seed in seeds(10) {
+        let mut draw = Draw::new(seed, true);
+        let mut pair = postgres.pair_with_seed(&draw.queries(), seed);
+        let mut epoch = |_| {
+            draw.changes(&mut pair);
+            pair.check_against_one_epoch()
+        };
+        counts.push([(); EPOCHS].map(&mut epoch));
+    }
+    assert!(counts.iter().any(|failing| !failing.is_sorted()), "no view has recovered: {counts:?}");
 }
 
 /// Each query gives a `bigint` called `x`, a `numeric` called `y`, and a `text` called `s`, so any can stand for any.
 struct Draw {
     chance: StdRng,
     aliases: usize,
+    /// Whether expressions divide by values that may be 0.
+    divides: bool,
+    refused: usize,
 }
 
 impl Draw {
+    fn new(seed: u64, divides: bool) -> Self {
+        println!("seed {seed}");
+        Self { chance: StdRng::seed_from_u64(seed), aliases: 0, divides, refused: 0 }
+    }
+
+    fn queries(&mut self) -> Vec<String> {
+        let mut queries = Vec::new();
+        while queries.len() < QUERIES_PER_ROUND {
+            let mut query = self.query(3);
+            if self.divides {
+                let aliases = Vec::from_iter((1..=self.aliases).map(|number| format!("q{number}.x")));
+                for (x, end) in aliases.iter().flat_map(|x| [" > 1", " <> 2", " AS x", " <"].map(|end| (x, end))) {
+                    query = query.replace(&format!("{x}{end}"), &format!("6 / {x}{end}"));
+                }
+            }
+            match Plan::new(&job(std::slice::from_ref(&query))) {
+                Ok(_) => queries.push(query),
+                Err(error) => {
+                    assert_eq!(error.state.code(), "0A000", "{error}: {query}");
+                    println!("refused: {error}");
+                    self.refused += 1;
+                }
+            }
+        }
+        queries
+    }
+
     fn changes(&mut self, pair: &mut Pair) {
         for _ in 0..*[0, 1, 3, 8, 20].choose(&mut self.chance).unwrap() {
             let (source, id) = (self.pick(&["log", "a", "a", "b", "b"]), self.chance.random_range(0..7));

@@ -36,6 +36,8 @@ pub struct Pair<'a> {
     /// Decides how an epoch's messages are ordered and cut.
     chance: StdRng,
     records: BTreeMap<String, Vec<(String, i64)>>,
+    /// The same, since the first epoch.
+    history: BTreeMap<String, Vec<(String, i64)>>,
     /// Of equal values such as `1.0` and `1.00`, either system may pick either.
     pub ignores_scales: bool,
     /// An epoch reaches an operator in up to so many pieces.
@@ -88,6 +90,7 @@ impl Postgres {
             views,
             chance,
             records: BTreeMap::new(),
+            history: BTreeMap::new(),
             ignores_scales: false,
             most_pieces: 3,
             accesses: 0,
@@ -125,7 +128,9 @@ impl Pair<'_> {
         let values = values.split(',').chain(std::iter::repeat("NULL"));
         let values = Vec::from_iter(values.zip(COLUMNS).map(|(value, (_, kind))| format!("({value})::{kind}")));
         let row = format!("({})", values.join(", "));
-        self.records.entry(source.into()).or_default().push((row.clone(), weight));
+        for records in [&mut self.records, &mut self.history] {
+            records.entry(source.into()).or_default().push((row.clone(), weight));
+        }
         row
     }
 
@@ -173,6 +178,20 @@ impl Pair<'_> {
             compared += ours.map_or(0, |rows| rows.len());
         }
         compared
+    }
+
+    /// Ends the epoch, and compares rows and failures with a new runner that gets all records at once. Gives how many views fail.
+    pub fn check_against_one_epoch(&mut self) -> usize {
+        self.run_epoch();
+        let mut fresh = Runner::new(self.runner.plan().clone());
+        let all = fresh.run_epoch(&self.history.iter().map(|(name, rows)| (name.clone(), self.batch(rows))).collect());
+        let fails = |&(at, query): &(usize, &String)| {
+            let name = format!("v{at}");
+            assert_eq!(*View::default().change(&all[&name]), self.views[at], "{query}");
+            assert_eq!(fresh.failure(&name), self.runner.failure(&name), "{query}");
+            fresh.failure(&name).is_some()
+        };
+        self.queries.iter().enumerate().filter(fails).count()
     }
 
     fn batch(&self, rows: &[(String, i64)]) -> Changes {

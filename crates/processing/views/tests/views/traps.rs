@@ -74,6 +74,7 @@ fn constant_rows_appear_once() {
     let mut pair = postgres.pair(&[
         "SELECT 1 AS one",
         "SELECT name, count(id) FROM (VALUES (1, 'one'), (2, 'two')) AS v (k, name) LEFT JOIN a USING (k) GROUP BY 1",
+        "SELECT id FROM (SELECT id, rank() OVER (ORDER BY id) AS r FROM a) AS q WHERE r < 3 AND r + id > 9",
         "SELECT DISTINCT ON (k) k, id FROM a ORDER BY k, id DESC",
     ]);
     assert_eq!(pair.check(), 3);
@@ -161,6 +162,10 @@ fn what_cannot_be_kept_exactly_is_refused_with_its_line_and_a_way_round() {
         ("SELECT 1; CREATE SINK s AS SELECT 1", "Write CREATE SINK name FROM"),
         ("SELECT 1 CREATE VIEW w AS SELECT 1", "end this statement with ;"),
         ("SELECT cardinality(ARRAY[k, k]) FROM a", "in the query that reads the view"),
+        ("SELECT array_agg(k) FROM a", "array_agg()"),
+        ("SELECT “id” FROM a", "Use plain spaces and quotes"),
+        (&format!("SELECT id{} FROM a", " + id".repeat(600)), "a chain of 500 operators"),
+        (&format!("SELECT id{} FROM a", " + 1".repeat(20_000)), "Make several views"),
         ("SELECT * FROM generate_series(1, 3)", "List the rows"),
         ("SELECT 'é'; CREATE SOURCE a (x int) WITH (topic = 't')", "already exists"),
     ] {

@@ -104,3 +104,15 @@ pub(crate) fn keys(array: &ArrayRef) -> Result<ArrayRef> {
     let keys = general.as_binary::<i64>().iter().map(|bytes| bytes.map(|bytes| &bytes[..bytes.len() - 2]));
     Ok(Arc::new(keys.collect::<BinaryArray>()))
 }
+
+/// The number whose key is written as `text`, if that is a number's key.
+pub(crate) fn describe_key(text: &str) -> Option<String> {
+    let key = crate::plain::parse_bytes(text).ok()?;
+    let is_number = match &key[..] {
+        [POSITIVE, 0x7f..=0x80, _, digits @ .., 0] => digits.iter().all(u8::is_ascii_digit),
+        [NEGATIVE, 0x7f..=0x80, _, digits @ .., 0xff] => digits.iter().all(|digit| (!digit).is_ascii_digit()),
+        other => other == [ZERO],
+    };
+    let scale = u16::try_from(key.len() + 256).ok().filter(|_| is_number)?;
+    Some(super::trim_scale(Numeric::decode(&[&key[..], &scale.to_be_bytes()].concat())).to_string())
+}
