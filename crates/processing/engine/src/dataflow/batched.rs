@@ -61,6 +61,10 @@ impl<O: BatchOperator> Node for BatchNode<O> {
         Ok(step != Step::Stuck)
     }
 
+    fn is_idle(&self) -> bool {
+        !self.is_full()
+    }
+
     fn is_full(&self) -> bool {
         !self.has_started.get() || self.coroutine.borrow().is_suspended() || !self.backlog.borrow().is_empty()
     }

@@ -116,6 +116,11 @@ pub(crate) trait Node {
         Ok(false)
     }
 
+    /// Whether [`Node::advance`] is sure to do nothing. A job in SQL has hundreds of nodes, of which few are at work.
+    fn is_idle(&self) -> bool {
+        false
+    }
+
     /// Asks for all pages that records wait for. Called once it has all of the epoch's input.
     fn hurry(&self) {}
 

@@ -266,7 +266,7 @@ impl Share {
     fn resume_waiting_records(&self, dataflow: &Dataflow) -> bool {
         let mut has_worked = false;
         for place in (0..dataflow.nodes.len()).filter(|_| !self.awaits_barrier() || self.holds_up_snapshot(dataflow)) {
-            has_worked |= self.advance(dataflow, place);
+            has_worked |= !dataflow.nodes[place].node.is_idle() && self.advance(dataflow, place);
         }
         dataflow.flush();
         has_worked
