@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, anyhow, ensure};
-use weir_views::{Plan, RelationKind};
+use anyhow::Result;
+use weir_views::Plan;
 
 use crate::output::say;
 
@@ -16,13 +16,8 @@ pub struct Explain {
 
 impl Explain {
     pub fn run(self) -> Result<()> {
-        let (text, file) = (weir_runtime::text::read(&self.file)?, self.file.display());
-        let plan = Plan::new(&text).map_err(|error| anyhow!("{file}: {error}"))?;
-        ensure!(
-            plan.relations.iter().any(|it| it.kind == RelationKind::MaterializedView),
-            "{file} has no CREATE MATERIALIZED VIEW, so the job would have no result. Add one"
-        );
         crate::program::check_statements(&self.file, &Default::default(), false)?;
+        let plan = Plan::new(&weir_runtime::text::read(&self.file)?)?;
         Ok(say!("{}", plan.explain().trim_end())?)
     }
 }

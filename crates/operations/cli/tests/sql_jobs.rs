@@ -158,7 +158,11 @@ fn a_job_that_cannot_run_is_refused_before_a_cluster_is_made() {
     ] {
         fs::write(dir.path().join("job.sql"), statements).unwrap();
         fail(&dir, "up --dir data --job job.sql", reason);
+        fail(&dir, "explain job.sql", reason);
     }
+    succeed(&dir, "new --sql usage");
+    let plan = succeed(&dir, "explain usage.sql");
+    assert!(plan.contains("by balance < 0") && plan.contains("grows with each new (customer, hour)"), "{plan}");
     fail(&dir, "up --dir data --job none.sql", "cannot read none.sql");
     fail(&dir, "new --sql job", "exists already");
     assert!(!dir.path().join("data").exists());
