@@ -3,13 +3,14 @@
 use std::cell::OnceCell;
 
 use bytes::Bytes;
+use weir_packed::pack;
 
 use crate::cell::{Cell, FALSE, INTEGER, Kind, NULL, QUOTED, TRUE, Token, VERBATIM, is_number, range};
 use crate::column::Column;
 use crate::printer::{Pieces, Printed};
 use crate::template::Template;
 use crate::texts::Budget;
-use crate::wire::{take_byte, take_count, take_indexes, take_integers, take_sized};
+use crate::wire::{put_count, take_byte, take_count, take_indexes, take_integers, take_sized};
 use crate::{FIRST_SLOT, FORMAT, MOST_BYTES, MOST_RECORDS, MOST_SHAPES, MOST_SLOTS, Malformed, require};
 
 /// The records that a [`Splitter`](crate::Splitter) packed.
@@ -107,6 +108,24 @@ impl Block {
     }
 }
 
+/// Appends all of a block that comes before its shapes.
+pub(crate) fn write_head(
+    timestamps: &[i64],
+    content_bytes: usize,
+    shapes: usize,
+    numbers: &[i64],
+    output: &mut Vec<u8>,
+) {
+    output.push(FORMAT);
+    put_count(timestamps.len(), output);
+    put_count(content_bytes, output);
+    pack(timestamps, output);
+    put_count(shapes, output);
+    if shapes > 1 {
+        pack(numbers, output);
+    }
+}
+
 fn take_sizes(input: &mut &[u8]) -> Result<(usize, usize), Malformed> {
     require(take_byte(input)? == FORMAT)?;
     Ok((take_count(input, MOST_RECORDS)?, take_count(input, MOST_BYTES)?))
@@ -137,6 +156,10 @@ impl Shape {
             Some(column) => Ok(column),
             None => lazy.unpack(self.records, &block.unpacking),
         }
+    }
+
+    pub(crate) fn packed_columns(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.columns.iter().map(|column| &column.packed[..])
     }
 
     /// The texts of its template. A value is these, with a token between each two.

@@ -8,7 +8,7 @@ use crate::wire::{put_sized, take_byte, take_indexes, take_integers};
 use crate::{Malformed, SLACK, require};
 
 /// In place of a kind, this says that each cell has its own.
-const MIXED: u8 = u8::MAX;
+pub(crate) const MIXED: u8 = u8::MAX;
 
 #[derive(Default)]
 pub(crate) struct ColumnWriter {

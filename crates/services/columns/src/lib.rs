@@ -30,8 +30,8 @@
 //! texts:    method (1) | what that method writes
 //! ```
 //!
-//! Each column states its size and depends on no other. So a reader skips those that it does not need, and whoever
-//! recodes a block can replace the column of keys and copy the rest.
+//! Each column states its size and depends on no other. So a reader skips those that it does not need. Blocks that
+//! are kept for long are [`recoded`] together.
 
 mod block;
 mod cell;
@@ -40,6 +40,7 @@ mod digits;
 pub mod json;
 mod lexer;
 mod printer;
+pub mod recoded;
 mod splitter;
 mod template;
 mod texts;

@@ -2,15 +2,14 @@
 
 use std::ops::Range;
 
-use weir_packed::pack;
 use weir_runtime::faults::planted;
 
+use crate::block::write_head;
 use crate::cell::{ABSENT, Cell, QUOTED, REPEATED, VERBATIM, is_text, range};
 use crate::column::ColumnWriter;
 use crate::lexer::Text;
 use crate::template::Template;
-use crate::wire::put_count;
-use crate::{FIRST_SLOT, FORMAT, HEADERS, KEYS, LARGEST_RECORD, MOST_BYTES, MOST_RECORDS, MOST_SHAPES, Parts, SLACK};
+use crate::{FIRST_SLOT, HEADERS, KEYS, LARGEST_RECORD, MOST_BYTES, MOST_RECORDS, MOST_SHAPES, Parts, SLACK};
 
 /// So many records may be unlike all before them, and then one in four, before splitting counts as futile.
 const FREE_MISFITS: usize = 12;
@@ -114,18 +113,9 @@ impl Splitter {
 
     /// Appends the block to `output`, and [starts afresh](Self::clear).
     pub fn finish(&mut self, output: &mut Vec<u8>) -> usize {
-        output.push(FORMAT);
-        put_count(self.len(), output);
-        put_count(self.content_bytes, output);
-        pack(&self.timestamps, output);
-        put_count(self.shape_count, output);
-        if self.shape_count > 1 {
-            pack(&self.shape_numbers, output);
-        }
+        write_head(&self.timestamps, self.content_bytes, self.shape_count, &self.shape_numbers, output);
         for rows in &self.shapes[..self.shape_count] {
-            put_count(rows.template.slots(), output);
-            put_count(rows.key_slot.map_or(0, |slot| slot + 1), output);
-            rows.template.write(output);
+            rows.template.write(rows.key_slot, output);
             for column in 0..rows.width() {
                 let cells = rows.cells.chunks_exact(rows.width()).map(|row| row[column]);
                 self.work += COLUMN_WORK + self.writer.write(cells, &self.texts.buffer, output);

@@ -2,7 +2,7 @@
 
 use crate::cell::Cell;
 use crate::lexer::Text;
-use crate::wire::{put_sized, take_sized};
+use crate::wire::{put_count, put_sized, take_sized};
 use crate::{MOST_SLOTS, Malformed};
 
 /// Literal texts, with a slot between each two.
@@ -87,7 +87,10 @@ impl Template {
         is_there.then_some(end)
     }
 
-    pub fn write(&self, output: &mut Vec<u8>) {
+    /// Appends all of a shape but its columns.
+    pub fn write(&self, key_slot: Option<usize>, output: &mut Vec<u8>) {
+        put_count(self.slots(), output);
+        put_count(key_slot.map_or(0, |slot| slot + 1), output);
         output.extend_from_slice(&self.text);
     }
 

@@ -50,17 +50,31 @@ impl Writer {
         if self.middles.first_chunk().is_none_or(is_noise) {
             return &self.middles;
         }
-        self.compressed.clear();
-        self.compressed.reserve(zstd_safe::compress_bound(self.middles.len()));
-        COMPRESSOR
-            .with_borrow_mut(|it| it.compress(&mut self.compressed, &self.middles, ZSTD_LEVEL))
-            .expect("there is room for any outcome");
-        if self.compressed.len() < self.middles.len() { &self.compressed } else { &self.middles }
+        compress(&self.middles, &mut self.compressed)
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.middles.capacity() + self.compressed.capacity()
     }
+}
+
+/// What zstd makes of `bytes` in `spare`, or else `bytes` themselves if that is no smaller.
+pub(crate) fn compress<'a>(bytes: &'a [u8], spare: &'a mut Vec<u8>) -> &'a [u8] {
+    spare.clear();
+    spare.reserve(zstd_safe::compress_bound(bytes.len()));
+    COMPRESSOR.with_borrow_mut(|it| it.compress(spare, bytes, ZSTD_LEVEL)).expect("there is room for any outcome");
+    if spare.len() < bytes.len() { spare } else { bytes }
+}
+
+/// The `size` bytes of which [`compress`] made `stored`.
+pub(crate) fn decompress(stored: &[u8], size: usize) -> Result<Vec<u8>, Malformed> {
+    let mut bytes = Vec::with_capacity(size + SLACK);
+    if stored.len() < size {
+        DECOMPRESSOR.with_borrow_mut(|it| it.decompress(&mut bytes, stored)).map_err(|_| Malformed)?;
+    } else {
+        bytes.extend_from_slice(stored);
+    }
+    require(bytes.len() == size).map(|()| bytes)
 }
 
 /// The two overlap in no text.
@@ -98,13 +112,7 @@ pub(super) fn read(
     let middle_bytes = lengths.iter().sum::<i64>() as usize;
     let bytes = middle_bytes + count * (prefix.len() + suffix.len());
     budget.spend(bytes)?;
-    let (stored, mut middles) = (take_sized(input)?, Vec::with_capacity(middle_bytes + SLACK));
-    if stored.len() < middle_bytes {
-        DECOMPRESSOR.with_borrow_mut(|it| it.decompress(&mut middles, stored)).map_err(|_| Malformed)?;
-    } else {
-        middles.extend_from_slice(stored);
-    }
-    require(middles.len() == middle_bytes)?;
+    let middles = decompress(take_sized(input)?, middle_bytes)?;
     *buffer = if bytes == middle_bytes { middles } else { join(prefix, &middles, suffix, &lengths, bytes) };
     let mut end = 0;
     let place = |length: i64| {

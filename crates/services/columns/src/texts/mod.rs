@@ -14,6 +14,7 @@ use std::collections::HashMap;
 use foldhash::fast::RandomState;
 use weir_packed::pack;
 
+pub(crate) use self::free::{compress, decompress};
 pub(crate) use self::stencil::are_alike;
 use crate::Malformed;
 use crate::cell::{Span, range};
@@ -84,6 +85,7 @@ fn dictionary_of<'a>(texts: &[&'a [u8]]) -> Option<(Vec<&'a [u8]>, Vec<i64>)> {
 }
 
 /// How many bytes of text a block may yet expand to.
+#[derive(Clone)]
 pub(crate) struct Budget(std::cell::Cell<usize>);
 
 impl Budget {

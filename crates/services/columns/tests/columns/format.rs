@@ -4,7 +4,7 @@ use weir_columns::{Block, Printer};
 
 use crate::checks::Sent;
 
-fn record(number: u64) -> Sent {
+pub fn record(number: u64) -> Sent {
     let any = number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let odd = ["true", "false", "null", "007", "-1.50", r#""a\n""#, r#""é""#][number as usize % 7];
     let words = "some words ".repeat(number as usize % 23);

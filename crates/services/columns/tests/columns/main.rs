@@ -2,6 +2,8 @@
 
 mod checks;
 mod format;
+mod recoded;
+mod recoding;
 mod records;
 mod sizes;
 

@@ -1,0 +1,265 @@
+//! The keys of a partition, in the order in which they first came. A key's place in that order is its *id*.
+//!
+//! Keys that are numbers and keys that are texts are counted apart. A dictionary only grows, and is stored in [`Part`]s.
+
+use std::hash::{BuildHasher, Hash};
+use std::ops::Range;
+use std::sync::Arc;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+
+use super::lists::{Lists, put_numbers};
+use crate::cell::{Span, range, span};
+use crate::texts::{self, Budget, TextWriter};
+use crate::wire::{put_count, take_byte, take_count};
+use crate::{MOST_RECORDS, Malformed, require};
+
+/// No dictionary's keys take more memory than this.
+pub const LARGEST_DICTIONARY: usize = 32 << 20;
+
+const FORMAT: u8 = 1;
+
+/// Keys of one type.
+pub(super) trait KeyList: Default {
+    type Key: ?Sized + Hash + Eq;
+
+    fn of(part: &Part) -> &Run<Self>;
+    fn count(&self) -> usize;
+    fn key(&self, place: usize) -> &Self::Key;
+    fn add(&mut self, key: &Self::Key);
+    fn memory_bytes(key: &Self::Key) -> usize;
+    fn write(&self, places: Range<usize>, output: &mut Vec<u8>);
+    fn read(lists: &mut Lists<'_>) -> Result<Self, Malformed>;
+
+    fn keys(&self, places: Range<usize>) -> impl Iterator<Item = &Self::Key> {
+        places.map(|place| self.key(place))
+    }
+}
+
+impl KeyList for Vec<i64> {
+    type Key = i64;
+
+    #[inline(always)]
+    fn of(part: &Part) -> &Run<Self> {
+        &part.numbers
+    }
+
+    #[inline(always)]
+    fn count(&self) -> usize {
+        self.len()
+    }
+
+    #[inline(always)]
+    fn key(&self, place: usize) -> &i64 {
+        &self[place]
+    }
+
+    #[inline(always)]
+    fn add(&mut self, key: &i64) {
+        self.push(*key);
+    }
+
+    #[inline(always)]
+    fn memory_bytes(key: &i64) -> usize {
+        size_of_val(key)
+    }
+
+    fn write(&self, places: Range<usize>, output: &mut Vec<u8>) {
+        put_numbers(&self[places], output);
+    }
+
+    fn read(lists: &mut Lists<'_>) -> Result<Self, Malformed> {
+        lists.take_numbers()
+    }
+}
+
+/// Texts, one after another.
+#[derive(Default)]
+pub(super) struct Texts {
+    pub buffer: Vec<u8>,
+    ends: Vec<u32>,
+}
+
+impl Texts {
+    /// Adds the `count` that a [`TextWriter`] wrote.
+    pub fn unpack(&mut self, input: &mut &[u8], count: usize, budget: &Budget) -> Result<(), Malformed> {
+        let mut buffer = Vec::new();
+        for text in texts::read(input, count, &mut buffer, &budget.clone())?.into_iter().map(range) {
+            budget.spend(text.len())?;
+            self.add(&buffer[text]);
+        }
+        Ok(())
+    }
+
+    /// Where some of them lie in the buffer.
+    pub fn spans(&self, places: Range<usize>) -> Vec<Span> {
+        places.map(|place| span(self.range(place))).collect()
+    }
+
+    #[inline(always)]
+    fn range(&self, place: usize) -> Range<usize> {
+        place.checked_sub(1).map_or(0, |before| self.ends[before] as usize)..self.ends[place] as usize
+    }
+}
+
+impl KeyList for Texts {
+    type Key = [u8];
+
+    #[inline(always)]
+    fn of(part: &Part) -> &Run<Self> {
+        &part.texts
+    }
+
+    #[inline(always)]
+    fn count(&self) -> usize {
+        self.ends.len()
+    }
+
+    #[inline(always)]
+    fn key(&self, place: usize) -> &[u8] {
+        &self.buffer[self.range(place)]
+    }
+
+    #[inline(always)]
+    fn add(&mut self, key: &[u8]) {
+        self.buffer.extend_from_slice(key);
+        self.ends.push(self.buffer.len() as u32);
+    }
+
+    #[inline(always)]
+    fn memory_bytes(key: &[u8]) -> usize {
+        key.len() + size_of::<u32>()
+    }
+
+    fn write(&self, places: Range<usize>, output: &mut Vec<u8>) {
+        put_count(places.len(), output);
+        let mut writer = TextWriter::default();
+        self.spans(places).chunks(MOST_RECORDS).for_each(|some| _ = writer.write(&self.buffer, some, output));
+    }
+
+    fn read(lists: &mut Lists<'_>) -> Result<Self, Malformed> {
+        let (mut texts, count) = (Texts::default(), take_count(&mut lists.input, usize::MAX)?);
+        lists.numbers.spend(count)?;
+        while texts.count() < count {
+            texts.unpack(&mut lists.input, MOST_RECORDS.min(count - texts.count()), &lists.bytes)?;
+        }
+        texts.buffer.shrink_to_fit();
+        texts.ends.shrink_to_fit();
+        Ok(texts)
+    }
+}
+
+/// Keys whose ids follow each other.
+pub(super) struct Run<List> {
+    first_id: usize,
+    list: List,
+}
+
+impl<List: KeyList> Run<List> {
+    fn read(lists: &mut Lists<'_>) -> Result<Run<List>, Malformed> {
+        Ok(Run { first_id: take_count(&mut lists.input, LARGEST_DICTIONARY)?, list: List::read(lists)? })
+    }
+
+    fn keys(&self) -> impl Iterator<Item = &List::Key> {
+        self.list.keys(0..self.list.count())
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.keys().map(List::memory_bytes).sum()
+    }
+
+    #[inline(always)]
+    pub fn get(&self, id: usize) -> Option<&List::Key> {
+        Some(id.wrapping_sub(self.first_id)).filter(|&place| place < self.list.count()).map(|it| self.list.key(it))
+    }
+}
+
+/// The keys that were added to a dictionary between two moments.
+pub struct Part {
+    numbers: Run<Vec<i64>>,
+    texts: Run<Texts>,
+    memory_bytes: usize,
+}
+
+impl Part {
+    /// Reads what [`Dictionary::write_part`] wrote.
+    pub fn read(mut bytes: &[u8]) -> Result<Part, Malformed> {
+        require(take_byte(&mut bytes)? == FORMAT)?;
+        let lists = &mut Lists::new(bytes, LARGEST_DICTIONARY / size_of::<u32>(), LARGEST_DICTIONARY);
+        let (numbers, texts): (Run<Vec<i64>>, Run<Texts>) = (Run::read(lists)?, Run::read(lists)?);
+        Ok(Part { memory_bytes: numbers.memory_bytes() + texts.memory_bytes(), numbers, texts })
+    }
+
+    /// What its keys take.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+}
+
+/// A dictionary that finds the ids of keys, and takes new ones.
+#[derive(Default)]
+pub struct Dictionary {
+    pub(super) numbers: Index<Vec<i64>>,
+    pub(super) texts: Index<Texts>,
+    /// The memory that more keys may take.
+    pub(super) room: usize,
+}
+
+impl Dictionary {
+    /// One that has all keys of `parts`, and takes more until they have `most_bytes` in all.
+    pub fn new(parts: &[Arc<Part>], most_bytes: usize) -> Result<Dictionary, Malformed> {
+        let room = most_bytes.min(LARGEST_DICTIONARY).saturating_sub(parts.iter().map(|it| it.memory_bytes).sum());
+        Ok(Dictionary { numbers: Index::of(parts)?, texts: Index::of(parts)?, room })
+    }
+
+    /// The part with all its keys that come after the `earlier` parts, unless there are none.
+    pub fn write_part(&self, earlier: &[Arc<Part>]) -> Option<Vec<u8>> {
+        let mut output = vec![FORMAT];
+        let count = self.numbers.write_run(earlier, &mut output) + self.texts.write_run(earlier, &mut output);
+        (count > 0).then_some(output)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Index<List> {
+    pub list: List,
+    ids: HashTable<u32>,
+    /// Nobody can aim at its collisions, and no id depends on its seed.
+    hasher: RandomState,
+}
+
+impl<List: KeyList> Index<List> {
+    fn of(parts: &[Arc<Part>]) -> Result<Index<List>, Malformed> {
+        let ids = HashTable::with_capacity(Self::count_in(parts));
+        let mut index = Index::<List> { ids, ..Index::default() };
+        for run in parts.iter().map(|part| List::of(part)) {
+            require(run.first_id == index.list.count())?;
+            run.keys().for_each(|key| index.add(key));
+        }
+        Ok(index)
+    }
+
+    fn count_in(parts: &[Arc<Part>]) -> usize {
+        parts.iter().map(|part| List::of(part).list.count()).sum()
+    }
+
+    #[inline(always)]
+    pub fn find(&self, key: &List::Key) -> Option<u32> {
+        self.ids.find(self.hasher.hash_one(key), |&id| self.list.key(id as usize) == key).copied()
+    }
+
+    pub fn add(&mut self, key: &List::Key) {
+        let Index { list, ids, hasher } = self;
+        ids.insert_unique(hasher.hash_one(key), list.count() as u32, |&id| hasher.hash_one(list.key(id as usize)));
+        list.add(key);
+    }
+
+    /// Says how many keys it has written.
+    fn write_run(&self, earlier: &[Arc<Part>], output: &mut Vec<u8>) -> usize {
+        let ids = Self::count_in(earlier)..self.list.count();
+        put_count(ids.start, output);
+        self.list.write(ids.clone(), output);
+        ids.len()
+    }
+}

@@ -1,0 +1,128 @@
+//! A column of keys, as their ids in a [dictionary](super::dictionary).
+//!
+//! Devices that report in turn come in much the same order each time, which is the order of their ids. So an id is
+//! written as its distance from the middle of its neighbours', around the circle of all ids.
+//!
+//! ```text
+//! the dictionary's size before these keys | marks | hot ids | centres | distances | the keys that it had no room for
+//! ```
+
+use std::sync::Arc;
+
+use weir_runtime::faults::planted;
+
+use super::dictionary::{Index, KeyList, Part};
+use super::lists::{Lists, put_numbers, sample, spread};
+use crate::Malformed;
+use crate::wire::{put_count, take_count};
+
+// Each key has a mark.
+const KNOWN: i64 = 0;
+/// It has the next id that no key had yet.
+const NEW: i64 = 1;
+const LEFT_OUT: i64 = 2;
+/// The marks from here on stand for the few keys that are far busier than the others.
+const FIRST_HOT: i64 = 3;
+
+/// So many known keys share a centre.
+const GROUP: usize = 512;
+const HOT_SAMPLES: usize = 256;
+/// A key is hot if it is so often among those.
+const HOT_REPEATS: usize = 6;
+
+/// Says whether any key has an id.
+pub(super) fn write<List: KeyList>(
+    keys: &List,
+    index: &mut Index<List>,
+    room: &mut usize,
+    output: &mut Vec<u8>,
+) -> bool {
+    put_count(index.list.count(), output);
+    let (mut marks, mut known, mut left_out) = (vec![KNOWN; keys.count()], Vec::new(), List::default());
+    known.reserve(keys.count());
+    for (mark, key) in marks.iter_mut().zip(keys.keys(0..keys.count())) {
+        if let Some(id) = index.find(key) {
+            known.push(i64::from(id));
+        } else if let Some(left) = room.checked_sub(List::memory_bytes(key)) {
+            index.add(key);
+            (*mark, *room) = (NEW, left);
+        } else {
+            left_out.add(key);
+            *mark = LEFT_OUT;
+        }
+    }
+    let hot = mark_hot(&mut marks, &mut known);
+    let centres = subtract_centres(&mut known, index.list.count() as i64);
+    [marks, hot, centres, known].iter().for_each(|list| put_numbers(list, output));
+    left_out.write(0..left_out.count(), output);
+    left_out.count() < keys.count()
+}
+
+/// Takes the hot ids out of `known`, and gives them.
+fn mark_hot(marks: &mut [i64], known: &mut Vec<i64>) -> Vec<i64> {
+    if known.len() < HOT_SAMPLES {
+        return Vec::new();
+    }
+    let sample: [_; HOT_SAMPLES] = sample(known.len(), |place| known[place]);
+    let hot = Vec::from_iter(sample.chunk_by(i64::eq).filter(|same| same.len() >= HOT_REPEATS).map(|same| same[0]));
+    if !hot.is_empty() {
+        let mut marks = marks.iter_mut().filter(|mark| **mark == KNOWN);
+        known.retain(|id| {
+            let mark = marks.next().expect("each id has its mark");
+            *mark = hot.binary_search(id).map_or(KNOWN, |place| FIRST_HOT + place as i64);
+            *mark == KNOWN
+        });
+    }
+    hot
+}
+
+fn subtract_centres(ids: &mut [i64], circle: i64) -> Vec<i64> {
+    let distance = |id: i64, centre: i64| wrap(id.wrapping_sub(centre).wrapping_add(circle / 2), circle) - circle / 2;
+    let mut centre = 0;
+    let centres = ids.chunks_mut(GROUP).map(|group| {
+        let plain: [_; 31] = sample(group.len(), |place| group[place]);
+        let mut near = plain.map(|id| distance(id, centre));
+        let (_, &mut middle, _) = near.select_nth_unstable(plain.len() / 2);
+        // Popular keys come early. If many are, low ids are the likeliest.
+        if spread(&plain, 0) <= spread(&near, middle) + plain.len() {
+            return 0;
+        }
+        centre = wrap(centre + middle, circle);
+        group.iter_mut().for_each(|id| *id = distance(*id, centre));
+        centre
+    });
+    centres.collect()
+}
+
+/// Brings a number that is less than one turn off into `0..circle`.
+#[inline(always)]
+fn wrap(number: i64, circle: i64) -> i64 {
+    let number = number.wrapping_add(circle & number >> 63).wrapping_sub(circle);
+    number.wrapping_add(circle & number >> 63)
+}
+
+pub(super) fn read<List: KeyList>(lists: &mut Lists<'_>, parts: &[Arc<Part>]) -> Result<List, Malformed> {
+    let mut next_id = take_count(&mut lists.input, u32::MAX as usize)? as i64;
+    let (marks, hot) = (lists.take_numbers()?, lists.take_numbers()?);
+    let (centres, mut known, left_out) = (lists.take_numbers()?, lists.take_numbers()?, List::read(lists)?);
+    let added = if planted("columns-miscount-ids") { 0 } else { marks.iter().filter(|&&mark| mark == NEW).count() };
+    for (group, centre) in known.chunks_mut(GROUP).zip(centres) {
+        group.iter_mut().for_each(|id| *id = wrap(id.wrapping_add(centre), next_id + added as i64));
+    }
+
+    let runs = Vec::from_iter(parts.iter().map(|part| List::of(part)));
+    let look_up = |id: i64| runs.iter().find_map(|run| run.get(id as usize));
+    let (mut known, mut left_out, mut keys) = (known.into_iter(), left_out.keys(0..left_out.count()), List::default());
+    for mark in marks {
+        let key = match mark {
+            KNOWN => known.next().and_then(look_up),
+            NEW => look_up(next_id).inspect(|_| next_id += 1),
+            LEFT_OUT => left_out.next(),
+            _ => hot.get(mark.wrapping_sub(FIRST_HOT) as usize).copied().and_then(look_up),
+        };
+        let key = key.ok_or(Malformed)?;
+        lists.bytes.spend(size_of_val(key))?;
+        keys.add(key);
+    }
+    Ok(keys)
+}
