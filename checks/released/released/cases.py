@@ -151,6 +151,25 @@ def resume_billing(site: Site) -> None:
     site.weir(f"verify --imported {HISTORY} --history-meters meters")
 
 
+def recode_billing(site: Site) -> None:
+    """Lets the stored log shrink. A retry from long before must then still get its offset."""
+
+    def copies() -> dict[Path, bytes]:
+        return {path: path.read_bytes() for path in site.folder.glob("cluster/m1/store/*.extent")}
+
+    # That byte is the format of a record batch, or else of a recoded piece.
+    flushed = {path: len(content) for path, content in copies().items() if content[16] == 2 and not any(content[:8])}
+    site.weir("up")
+    site.weir("set recode_interval 1s")
+    wait_until("the old log to be deleted", lambda: not any(path.exists() for path in flushed))
+    producer = int((site.folder / "producer").read_text())
+    early, last = (broker.produce(site, producer, sequence) for sequence in (0, SINGLE_BATCHES - 1))
+    assert last - early == SINGLE_BATCHES - 1, (early, last)
+    site.weir("down")
+    recoded = sum(len(content) for content in copies().values() if content[16:17] == b"\x82" and not any(content[:8]))
+    assert 0 < 5 * recoded < sum(flushed.values()), (recoded, flushed)
+
+
 def prepare_spilled(site: Site) -> None:
     """One worker has more meters than fit its memory. Their ids are small, so that the files are too."""
     start, meters = 1_796_083_200, range(SPILLED_METERS)

@@ -6,9 +6,10 @@ import json
 import shutil
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
-from .cases import CASES, NEXT_BILLING
+from .cases import CASES, NEXT_BILLING, recode_billing
 from .site import Site
 
 STORED = Path(__file__).resolve().parents[1]
@@ -22,9 +23,10 @@ def main() -> None:
     parser.add_argument("release", help="the name of its folder here, such as 0.1.0")
     parser.add_argument("programs", type=Path, help="the folder with weir, weir-stock, weir-nexmark and examples/")
     parser.add_argument("cases", nargs="*", help=f"by default all: {', '.join(CASES)}")
+    parser.add_argument("--recoded", action="store_true", help="open `billing` only once its log has been recoded")
     options = parser.parse_args()
     for name in options.cases or CASES:
-        command = make if options.command == "make" else open_stored
+        command = make if options.command == "make" else partial(open_stored, is_recoded=options.recoded)
         command(name, STORED / options.release / f"{name}.tar.xz", options.programs.resolve())
         print(f"{name}: done")
 
@@ -45,11 +47,13 @@ def make(name: str, archive: Path, programs: Path) -> None:
     shutil.rmtree(copies)
 
 
-def open_stored(name: str, archive: Path, programs: Path) -> None:
+def open_stored(name: str, archive: Path, programs: Path, is_recoded: bool) -> None:
     case = CASES[name]
     with Site(case.ports, programs) as site:
         subprocess.run(["tar", "--xattrs", "--no-same-owner", "-xf", archive, "-C", site.folder], check=True)
         expected = json.loads((site.folder / "seen.json").read_text())
+        if is_recoded and name == "billing":
+            recode_billing(site)
         case.resume(site)
         differences = [
             line

@@ -86,6 +86,27 @@ fn the_parts_of_a_check_add_up_to_the_whole_whichever_node_is_silent() {
 }
 
 #[test]
+fn recoded_log_is_small_and_survives_the_loss_of_one_zones_disks_after_another() {
+    let settings = Settings { interval: Duration::from_millis(500), partitions: 3, ..Settings::default() };
+    let cluster = LocalCluster::temporary(WEIR, &Layout { workers: 2, settings, ..Layout::default() }).unwrap();
+    // The job then gets all its input from recoded log.
+    let mut job = cluster.processes();
+    job.retain(|process| matches!(process.role, Role::Coordinator | Role::Worker));
+    job.iter().for_each(|process| process.pause());
+    succeed(cluster.dir(), "load --dir . --meters 5000 --seconds 1000 --speed 0");
+    let (flushed, recoded) = (cluster.log_size().unwrap(), cluster.settle_log().unwrap());
+    assert!(5 * recoded.disk_bytes < 2 * flushed.disk_bytes, "{flushed:?} has become {recoded:?}");
+    for machine in ["m1", "m2"] {
+        cluster.wipe(machine).unwrap();
+        job.drain(..).for_each(|process| process.kill());
+        cluster.up().unwrap();
+        cluster.wait_until_whole(Duration::from_secs(120)).unwrap();
+    }
+    let verdict = succeed(cluster.dir(), "verify --dir .");
+    assert!(verdict.starts_with("Every bill is right"), "{verdict}");
+}
+
+#[test]
 fn verify_says_when_changes_have_expired() {
     let cluster = cluster(Settings { kept_changes: Duration::from_secs(1), ..Settings::default() });
     let dir = cluster.dir().display();

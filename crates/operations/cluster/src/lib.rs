@@ -46,6 +46,7 @@ pub use private::make_new_files_private;
 pub use process::Process;
 pub use status::Status;
 pub use usage::{Usage, UsageMeter};
+pub use weir_catalog::log::LogSize;
 
 /// Tries `attempt` until it gives something, for at most `patience`.
 fn wait_for<T>(patience: Duration, mut attempt: impl FnMut() -> Option<T>) -> Option<T> {

@@ -22,7 +22,7 @@ use std::fmt;
 
 pub use acquaintance::KnownBrokers;
 pub use batch::{
-    Batch, BatchBuilder, BatchError, BatchReader, COLUMNS_TAG, Coder, Compression, Content, HEADER_BYTES,
+    Batch, BatchBuilder, BatchError, BatchReader, COLUMNS_TAG, Coder, Compression, Content, Envelope, HEADER_BYTES,
     MOST_FOOTPRINT, Progress, Record, Records, Restorer, Salvager, Sequence, Sieve, Storable, UNREADABLE, Validation,
 };
 pub use client::{Client, Metadata, TopicId};

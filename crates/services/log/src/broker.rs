@@ -38,6 +38,7 @@ pub(crate) struct Broker {
     pub relay: crate::relay::Relay,
     pub load: Load,
     pub history_patience: crate::history::Patience,
+    pub dictionaries: crate::recoded::Dictionaries,
     pub users_memory: Rc<CommonPool>,
     /// Tells waiting fetches that the view or the tail has changed.
     pub news: Notify,
@@ -83,6 +84,7 @@ impl Broker {
             relay: Default::default(),
             load: Load::default(),
             history_patience: Default::default(),
+            dictionaries: Default::default(),
             users_memory: CommonPool::new(settings.users_bytes),
             news: Notify::new(),
             groups: RefCell::default(),

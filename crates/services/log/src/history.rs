@@ -2,6 +2,7 @@
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
+use bytes::Bytes;
 use weir_catalog::log::{Entry, FindRecords, Page, StagedPage, Want};
 use weir_kafka::ErrorCode;
 use weir_runtime::faults::reached;
@@ -10,7 +11,7 @@ use weir_runtime::{Format, Moment, Sampler};
 use weir_store::ReadError;
 
 use crate::allowance::{Allowance, Slot};
-use crate::{broker::Broker, door::Guest, errand::Errand, memory::Held, stretch::Stretch};
+use crate::{broker::Broker, door::Guest, errand::Errand, memory::Held, recoded, stretch::Stretch};
 
 const PAGE_FORMAT: Format = Format { name: "a page of the log's index", oldest: 1, version: 1 };
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -59,16 +60,18 @@ pub(crate) async fn read<'a>(
 
 async fn read_in(slot: Slot, broker: Rc<Broker>, wants: Vec<Want>, most_bytes: u64) -> Result<Vec<Stretch>, ErrorCode> {
     let reading = async {
+        let mut gone = None;
         loop {
-            match read_once(&broker, &slot.allowance, &wants, most_bytes).await {
+            let error = match read_once(&broker, &slot.allowance, &wants, most_bytes).await {
                 Ok(stretches) => return Ok(stretches),
-                // Retention overtook the read. The catalog will say so.
-                Err(ReadError::Gone { .. }) => broker.host.sleep(Duration::from_millis(100)).await,
-                Err(error) => {
-                    tracing::error!(%error, "cannot read the log");
-                    return Err(ErrorCode::KafkaStorageError);
-                }
+                Err(error) => error,
+            };
+            // Retention or recoding may have overtaken the read. The catalog will say so.
+            if !matches!(error.downcast_ref(), Some(&ReadError::Gone(extent)) if gone.replace(extent) != Some(extent)) {
+                tracing::error!(%error, "cannot read the log");
+                return Err(ErrorCode::KafkaStorageError);
             }
+            broker.host.sleep(Duration::from_millis(100)).await;
         }
     };
     let limit = broker.history_patience.limit(broker.host.now());
@@ -83,7 +86,7 @@ async fn read_once(
     allowance: &Allowance,
     wants: &[Want],
     most_bytes: u64,
-) -> Result<Vec<Stretch>, ReadError> {
+) -> anyhow::Result<Vec<Stretch>> {
     reached("log-reads-history");
     let (mut selections, mut gap_ends) = (Vec::new(), Vec::new());
     for (want, (bounds, entries)) in wants.iter().zip(broker.meta.query(FindRecords(wants.to_vec())).await) {
@@ -101,8 +104,7 @@ async fn read_once(
         entries.retain(|entry| (bytes < most_bytes).then(|| bytes += entry.read_bytes()).is_some());
     }
     let _reading = allowance.store_read(bytes).await;
-    let spans: Vec<_> = selections.iter().flatten().map(|entry| entry.span).collect();
-    let mut buffers = broker.store.read_many(&spans).await?.into_iter();
+    let mut buffers = read_pieces(broker, selections.iter().flatten()).await?.into_iter();
     allowance.take_turn().await;
     allowance.charge(bytes as usize);
     let stretches = wants.iter().zip(&selections).zip(gap_ends).map(|((want, entries), gap_end)| {
@@ -114,20 +116,20 @@ async fn read_once(
     Ok(stretches.collect())
 }
 
-/// The first whole pieces for `want` that begin before `end`, for the broker's own use.
-pub(crate) async fn pieces(broker: &Broker, want: Want, end: i64) -> Result<Vec<(Entry, Stretch)>, ReadError> {
+/// The entries of the first pieces for `want`, for the broker's own use.
+pub(crate) async fn entries(broker: &Broker, want: Want) -> Result<Vec<Entry>, ReadError> {
     let (bounds, entries) = broker.meta.query(FindRecords(vec![want])).await.remove(0);
     let (wants, mut selections) = ([Want { offset: want.offset.max(bounds.start), ..want }], [entries]);
     while selections[0].iter().any(|entry| entry.level > 0) {
         descend(broker, &wants, &mut selections).await?;
     }
-    let entries = selections[0].iter().filter(|entry| entry.base_offset < end);
-    let buffers = broker.store.read_many(&Vec::from_iter(entries.clone().map(|entry| entry.span))).await?;
-    Ok(Vec::from_iter(entries.zip(buffers).map(|(entry, bytes)| {
-        let mut piece = Stretch::default();
-        piece.push(entry, bytes);
-        (*entry, piece)
-    })))
+    Ok(std::mem::take(&mut selections[0]))
+}
+
+/// The note and the batches of each of `entries`.
+pub(crate) async fn read_pieces(broker: &Broker, entries: impl Iterator<Item = &Entry>) -> anyhow::Result<Vec<Bytes>> {
+    let stored = broker.store.read_many(&Vec::from_iter(entries.map(|entry| entry.span))).await?;
+    recoded::decode(broker, stored).await
 }
 
 /// Replaces each page among `selections` with those of its entries that are needed.
@@ -165,10 +167,11 @@ pub(crate) fn encode_page(Page { partition, entries }: &Page, cluster: ClusterVe
 /// Names all that a broker stores, beside the batches.
 pub fn show_formats(sampler: &mut impl Sampler) {
     sampler.packed::<Vec<Entry>>(&format!("page of the log's index {}", PAGE_FORMAT.version));
+    sampler.packed::<Vec<weir_catalog::extents::Span>>("dictionary of a recoded piece of the log");
     crate::sequencer::show_formats(sampler);
 }
 
-fn decode_page(bytes: &[u8]) -> Vec<Entry> {
+pub(crate) fn decode_page(bytes: &[u8]) -> Vec<Entry> {
     // A broker keeps nothing, so stopping it is harmless, and better than telling readers that records are gone.
     PAGE_FORMAT.check(bytes[0]).unwrap_or_else(|unknown| panic!("{unknown}"));
     postcard::from_bytes(&bytes[1..]).expect("the store has verified the page")

@@ -29,6 +29,7 @@ mod history;
 mod load;
 mod memory;
 mod pace;
+mod recoded;
 mod refusals;
 mod relay;
 mod repeats;
@@ -86,9 +87,9 @@ pub struct Settings {
     pub inline_streams: usize,
     /// When to move on to a new extent, which is the unit of deletion.
     pub extents: AppenderOptions,
-    /// How often it looks for records to compact, or to copy because their topic keeps them for long.
+    /// How often it looks for records to recode, to compact, or to copy because their topic keeps them for long.
     pub rewrite_interval: Duration,
-    /// The size of the extents that it writes them to.
+    /// How many bytes of them it copies to one extent. It recodes a quarter of that in one step.
     pub segment_bytes: u64,
     /// The memory for the keys of one compaction.
     pub compaction_bytes: usize,
@@ -122,7 +123,7 @@ impl Settings {
             merge_interval: Duration::from_secs(5),
             cached_streams: 1_000_000,
             inline_streams: weir_catalog::log::MOST_INLINE_STREAMS,
-            extents: AppenderOptions { roll_bytes: 256 << 20, roll_age: Duration::from_secs(3600) },
+            extents: AppenderOptions { roll_bytes: 256 << 20, roll_age: Duration::from_secs(300) },
             rewrite_interval: Duration::from_secs(10),
             segment_bytes: weir_catalog::log::FULL_SEGMENT_BYTES,
             compaction_bytes: 64 << 20,

@@ -1,7 +1,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
-use weir_catalog::log::{Entry, UserId};
+use weir_catalog::log::{Entry, ProducerId, StreamId, UserId};
 use weir_kafka::{Batch, Sequence};
 
 use crate::sequencer::{Claim, Placed, note};
@@ -67,24 +67,27 @@ impl Stretch {
     }
 
     /// The batches that `user`'s producers sent, as they sent them: the offset, the sequence and the count of records of each.
-    ///
-    /// Weir 0.1.0 wrote no notes, and its batches do not say which user sent them.
     pub fn sent_by(&self, user: UserId) -> impl Iterator<Item = (i64, Sequence, u32)> {
-        self.buffers.iter().flat_map(move |buffer| {
-            if buffer.note.is_empty() {
-                let sent = |batch: Batch| Some((batch.base_offset(), batch.sequence()?, batch.record_count() as u32));
-                return Vec::from_iter(buffer.batches().filter_map(sent));
-            }
-            let own = note::read(&buffer.note).filter(|placed| placed.claim.stream.user == user);
-            Vec::from_iter(own.map(|Placed { offset, claim: Claim { stream, epoch, first, records, .. } }| {
-                (offset, Sequence { producer: stream.producer.0, epoch, first: first as i32 }, records)
-            }))
+        let own = self.claims().filter(move |placed| [user, UserId::UNKNOWN].contains(&placed.claim.stream.user));
+        own.map(|Placed { offset, claim: Claim { stream, epoch, first, records, .. } }| {
+            (offset, Sequence { producer: stream.producer.0, epoch, first: first as i32 }, records)
         })
     }
 
-    /// What its notes say.
+    /// What its notes say. Weir 0.1.0 wrote none, but stored each batch with its own sequence number.
     pub fn claims(&self) -> impl Iterator<Item = Placed> {
-        self.buffers.iter().filter(|buffer| !buffer.note.is_empty()).flat_map(|buffer| note::read(&buffer.note))
+        let claim = |batch: Batch| {
+            let (Sequence { producer, epoch, first }, records) = (batch.sequence()?, batch.record_count() as u32);
+            let stream = StreamId { user: UserId::UNKNOWN, producer: ProducerId(producer) };
+            Some(Placed {
+                offset: batch.base_offset(),
+                claim: Claim { stream, epoch, first: first as u32, records, checksum: 0 },
+            })
+        };
+        self.buffers.iter().flat_map(move |buffer| match buffer.note.is_empty() {
+            true => Vec::from_iter(buffer.batches().filter_map(claim)),
+            false => Vec::from_iter(note::read(&buffer.note)),
+        })
     }
 
     /// The size of its batches.

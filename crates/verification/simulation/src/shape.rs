@@ -204,12 +204,22 @@ fn draw_log_policy(simulation: &Simulation) -> LogPolicy {
     if simulation.chance(0.3) {
         policy.retention.age_ms = simulation.pick(&[10_000, 10_000, 1000]);
     }
+    if recodes(simulation) {
+        policy.recode_ms = 3_000;
+    }
     policy
+}
+
+/// Whether the log is recoded within seconds, and not within minutes.
+fn recodes(simulation: &Simulation) -> bool {
+    simulation.seed() % 5 < 2
 }
 
 fn draw_log(simulation: &Simulation) -> weir_log::Settings {
     let usual = weir_log::Settings::new(Address::new("", 0));
     weir_log::Settings {
+        rewrite_interval: if recodes(simulation) { SECOND * 2 } else { usual.rewrite_interval },
+        segment_bytes: if simulation.seed() % 5 == 1 { 8_000 } else { usual.segment_bytes },
         merge_interval: Duration::from_millis(simulation.pick(&[500, 5_000])),
         cached_streams: simulation.pick(&[2, usual.cached_streams]),
         inline_streams: simulation.pick(&[0, usual.inline_streams]),

@@ -11,8 +11,13 @@ fn a_thousand_seeds_pass() {
     let of_copies = ["copy-moved", "move-called-off", "reader-found-copy-gone", "three-copies-are-demanded"];
     let of_upgrades = ["source-comes-back", "sink-comes-back", "upgrade-closes-sinks", "event-leaps"];
     let of_speed = ["a-machine-limps", "a-machine-flaps"];
-    for case in
-        [&of_copies[..], &of_upgrades, &["log-trims", "log-reads-runs", "checkpoints-overlap"], &of_speed].concat()
+    for case in [
+        &of_copies[..],
+        &of_upgrades,
+        &["log-trims", "log-decodes", "log-reads-runs", "checkpoints-overlap"],
+        &of_speed,
+    ]
+    .concat()
     {
         assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
     }

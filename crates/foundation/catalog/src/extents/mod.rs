@@ -255,6 +255,12 @@ impl Extents {
         self.last_extent.0 += u64::from(step);
     }
 
+    /// What all copies of an extent take, in whole blocks with their checksums.
+    pub(crate) fn disk_bytes(&self, extent: ExtentId) -> u64 {
+        let blocks = |extent: &Extent| extent.copies.len() as u64 * extent.confirmed_bytes.div_ceil(BLOCK_BYTES);
+        self.extents.get(&extent).map_or(0, blocks) * BLOCK_BYTES.next_power_of_two()
+    }
+
     /// Whether `extent` is alive.
     pub fn contains(&self, extent: ExtentId) -> bool {
         self.extents.contains_key(&extent)

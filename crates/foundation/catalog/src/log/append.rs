@@ -1,6 +1,7 @@
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
+use super::index::{fold, full_pages};
 use super::{BrokerId, Log, Page, PartitionId};
 use crate::extents::{Extents, Refusal, Span};
 use crate::{Catalog, Command, Context};
@@ -117,7 +118,7 @@ impl Command for Append {
         for page in &self.pages {
             let span = rest.split_off_front(page.bytes.into());
             if let Some(partition) = log.partitions.get_mut(page.partition.0 as usize) {
-                partition.fold(page, span);
+                fold(&mut partition.entries, page, span);
             }
         }
         Ok(Appended {
@@ -159,8 +160,8 @@ impl Log {
     }
 
     pub(super) fn full_pages(&self, partition: PartitionId) -> impl Iterator<Item = Page> {
-        let pages = self.partitions.get(partition.0 as usize).map(|it| it.full_pages(self.policy.page_entries));
-        pages.into_iter().flatten().map(move |entries| Page { partition, entries: entries.to_vec() })
+        let entries = self.partitions.get(partition.0 as usize).map(|it| &it.entries[..]);
+        full_pages(partition, entries.unwrap_or_default(), self.policy.page_entries)
     }
 }
 

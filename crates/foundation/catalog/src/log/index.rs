@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
+use super::recoding::Recoded;
 use super::segments::Segments;
 use super::{BrokerId, ClockErrors, PartitionId, Sequences, StagedPage};
 use crate::extents::{BLOCK_BYTES, Extents, Span};
@@ -24,6 +25,9 @@ pub(super) struct Partition {
     /// In order of offset, with gaps only where offsets have [jumped](super::gaps). Levels never rise from one to the next.
     pub entries: Vec<Entry>,
     /// Its records before those.
+    #[serde(default)]
+    pub recoded: Recoded,
+    /// And those before them.
     #[serde(default)]
     pub segments: Segments,
     /// As [its topic](super::Topic::is_output) says.
@@ -55,7 +59,7 @@ pub struct Entry {
     pub next_offset: i64,
     /// The highest timestamp of any record.
     pub max_timestamp: i64,
-    /// The size of all the pieces.
+    /// The size of all the pieces, once those that are recoded have been decoded.
     pub bytes: u64,
 }
 
@@ -81,13 +85,19 @@ impl Partition {
 
     /// The first offset that is still read from where it was flushed.
     pub fn start_of_flushes(&self) -> i64 {
+        self.start_of_shared().max(self.recoded.end)
+    }
+
+    /// The first offset that is read from extents which other partitions share.
+    pub fn start_of_shared(&self) -> i64 {
         self.bounds.start.max(self.segments.end)
     }
 
     /// The entries that may have records from `offset` on.
     fn entries_from(&self, offset: i64) -> impl DoubleEndedIterator<Item = &Entry> {
         let segments = &self.segments.entries;
-        segments[segments.partition_point(|entry| entry.next_offset <= offset)..].iter().chain(&self.entries)
+        let segments = &segments[segments.partition_point(|entry| entry.next_offset <= offset)..];
+        segments.iter().chain(&self.recoded.entries).chain(&self.entries)
     }
 
     /// About how many bytes the records between two offsets take.
@@ -115,31 +125,11 @@ impl Partition {
         base_offset
     }
 
-    /// All the pages that can be filled, oldest first.
-    pub fn full_pages(&self, page_entries: usize) -> impl Iterator<Item = &[Entry]> {
-        let mut rest = &self.entries[..];
-        let levels = std::iter::from_fn(move || {
-            let level = rest.first().filter(|_| rest.len() >= page_entries)?.level;
-            rest.split_off(..rest.partition_point(|entry| entry.level == level))
-        });
-        levels.flat_map(move |level| level.chunks_exact(page_entries))
-    }
-
-    /// Swaps entries for the page that holds them, unless retention or another broker has changed them meanwhile.
-    pub fn fold(&mut self, page: &StagedPage, span: Span) {
-        let first = self.entries.partition_point(|entry| entry.level > page.level);
-        let end = self.entries.partition_point(|entry| entry.next_offset <= page.next_offset);
-        let Some(folded @ [oldest, .., newest]) = self.entries.get(first..end) else { return };
-        let (base_offset, next_offset) = (oldest.base_offset, newest.next_offset);
-        if (newest.level, base_offset, next_offset) == (page.level, page.base_offset, page.next_offset) {
-            self.entries.splice(first..end, [Entry::of_page(folded, span)]);
-        }
-    }
-
     pub fn trim(&mut self, extents: &mut Extents, start: i64) {
         if start > self.bounds.start {
             self.bounds.start = start;
             self.entries.retain(|entry| entry.next_offset > start);
+            self.recoded.entries.retain(|entry| entry.next_offset > start);
             self.segments.trim(extents, start);
         }
     }
@@ -148,6 +138,32 @@ impl Partition {
     pub fn clear(&mut self, extents: &mut Extents) {
         self.trim(extents, self.bounds.end);
         self.sequences.clear(extents);
+    }
+}
+
+/// All the pages that a partition's `entries` can fill, oldest first.
+pub(super) fn full_pages(
+    partition: PartitionId,
+    mut entries: &[Entry],
+    page_entries: usize,
+) -> impl Iterator<Item = Page> {
+    let levels = std::iter::from_fn(move || {
+        let level = entries.first().filter(|_| entries.len() >= page_entries)?.level;
+        entries.split_off(..entries.partition_point(|entry| entry.level == level))
+    });
+    levels
+        .flat_map(move |level| level.chunks_exact(page_entries))
+        .map(move |it| Page { partition, entries: it.to_vec() })
+}
+
+/// Swaps some `entries` for the page that holds them, unless retention or another broker has changed them meanwhile.
+pub(super) fn fold(entries: &mut Vec<Entry>, page: &StagedPage, span: Span) {
+    let first = entries.partition_point(|entry| entry.level > page.level);
+    let end = entries.partition_point(|entry| entry.next_offset <= page.next_offset);
+    let Some(folded @ [oldest, .., newest]) = entries.get(first..end) else { return };
+    let (base_offset, next_offset) = (oldest.base_offset, newest.next_offset);
+    if (newest.level, base_offset, next_offset) == (page.level, page.base_offset, page.next_offset) {
+        entries.splice(first..end, [Entry::of_page(folded, span)]);
     }
 }
 
@@ -176,7 +192,8 @@ impl Entry {
     }
 
     /// A piece's batches take their offsets from its entry, so only that of a page can be cut.
-    fn starting_at(self, offset: i64) -> Entry {
+    #[must_use]
+    pub fn starting_at(self, offset: i64) -> Entry {
         match self.level > 0 && self.base_offset < offset {
             true => Entry { base_offset: offset, bytes: self.bytes_between(offset, self.next_offset), ..self },
             false => self,

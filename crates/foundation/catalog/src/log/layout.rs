@@ -83,7 +83,8 @@ impl Topic {
         u32::try_from(number).ok().filter(|&number| number < self.partitions).map(|number| self.id(number))
     }
 
-    pub(super) fn ids(&self) -> impl Iterator<Item = PartitionId> {
+    /// Those of its partitions, in order.
+    pub fn ids(&self) -> impl Iterator<Item = PartitionId> {
         (0..self.partitions).map(|number| self.id(number))
     }
 

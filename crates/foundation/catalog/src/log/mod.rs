@@ -16,6 +16,7 @@ mod job_hold;
 mod layout;
 mod output;
 mod producers;
+mod recoding;
 mod retention;
 mod rules;
 mod segments;
@@ -47,6 +48,7 @@ pub use output::{
     PendingOutput, PrepareOutput,
 };
 pub use producers::{NewProducer, ProducerId, Producers, Provenance};
+pub use recoding::{DueRecodings, LogSize, MeasureLog, Recode, RecodedRange, Recoding, StoredDictionary, Unmoved};
 pub use retention::Retention;
 pub use rules::{CountRefusals, DeclareInputs, Hazard, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS};
 pub use segments::{Compaction, DueRewrites, FULL_SEGMENT_BYTES, Rewrite, Rewriting};
@@ -103,11 +105,24 @@ pub struct LogPolicy {
     pub calm_ms: u64,
     /// How long a group's offsets are kept once it has neither members nor commits.
     pub group_idle_ms: u64,
+    /// How often the newest records are [recoded](Recode).
+    #[serde(default = "usual_recode_ms")]
+    pub recode_ms: u64,
+}
+
+fn usual_recode_ms() -> u64 {
+    300_000
 }
 
 impl Default for LogPolicy {
     fn default() -> LogPolicy {
-        LogPolicy { retention: Retention::default(), page_entries: 128, calm_ms: 6_000, group_idle_ms: 7 * 86_400_000 }
+        LogPolicy {
+            retention: Retention::default(),
+            page_entries: 128,
+            calm_ms: 6_000,
+            group_idle_ms: 7 * 86_400_000,
+            recode_ms: usual_recode_ms(),
+        }
     }
 }
 

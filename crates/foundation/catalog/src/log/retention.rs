@@ -15,14 +15,16 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::{Log, PartitionId, Topic, holds::HeldOffsets, index::Partition};
+use super::{Log, PartitionId, Topic, Unmoved, holds::HeldOffsets, index::Partition};
 use crate::extents::{ExtentId, Extents, Span};
 use crate::paged::PagedMap;
 
 /// How many marks span the retained log. Records outstay their time by about one such part.
 const MARKS: u64 = 128;
-/// No record is copied early until it is this old.
-const EARLIEST_COPY_MS: u64 = 300_000;
+/// Records that are this old and not recoded are a backlog, as after an upgrade.
+const BACKLOG_MS: u64 = 1_800_000;
+/// Set in the index of an extent's last write if it has recoded records, or others that are to stay there.
+const SETTLED: u64 = 1 << 63;
 /// One tick looks at so many of the log's extents, and lets go of so many.
 const SEARCHED_EXTENTS: usize = 65_536;
 const RELEASED_EXTENTS: usize = 256;
@@ -45,7 +47,7 @@ impl Default for Retention {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct History {
-    /// The extents that the log refers to, each with the index of the last command that wrote to it.
+    /// The extents that the log refers to, each with the index of the last command that wrote to it, and [`SETTLED`].
     last_writes: PagedMap<ExtentId, u64>,
     bytes_written: u64,
     marks: VecDeque<Mark>,
@@ -54,9 +56,18 @@ pub(super) struct History {
     /// The index of the last mark that expired, and the next extent to look at, until all before that mark are let go.
     #[serde(default)]
     releasing: Option<(u64, ExtentId)>,
+    /// Up to where the log is being [recoded](super::recoding).
+    #[serde(default)]
+    goal: Option<Mark>,
+    /// The last goal, without its ends.
+    #[serde(default)]
+    reached: Mark,
+    /// The newest extent, and the command's index, when a page was last found unreadable. Only retention frees those up to it.
+    #[serde(default)]
+    in_doubt: (ExtentId, u64),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Mark {
     command_index: u64,
     clock_ms: u64,
@@ -86,9 +97,38 @@ impl History {
     pub fn note_write(&mut self, extents: &mut Extents, chunk: Span, wasted_bytes: u64, command_index: u64) {
         // Each write counts for something, or no mark would follow it, and its extent could never expire.
         self.bytes_written += (chunk.length - wasted_bytes).max(1);
-        if self.last_writes.insert(chunk.extent, command_index).is_none() {
-            extents.retain(chunk.extent);
+        self.keep(extents, chunk.extent, command_index);
+    }
+
+    /// Keeps `extent`, if it lives, for as long as the records before the goal.
+    pub fn note_settled(&mut self, extents: &mut Extents, extent: ExtentId) {
+        if let Some(goal) = self.goal.as_ref().filter(|_| extents.contains(extent)) {
+            // An unreadable page may go beyond the goal.
+            self.keep(extents, extent, goal.command_index.max(self.in_doubt.1) | SETTLED);
         }
+    }
+
+    pub fn note_unmoved(&mut self, unmoved: &Unmoved, command_index: u64) {
+        if let Some(&newest) = self.last_writes.last_key().filter(|_| unmoved.has_page) {
+            self.in_doubt = (newest, command_index);
+        }
+    }
+
+    fn keep(&mut self, extents: &mut Extents, extent: ExtentId, write: u64) {
+        let last = self.last_writes.get(&extent).copied().unwrap_or_default();
+        if self.last_writes.insert(extent, (last & !SETTLED).max(write & !SETTLED) | (last | write) & SETTLED).is_none()
+        {
+            extents.retain(extent);
+        }
+    }
+
+    /// Up to where `partition` is to leave its flushes now.
+    pub fn goal_of(&self, partition: PartitionId) -> Option<i64> {
+        self.goal.as_ref().map(|goal| goal.end_of(partition))
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.reached.bytes_written == self.bytes_written && self.releasing.is_none()
     }
 
     fn release_batch(&mut self, extents: &mut Extents) {
@@ -100,7 +140,8 @@ impl History {
                 break;
             }
             // A page is written after all that it covers, so its extent never goes too early.
-            unneeded.extend((last_write <= expired).then_some(extent));
+            let is_recoded = last_write <= self.reached.command_index && extent > self.in_doubt.0;
+            unneeded.extend((last_write & !SETTLED <= expired || is_recoded).then_some(extent));
         }
         for extent in unneeded {
             self.last_writes.remove(&extent);
@@ -124,8 +165,12 @@ impl Log {
 
     pub(crate) fn references(&self) -> impl Iterator<Item = ExtentId> {
         let of_sequences = self.partitions.iter().flat_map(|partition| partition.sequences.references());
+        self.record_references().chain(of_sequences).chain(self.output.references())
+    }
+
+    pub(super) fn record_references(&self) -> impl Iterator<Item = ExtentId> {
         let of_segments = self.partitions.iter().flat_map(|partition| partition.segments.references());
-        self.history.last_writes.keys().copied().chain(of_sequences).chain(of_segments).chain(self.output.references())
+        self.history.last_writes.keys().copied().chain(of_segments)
     }
 
     pub(super) fn apply_retention(&mut self, extents: &mut Extents, command_index: u64, held: &HeldOffsets) {
@@ -139,6 +184,7 @@ impl Log {
             }
             self.history.releasing = Some((mark.command_index, ExtentId::default()));
         }
+        self.advance_goal(command_index);
         self.history.release_batch(extents);
     }
 
@@ -164,15 +210,13 @@ impl Log {
             // Marks pile up behind a hold. With fewer, records only stay longer.
             history.marks = history.marks.drain(..).skip(1).step_by(2).collect();
         }
+        self.history.marks.push_back(self.mark(command_index, is_spare));
+    }
+
+    fn mark(&self, command_index: u64, is_spare: bool) -> Mark {
         // A reader in a gap has missed nothing, so no cut passes a gap before a record follows it.
         let ends = self.partitions.iter().map(Partition::end_of_records).collect();
-        history.marks.push_back(Mark {
-            command_index,
-            clock_ms: self.clock_ms,
-            bytes_written: history.bytes_written,
-            ends,
-            is_spare,
-        });
+        Mark { command_index, clock_ms: self.clock_ms, bytes_written: self.history.bytes_written, ends, is_spare }
     }
 
     fn partitions_with_own_retention(&self, has_own: bool) -> impl Iterator<Item = PartitionId> {
@@ -183,7 +227,7 @@ impl Log {
     /// Whether a hold is behind `mark`, or a topic that keeps its records for longer has yet to copy them.
     fn is_held(&self, mark: &Mark, held: &HeldOffsets) -> bool {
         let is_unread = |id| held.named(id).is_some_and(|held| held < mark.end_of(id));
-        let is_uncopied = |id: PartitionId| self.partitions[id.0 as usize].start_of_flushes() < mark.end_of(id);
+        let is_uncopied = |id: PartitionId| self.partitions[id.0 as usize].start_of_shared() < mark.end_of(id);
         self.partitions_with_own_retention(false).any(is_unread)
             || (self.partitions_with_own_retention(true).any(is_uncopied) && !planted("log-frees-before-copying"))
     }
@@ -199,13 +243,33 @@ impl Log {
         self.history.marks.pop_front_if(|_| may_go)
     }
 
-    /// Up to where a partition that keeps its records for `age_ms` should copy them out of the shared extents.
-    ///
-    /// One that is sure to outlast them does so early. Once the disks are full, no copy could be made to free them.
-    pub(super) fn end_to_copy(&self, partition: PartitionId, age_ms: u64) -> Option<i64> {
-        let outlasts = age_ms > self.policy.retention.age_ms;
-        let is_settled = |mark: &Mark| !mark.is_spare && self.clock_ms - mark.clock_ms >= EARLIEST_COPY_MS;
-        let is_due = |mark: &&Mark| self.is_old(mark) || (outlasts && is_settled(mark));
-        self.history.marks.iter().rfind(is_due).map(|mark| mark.end_of(partition))
+    /// Where `partition` ended at the newest mark that is old enough to go.
+    pub(super) fn end_of_old(&self, partition: PartitionId) -> Option<i64> {
+        self.history.marks.iter().rfind(|mark| self.is_old(mark)).map(|mark| mark.end_of(partition))
+    }
+
+    /// Lets go of the flushes before the goal once all partitions have reached it, and takes the next when that is due.
+    fn advance_goal(&mut self, command_index: u64) {
+        let is_reached = |goal: &mut Mark| {
+            self.partitions.iter().zip(&goal.ends).all(|(partition, &end)| partition.start_of_flushes() >= end)
+                || planted("log-frees-before-recoding")
+        };
+        let history = &mut self.history;
+        if let Some(goal) = history.goal.take_if(is_reached) {
+            history.reached = Mark { ends: Vec::new(), ..goal };
+            history.releasing = Some((history.releasing.unwrap_or_default().0, ExtentId::default()));
+        }
+        let history = &self.history;
+        let is_new = |bytes_written: u64| bytes_written > history.reached.bytes_written;
+        let has_waited = |mark: &Mark| self.clock_ms - mark.clock_ms >= self.policy.recode_ms;
+        if history.goal.is_none() && is_new(history.bytes_written) && has_waited(&history.reached) {
+            // A backlog goes mark by mark. So it frees room as it goes, and its records expire when they would have.
+            let is_overdue = |mark: &&Mark| !mark.is_spare && is_new(mark.bytes_written) && has_waited(mark);
+            let overdue = history.marks.iter().find(is_overdue).filter(|it| self.clock_ms - it.clock_ms >= BACKLOG_MS);
+            // If a mark has followed the last write, no later one may come to expire what is recoded now.
+            let last = history.marks.iter().find(|mark| mark.bytes_written == history.bytes_written);
+            let newest = self.mark(last.map_or(command_index, |mark| mark.command_index), false);
+            self.history.goal = Some(overdue.cloned().unwrap_or(newest));
+        }
     }
 }

@@ -4,11 +4,13 @@
 //! must outlast it are first copied to *segments*, each in an extent of its own. Compaction is the same copy, but leaves
 //! out the records that later ones have replaced. The partition's leader does both, as [`DueRewrites`] tells it.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
 use super::index::{Partition, cut_before};
-use super::{BrokerId, Entry, Log, PartitionId, TopicConfig};
+use super::{BrokerId, Entry, Log, PartitionId, TopicConfig, Unmoved};
 use crate::extents::{ExtentId, Extents};
 use crate::{Catalog, Command, Context, Query};
 
@@ -17,8 +19,8 @@ pub const FULL_SEGMENT_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Segments {
-    /// Grows with each [`Rewrite`].
-    version: u64,
+    /// Grows with each [`Rewrite`], and each [`Recode`](super::Recode).
+    pub version: u64,
     /// The partition's records before this offset are here, or are gone.
     pub end: i64,
     /// In order of offset. Each is a page, whose pieces lie in the same extent.
@@ -29,11 +31,14 @@ pub(super) struct Segments {
     clean_end: i64,
     /// An earlier `clean_end` with tombstones before it, and when it was reached.
     tombstones: Option<(i64, u64)>,
+    /// The extents of records that could not be copied, each with an offset after those. A disk may yet be put back.
+    #[serde(default)]
+    unmoved: BTreeMap<ExtentId, i64>,
 }
 
 impl Segments {
     pub fn references(&self) -> impl Iterator<Item = ExtentId> {
-        self.entries.iter().map(|entry| entry.span.extent)
+        self.entries.iter().map(|entry| entry.span.extent).chain(self.unmoved.keys().copied())
     }
 
     fn compaction_end(&self) -> i64 {
@@ -44,6 +49,7 @@ impl Segments {
     pub fn trim(&mut self, extents: &mut Extents, start: i64) {
         let count = self.entries.partition_point(|entry| entry.next_offset <= start);
         self.entries.drain(..count).for_each(|entry| extents.release(entry.span.extent));
+        self.unmoved.extract_if(.., |_, end| *end <= start).for_each(|(extent, _)| extents.release(extent));
     }
 }
 
@@ -60,7 +66,7 @@ pub struct Rewriting {
     pub version: u64,
     /// The first offset.
     pub from: i64,
-    /// The offset after the last. No piece goes across it.
+    /// The offset after the last. If a piece goes across it, the broker takes all of that.
     pub to: i64,
     /// Without this, all are kept.
     pub compaction: Option<Compaction>,
@@ -88,13 +94,24 @@ impl Query for DueRewrites {
             let partition = Some(&log.partitions[id.0 as usize]).filter(|it| it.leader == Some(self.0))?;
             let may_compact = log.may_compact(name) && held.allow(id, partition.segments.compaction_end());
             let compacting = may_compact.then(|| partition.due_compaction(id, config, log.clock_ms)).flatten();
-            compacting.or_else(|| partition.due_copy(id, log.end_to_copy(id, config.age_ms()?)?))
+            compacting.or_else(|| partition.due_copy(id, log.end_to_copy(id, config)?))
         });
         due.collect()
     }
 }
 
 impl Log {
+    /// Whether a topic's records are sure to need segments. They then go there early: once the disks are full, they could not.
+    pub(super) fn needs_segments(&self, config: &TopicConfig) -> bool {
+        config.compacts() || config.age_ms().is_some_and(|age_ms| age_ms > self.policy.retention.age_ms)
+    }
+
+    /// Up to where a partition should copy its records out of the shared extents.
+    fn end_to_copy(&self, id: PartitionId, config: &TopicConfig) -> Option<i64> {
+        let early = self.history.goal_of(id).max(Some(self.partitions[id.0 as usize].recoded.end));
+        early.filter(|_| self.needs_segments(config)).max(config.age_ms().and(self.end_of_old(id)))
+    }
+
     /// A job counts every record, and may go back to a savepoint to do so again.
     fn may_compact(&self, topic: &str) -> bool {
         self.layout.topics.get(topic).is_some_and(|topic| topic.config.compacts()) && !self.feeds_job(topic)
@@ -103,7 +120,7 @@ impl Log {
 
 impl Partition {
     fn due_copy(&self, partition: PartitionId, to: i64) -> Option<Rewriting> {
-        let mut from = Some(self.start_of_flushes()).filter(|&from| from < to)?;
+        let mut from = Some(self.start_of_shared()).filter(|&from| from < to)?;
         // Small segments are taken in, so that their sizes double, and a topic that grows slowly has few.
         let mut bytes = self.bytes_between(from, to);
         for last in self.segments.entries.iter().rev() {
@@ -129,12 +146,14 @@ impl Partition {
 }
 
 /// Puts a segment in the place of some of a partition's records. Replies whether it did.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rewrite {
     /// The records. Nothing changes if the partition has had another step since they were read.
     pub step: Rewriting,
     /// What is left of them, if anything is. It must be confirmed.
     pub segment: Option<Entry>,
+    /// What else its page refers to.
+    pub unmoved: Unmoved,
     /// If this step ends a compaction, whether that has left any tombstone.
     pub leaves_tombstones: Option<bool>,
 }
@@ -142,14 +161,14 @@ pub struct Rewrite {
 impl Command for Rewrite {
     type Reply = bool;
 
-    fn apply(self, catalog: &mut Catalog, _: &Context) -> bool {
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> bool {
         let (Rewriting { partition: id, version, from, to, compaction }, held) = (self.step, catalog.held_offsets());
         let Catalog { log, extents, .. } = catalog;
         let Some((name, _)) = log.layout.name_of(id) else { return false };
         let may_compact = |it: Compaction| log.may_compact(name) && held.allow(id, it.end);
         let is_allowed = compaction.is_none_or(may_compact) || planted("log-compacts-past-holds");
         let partition = &mut log.partitions[id.0 as usize];
-        let is_current = version == partition.segments.version && from <= partition.start_of_flushes();
+        let is_current = version == partition.segments.version && from <= partition.start_of_shared();
         if !is_allowed || !is_current || self.segment.is_some_and(|it| extents.check(it.span).is_err()) {
             reached("log-refuses-rewrite");
             return false;
@@ -158,7 +177,18 @@ impl Command for Rewrite {
         self.segment.iter().for_each(|segment| extents.retain(segment.span.extent));
         self.segment.iter().filter(|_| compaction.is_none()).for_each(|segment| extents.settle(segment.span.extent));
         cut_before(&mut partition.entries, to);
+        cut_before(&mut partition.recoded.entries, to);
         let segments = &mut partition.segments;
+        log.history.note_unmoved(&self.unmoved, context.index);
+        for extent in self.unmoved.extents {
+            if extents.contains(extent) {
+                let end = segments.unmoved.entry(extent).or_insert_with(|| {
+                    extents.retain(extent);
+                    to
+                });
+                *end = to.max(*end);
+            }
+        }
         let mut later = segments.entries.split_off(segments.entries.partition_point(|it| it.next_offset <= from));
         cut_before(&mut later, to).into_iter().for_each(|entry| extents.release(entry.span.extent));
         segments.entries.extend(self.segment.into_iter().chain(later));

@@ -9,9 +9,12 @@ impl UserId {
     /// The cluster's machines, or everybody if the cluster is open.
     pub const TRUSTED: UserId = UserId(0);
 
+    /// Any user. Weir 0.1.0 did not note who had sent a batch.
+    pub const UNKNOWN: UserId = UserId(u64::MAX);
+
     /// Only administrators name users, so nobody can look for a name that collides.
     pub fn named(name: &str) -> UserId {
-        UserId(SipHasher13::new().hash(name.as_bytes()).max(1))
+        UserId(SipHasher13::new().hash(name.as_bytes()).clamp(1, u64::MAX - 1))
     }
 }
 

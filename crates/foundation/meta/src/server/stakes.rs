@@ -30,7 +30,7 @@ impl Stake {
             | Fence(_) | Abort(_) | Pin(_) | Unpin(_) | Claim(_) | Abandon(_) | InstallMerge(_) | InstallArchive(_)
             | ClaimJob(_) | OfferFirstProgram(_) | WriteDiary(_) | AllocateObject(_) | ClaimObjects(_) | Enact(_)
             | Restarted(_) | Quarantine(_) | GiveWay(_) | OpenSinks(_) | CloseSinks(_) => Stake::Housekeeping,
-            DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) | Rewrite(_) => Stake::Housekeeping,
+            DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) | Rewrite(_) | Recode(_) => Stake::Housekeeping,
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) => Stake::Promise,
             SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) => Stake::Housekeeping,
             CloseCluster(_) | ReopenCluster(_) => Stake::Promise,

@@ -90,6 +90,10 @@ impl Settings {
         );
         ensure!(self.retention.as_millis() > 0, "`retention` would keep no record: give a time, like \"7days\"");
         ensure!(self.retention_mib != Some(0), "`retention_mib` would keep no record: give a size, or leave it out");
+        ensure!(
+            (1..=3600).contains(&self.recode_interval.as_secs()),
+            "`recode_interval` must be from a second to an hour"
+        );
         ensure!((1..=16_384).contains(&self.max_record_kib), "`max_record_kib` must be from 1 to 16384");
         ensure!(
             (LEAST_WORKER_MEMORY_MIB..=MOST_WORKER_MEMORY_MIB).contains(&self.worker_memory_mib),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::log::LogLimits;
+use weir_catalog::log::{LogLimits, LogPolicy};
 use weir_catalog::settings;
 use weir_engine::{Connections, QueueBound};
 
@@ -30,6 +30,9 @@ pub struct Settings {
     /// It is off because no one size suits all disks. Turn it on if `retention`'s worth of input may not fit.
     /// `journal/log.md` says how the log is cut.
     pub retention_mib: Option<u64>,
+    /// How often the log recodes its newest records, which then take about a third of the room.
+    #[serde(with = "humantime_serde")]
+    pub recode_interval: Duration,
     /// The largest record that the log takes.
     pub max_record_kib: u32,
     /// Two brokers lead all partitions until they take in and serve this much a second. Then all brokers do.
@@ -66,6 +69,7 @@ impl Default for Settings {
             partitions: 16,
             retention: Duration::from_secs(7 * 24 * 3600),
             retention_mib: None,
+            recode_interval: Duration::from_millis(LogPolicy::default().recode_ms),
             max_record_kib: 1024,
             busy_broker_mib: 96,
             kept_changes: Duration::from_secs(2 * 3600),
@@ -95,6 +99,7 @@ impl Settings {
         shared.first_program = self.job.as_ref().map(|path| path.to_string_lossy().into_owned());
         shared.log.retention.age_ms = self.retention.as_millis().try_into().unwrap_or(u64::MAX);
         shared.log.retention.bytes = self.retention_mib.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
+        shared.log.recode_ms = self.recode_interval.as_millis().try_into().unwrap_or(u64::MAX);
         shared.log_limits = LogLimits {
             max_record_bytes: (self.max_record_kib as usize) << 10,
             busy_bytes: u64::from(self.busy_broker_mib) << 20,
@@ -116,6 +121,7 @@ impl Settings {
             partitions: job.partitions,
             retention: Duration::from_millis(shared.log.retention.age_ms),
             retention_mib: Some(shared.log.retention.bytes).filter(|&bytes| bytes < u64::MAX).map(|bytes| bytes >> 20),
+            recode_interval: Duration::from_millis(shared.log.recode_ms),
             max_record_kib: (shared.log_limits.max_record_bytes >> 10) as u32,
             busy_broker_mib: (shared.log_limits.busy_bytes >> 20) as u32,
             kept_changes: shared.ledger.duration,

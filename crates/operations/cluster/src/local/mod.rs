@@ -3,6 +3,7 @@
 mod copies;
 mod draft;
 mod levers;
+mod log;
 mod ports;
 mod restore;
 mod up;

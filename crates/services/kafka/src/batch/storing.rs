@@ -9,9 +9,8 @@ mod tests;
 
 use weir_columns::{LARGEST_RECORD, Parts, Splitter};
 
-use super::builder::{Header, seal};
 use super::records::{Cursor, NO_HEADERS};
-use super::{Batch, Compression, HEADER_BYTES, Record, Sequence, columns};
+use super::{Batch, Compression, Envelope, HEADER_BYTES, Record, Sequence};
 
 /// A valid batch, on its way into the log.
 #[derive(Clone)]
@@ -154,13 +153,9 @@ impl Coder {
         footprint: u32,
         output: &mut Vec<u8>,
     ) -> usize {
-        let (start, count, base_timestamp) = (output.len(), self.splitter.len() as i32, self.base_timestamp);
-        Header { attributes: columns::CODEC, count, base_timestamp, max_timestamp: -1, sequence }.write(output);
-        output.push(codec as u8);
-        let work = self.splitter.finish(output);
-        seal(&mut output[start..]);
-        Batch::note_footprint(&mut output[start..], footprint);
-        work
+        let (count, base_timestamp) = (self.splitter.len(), self.base_timestamp);
+        let envelope = Envelope { codec: codec as u8, sequence, appended_ms: -1, footprint };
+        envelope.wrap(count, base_timestamp, output, |output| self.splitter.finish(output))
     }
 }
 

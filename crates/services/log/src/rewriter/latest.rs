@@ -15,6 +15,8 @@ pub(super) struct Latest {
     offsets: BTreeMap<Box<[u8]>, i64>,
     pub bytes: usize,
     pub has_kept_tombstone: bool,
+    /// Records that could not be read may yet come back, so the tombstones after them stay.
+    pub has_passed_loss: bool,
 }
 
 impl Latest {
@@ -31,7 +33,7 @@ impl Latest {
         let Some(key) = record.key.filter(|_| record.offset < compaction.end) else { return true };
         let is_replaced = self.offsets.get(key).is_some_and(|&last| last > record.offset);
         let is_stale = record.offset < compaction.tombstones_end || planted("log-drops-tombstones-early");
-        let is_kept = !is_replaced && (record.value.is_some() || !is_stale);
+        let is_kept = !is_replaced && (record.value.is_some() || !is_stale || self.has_passed_loss);
         self.has_kept_tombstone |= is_kept && record.value.is_none();
         is_kept
     }

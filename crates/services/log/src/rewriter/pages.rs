@@ -6,8 +6,18 @@ use weir_store::Appender;
 
 use crate::{broker::Broker, history::encode_page};
 
+/// This waits for no rewrite, which can take hours.
+pub(super) async fn keep_storing(broker: &Broker) {
+    let appender = broker.store.appender(broker.settings.extents);
+    loop {
+        broker.host.sleep(broker.settings.rewrite_interval).await;
+        let Some(leader) = broker.view.borrow().id_if_leader() else { continue };
+        store(broker, leader, &appender).await;
+    }
+}
+
 /// What is refused is asked for again next time.
-pub(super) async fn store(Broker { meta, view, .. }: &Broker, leader: BrokerId, appender: &Appender) {
+async fn store(Broker { meta, view, .. }: &Broker, leader: BrokerId, appender: &Appender) {
     if !view.borrow().layout.topics.values().any(|topic| topic.is_output) {
         return;
     }

@@ -15,7 +15,7 @@ use super::Claim;
 const FORMAT: Format = Format { name: "a note of producers' batches", oldest: 129, version: 129 };
 /// A note of one batch seldom takes more.
 pub(crate) const USUAL_BYTES: usize = 40;
-const FORMAT_AT: usize = 16;
+pub(crate) const FORMAT_AT: usize = 16;
 const BATCH_FORMAT: u8 = 2;
 
 /// Where an idempotent producer's batch lies in its partition.

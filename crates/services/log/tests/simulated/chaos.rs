@@ -84,7 +84,12 @@ fn random_settings(simulation: &Simulation) -> (LogPolicy, LogLimits, impl Fn(&m
     let (inline_streams, cached_streams) = (simulation.pick(&[0, 1, 8]), simulation.pick(&[0, 5, 1000]));
     let merge_interval = Duration::from_millis(simulation.pick(&[200, 5_000]));
     let is_crowded = simulation.seed() % 4 == 3;
+    let recodes = simulation.seed() % 3 == 1;
+    let recode_ms = if recodes { 2_000 } else { LogPolicy::default().recode_ms };
     let adjust = move |settings: &mut Settings| {
+        if recodes {
+            settings.rewrite_interval = seconds(1);
+        }
         if is_crowded {
             (settings.crowd_connections, settings.parallel_bytes, settings.parallel_after) = Default::default();
         }
@@ -94,7 +99,7 @@ fn random_settings(simulation: &Simulation) -> (LogPolicy, LogLimits, impl Fn(&m
             (tail_bytes, flush_bytes, roll_bytes);
     };
     (
-        LogPolicy { retention, page_entries, calm_ms, ..LogPolicy::default() },
+        LogPolicy { retention, page_entries, calm_ms, recode_ms, ..LogPolicy::default() },
         LogLimits { busy_bytes, ..LogLimits::default() },
         adjust,
     )

@@ -16,6 +16,7 @@ mod moves;
 mod new_epochs;
 mod prices;
 mod reading;
+mod recoding;
 mod recompression;
 mod repeats;
 mod restores;

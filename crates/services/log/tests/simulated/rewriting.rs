@@ -13,7 +13,7 @@ use crate::topics::{commit, configure};
 use crate::world::*;
 
 /// A record's timestamp, key and value.
-type Sent = (i64, Option<Vec<u8>>, Option<Vec<u8>>);
+pub type Sent = (i64, Option<Vec<u8>>, Option<Vec<u8>>);
 
 /// A cluster that keeps records for a minute, in small extents, pages and segments.
 async fn start(simulation: &Simulation, values: &[(&'static str, &str)]) -> World {
@@ -53,7 +53,7 @@ async fn send(world: &World, rounds: u64, sent: &mut Vec<Sent>) {
     }
 }
 
-async fn pass(world: &World, count: u64) {
+pub async fn pass(world: &World, count: u64) {
     for _ in 0..count / 10 {
         world.simulation.sleep(seconds(10)).await;
         world.cluster.machines.iter().for_each(|machine| machine.start());
@@ -61,13 +61,13 @@ async fn pass(world: &World, count: u64) {
 }
 
 /// The offsets of the records that are left. Each must be as it was sent.
-async fn read(world: &World, sent: &[Sent]) -> Vec<usize> {
+pub async fn read(world: &World, sent: &[Sent]) -> Vec<usize> {
     let start = world.offset(Position::Earliest).await;
     let mut consumer = Consumer::new(&world.client, Default::default(), vec![(world.partitions[0].clone(), start)]);
     let (mut reader, mut offsets, mut next) = (BatchReader::default(), Vec::new(), start);
     while next < sent.len() as i64 {
         let fetched = world.simulation.host().timeout(seconds(60), consumer.next()).await;
-        let fetched = fetched.expect("the records cannot be read").unwrap();
+        let fetched = fetched.expect("the records cannot be read").expect("the records cannot be read");
         for batch in &fetched.batches {
             for it in reader.records(batch, fetched.from_offset).unwrap().map(Result::unwrap) {
                 assert_eq!((it.timestamp, it.key.map(Vec::from), it.value.map(Vec::from)), sent[it.offset as usize]);
@@ -104,7 +104,7 @@ fn a_topic_keeps_its_records_for_its_own_time_and_then_gives_their_room_back() {
 }
 
 /// The offsets that compaction leaves.
-fn survivors(sent: &[Sent], with_tombstones: bool) -> Vec<usize> {
+pub fn survivors(sent: &[Sent], with_tombstones: bool) -> Vec<usize> {
     let last = BTreeMap::from_iter(sent.iter().enumerate().map(|(offset, (_, key, _))| (key, offset)));
     let survives = |&offset: &usize| {
         let (_, key, value) = &sent[offset];

@@ -36,7 +36,7 @@ fn each_piece_is_found_where_it_was_staged_and_only_staged_bytes_are_confirmed()
     let range = |partition, bytes| StagedRange { pieces: vec![StagedPiece { bytes, ..PIECE }], ..log.range(partition) };
     let (ranges, max_record_bytes) = (vec![range(0, 30), range(1, 70)], LogLimits::default().max_record_bytes);
     log.apply(Append { chunk, max_record_bytes, appended_ms: 0, ranges, pages: Vec::new() }).unwrap();
-    let spans = log.catalog.log.partitions.iter().map(|partition| partition.full_pages(1).next().unwrap()[0].span);
+    let spans = log.catalog.log.partitions.iter().map(|partition| partition.entries[0].span);
     assert_eq!(Vec::from_iter(spans.map(|span| span.offset..span.end())), [1000..1030, 1030..1100]);
     assert!(log.catalog.extents.check(Span { length: 101, ..chunk }).is_err());
 }

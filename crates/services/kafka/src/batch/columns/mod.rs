@@ -58,7 +58,7 @@ impl Batch {
         })
     }
 
-    fn block(&self) -> &[u8] {
+    pub(super) fn block(&self) -> &[u8] {
         self.0.get(HEADER_BYTES + 1..).unwrap_or_default()
     }
 }

@@ -156,7 +156,7 @@ fn noise_and_lone_records_are_stored_as_they_were_sent() {
 #[test]
 fn a_batch_of_columns_is_not_valid_from_a_producer() {
     let stored = stored(&[readings(&mut StdRng::seed_from_u64(1), 10, Compression::None)]);
-    assert_eq!(validated(&stored[0]).err(), Some(BatchError::UnknownCodec(columns::CODEC)));
+    assert_eq!(validated(&stored[0]).err(), Some(BatchError::UnknownCodec(crate::batch::columns::CODEC)));
 }
 
 #[test]

@@ -1,0 +1,108 @@
+//! Reads pieces that the [rewriter](crate::rewriter) has recoded, and keeps the dictionaries that they need.
+
+pub(crate) mod piece;
+
+use std::collections::BTreeMap;
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::{StreamExt, future::try_join_all, stream};
+use tokio::sync::{OnceCell, Semaphore};
+use weir_catalog::extents::Span;
+use weir_columns::recoded::Part;
+use weir_runtime::{Moment, faults::reached};
+
+use self::piece::Head;
+use crate::broker::Broker;
+
+/// The dictionaries of one topic's partitions have this much in all: 67 million keys that are numbers.
+pub(crate) const TOPIC_DICTIONARY_BYTES: usize = 512 << 20;
+/// So one of two leaders can serve all its partitions of a topic, without reading any dictionary twice.
+const CACHED_BYTES: usize = 320 << 20;
+/// The next recoding still finds a part.
+const LONGEST_IDLE: Duration = Duration::from_secs(600);
+/// So many runs of pieces are decoded at once. Each takes a core, and may keep a dictionary beyond the cache.
+const DECODINGS: usize = 8;
+/// Such a run takes about 10 ms.
+const RUN_PIECES: usize = 16;
+
+pub(crate) struct Dictionaries {
+    /// Each with the time of its last use. The bytes of a span never change.
+    parts: RefCell<BTreeMap<Span, (LazyPart, Moment)>>,
+    decodings: Semaphore,
+}
+
+type LazyPart = Rc<OnceCell<Arc<Part>>>;
+
+impl Default for Dictionaries {
+    fn default() -> Dictionaries {
+        Dictionaries { parts: RefCell::default(), decodings: Semaphore::new(DECODINGS) }
+    }
+}
+
+impl Dictionaries {
+    /// Drops the parts that have been idle for longest, as far as they have no room or have stayed too long.
+    pub fn evict(&self, now: Moment) {
+        let (mut parts, mut bytes) = (self.parts.borrow_mut(), 0);
+        let mut by_age = Vec::from_iter(parts.iter().map(|(&span, &(_, used))| (now - used, span)));
+        by_age.sort_unstable();
+        for (idle, span) in by_age {
+            bytes += parts[&span].0.get().map_or(0, |part| part.memory_bytes());
+            if bytes > CACHED_BYTES || idle > LONGEST_IDLE {
+                parts.remove(&span);
+            }
+        }
+    }
+}
+
+/// The parts of a dictionary.
+pub(crate) async fn load(Broker { host, store, dictionaries, .. }: &Broker, spans: &[Span]) -> Result<Vec<Arc<Part>>> {
+    let load = async |&span: &Span| {
+        let part = {
+            let mut parts = dictionaries.parts.borrow_mut();
+            let (part, used) = parts.entry(span).or_default();
+            *used = host.now();
+            part.clone()
+        };
+        let reading = async || {
+            reached("log-reads-dictionary");
+            dictionaries.evict(host.now());
+            let bytes = store.read(span).await?;
+            anyhow::Ok(Arc::new(host.compute(move || Part::read(&bytes)).await?))
+        };
+        part.get_or_try_init(reading).await.cloned()
+    };
+    try_join_all(spans.iter().map(load)).await
+}
+
+/// Decodes those of `pieces` that are recoded, on other cores.
+pub(crate) async fn decode(broker: &Broker, pieces: Vec<Bytes>) -> Result<Vec<Bytes>> {
+    let mut runs = BTreeMap::<Vec<Span>, Vec<Vec<_>>>::new();
+    let mut decoded = Vec::with_capacity(pieces.len());
+    for mut piece in pieces {
+        if let Some(head) = Head::split_from(&mut piece)? {
+            let (runs, piece) =
+                (runs.entry(head.parts.clone()).or_default(), (decoded.len(), head, piece.split_off(0)));
+            match runs.last_mut().filter(|run| run.len() < RUN_PIECES) {
+                Some(run) => run.push(piece),
+                None => runs.push(vec![piece]),
+            }
+        }
+        decoded.push(piece);
+    }
+    let decode = async |spans: Vec<Span>, run: Vec<(usize, Head, Bytes)>| {
+        reached("log-decodes");
+        let _permit = broker.dictionaries.decodings.acquire().await?;
+        let parts = load(broker, &spans).await?;
+        let decode = move |(place, head, body): (_, _, Bytes)| Ok((place, piece::decode(&head, &body, &parts)?));
+        broker.host.compute(move || run.into_iter().map(decode).collect::<Result<Vec<_>>>()).await
+    };
+    let runs = runs.into_iter().flat_map(|(spans, runs)| runs.into_iter().map(move |run| (spans.clone(), run)));
+    // One read leaves half of the places to others.
+    let mut results = stream::iter(runs).map(|(spans, run)| decode(spans, run)).buffer_unordered(DECODINGS / 2);
+    while let Some(run) = results.next().await {
+        run?.into_iter().for_each(|(place, plain)| decoded[place] = plain.into());
+    }
+    Ok(decoded)
+}

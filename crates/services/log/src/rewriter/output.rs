@@ -1,0 +1,93 @@
+//! Makes drafts durable, in three writes however many they are: dictionaries, the pieces that name those, and pages.
+
+use bytes::Bytes;
+use weir_catalog::extents::Span;
+use weir_catalog::log::{Entry, Page, PartitionId, StagedPage};
+use weir_store::{Appender, Hold};
+
+use super::draft::{Encoded, Form};
+use crate::{broker::Broker, history::encode_page, recoded::piece::Head};
+
+/// What one partition has to write. It has at least one piece.
+pub(super) struct Output {
+    pub partition: PartitionId,
+    pub encoded: Encoded,
+    /// Those that its dictionary had before.
+    pub parts: Vec<Span>,
+    /// Those that the catalog has asked for.
+    pub pages: Vec<Page>,
+}
+
+/// Where an [`Output`] lies.
+pub(super) struct Stored {
+    /// The page of its pieces.
+    pub entry: Entry,
+    /// The last of the new ones, which all lie in one extent.
+    pub last_piece: Option<Span>,
+    /// None if no piece needs a dictionary.
+    pub parts: Vec<Span>,
+    pub pages: Vec<(StagedPage, Span)>,
+}
+
+/// Writes the dictionaries with the first of `appenders`, and all else with the second. Also gives the holds on all that.
+pub(super) async fn write(broker: &Broker, outputs: &[Output], appenders: [&Appender; 2]) -> (Vec<Stored>, Vec<Hold>) {
+    let mut holds = Vec::new();
+    let mut write = async |appender: &Appender, items: Vec<Bytes>| {
+        let mut all = Span::default();
+        if !items.is_empty() {
+            // They go out to two other machines.
+            broker.meta.vitals().carry(2 * items.iter().map(Bytes::len).sum::<usize>());
+            let written = appender.write_parts(&items).await;
+            all = written.span;
+            holds.push(written.hold);
+        }
+        items.into_iter().scan(0, move |end, item| {
+            *end += item.len() as u64;
+            Some(all.slice(*end - item.len() as u64..*end))
+        })
+    };
+
+    let new_parts = outputs.iter().filter_map(|output| output.encoded.dictionary.clone()?.1.map(Bytes::from));
+    let mut spans = write(appenders[0], new_parts.collect()).await;
+    let parts = Vec::from_iter(outputs.iter().map(|output| {
+        let Some((kept, new)) = &output.encoded.dictionary else { return Vec::new() };
+        output.parts[..*kept].iter().copied().chain(spans.by_ref().take(new.iter().len())).collect()
+    }));
+
+    let pieces = outputs.iter().zip(&parts).flat_map(|(output, parts)| {
+        output.encoded.pieces.iter().filter_map(|(entry, form)| bytes_of(entry, form, parts))
+    });
+    let (mut spans, mut pages) = (write(appenders[1], pieces.collect()).await, Vec::new());
+    let mut last_pieces = vec![None; outputs.len()];
+    for (output, last) in outputs.iter().zip(&mut last_pieces) {
+        let entries = output.encoded.pieces.iter().map(|&(entry, ref form)| match form {
+            Form::Unmoved => entry,
+            _ => Entry { span: *last.insert(spans.next().expect("each was written")), ..entry },
+        });
+        pages.push([&[Page { partition: output.partition, entries: entries.collect() }], &output.pages[..]].concat());
+    }
+
+    let (staged, bytes): (Vec<_>, Vec<_>) =
+        pages.iter().flatten().map(|it| encode_page(it, broker.meta.version())).unzip();
+    let mut written = staged.into_iter().zip(write(appenders[1], bytes.into_iter().map(Bytes::from).collect()).await);
+    let stored = pages.iter().zip(parts).zip(last_pieces).map(|((pages, parts), last_piece)| {
+        let (_, span) = written.next().expect("each was written");
+        // It has this level even if an unmoved page is among its entries.
+        let entry = Entry { level: 1, ..Entry::of_page(&pages[0].entries, span) };
+        Stored { entry, last_piece, parts, pages: written.by_ref().take(pages.len() - 1).collect() }
+    });
+    (stored.collect(), holds)
+}
+
+fn bytes_of(entry: &Entry, form: &Form, parts: &[Span]) -> Option<Bytes> {
+    match form {
+        Form::Unmoved => None,
+        Form::Plain(plain) => Some(plain.clone()),
+        Form::Recoded { body, needs_dictionary } => {
+            let (mut bytes, parts) = (Vec::new(), if *needs_dictionary { parts.to_vec() } else { Vec::new() });
+            Head { base_offset: entry.base_offset, decoded_bytes: entry.bytes as usize, parts }.write(&mut bytes);
+            bytes.extend_from_slice(body);
+            Some(bytes.into())
+        }
+    }
+}

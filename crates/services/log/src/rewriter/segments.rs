@@ -1,0 +1,132 @@
+//! Copies records that must outlast the shared extents into [segments](Rewrite), and compacts.
+//!
+//! A segment has its own dictionary, pieces and page, all in one extent.
+
+use anyhow::Result;
+use weir_catalog::log::{Compaction, Rewrite, Rewriting};
+use weir_columns::recoded::LARGEST_DICTIONARY;
+use weir_kafka::{Batch, BatchError, BatchReader, Progress, Sieve};
+use weir_runtime::faults::reached;
+use weir_store::AppenderOptions;
+
+use super::draft::{Draft, Keys};
+use super::output::{self, Output};
+use super::{latest::Latest, source::Source};
+use crate::broker::Broker;
+
+pub(super) async fn rewrite(broker: &Broker, mut work: Rewriting) -> Result<()> {
+    let mut walker = Walker { broker, source: Source::new(broker), reader: BatchReader::default() };
+    let mut latest = Latest::default();
+    if let Some(compaction) = work.compaction {
+        work.compaction = Some(walker.find_latest(&mut work, compaction, &mut latest).await?);
+    }
+    let (mut draft, mut sieve, mut offset) = (Draft::default(), Sieve::default(), work.from);
+    while offset < work.to {
+        let end = work.to;
+        let (pieces, next) = walker.source.read(&mut work, offset, end).await?;
+        for (entry, piece) in &pieces {
+            let mut batches = piece.iter().flat_map(|piece| piece.batches()).peekable();
+            while let Some(compaction) = work.compaction
+                && let Some(batch) = batches.next_if(|batch| batch.base_offset() < compaction.end)
+            {
+                walker.walk(&batch, |reader| sieve.step(reader, &batch, |it| latest.keeps(it, compaction))).await?;
+                draft.extend(sieve.done.drain(..));
+            }
+            let start = batches.peek().map(Batch::base_offset);
+            if start.is_some() || piece.is_err() {
+                sieve.finish();
+                draft.extend(sieve.done.drain(..));
+            }
+            match piece {
+                Ok(piece) => {
+                    draft.add(
+                        batches.collect(),
+                        entry.max_timestamp,
+                        piece.claims().filter(|it| Some(it.offset) >= start),
+                    );
+                }
+                &Err(extent) => {
+                    draft.add_unmoved(*entry, extent);
+                    latest.has_passed_loss = true;
+                }
+            }
+        }
+        offset = next;
+        if offset == work.to || draft.bytes >= broker.settings.segment_bytes {
+            sieve.finish();
+            draft.extend(sieve.done.drain(..));
+            let leaves_tombstones = (offset == work.to).then_some(latest.has_kept_tombstone);
+            commit(broker, Rewriting { to: offset, ..work }, std::mem::take(&mut draft), leaves_tombstones).await?;
+            (work.from, work.version) = (offset, work.version + 1);
+        }
+    }
+    Ok(())
+}
+
+async fn commit(broker: &Broker, step: Rewriting, draft: Draft, leaves_tombstones: Option<bool>) -> Result<()> {
+    let (encoded, _) = super::encode(broker, draft, Keys::new(Vec::new(), LARGEST_DICTIONARY)?).await?;
+    let mut rewrite = Rewrite { step, segment: None, unmoved: encoded.unmoved.clone(), leaves_tombstones };
+    let (is_empty, mut holds) = (encoded.pieces.is_empty(), Vec::new());
+    let outputs = [Output { partition: step.partition, encoded, parts: Vec::new(), pages: Vec::new() }];
+    let appender = broker.store.appender(AppenderOptions { roll_bytes: u64::MAX, ..AppenderOptions::default() });
+    while rewrite.segment.is_none() && !is_empty {
+        let stored;
+        (stored, holds) = output::write(broker, &outputs, [&appender; 2]).await;
+        // Otherwise a store has failed in between.
+        rewrite.segment = Some(stored[0].entry).filter(|it| holds.iter().all(|hold| hold.extent() == it.span.extent));
+    }
+    let is_done = super::commit(broker, rewrite).await;
+    drop(holds);
+    anyhow::ensure!(is_done, "they have changed meanwhile, or are held");
+    reached(if step.compaction.is_some() { "log-compacts" } else { "log-copies" });
+    Ok(())
+}
+
+struct Walker<'a> {
+    broker: &'a Broker,
+    source: Source<'a>,
+    reader: BatchReader,
+}
+
+impl Walker<'_> {
+    /// Notes the last offset of each key among the new records. If they have too many keys, the work ends sooner.
+    async fn find_latest(
+        &mut self,
+        work: &mut Rewriting,
+        compaction: Compaction,
+        latest: &mut Latest,
+    ) -> Result<Compaction> {
+        let mut offset = compaction.clean_end;
+        while offset < compaction.end {
+            let (pieces, next) = self.source.read(work, offset, compaction.end).await?;
+            let batches = pieces.iter().flat_map(|(_, piece)| piece).flat_map(|piece| piece.batches());
+            for batch in batches.filter(|it| it.next_offset() > compaction.clean_end) {
+                if batch.base_offset() >= compaction.end {
+                    return Ok(compaction);
+                } else if latest.bytes >= self.broker.settings.compaction_bytes {
+                    reached("log-compacts-in-parts");
+                    work.to = next;
+                    return Ok(Compaction { end: batch.base_offset(), ..compaction });
+                }
+                self.walk(&batch, |reader| reader.step(|record| latest.note(&record, compaction))).await?;
+            }
+            offset = next;
+        }
+        Ok(compaction)
+    }
+
+    /// Lets the broker's other work go on between steps.
+    async fn walk(
+        &mut self,
+        batch: &Batch,
+        mut step: impl FnMut(&mut BatchReader) -> Result<Progress, BatchError>,
+    ) -> Result<(), BatchError> {
+        self.reader.open(batch, i64::MIN)?;
+        loop {
+            self.broker.host.yield_now().await;
+            if step(&mut self.reader)? == Progress::Finished {
+                return Ok(());
+            }
+        }
+    }
+}
