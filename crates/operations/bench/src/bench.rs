@@ -1,4 +1,4 @@
-//! One run of the benchmark: set up, load and measure, drain, verify.
+//! One run of the benchmark: set up, load and measure, drain, let the log settle, verify.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -11,7 +11,7 @@ use anyhow::{Result, anyhow};
 use weir_clients::load::{Acknowledged, Load, Workload};
 use weir_clients::verify::verify;
 use weir_clients::{Ledger, Target, block_on, offsets_by_epoch};
-use weir_cluster::{LocalCluster, Process, Role, Usage, UsageMeter};
+use weir_cluster::{LocalCluster, LogSize, Process, Role, Usage, UsageMeter};
 use weir_engine::report::{CheckpointReport, RecoveryReport};
 use weir_oracle::Oracle;
 
@@ -20,6 +20,7 @@ use crate::fault::{Fault, victim};
 use crate::lag::Sighting;
 use crate::readers::{Readers, StopOnDrop};
 use crate::sent::{Purpose, Sent, SentMeter};
+use crate::settling::Settling;
 use crate::tiling::Tiling;
 use crate::{Options, Report};
 
@@ -40,7 +41,7 @@ pub fn bench(weir: &Path, options: &Options) -> Result<Report> {
         let keep = move |batch| shared.lock().expect("no holder panics").push((batch, Instant::now()));
         let load = Load::set_up(&target, &plan, keep)?;
 
-        let mut record = Run::new(&cluster, &target, options)?.measure(load)?;
+        let (mut record, settling) = Run::new(&cluster, &target, options)?.measure(load)?;
         let receipts = std::mem::take(&mut *receipts.lock().expect("no holder panics"));
         record.batches = receipts.into_iter().map(|(batch, at)| (batch, at - record.start)).collect();
         let mut tiling = Tiling::default();
@@ -52,7 +53,7 @@ pub fn bench(weir: &Path, options: &Options) -> Result<Report> {
             eprintln!("Verifying every epoch.");
             verify(&target, oracle, |_, _| {})?.passed()
         });
-        Report::new(options, &record, verdict.transpose()?, started.elapsed())
+        Report::new(options, &record, &settling, verdict.transpose()?, started.elapsed())
     })();
     outcome.inspect_err(|_| eprint!("{}", cluster.log_tails(5)))
 }
@@ -87,6 +88,7 @@ pub(crate) struct Record {
 }
 
 /// What the cluster had used by some time.
+#[derive(Clone)]
 pub(crate) struct Sample {
     pub at: Duration,
     pub epoch: u64,
@@ -95,6 +97,7 @@ pub(crate) struct Sample {
     pub usage: BTreeMap<Role, Usage>,
     pub sent: BTreeMap<Purpose, Sent>,
     pub loopback_bytes: u64,
+    pub log: LogSize,
 }
 
 struct Run<'a> {
@@ -106,6 +109,8 @@ struct Run<'a> {
     readers: Arc<Readers>,
     /// The newest that sampling has noticed.
     epoch: u64,
+    /// The log when it had only the set-up, and when that began to be recoded.
+    set_up: (LogSize, Instant),
     record: Record,
 }
 
@@ -117,11 +122,12 @@ enum Step {
 }
 
 impl<'a> Run<'a> {
-    /// Waits until the set-up is in the ledger, and starts the clock.
+    /// Waits until the set-up is in the ledger and is recoded, and starts the clock.
     fn new(cluster: &'a LocalCluster, target: &'a Target, options: &'a Options) -> Result<Run<'a>> {
         if options.has_job() {
             block_on(async |host| target.drain(&host).await)?;
         }
+        let (began, size) = (Instant::now(), cluster.settle_log()?);
         let record = Record {
             start: Instant::now(),
             batches: Vec::new(),
@@ -135,15 +141,16 @@ impl<'a> Run<'a> {
             victim: None,
         };
         let (meter, sent, readers) = Default::default();
-        Ok(Run { cluster, target, options, meter, sent, readers, epoch: 0, record })
+        Ok(Run { cluster, target, options, meter, sent, readers, epoch: 0, set_up: (size, began), record })
     }
 
-    fn measure(mut self, load: Load) -> Result<Record> {
+    fn measure(mut self, load: Load) -> Result<(Record, Settling)> {
         let (target, options, readers) = (self.target, self.options, &*self.readers.clone());
         if !options.has_job() {
             self.keep_pace(load)?;
+            let settling = self.settle()?;
             self.record.samples.retain(|sample| sample.at >= options.traffic.warmup());
-            return Ok(self.record);
+            return Ok((self.record, settling));
         }
         let sightings = thread::scope(|scope| {
             let stopper = StopOnDrop(readers);
@@ -162,7 +169,16 @@ impl<'a> Run<'a> {
             self.record.lookups = lookups;
             anyhow::Ok(sightings)
         })?;
-        self.conclude(&sightings)
+        self.note_job_report();
+        let settling = self.settle()?;
+        Ok((self.conclude(&sightings)?, settling))
+    }
+
+    fn settle(&mut self) -> Result<Settling> {
+        eprintln!("Recoding the log.");
+        let before = self.observe(false)?;
+        let log = self.cluster.settle_log()?;
+        Ok(Settling { set_up: self.set_up.0, before, after: Sample { log, ..self.observe(false)? } })
     }
 
     fn keep_pace(&mut self, load: Load) -> Result<()> {
@@ -235,15 +251,21 @@ impl<'a> Run<'a> {
     }
 
     fn sample(&mut self, is_at_commit: bool) -> Result<()> {
-        self.record.samples.push(Sample {
+        self.observe(is_at_commit).map(|sample| self.record.samples.push(sample))
+    }
+
+    fn observe(&mut self, is_at_commit: bool) -> Result<Sample> {
+        // Asking would cost the voters a little.
+        let may_have_recoded = self.set_up.1.elapsed() >= self.cluster.config().settings.recode_interval;
+        Ok(Sample {
             at: self.record.start.elapsed(),
             epoch: self.readers.newest.load(Relaxed),
             is_at_commit,
             usage: self.meter.sample(self.cluster),
             loopback_bytes: loopback_bytes().unwrap_or(0),
             sent: self.sent.sample(self.cluster)?,
-        });
-        Ok(())
+            log: if may_have_recoded { self.cluster.log_size()? } else { self.set_up.0 },
+        })
     }
 
     /// A coordinator's history dies with it, so this is done before a fault as well as at the end.
@@ -255,8 +277,7 @@ impl<'a> Run<'a> {
         status
     }
 
-    fn conclude(mut self, sightings: &[(u64, Instant)]) -> Result<Record> {
-        self.note_job_report();
+    fn conclude(self, sightings: &[(u64, Instant)]) -> Result<Record> {
         let (mut record, Options { traffic, interval, backlog, .. }) = (self.record, self.options);
         if !backlog {
             let commits = Vec::from_iter(record.samples.iter().filter(|it| it.is_at_commit).map(|it| it.at));

@@ -12,6 +12,7 @@ mod price;
 mod readers;
 mod report;
 mod sent;
+mod settling;
 mod tiling;
 mod traffic;
 

@@ -14,10 +14,12 @@ use weir_oracle::Topic;
 use crate::Options;
 use crate::bench::Record;
 use crate::lag::{Spread, lags, timeline};
-use crate::price::Price;
+use crate::price::{BUCKET_GB_MONTH, DISK_GB_MONTH, Price};
 use crate::sent::{Purpose, Sent};
+use crate::settling::Settling;
 
-/// The result of a benchmark, to be printed as JSON. Unless a field says otherwise, it is of the measured time.
+/// The result of a benchmark, to be printed as JSON. Unless a field says otherwise, it is of the measured time,
+/// with the later recoding of its readings.
 #[derive(Serialize)]
 pub struct Report {
     options: Options,
@@ -37,12 +39,20 @@ pub struct Report {
     loopback_bytes_per_reading: f64,
     #[serde(flatten)]
     sent: SentPerReading,
-    /// With its copies. The log is kept as the brokers wrote it.
-    log_kept_bytes_per_reading: f64,
-    dollars_per_billion_readings: Price,
+    #[serde(flatten)]
+    on_disks: Keeping,
+    /// Worked out from the size of one copy, which is what a bucket would keep.
+    with_a_bucket: Keeping,
     /// All of the cluster's processes together.
     #[serde(flatten)]
     total: Cost,
+}
+
+/// What the log keeps once it has recoded all of the run, and the price of everything.
+#[derive(Serialize)]
+struct Keeping {
+    log_kept_bytes_per_reading: f64,
+    dollars_per_billion_readings: Price,
 }
 
 /// By the cluster and its clients.
@@ -108,7 +118,13 @@ struct Reads {
 }
 
 impl Report {
-    pub(crate) fn new(options: &Options, record: &Record, verdict: Option<Verdict>, took: Duration) -> Result<Report> {
+    pub(crate) fn new(
+        options: &Options,
+        record: &Record,
+        settling: &Settling,
+        verdict: Option<Verdict>,
+        took: Duration,
+    ) -> Result<Report> {
         let (first, last) = record.samples.first().zip(record.samples.last()).context("nothing was measured")?;
         let is_measured =
             |due: &Duration| options.backlog || (options.traffic.warmup()..options.traffic.duration()).contains(due);
@@ -118,6 +134,9 @@ impl Report {
         let acknowledged =
             of_readings.filter(|(.., at)| (first.at..last.at).contains(at)).map(|(batch, ..)| size(batch));
         let scale = Scale { readings: record.billed.unwrap_or_else(|| acknowledged.sum()), time: last.at - first.at };
+        let mut samples = record.samples.clone();
+        settling.charge(&mut samples, scale.readings);
+        let last = &samples[samples.len() - 1];
 
         let sent_for = |is_wanted: &dyn Fn(Purpose) -> bool| {
             let per_reading = |part: fn(&Sent) -> f64| {
@@ -130,9 +149,17 @@ impl Report {
                 bytes_between_zones_per_reading: per_reading(|sent| sent.between_zones),
             }
         };
-        let (sent, kept) = (sent_for(&|_| true), sent_for(&|why| why == Purpose::LogWrites).sent_bytes_per_reading);
-        let total = scale.cost(&record.samples, |sample| sample.usage.values().copied().sum());
+        let (sent, [on_disks, one_copy]) = (sent_for(&|_| true), settling.kept_bytes());
+        let total = scale.cost(&samples, |sample| sample.usage.values().copied().sum());
         let cpu_seconds = 1.0 / total.readings_per_cpu_second as f64;
+        let keeping = |bytes, gb_month| Keeping {
+            log_kept_bytes_per_reading: rounded(bytes),
+            dollars_per_billion_readings: Price::of(
+                cpu_seconds,
+                bytes * gb_month,
+                sent.bytes_between_zones_per_reading,
+            ),
+        };
 
         let job = verdict.map(|verified| {
             anyhow::Ok(JobFigures {
@@ -150,7 +177,7 @@ impl Report {
                 worst_lag_seconds: lags(timed().map(|(batch, ..)| batch), &record.sightings)?.max,
             })
         });
-        let of_role = |role| scale.cost(&record.samples, |sample| sample.usage.get(&role).copied().unwrap_or_default());
+        let of_role = |role| scale.cost(&samples, |sample| sample.usage.get(&role).copied().unwrap_or_default());
         let waits = measured().map(|(batch, due, at)| (at.saturating_sub(due), size(batch)));
         Ok(Report {
             options: options.clone(),
@@ -164,8 +191,8 @@ impl Report {
             loopback_bytes_per_reading: scale.per_reading(last.loopback_bytes.saturating_sub(first.loopback_bytes)),
             sent_by_purpose: last.sent.keys().map(|&purpose| (purpose, sent_for(&|why| why == purpose))).collect(),
             sent,
-            log_kept_bytes_per_reading: kept,
-            dollars_per_billion_readings: Price::of(cpu_seconds, kept, sent.bytes_between_zones_per_reading),
+            on_disks: keeping(on_disks, DISK_GB_MONTH),
+            with_a_bucket: keeping(one_copy, BUCKET_GB_MONTH),
             total,
         })
     }
