@@ -62,7 +62,18 @@ The log's random stories found that at their eleventh seed, before it was ever c
 
 ## In the whole system
 
-RESULTS
+`weir bench --jitter --meters 1000000 --partitions 4 --seed 31`, once. Its partitions are as large as the standard run's.
+
+| for each reading | flushes alone | with recoding |
+| --- | --- | --- |
+| log kept, with three copies, dictionaries and pages | 31 B | **12.0 B**, of which 1.6 are dictionaries |
+| sent by brokers to the stores, and so written | 32 B | 44.2 B |
+| read back by brokers | 0 | 11.9 B, of which 0.03 cross a zone |
+| all traffic, and that between zones | | 168 B, 114 B |
+| a billion readings | about $5.10 | $3.43, or $2.42 if one copy lay in a bucket |
+
+Recoding 10.5 million records took the brokers 160 ns each and the stores 40, on a computer with six times as many busy threads as cores. Taking them in had cost the brokers 230 ns there.
+So recoding is about two thirds as dear as that, and we have no figure from a quiet computer. A quarter of it went to finding ids.
 
 ## What is left
 

@@ -42,5 +42,5 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     PlantedBug::new("future-follows-workers-clock", "has the wrong fate"),
     PlantedBug::new("rejects-keep-partition-active", "the last windows to close"),
     PlantedBug::new("log-skips-runs", "is in two places"),
-    PlantedBug::new("log-frees-before-recoding", "cannot read the log"),
+    PlantedBug::new("log-frees-before-recoding", "lost or unreadable"),
 ];
