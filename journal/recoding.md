@@ -75,6 +75,9 @@ The log's random stories found that at their eleventh seed, before it was ever c
 Recoding 10.5 million records took the brokers 160 ns each and the stores 40, on a computer with six times as many busy threads as cores. Taking them in had cost the brokers 230 ns there.
 So recoding is about two thirds as dear as that, and we have no figure from a quiet computer. A quarter of it went to finding ids.
 
+So a table of our own took the place of `hashbrown`'s, which is in "Recode many blocks of columns together, with a dictionary of keys". It touches the slots of 128 keys before it compares any.
+With both on one core at once, encoding took 57, 53 and 57 ns against 82, 71 and 56, and with UUIDs 108 against 208. Tighter loops for decoding, in the same change, gained nothing that we could measure. The whole system was not measured again.
+
 ## What is left
 
 - Only Kafka keys get ids. A wide field that recurs in the value alone does not.

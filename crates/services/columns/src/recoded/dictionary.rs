@@ -3,11 +3,11 @@
 //! Keys that are numbers and keys that are texts are counted apart. A dictionary only grows, and is stored in [`Part`]s.
 
 use std::hash::{BuildHasher, Hash};
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
+use foldhash::quality::RandomState;
 
 use super::lists::{Lists, put_numbers};
 use crate::cell::{Span, range, span};
@@ -28,6 +28,7 @@ pub(super) trait KeyList: Default {
     fn count(&self) -> usize;
     fn key(&self, place: usize) -> &Self::Key;
     fn add(&mut self, key: &Self::Key);
+    fn reserve(&mut self, count: usize);
     fn memory_bytes(key: &Self::Key) -> usize;
     fn write(&self, places: Range<usize>, output: &mut Vec<u8>);
     fn read(lists: &mut Lists<'_>) -> Result<Self, Malformed>;
@@ -58,6 +59,10 @@ impl KeyList for Vec<i64> {
     #[inline(always)]
     fn add(&mut self, key: &i64) {
         self.push(*key);
+    }
+
+    fn reserve(&mut self, count: usize) {
+        Vec::reserve(self, count);
     }
 
     #[inline(always)]
@@ -127,6 +132,10 @@ impl KeyList for Texts {
         self.ends.push(self.buffer.len() as u32);
     }
 
+    fn reserve(&mut self, count: usize) {
+        self.ends.reserve(count);
+    }
+
     #[inline(always)]
     fn memory_bytes(key: &[u8]) -> usize {
         key.len() + size_of::<u32>()
@@ -152,8 +161,8 @@ impl KeyList for Texts {
 
 /// Keys whose ids follow each other.
 pub(super) struct Run<List> {
-    first_id: usize,
-    list: List,
+    pub first_id: usize,
+    pub list: List,
 }
 
 impl<List: KeyList> Run<List> {
@@ -198,7 +207,6 @@ impl Part {
 }
 
 /// A dictionary that finds the ids of keys, and takes new ones.
-#[derive(Default)]
 pub struct Dictionary {
     pub(super) numbers: Index<Vec<i64>>,
     pub(super) texts: Index<Texts>,
@@ -221,22 +229,26 @@ impl Dictionary {
     }
 }
 
-#[derive(Default)]
+/// A hash table with open addressing. It is ours so that a look-up of many keys can wait for the memory of all at once.
 pub(super) struct Index<List> {
     pub list: List,
-    ids: HashTable<u32>,
+    /// Each is [`VACANT`], or has an id and some bits of its key's hash. At most half are taken.
+    slots: Vec<u32>,
     /// Nobody can aim at its collisions, and no id depends on its seed.
     hasher: RandomState,
 }
 
+const VACANT: u32 = u32::MAX;
+const ID_MASK: u32 = (1 << 24) - 1;
+
 impl<List: KeyList> Index<List> {
     fn of(parts: &[Arc<Part>]) -> Result<Index<List>, Malformed> {
-        let ids = HashTable::with_capacity(Self::count_in(parts));
-        let mut index = Index::<List> { ids, ..Index::default() };
+        let mut index = Index { list: List::default(), slots: Vec::new(), hasher: RandomState::default() };
         for run in parts.iter().map(|part| List::of(part)) {
             require(run.first_id == index.list.count())?;
-            run.keys().for_each(|key| index.add(key));
+            run.keys().for_each(|key| index.list.add(key));
         }
+        index.rebuild();
         Ok(index)
     }
 
@@ -244,15 +256,52 @@ impl<List: KeyList> Index<List> {
         parts.iter().map(|part| List::of(part).list.count()).sum()
     }
 
+    /// Calls `visit` for each of `keys`, with its id if it has one by then.
     #[inline(always)]
-    pub fn find(&self, key: &List::Key) -> Option<u32> {
-        self.ids.find(self.hasher.hash_one(key), |&id| self.list.key(id as usize) == key).copied()
+    pub fn find_each(&mut self, keys: &List, mut visit: impl FnMut(&mut Self, usize, Option<u32>)) {
+        let mut hashes = [0; 128];
+        for start in (0..keys.count()).step_by(hashes.len()) {
+            let places = start..keys.count().min(start + hashes.len());
+            hashes.iter_mut().zip(keys.keys(places.clone())).for_each(|(hash, key)| *hash = self.hasher.hash_one(key));
+            let mask = self.slots.len() - 1;
+            black_box(hashes.iter().fold(0, |all, &hash| all ^ self.slots[hash as usize & mask]));
+            for (place, &hash) in places.zip(&hashes) {
+                let slot = self.slots[self.probe(hash, |id| self.list.key(id) == keys.key(place))];
+                visit(self, place, (slot != VACANT).then_some(slot & ID_MASK));
+            }
+        }
     }
 
+    /// Adds a key that it lacks.
     pub fn add(&mut self, key: &List::Key) {
-        let Index { list, ids, hasher } = self;
-        ids.insert_unique(hasher.hash_one(key), list.count() as u32, |&id| hasher.hash_one(list.key(id as usize)));
-        list.add(key);
+        self.list.add(key);
+        if 2 * self.list.count() > self.slots.len() { self.rebuild() } else { self.enter(self.list.count() - 1) }
+    }
+
+    fn rebuild(&mut self) {
+        self.slots = vec![VACANT; (3 * self.list.count()).next_power_of_two()];
+        (0..self.list.count()).for_each(|id| self.enter(id));
+    }
+
+    #[inline(always)]
+    fn enter(&mut self, id: usize) {
+        let hash = self.hasher.hash_one(self.list.key(id));
+        let place = self.probe(hash, |_| false);
+        self.slots[place] = (hash >> 32) as u32 & !ID_MASK | id as u32;
+    }
+
+    /// The place of the first slot for `hash` that has the wanted id, or is vacant.
+    #[inline(always)]
+    fn probe(&self, hash: u64, is_wanted: impl Fn(usize) -> bool) -> usize {
+        let mut place = hash as usize;
+        loop {
+            place &= self.slots.len().wrapping_sub(1);
+            let slot = self.slots[place];
+            if slot == VACANT || slot ^ (hash >> 32) as u32 <= ID_MASK && is_wanted((slot & ID_MASK) as usize) {
+                return place;
+            }
+            place = place.wrapping_add(1);
+        }
     }
 
     /// Says how many keys it has written.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use weir_runtime::faults::planted;
 
-use super::dictionary::{Index, KeyList, Part};
+use super::dictionary::{Index, KeyList, Part, Run};
 use super::lists::{Lists, put_numbers, sample, spread};
 use crate::Malformed;
 use crate::wire::{put_count, take_count};
@@ -40,17 +40,17 @@ pub(super) fn write<List: KeyList>(
     put_count(index.list.count(), output);
     let (mut marks, mut known, mut left_out) = (vec![KNOWN; keys.count()], Vec::new(), List::default());
     known.reserve(keys.count());
-    for (mark, key) in marks.iter_mut().zip(keys.keys(0..keys.count())) {
-        if let Some(id) = index.find(key) {
+    index.find_each(keys, |index, place, id| {
+        if let Some(id) = id {
             known.push(i64::from(id));
-        } else if let Some(left) = room.checked_sub(List::memory_bytes(key)) {
-            index.add(key);
-            (*mark, *room) = (NEW, left);
+        } else if let Some(left) = room.checked_sub(List::memory_bytes(keys.key(place))) {
+            index.add(keys.key(place));
+            (marks[place], *room) = (NEW, left);
         } else {
-            left_out.add(key);
-            *mark = LEFT_OUT;
+            left_out.add(keys.key(place));
+            marks[place] = LEFT_OUT;
         }
-    }
+    });
     let hot = mark_hot(&mut marks, &mut known);
     let centres = subtract_centres(&mut known, index.list.count() as i64);
     [marks, hot, centres, known].iter().for_each(|list| put_numbers(list, output));
@@ -77,7 +77,8 @@ fn mark_hot(marks: &mut [i64], known: &mut Vec<i64>) -> Vec<i64> {
 }
 
 fn subtract_centres(ids: &mut [i64], circle: i64) -> Vec<i64> {
-    let distance = |id: i64, centre: i64| wrap(id.wrapping_sub(centre).wrapping_add(circle / 2), circle) - circle / 2;
+    let half = circle / 2;
+    let distance = |id: i64, centre: i64| wrap(id.wrapping_sub(centre).wrapping_add(half), circle).wrapping_sub(half);
     let mut centre = 0;
     let centres = ids.chunks_mut(GROUP).map(|group| {
         let plain: [_; 31] = sample(group.len(), |place| group[place]);
@@ -102,27 +103,38 @@ fn wrap(number: i64, circle: i64) -> i64 {
 }
 
 pub(super) fn read<List: KeyList>(lists: &mut Lists<'_>, parts: &[Arc<Part>]) -> Result<List, Malformed> {
-    let mut next_id = take_count(&mut lists.input, u32::MAX as usize)? as i64;
+    let next_id = take_count(&mut lists.input, u32::MAX as usize)? as i64;
     let (marks, hot) = (lists.take_numbers()?, lists.take_numbers()?);
-    let (centres, mut known, left_out) = (lists.take_numbers()?, lists.take_numbers()?, List::read(lists)?);
-    let added = if planted("columns-miscount-ids") { 0 } else { marks.iter().filter(|&&mark| mark == NEW).count() };
-    for (group, centre) in known.chunks_mut(GROUP).zip(centres) {
-        group.iter_mut().for_each(|id| *id = wrap(id.wrapping_add(centre), next_id + added as i64));
+    let (centres, mut ids) = (lists.take_numbers()?, lists.take_numbers()?);
+    let are_all_known = marks.iter().fold(0, |all, mark| all | mark) == KNOWN;
+    let has_no_new = are_all_known || planted("columns-miscount-ids");
+    let added = if has_no_new { 0 } else { marks.iter().filter(|&&mark| mark == NEW).count() };
+    let circle = next_id + added as i64;
+    for (group, centre) in ids.chunks_mut(GROUP).zip(centres) {
+        group.iter_mut().for_each(|id| *id = wrap(id.wrapping_add(centre), circle));
+    }
+    // The keys that were left out get the ids after all others.
+    let left_out = Run { first_id: u32::MAX as usize, list: List::read(lists)? };
+    if !are_all_known {
+        let (mut known, mut new, mut spare) = (ids.into_iter(), next_id.., left_out.first_id as i64..);
+        let id_of = |mark: i64| match mark {
+            KNOWN => known.next(),
+            NEW => new.next(),
+            LEFT_OUT => spare.next(),
+            _ => hot.get(mark.wrapping_sub(FIRST_HOT) as usize).copied(),
+        };
+        ids = marks.into_iter().map(id_of).collect::<Option<_>>().ok_or(Malformed)?;
     }
 
-    let runs = Vec::from_iter(parts.iter().map(|part| List::of(part)));
-    let look_up = |id: i64| runs.iter().find_map(|run| run.get(id as usize));
-    let (mut known, mut left_out, mut keys) = (known.into_iter(), left_out.keys(0..left_out.count()), List::default());
-    for mark in marks {
-        let key = match mark {
-            KNOWN => known.next().and_then(look_up),
-            NEW => look_up(next_id).inspect(|_| next_id += 1),
-            LEFT_OUT => left_out.next(),
-            _ => hot.get(mark.wrapping_sub(FIRST_HOT) as usize).copied().and_then(look_up),
-        };
-        let key = key.ok_or(Malformed)?;
-        lists.bytes.spend(size_of_val(key))?;
+    let (runs, mut keys) =
+        (Vec::from_iter(parts.iter().map(|part| List::of(part)).chain([&left_out])), List::default());
+    let (first, budget) = (runs[0], lists.bytes.clone());
+    keys.reserve(ids.len());
+    for id in ids.into_iter().map(|id| id as usize) {
+        let key = first.get(id).or_else(|| runs.iter().find_map(|run| run.get(id))).ok_or(Malformed)?;
+        budget.spend(size_of_val(key))?;
         keys.add(key);
     }
+    lists.bytes = budget;
     Ok(keys)
 }

@@ -128,6 +128,9 @@ fn usual_factor(sample: &[i64]) -> Option<i64> {
 fn put_sparse(numbers: &[i64], usual: i64, depth: u8, output: &mut Vec<u8>) {
     let (mut distances, mut differences, mut next) = (Vec::new(), Vec::new(), 0);
     for (first, group) in (0..).step_by(64).zip(numbers.chunks(64)) {
+        if group.iter().fold(0, |all, number| all | (number ^ usual)) == 0 {
+            continue;
+        }
         let mut flags = group.iter().rfold(0, |flags, &number| flags << 1 | u64::from(number != usual));
         while flags != 0 {
             let place = i64::from(flags.trailing_zeros());
@@ -231,13 +234,14 @@ fn take_list(input: &mut &[u8], count: usize, depth: u8) -> Result<Vec<i64>, Mal
 fn take_binned(input: &mut &[u8], count: usize, centre: i64) -> Result<Vec<i64>, Malformed> {
     let (bins, rest) = (decompress(take_sized(input)?, count)?, take_sized(input)?);
     let (padded, mut start) = ([rest, &[0; 16]].concat(), 0usize);
-    let numbers = Vec::from_iter(bins.into_iter().map(|bin| {
+    let mut numbers = vec![0; count];
+    for (number, bin) in numbers.iter_mut().zip(bins) {
         let (lowest, count) = BINS[usize::from(bin >> 1)];
         let window = padded[rest.len().min(start / 8)..].first_chunk().expect("it is padded");
         let bits = (u128::from_le_bytes(*window) >> (start % 8)) as u64 & !u64::MAX.wrapping_shl(count);
         start = start.wrapping_add(count as usize);
-        ((lowest | bits) as i64 ^ i64::from(bin & 1).wrapping_neg()).wrapping_add(centre)
-    }));
+        *number = ((lowest | bits) as i64 ^ i64::from(bin & 1).wrapping_neg()).wrapping_add(centre);
+    }
     require(start.div_ceil(8) == rest.len()).map(|()| numbers)
 }
 
