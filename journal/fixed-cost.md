@@ -75,6 +75,27 @@ A reader's poll for the newest epoch still costs a round of the voters, since it
 - **A fetch at the barrier.** It adds a round trip to each checkpoint, and a waiting fetch cannot be interrupted. The forecast costs nothing if it is right. A barrier that comes early misses up to a second of input, which the next one gets.
   That could make a partition seem idle, so jobs with event time or append times gather nothing. Nor does a worker that is occupied half the time, or a reader of Apache Kafka.
 
+## A second look: what a wake-up costs
+
+Nothing of this was kept, so the aims are still missed. Each pair is one run of 30 s, side by side, on a virtual machine that compilers overloaded two to six times.
+
+With 120 idle workers, `b0c48b5f` took 152 ms a second and 0.1.0 took 473. That is **0.32**, where much the same code gave 0.42 on four cores, so the ratio depends on the machine.
+Workers took 60, voters 33, watchdogs 13, coordinators 13, probers 12 and brokers 9.
+
+With 2 million meters, voters took 62 ms a second, stores 50 and machines 15. Their profiles are flat: no function of ours has over 1.2%, switching threads has about a fifth, and syncs have 9% of the voters and 17% of the stores.
+Yet over half of a voter's time is in the program itself, for very little work. The samples of voters, stores, machines and idle workers lay in 1,352 functions of 1.4 MB in all, scattered over 100 MB of code. So we guessed at misses in the processor's address cache, and that was partly right:
+
+| idle, 5 workers | ms a second | gain | resident size of each process |
+| --- | --- | --- | --- |
+| all code and constants on huge pages, through a preloaded shim | 65.7 to 53.9 | 18% | 40 to 59 MB more |
+| 12 MB of hot code gathered by a linker script, on huge pages ("Gather the hottest code on huge pages") | 64.9 to 59.1 | 9% | 5 to 13 MB more |
+
+A machine's processes share those pages, so it pays for them once. But `top`, `weir_memory_bytes` and `weir bench` count them for each process, and only recent kernels put a file on huge pages.
+By proportion, the second would gain about 2% of the standard run. We took it out.
+
+By counting wake-ups, each of these would save at most 3 ms a second, and none was built: bookmarks on four stores in place of five, the voters' link checks on the common tick, and fewer samples of a prober's lateness. The first and the last would give up slack or evidence.
+The empty checkpoint is still the one large item.
+
 ## Two older faults that the new timing exposed
 
 - **Each slow store had to fail a write to earn a longer limit.** `a_store_that_times_out_just_after_the_others_have_answered_gets_more_time` counted 13 failed tries, and allows 12. Copies that took over half of the limit now get the longer one too.

@@ -27,10 +27,18 @@ Only the first was built. The others were ruled out on paper, so they have no nu
 
 The check of a new bucket compares its listing's sizes with the catalog. Reading each object's end, as the check of state does, would take a request for each, where this takes one for 900.
 
+## What it takes
+
+`kelvane` with jitter, 100,000 meters for 300 s (seed 4471), was recoded as one window, and moved to s3s-fs. Its 3.0 million readings took 102 MB on the stores, and 13.1 MB in four objects.
+That is **4.4 bytes a reading**, with contracts, prices, dictionaries and checksums; the aim was 5. They were there within 20 s of the order to recode. This is one run, and none was made with 4 million meters.
+The flushes' two extents were still on the stores when the run ended, 50 s later: a broker keeps its open extent for five minutes.
+`log.readings` then gave the same count and sum as in a cluster that was restored from its backup, under another prefix.
+
 ## What we found
 
 - A backup lets go of extents in the order of their ids, and objects come last. So letting go of a dead, offloaded extent would have deleted an object that was yet to be copied. This was found by reading.
-- A topic that gave up its own retention kept its old records until some topic was written to, since only a write made a mark. Seed 31 of the new story found it.
+- At first every segment moved. But a small one is read again by the next copy of its partition, so a broker that could not read the bucket stopped copying, and freed no shared extent. Now only segments of a megabyte move, and those are never read for a copy.
+- A topic that gave up its own retention kept its old records until some topic was written to, since only a write made a mark. A seed of the new story whose log never expired led to it.
 
 ## What is left
 

@@ -19,7 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use weir_clients::Target;
-use weir_cluster::{Layout, LocalCluster, Settings};
+use weir_cluster::{Config, Layout, LocalCluster, Settings};
 
 use clients::Clients;
 pub use history::History;
@@ -66,6 +66,9 @@ pub struct Options {
     /// jobs/billing/examples/billing-announced.rs does
     #[arg(long, value_name = "PATH")]
     job: Option<PathBuf>,
+    /// Keep snapshots and settled log in a bucket: a TOML file with a section `s3`
+    #[arg(long, value_name = "FILE")]
+    connections: Option<PathBuf>,
     /// A new folder for the cluster, its logs and the history [default: a temporary one, kept only after a failure]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -103,7 +106,7 @@ fn pronounce(file: &Path) -> Result<()> {
 
 fn record(weir: &Path, options: &Options, dir: &Path) -> Result<()> {
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let settings = Settings {
+    let mut settings = Settings {
         interval: options.interval,
         partitions: options.machines.max(options.workers).into(),
         job: options.job.as_ref().map(std::path::absolute).transpose()?,
@@ -111,7 +114,13 @@ fn record(weir: &Path, options: &Options, dir: &Path) -> Result<()> {
         kept_changes: Settings::default().retention,
         ..Settings::default()
     };
-    let layout = Layout { machines: options.machines, workers: options.workers, settings, ..Layout::default() };
+    if options.only.is_empty() || options.only.contains(&Kind::SettlingLog) {
+        settings.recode_interval = Duration::from_secs(1);
+    }
+    let connections = options.connections.as_deref().map(Config::load_connections).transpose()?.unwrap_or_default();
+    ensure!(connections.kafka.is_none() && connections.postgres.is_none(), "--connections may have only `s3`");
+    let layout =
+        Layout { machines: options.machines, workers: options.workers, settings, connections, ..Layout::default() };
     let cluster = LocalCluster::create(weir, dir, &layout)?.stopping_on_drop()?;
     let access = cluster.config().operator_credentials()?.into();
     let target = Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE, access };

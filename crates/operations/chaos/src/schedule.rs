@@ -61,6 +61,8 @@ pub enum Kind {
     NarrowDisk,
     /// A machine's processes are stopped and continued, over and over
     SlowProcessor,
+    /// A broker, its machine or everything is killed while the log is recoded, or moved to the bucket
+    SettlingLog,
 }
 
 impl Kind {

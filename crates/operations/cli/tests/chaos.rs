@@ -55,6 +55,16 @@ fn every_promise_holds_while_machines_limp() {
 }
 
 #[test]
+fn every_promise_holds_through_crashes_while_the_log_is_recoded_and_moved_to_a_bucket() {
+    let (server, file) = (weir_servers::s3::S3Server::start(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, server.section()).unwrap();
+    let history = chaos(&format!("--seed 6 --faults 6 --only settling-log --connections {}", file.path().display()));
+    let has_struck =
+        |place| history.0.iter().any(|it| matches!(it, Event::Fault { story, .. } if story.contains(place)));
+    assert!(has_struck("-rewrite") && has_struck("offload-"));
+}
+
+#[test]
 fn an_isolated_ledger_node_gives_errors_and_no_old_answers() {
     // It also shows that the cuts are real: nothing else here could make a statement fail.
     let history = chaos("--seed 2 --faults 6 --only isolate");

@@ -1,6 +1,7 @@
 //! The billing job on real processes, with its snapshots and its log on a real S3 server.
 
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::process::Command;
 use std::time::Duration;
@@ -127,7 +128,7 @@ fn a_stand_in_checks_new_keys_though_the_old_ones_no_longer_work() {
 #[test]
 fn settled_log_moves_to_the_bucket_and_is_read_followed_and_deleted_there() {
     let mut server = S3Server::start();
-    let settings = Settings { retention: Duration::from_secs(2), ..Settings::default() };
+    let settings = Settings { recode_interval: Duration::from_secs(1), ..Settings::default() };
     let layout =
         Layout { machines: 3, workers: 0, connections: connections(&server.section()), settings, ..Layout::default() };
     let cluster = LocalCluster::create_temporary(WEIR, &layout).unwrap();
@@ -141,19 +142,19 @@ fn settled_log_moves_to_the_bucket_and_is_read_followed_and_deleted_there() {
 
     server.kill();
     restart_brokers(&cluster);
-    send(&cluster, 5000..6000);
-    assert!(can_read(&cluster, 5000..6000, PATIENCE) && !can_read(&cluster, 0..1, Duration::from_secs(2)));
+    send(&cluster, 5000..10_000);
+    assert!(can_read(&cluster, 5000..10_000, PATIENCE) && !can_read(&cluster, 0..1, Duration::from_secs(2)));
     server.write_credentials("a-wrong-secret");
     server.restart();
     assert!(!can_read(&cluster, 0..1, Duration::from_secs(2)));
     server.write_credentials(S3Server::SECRET);
-    await_move(&cluster, 5999);
+    await_move(&cluster, 9999);
 
     fail(dir, "set s3 default --dir .", "cannot move back to the stores");
     fail(dir, "set s3.prefix elsewhere --dir .", "is missing, and the log needs it");
     std::fs::rename(server.bucket_folder().join("some/job"), server.bucket_folder().join("elsewhere")).unwrap();
     succeed(dir, &format!("set s3.prefix elsewhere --job {WEIR} --dir ."));
-    assert!(can_read(&cluster, 0..6000, PATIENCE));
+    assert!(can_read(&cluster, 0..10_000, PATIENCE));
     let logs = cluster.log_tails(1000);
     assert!(!logs.contains("a-wrong-secret") && !logs.contains(S3Server::SECRET));
 
@@ -192,11 +193,16 @@ fn set_retention(cluster: &LocalCluster, milliseconds: &str) {
     });
 }
 
+/// 320 bytes that do not compress, since only segments of a megabyte move.
+fn value_of(number: i64) -> Vec<u8> {
+    (0..40).flat_map(|part| BuildHasherDefault::<DefaultHasher>::new().hash_one((number, part)).to_le_bytes()).collect()
+}
+
 fn send(cluster: &LocalCluster, numbers: Range<i64>) {
     with_client(cluster, async |client| {
         let producer = Producer::new(&client, Default::default(), &[TOPIC], |_| {}).await.unwrap();
         for number in numbers {
-            producer.send(producer.topic(TOPIC).unwrap(), number, None, Some(number.to_string().as_bytes()), 0).await;
+            producer.send(producer.topic(TOPIC).unwrap(), number, None, Some(&value_of(number)), 0).await;
         }
         producer.flush().await.unwrap();
     });
@@ -213,7 +219,7 @@ fn can_read(cluster: &LocalCluster, mut numbers: Range<i64>, patience: Duration)
                 let fetched = consumer.next().await.unwrap();
                 for batch in &fetched.batches {
                     for record in reader.records(batch, fetched.from_offset).unwrap().map(Result::unwrap) {
-                        assert_eq!(record.value.unwrap(), numbers.next().unwrap().to_string().as_bytes());
+                        assert_eq!(record.value.unwrap(), value_of(numbers.next().unwrap()));
                     }
                 }
             }

@@ -109,7 +109,7 @@ impl Shape {
 
     /// The same, with a log that settles within seconds, and then moves to the bucket.
     pub fn offloading_log(mut self) -> Shape {
-        (self.offloads_log, self.log_policy.retention.age_ms, self.log.rewrite_interval) = (true, 1000, SECOND * 2);
+        (self.offloads_log, self.log_policy.recode_ms, self.log.rewrite_interval) = (true, 1000, SECOND * 2);
         self
     }
 

@@ -222,7 +222,7 @@ pub struct Trial {
     upgrades: Option<Upgrades>,
     _watching: Task,
     _watching_bucket: Option<Task>,
-    _offloading: Option<[Task; 2]>,
+    _watching_log: Option<Task>,
 }
 
 impl Trial {
@@ -239,11 +239,8 @@ impl Trial {
         let watching = simulation.host().spawn(watch_transactions(simulation.clone(), cluster.clone()));
         let watch_bucket = || simulation.host().spawn(cluster.bucket.clone().watch(cluster.clone()));
         let _watching_bucket = cluster.shape.has_bucket.then(watch_bucket);
-        let _offloading = cluster.shape.offloads_log.then(|| {
-            let configuring =
-                simulation.host().spawn(offload::set_keeps_all(simulation.clone(), cluster.clone(), true));
-            [configuring, simulation.host().spawn(offload::watch(simulation.clone(), cluster.clone()))]
-        });
+        let watch_log = || simulation.host().spawn(offload::watch(simulation.clone(), cluster.clone()));
+        let _watching_log = cluster.shape.offloads_log.then(watch_log);
         Trial {
             simulation: simulation.clone(),
             input,
@@ -252,7 +249,7 @@ impl Trial {
             upgrades,
             _watching: watching,
             _watching_bucket,
-            _offloading,
+            _watching_log,
         }
     }
 
@@ -334,7 +331,6 @@ impl Trial {
         check_present(cluster).await;
         if cluster.shape.offloads_log {
             simulation.within(EVENTUALLY, "the log to be read again", input.read_again(simulation, cluster)).await;
-            offload::set_keeps_all(simulation.clone(), cluster.clone(), false).await;
         }
 
         let host = simulation.host();

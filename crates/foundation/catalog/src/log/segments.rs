@@ -16,6 +16,8 @@ use crate::{Catalog, Command, Context, Query};
 
 /// A segment takes no more records at this size.
 pub const FULL_SEGMENT_BYTES: u64 = 32 << 20;
+/// A smaller one never moves to the bucket, so that a later one can take it in.
+const LEAST_SETTLED_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Segments {
@@ -94,7 +96,7 @@ impl Query for DueRewrites {
             let partition = Some(&log.partitions[id.0 as usize]).filter(|it| it.leader == Some(self.0))?;
             let may_compact = log.may_compact(name) && held.allow(id, partition.segments.compaction_end());
             let compacting = may_compact.then(|| partition.due_compaction(id, config, log.clock_ms)).flatten();
-            compacting.or_else(|| partition.due_copy(id, log.end_to_copy(id, config)?))
+            compacting.or_else(|| partition.due_copy(&catalog.extents, id, log.end_to_copy(id, config)?))
         });
         due.collect()
     }
@@ -119,12 +121,15 @@ impl Log {
 }
 
 impl Partition {
-    fn due_copy(&self, partition: PartitionId, to: i64) -> Option<Rewriting> {
+    fn due_copy(&self, extents: &Extents, partition: PartitionId, to: i64) -> Option<Rewriting> {
         let mut from = Some(self.start_of_shared()).filter(|&from| from < to)?;
         // Small segments are taken in, so that their sizes double, and a topic that grows slowly has few.
         let mut bytes = self.bytes_between(from, to);
         for last in self.segments.entries.iter().rev() {
-            if last.bytes > 2 * bytes || last.bytes + bytes > FULL_SEGMENT_BYTES {
+            if last.bytes > 2 * bytes
+                || last.bytes + bytes > FULL_SEGMENT_BYTES
+                || extents.is_offloaded(last.span.extent)
+            {
                 break;
             }
             (from, bytes) = (last.base_offset.max(self.bounds.start), bytes + last.bytes);
@@ -175,7 +180,9 @@ impl Command for Rewrite {
         }
 
         self.segment.iter().for_each(|segment| extents.retain(segment.span.extent));
-        self.segment.iter().filter(|_| compaction.is_none()).for_each(|segment| extents.settle(segment.span.extent));
+        if let Some(segment) = self.segment.filter(|it| compaction.is_none() && it.bytes >= LEAST_SETTLED_BYTES) {
+            extents.settle(segment.span.extent);
+        }
         cut_before(&mut partition.entries, to);
         cut_before(&mut partition.recoded.entries, to);
         let segments = &mut partition.segments;

@@ -22,13 +22,16 @@ impl Nemesis<'_> {
         // A duty cycle would wake whatever these freeze.
         match fault.kind {
             Kind::PauseProcess | Kind::PauseMachine => self.machines[victim].duty_cycle = None,
-            Kind::Zombie | Kind::CrashPoint => self.machines.iter_mut().for_each(|patient| patient.duty_cycle = None),
+            Kind::Zombie | Kind::CrashPoint | Kind::SettlingLog => {
+                self.machines.iter_mut().for_each(|patient| patient.duty_cycle = None)
+            }
             _ => {}
         }
         let story = match fault.kind {
             Kind::KillAll => Some(self.kill_all()?),
             Kind::Zombie => self.make_zombie(dice)?,
             Kind::CrashPoint => self.crash_at_point(dice)?,
+            Kind::SettlingLog => self.crash_while_settling(dice)?,
             Kind::EmptyDisk => Some(self.empty_disk(victim)?),
             Kind::OldDisk => Some(self.old_disk(victim)?),
             Kind::CorruptDisk => self.corrupt_disk(victim, dice)?,

@@ -15,6 +15,8 @@ use super::processes::describe;
 
 /// How long a trap stays set. One that nobody reaches is not a fault.
 const TRAP_TIME: Duration = Duration::from_secs(6);
+/// The same for the work that brokers look for only every 10 s.
+const SETTLING_TRAP_TIME: Duration = Duration::from_secs(25);
 
 /// The steps of every checkpoint.
 const COMMIT_POINTS: &[&str] = &[
@@ -47,6 +49,10 @@ const STORAGE_POINTS: &[&str] = &[
     "ledger-after-install-merge",
 ];
 
+const RECODING_POINTS: &[&str] = &["log-before-rewrite", "log-after-rewrite"];
+const OFFLOAD_POINTS: &[&str] =
+    &["offload-before-upload", "offload-after-upload", "offload-before-finish", "offload-after-finish"];
+
 /// Places that are passed only after a process of that role has died.
 const RECOVERY_POINTS: &[(&str, Role)] = &[
     ("coordinator-after-new-generation", Role::Worker),
@@ -64,7 +70,7 @@ const RECOVERY_POINTS: &[(&str, Role)] = &[
 impl Nemesis<'_> {
     pub(super) fn make_zombie(&mut self, dice: &mut SmallRng) -> Result<Option<String>> {
         let point = COMMIT_POINTS.choose(dice).expect("there are points");
-        Ok(self.trap(point, None)?.map(|process| format!("{} is paused at {point}", describe(&process))))
+        Ok(self.trap(point, None, TRAP_TIME)?.map(|process| format!("{} is paused at {point}", describe(&process))))
     }
 
     pub(super) fn crash_at_point(&mut self, dice: &mut SmallRng) -> Result<Option<String>> {
@@ -73,18 +79,28 @@ impl Nemesis<'_> {
         let (point, role) = usual.chain(rare).choose(dice).expect("there are points");
         let reach = dice.random_range(0..6);
         let bait = self.cluster.processes().into_iter().filter(|process| Some(process.role) == role).choose(dice);
-        let Some(process) = self.trap(point, bait)? else { return Ok(None) };
+        self.trap(point, bait, TRAP_TIME)?.map(|process| self.kill_at(point, &process, reach)).transpose()
+    }
+
+    pub(super) fn crash_while_settling(&mut self, dice: &mut SmallRng) -> Result<Option<String>> {
+        let of_bucket = OFFLOAD_POINTS.iter().filter(|_| self.cluster.config().connections.s3.is_some());
+        let point = RECODING_POINTS.iter().chain(of_bucket).choose(dice).expect("there are points");
+        let victim = self.trap(point, None, SETTLING_TRAP_TIME)?;
+        victim.map(|process| self.kill_at(point, &process, dice.random_range(0..6))).transpose()
+    }
+
+    fn kill_at(&mut self, point: &str, process: &Process, reach: i32) -> Result<String> {
         let company = match reach {
             0 => self.kill_all().map(|_| ", and all others with it")?,
-            1 | 2 => self.kill_machine(self.index_of(&process)).map(|_| ", and its machine with it")?,
+            1 | 2 => self.kill_machine(self.index_of(process)).map(|_| ", and its machine with it")?,
             _ => "",
         };
         process.kill();
-        Ok(Some(format!("{} is killed at {point}{company}", describe(&process))))
+        Ok(format!("{} is killed at {point}{company}", describe(process)))
     }
 
     /// Returns the first process to reach `point`, frozen there. `bait` is killed once the trap is set.
-    fn trap(&mut self, point: &str, bait: Option<Process>) -> Result<Option<Process>> {
+    fn trap(&mut self, point: &str, bait: Option<Process>, time: Duration) -> Result<Option<Process>> {
         let claim = self.folder().join(format!("trap-{}", self.recorder.now()));
         self.set_trap(Some(Trap { point: point.to_owned(), claim: claim.clone() }))?;
         if let Some(bait) = bait {
@@ -93,7 +109,7 @@ impl Nemesis<'_> {
             bait.kill();
         }
         let began = Instant::now();
-        while !claim.exists() && began.elapsed() < TRAP_TIME {
+        while !claim.exists() && began.elapsed() < time {
             std::thread::sleep(Duration::from_millis(5));
         }
         // Claiming the trap here settles the race with a process that is just now reaching it.

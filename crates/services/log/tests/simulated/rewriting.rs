@@ -103,6 +103,19 @@ fn a_topic_keeps_its_records_for_its_own_time_and_then_gives_their_room_back() {
     check_seeds(0..12, outlasting);
 }
 
+#[test]
+fn a_quiet_topic_that_gives_up_its_own_retention_comes_under_the_clusters() {
+    check_seeds(0..3, async |simulation| {
+        let (world, mut sent) = (start(&simulation, &[("retention.ms", "-1")]).await, Vec::new());
+        send(&world, 2, &mut sent).await;
+        pass(&world, 120).await;
+        let (name, changes) = (TOPIC.into(), [("retention.ms".into(), None)].into());
+        world.cluster.meta.execute(weir_catalog::log::ConfigureTopic { name, changes, is_trial: false }).await.unwrap();
+        pass(&world, 120).await;
+        assert!(read(&world, &sent).await.is_empty());
+    });
+}
+
 /// The offsets that compaction leaves.
 pub fn survivors(sent: &[Sent], with_tombstones: bool) -> Vec<usize> {
     let last = BTreeMap::from_iter(sent.iter().enumerate().map(|(offset, (_, key, _))| (key, offset)));
