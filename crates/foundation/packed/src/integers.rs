@@ -13,7 +13,7 @@
 use std::ops::Range;
 
 use crate::bits::{self, MOST_WIDTH};
-use crate::plan::Plan;
+use crate::plan::{Plan, Planner};
 use crate::{Error, narrow, put_signed, put_varint, take_signed, take_varint};
 
 const BLOCK: usize = 512;
@@ -22,9 +22,18 @@ const WIDTH: u8 = 0x3f;
 const HAS_DIFFERENCES: u8 = 0x40;
 const HAS_FACTOR: u8 = 0x80;
 const UNCODED: u8 = WIDTH;
+/// No block begins with these. In a batch, they begin a column of [`Multiples`](crate::Multiples) or of a
+/// [`Dictionary`](crate::Dictionary)'s keys.
+pub(crate) const MULTIPLES: u8 = UNCODED - 1;
+pub(crate) const KNOWN_KEYS: u8 = UNCODED - 2;
 
 /// Appends `values` to `out`, without their count. That takes at most 8 bytes for each, and one more for each 512.
 pub fn pack(values: &[i64], out: &mut Vec<u8>) {
+    pack_with(&mut Planner::default(), values, out);
+}
+
+/// Like [`pack`], for values that are likely to be like those that `planner` has last seen.
+pub(crate) fn pack_with(planner: &mut Planner, values: &[i64], out: &mut Vec<u8>) {
     let mut previous = 0;
     for block in values.chunks(BLOCK) {
         let start = out.len();
@@ -32,10 +41,17 @@ pub fn pack(values: &[i64], out: &mut Vec<u8>) {
             out.push(0);
             put_signed(block[0], out);
             out.push(0);
-        } else if let Some(plan) = Plan::choose(block, previous) {
-            // Clearing room for a whole block would be much of the work for a short one.
-            let codes: &mut [i64] = if block.len() <= 64 { &mut [0; 64] } else { &mut [0; BLOCK] };
-            put_block(plan, block, previous, &mut codes[..block.len()], out);
+        } else if let Some((plan, most_bytes)) = planner.reuse(block.len()) {
+            put_block(plan, block, previous, out);
+            if out.len() - start > most_bytes {
+                out.truncate(start);
+            }
+        }
+        if out.len() == start
+            && let Some(plan) = Plan::choose(block, previous)
+        {
+            put_block(plan, block, previous, out);
+            planner.note(plan, block.len(), out.len() - start);
         }
         if !(1..=size_of_val(block)).contains(&(out.len() - start)) {
             out.resize(start + 1 + size_of_val(block), 0);
@@ -87,7 +103,10 @@ fn is_constant(values: &[i64]) -> bool {
     values.chunks(32).all(|some| some.iter().fold(0, |all, value| all | (value ^ values[0])) == 0)
 }
 
-fn put_block(plan: Plan, values: &[i64], previous: i64, codes: &mut [i64], out: &mut Vec<u8>) {
+fn put_block(plan: Plan, values: &[i64], previous: i64, out: &mut Vec<u8>) {
+    // Clearing room for a whole block would be much of the work for a short one.
+    let codes: &mut [i64] = if values.len() <= 64 { &mut [0; 64] } else { &mut [0; BLOCK] };
+    let codes = &mut codes[..values.len()];
     let Plan { has_differences, base, factor, width } = plan;
     out.push(width as u8 | if has_differences { HAS_DIFFERENCES } else { 0 } | if factor > 1 { HAS_FACTOR } else { 0 });
     put_signed(base, out);
@@ -110,7 +129,7 @@ fn put_block(plan: Plan, values: &[i64], previous: i64, codes: &mut [i64], out: 
 
     let (mask, mut after_last) = ((1 << width) - 1, 0);
     let mut put_exceptions = |group: &[i64], first: usize| {
-        let mut flags = group.iter().rfold(0u32, |flags, code| flags << 1 | u32::from(code & !mask != 0));
+        let mut flags = group.iter().rfold(0u64, |flags, &code| flags << 1 | u64::from(code as u64 > mask as u64));
         while flags != 0 {
             let index = flags.trailing_zeros() as usize;
             let wanted = group[index].rotate_left(twos).wrapping_mul((factor >> twos) as i64);
@@ -120,13 +139,13 @@ fn put_block(plan: Plan, values: &[i64], previous: i64, codes: &mut [i64], out: 
             (flags, after_last) = (flags & (flags - 1), first + index + 1);
         }
     };
-    let (groups, rest) = codes.as_chunks::<16>();
+    let (groups, rest) = codes.as_chunks::<64>();
     for (number, group) in groups.iter().enumerate() {
         if group.iter().fold(0, |all, code| all | code) & !mask != 0 {
-            put_exceptions(group, 16 * number);
+            put_exceptions(group, 64 * number);
         }
     }
-    put_exceptions(rest, 16 * groups.len());
+    put_exceptions(rest, 64 * groups.len());
     out.push(0);
 }
 

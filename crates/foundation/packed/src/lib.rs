@@ -18,10 +18,13 @@
 
 mod bits;
 mod deserializer;
+mod dictionary;
 mod integers;
 mod layout;
+mod multiples;
 mod packer;
 mod plan;
+mod prefetch;
 mod serializer;
 #[cfg(test)]
 mod tests;
@@ -31,8 +34,11 @@ mod varint;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::dictionary::Dictionary;
 pub use self::integers::{pack, unpack, unpack_part};
+pub use self::multiples::Multiples;
 pub use self::packer::Packer;
+pub use self::prefetch::{prefetch, prefetch_growth};
 pub use self::unpacker::Unpacker;
 pub use self::varint::{put_signed, put_varint, take_signed, take_varint};
 

@@ -1,16 +1,20 @@
 use serde::Serialize;
 
+use crate::integers::{KNOWN_KEYS, MULTIPLES, pack_with};
 use crate::layout::{Layout, Place, ROOT};
+use crate::plan::Planner;
 use crate::serializer::{Splitter, Target};
-use crate::{Error, pack, put_varint};
+use crate::{Dictionary, Error, Multiples, put_varint};
 
 const TILE_COLUMNS: usize = 16;
 const TILE_ROWS: usize = 64;
+/// A column may be packed as multiples of one among so many before it.
+const MOST_SOURCES: usize = 4;
 
 /// Collects values of one type as columns, and packs them into a batch.
 ///
 /// A batch is the number of values and of columns, and then each column: twice its number of cells, plus one if it has
-/// text; the [packed](pack) cells; and the length and bytes of any text.
+/// text; the [packed](crate::pack) cells, which may be [`Multiples`] of an earlier column; and the length and bytes of any text.
 #[derive(Default)]
 pub struct Packer {
     layout: Layout,
@@ -19,12 +23,14 @@ pub struct Packer {
     values: usize,
     unpacked_bytes: usize,
     tile: Option<Box<Tile>>,
+    multiples: Multiples,
 }
 
 #[derive(Default)]
 struct Column {
     cells: Vec<i64>,
     text: Vec<u8>,
+    planner: Planner,
 }
 
 /// Cells of *flat* values: those with no text and no arms, and so with nothing to look up in a layout.
@@ -72,20 +78,40 @@ impl Packer {
         self.values == 0
     }
 
-    /// The memory that its values take. The batch is no larger, but for a few bytes for each column and block.
+    /// The memory that its values take. The batch is seldom larger.
     pub fn most_bytes(&self) -> usize {
         self.unpacked_bytes
     }
 
     /// Appends its values to `out` as one batch, and begins the next.
     pub fn finish(&mut self, out: &mut Vec<u8>) {
+        // The same values give the same bytes, whatever came before.
+        self.columns.iter_mut().for_each(|column| column.planner = Planner::default());
+        self.finish_with(None, out);
+    }
+
+    /// The same for a batch that is sent, and not stored. Its first column may refer to the keys in `dictionary`.
+    pub fn finish_with(&mut self, mut dictionary: Option<&mut Dictionary>, out: &mut Vec<u8>) {
         let count = self.layout.columns();
         self.columns.resize_with(self.columns.len().max(count + 1), Column::default);
         put_varint(self.values as u64, out);
         put_varint(count as u64, out);
-        for Column { cells, text } in &self.columns[1..=count] {
+        for place in 1..=count {
+            let (before, rest) = self.columns.split_at_mut(place);
+            let Column { cells, text, planner } = &mut rest[0];
             put_varint(2 * cells.len() as u64 + u64::from(!text.is_empty()), out);
-            pack(cells, out);
+            let mut sources = (1..place).rev().take(MOST_SOURCES);
+            if let Some(dictionary) = dictionary.take().filter(|_| Dictionary::suits(cells)) {
+                out.push(KNOWN_KEYS);
+                dictionary.pack(cells, out);
+                // They are slots now, which no later column may refer to.
+                cells.clear();
+            } else if let Some(source) = sources.find(|&source| Multiples::suit(cells, &before[source].cells)) {
+                out.extend([MULTIPLES, source as Place]);
+                self.multiples.pack(cells, &before[source].cells, out);
+            } else {
+                pack_with(planner, cells, out);
+            }
             if !text.is_empty() {
                 put_varint(text.len() as u64, out);
                 out.extend_from_slice(text);

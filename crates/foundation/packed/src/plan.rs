@@ -3,6 +3,7 @@
 use crate::bits::MOST_WIDTH;
 
 const SAMPLES: usize = 32;
+const MOST_REUSES: i32 = 10;
 
 /// Each value, or its difference from the one before, is `base + code * factor`, with a code of `width` bits.
 #[derive(Clone, Copy)]
@@ -11,6 +12,37 @@ pub(crate) struct Plan {
     pub base: i64,
     pub factor: u64,
     pub width: u32,
+}
+
+/// Spares most blocks of a long column their planning, which costs as much as coding them does.
+#[derive(Default)]
+pub(crate) struct Planner {
+    /// The last plan that was chosen, and the sixteenths of a bit that it took for each value.
+    last: Option<(Plan, usize)>,
+    /// For how many more blocks it is tried. Below zero, for how many none is.
+    trust: i32,
+}
+
+impl Planner {
+    /// A plan to try for so many `values`, and the most bytes that it may make of them.
+    pub fn reuse(&mut self, values: usize) -> Option<(Plan, usize)> {
+        let (plan, size) = self.last.filter(|_| self.trust > 0)?;
+        self.trust -= 1;
+        Some((plan, (size + size / 12) * values / 128))
+    }
+
+    /// Notes that a plan of a block's own has made `bytes` of its `values`.
+    pub fn note(&mut self, plan: Plan, values: usize, bytes: usize) {
+        let size = 128 * bytes / values;
+        let is_steady = self.last.replace((plan, size)).is_some_and(|(_, before)| before.abs_diff(size) <= size / 12);
+        self.trust = match self.trust {
+            0 if is_steady => MOST_REUSES,
+            0 => 0,
+            // The plan failed at once, so the values probably drift.
+            left if left == MOST_REUSES - 1 => -MOST_REUSES / 2,
+            left => (left + 1).min(0),
+        };
+    }
 }
 
 impl Plan {
@@ -87,6 +119,6 @@ fn common_factor(sorted: &[i64]) -> u64 {
 }
 
 #[inline]
-fn bits_of(value: u64) -> u32 {
+pub(crate) fn bits_of(value: u64) -> u32 {
     u64::BITS - value.leading_zeros()
 }

@@ -186,3 +186,90 @@ fn a_long_list_of_bytes_takes_no_more_than_its_length_and_comes_back_among_short
     packer.finish(&mut bytes);
     assert!(unpack_values::<(Vec<u8>, Vec<i8>)>(&mut &bytes[..]).unwrap() == values);
 }
+
+/// Units, and a charge that is mostly so many of one of some `prices`.
+fn charges(count: usize, prices: i64, odd_share: f64, random: &mut SmallRng) -> Vec<(i64, i64)> {
+    let charge = |_| {
+        let (units, price) =
+            (random.random_range(-99..3997), 150_000 + random.random_range(0..prices).pow(3) % 250_001);
+        (units, if random.random_bool(odd_share) { any_integer(random) } else { units * price })
+    };
+    (0..count).map(charge).collect()
+}
+
+#[test]
+fn any_values_come_back_as_multiples_of_any_others() {
+    let (mut packing, mut unpacking) = (Multiples::default(), Multiples::default());
+    for seed in 0..3000 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (count, prices) = (random.random_range(0..[9, 1500][seed as usize % 2]), 1 << random.random_range(0..16));
+        let mut rows = charges(count, prices, [0.0, 0.1, 1.0][seed as usize % 3], random);
+        rows.iter_mut().step_by(random.random_range(1..50)).for_each(|row| row.0 = any_integer(random));
+        check_values(&rows, random);
+        let ((mut sources, values), mut bytes): ((Vec<_>, Vec<_>), _) = (rows.into_iter().unzip(), Vec::new());
+        packing.pack(&values, &sources, &mut bytes);
+        let mut rest = &bytes[..];
+        unpacking.unpack(&mut rest, &mut sources).unwrap();
+        assert!(sources == values && rest.is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_charge_takes_little_more_than_the_number_of_its_price() {
+    let random = &mut SmallRng::seed_from_u64(1);
+    let bits = 8 * check_values(&charges(2048, 64, 0.0, random), random).len() / 2048;
+    assert!(bits <= 12 + 8, "{bits} bits");
+}
+
+/// Sends `keys` each with its lowest bit, and sees that they arrive, also if a batch is unpacked twice.
+/// Gives the bytes that each of the last tenth took.
+fn check_channel(keys: &[i64], memory: usize, random: &mut SmallRng) -> f64 {
+    let (mut sent, mut received) = (Dictionary::within(memory), Dictionary::default());
+    let (mut packer, mut unpacker, mut last) = (Packer::default(), Unpacker::default(), (0, 0));
+    let mut rest = keys;
+    while let Some(some @ [_, ..]) = rest.split_off(..random.random_range(1..1000).min(rest.len())) {
+        let (records, mut bytes) = (Vec::from_iter(some.iter().map(|&key| (key, key & 1))), Vec::new());
+        packer.extend(&records).unwrap();
+        packer.finish_with(Some(&mut sent), &mut bytes);
+        for _ in 0..random.random_range(1..3) {
+            let (count, mut back) = (unpacker.load_with(Some(&mut received), &mut &bytes[..]).unwrap(), Vec::new());
+            unpacker.take_into::<(i64, i64)>(&mut back, count).unwrap();
+            assert_eq!(back, records);
+        }
+        last = if rest.len() < keys.len() / 10 { (last.0 + bytes.len(), last.1 + some.len()) } else { last };
+    }
+    last.0 as f64 / last.1 as f64
+}
+
+#[test]
+fn any_keys_cross_a_channel_whatever_its_memory() {
+    for seed in 0..200 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let distinct = Vec::from_iter((0..1 << (seed % 15)).map(|_| any_integer(random)));
+        let keys = Vec::from_iter((0..30_000).map(|_| distinct[random.random_range(0..distinct.len())]));
+        check_channel(&keys, 1 << random.random_range(0..20), random);
+    }
+}
+
+#[test]
+fn keys_that_come_again_take_a_third_of_the_bytes_also_after_others_have_filled_the_memory() {
+    let random = &mut SmallRng::seed_from_u64(1);
+    let [old, new, unique] = [30_000, 20_000, 100_000].map(|count| Vec::from_iter((0..count).map(|_| random.random())));
+    let cases = [(new.repeat(5), 1 << 20), ([old.repeat(3), new.repeat(250)].concat(), 250_000), (unique, 1 << 20)];
+    let bytes = cases.map(|(keys, memory)| check_channel(&keys, memory, random));
+    assert!(bytes[0] < 2.6 && bytes[1] < 2.6 && bytes[2] < 8.3, "{bytes:?}");
+}
+
+#[test]
+fn a_batch_that_follows_a_missing_one_is_refused() {
+    let (mut packer, mut sent, mut received) = (Packer::default(), Dictionary::within(0), Dictionary::default());
+    let batches = [(); 3].map(|()| {
+        let mut bytes = Vec::new();
+        packer.extend((1..99).map(|key: i64| key << 40)).unwrap();
+        packer.finish_with(Some(&mut sent), &mut bytes);
+        bytes
+    });
+    let mut load = |batch: usize| Unpacker::default().load_with(Some(&mut received), &mut &batches[batch][..]);
+    assert_eq!([load(0), load(2)], [Ok(98), Err(Error::Invalid)]);
+    assert_eq!(unpack_values::<i64>(&mut &batches[0][..]), Err(Error::Invalid));
+}

@@ -3,8 +3,9 @@ use std::ops::Range;
 use serde::de::DeserializeOwned;
 
 use crate::deserializer::{Joiner, Source};
+use crate::integers::{KNOWN_KEYS, MULTIPLES};
 use crate::layout::{Layout, Place, ROOT};
-use crate::{Error, narrow, take_varint, unpack};
+use crate::{Dictionary, Error, Multiples, narrow, take_varint, unpack};
 
 /// Gives back the values of a batch that a [`Packer`](crate::Packer) made, in their order.
 #[derive(Default)]
@@ -20,6 +21,7 @@ pub struct Unpacker {
     remaining: usize,
     /// Whether each column has one cell for each value, and no text, and all values so far have had no arms.
     is_flat: bool,
+    multiples: Multiples,
 }
 
 #[derive(Default)]
@@ -31,6 +33,12 @@ struct Unread {
 impl Unpacker {
     /// Takes a batch from the front of `bytes`, in place of the last. Says how many values it has.
     pub fn load(&mut self, bytes: &mut &[u8]) -> Result<usize, Error> {
+        self.load_with(None, bytes)
+    }
+
+    /// The same for the next batch that was [finished with](crate::Packer::finish_with) the other end of `dictionary`,
+    /// or for the last again.
+    pub fn load_with(&mut self, mut dictionary: Option<&mut Dictionary>, bytes: &mut &[u8]) -> Result<usize, Error> {
         self.layout.clear();
         self.cells.clear();
         self.text.clear();
@@ -40,7 +48,7 @@ impl Unpacker {
         self.values = narrow(take_varint(bytes)?)?;
         for _ in 0..narrow::<_, Place>(take_varint(bytes)?)? {
             let (cells, text, header) = (self.cells.len(), self.text.len(), take_varint(bytes)?);
-            unpack(bytes, narrow(header / 2)?, &mut self.cells)?;
+            self.load_cells(dictionary.take(), narrow(header / 2)?, bytes)?;
             if header % 2 == 1 {
                 let length: usize = narrow(take_varint(bytes)?)?;
                 self.text.extend_from_slice(bytes.split_off(..length).ok_or(Error::Truncated)?);
@@ -97,6 +105,28 @@ impl Unpacker {
             self.remaining -= out.len() - start;
         }
         (out.len() - start..count).try_for_each(|_| self.take().map(|value| out.push(value)))
+    }
+
+    fn load_cells(
+        &mut self,
+        dictionary: Option<&mut Dictionary>,
+        count: usize,
+        bytes: &mut &[u8],
+    ) -> Result<(), Error> {
+        match **bytes {
+            [KNOWN_KEYS, ref rest @ ..] if count > 0 => {
+                *bytes = rest;
+                dictionary.ok_or(Error::Invalid)?.unpack(bytes, count, &mut self.cells)
+            }
+            [MULTIPLES, source, ref rest @ ..] if count > 0 => {
+                *bytes = rest;
+                let (start, source) = (self.cells.len(), self.unread.get(usize::from(source)));
+                let sources = source.map(|it| it.cells.clone()).filter(|it| it.len() == count).ok_or(Error::Invalid)?;
+                self.cells.extend_from_within(sources);
+                self.multiples.unpack(bytes, &mut self.cells[start..])
+            }
+            _ => unpack(bytes, count, &mut self.cells),
+        }
     }
 
     #[inline]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_fuzz::{Limit, Target};
-use weir_packed::{pack, pack_values, take_signed, unpack, unpack_values};
+use weir_packed::{Dictionary, Packer, Unpacker, pack, pack_values, take_signed, unpack, unpack_values};
 
 type Flat = (i64, u32, bool, i128);
 type Nested = (Option<char>, Result<String, Vec<u16>>, BTreeMap<u8, Vec<()>>);
@@ -26,6 +26,20 @@ fn batches() {
             pack_values(&values, &mut again).unwrap();
             assert_eq!(unpack_values(&mut &again[..]), Ok(values));
         }
+    });
+}
+
+#[test]
+fn channels() {
+    let (mut packer, mut sent, mut batches) = (Packer::default(), Dictionary::within(0), Vec::new());
+    for batch in 0..3 {
+        packer.extend((100..170).map(|it: i64| ((it + 9 * batch) << 40, it, it * (1 + it % 3 * 7919)))).unwrap();
+        packer.finish_with(Some(&mut sent), &mut batches);
+    }
+    let limit = Limit { memory_per_byte: 64 << 10, cpu_per_byte: Duration::from_micros(200), ..Limit::DEFAULT };
+    Target::new("packed-channel").limit(limit).seeds([batches]).run(|mut input| {
+        let (mut unpacker, mut received) = (Unpacker::default(), Dictionary::default());
+        while unpacker.load_with(Some(&mut received), &mut input).is_ok() {}
     });
 }
 

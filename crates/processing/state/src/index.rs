@@ -5,7 +5,7 @@
 
 use std::hint::select_unpredictable;
 
-use crate::prefetch::prefetch;
+use weir_packed::prefetch;
 
 /// The buckets of one cache line. Probing starts at the first of a group, and so nearly always ends within it.
 const GROUP: usize = 8;
@@ -45,10 +45,6 @@ impl Index {
     pub fn with_capacity(entries: usize) -> Index {
         let buckets = (entries + entries / 3 + 1).next_power_of_two().max(GROUP);
         Index { buckets: vec![0; buckets], shift: 32 - buckets.trailing_zeros(), len: 0 }
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        size_of_val(self.buckets.as_slice())
     }
 
     /// The first place with this hash that `is_match` accepts.

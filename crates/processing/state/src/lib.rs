@@ -15,7 +15,6 @@ mod encoding;
 mod index;
 mod memory;
 mod pages;
-mod prefetch;
 pub mod released;
 mod shape;
 mod storage;

@@ -55,7 +55,7 @@ impl Coroutine {
         self.suspended.is_some()
     }
 
-    pub fn start(&mut self, context: &Rc<Context>, work: Box<dyn FnOnce() -> Result<usize>>) -> Result<Step> {
+    pub fn start(&mut self, context: &Rc<Context>, work: impl FnOnce() -> Result<usize> + 'static) -> Result<Step> {
         assert!(!self.is_suspended(), "an operator was called while it waited");
         let stack = self.spare_stack.take().map_or_else(|| DefaultStack::new(STACK_BYTES), Ok)?;
         let inner = context.clone();

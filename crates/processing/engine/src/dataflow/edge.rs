@@ -3,7 +3,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use weir_catalog::{Key, Token};
-use weir_packed::Unpacker;
+use weir_packed::{Dictionary, Unpacker};
 use weir_state::check_type;
 
 use super::outbox::{Form, Outboxes};
@@ -17,6 +17,8 @@ use crate::report::abridged;
 /// How many recent keys are kept to find the hottest, and how many records go by between two.
 const SAMPLES: usize = 128;
 const SAMPLE_STRIDE: usize = 61;
+/// The keys that one exchange has sent may take this part of a worker's budget, beside it. Those received take as much.
+const BUDGET_PER_DICTIONARY: usize = 32;
 
 /// Both ends of a place where records change workers.
 pub(crate) struct Shuffle<K, V> {
@@ -26,6 +28,8 @@ pub(crate) struct Shuffle<K, V> {
     form: Form,
     outboxes: RefCell<Outboxes<(K, V)>>,
     unpacker: RefCell<Unpacker>,
+    /// The keys that each worker has sent here.
+    dictionaries: RefCell<Vec<Dictionary>>,
     /// No outbox weighs more.
     heaviest: Cell<usize>,
     /// How large parcels have lately been let grow.
@@ -63,12 +67,15 @@ impl<K: Key, V: Data> Shuffle<K, V> {
     pub fn new(context: &Rc<Context>, stage: Stage, arrived: Rc<Pipe<(K, V)>>) -> Shuffle<K, V> {
         let assurances = [check_type::<K>(), check_type::<V>()].map(|it| it.unwrap_or_else(|unfit| panic!("{unfit}")));
         let form = Form::of::<(K, V)>(&assurances);
+        let key_bytes = context.environment.settings.memory_budget as usize / BUDGET_PER_DICTIONARY / context.workers;
+        let outboxes = Outboxes::new(form, context.here, context.workers, context.batch_records(), key_bytes);
         Shuffle {
             form,
             context: context.clone(),
             stage,
             operator: RefCell::new("an exchange".into()),
-            outboxes: RefCell::new(Outboxes::new(form, context.here, context.workers, context.batch_records())),
+            outboxes: RefCell::new(outboxes),
+            dictionaries: RefCell::new((0..context.workers).map(|_| Dictionary::default()).collect()),
             unpacker: RefCell::default(),
             heaviest: Cell::new(0),
             parcel_bytes: Cell::new(0),
@@ -154,9 +161,11 @@ impl<K: Key, V: Data> Edge for Shuffle<K, V> {
 
     fn feed(&self, delivery: &mut Delivery, helping: usize) -> Option<Portion> {
         let (mut rest, unpacker) = ((&delivery.records[..], delivery.taken), &mut *self.unpacker.borrow_mut());
+        let mut dictionaries = self.dictionaries.borrow_mut();
+        let dictionary = dictionaries.get_mut(delivery.sender?.0)?;
         let records = self.arrived.fill(|batch, room| {
             let start = batch.len();
-            self.form.read(&mut rest, room.min(helping), unpacker, batch)?;
+            self.form.read(&mut rest, room.min(helping), (unpacker, dictionary), batch)?;
             self.sample(&batch[start..]);
             Some(batch.len() - start)
         })?;

@@ -1,6 +1,6 @@
 //! Records that wait to leave for other workers, and the form in which they travel.
 
-use weir_packed::{Packer, Unpacker, pack_values, unpack_values};
+use weir_packed::{Dictionary, Packer, Unpacker, pack_values, unpack_values};
 use weir_state::{Assurance, Shape, encode, encode_checked};
 
 use crate::Data;
@@ -33,7 +33,7 @@ impl Form {
         self,
         (bytes, taken): &mut (&[u8], usize),
         most: usize,
-        unpacker: &mut Unpacker,
+        (unpacker, dictionary): (&mut Unpacker, &mut Dictionary),
         out: &mut Vec<T>,
     ) -> Option<()> {
         let (start, end) = (out.len(), out.len() + most);
@@ -47,7 +47,7 @@ impl Form {
             if first > start && Unpacker::count(bytes).ok()? > end - first {
                 break;
             }
-            unpacker.load(&mut after).ok().filter(|count| count > taken)?;
+            unpacker.load_with(Some(dictionary), &mut after).ok().filter(|count| count > taken)?;
             unpacker.take_into(out, *taken + end - first).ok()?;
             out.drain(first..first + *taken);
             (*bytes, *taken) = if unpacker.remaining() == 0 { (after, 0) } else { (*bytes, *taken + end - first) };
@@ -88,6 +88,7 @@ struct Outbox<T> {
     waiting: Vec<T>,
     most_waiting: usize,
     packer: Option<Box<Packer>>,
+    dictionary: Box<Dictionary>,
     parcel: Vec<u8>,
     /// How many are in `packer` and `parcel`.
     count: usize,
@@ -97,11 +98,13 @@ impl<T: Data> Outboxes<T> {
     /// A record that owns memory may be of any size, and only encoding it tells which.
     const OWNS_MEMORY: bool = std::mem::needs_drop::<T>();
 
-    pub fn new(form: Form, here: WorkerIndex, workers: usize, batch_records: usize) -> Self {
+    /// The keys that have been sent to one worker may take `key_bytes`.
+    pub fn new(form: Form, here: WorkerIndex, workers: usize, batch_records: usize, key_bytes: usize) -> Self {
         let most_waiting = if Self::OWNS_MEMORY || form == Form::CheckedRows { 1 } else { batch_records };
         let outbox = |worker| {
             let most_waiting = if worker == here.0 { usize::MAX } else { most_waiting };
-            Outbox { waiting: Vec::new(), most_waiting, packer: None, parcel: Vec::new(), count: 0 }
+            let dictionary = Box::new(Dictionary::within(key_bytes));
+            Outbox { waiting: Vec::new(), most_waiting, packer: None, dictionary, parcel: Vec::new(), count: 0 }
         };
         let (each, record_weight) = ((0..workers).map(outbox).collect(), RECORD_WEIGHT + size_of::<T>() / 2);
         Self { form, each, batch_records, packer: Packer::default(), record_weight, full: Vec::new() }
@@ -147,7 +150,7 @@ impl<T: Data> Outboxes<T> {
     /// Encodes the records that wait for `worker`, and then `more`.
     #[inline(never)]
     fn encode(&mut self, worker: usize, more: &[T], ends_parcel: bool) {
-        let Outbox { waiting, packer, parcel, count, .. } = &mut self.each[worker];
+        let Outbox { waiting, packer, dictionary, parcel, count, .. } = &mut self.each[worker];
         let (records, added) = (waiting.iter().chain(more), waiting.len() + more.len());
         let refuse = |error| panic!("{} cannot be encoded: {error}", std::any::type_name::<T>());
         if self.form == Form::CheckedRows {
@@ -158,12 +161,15 @@ impl<T: Data> Outboxes<T> {
             let is_full = packer.len() >= self.batch_records || packer.most_bytes() >= FULL_BATCH_BYTES;
             if is_full || ends_parcel && !packer.is_empty() {
                 let was_huge = packer.most_bytes() >= 2 * FULL_BATCH_BYTES;
-                if was_huge { std::mem::take(&mut **packer).finish(parcel) } else { packer.finish(parcel) }
+                packer.finish_with(Some(dictionary), parcel);
+                if was_huge {
+                    **packer = Packer::default();
+                }
             }
         } else if added > 0 {
             let start = parcel.len();
             [waiting, more].into_iter().for_each(|some| self.packer.extend(some).unwrap_or_else(refuse));
-            self.packer.finish(parcel);
+            self.packer.finish_with(Some(dictionary), parcel);
             self.record_weight = RECORD_WEIGHT + (parcel.len() - start).div_ceil(added);
         }
         *count += added;
@@ -193,10 +199,13 @@ mod tests {
         assert_eq!(form, expected);
         for seed in 0..60 {
             let mut random = StdRng::seed_from_u64(seed);
-            let mut outboxes = Outboxes::new(form, WorkerIndex(1), 3, [1, 7, 512][seed as usize % 3]);
+            let mut outboxes = Outboxes::new(form, WorkerIndex(1), 3, [1, 7, 512][seed as usize % 3], 1 << 20);
             let (mut sent, mut arrived, mut parcels) = (vec![Vec::new(); 3], vec![Vec::new(); 3], Vec::new());
             for left in (0..3000).rev() {
-                let (worker, record) = (random.random_range(0..3), record(random.random::<u64>() >> seed));
+                let (worker, record) = (
+                    random.random_range(0..3),
+                    record(random.random_range(0..900u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> seed),
+                );
                 sent[worker].push(record.clone());
                 outboxes.put(worker, record);
                 if left == 0 || random.random_ratio(1, 300) {
@@ -205,11 +214,12 @@ mod tests {
                     outboxes.take_parcels(least_weight, &mut |to, bytes, count| parcels.push((to, bytes, count)));
                 }
             }
+            let mut dictionaries = <[Dictionary; 3]>::default();
             for (worker, bytes, count) in parcels {
                 let (mut rest, mut records, unpacker) = ((&bytes[..], 0), Vec::new(), &mut Unpacker::default());
                 while !rest.0.is_empty() {
                     let (before, helping) = (records.len(), 1 << random.random_range(0..11));
-                    form.read::<T>(&mut rest, helping, unpacker, &mut records).unwrap();
+                    form.read::<T>(&mut rest, helping, (unpacker, &mut dictionaries[worker.0]), &mut records).unwrap();
                     assert!((1..=helping).contains(&(records.len() - before)));
                 }
                 assert_eq!(records.len(), count);

@@ -48,6 +48,7 @@ pub(crate) struct Exchange {
 #[derive(Debug)]
 pub(crate) struct Delivery {
     pub edge: EdgeId,
+    pub sender: Option<WorkerIndex>,
     pub records: Bytes,
     /// See [`Parcel::taken`]. Whoever works on the parcel moves it on.
     pub taken: usize,
@@ -77,8 +78,9 @@ impl Exchange {
     }
 
     /// Queues `parcel` for its addressee's `stage`. Callers stay in bounds by asking [`Exchange::has_room_after`].
-    pub fn send(&mut self, stage: Stage, parcel: Parcel) {
+    pub fn send(&mut self, stage: Stage, mut parcel: Parcel) {
         assert!(!parcel.records.is_empty() && parcel.addressee != self.here);
+        parcel.sender.get_or_insert(self.here);
         let (hop, peer) = self.routes.next(self.here, parcel.addressee);
         self.lane(Lane { stage, hop }).to(peer).expect("routes lead along channels").push_parcel(parcel);
         self.stirred.insert(peer);
@@ -150,11 +152,11 @@ impl Exchange {
 
     /// Passes on the parcels that are for others, as far as there is room, and then the barriers behind them.
     pub fn relay(&mut self, now: Moment) {
-        let row_lanes: Vec<Lane> = self.lanes.keys().copied().filter(|lane| lane.hop == Hop::Row).collect();
-        for row in row_lanes {
-            let column = Lane { hop: Hop::Column, ..row };
+        let last_stage = self.lanes.last_key_value().map_or(0, |(lane, _)| lane.stage.0);
+        for [row, column] in (1..=last_stage).map(Stage).map(Lane::both) {
             for channel in 0..self.lanes[&row].incoming.len() {
-                while let Some(parcel) = self.lanes[&row].incoming[channel].front().cloned()
+                while let Some(parcel) =
+                    self.lanes[&row].incoming[channel].front().filter(|it| it.addressee != self.here).cloned()
                     && self.lane(column).to(parcel.addressee).is_some_and(|onward| onward.has_room())
                 {
                     self.drain(now, row, channel, parcel.rest(), 0);
@@ -184,10 +186,9 @@ impl Exchange {
             let (channel, parcel) = (0..count).map(|step| (channels.turn + step) % count).find_map(|channel| {
                 Some((channel, channels.incoming[channel].front().filter(|parcel| parcel.addressee == here)?))
             })?;
-            let delivery =
-                Delivery { edge: parcel.edge, records: parcel.records.clone(), taken: parcel.taken, lane, channel };
+            let Parcel { edge, sender, records, taken, .. } = parcel.clone();
             channels.turn = channel + 1;
-            Some(delivery)
+            Some(Delivery { edge, sender, records, taken, lane, channel })
         })
     }
 

@@ -22,6 +22,9 @@ pub(crate) struct Shipment {
 pub(crate) struct Parcel {
     pub edge: EdgeId,
     pub addressee: WorkerIndex,
+    /// The worker that made it, once it has been sent.
+    #[serde(default)]
+    pub sender: Option<WorkerIndex>,
     /// Travels as the message's payload, so that it is never copied.
     #[serde(skip)]
     pub records: Bytes,
@@ -68,7 +71,7 @@ pub(crate) struct Credit {
 impl Parcel {
     pub fn new(edge: EdgeId, addressee: WorkerIndex, records: Vec<u8>, count: usize) -> Parcel {
         let count = count.try_into().expect("a parcel ends at a few megabytes");
-        Parcel { edge, addressee, records: records.into(), count, taken: 0 }
+        Parcel { edge, addressee, sender: None, records: records.into(), count, taken: 0 }
     }
 
     pub(super) fn rest(&self) -> Portion {

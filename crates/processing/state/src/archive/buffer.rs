@@ -1,16 +1,14 @@
 //! Puts and deletes that are in no run yet.
 
+use std::cell::RefCell;
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 
 use weir_catalog::{Token, TokenRange};
 
+use super::finder::Finder;
 use super::position::Position;
 use super::rows::Rows;
-use crate::index::{Hash32, Index};
 
-/// How many puts go by before one is indexed, by when its bucket has come into the cache.
-const UNINDEXED: usize = 8;
 /// Entries are sorted as numbers, whose low bits are their places in a pile, and whose others are those of their tokens.
 const PLACE_BITS: u32 = 24;
 /// A pile of this size is sorted and written within the processor's cache.
@@ -24,10 +22,8 @@ pub struct Buffer {
     first_token: Token,
     /// Turns a token less the first into the number of its pile.
     shift: u32,
-    /// A place has the pile's number above the place in that pile.
-    index: Index,
-    /// The hashes and places of the latest entries, which are not in the index yet.
-    unindexed: VecDeque<(u64, usize)>,
+    /// One for each pile.
+    finders: Vec<RefCell<Finder>>,
     pile_bytes: usize,
     /// If ranges are read, there is one pile. These are its rows that count, in order, in short lists.
     leaves: Option<Vec<Leaf>>,
@@ -47,17 +43,17 @@ impl Buffer {
     pub fn new(tokens: TokenRange, bytes: usize, is_ordered: bool) -> Buffer {
         let (width, pile_bits) = (tokens.last.0 - tokens.first.0, (bytes / PILE_BYTES).max(1).ilog2());
         let shift = (u64::BITS - width.leading_zeros()).saturating_sub(if is_ordered { 0 } else { pile_bits });
-        let piles = (0..=width.unbounded_shr(shift)).map(|_| Rows::default()).collect();
-        let ((index, unindexed, pile_bytes), leaves) = (Default::default(), is_ordered.then(Vec::new));
-        Buffer { piles, first_token: tokens.first, shift, index, unindexed, pile_bytes, leaves }
+        Buffer::empty(width.unbounded_shr(shift) as usize + 1, tokens.first, shift, is_ordered)
+    }
+
+    fn empty(count: usize, first_token: Token, shift: u32, is_ordered: bool) -> Buffer {
+        let (piles, finders) = (0..count).map(|_| (Rows::default(), RefCell::default())).unzip();
+        Buffer { piles, first_token, shift, finders, pile_bytes: 0, leaves: is_ordered.then(Vec::new) }
     }
 
     /// Hands over what it holds, and starts again.
     pub fn take(&mut self) -> Buffer {
-        let (index, unindexed, pile_bytes) = Default::default();
-        let piles = self.piles.iter().map(|_| Rows::default()).collect();
-        let leaves = self.leaves.as_ref().map(|_| Vec::new());
-        std::mem::replace(self, Buffer { piles, index, unindexed, pile_bytes, leaves, ..*self })
+        std::mem::replace(self, Buffer::empty(self.piles.len(), self.first_token, self.shift, self.leaves.is_some()))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -67,15 +63,15 @@ impl Buffer {
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         let leaves = self.leaves.as_ref().map_or(0, |_| self.piles[0].len() * 2 * size_of::<Listed>());
-        self.pile_bytes + self.index.memory_bytes() + leaves
+        self.pile_bytes + leaves
     }
 
     /// `hash` is the position's own.
     #[inline]
     pub fn get(&self, position: Position<'_>, hash: u64) -> Option<&[u8]> {
-        let latest = self.unindexed.iter().rfind(|&&(its, place)| its == hash && self.position(place) == position);
-        let place = latest.map(|&(_, place)| place).or_else(|| self.find(position, hash))?;
-        Some(self.piles[place >> PLACE_BITS].value(place % (1 << PLACE_BITS)))
+        let number = self.pile_of(position)?;
+        let pile = &self.piles[number];
+        Some(pile.value(self.finders[number].borrow_mut().find(pile, position, hash)?))
     }
 
     /// `hash` is the position's own.
@@ -84,45 +80,35 @@ impl Buffer {
         if self.leaves.is_some() {
             return self.put_in_order(position, hash, value);
         }
-        self.index.prefetch(Hash32::of(hash));
-        let place = self.push(position, value);
-        self.unindexed.push_back((hash, place));
-        if self.unindexed.len() > UNINDEXED
-            && let Some((hash, place)) = self.unindexed.pop_front()
-        {
-            let replaced = self.index.find(Hash32::of(hash), |other| self.position(other) == self.position(place));
-            self.point_to(place, replaced, hash);
-        }
+        self.push(position, hash, value);
     }
 
-    /// Adds an entry to its pile, and gives its place.
     #[inline]
-    fn push(&mut self, position: Position<'_>, value: &[u8]) -> usize {
-        let number = (position.token.0 - self.first_token.0).unbounded_shr(self.shift) as usize;
+    fn pile_of(&self, position: Position<'_>) -> Option<usize> {
+        let number = position.token.0.checked_sub(self.first_token.0)?.unbounded_shr(self.shift) as usize;
+        (number < self.piles.len()).then_some(number)
+    }
+
+    /// Adds an entry to its pile, and gives its place there.
+    #[inline]
+    fn push(&mut self, position: Position<'_>, hash: u64, value: &[u8]) -> usize {
+        let number = self.pile_of(position).expect("only the archive's own keys are put");
+        self.finders[number].get_mut().push(hash);
         let pile = &mut self.piles[number];
         let (place, bytes_before) = (pile.len(), pile.memory_bytes());
         assert!(place >> PLACE_BITS == 0, "a buffer is frozen long before it has so many entries");
         pile.push(position, value);
         pile.prefetch_growth();
-        self.pile_bytes += pile.memory_bytes() - bytes_before;
-        number << PLACE_BITS | place
-    }
-
-    #[inline]
-    fn point_to(&mut self, place: usize, replaced: Option<usize>, hash: u64) {
-        match replaced {
-            Some(replaced) => self.index.relocate(Hash32::of(hash), replaced, place),
-            None => self.index.insert(Hash32::of(hash), place),
-        }
+        self.pile_bytes += pile.memory_bytes() - bytes_before + Finder::ENTRY_BYTES;
+        place
     }
 
     fn put_in_order(&mut self, position: Position<'_>, hash: u64, value: &[u8]) {
-        let replaced = self.find(position, hash);
+        let replaced = self.finders[0].get_mut().find(&self.piles[0], position, hash);
         if let Some(place) = replaced.filter(|&place| self.piles[0].value(place).len() == value.len()) {
             return self.piles[0].value_mut(place).copy_from_slice(value);
         }
-        let ((leaf, after), new) = (self.seek(position, true), (position.token, self.push(position, value)));
-        self.point_to(new.1, replaced, hash);
+        let ((leaf, after), new) = (self.seek(position, true), (position.token, self.push(position, hash, value)));
         let leaves = self.leaves.as_mut().expect("the buffer is ordered");
         let Some(Leaf { first, listed }) = leaves.get_mut(leaf) else {
             return leaves.push(Leaf { first: new, listed: vec![new] });
@@ -161,22 +147,12 @@ impl Buffer {
     /// The leaf with the last row before `position`, and how many such it has. `or_at` counts one at `position` too.
     fn seek(&self, position: Position<'_>, or_at: bool) -> (usize, usize) {
         let is_before = |&(token, place): &Listed| {
-            let order = token.cmp(&position.token).then_with(|| self.position(place).cmp(&position));
+            let order = token.cmp(&position.token).then_with(|| self.piles[0].position(place).cmp(&position));
             order.is_lt() || or_at && order.is_eq()
         };
         let leaves = self.leaves.as_deref().unwrap_or(&[]);
         let leaf = leaves.partition_point(|leaf| is_before(&leaf.first)).saturating_sub(1);
         (leaf, leaves.get(leaf).map_or(0, |leaf| leaf.listed.partition_point(is_before)))
-    }
-
-    #[inline]
-    fn position(&self, place: usize) -> Position<'_> {
-        self.piles[place >> PLACE_BITS].position(place % (1 << PLACE_BITS))
-    }
-
-    #[inline]
-    fn find(&self, position: Position<'_>, hash: u64) -> Option<usize> {
-        self.index.find(Hash32::of(hash), |place| self.position(place) == position)
     }
 }
 
@@ -189,9 +165,21 @@ fn sorted(pile: &Rows) -> Vec<usize> {
     // Tokens alone settle nearly everything.
     order.sort_unstable();
     pile.prefetch_all();
+    let mut by_slot = Vec::new();
     for close in order.chunk_by_mut(are_close).filter(|close| close.len() > 1) {
-        close.sort_unstable_by_key(|&number| (pile.position(place(number)), Reverse(number)));
+        let position = |number: u64| pile.position(place(number));
+        if close.iter().all(|&number| position(number).has_key_of(position(close[0]))) {
+            // A busy key has thousands of slots, which are sorted without looking at the key again.
+            by_slot.extend(close.iter().map(|&number| u128::from(position(number).slot()) << 64 | u128::from(number)));
+            by_slot.sort_unstable();
+            close.iter_mut().zip(by_slot.drain(..).rev()).for_each(|(number, sorted)| *number = sorted as u64);
+        } else {
+            close.sort_unstable_by_key(|&number| (position(number), Reverse(number)));
+        }
     }
-    order.dedup_by(|old, new| are_close(old, new) && pile.position(place(*old)) == pile.position(place(*new)));
+    order.dedup_by(|old, new| {
+        let is_same = |old: Position<'_>, new: Position<'_>| old.slot() == new.slot() && old.has_key_of(new);
+        are_close(old, new) && is_same(pile.position(place(*old)), pile.position(place(*new)))
+    });
     order.into_iter().map(place).collect()
 }

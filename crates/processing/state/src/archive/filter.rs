@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::position::Position;
 use crate::index::{Hash32, Index};
-use crate::prefetch::prefetch;
+use weir_packed::prefetch;
 
 /// A lookup tries a few tens of filters, so each must rarely be wrong. This gives about 0.2%.
 const BITS_PER_ENTRY: usize = 16;

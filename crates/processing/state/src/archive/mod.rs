@@ -13,6 +13,7 @@ mod columns;
 mod compaction;
 mod fetch;
 mod filter;
+mod finder;
 mod flush;
 mod manifest;
 mod map;

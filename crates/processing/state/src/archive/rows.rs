@@ -5,7 +5,7 @@ use std::ops::Range;
 use weir_catalog::Token;
 
 use super::position::Position;
-use crate::prefetch::{prefetch, prefetch_growth};
+use weir_packed::{prefetch, prefetch_growth};
 
 /// A list of entries, in two allocations.
 #[derive(Default)]
@@ -78,13 +78,13 @@ impl Rows {
 
     /// Starts to bring all keys and values into the processor's cache.
     pub fn prefetch_all(&self) {
-        self.bytes.iter().step_by(64).for_each(prefetch);
+        self.bytes.iter().step_by(64).for_each(|byte| prefetch(byte));
     }
 
     /// The same for the memory that the next few entries will take.
     #[inline]
     pub fn prefetch_growth(&mut self) {
-        prefetch_growth(&self.bytes);
+        prefetch_growth(&self.bytes, 192);
         self.rows.spare_capacity_mut().get(4).inspect(|&room| prefetch(room));
     }
 

@@ -21,7 +21,7 @@ pub use self::drift::check_noted;
 pub(crate) use self::drift::{Drift, expect_end_or_note};
 use self::encoder::Encoder;
 use crate::StateError;
-use crate::prefetch::prefetch_growth;
+use weir_packed::prefetch_growth;
 
 /// Appends `value` to `out`. That takes at least one byte, so whoever counts bytes misses no value.
 ///
@@ -29,7 +29,7 @@ use crate::prefetch::prefetch_growth;
 /// If its type needs a format that describes itself, as `#[serde(flatten)]` does.
 #[inline]
 pub fn encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
-    prefetch_growth(out);
+    prefetch_growth(out, 192);
     if let Err(error) = try_encode(value, out) {
         panic!("{} cannot be encoded: {error}", std::any::type_name::<T>());
     }

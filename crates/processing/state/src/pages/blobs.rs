@@ -38,13 +38,13 @@ impl Blob {
         }
     }
 
-    /// Where it lies, and what keeps it there.
-    pub fn written(&self) -> Option<(Span, Holds)> {
-        let Location::Written(span, holds) = self.0.borrow().clone() else { return None };
-        Some((span, holds))
+    /// What keeps it where it has been written.
+    pub fn holds(&self) -> Option<Holds> {
+        let Location::Written(_, holds) = &*self.0.borrow() else { return None };
+        Some(holds.clone())
     }
 
-    fn span(&self) -> Option<Span> {
+    pub fn span(&self) -> Option<Span> {
         let Location::Written(span, _) = *self.0.borrow() else { return None };
         Some(span)
     }

@@ -11,6 +11,7 @@ use std::task::Waker;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use futures::task::AtomicWaker;
+use smallvec::SmallVec;
 use tokio::sync::Notify;
 use weir_runtime::Task;
 use weir_runtime::faults::{planted, reached};
@@ -265,7 +266,7 @@ impl Budget {
         self.left.get().max(fixed.map(|pages| pages.usage().memory_bytes).sum::<usize>() + self.bytes / 4)
     }
 
-    fn operators(&self) -> Vec<Rc<Pages>> {
+    fn operators(&self) -> SmallVec<[Rc<Pages>; 16]> {
         self.operators.borrow().iter().filter_map(Weak::upgrade).collect()
     }
 

@@ -1,3 +1,5 @@
+use wide::u8x16;
+
 /// A set of places in a sheet.
 #[derive(Clone, Default)]
 pub struct Bitmap(Vec<u64>);
@@ -8,6 +10,23 @@ impl Bitmap {
         let mut words = vec![u64::MAX; len / 64];
         words.push((1 << (len % 64)) - 1);
         Bitmap(words)
+    }
+
+    /// Adds the places at which `bytes` have the `wanted` one.
+    pub fn add_matches(&mut self, bytes: &[u8], wanted: u8) {
+        self.0.resize(self.0.len().max(bytes.len().div_ceil(64)), 0);
+        let (groups, rest) = bytes.as_chunks::<16>();
+        for (number, &group) in groups.iter().enumerate() {
+            self.0[number / 4] |=
+                (u8x16::new(group).cmp_eq(u8x16::splat(wanted)).move_mask() as u64) << (number % 4 * 16);
+        }
+        (16 * groups.len()..).zip(rest).filter(|&(_, &byte)| byte == wanted).for_each(|(place, _)| self.insert(place));
+    }
+
+    /// One more than the highest place, or 0.
+    pub fn end(&self) -> usize {
+        let last = self.0.iter().rposition(|&word| word != 0);
+        last.map_or(0, |last| 64 * (last + 1) - self.0[last].leading_zeros() as usize)
     }
 
     #[inline]
@@ -26,7 +45,7 @@ impl Bitmap {
     #[inline(always)]
     pub fn prefetch(&self, place: usize) {
         if let Some(word) = self.0.get(place / 64) {
-            crate::prefetch::prefetch(word);
+            weir_packed::prefetch(word);
         }
     }
 
@@ -46,6 +65,15 @@ impl Bitmap {
     pub fn add(&mut self, other: &Bitmap) {
         self.0.resize(self.0.len().max(other.0.len()), 0);
         self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word |= other);
+    }
+
+    /// Moves all places to `other`. If there were any, it keeps its memory for the next.
+    pub fn move_to(&mut self, other: &mut Bitmap) {
+        if self.is_empty() {
+            self.0 = Vec::new();
+        }
+        other.add(self);
+        self.0.fill(0);
     }
 
     /// Takes out the places that `other` has too, and returns them.

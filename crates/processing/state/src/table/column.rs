@@ -8,7 +8,7 @@ use std::any::type_name;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use weir_packed::{Packer, Unpacker, pack, put_varint, take_varint, unpack};
+use weir_packed::{Packer, Unpacker, pack, prefetch, put_varint, take_varint, unpack};
 use weir_runtime::faults::{planted, reached};
 
 use super::bitmap::Bitmap;
@@ -17,6 +17,7 @@ use crate::pages::{Blob, Blobs};
 use crate::{EncodingError, StateError};
 
 const MOST_PATCHES: usize = 16;
+const NO_PATCH: u8 = u8::MAX;
 /// A patch is given up once it has this many times more items than count in it.
 const WASTE: usize = 3;
 /// Or if the new patch has this many times more items anyway.
@@ -24,7 +25,8 @@ const DWARFED: usize = 8;
 /// Or if so few of its bytes count that they are cheaper to write again than to list in each checkpoint.
 const TRIFLE_BYTES: usize = 64;
 /// The cells of this many items stay in the processor's cache.
-const ITEMS_IN_A_BATCH: usize = 1024;
+const ITEMS_IN_A_BATCH: usize = 2048;
+const ITEMS_PREFETCHED: usize = 32;
 /// Buffers that have held more than this are not kept.
 const MOST_KEPT_BYTES: usize = 256 << 10;
 /// The first byte of a patch says how its items are encoded. Their number and their places follow, and then they do.
@@ -35,55 +37,114 @@ const AS_CHECKED_COLUMNS: u8 = 2;
 
 #[derive(Clone, Default)]
 pub(super) struct Column {
-    /// Oldest first. Their places are known only while the sheet is in memory.
-    patches: Vec<(Blob, Bitmap)>,
+    /// Oldest first.
+    patches: Vec<Patch>,
+    /// How many places the patches were last right about. This and the owners are known only while the sheet is in memory.
+    len: usize,
+    /// For each of those, the id of the patch that counts. Empty if that is 0 for all.
+    owners: Vec<u8>,
     /// The places whose items are not as the patches have them.
     pub stale: Bitmap,
 }
 
+#[derive(Clone)]
+struct Patch {
+    blob: Blob,
+    id: u8,
+    bytes: usize,
+    items: usize,
+    /// How many of them count.
+    live: usize,
+}
+
 impl Column {
     pub fn of(blobs: impl IntoIterator<Item = Blob>) -> Column {
-        Column { patches: blobs.into_iter().map(|blob| (blob, Bitmap::default())).collect(), stale: Bitmap::default() }
+        let patch = |(blob, id): (Blob, u8)| Patch { bytes: blob.len(), blob, id, items: 0, live: 0 };
+        Column { patches: blobs.into_iter().zip(0..).map(patch).collect(), ..Column::default() }
     }
 
     pub fn blobs(&self) -> impl ExactSizeIterator<Item = Blob> {
-        self.patches.iter().map(|(blob, _)| blob.clone())
+        self.patches.iter().map(|patch| patch.blob.clone())
     }
 
-    /// Gives each patch its `places`. The rest forget theirs.
+    /// Gives each patch its `places`. With none, all forget theirs.
     pub fn set_places(&mut self, places: Vec<Bitmap>) {
-        let mut places = places.into_iter();
-        self.patches.iter_mut().for_each(|patch| patch.1 = places.next().unwrap_or_default());
+        (self.len, self.owners) = (places.iter().map(Bitmap::end).max().unwrap_or(0), Vec::new());
+        let mut unowned = Bitmap::full(self.len);
+        for (id, (patch, places)) in self.patches.iter_mut().zip(&places).enumerate().rev() {
+            let live = unowned.extract(places);
+            (patch.id, patch.items, patch.live) = (id as u8, places.count(), live.count());
+            set_owner(&mut self.owners, self.len, &live, patch.id);
+        }
+        set_owner(&mut self.owners, self.len, &unowned, NO_PATCH);
     }
 
     /// Makes the patches right about the first `len` places, with one more that `write` makes.
+    ///
+    /// With short epochs that happens to every sheet every second, so the work follows the changes and not the patches.
     pub fn save(&mut self, len: usize, write: &mut dyn FnMut(&Bitmap) -> Blob) {
-        let mut unsaved = Bitmap::full(len);
-        let mut written = unsaved.extract(&std::mem::take(&mut self.stale));
-        let mut live = Vec::from_iter(self.patches.iter().rev().map(|(_, places)| unsaved.extract(places)));
-        live.reverse();
-        written.add(&unsaved);
-        let (changes, mut counts) = (written.count(), Vec::from_iter(live.iter().map(Bitmap::count)));
-        counts.retain(|&count| count > 0);
+        if len > 0 && len == self.len && self.stale.is_empty() {
+            return;
+        }
+        let mut written = Bitmap::full(len).extract(&std::mem::take(&mut self.stale));
+        (self.len..len).for_each(|place| written.insert(place));
+        let (changes, mut died) = (written.count(), [0; 256]);
+        if self.owners.is_empty() {
+            died[0] = changes + self.len - len;
+        } else {
+            let owners = written.iter().chain(len..self.len).filter_map(|place| self.owners.get(place));
+            owners.for_each(|&id| died[usize::from(id)] += 1);
+        }
+        self.len = len;
+        self.owners.truncate(len);
+        self.give_up_patches(&died, changes, &mut written);
+        let items = written.count();
+        if items == len {
+            self.owners = Vec::new();
+        }
+        if items > 0 {
+            let is_free = |id: &u8| self.patches.iter().all(|patch| patch.id != *id);
+            let (id, blob) =
+                (if items == len { 0 } else { (1..NO_PATCH).find(is_free).expect("there are few") }, write(&written));
+            set_owner(&mut self.owners, len, &written, id);
+            self.patches.push(Patch { bytes: blob.len(), blob, id, items, live: items });
+        }
+    }
+
+    /// Drops the patches that are not worth keeping, now that so many items of each id have `died`.
+    /// Those of their items that count join the `changes` that are to be `written`.
+    fn give_up_patches(&mut self, died: &[usize; 256], changes: usize, written: &mut Bitmap) {
+        self.patches.iter_mut().for_each(|patch| patch.live -= died[usize::from(patch.id)]);
+        self.patches.retain(|patch| patch.live > 0);
         let mut most_given_up = changes / DWARFED;
-        if changes > 0 && counts.len() >= MOST_PATCHES {
+        if changes > 0 && self.patches.len() >= MOST_PATCHES {
             reached("column-has-too-many-patches");
+            let mut counts = Vec::from_iter(self.patches.iter().map(|patch| patch.live));
             most_given_up = most_given_up.max(*counts.select_nth_unstable(MOST_PATCHES / 3).1);
         }
-        let mut live = live.into_iter();
-        self.patches.retain(|(blob, places)| {
-            let live = live.next().expect("each patch has its places");
-            let (count, all) = (live.count(), places.count());
-            let is_trifle = changes > 0 && blob.len() * count < TRIFLE_BYTES * all;
-            let is_kept = count > most_given_up && count * WASTE >= all && !is_trifle;
+        self.patches.retain(|&Patch { id, bytes, items, live, .. }| {
+            let is_trifle = changes > 0 && bytes * live < TRIFLE_BYTES * items;
+            // Keys that changed together tend to do so again, give or take an epoch. So the rest of these may die next.
+            let is_dying = 2 * died[usize::from(id)] >= items && changes > live && live * DWARFED >= items;
+            let is_kept = live > most_given_up && (live * WASTE >= items || is_dying) && !is_trifle;
             if !is_kept && !planted("patch-is-dropped-with-its-items") {
-                written.add(&live);
+                if self.owners.is_empty() {
+                    *written = Bitmap::full(self.len)
+                } else {
+                    written.add_matches(&self.owners, id)
+                }
             }
             is_kept
         });
-        if !written.is_empty() {
-            self.patches.push((write(&written), written));
-        }
+    }
+}
+
+/// Notes that the patch `id` has `places`. Those of 0 need no note if no other patch has had them.
+fn set_owner(owners: &mut Vec<u8>, len: usize, places: &Bitmap, id: u8) {
+    if id > 0 && !places.is_empty() {
+        owners.reserve_exact(len - owners.len());
+        owners.resize(len, 0);
+        places.iter().for_each(|place| owners[place] = id);
     }
 }
 
@@ -196,9 +257,11 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
     /// `None` if the type does not come back from columns. It may from rows, which leave it freer in how it reads.
     fn write_columns<'a>(&mut self, item: impl Fn(&i64) -> &'a T) -> Option<()> {
         let (Buffers { packer, unpacker, places, bytes }, mut read) = (&mut self.buffers, Vec::new());
+        let mut ahead = places.iter().map(|place| prefetch(item(place)));
+        ahead.by_ref().take(ITEMS_PREFETCHED).for_each(drop);
         for batch in places.chunks(ITEMS_IN_A_BATCH) {
             let (start, items) = (bytes.len(), batch.iter().map(&item));
-            packer.extend(items.clone()).ok()?;
+            packer.extend(items.clone().inspect(|_| _ = ahead.next())).ok()?;
             packer.finish(bytes);
             if self.assurance != Assurance::Full {
                 read.clear();

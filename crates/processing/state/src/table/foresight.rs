@@ -9,7 +9,7 @@ use weir_catalog::Key;
 
 use super::{Entry, Table};
 use crate::pages::{PageId, Spot};
-use crate::prefetch::prefetch;
+use weir_packed::prefetch;
 
 /// How many keys apart the steps of [`Table::look_ahead`] are. Working through this many outlasts a cache miss.
 const LOOK_AHEAD_STRIDE: usize = 16;
@@ -40,11 +40,10 @@ impl<K: Key, V> Table<K, V> {
         ahead(2 * LOOK_AHEAD_STRIDE).for_each(|turn| sheets[spots[turn].page.index()].index.prefetch(spots[turn].hash));
         for turn in ahead(LOOK_AHEAD_STRIDE) {
             let Spot { page, hash } = spots[turn];
-            let place = sheets[page.index()].index.guess(hash);
-            if let Some(entry) = sheets[page.index()].entries.get(place) {
-                prefetch(entry);
-                sheets[page.index()].changed.prefetch(place);
-            }
+            let (sheet, place) = (&sheets[page.index()], sheets[page.index()].index.guess(hash));
+            // A new key goes after the last.
+            prefetch(sheet.entries.as_ptr().wrapping_add(place.min(sheet.entries.len())));
+            sheet.changed.prefetch(place);
             self.foresight.0[turn % (2 * LOOK_AHEAD_STRIDE)] = (page, place as u32);
         }
     }

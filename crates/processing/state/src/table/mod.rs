@@ -33,7 +33,7 @@ pub use self::snapshot::TableSnapshot;
 pub use self::weight::heap_bytes;
 use crate::StateError;
 use crate::pages::{Address, Addresses, PageId, Pages, Spot};
-use crate::prefetch::prefetch;
+use weir_packed::prefetch;
 
 /// A sheet tells its page of a change in size once that is more than this part of it.
 const WORTH_REPORTING: usize = 64;

@@ -4,7 +4,7 @@
 //! key's bucket ahead of time, and with millions of keys the cache misses are nearly the whole cost.
 
 use crate::index::Hash32;
-use crate::prefetch::prefetch;
+use weir_packed::prefetch;
 
 const GROUP: usize = 8;
 /// How many buckets of a group may be used on average, before the index has to be built anew.
@@ -65,7 +65,13 @@ impl Places {
     /// The place with this hash that `is_match` accepts. It may be asked about any number.
     #[inline(always)]
     pub fn find(&self, hash: Hash32, is_match: impl Fn(usize) -> bool) -> Option<usize> {
-        Some(self.guess(hash)).filter(|&place| is_match(place)).or_else(|| Some(self.search(hash, &is_match)?.2))
+        let guess = self.guess(hash);
+        let is_absent = || guess == u32::MAX as usize && self.groups[self.home(hash)].0[GROUP - 1] == 0;
+        match is_match(guess) {
+            true => Some(guess),
+            false if is_absent() => None,
+            false => Some(self.search(hash, &is_match)?.2),
+        }
     }
 
     /// Adds a place that it does not have yet. It must not be full.

@@ -51,8 +51,8 @@ impl TableSnapshot {
     pub fn finish(self) -> (TableManifest, Holds) {
         let mut holds = std::collections::BTreeMap::new();
         let mut locate = |blob: Blob| {
-            let (span, hold) = blob.written().expect("a snapshot is flushed before it is finished");
-            holds.insert(span.extent, hold);
+            let span = blob.span().expect("a snapshot is flushed before it is finished");
+            holds.entry(span.extent).or_insert_with(|| blob.holds());
             span
         };
         let sheets = self.0.into_iter().map(|sheet| sheet.map(&mut locate)).collect();
@@ -88,7 +88,7 @@ impl<K: Key, V> Table<K, V> {
         for page in self.page_ids() {
             let sheet = &mut self.sheets[page.index()];
             assert!(sheet.frozen.is_none(), "the last snapshot has not been taken");
-            sheet.values.stale.add(&std::mem::take(&mut sheet.changed));
+            sheet.changed.move_to(&mut sheet.values.stale);
             sheet.marked = Bitmap::default();
             let range = self.pages.range(page);
             sheet.frozen = (!sheet.is_saved()).then_some(range);

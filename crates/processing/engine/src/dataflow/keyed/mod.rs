@@ -76,7 +76,7 @@ impl<O: Operator> KeyedNode<O> {
 
     fn run(&self, work: impl FnOnce(&mut Runner<O>) -> Result<usize> + 'static) -> Result<Step> {
         let runner = self.runner.clone();
-        let work = Box::new(move || work(&mut runner.borrow_mut()));
+        let work = move || work(&mut runner.borrow_mut());
         self.coroutine.borrow_mut().start(&self.context, work).inspect(|&step| self.hold_current_page(step))
     }
 

@@ -1,7 +1,9 @@
-/// Asks the processor to bring `value` into its cache, and does not wait for it.
+//! Hints for the processor's cache.
+
+/// Asks the processor to bring `value` into its cache, and does not wait for it. It need not exist.
 #[inline(always)]
-pub(crate) fn prefetch<T>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
+pub fn prefetch<T>(value: *const T) {
+    let start = value.cast::<u8>();
     line(start);
     // It may straddle cache lines. Of a large value, only the start is worth the bandwidth.
     if size_of::<T>() > 64 {
@@ -16,8 +18,8 @@ pub(crate) fn prefetch<T>(value: &T) {
 ///
 /// The processor does not see writes coming that take turns among many buffers, and soon stalls behind them.
 #[inline(always)]
-pub(crate) fn prefetch_growth(buffer: &[u8]) {
-    line(buffer.as_ptr_range().end.wrapping_add(192));
+pub fn prefetch_growth<T>(buffer: &[T], bytes_ahead: usize) {
+    line(buffer.as_ptr_range().end.cast::<u8>().wrapping_add(bytes_ahead));
 }
 
 #[cfg(target_arch = "x86_64")]
