@@ -9,13 +9,16 @@ use weir_packed::{Error, join_wide, pack, put_varint, split_wide, take_varint, u
 use crate::column::{Column, Strings, Values};
 
 /// One packed integer for each value.
-const WORDS: u8 = 0;
+pub(super) const WORDS: u8 = 0;
 /// Two columns of those, for 128 bits.
 const WIDE: u8 = 1;
 /// Packed lengths, and then the bytes.
 const STRINGS: u8 = 2;
 /// The distinct strings, and then which of them each row has.
 const DICTIONARY: u8 = 3;
+/// Multiples of another column's values, or of its factors. Only a [whole](super::whole) file has these.
+pub(super) const OF_VALUES: u8 = 4;
+pub(super) const OF_FACTORS: u8 = 5;
 
 /// No file has this much in one column, and a column's 32-bit offsets hold it.
 const MOST_STRING_BYTES: usize = 1 << 30;
@@ -72,6 +75,10 @@ pub(super) fn take(bytes: &mut &[u8], kind: ColumnType, rows: usize) -> Result<C
         _ => return Err(Error::Invalid),
     };
     Ok(Column { values, nulls })
+}
+
+pub(super) fn is_integers(kind: ColumnType) -> bool {
+    matches!(kind, ColumnType::BigInt | ColumnType::Timestamp | ColumnType::Numeric { .. })
 }
 
 /// Makes numerics of integers that stand for them.

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{File, TableSchema};
 
-use super::chunk::{self, widen};
+use super::chunk::widen;
 use super::released::Parquet;
 use super::sections::{Kind, Sections};
+use super::whole::ColumnReader;
 use super::{Chunk, Contents, Lacking, Listed, epoch_position, stored_columns};
 use crate::column::{Column, Pick, Values};
 use crate::error::ReadError;
@@ -35,6 +36,20 @@ enum Encoded {
         start: usize,
         chunks: Arc<[Chunk]>,
     },
+}
+
+impl Encoded {
+    /// The bytes of a column, if they have been read.
+    fn section(&self, position: usize) -> Option<&[u8]> {
+        match self {
+            Encoded::Nothing | Encoded::Released(_) => None,
+            Encoded::Whole(sections) => sections.get(position).map(|bytes| &bytes[..]),
+            Encoded::Part { bytes, start, chunks } => {
+                let own = &chunks.get(position)?.bytes;
+                bytes.get((own.start as usize).checked_sub(*start)?..)?.get(..own.len())
+            }
+        }
+    }
 }
 
 impl OpenFile {
@@ -144,18 +159,14 @@ impl OpenFile {
                     return Ok(self.columns[position].insert(Column::nulls(kind, self.rows)));
                 };
                 let column = match &self.encoded {
-                    Encoded::Nothing => unreachable!("a file without bytes has all the columns that it needs"),
                     Encoded::Released(parquet) => parquet.column(place, kind, self.rows)?,
-                    Encoded::Whole(sections) => chunk::take(&mut &sections[place][..], kind, self.rows)?,
-                    Encoded::Part { bytes, start, chunks } => {
-                        match (chunks[position].constant(), &chunks[position].bytes) {
-                            (Some(value), _) => Values::Integers(vec![value; self.rows]).into(),
-                            (None, own) => chunk::take(
-                                &mut &bytes[own.start as usize - start..own.end as usize - start],
-                                kind,
-                                self.rows,
-                            )?,
-                        }
+                    Encoded::Part { chunks, .. } if let Some(value) = chunks[position].constant() => {
+                        Values::Integers(vec![value; self.rows]).into()
+                    }
+                    encoded => {
+                        // Chunks have been filled up. A column refers only to those before the gap.
+                        let section = if matches!(encoded, Encoded::Part { .. }) { position } else { place };
+                        ColumnReader { section: &|it| encoded.section(it), rows: self.rows }.take(section, kind)?
                     }
                 };
                 widen(Cow::Owned(column), kind).into_owned()

@@ -7,7 +7,8 @@ use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{Bounds, File, TableSchema};
 
 use super::sections::{Kind, Sections};
-use super::{Chunk, Listed, chunk, epoch_position};
+use super::whole::ColumnWriter;
+use super::{Chunk, Listed, epoch_position};
 use crate::column::{Column, Values};
 use crate::order::{Keys, ranks_of};
 
@@ -39,10 +40,14 @@ pub(crate) fn encode(schema: &TableSchema, mut columns: &[Column], tokenizer: &T
     }
     let expected_bytes = columns.iter().map(Column::bytes).sum::<usize>() / 2;
     let (mut sections, mut chunks) = (Sections::new(Kind::Whole, file.rows as usize, expected_bytes), Vec::new());
-    for column in columns {
-        let bytes = sections.add(|out| chunk::put(column, out));
+    let (mut writer, mut starts) = (ColumnWriter::default(), Vec::new());
+    for (position, column) in columns.iter().enumerate() {
+        let mut first_needed = position;
+        let bytes = sections.add(|out| first_needed = writer.put(column, position < schema.key_columns, out));
+        starts.push(bytes.start);
         chunks.extend(is_merged.then(|| Chunk {
             bytes,
+            first_needed_byte: starts[first_needed],
             has_nulls: !column.nulls.is_empty(),
             values: range_of(column),
         }));

@@ -28,6 +28,8 @@ pub(crate) struct Listed {
 pub(crate) struct Chunk {
     /// Where it lies in the file.
     pub bytes: Range<u32>,
+    /// Where the columns begin that it takes to decode it. As a rule that is where it does.
+    pub first_needed_byte: u32,
     pub has_nulls: bool,
     /// A range around its values, if they are integers or times.
     pub values: Option<Bounds<i64>>,
@@ -59,7 +61,7 @@ impl Listed {
         }
         let chunks =
             positions.iter().filter_map(|&position| self.chunks.get(position)).filter(|it| !it.bytes.is_empty());
-        let ranges = chunks.filter(|chunk| chunk.constant().is_none()).map(|chunk| chunk.bytes.clone());
+        let ranges = chunks.filter(|chunk| chunk.constant().is_none()).map(|it| it.first_needed_byte..it.bytes.end);
         let all = ranges.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end)).unwrap_or_default();
         all.start.into()..all.end.into()
     }

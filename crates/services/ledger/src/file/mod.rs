@@ -18,6 +18,7 @@ mod sections;
 mod sink;
 #[cfg(test)]
 mod tests;
+mod whole;
 
 pub use index::show_formats;
 

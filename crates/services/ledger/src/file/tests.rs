@@ -202,3 +202,26 @@ fn a_file_of_rows_that_are_alike_takes_no_more_memory_than_its_length() {
     let bytes = file.bytes.try_into_mut().unwrap();
     assert!(bytes.capacity() <= bytes.len(), "a file of {} bytes takes {}", bytes.len(), bytes.capacity());
 }
+
+#[test]
+fn a_merged_file_stores_charges_as_their_prices_and_each_column_is_read_from_its_own_part() {
+    let schema = TableSchema::new("bills").key("id", BigInt).column("units", BigInt);
+    let schema = schema.column("charge", Numeric { scale: 2 }).column("posted", Numeric { scale: 2 });
+    let random = &mut SmallRng::seed_from_u64(1);
+    let rows = Vec::from_iter((0..4000).map(|id| {
+        let (price, units) = (1 + 7919 * random.random_range(4..20i64).pow(2), random.random_range(0..1 << 16));
+        let [charge, posted] = [units, units % 256].map(|units| Value::Numeric((units * price + id % 97 / 96).into()));
+        vec![Value::Integer(id), Value::Integer(units), charge, posted, Value::Integer(1 + id % 2)]
+    }));
+    let kinds = super::stored_columns(&schema).enumerate();
+    let columns = Vec::from_iter(kinds.map(|(at, (_, kind))| column(kind, rows.iter().map(|row| &row[at]).collect())));
+    let EncodedFile { bytes, listed } = encode(&schema, &columns, &Tokenizer::new(1));
+    assert!(bytes.len() < 4000 * 9 / 2, "{} bytes", bytes.len());
+    for position in 0..columns.len() {
+        let part = listed.bytes_of(&[position]);
+        let part = bytes.slice(part.start as usize..part.end as usize);
+        let mut file = OpenFile::new(&schema, &listed, &[position], part).unwrap();
+        let column = file.load(&schema, position).unwrap();
+        assert!((0..rows.len()).all(|row| column.value(row) == rows[row][position]), "column {position}");
+    }
+}

@@ -4,16 +4,17 @@
 //! it misses the processor's cache once, and not once for each column.
 
 use std::borrow::Cow;
-use std::hint::black_box;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::ledger::ColumnType;
+use weir_packed::{prefetch, prefetch_growth};
 
 use crate::column::{Batch, Column, Strings, Values};
 use crate::file::{FILE_ROWS, FILE_STRING_BYTES};
 
 /// So many rows stay in the nearest cache while one column after another is taken from them.
-const GROUP_ROWS: usize = 128;
+const GROUP_ROWS: usize = 64;
 /// A string's word is its place among the spilled bytes, above its length.
 const LENGTH_BITS: u32 = 24;
 
@@ -77,6 +78,7 @@ impl Cells {
 
     #[inline]
     pub fn finish_row(&mut self) {
+        prefetch_growth(&self.words, 1024);
         (self.rows, self.finished_bytes) = (self.rows + 1, self.spilled.len());
     }
 
@@ -99,6 +101,12 @@ impl Cells {
         self.words.shrink_to(2 * self.words.len());
         self.spilled.shrink_to(2 * self.spilled.len());
         self.nulls.iter_mut().for_each(|nulls| nulls.shrink_to(2 * nulls.len()));
+    }
+
+    /// The first column of `rows`.
+    pub fn first_column(&self, rows: Range<usize>) -> Column {
+        let all = self.words[rows.start * self.kinds.len()..rows.end * self.kinds.len()].chunks_exact(self.kinds.len());
+        self.values(0, all.map(|row| row[0]).collect()).into()
     }
 
     /// The first `count` columns of `rows`.
@@ -150,10 +158,14 @@ impl Cells {
     fn transpose(&self, rows: &[u32], count: usize) -> Vec<Vec<i64>> {
         let width = self.kinds.len();
         let mut columns: Vec<Vec<i64>> = (0..count).map(|_| Vec::with_capacity(rows.len())).collect();
+        let mut later = rows.chunks(GROUP_ROWS).skip(1);
         for group in rows.chunks(GROUP_ROWS) {
-            // A row may straddle two cache lines. Loading both its ends in one short loop lets all the misses overlap.
-            let starts = group.iter().map(|&row| (row as usize).wrapping_mul(width));
-            black_box(starts.fold(0, |all, start| all ^ self.words[start] ^ self.words[start.wrapping_add(count - 1)]));
+            for &row in later.next().unwrap_or_default() {
+                // A row may straddle two cache lines.
+                let start = self.words.as_ptr().wrapping_add((row as usize).wrapping_mul(width));
+                prefetch(start);
+                prefetch(start.wrapping_add(count - 1));
+            }
             for (position, column) in columns.iter_mut().enumerate() {
                 let words = &self.words[position..];
                 column.extend(group.iter().map(|&row| words[(row as usize).wrapping_mul(width)]));

@@ -22,9 +22,9 @@ pub(super) async fn in_order<'a>(
         return Box::new(consecutive(cells.rows(), BUCKET_ROWS));
     }
     let mut all_tokens = Vec::with_capacity(cells.rows());
-    for rows in consecutive(cells.rows(), STEP_ROWS) {
+    for start in (0..cells.rows()).step_by(STEP_ROWS) {
         host.yield_now().await;
-        all_tokens.extend(tokens(&cells.keys(&rows, 1)[0], &tokenizer));
+        all_tokens.extend(tokens(&cells.first_column(start..cells.rows().min(start + STEP_ROWS)), &tokenizer));
     }
     let keys = move |rows: &[u32]| cells.keys(rows, key_columns);
     let buckets = deal(host, &all_tokens).await;

@@ -13,8 +13,9 @@ use super::pairing::{Pairing, Part};
 use super::recipe::{Before, Needs, Recipe};
 use super::{Contents, DERIVED, FRESH, SAME};
 use crate::column::{Column, Values};
-use crate::file::chunk::{self, widen};
+use crate::file::chunk::{is_integers, widen};
 use crate::file::sections::{Kind, Sections};
+use crate::file::whole::ColumnReader;
 use crate::file::{epoch_position, stored_columns};
 
 /// Decodes the files of a chain, one after another.
@@ -67,11 +68,12 @@ impl<'a> ChainReader<'a> {
             links.push(Link::new(rows, &sections, &mut needs)?);
         }
         let (all, sections) = sections(0, &mut needs)?;
-        let mut keys = needs[0].values.then(|| chunk::take(&mut &*sections[0], kinds[0], all)).transpose()?;
+        let whole = ColumnReader { section: &|position| sections.get(position).copied(), rows: all };
+        let mut keys = needs[0].values.then(|| whole.take(0, kinds[0])).transpose()?;
         let rows = Part { wanted: keys.as_ref().map_or(0..all, pick), all };
         let column = |position: usize| match keys.take() {
             Some(keys) => Ok(rows.of(keys)),
-            None if needs[position].values => rows.take_column(sections[position], kinds[position]),
+            None if needs[position].values => whole.take(position, kinds[position]).map(|column| rows.of(column)),
             None => Ok(unused()),
         };
         let columns = (0..kinds.len()).map(column).collect::<Result<_, _>>()?;
@@ -142,10 +144,6 @@ impl<'a> Link<'a> {
 
 fn unused() -> Column {
     Column::empty(ColumnType::BigInt)
-}
-
-fn is_integers(kind: ColumnType) -> bool {
-    matches!(kind, ColumnType::BigInt | ColumnType::Timestamp | ColumnType::Numeric { .. })
 }
 
 /// A reader's numerics stay wide after the last wide one has left the chain, where the writer has integers again.
