@@ -10,12 +10,13 @@ use crate::validate::Price;
 
 const SLOT_BITS: u32 = 10;
 
-pub struct KnownPrices(Box<[(Tariff, Interval, Price); 1 << SLOT_BITS]>);
+/// Each slot has two prices, or two common ones that share it would keep pushing each other out.
+pub struct KnownPrices(Box<[[(Tariff, Interval, Price); 2]; 1 << SLOT_BITS]>);
 
 impl Default for KnownPrices {
     /// No valid record names a negative tariff.
     fn default() -> Self {
-        KnownPrices(Box::new([(Tariff(-1), Interval(0), 0); 1 << SLOT_BITS]))
+        KnownPrices(Box::new([[(Tariff(-1), Interval(0), 0); 2]; 1 << SLOT_BITS]))
     }
 }
 
@@ -30,9 +31,11 @@ impl KnownPrices {
     ) -> Result<Option<Price>, Interrupt> {
         let hash = (tariff.0 as u64 ^ u64::from(interval.0) << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let slot = &mut self.0[(hash >> (64 - SLOT_BITS)) as usize];
-        if (slot.0, slot.1) == (tariff, interval) {
-            return Ok(Some(slot.2));
+        let is_second = (slot[1].0 == tariff) & (slot[1].1 == interval);
+        let likely = slot[usize::from(is_second)];
+        if (likely.0, likely.1) == (tariff, interval) {
+            return Ok(Some(likely.2));
         }
-        Ok(look_up()?.inspect(|&price| *slot = (tariff, interval, price)))
+        Ok(look_up()?.inspect(|&price| *slot = [(tariff, interval, price), slot[0]]))
     }
 }

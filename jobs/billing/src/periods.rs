@@ -1,6 +1,5 @@
 //! What holds for stretches of time that must not overlap: a meter's contracts, or a tariff's prices.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize, Serializer};
@@ -24,28 +23,26 @@ pub struct Period<T> {
 pub struct Periods<T> {
     earlier: Earlier<T>,
     last: Option<Period<T>>,
-    /// Where the last look-up ended, which is where the next is likely to.
-    #[serde(skip)]
-    hint: Cell<u32>,
 }
+
+/// Many meters have no earlier period, and all take less memory and fewer cache misses if these lie apart.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(from = "Vec<Period<T>>")]
+struct Earlier<T>(Option<Box<Several<T>>>);
 
 /// A vector is smallest, and quickest to read. But filling one from the back takes quadratic time, and the order is the
 /// producer's choice. Both forms are saved as a list.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(from = "Vec<Period<T>>")]
-enum Earlier<T> {
+#[derive(Clone, Debug)]
+enum Several<T> {
     List(Vec<Period<T>>),
-    #[expect(clippy::box_collection, reason = "in place, it would make every meter's state larger")]
-    Tree(Box<BTreeMap<Interval, Period<T>>>),
+    Tree(BTreeMap<Interval, Period<T>>),
 }
 
 impl<T: Copy> Periods<T> {
     /// The terms that hold in `interval`.
     #[inline]
     pub fn at(&self, interval: Interval) -> Option<T> {
-        let covers = |period: &&Period<T>| period.from <= interval && interval < period.until;
-        let likely = self.earlier.listed().get(self.hint.get() as usize).or(self.last.as_ref());
-        likely.filter(covers).or_else(|| self.last_beginning_by(interval).filter(covers)).map(|period| period.terms)
+        self.last_beginning_by(interval).filter(|period| interval < period.until).map(|period| period.terms)
     }
 
     /// Adds `period`, unless it overlaps another. Says whether it did.
@@ -62,22 +59,19 @@ impl<T: Copy> Periods<T> {
         true
     }
 
+    #[inline]
     fn last_beginning_by(&self, interval: Interval) -> Option<&Period<T>> {
-        let place = match (self.last, &self.earlier) {
-            (Some(last), earlier) if last.from <= interval => earlier.listed().len(),
-            (_, Earlier::List(list)) => list.partition_point(|period| period.from <= interval).checked_sub(1)?,
-            (_, Earlier::Tree(tree)) => return tree.range(..=interval).next_back().map(|(_, period)| period),
-        };
-        self.hint.set(place as u32);
-        self.earlier.listed().get(place).or(self.last.as_ref())
+        let last = self.last.as_ref().filter(|last| last.from <= interval);
+        last.or_else(|| self.earlier.0.as_ref()?.last_beginning_by(interval))
     }
 }
 
 impl<T> HeapSize for Periods<T> {
     fn heap_bytes(&self) -> usize {
-        match &self.earlier {
-            Earlier::List(list) => list.capacity() * size_of::<Period<T>>(),
-            Earlier::Tree(tree) => tree_bytes(tree),
+        match self.earlier.0.as_deref() {
+            None => 0,
+            Some(Several::List(list)) => size_of::<Several<T>>() + list.capacity() * size_of::<Period<T>>(),
+            Some(Several::Tree(tree)) => size_of::<Several<T>>() + tree_bytes(tree),
         }
     }
 }
@@ -87,47 +81,57 @@ pub fn tree_bytes<K, V>(tree: &BTreeMap<K, V>) -> usize {
     tree.len().div_ceil(6) * 11 * size_of::<(K, V)>()
 }
 
-impl<T> Earlier<T> {
-    /// Those that a hint can point to.
-    #[inline]
-    fn listed(&self) -> &[Period<T>] {
+impl<T> Several<T> {
+    fn last_beginning_by(&self, interval: Interval) -> Option<&Period<T>> {
         match self {
-            Earlier::List(list) => list,
-            Earlier::Tree(_) => &[],
+            Several::List(list) => {
+                // Prices tend to change at a steady pace, and a search of them all would miss the cache at every step.
+                let (first, last) = (list.first()?.from.0, list.last()?.from.0);
+                let share = f64::from(interval.0.checked_sub(first)?) / f64::from((last - first).max(1));
+                let likely = (share.min(1.0) * (list.len() - 1) as f64) as usize;
+                let near = &list[likely.saturating_sub(2)..list.len().min(likely + 3)];
+                let covering = near.iter().find(|period| (period.from..period.until).contains(&interval));
+                covering.or_else(|| list[..list.partition_point(|period| period.from <= interval)].last())
+            }
+            Several::Tree(tree) => tree.range(..=interval).next_back().map(|(_, period)| period),
         }
     }
+}
 
+impl<T> Earlier<T> {
     fn insert(&mut self, period: Period<T>) {
-        match self {
-            Earlier::List(list) => {
+        let several = &mut **self.0.get_or_insert_with(|| Box::new(Several::List(Vec::new())));
+        match several {
+            Several::List(list) => {
                 let place = list.partition_point(|other| other.from < period.from);
                 list.insert(place, period);
                 if list.len() - place > MOST_SHIFTED {
-                    *self = Earlier::Tree(Box::new(list.drain(..).map(|period| (period.from, period)).collect()));
+                    *several = Several::Tree(list.drain(..).map(|period| (period.from, period)).collect());
                 }
             }
-            Earlier::Tree(tree) => _ = tree.insert(period.from, period),
+            Several::Tree(tree) => _ = tree.insert(period.from, period),
         }
     }
 }
 
 impl<T> Default for Earlier<T> {
     fn default() -> Self {
-        Earlier::List(Vec::new())
+        Earlier(None)
     }
 }
 
 impl<T> From<Vec<Period<T>>> for Earlier<T> {
     fn from(list: Vec<Period<T>>) -> Self {
-        Earlier::List(list)
+        Earlier((!list.is_empty()).then(|| Box::new(Several::List(list))))
     }
 }
 
 impl<T: Serialize> Serialize for Earlier<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self {
-            Earlier::List(list) => list.serialize(serializer),
-            Earlier::Tree(tree) => serializer.collect_seq(tree.values()),
+        match self.0.as_deref() {
+            None => serializer.collect_seq(std::iter::empty::<&Period<T>>()),
+            Some(Several::List(list)) => list.serialize(serializer),
+            Some(Several::Tree(tree)) => serializer.collect_seq(tree.values()),
         }
     }
 }
@@ -141,8 +145,8 @@ mod tests {
     }
 
     #[test]
-    fn the_tree_costs_a_meter_no_memory() {
-        assert_eq!(size_of::<Earlier<u32>>(), size_of::<Vec<Period<u32>>>());
+    fn earlier_periods_cost_a_meter_one_word() {
+        assert_eq!(size_of::<Earlier<u32>>(), size_of::<usize>());
     }
 
     /// In a sorted vector this moves over a hundred terabytes.
