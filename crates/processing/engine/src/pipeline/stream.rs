@@ -130,15 +130,12 @@ impl<T: 'static> Stream<T> {
         self.feed("combine_by", move |batch| {
             let mut combiner = node.combiner.borrow_mut();
             node.shuffle.send(|router| {
-                for (key, value) in batch.drain(..).map(&mut split) {
-                    combiner.add(
-                        key,
-                        value,
-                        &merge,
-                        #[inline(always)]
-                        |token, key, value| router.send(token, key, value),
-                    );
-                }
+                combiner.add(
+                    batch.drain(..).map(&mut split),
+                    &merge,
+                    #[inline(always)]
+                    |token, key, value| router.send(token, key, value),
+                );
             });
         });
         keyed
