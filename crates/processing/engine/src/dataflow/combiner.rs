@@ -1,7 +1,4 @@
-use std::hint::select_unpredictable;
-
 use weir_catalog::{Key, Token, Tokenizer};
-use weir_packed::prefetch;
 
 /// Small enough to stay in the processor's cache.
 const MOST_SLOTS: usize = 4096;
@@ -19,8 +16,6 @@ pub(crate) struct Combiner<K, V> {
     tokenizer: Tokenizer,
     doors: Vec<Door>,
     slots: Vec<Option<(K, V)>>,
-    /// The records in hand, each with its token and the hash of its key.
-    batch: Vec<(K, V, Token, u32)>,
 }
 
 /// Who sits in a slot and who last asked to, each by a few bits of its hash.
@@ -49,46 +44,28 @@ impl Door {
 
 impl<K: Key, V> Combiner<K, V> {
     pub fn new(tokenizer: Tokenizer) -> Combiner<K, V> {
-        let mut combiner = Combiner { tokenizer, doors: Vec::new(), slots: Vec::new(), batch: Vec::new() };
+        let mut combiner = Combiner { tokenizer, doors: Vec::new(), slots: Vec::new() };
         combiner.resize(0);
         combiner
     }
 
-    /// Takes `records` in, and calls `send` with those that have to be sent now.
+    /// Takes a record in, and calls `send` with one that has to be sent now, if any.
     #[inline(always)]
-    pub fn add(
-        &mut self,
-        records: impl Iterator<Item = (K, V)>,
-        merge: impl Fn(&mut V, V),
-        mut send: impl FnMut(Token, K, V),
-    ) {
-        let (tokenizer, doors, slots) = (self.tokenizer, &mut self.doors[..], &mut self.slots[..]);
-        let last = doors.len() - 1;
-        let split = |hash: u32| (hash as usize & last, (hash >> 16) as u16);
-        // The job's state keeps pushing the doors and the slots out of the cache, and each branch below would wait for them.
-        self.batch.extend(records.map(|(key, value)| {
-            let token = key.token(&tokenizer);
-            let hash = key.whole_hash(token, &tokenizer) as u32;
-            prefetch(&doors[split(hash).0].resident);
-            (key, value, token, hash)
-        }));
-        for (place, tag) in self.batch.iter().map(|record| split(record.3)) {
-            prefetch(slots.as_ptr().wrapping_add(select_unpredictable(doors[place].resident == tag, place, 0)));
-        }
-        for (key, value, token, hash) in self.batch.drain(..) {
-            let (place, tag) = split(hash);
-            let door = &mut doors[place];
-            if door.resident == tag
-                && let Some((resident, sum)) = &mut slots[place]
-                && *resident == key
-            {
-                merge(sum, value);
-                door.credit = (door.credit + 1).min(MOST_CREDIT);
-            } else if !door.admits(tag) {
-                send(token, key, value);
-            } else if let Some((key, sum)) = slots[place].replace((key, value)) {
-                send(key.token(&tokenizer), key, sum);
-            }
+    pub fn add(&mut self, key: K, value: V, merge: impl Fn(&mut V, V), mut send: impl FnMut(Token, K, V)) {
+        let token = key.token(&self.tokenizer);
+        let hash = key.whole_hash(token, &self.tokenizer);
+        let (place, tag) = (hash as usize & (self.doors.len() - 1), (hash >> 16) as u16);
+        let door = &mut self.doors[place];
+        if door.resident == tag
+            && let Some((resident, sum)) = &mut self.slots[place]
+            && *resident == key
+        {
+            merge(sum, value);
+            door.credit = (door.credit + 1).min(MOST_CREDIT);
+        } else if !door.admits(tag) {
+            send(token, key, value);
+        } else if let Some((key, sum)) = self.slots[place].replace((key, value)) {
+            send(key.token(&self.tokenizer), key, sum);
         }
     }
 
@@ -117,7 +94,9 @@ mod tests {
         combiner.resize(usize::MAX);
         let records = (1..=1_000_000u64).map(|number| (if number % 50 == 0 { 0 } else { number }, 1u64));
         let mut sent = Vec::new();
-        combiner.add(records, |sum, one| *sum += one, |_, key, sum| sent.push((key, sum)));
+        for (key, one) in records {
+            combiner.add(key, one, |sum, one| *sum += one, |_, key, sum| sent.push((key, sum)));
+        }
         sent.extend(combiner.drain());
         assert!(sent.iter().filter(|(key, _)| *key == 0).count() < 5);
         assert_eq!(sent.iter().map(|(_, count)| count).sum::<u64>(), 1_000_000);

@@ -130,12 +130,15 @@ impl<T: 'static> Stream<T> {
         self.feed("combine_by", move |batch| {
             let mut combiner = node.combiner.borrow_mut();
             node.shuffle.send(|router| {
-                combiner.add(
-                    batch.drain(..).map(&mut split),
-                    &merge,
-                    #[inline(always)]
-                    |token, key, value| router.send(token, key, value),
-                );
+                for (key, value) in batch.drain(..).map(&mut split) {
+                    combiner.add(
+                        key,
+                        value,
+                        &merge,
+                        #[inline(always)]
+                        |token, key, value| router.send(token, key, value),
+                    );
+                }
             });
         });
         keyed
