@@ -10,7 +10,7 @@ use datafusion::arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, TableSchema};
-use weir::log::{Origin, Record, Rows};
+use weir::log::{Record, Rows};
 use weir::{SideOutput, Stream};
 use weir_columns::Malformed;
 use weir_engine::{BatchOperator, BatchOutput};
@@ -64,14 +64,16 @@ pub(crate) fn read(graph: &Graph<'_>, part: usize, source: &Source, rejects: &Si
     let decoder = Decoder(RefCell::new((source.decoder(), BytesMut::new())));
     let topic = Rc::new(weir::log::locate(pipeline.environment(), &source.topic, decoder));
     let replayable = Replayable { topic, catch_up: catch_up.clone(), part, fingerprints: Default::default() };
-    let topic: Rc<str> = source.topic.as_str().into();
+    let (topic, append_time) = (Rc::<str>::from(source.topic.as_str()), pipeline.append_time());
     let sort = move |Read { partition, offset, is_history, row }| {
         let duty = catch_up.duty(part);
         let is_history = is_history && !duty.is_behind;
         let reading =
             if is_history && !planted("history-is-taken-for-repeats") { catch_up.round() } else { duty.added };
         match row {
-            Ok(row) => Some(Ok(Row { about: About { is_history, reading, ..row.about }, ..row })),
+            Ok(row) => {
+                Some(Ok(Row { about: About { is_history, reading, appended_ms: append_time(), ..row.about }, ..row }))
+            }
             // It was listed when it was first read.
             Err(_) if is_history => None,
             Err(reason) => Some(Err(Reject { topic: topic.clone(), partition, offset, reason })),
@@ -98,22 +100,22 @@ struct Decoder(RefCell<(weir_views::Decoder, BytesMut)>);
 impl weir::log::Decoder for Decoder {
     type Output = Read;
 
-    fn record(&self, Record { partition, offset, appended_ms, key, value, .. }: Record<'_>) -> Read {
+    fn record(&self, Record { partition, offset, key, value, .. }: Record<'_>) -> Read {
         let (decoder, room) = &mut *self.0.borrow_mut();
-        Read::new(Origin { partition, appended_ms }, offset, decoder.record(key, value), room)
+        Read::new(partition, offset, decoder.record(key, value), room)
     }
 
     fn rows(&self, rows: Rows<'_>, output: &mut Vec<Read>) -> Result<(), Malformed> {
         let (Rows { objects, indexes, printer, origin, base_offset }, (decoder, room)) =
             (rows, &mut *self.0.borrow_mut());
         decoder.rows(objects, indexes, printer, &mut |index, decoded| {
-            output.push(Read::new(origin, base_offset + index as i64, decoded, room));
+            output.push(Read::new(origin.partition, base_offset + index as i64, decoded, room));
         })
     }
 }
 
 impl Read {
-    fn new(origin: Origin, offset: i64, decoded: Result<Decoded<'_>, String>, room: &mut BytesMut) -> Read {
+    fn new(partition: u32, offset: i64, decoded: Result<Decoded<'_>, String>, room: &mut BytesMut) -> Read {
         let row = decoded.map(|Decoded { row, id, weight }| {
             if room.capacity() < 3 * row.len() {
                 room.reserve(ROOM_BYTES);
@@ -125,10 +127,10 @@ impl Read {
             }
             let id_bytes = id.map(|_| room.len());
             room.extend_from_slice(row);
-            let about = About { weight, is_history: false, appended_ms: origin.appended_ms, reading: 0 };
+            let about = About { weight, is_history: false, appended_ms: None, reading: 0 };
             Row { bytes: room.split().freeze(), id_bytes, about }
         });
-        Read { partition: origin.partition, offset, is_history: false, row }
+        Read { partition, offset, is_history: false, row }
     }
 }
 

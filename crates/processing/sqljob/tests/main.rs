@@ -1,5 +1,6 @@
 //! Jobs in SQL on the simulated engine. Each epoch of each view must be the batch answer for that epoch's part of the log.
 
+mod clocks;
 mod judge;
 mod stories;
 mod storm;

@@ -209,6 +209,14 @@ impl Pipeline {
         inputs.for_each(|(_, input)| input.give_append_times(self.context()));
     }
 
+    /// Gives the append time of the records that a source is handing on, if it leads to a `dedup_by`. Unlike a record's
+    /// own, this leaves out jumps of the log's clock.
+    #[doc(hidden)]
+    pub fn append_time(&self) -> impl Fn() -> Option<i64> + use<> {
+        let context = self.context().clone();
+        move || context.appended_ms.get()
+    }
+
     fn require(&self, complaint: String, is_met: impl Fn(&Dataflow) -> bool + 'static) {
         self.0.requirements.borrow_mut().push((complaint, Box::new(is_met)));
     }
