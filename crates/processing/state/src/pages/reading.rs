@@ -12,8 +12,8 @@ use weir_runtime::faults::{planted, reached};
 
 use super::{Addresses, Page, PageHold, PageId, Pages, PagingCost, Presence, StateFailure};
 
-/// While all pages fit, so many reads are under way that unpacking never waits for one.
-const ROUND_TRIPS_OF_A_RESTORE: usize = 8;
+/// While all pages fit, so many reads are under way that unpacking seldom waits. More would queue, and be hedged.
+const ROUND_TRIPS_OF_A_RESTORE: usize = 4;
 
 /// The sizes of pages that have been asked for, and are not in memory yet.
 #[derive(Clone, Copy, Default)]

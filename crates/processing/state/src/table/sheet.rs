@@ -52,7 +52,7 @@ impl<K, V> Absent<K, V> {
 impl<K: Key, V> Sheet<K, V> {
     pub fn with_capacity(entries: usize) -> Sheet<K, V> {
         Sheet {
-            entries: Vec::with_capacity(entries),
+            entries: Vec::with_capacity(room_for(entries)),
             changed: Bitmap::default(),
             frozen: None,
             index: Places::with_capacity(entries),
@@ -89,8 +89,7 @@ impl<K: Key, V> Sheet<K, V> {
     pub fn push(&mut self, address: Address, entry: (K, V)) -> usize {
         let place = self.entries.len();
         if place == self.entries.capacity() {
-            // Spare room counts against the budget, so it does not double.
-            self.entries.reserve_exact(place / 4 + 1);
+            self.entries.reserve_exact(room_for(place + 1) - place);
         }
         self.index.insert(address.hash(), place);
         self.entries.push(entry);
@@ -134,4 +133,11 @@ impl<K: Key, V> Sheet<K, V> {
     pub fn is_saved(&self) -> bool {
         self.keys.stale.is_empty() && self.values.stale.is_empty()
     }
+}
+
+/// The room that a sheet of so many `entries` has: 16, 20, 24, 28, 32, 40 and so on, since spare room counts against the budget.
+///
+/// So a sheet comes back with the room that it had. Otherwise its first new key would copy it, and might split its page.
+fn room_for(entries: usize) -> usize {
+    entries.next_multiple_of(1 << entries.max(4).ilog2() >> 2)
 }

@@ -85,3 +85,16 @@ fn new_owners_neither_read_nor_write_what_is_idle_and_then_read_little_that_is_n
         assert!(world.files.traffic().read_bytes < manifest.bytes() * 3 / 2);
     });
 }
+
+#[test]
+fn pages_come_back_with_the_room_that_they_had_so_a_few_new_keys_move_few_of_them() {
+    simulate(1, async |simulation| {
+        let world = World::new(&simulation, 1);
+        let (manifest, _, _references) = run(&world, 0, |_, _| false).await;
+        let owner = Owner::<u64, u64>::restore(&world, BUDGET, TokenRange::ALL, &[manifest]);
+        owner.pages.load_all().await.unwrap();
+        let before = owner.budget.used();
+        (0..100).for_each(|key| _ = owner.table.borrow_mut().insert(key, key));
+        assert!(owner.budget.used() < before + before / 20, "{before} B became {}", owner.budget.used());
+    });
+}
