@@ -94,3 +94,32 @@ With 1.6 million meters on two workers. The last column is from `perf`, in ns a 
 - `what_it_releases_makes_more_state_and_output_than_fit_in_memory` counted an emptied value as 64 KB. It used to be removed by a function that is no longer called. It now stops counting when it is emptied.
 - Four planted bugs of the old design are gone with its code. Five others take their place in the same story, and the model of tables has seven.
   One more, in which a record overtakes its page's queue, was caught by none of 200 seeds. It takes a chain of two operators: see [the review](state-review.md).
+
+## Later: output, and memory that lies in pieces
+
+A throw-away wrapper of `malloc` showed a worker of 64 MiB with 87 MiB live in a heap of 135. At a barrier, queues are freed in pieces of 8 KB that lie between those of other queues.
+The budget took that for room, and kept pages of several hundred KB, which fitted in none of it. Three changes followed, which we measured only together:
+
+- **Output that does not fit is written as the ledger's own files,** and so only once. Before, it was parked as rows and read back. PostgreSQL and topics still park theirs.
+- **While state is beyond memory, output may take an eighth of the budget,** and not a quarter or more. The ledger then keeps no rows for links.
+- **What queues have freed counts as used** until they are nearly empty.
+
+These are single runs as above, at a load average of 150 to 190. Those of one workload ran at the same time. Each pair is before and after.
+
+| workload | budget, MiB | CPU, times that in memory | written by the worker, B | its peak, MiB | the aim for that |
+| --- | --- | --- | --- | --- | --- |
+| `kelvane` | 165 | 1.16, **1.08** | 55, 81 | 371, **309** | 312 |
+| | 64 | 1.59, 1.55 | 133, 89 | 211, 172 | 160 |
+| | 20 | **1.61** after | 99 after | 118 after | |
+| quarter-hourly | 165 | **1.04** after | 154 after | 335 after | 312 |
+| | 64 | 1.67 after | 189 after | 183 after | 160 |
+| | 20 | 2.43, **1.77** | 246, 173 | 143, 133 | |
+
+The aims for CPU are met here, but the old code met one of them too, which it had missed before: a busier computer makes the cluster's fixed cost larger, and so each ratio smaller.
+The worker alone takes 1.4 and 3.1 times as much on `kelvane`, and 1.2 and 1.8 times on quarter-hourly. The quarter-hourly runs at 20 and 64 MiB fell behind, for want of cores. A later pair with another seed kept up at 20 MiB, with 1.61 times the CPU and 20.2 s of lag.
+
+With 2.4 million meters on three workers of 16 MiB and a machine wiped, the lag was 12.5 s before, 16.6 s at worst and 12.7 s afterwards, at a load average of 130.
+An earlier try ran beside seven other clusters, and fell behind before the fault: old and new code both reached 130 s. So the 33 s above were probably a want of cores too.
+
+At 1.2 times the budget we paid 26 bytes a reading for 62 MiB, since the ledger's files are no longer linked. A budget is there to keep a machine from running out of memory, so that came first.
+The aim for memory is still missed by up to 23 MiB. What is left is 24 MiB of the program, and many buffers of 4 to 7 MiB.
