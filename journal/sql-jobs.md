@@ -36,7 +36,14 @@ Operators took keys in the order of their arrival, state lies in the order of th
 | keys in the order of arrival | 116 s, and stopped at 87% of the records |
 | parcels wait unopened, and their messages are sorted by token; a view may gather more before it writes to state | 21 s |
 
-That is still far more for each changed customer than the job in Rust pays, which keeps one value for each where SQL has six sorted maps.
+Afterwards, with `usage-bench --billing` as above:
+
+| customers | SQL, workers | Rust, workers | ratio | all roles | worst lag, SQL and Rust |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 | 3,012 | 2,751 | 1.09 | 1.08 | 12.8 s, 12.1 s |
+| a million, whose prices and credits are loaded in the same run | 13,066 | 4,034 | 3.24 | 2.78 | 48.9 s, 14.5 s |
+
+So the aim of twice Rust's cost is missed when most events change a group of their own. The job in Rust keeps one value for each customer in a hash table, where SQL has six sorted maps.
 
 ## A view is published only when it has an answer
 
