@@ -24,7 +24,7 @@ Somebody who had written none of it read the code, and tried the likeliest fault
 
 ## What is left
 
-- One request of 30 MiB in 12,700 small gzip batches kept a broker from answering for 0.7 s, since a flush splits those without a pause. It lost no connection.
+- One request of 30 MiB in 12,700 small gzip batches kept a broker from answering for 0.7 s, since a flush splits those without a pause. It lost no connection. A flush now gives up the thread between pieces of 256 KiB. Other producers still wait for that flush.
 - By reading: if all copies of a record are lost in a topic with its own retention, its copy never succeeds, and the cluster's retention waits for that. Only the broker's log says so. Deleting those records ends it.
 - By reading: one task stores the index pages of output topics and rewrites segments. During a long rewrite, those entries pile up in the catalog.
 - Not tried: output topics across a restore, rounds over TLS, and 10,000 producers.

@@ -14,7 +14,7 @@ use crate::{memory::MemoryPool, staging::Place};
 /// For the requests of a user who has logged in. As much again is for what they are decoded to, and for answers.
 const REQUEST_BYTES: usize = 256 << 20;
 /// After this much work for one user, all else gets a turn. The unit is the work of expanding a byte: a nanosecond at most.
-const SLICE_WORK: usize = 1 << 20;
+pub(crate) const SLICE_WORK: usize = 1 << 20;
 /// The work of finding something in a map, or of copying a handle to it.
 pub(crate) const LOOKUP_WORK: usize = 64;
 /// How fast work is done that is out of proportion to the bytes that caused it.

@@ -6,8 +6,9 @@ use std::ops::Range;
 
 use weir_catalog::log::{Page, PartitionId, StagedPage, StagedPiece, StagedRange};
 use weir_kafka::Coder;
-use weir_runtime::version::ClusterVersion;
+use weir_runtime::{Host, version::ClusterVersion};
 
+use crate::allowance::SLICE_WORK;
 use crate::history::encode_page;
 use crate::sequencer::{Placed, note};
 use crate::staging::ValidBatch;
@@ -24,6 +25,7 @@ pub(crate) struct Chunk {
     pub batches: Vec<Vec<Range<usize>>>,
     pub pages: Vec<StagedPage>,
     coder: Coder,
+    work_at_pause: usize,
 }
 
 impl Chunk {
@@ -33,7 +35,16 @@ impl Chunk {
     }
 
     /// Adds `batches`, which are to follow each other in `partition` from `base_offset`, and are appended at `now_ms`.
-    pub fn add_range(&mut self, partition: PartitionId, base_offset: i64, mut batches: &[&ValidBatch], now_ms: i64) {
+    ///
+    /// Small batches are split into columns only now, so it gives up the thread of `host` now and then.
+    pub async fn add_range(
+        &mut self,
+        host: &Host,
+        partition: PartitionId,
+        base_offset: i64,
+        mut batches: &[&ValidBatch],
+        now_ms: i64,
+    ) {
         self.ranges.push(StagedRange { partition, base_offset, pieces: Vec::new() });
         self.batches.push(Vec::new());
         let mut offset = base_offset;
@@ -41,6 +52,10 @@ impl Chunk {
             let sizes = batches.iter().scan(0, |bytes, it| Some(std::mem::replace(bytes, *bytes + it.storable.size())));
             let count = sizes.take_while(|&before| before < FULL_PIECE_BYTES).count();
             offset = self.add_piece(offset, batches.split_off(..count).expect("there are so many"), now_ms);
+            if self.coder.work() - self.work_at_pause >= SLICE_WORK {
+                self.work_at_pause = self.coder.work();
+                host.yield_now().await;
+            }
         }
     }
 

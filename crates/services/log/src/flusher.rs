@@ -169,7 +169,8 @@ async fn flush(
     urgency: Urgency,
 ) -> Vec<Decision> {
     let appended_ms = broker.clock.now_ms();
-    let Chunk { bytes, ranges, batches, pages: staged_pages, .. } = assemble(broker, &decisions, pages, appended_ms);
+    let Chunk { bytes, ranges, batches, pages: staged_pages, .. } =
+        assemble(broker, &decisions, pages, appended_ms).await;
     let bytes = Bytes::from(bytes.into_boxed_slice());
     // They came in once, and go out to two other machines.
     broker.meta.vitals().carry(3 * bytes.len());
@@ -200,13 +201,13 @@ async fn flush(
     refused
 }
 
-fn assemble(broker: &Broker, decisions: &[Decision], pages: &[Page], now_ms: i64) -> Chunk {
+async fn assemble(broker: &Broker, decisions: &[Decision], pages: &[Page], now_ms: i64) -> Chunk {
     let all = decisions.iter().flat_map(|decision| &decision.batches);
     let mut chunk = Chunk::with_room_for(all.map(|(pending, _)| &pending.batch));
     for Decision { partition, draft, batches } in decisions {
         let new =
             batches.iter().filter(|(_, fate)| matches!(fate, Fate::Appended(_))).map(|(pending, _)| &pending.batch);
-        chunk.add_range(*partition, draft.base_offset, &Vec::from_iter(new), now_ms);
+        chunk.add_range(&broker.host, *partition, draft.base_offset, &Vec::from_iter(new), now_ms).await;
     }
     chunk.add_pages(pages, broker.meta.version());
     chunk

@@ -67,14 +67,20 @@ impl Storable {
     }
 }
 
-/// Makes batches of columns. It keeps its buffers from one to the next, and nothing else.
+/// Makes batches of columns. It keeps its buffers, but no batch depends on those before.
 #[derive(Default)]
 pub struct Coder {
     pub(super) splitter: Splitter,
     base_timestamp: i64,
+    work: usize,
 }
 
 impl Coder {
+    /// The [work](super::BatchReader::work) of all that it has [stored](Self::store) so far.
+    pub fn work(&self) -> usize {
+        self.work
+    }
+
     /// Appends to `output` the batches that the log stores for `batches`, which follow each other from `offset` and are
     /// appended at `now_ms`. Gives the offset after them.
     pub fn store(&mut self, mut batches: &[&Storable], mut offset: i64, now_ms: i64, output: &mut Vec<u8>) -> i64 {
@@ -118,7 +124,8 @@ impl Coder {
             let is_worth_compressing = codec == Compression::Lz4 || count == 1 || sent_bytes < plain_bytes;
             let footprint = batches.iter().map(|batch| batch.footprint).sum();
             let sequence = batches[0].sent.sequence().filter(|_| count == 1);
-            self.finish(if is_worth_compressing { codec } else { Compression::None }, sequence, footprint, output);
+            let codec = if is_worth_compressing { codec } else { Compression::None };
+            self.work += plain_bytes + self.finish(codec, sequence, footprint, output);
         }
         if may_stay && !(1..sent_bytes).contains(&(output.len() - start)) {
             output.truncate(start);

@@ -1,9 +1,11 @@
 //! Small batches are stored as one, and consumers get the records that were sent.
 
+use std::time::Duration;
+
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::ProduceRequest;
 use kafka_protocol::records::{self, Record, RecordBatchDecoder, RecordBatchEncoder, RecordEncodeOptions};
-use weir_kafka::{BatchBuilder, Compression, Sequence};
+use weir_kafka::{BatchBuilder, Compression, ErrorCode, Sequence};
 use weir_simulator::{Simulation, check_seeds};
 
 use crate::world::*;
@@ -88,5 +90,35 @@ fn readings_that_come_one_by_one_take_little_more_room_than_in_one_batch_and_the
         let (stored, as_one) = (world.cluster.health().await.bytes, batch_of(0..1000, codec, None).len());
         println!("{codec:?}: {stored} bytes are stored, and one batch has {as_one}");
         assert!(stored < as_one as u64 + 1000 * 10);
+    });
+}
+
+#[test]
+fn a_broker_answers_others_while_it_gathers_many_small_batches() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (mut hog, mut bystander) = (world.connect().await, world.connect().await);
+        let mut builder = BatchBuilder::default();
+        (0..100)
+            .for_each(|_| builder.push(0, None, Some(format!("{:40}", simulation.number(0..=u64::MAX)).as_bytes())));
+        let batch = builder.finish(Compression::Gzip, None).bytes().clone();
+
+        // The batches are checked while another flush is held up, so that all of the time below is their own flush's.
+        world.set_stores_paused(true);
+        hog.send(&produce(plain_batch())).await.unwrap();
+        simulation.sleep(Duration::from_millis(50)).await;
+        hog.send(&all_at_once(vec![batch; 2000]).with_timeout_ms(30_000)).await.unwrap();
+        simulation.sleep(Duration::from_millis(400)).await;
+        world.leader().await.set_yield_time(Duration::from_millis(50));
+        world.set_stores_paused(false);
+        assert_eq!(fate(&mut hog).await, Ok(0));
+
+        let (flushes, mut answers) = (simulation.times_reached("log-before-staging"), 0);
+        while simulation.times_reached("log-before-staging") == flushes && answers < 1000 {
+            assert_eq!(write(&mut bystander, produce(Bytes::new())).await, Err(ErrorCode::CorruptMessage));
+            answers += 1;
+        }
+        assert!((5..1000).contains(&answers), "{answers} answers");
+        assert_eq!(fate(&mut hog).await, Ok(1));
     });
 }
