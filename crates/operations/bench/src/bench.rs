@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use weir_clients::load::{Acknowledged, Load, Workload};
-use weir_clients::verify::verify;
+use weir_clients::verify::{Progress, Verdict, carry_on};
 use weir_clients::{Ledger, Target, block_on, offsets_by_epoch};
 use weir_cluster::{LocalCluster, LogSize, Process, Role, Usage, UsageMeter};
 use weir_engine::report::{CheckpointReport, RecoveryReport};
-use weir_oracle::Oracle;
+use weir_oracle::{Oracle, Part};
 
 use crate::billed::{measured_time, readings_in};
 use crate::fault::{Fault, victim};
@@ -34,7 +34,7 @@ pub fn bench(weir: &Path, options: &Options) -> Result<Report> {
     let plan = options.plan()?;
     let (cluster, target) = crate::start_cluster(weir, options.dir.as_deref(), &options.layout())?;
     let outcome = (|| {
-        let oracle = import(&cluster, options, &plan.workload)?;
+        let meters = import(&cluster, options, &plan.workload)?;
         eprintln!("Sending the set-up to the cluster in {}.", cluster.dir().display());
         let receipts = Arc::new(Mutex::new(Vec::new()));
         let shared = receipts.clone();
@@ -49,23 +49,38 @@ pub fn bench(weir: &Path, options: &Options) -> Result<Report> {
         tiling.check_fills(&block_on(async |host| target.log_ends(&host).await)?)?;
 
         let started = Instant::now();
-        let verdict = options.has_job().then(|| {
-            eprintln!("Verifying every epoch.");
-            verify(&target, oracle, |_, _| {})?.passed()
-        });
+        let verdict = options.has_job().then(|| verify(&target, options, &meters));
         Report::new(options, &record, &settling, verdict.transpose()?, started.elapsed())
     })();
     outcome.inspect_err(|_| eprint!("{}", cluster.log_tails(5)))
 }
 
-/// Imports the run's history, if it has one, and gives the oracle that knows of it.
-fn import(cluster: &LocalCluster, options: &Options, workload: &Workload) -> Result<Oracle> {
-    let Some(history) = options.history() else { return Ok(Oracle::default()) };
+/// Imports the run's history, if it has one, and gives the meters that it covers.
+fn import(cluster: &LocalCluster, options: &Options, workload: &Workload) -> Result<Vec<i64>> {
+    let Some(history) = options.history() else { return Ok(Vec::new()) };
     let meters = block_on(async |_| workload.set_up_meters().await)?;
     eprintln!("Importing the history {history} of {} meters.", meters.len());
     crate::import_history(cluster.config(), history, &meters, weir::import::Options::default())?;
     cluster.up()?;
-    Ok(Oracle::with_history(history, meters))
+    Ok(meters)
+}
+
+fn verify(target: &Target, options: &Options, imported_meters: &[i64]) -> Result<Verdict> {
+    let mut whole = Verdict::default();
+    for part in Part::WHOLE.split(options.verify_parts) {
+        eprintln!("Verifying every epoch: part {} of {}.", part.index() + 1, part.count());
+        let oracle = options.history().map(|history| Oracle::with_history(history, imported_meters.iter().copied()));
+        let verdict =
+            carry_on(target, part, Progress::new(oracle.unwrap_or_default()), |_, _| {})?.verdict().clone().passed()?;
+        whole = Verdict {
+            bill_changes: whole.bill_changes + verdict.bill_changes,
+            bills: whole.bills + verdict.bills,
+            rejects: whole.rejects + verdict.rejects,
+            part: Part::WHOLE,
+            ..verdict
+        };
+    }
+    Ok(whole)
 }
 
 /// All that was observed in a run. Times count from `start`.

@@ -71,6 +71,10 @@ pub struct Options {
     #[serde(with = "humantime_serde")]
     pub(crate) fault_for: Option<Duration>,
 
+    /// Check the bills in this many parts, one after another. The whole takes 1 GB of memory for each million meters
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..=256))]
+    #[serde(skip)]
+    pub(crate) verify_parts: u32,
     /// Keep the cluster's data and logs in this new folder
     #[arg(long)]
     #[serde(skip)]

@@ -57,9 +57,9 @@ struct Keeping {
 
 /// By the cluster and its clients.
 #[derive(Clone, Copy, Default, Serialize)]
-struct SentPerReading {
-    sent_bytes_per_reading: f64,
-    bytes_between_zones_per_reading: f64,
+pub(crate) struct SentPerReading {
+    pub sent_bytes_per_reading: f64,
+    pub bytes_between_zones_per_reading: f64,
 }
 
 #[derive(Serialize)]
@@ -69,7 +69,7 @@ pub(crate) struct Cost {
     disk_read_bytes_per_reading: f64,
     disk_written_bytes_per_reading: f64,
     pub cores: f64,
-    readings_per_cpu_second: u64,
+    pub readings_per_cpu_second: u64,
 }
 
 #[derive(Serialize)]
@@ -138,17 +138,7 @@ impl Report {
         settling.charge(&mut samples, scale.readings);
         let last = &samples[samples.len() - 1];
 
-        let sent_for = |is_wanted: &dyn Fn(Purpose) -> bool| {
-            let per_reading = |part: fn(&Sent) -> f64| {
-                let [before, after] = [first, last]
-                    .map(|it| it.sent.iter().filter(|(why, _)| is_wanted(**why)).map(|(_, it)| part(it)).sum::<f64>());
-                scale.per_reading((after - before) as u64)
-            };
-            SentPerReading {
-                sent_bytes_per_reading: per_reading(|sent| sent.bytes),
-                bytes_between_zones_per_reading: per_reading(|sent| sent.between_zones),
-            }
-        };
+        let sent_for = |is_wanted: &dyn Fn(Purpose) -> bool| scale.sent([&first.sent, &last.sent], is_wanted);
         let (sent, [on_disks, one_copy]) = (sent_for(&|_| true), settling.kept_bytes());
         let total = scale.cost(&samples, |sample| sample.usage.values().copied().sum());
         let cpu_seconds = 1.0 / total.readings_per_cpu_second as f64;
@@ -217,6 +207,19 @@ impl Scale {
             disk_written_bytes_per_reading: self.per_reading(used.disk_written_bytes),
             cores: rounded(used.cpu_seconds / self.time.as_secs_f64()),
             readings_per_cpu_second: (self.readings as f64 / used.cpu_seconds.max(CLOCK_TICK_SECONDS)) as u64,
+        }
+    }
+
+    /// `totals` are those at the start of the measured time and at its end.
+    pub fn sent(&self, totals: [&BTreeMap<Purpose, Sent>; 2], is_wanted: impl Fn(Purpose) -> bool) -> SentPerReading {
+        let per_reading = |part: fn(&Sent) -> f64| {
+            let [before, after] =
+                totals.map(|it| it.iter().filter(|(why, _)| is_wanted(**why)).map(|(_, it)| part(it)).sum::<f64>());
+            self.per_reading((after - before) as u64)
+        };
+        SentPerReading {
+            sent_bytes_per_reading: per_reading(|sent| sent.bytes),
+            bytes_between_zones_per_reading: per_reading(|sent| sent.between_zones),
         }
     }
 

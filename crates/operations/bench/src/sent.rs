@@ -1,16 +1,12 @@
-//! What a local cluster and its clients send each other, by purpose and by zone.
+//! What a cluster and its clients send each other, by purpose and by zone.
 //!
 //! The counts are the kernel's, for each TCP connection, as `ss` shows them. So no process can leave anything out.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use serde::Serialize;
-use weir_cluster::{LocalCluster, Role};
-
-/// The headers of IP and TCP, with timestamps.
-const HEADER_BYTES: u64 = 52;
+use weir_cluster::{Config, LocalCluster, Machine, Role, Socket};
 
 /// Why bytes were sent, as far as the roles of the two ends tell. Each includes its requests and acknowledgements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -53,29 +49,33 @@ pub(crate) struct SentMeter {
 impl SentMeter {
     /// The totals so far. The clients are those of this process.
     pub fn sample(&mut self, cluster: &LocalCluster) -> Result<BTreeMap<Purpose, Sent>> {
-        let machines = &cluster.config().machines;
         let mut ends = BTreeMap::from([(std::process::id(), None)]);
         for process in cluster.processes() {
             let zone = cluster.config().machine(&process.machine)?.zone();
             ends.insert(process.pid, Some((process.role, zone.to_owned())));
         }
-        let listing = Command::new("ss").args(["-tinpHO", "state", "established"]).output();
-        let listing = listing.context("cannot run `ss`, which counts the traffic: install iproute2")?;
-        ensure!(listing.status.success(), "`ss` failed: {}", String::from_utf8_lossy(&listing.stderr));
-        let zones = BTreeSet::from_iter(machines.iter().map(|machine| machine.zone())).len();
-        self.add(&String::from_utf8_lossy(&listing.stdout), &ends, zones);
+        let sockets = Socket::list()?.into_iter().filter_map(|(pid, socket)| Some((ends.get(&pid)?.clone(), socket)));
+        self.add(&Vec::from_iter(sockets), zones_of(cluster.config()));
         Ok(self.totals.clone())
     }
 
-    fn add(&mut self, listing: &str, ends: &BTreeMap<u32, End>, zones: usize) {
-        let sockets = listing.lines().filter_map(|line| {
-            let mut words = line.split_whitespace().skip(2);
-            let addresses = (words.next()?, words.next()?);
-            let count = |name| number_after(line, name).unwrap_or(0);
-            let end = ends.get(&u32::try_from(number_after(line, ",pid=")?).ok()?)?;
-            Some((addresses, (end, count(" bytes_sent:") + HEADER_BYTES * count(" segs_out:"))))
-        });
-        let sockets = BTreeMap::from_iter(sockets);
+    /// The same from what the machines of `config` tell. Whoever else talks to a broker or a ledger node is a client.
+    pub fn sample_machines(&mut self, config: &Config, told: Vec<Vec<(Role, Socket)>>) -> BTreeMap<Purpose, Sent> {
+        let mut sockets = Vec::new();
+        for (machine, own) in config.machines.iter().zip(told) {
+            sockets.extend(own.into_iter().map(|(role, socket)| (Some((role, machine.zone().to_owned())), socket)));
+        }
+        let known = BTreeSet::from_iter(sockets.iter().map(|(_, socket)| (&socket.local, &socket.remote)));
+        let public = sockets.iter().filter(|(end, _)| matches!(end, Some((Role::Log | Role::Ledger, _))));
+        let to_clients = public.filter(|(_, socket)| !known.contains(&(&socket.remote, &socket.local)));
+        let of_clients = Vec::from_iter(to_clients.map(|(_, socket)| (None, socket.reversed())));
+        sockets.extend(of_clients);
+        self.add(&sockets, zones_of(config));
+        self.totals.clone()
+    }
+
+    fn add(&mut self, sockets: &[(End, Socket)], zones: usize) {
+        let sockets = BTreeMap::from_iter(sockets.iter().map(|(end, it)| ((&*it.local, &*it.remote), (end, it.sent))));
         for (&(from, to), &(sender, total)) in &sockets {
             let Some(&(receiver, _)) = sockets.get(&(to, from)) else { continue };
             let before = self.seen.insert((from.into(), to.into()), total).unwrap_or(0);
@@ -92,8 +92,8 @@ impl SentMeter {
     }
 }
 
-fn number_after(line: &str, name: &str) -> Option<u64> {
-    line.split_once(name)?.1.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok()
+fn zones_of(config: &Config) -> usize {
+    BTreeSet::from_iter(config.machines.iter().map(Machine::zone)).len()
 }
 
 fn purpose(sender: Option<Role>, receiver: Option<Role>) -> Purpose {
@@ -116,20 +116,18 @@ fn purpose(sender: Option<Role>, receiver: Option<Role>) -> Purpose {
 mod tests {
     use super::*;
 
-    fn connection(from: u32, to: u32, bytes: u64) -> String {
-        let socket = |own: u32, other: u32, counts: String| {
-            format!("0 0 127.0.0.1:{own}{other} 127.0.0.1:{other}{own} users:((\"weir\",pid={own},fd=9)) bbr{counts}\n")
-        };
-        socket(from, to, format!(" bytes_sent:{} segs_out:1", bytes - HEADER_BYTES)) + &socket(to, from, String::new())
-    }
-
     #[test]
     fn traffic_counts_once_by_its_ends_and_strangers_do_not_count() {
         let end = |role, zone: &str| Some((role, zone.to_owned()));
-        let ends = [(1, None), (2, end(Role::Log, "a")), (3, end(Role::Store, "a")), (4, end(Role::Store, "b"))].into();
+        let ends = [None, end(Role::Log, "a"), end(Role::Store, "a"), end(Role::Store, "b")];
+        let connection = |from: usize, to: usize, sent| {
+            let socket = Socket { local: format!("{from}:{to}"), remote: format!("{to}:{from}"), sent, received: 0 };
+            let both = [(to, socket.reversed()), (from, socket)].into_iter();
+            Vec::from_iter(both.filter_map(|(own, socket)| Some((ends.get(own - 1)?.clone(), socket))))
+        };
         let mut meter = SentMeter::default();
-        meter.add(&[connection(1, 2, 1000), connection(2, 3, 300), connection(2, 4, 200)].concat(), &ends, 4);
-        meter.add(&[connection(2, 4, 500), connection(9, 2, 7000)].concat(), &ends, 4);
+        meter.add(&[connection(1, 2, 1000), connection(2, 3, 300), connection(2, 4, 200)].concat(), 4);
+        meter.add(&[connection(2, 4, 500), connection(9, 2, 7000)].concat(), 4);
         let expected = [
             (Purpose::Producers, Sent { bytes: 1000.0, between_zones: 750.0 }),
             (Purpose::LogWrites, Sent { bytes: 800.0, between_zones: 500.0 }),

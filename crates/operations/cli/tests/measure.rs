@@ -52,6 +52,11 @@ fn two_parts_send_one_workload_through_the_loss_of_the_coordinator_with_its_disk
     for path in ["/readings_per_cpu_second", "/checkpoints/count", "/roles/worker/memory_mib", "/recoveries/0/second"] {
         assert!(figure(&first, path) > 0.0, "{path} in {first:#}");
     }
+    for purpose in ["producers", "log_writes", "fetches", "exchanges"] {
+        let crossing = figure(&first, &format!("/sent_by_purpose/{purpose}/bytes_between_zones_per_reading"));
+        assert!(0.0 < crossing && crossing < figure(&first, "/sent_bytes_per_reading"), "{purpose} in {first:#}");
+    }
+    assert!(figure(&first, "/dollars_per_billion_readings/total") > 0.0);
     assert!(figure(&second, "/worst_lag_seconds") > 0.0 && second.get("roles").is_none());
     assert_eq!(figure(&first, "/series/0/machines"), 4.0);
     let last = first["series"].as_array().unwrap().last().unwrap();

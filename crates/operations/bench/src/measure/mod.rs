@@ -29,6 +29,7 @@ use self::tally::Tally;
 use crate::bench::joined;
 use crate::lag::Sighting;
 use crate::readers::{Readers, StopOnDrop};
+use crate::sent::SentMeter;
 
 const TALLY_INTERVAL: Duration = Duration::from_millis(200);
 /// A node gets half of this to tell what an epoch covers. The wait is not counted as lag.
@@ -178,7 +179,7 @@ impl Run<'_> {
     /// Only the first part looks at the cluster. It goes on for as long as the tally does.
     async fn keep_series(&self, host: &Host) -> Result<()> {
         let mut monitor = (self.options.part.index() == 0).then(|| Monitor::new(host, self.config));
-        let traffic = &self.options.traffic;
+        let (traffic, mut meter) = (&self.options.traffic, SentMeter::default());
         for time in series::schedule(traffic.warmup(), traffic.duration()) {
             sleep_until((self.start + time).into()).await;
             let Range { start, end } = self.tally.borrow().measured;
@@ -189,7 +190,11 @@ impl Run<'_> {
             };
             let mut series = self.series.borrow_mut();
             let is_measured = (start..=end).contains(&time);
-            observation.into_iter().for_each(|observation| series.observe(at, observation, is_measured));
+            if let Some(mut observation) = observation {
+                let sockets = std::mem::take(&mut observation.sockets);
+                series.sent.extend(is_measured.then(|| meter.sample_machines(self.config, sockets)));
+                series.observe(at, observation, is_measured);
+            }
             if is_last || series::has_point(time) {
                 eprintln!("{}", series.add_point(at, &self.tally.borrow()));
             }

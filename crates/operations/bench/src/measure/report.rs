@@ -13,7 +13,9 @@ use super::MeasureOptions;
 use super::series::{Point, Sample, Series};
 use super::tally::Tally;
 use crate::lag::Spread;
-use crate::report::{Checkpoints, Cost, Recovery, Scale, rounded};
+use crate::price::{DISK_GB_MONTH, Price};
+use crate::report::{Checkpoints, Cost, Recovery, Scale, SentPerReading, rounded};
+use crate::sent::Purpose;
 
 /// The result of one part, to be printed as JSON. Unless a field says otherwise, it is of the measured time.
 #[derive(Serialize)]
@@ -54,6 +56,11 @@ struct ClusterFigures {
     /// Of all parts: this part's, divided by its share of all the readings that the log gained.
     readings: u64,
     readings_per_second: u64,
+    sent_by_purpose: BTreeMap<Purpose, SentPerReading>,
+    #[serde(flatten)]
+    sent: SentPerReading,
+    /// As if all that the brokers wrote were kept. Nothing if no machine could count its traffic.
+    dollars_per_billion_readings: Option<Price>,
     #[serde(flatten)]
     total: Cost,
 }
@@ -116,6 +123,15 @@ impl ClusterFigures {
             recovery: Recovery::of(report),
         });
         let of_machine = |(index, name): (usize, &String)| (name.clone(), MachineCost::of(&scale, samples, index));
+        let totals = [series.sent.first()?, series.sent.last()?];
+        let sent_for = |purpose| scale.sent(totals, |why| why == purpose);
+        let (sent, kept) = (scale.sent(totals, |_| true), sent_for(Purpose::LogWrites).sent_bytes_per_reading);
+        let total = scale.cost(samples, |sample| sample.roles.values().copied().sum());
+        let price = Price::of(
+            1.0 / total.readings_per_cpu_second as f64,
+            kept * DISK_GB_MONTH,
+            sent.bytes_between_zones_per_reading,
+        );
         Some(ClusterFigures {
             machines: series.machines.iter().enumerate().map(of_machine).collect(),
             roles: last.roles.keys().map(|&role| (role, scale.cost(samples, |it| it.of_role(role)))).collect(),
@@ -125,7 +141,10 @@ impl ClusterFigures {
             measured_seconds: rounded(scale.time.as_secs_f64()),
             readings,
             readings_per_second: scale.readings_per_second(),
-            total: scale.cost(samples, |sample| sample.roles.values().copied().sum()),
+            sent_by_purpose: totals[1].keys().map(|&purpose| (purpose, sent_for(purpose))).collect(),
+            sent,
+            dollars_per_billion_readings: (!totals[1].is_empty()).then_some(price),
+            total,
         })
     }
 }

@@ -11,6 +11,7 @@ use weir_engine::report::{ArchiveReport, CheckpointReport, RecoveryReport};
 
 use super::tally::Tally;
 use crate::report::rounded;
+use crate::sent::{Purpose, Sent};
 
 const SAMPLE_SECONDS: u64 = 5;
 const POINT_SECONDS: u64 = 10;
@@ -39,6 +40,8 @@ pub(super) struct Series {
     pub points: Vec<Point>,
     /// From the start of the measured time to its end.
     pub samples: Vec<Sample>,
+    /// What had been sent at each of those.
+    pub sent: Vec<BTreeMap<Purpose, Sent>>,
     /// A coordinator's history dies with it, so these are gathered at every sample.
     pub checkpoints: BTreeMap<u64, CheckpointReport>,
     pub recoveries: BTreeMap<i64, RecoveryReport>,
@@ -98,6 +101,7 @@ impl Series {
             machines: config.machines.iter().map(|machine| machine.name.clone()).collect(),
             points: Vec::new(),
             samples: Vec::new(),
+            sent: Vec::new(),
             checkpoints: BTreeMap::new(),
             recoveries: BTreeMap::new(),
             latest: None,
@@ -149,7 +153,7 @@ impl Series {
         let before = self.previous.replace(Sample::of(at, &observation)).expect("every observation leaves one");
         let cores = |now: Usage, then| rounded(now.since(then).cpu_seconds / (at - before.at).as_secs_f64());
         let of_machines = now.machines.iter().zip(&before.machines).map(|(now, then)| cores(now.0, then.0));
-        let Observation { machines, stores, ledger_runs, job } = observation;
+        let Observation { machines, stores, ledger_runs, job, .. } = observation;
         let workers = job.as_ref().map(|job| &job.workers).filter(|workers| !workers.is_empty());
         ClusterPoint {
             machines: machines.iter().filter(|machine| machine.is_up).count(),

@@ -26,14 +26,18 @@ impl Workload {
     /// The meters that have a valid contract in the set-up, which are those that a made-up history covers.
     pub async fn set_up_meters(&self) -> Result<Vec<i64>> {
         let mut lines = Lines::open(self, 0, 1)?;
-        let mut contracts = LogSlice::default();
+        let mut meters = Vec::new();
         while let Some(line) = lines.peek().await?.filter(|line| line.send_ms.is_none()) {
             if line.topic == Topic::Contracts {
-                contracts.push(Position { topic: line.topic, partition: 0, offset: 0 }, 0, line.value.as_deref());
+                let mut contract = LogSlice::default();
+                contract.push(Position { topic: line.topic, partition: 0, offset: 0 }, 0, line.value.as_deref());
+                meters.extend(contract.contracted_meters());
             }
             lines.advance();
         }
-        Ok(contracts.contracted_meters())
+        meters.sort_unstable();
+        meters.dedup();
+        Ok(meters)
     }
 }
 

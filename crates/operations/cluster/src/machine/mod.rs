@@ -44,7 +44,9 @@ pub use requests::{Requests, Unanswered};
 pub use restart::own_command;
 pub use restore::restore;
 pub(crate) use restore::{UNFINISHED_FILE, refuse_unfinished};
-pub use site::{DISK_PATH, FILE_PATH, KNOWN_PLAN_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Site, USAGE_PATH};
+pub use site::{
+    DISK_PATH, FILE_PATH, KNOWN_PLAN_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, SOCKETS_PATH, Site, USAGE_PATH,
+};
 use supervisor::{Code, Program};
 
 use crate::config::{remember_founding, remember_plan, remembered_plan, remembered_version};

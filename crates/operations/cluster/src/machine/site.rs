@@ -24,6 +24,8 @@ use crate::{Config, Machine, Overview, Peers, Process, Role, Status};
 pub const PROCESSES_PATH: &str = "/processes.json";
 /// Where it tells what they have used.
 pub const USAGE_PATH: &str = "/usage.json";
+/// Where it tells what their connections have carried.
+pub const SOCKETS_PATH: &str = "/sockets.json";
 /// Where it tells how full and how slow its disk is.
 pub const DISK_PATH: &str = "/disk.json";
 /// Where it tells what its `cluster.toml` says in vain.

@@ -7,15 +7,16 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use serde::de::DeserializeOwned;
 use weir_catalog::extents::{Census, Health};
 use weir_catalog::ledger::CountRuns;
 use weir_engine::report::JobReport;
 use weir_meta::Voters;
 use weir_runtime::Host;
 
-use crate::machine::{Reading, USAGE_PATH};
+use crate::machine::{Reading, SOCKETS_PATH, USAGE_PATH};
 use crate::status::{QUORUM_PATIENCE, ask_coordinators};
-use crate::{Config, Machine, Peers, Role, Usage};
+use crate::{Config, Machine, Peers, Role, Socket, Usage};
 
 /// Asks all machines at once what they use, and keeps totals that survive their restarts.
 ///
@@ -33,6 +34,8 @@ pub struct Monitor<'a> {
 pub struct Observation {
     /// In the order of the [`Config`].
     pub machines: Vec<MachineUsage>,
+    /// Those of each machine's processes, in the same order. One that does not answer has none.
+    pub sockets: Vec<Vec<(Role, Socket)>>,
     /// Unknown without a quorum.
     pub stores: Option<Health>,
     /// How many runs a reader of each of the ledger's tables has to merge. Unknown without a quorum.
@@ -69,8 +72,9 @@ impl<'a> Monitor<'a> {
 
     /// Looks at the cluster. This takes a few seconds at most, whatever is down.
     pub async fn observe(&mut self) -> Observation {
-        let (readings, stores, ledger_runs, job) = tokio::join!(
-            join_all(self.config.machines.iter().map(|machine| self.ask(machine))),
+        let (readings, sockets, stores, ledger_runs, job) = tokio::join!(
+            join_all(self.config.machines.iter().map(|machine| self.ask(machine, USAGE_PATH))),
+            join_all(self.config.machines.iter().map(|machine| self.ask(machine, SOCKETS_PATH))),
             self.host.timeout(QUORUM_PATIENCE, self.voters.query(Census)),
             self.host.timeout(QUORUM_PATIENCE, self.voters.query(CountRuns)),
             ask_coordinators(&self.host, self.config),
@@ -79,14 +83,15 @@ impl<'a> Monitor<'a> {
         let accounts = self.accounts.iter_mut().zip(readings);
         Observation {
             machines: accounts.map(|(account, reading)| account.update(reading, watched)).collect(),
+            sockets: sockets.into_iter().map(Option::unwrap_or_default).collect(),
             stores: stores.ok().and_then(Result::ok),
             ledger_runs: ledger_runs.ok().and_then(Result::ok),
             job: job.map(|(_, report)| report),
         }
     }
 
-    async fn ask(&self, machine: &Machine) -> Option<Reading> {
-        self.host.timeout(QUORUM_PATIENCE, self.peers.get(machine, USAGE_PATH)).await.ok()?
+    async fn ask<T: DeserializeOwned>(&self, machine: &Machine, path: &str) -> Option<T> {
+        self.host.timeout(QUORUM_PATIENCE, self.peers.get(machine, path)).await.ok()?
     }
 }
 

@@ -7,9 +7,9 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use weir_cluster::machine::{
-    FILE_PATH, KNOWN_PLAN_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Reading, USAGE_PATH,
+    FILE_PATH, KNOWN_PLAN_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Reading, SOCKETS_PATH, USAGE_PATH,
 };
-use weir_cluster::{Process, Status};
+use weir_cluster::{Process, Role, Socket, Status};
 
 use crate::recent::Recent;
 use crate::{Bridge, Failure, Reply, Routes};
@@ -22,6 +22,7 @@ pub(super) fn routes(routes: Routes) -> Routes {
         .read("/status.json", status)
         .read(PROCESSES_PATH, processes)
         .read(USAGE_PATH, usage)
+        .read(SOCKETS_PATH, sockets)
         .read(FILE_PATH, file)
         .read(PROSPECTS_PATH, prospects)
         .read(KNOWN_PLAN_PATH, known_plan)
@@ -39,6 +40,13 @@ async fn processes(State(bridge): State<Bridge>) -> Reply<Vec<Process>> {
 
 async fn usage(State(bridge): State<Bridge>) -> Reply<Reading> {
     bridge.ask(async |site| site.usage()).await.map(Json)
+}
+
+async fn sockets(State(bridge): State<Bridge>) -> Reply<Vec<(Role, Socket)>> {
+    let processes = bridge.ask(async |site| site.processes()).await?;
+    let all = tokio::task::spawn_blocking(Socket::list).await.map_err(anyhow::Error::from)??;
+    let role_of = |pid| processes.iter().find(|process| process.pid == pid).map(|process| process.role);
+    Ok(Json(all.into_iter().filter_map(|(pid, socket)| Some((role_of(pid)?, socket))).collect()))
 }
 
 async fn file(State(bridge): State<Bridge>) -> Reply<Vec<String>> {
