@@ -13,6 +13,14 @@ groups:
           summary: The output is {{ $value | humanizeDuration }} behind the input.
           runbook: docs/runbook.md#late-bills
 
+      - alert: WeirInputOutrunsJob
+        expr: max by (job) (avg_over_time(weir_lag_drift_ratio[2m])) > 0.02
+        for: 3m
+        labels: { severity: ticket }
+        annotations:
+          summary: The job falls behind by {{ $value | humanizePercentage }} of the time that passes.
+          runbook: docs/runbook.md#late-bills
+
       - alert: WeirTransactionIsStuck
         expr: max by (job) (weir_precommitted_age_seconds) > 60
         for: 1m
@@ -60,6 +68,14 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+          runbook: docs/runbook.md#a-full-disk
+
+      - alert: WeirInputOutrunsDisks
+        expr: min by (job) (weir_input_room_seconds) < 24 * 3600
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The disks have room for {{ $value | humanizeDuration }} more of input. Then producers are refused.
           runbook: docs/runbook.md#a-full-disk
 
       - alert: WeirStoresAreFull

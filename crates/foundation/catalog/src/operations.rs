@@ -174,6 +174,7 @@ commands! {
     extents::FinishRepair = 9,
     extents::AbandonRepair = 10,
     extents::ClaimMoves = 11,
+    extents::ReportRoom = 260,
 
     // The log.
     log::AddPartitions = 12,
@@ -278,6 +279,8 @@ queries! {
     extents::DutiesFrom = 180,
     extents::CanRepair = 9,
     extents::CanMove = 10,
+    extents::InputLimit = 260,
+    extents::ReadRoom = 261,
     references::Miscounted = 11,
 
     // The log.

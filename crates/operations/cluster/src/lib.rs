@@ -46,7 +46,7 @@ pub use overview::{Diagnosis, Level, MachineOverview, Overview};
 pub use private::make_new_files_private;
 pub use process::Process;
 pub use sockets::Socket;
-pub use status::Status;
+pub use status::{Outlook, Status};
 pub use usage::{Usage, UsageMeter};
 pub use weir_catalog::log::LogSize;
 

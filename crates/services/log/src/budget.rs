@@ -20,6 +20,11 @@ impl Budget {
         self.paid_at.update(|paid_at| (paid_at.max(now) + price).min(now + 2 * self.credit));
     }
 
+    /// How long it is until it has credit again.
+    pub fn overdraft(&self, now: Moment) -> Duration {
+        (self.paid_at.get() - now).saturating_sub(self.credit)
+    }
+
     pub fn is_spent(&self, now: Moment) -> bool {
         self.paid_at.get() - now >= self.credit
     }

@@ -197,6 +197,7 @@ async fn flush(
             refused.push(decision);
         }
     }
+    broker.intake.add(broker.host.now(), bytes.len(), broker.view.borrow().layout.homes());
     broker.news.notify_waiters();
     refused
 }

@@ -26,6 +26,7 @@ mod expansion;
 mod flusher;
 mod group;
 mod history;
+mod intake;
 mod load;
 mod memory;
 mod pace;
@@ -151,6 +152,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _guarding = host.spawn(broker.clone().guard_against_isolation());
     let _flushing = host.spawn(flusher::run(broker.clone()));
     let _pacing = host.spawn(cadence::follow_checkpoint_interval(broker.clone()));
+    let _limiting = host.spawn(intake::follow_limit(broker.clone()));
     let _reading = host.spawn(rounds::run(broker.clone()));
     let _merging = host.spawn(sequencer::merger::run(broker.clone()));
     let _rewriting = host.spawn(rewriter::run(broker.clone()));

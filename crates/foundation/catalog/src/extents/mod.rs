@@ -23,12 +23,14 @@ mod columns;
 mod drain;
 mod duties;
 mod fitness;
+mod growth;
 mod objects;
 mod offload;
 mod passes;
 mod placement;
 mod reading;
 mod repair;
+mod room;
 mod span;
 mod stores;
 #[cfg(test)]
@@ -54,6 +56,7 @@ pub use offload::{
 pub use placement::Layout;
 pub use reading::{ListCopies, Locate, Location, Replica};
 pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};
+pub use room::{InputLimit, InputRoom, ReadRoom, ReportRoom};
 pub use span::{BLOCK_BYTES, CopyId, ExtentId, Span};
 pub use stores::{GiveUpOnStore, JoinAsStore, StoreId, StoreReady};
 pub use writing::{AllocateExtent, ConfirmSpan, Confirmed, DropHold, TooFewStores};
@@ -105,6 +108,8 @@ pub struct Extents {
     counts: BTreeMap<Redundancy, u64>,
     #[serde(default)]
     bytes: u64,
+    #[serde(default)]
+    room: room::Room,
 }
 
 /// Why a command may not name some bytes.
@@ -149,10 +154,13 @@ pub enum CopyState {
     Wanted,
 }
 
-pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, _context: &Context) {
+pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Context) {
     match event {
         Event::SessionEnded(session) => catalog.extents.end_session(session),
-        Event::Tick => catalog.extents.review_batch(),
+        Event::Tick => {
+            catalog.extents.review_batch();
+            catalog.reckon_room(context.running_ms);
+        }
         _ => {}
     }
     catalog.extents.follow_sessions(&catalog.sessions);

@@ -62,7 +62,9 @@ impl Extents {
                 let shares_zone = chosen.iter().any(|other| self.share_zone(id, *other));
                 let counts = self.adds_to(id, chosen.iter().copied());
                 let is_unsafe = !self.stays(id) && chosen.len() < self.layout.fewest_copies();
-                (is_unsafe, !counts, !self.is_fit(id), !self.stays(id), request.dislike.contains(&id), shares_zone)
+                let (is_disliked, is_low) =
+                    (request.dislike.contains(&id), self.stores[id.index()].input_room == Some(0));
+                (is_unsafe, !counts, !self.is_fit(id), !self.stays(id), is_disliked, shares_zone, is_low)
             };
             let fitting =
                 candidates.iter().copied().filter(|id| chosen.iter().all(|other| self.fail_apart(*id, *other)));

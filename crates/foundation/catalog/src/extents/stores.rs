@@ -45,6 +45,9 @@ pub(super) struct Store {
     /// How many changes `copies` has seen. The last of them are in `changes`.
     pub(super) revision: u64,
     pub(super) changes: VecDeque<CopyId>,
+    /// What it last [reported](super::ReportRoom).
+    #[serde(default)]
+    pub(super) input_room: Option<u64>,
 }
 
 impl Store {
@@ -174,6 +177,7 @@ impl Command for JoinAsStore {
                 placed_bytes: 0,
                 revision: 0,
                 changes: VecDeque::new(),
+                input_room: None,
             });
         }
         if catalog.plan.wanted.machines.is_empty() {

@@ -198,6 +198,11 @@ impl Groups {
         gone.for_each(|(_, offset)| refund(&mut self.used_bytes, offset.payer, offset.committed.bytes()));
     }
 
+    pub fn offsets_of(&self, group: &str) -> impl Iterator<Item = (PartitionId, i64)> {
+        let offsets = self.by_id.get(group).into_iter().flat_map(|group| &group.offsets);
+        offsets.map(|(&partition, held)| (partition, held.committed.offset))
+    }
+
     pub fn has_offset(&self, group: &str, partition: PartitionId) -> bool {
         self.by_id.get(group).is_some_and(|group| group.offsets.contains_key(&partition))
     }

@@ -37,6 +37,16 @@ impl Log {
         self.partitions_of(&self.promised_topics).chain(added)
     }
 
+    /// About how many bytes the records take that the job has yet to commit, counting one copy.
+    pub(crate) fn uncommitted_bytes(&self) -> u64 {
+        let held = self.groups.offsets_of(JOB_HOLD);
+        let held = held.filter_map(|(id, offset)| Some((self.partitions.get(id.0 as usize)?, offset.max(0))));
+        let behind = held.filter(|(partition, offset)| *offset < partition.bounds.end);
+        behind
+            .map(|(partition, offset)| partition.bytes_between(offset, partition.bounds.end))
+            .fold(0, u64::saturating_add)
+    }
+
     fn partitions_of(&self, topics: &BTreeSet<String>) -> impl Iterator<Item = PartitionId> {
         topics.iter().filter_map(|name| self.layout.topics.get(name)).flat_map(Topic::ids)
     }

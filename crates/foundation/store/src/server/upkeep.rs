@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use weir_catalog::changes::{Doubt, Rewound};
 use weir_catalog::extents::{
-    CopyId, DutiesFrom, DutiesSince, ExtentId, GiveUpOnStore, NewsFor, ReportDamage, StoreId, StoreReady,
+    CopyId, DutiesFrom, DutiesSince, ExtentId, GiveUpOnStore, NewsFor, ReportDamage, ReportRoom, StoreId, StoreReady,
 };
 use weir_runtime::Moment;
 use weir_runtime::faults::planted;
@@ -24,6 +24,10 @@ const ROUNDS: Duration = Duration::from_secs(5);
 /// Among many, a store rests after each piece of news, so that all together ask the catalog only so often.
 const FEW_STORES: usize = 10;
 const REST_PER_STORE: Duration = Duration::from_millis(15);
+/// Input leaves one part in this many of the disk to the job, to merges and to repairs.
+const PARTS_OF_A_DISK: u64 = 10;
+/// The catalog is told when the room for input has changed by one part in this many.
+const PARTS_OF_THE_ROOM: u64 = 16;
 
 impl Server {
     /// Acts on each piece of news. Waiting for it sends no messages.
@@ -130,12 +134,16 @@ impl Server {
     pub(super) async fn report(self: Rc<Self>) {
         // Timed by this process's own clock, so that after an outage of the whole cluster nobody is given up on at once.
         let mut deadlines = BTreeMap::<StoreId, Moment>::new();
+        let mut reported_room = None::<u64>;
         loop {
             self.report_damage().await;
-            let is_full = self.is_full().await;
+            let (is_full, room) = self.measure_room().await;
             let news = self.news.borrow().clone();
             if !news.is_trusted || news.is_full != is_full {
                 self.meta.execute(StoreReady { is_full }).await;
+            }
+            if reported_room.is_none_or(|reported| reported.abs_diff(room) > reported / PARTS_OF_THE_ROOM) {
+                self.meta.execute(ReportRoom(*reported_room.insert(room))).await;
             }
             deadlines.retain(|store, _| news.absent.contains(store));
             for store in news.absent {
@@ -151,10 +159,13 @@ impl Server {
         }
     }
 
-    /// Says so somewhat before writes are refused, so that few of them have to find out.
-    async fn is_full(&self) -> bool {
+    /// Whether the disk is full, and how much of it is free for input.
+    ///
+    /// It counts as full somewhat before writes are refused, so that few of them have to find out.
+    async fn measure_room(&self) -> (bool, u64) {
         let free_bytes = self.host.disk().free_bytes().await.unwrap_or(0);
         self.capacity.set(self.capacity.get().max(free_bytes));
-        free_bytes <= self.reserve() + self.reserve() / 2
+        let usable = free_bytes.saturating_sub(self.reserve() + self.reserve() / 2);
+        (usable == 0, usable.saturating_sub(self.capacity.get() / PARTS_OF_A_DISK))
     }
 }

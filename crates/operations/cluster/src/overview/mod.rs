@@ -9,9 +9,10 @@ use serde::Serialize;
 use weir_catalog::health::Verdict;
 use weir_engine::report::{JobReport, RecoveryReport};
 
+pub(crate) use self::diagnosis::show as show_duration;
 pub use self::diagnosis::{Diagnosis, Level};
 use crate::machine::DiskReading;
-use crate::{Config, Machine, Role, Status};
+use crate::{Config, Machine, Outlook, Role, Status};
 
 /// Enough for a chart of the last ten minutes, at the default interval.
 const SHOWN_CHECKPOINTS: usize = 60;
@@ -49,6 +50,8 @@ pub struct Overview {
     pub unavailable_files: u64,
     /// How many stores take no new copies, for lack of space.
     pub full_stores: usize,
+    /// See [`Status::outlook`].
+    pub outlook: Outlook,
     /// See [`Status::catching_up`].
     pub catching_up: usize,
     /// All that is amiss, in words.
@@ -107,6 +110,7 @@ impl Overview {
             missing_copies: status.missing_copies,
             unavailable_files: status.stores.as_ref().map_or(0, |stores| stores.unavailable),
             full_stores: status.stores.as_ref().map_or(0, |stores| stores.full_stores),
+            outlook: status.outlook,
             catching_up: status.catching_up,
             problems: status.problems.clone(),
             machines: config.machines.iter().map(|it| MachineOverview::new(it, status)).collect(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use weir_catalog::backups::{Closure, NewestBackup, ReadClosure};
 use weir_catalog::changes::Rewound;
-use weir_catalog::extents::{Census, Health};
+use weir_catalog::extents::{Census, Health, InputRoom, ReadRoom};
 use weir_catalog::health::{ListSuspects, Suspect};
 use weir_catalog::job::{Diary, ImportProgress, ImportState, JobRelease, ReadDiary, Release};
 use weir_catalog::ledger::Head;
@@ -20,6 +20,7 @@ use crate::{Machine, Node};
 pub(super) struct Catalog {
     pub(super) sessions: Vec<Session>,
     pub(super) stores: Health,
+    pub(super) room: Option<InputRoom>,
     pub(super) log: Layout,
     pub(super) refusals: Vec<Refusals>,
     pub(super) epoch: u64,
@@ -55,7 +56,7 @@ impl Catalog {
 }
 
 pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
-    let (sessions, stores, log, refusals, epoch, import, diary, plan, release, suspects, closure, backup_ms) = tokio::join!(
+    let (sessions, stores, log, refusals, epoch, import, diary, plan, release, suspects, closure, backup_ms, room) = tokio::join!(
         voters.query(ListSessions::default()),
         voters.query(Census),
         voters.query(Survey),
@@ -67,11 +68,13 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         voters.query(JobRelease),
         voters.query(ListSuspects),
         voters.query(ReadClosure),
-        voters.query(NewestBackup)
+        voters.query(NewestBackup),
+        voters.query(ReadRoom)
     );
     Ok(Catalog {
         sessions: sessions?,
         stores: stores?,
+        room: room?,
         log: log?.0,
         refusals: refusals?,
         epoch: epoch?.0,

@@ -3,6 +3,7 @@
 mod catalog;
 mod files;
 mod input;
+mod outlook;
 mod problems;
 mod show;
 
@@ -24,6 +25,7 @@ use weir_runtime::{Address, Host};
 
 use self::catalog::read_catalog;
 use self::files::{stale_files, unsound_programs, warnings};
+pub use self::outlook::Outlook;
 use self::problems::{
     explain_no_quorum, explain_out_of_reach, explain_rejection, explain_unheard_leader, explain_waiting,
 };
@@ -82,6 +84,8 @@ pub struct Status {
     pub suspects: BTreeMap<String, Verdict>,
     /// What the topics' rules have refused since the cluster was founded. Empty without a quorum.
     pub refusals: Vec<Refusals>,
+    /// Whether input outruns the disks or the job.
+    pub outlook: Outlook,
     /// All that is amiss, in words.
     pub problems: Vec<String>,
     /// The processes that exist.
@@ -253,6 +257,8 @@ impl Status {
                 status.epoch = status.epoch.max(committed);
             }
         }
+        status.outlook = Outlook::new(catalog.as_ref().and_then(|catalog| catalog.room), status.job.as_ref());
+        status.problems.extend(status.outlook.problems());
         status.health = Overview::new(config, &status, host.wall_clock_ms()).health;
         status
     }

@@ -7,7 +7,7 @@ use serde::Serializer;
 use weir_runtime::Address;
 
 use super::Status;
-use crate::Process;
+use crate::{Process, overview::show_duration};
 
 impl fmt::Display for Status {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
@@ -30,6 +30,11 @@ impl fmt::Display for Status {
         }
         self.backup_ms.iter().try_for_each(|time| writeln!(out, "backed up to    {}", show_time(*time)))?;
         self.refusals.iter().try_for_each(|it| writeln!(out, "refused         {}", super::input::describe(it)))?;
+        if let Some(bytes) = self.outlook.input_room_bytes {
+            let lasts = self.outlook.input_room_seconds.filter(|&seconds| seconds > 0).map(Duration::from_secs);
+            let lasts = lasts.map(|time| format!(", for about {}", show_duration(time))).unwrap_or_default();
+            writeln!(out, "room for input  {:.1} GB{lasts}", bytes as f64 / 1e9)?;
+        }
         writeln!(out, "missing copies  {}", known(self.missing_copies))?;
         writeln!(out, "catching up     {}", self.catching_up)?;
         self.survives.iter().try_for_each(|survival| writeln!(out, "survives        {survival}"))?;

@@ -66,9 +66,14 @@ pub(super) async fn begin<'a>(
             },
             None => None,
         };
+        let slowing = if is_relayed { Duration::ZERO } else { broker.intake.delay(host.now()).min(timeout / 3) };
+        if !slowing.is_zero() {
+            reached("log-slows-producer");
+            _ = host.timeout(asked_at + slowing - host.now(), broker.dismissal.notified()).await;
+        }
         pace.borrow_mut().on_answer(host.now());
         let fates = judge_repeats(broker, guest, &request, &checks, fates.unwrap_or_default()).await;
-        let mut response = response(broker, request, checks, fates);
+        let mut response = response(broker, request, checks, fates).with_throttle_time_ms(slowing.as_millis() as i32);
         // Only the broker to which a client talks knows what it may be in doubt about.
         if streams.iter().any(Option::is_some) && !is_relayed {
             let mut gaps = broker.gaps.borrow_mut();
@@ -193,6 +198,11 @@ async fn admit(
     check_producer(rights)?;
     if !(-1..=1).contains(&request.acks) {
         return Err(ErrorCode::InvalidRequiredAcks.into());
+    }
+    if broker.intake.is_closed() {
+        reached("log-refuses-for-lack-of-room");
+        let message = "the disks have no more room for input; nothing was stored. See `weir status`";
+        return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
     }
     let is_all_led = request.topic_data.iter().all(|topic| {
         topic.partition_data.iter().all(|data| find_writable(broker, &topic.name, data.index, relayed_for).is_ok())

@@ -21,6 +21,7 @@ mod recompression;
 mod repeats;
 mod restores;
 mod rewriting;
+mod room;
 mod rules;
 mod slow_links;
 mod small_requests;

@@ -3,6 +3,7 @@ mod balance;
 mod fitness;
 mod large;
 mod plan;
+mod room;
 mod survival;
 mod votes;
 

@@ -22,6 +22,8 @@ tests:
       - { series: 'weir_precommitted_age_seconds{job="weir", instance="a"}', values: 0+15x80 }
       - { series: 'weir_missing_copies{job="weir", instance="a"}', values: 3x80 }
       - { series: 'weir_unavailable_files{job="weir", instance="a"}', values: 1x80 }
+      - { series: 'weir_lag_drift_ratio{job="weir", instance="a"}', values: 0.5x80 }
+      - { series: 'weir_input_room_seconds{job="weir", instance="a"}', values: 3600-15x80 }
       - { series: 'weir_full_stores{job="weir", instance="a"}', values: 1x80 }
       - { series: 'weir_machine_healthy{job="weir", instance="a", machine="m2"}', values: 0x80 }
       - { series: 'weir_disk_free_bytes{job="weir", instance="a"}', values: 1x80 }
@@ -38,5 +40,7 @@ tests:
           - { labels: '{alertname="WeirCopiesAreMissing"}', value: 1 }
           - { labels: '{alertname="WeirMachineIsAiling"}', value: 1 }
           - { labels: '{alertname="WeirDiskIsFilling"}', value: 1 }
+          - { labels: '{alertname="WeirInputOutrunsJob"}', value: 1 }
+          - { labels: '{alertname="WeirInputOutrunsDisks"}', value: 1 }
           - { labels: '{alertname="WeirStoresAreFull"}', value: 1 }
           - { labels: '{alertname="WeirCertificateExpires"}', value: 1 }

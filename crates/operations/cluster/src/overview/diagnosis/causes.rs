@@ -110,6 +110,22 @@ pub(super) fn full_disk(overview: &Overview) -> Option<Finding> {
     }
 }
 
+pub(super) fn no_room_for_input(overview: &Overview) -> Option<Finding> {
+    overview.outlook.refuses_input().then_some(())?;
+    let advice = "They go on by themselves once there is room. If the job is behind, its catching up frees some. \
+                  Otherwise free some space, shorten `retention`, or add a machine.";
+    full_disk(overview).or_else(|| Finding::new("the rest of the disks is kept for the job".into(), advice))
+}
+
+pub(super) fn running_out_of_room(overview: &Overview) -> Option<Finding> {
+    Finding::new(overview.outlook.of_disks()?, free_space(overview))
+}
+
+pub(super) fn falling_behind(overview: &Overview) -> Option<Finding> {
+    let advice = "If this lasts, add workers, unless the console shows that one is far busier than the others.";
+    Finding::new(overview.outlook.of_falling_behind()?, advice)
+}
+
 pub(super) fn unsound_program(overview: &Overview) -> Option<Finding> {
     let problem = overview.problems.iter().find(|problem| problem.starts_with(crate::status::UNSOUND_PROGRAM))?;
     Finding::new(uncapitalized(problem), "Nothing is lost or counted twice. See docs/changing.md.")

@@ -77,6 +77,8 @@ const WEAKNESSES: &[Check] = &[
     causes::ailing_machines,
     causes::missing_copies,
     causes::filling_disk,
+    causes::running_out_of_room,
+    causes::falling_behind,
     causes::other_problem,
     workers::beyond_budget,
 ];
@@ -96,6 +98,9 @@ impl Diagnosis {
         if let Some(finding) = causes::closed(overview) {
             return finding.after(Level::Critical, "Nothing can be written, because");
         }
+        if let Some(finding) = causes::no_room_for_input(overview) {
+            return finding.after(Level::Critical, "Producers are refused, because");
+        }
         if let Some(finding) = causes::awaited_import(overview) {
             return finding.after(Level::Warning, "The job has not started, because");
         }
@@ -107,7 +112,7 @@ impl Diagnosis {
             // Rounded up, or it might look no longer than the promise.
             let lag = Duration::from_secs(lag.as_secs_f64().ceil() as u64);
             let finding = first(&[HINDRANCES, EXPLANATIONS, WEAKNESSES]).unwrap_or_else(|| causes::backlog(overview));
-            return (finding.and_ill_machines(overview))
+            return (finding.and_ill_machines(overview).and_outlook(overview))
                 .after(Level::Critical, &format!("Output is late ({}, promised {promise}) because", show(lag)));
         }
         let (opening, all_well) = match lag {
@@ -143,20 +148,31 @@ impl Finding {
         self
     }
 
+    /// Adds how much time is left, unless that is what was found.
+    fn and_outlook(mut self, Overview { outlook, .. }: &Overview) -> Finding {
+        let clauses = [outlook.of_falling_behind(), outlook.of_catching_up(), outlook.of_disks()];
+        let news = Vec::from_iter(clauses.into_iter().flatten().filter(|clause| !self.clause.contains(clause)));
+        if !news.is_empty() {
+            self.clause = format!("{}. At this rate {}", self.clause.trim_end_matches('.'), news.join(", and "));
+        }
+        self
+    }
+
     fn after(self, level: Level, opening: &str) -> Diagnosis {
         let sentence = format!("{opening} {}.", self.clause.trim_end_matches('.'));
         Diagnosis { level, sentence, advice: Some(self.advice.to_owned()), suspect: self.suspect }
     }
 }
 
-fn show(time: Duration) -> String {
+pub(crate) fn show(time: Duration) -> String {
     match time.as_secs_f64() {
         ..0.001 => "under 1 ms".to_owned(),
         ..1.0 => format!("{} ms", time.as_millis()),
         seconds @ ..9.95 if time.subsec_nanos() > 0 => format!("{seconds:.1} s"),
         seconds @ ..300.0 => format!("{seconds:.0} s"),
         seconds @ ..18_000.0 => format!("{:.0} min", seconds / 60.0),
-        seconds => format!("{:.0} h", seconds / 3600.0),
+        seconds @ ..360_000.0 => format!("{:.0} h", seconds / 3600.0),
+        seconds => format!("{:.0} days", seconds / 86_400.0),
     }
 }
 

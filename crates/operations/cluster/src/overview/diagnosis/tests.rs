@@ -90,6 +90,24 @@ fn fail(overview: &mut Overview, seconds_ago: i64) {
 }
 
 #[test]
+fn the_time_that_is_left_is_told_whether_or_not_output_is_late() {
+    let filling = |it: &mut Overview| it.outlook.input_room_seconds = Some(6 * 3600);
+    let sentence = "Output is on time, but input is filling the disks, which have room for about 6 h more.";
+    check(filling, Level::Warning, None, sentence);
+    let outrun = |it: &mut Overview| {
+        filling(late(it));
+        job(it).workers.iter_mut().for_each(|worker| worker.load.busy = 1.0);
+        (it.outlook.lag_drift, it.outlook.on_time_seconds) = (Some(0.25), Some(0));
+    };
+    let sentence = "Output is late (45 s, promised 20 s) because there is more input than the workers can keep up with: \
+                    they are 100% busy. At this rate input outruns the job, which falls behind by 15 s a minute, and \
+                    input is filling the disks, which have room for about 6 h more.";
+    check(outrun, Level::Critical, None, sentence);
+    let sentence = "Producers are refused, because the rest of the disks is kept for the job.";
+    check(|it| it.outlook.input_room_bytes = Some(0), Level::Critical, None, sentence);
+}
+
+#[test]
 fn nobody_is_accused_while_all_is_well() {
     let well = "All is well: output is 11 s behind at most, of 20 s promised.";
     check(|_| {}, Level::Well, None, well);

@@ -26,6 +26,10 @@ fn storage(sheet: &mut Sheet, overview: &Overview) {
     let unavailable = has_quorum.then_some(unavailable_files as f64);
     sheet.metric("weir_unavailable_files", "Files with no copy on a running machine.").set(unavailable);
     sheet.metric("weir_full_stores", "Stores that are out of space.").set(has_quorum.then_some(full_stores as f64));
+    let bytes = overview.outlook.input_room_bytes.map(|bytes| bytes as f64);
+    let seconds = bytes.map(|_| overview.outlook.input_room_seconds.map_or(f64::INFINITY, |seconds| seconds as f64));
+    sheet.metric("weir_input_room_bytes", "By how much the log may grow until producers are refused.").set(bytes);
+    sheet.metric("weir_input_room_seconds", "For how long that lasts at the present growth.").set(seconds);
     let age = overview.backup_ms.map(|backup_ms| (overview.at_ms as f64 - backup_ms as f64) / 1000.0);
     sheet.metric("weir_backup_age_seconds", "How far the newest backup is behind.").set(age);
     let machines = overview.machines.iter().map(|it| (&it.name, f64::from(it.is_up && it.problems.is_empty())));
@@ -36,6 +40,10 @@ fn commits(sheet: &mut Sheet, overview: &Overview, waiting: Option<Waiting>) {
     let (lag, promise) = (overview.lag.map(|lag| lag.as_secs_f64()), overview.promise.as_secs_f64());
     sheet.metric("weir_lag_seconds", "How far the output is behind the input.").set(lag);
     sheet.metric("weir_lag_promise_seconds", "Two checkpoint intervals.").set(promise);
+    let drift = overview.job.as_ref().map(|_| overview.outlook.lag_drift.unwrap_or(0.0));
+    sheet.metric("weir_lag_drift_ratio", "The seconds by which the job falls behind in a second.").set(drift);
+    let catch_up = overview.outlook.catch_up_seconds.map(|seconds| seconds as f64);
+    sheet.metric("weir_catch_up_seconds", "How long the job needs to catch up, while it gains.").set(catch_up);
     sheet.metric("weir_epoch", "The newest epoch that readers see.").set(overview.epoch.map(|epoch| epoch as f64));
     sheet.metric("weir_coordinator", "Whether one leads the job.").set(f64::from(overview.job.is_some()));
 

@@ -1,0 +1,109 @@
+//! How much more input the disks can take, and for how long.
+//!
+//! Input must not take the last of the space: the job could then commit nothing, and the log keeps all that the job has
+//! not committed. So each store sets a part of its disk aside, and as much again as the job's backlog is set aside here.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::planted;
+
+use super::{Extents, growth::Growth};
+use crate::plan::Duty;
+use crate::{Catalog, Command, Context, Query};
+
+/// Producers are slowed so that the room which is left would last at least this long.
+const SLOWING_SECONDS: u64 = 60;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Room {
+    /// Worked out at each tick and report, because every broker watches it.
+    input_bytes: Option<u64>,
+    /// Of what is stored or set aside for the backlog, counted once.
+    growth: Growth,
+}
+
+/// The sender, a store, has so many bytes of its disk free for input.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReportRoom(pub u64);
+
+impl Command for ReportRoom {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) {
+        let Some(id) = catalog.extents.store_of(context.session) else { return };
+        catalog.extents.stores[id.index()].input_room = Some(self.0);
+        catalog.reckon_room(context.running_ms);
+    }
+}
+
+/// Asks how many bytes a second all brokers together may add to the log, if there is a limit.
+///
+/// The answer is 0 or a power of two, so it seldom changes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InputLimit;
+
+impl Query for InputLimit {
+    type Reply = Option<u64>;
+
+    fn answer(&self, Catalog { extents, .. }: &Catalog) -> Option<u64> {
+        let rate = extents.room.input_bytes?.div_ceil(SLOWING_SECONDS);
+        Some(rate.checked_ilog2().map_or(0, |power| 1 << power))
+    }
+}
+
+/// Asks for the [`InputRoom`]. It is unknown while too few stores have reported.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadRoom;
+
+/// What the disks have left for input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputRoom {
+    /// By how much the log may still grow, counting one copy. At 0, producers are refused.
+    pub bytes: u64,
+    /// For how long that lasts, if the cluster has been growing steadily.
+    pub lasts: Option<Duration>,
+}
+
+impl Query for ReadRoom {
+    type Reply = Option<InputRoom>;
+
+    fn answer(&self, Catalog { extents, .. }: &Catalog) -> Option<InputRoom> {
+        let Room { input_bytes, growth } = &extents.room;
+        input_bytes.map(|bytes| InputRoom { bytes, lasts: growth.time_to_add(bytes) })
+    }
+}
+
+impl Catalog {
+    pub(super) fn reckon_room(&mut self, now_ms: u64) {
+        let backlog = if planted("input-takes-the-room-to-catch-up") { 0 } else { self.log.uncommitted_bytes() };
+        let extents = &mut self.extents;
+        let placed = extents.stores.iter().fold(0u64, |sum, store| sum.saturating_add(store.placed_bytes));
+        extents.room.input_bytes = extents.placeable_bytes().map(|bytes| bytes.saturating_sub(backlog));
+        extents.room.growth.note(now_ms, (placed / extents.layout.copies() as u64).saturating_add(backlog));
+    }
+}
+
+impl Extents {
+    /// How many bytes fit the stores' room for input, if the copies of each must lie apart.
+    fn placeable_bytes(&self) -> Option<u64> {
+        let serving = self.stores.iter().filter(|store| store.duty == Duty::Serving && !store.is_given_up);
+        // The machines of a cluster on one computer all report the same disk.
+        let mut sharers = BTreeMap::<&str, u64>::new();
+        serving.clone().for_each(|store| *sharers.entry(&store.address.host).or_default() += 1);
+        let (copies, fewest) = (self.layout.copies(), self.layout.fewest_copies());
+        let mut apart = BTreeMap::<&str, u128>::new();
+        for store in serving {
+            let name = if self.layout.zones < copies { &store.machine } else { &store.zone };
+            *apart.entry(name).or_default() += u128::from(store.input_room? / sharers[&*store.address.host]);
+        }
+        let mut rooms = Vec::from_iter(apart.into_values());
+        rooms.sort_unstable();
+        let without_roomiest = |count: usize| rooms.iter().rev().skip(count).sum::<u128>();
+        // Each of the roomiest takes one copy at most, and the others share those that are still needed.
+        let limits = (1..fewest).map(|count| without_roomiest(count) / (fewest - count) as u128);
+        let bytes = limits.fold(without_roomiest(0) / copies as u128, u128::min);
+        (rooms.len() >= fewest).then(|| bytes.try_into().unwrap_or(u64::MAX))
+    }
+}

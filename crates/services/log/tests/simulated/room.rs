@@ -1,0 +1,104 @@
+//! Input that outruns the disks.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::messages::ProduceRequest;
+use weir_catalog::extents::{Census, ReadRoom};
+use weir_catalog::log::{JOB_HOLD, PartitionSizes};
+use weir_kafka::{ErrorCode, Position, Producer, ProducerSettings};
+use weir_simulator::{DiskFaults, PlantedBug, Simulation, check_seeds};
+use weir_store::AppenderOptions;
+
+use crate::world::*;
+
+const CAPACITY: u64 = 12 << 20;
+
+/// A store goes by the most room that it has seen, so it must start afresh on a smaller disk.
+async fn world_with_small_disks(simulation: &Simulation) -> World {
+    let world = World::start(simulation, 1, |settings| settings.extents.roll_bytes = CAPACITY / 64).await;
+    set_capacity(&world, Some(CAPACITY));
+    for store in world.cluster.machines.iter().map(|machine| machine.process("store")) {
+        store.stop();
+        store.start();
+    }
+    simulation.sleep(seconds(30)).await;
+    world
+}
+
+fn set_capacity(world: &World, capacity: Option<u64>) {
+    let stores = world.cluster.machines.iter().map(|machine| machine.process("store"));
+    stores.for_each(|store| store.disk().set_faults(DiskFaults { capacity, ..DiskFaults::default() }));
+}
+
+/// About 16 KiB, however it is stored.
+fn noise(simulation: &Simulation) -> String {
+    (0..2048).map(|_| format!("{:016x}", simulation.number(0..=u64::MAX))).collect()
+}
+
+async fn fill_while_the_job_is_away(simulation: Simulation) {
+    let world = world_with_small_disks(&simulation).await;
+    let commit = async |offset| world.client.commit_offsets(JOB_HOLD, &[(world.partitions[0].clone(), offset)]).await;
+    commit(0).await.unwrap();
+
+    let (mut connection, mut stored, mut slowed, mut warned_at) = (world.connect().await, Vec::new(), 0, None);
+    loop {
+        let (value, began) = (noise(&simulation), simulation.elapsed());
+        let response = connection.call::<ProduceRequest>(&produce(batch(&value, 0, None))).await.unwrap();
+        let (waited, throttled) = (simulation.elapsed() - began, response.throttle_time_ms as u128);
+        assert!(throttled <= waited.as_millis() && waited < seconds(2), "{waited:?}, {throttled} ms");
+        match ErrorCode::try_from_code(response.responses[0].partition_responses[0].error_code) {
+            None => stored.push(value),
+            Some(code) => break assert_eq!(code, ErrorCode::NotEnoughReplicas),
+        }
+        slowed += usize::from(throttled > 0);
+        if world.cluster.query(ReadRoom).await.unwrap().lasts.is_some() {
+            warned_at.get_or_insert(stored.len());
+        }
+        simulation.sleep(Duration::from_millis(500)).await;
+    }
+    assert!(slowed > 10, "only {slowed} of {} writes were slowed", stored.len());
+    assert!(warned_at.unwrap() < stored.len() / 4, "the end was foretold after {warned_at:?} of {}", stored.len());
+    assert_eq!(world.values().await, stored);
+    assert_eq!(world.cluster.query(Census).await.full_stores, 0);
+
+    let backlog = world.cluster.query(PartitionSizes).await[0];
+    let appender = world.cluster.store.appender(AppenderOptions { roll_bytes: CAPACITY / 64, roll_age: seconds(60) });
+    let catching_up = async {
+        let mut written = Vec::new();
+        for _ in 0..backlog >> 16 {
+            written.push(appender.write(Bytes::from(vec![0; 1 << 16])).await);
+        }
+    };
+    simulation.within(seconds(60), "room to catch up", catching_up).await;
+    drop(appender);
+    commit(stored.len() as i64).await.unwrap();
+    simulation.sleep(seconds(30)).await;
+    assert_eq!(write(&mut connection, produce(batch("", 0, None))).await, Ok(stored.len() as i64));
+}
+
+#[test]
+fn producers_are_slowed_and_then_refused_while_the_job_still_has_room_to_catch_up() {
+    check_seeds(0..3, fill_while_the_job_is_away);
+    PlantedBug::new("input-takes-the-room-to-catch-up", "room to catch up")
+        .assert_caught(0..3, fill_while_the_job_is_away);
+}
+
+#[test]
+fn an_idempotent_producer_rides_out_the_lack_of_room_with_nothing_lost_or_doubled() {
+    check_seeds(0..3, async |simulation| {
+        let world = world_with_small_disks(&simulation).await;
+        let producer = Producer::new(&world.client, ProducerSettings::default(), &[TOPIC], |_| {}).await.unwrap();
+        let values = Vec::from_iter((0..1200).map(|_| noise(&simulation)));
+        for value in &values {
+            producer.send(producer.topic(TOPIC).unwrap(), 0, None, Some(value.as_bytes()), 0).await;
+            simulation.sleep(Duration::from_millis(200)).await;
+        }
+        assert!(world.offset(Position::Latest).await < values.len() as i64);
+        assert_eq!(world.cluster.query(Census).await.full_stores, 0);
+
+        set_capacity(&world, None);
+        simulation.within(seconds(60), "the rest to be stored", producer.flush()).await.unwrap();
+        assert!(world.values().await == values);
+    });
+}
