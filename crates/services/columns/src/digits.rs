@@ -1,7 +1,5 @@
 //! Decimal digits, eight at a time.
 
-use wide::i16x8;
-
 /// A one in each byte of a word.
 const EACH: u64 = 0x0101_0101_0101_0101;
 const ZEROS: u64 = EACH * b'0' as u64;
@@ -26,24 +24,6 @@ pub(crate) fn leading(word: impl Fn(usize) -> u64) -> (u64, usize) {
         value = value.wrapping_mul(EIGHT_DIGITS).wrapping_add(join(digits));
     }
     (value, 24)
-}
-
-/// The number that has `count` digits, from 1 to 19. They begin with the `first` bytes, and end with the `last`.
-#[inline(always)]
-pub(crate) fn value(first: [u8; 8], last: [u8; 16], count: usize) -> u64 {
-    const { assert!(cfg!(target_endian = "little")) };
-    /// After skipping some bytes of this, the next 16 keep as many digits at their end.
-    static MASKS: [[u8; 16]; 2] = [[0; 16], [0xf; 16]];
-    let mask: i16x8 = bytemuck::pod_read_unaligned(&MASKS.as_flattened()[count.min(16)..][..16]);
-    let pairs: i16x8 = ((bytemuck::cast::<_, i16x8>(last) & mask) * i16x8::splat(10 << 8 | 1)) >> 8;
-    let [high, low]: [u64; 2] = bytemuck::cast(pairs.dot(i16x8::from([100, 1, 100, 1, 100, 1, 100, 1])));
-    let eight = |fours: u64| fours.wrapping_mul(10_000 << 32 | 1) >> 32;
-    let sixteen = eight(high).wrapping_mul(EIGHT_DIGITS).wrapping_add(eight(low));
-    if count <= 16 {
-        return sixteen;
-    }
-    let highest = join((u64::from_le_bytes(first) ^ ZEROS) << (8 * (24 - count)));
-    highest.wrapping_mul(EIGHT_DIGITS * EIGHT_DIGITS).wrapping_add(sixteen)
 }
 
 /// Digits are joined into pairs, the pairs into fours, and those into one.

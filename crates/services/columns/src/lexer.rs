@@ -3,7 +3,7 @@
 //! A token becomes a number only if printing that number gives the same bytes. `007`, `-0` and `1e3` stay text.
 
 use weir_runtime::faults::planted;
-use wide::{CmpEq, CmpGt, CmpLt, i8x16};
+use wide::{CmpEq, CmpLt, i8x16};
 
 use crate::cell::{Cell, FALSE, INTEGER, Kind, MOST_DIGITS, NULL, QUOTED, TRUE, VERBATIM};
 use crate::{SLACK, digits};
@@ -31,8 +31,11 @@ impl<'a> Text<'a> {
         }
         let sign = usize::from(window[0] == b'-');
         let (magnitude, count) = leading_digits(window, sign);
-        if is_integer(window, sign, count, magnitude) {
-            return Some((Cell { kind: INTEGER, content: signed(magnitude, sign) }, at.wrapping_add(sign + count)));
+        let length = sign + count;
+        let is_shortest = (window[sign] != b'0') | (length == 1);
+        if (1..=19).contains(&count) & is_shortest & (magnitude as i64 >= 0) & !IS_OF_WORD[usize::from(window[length])]
+        {
+            return Some((Cell { kind: INTEGER, content: signed(magnitude, sign) }, at.wrapping_add(length)));
         }
         self.other(at, sign, magnitude, count)
     }
@@ -89,33 +92,6 @@ impl<'a> Text<'a> {
         }
         Some((Cell::text(VERBATIM, at..end + 1), end + 1))
     }
-}
-
-/// [`integer`] reads so many bytes before its token, whatever they are.
-pub(crate) const LEAD: usize = 16;
-
-/// The value and the size of the token that starts after [`LEAD`] bytes, if [`Text::token`] would make an integer of it.
-#[inline(always)]
-pub(crate) fn integer(bytes: &[u8; LEAD + SLACK]) -> Option<(i64, usize)> {
-    let window: &[u8; SLACK] = bytes.last_chunk()?;
-    let sign = usize::from(window[0] == b'-');
-    let digits_in = |half: i8x16| (half.cmp_gt(i8x16::splat(0x2f)) & half.cmp_lt(i8x16::splat(0x3a))).move_mask();
-    let [low, high]: [i8x16; 2] = bytemuck::cast(*window);
-    let length = (digits_in(low) | digits_in(high) << 16 | sign as i32).trailing_ones() as usize;
-    let count = length.wrapping_sub(sign);
-    if length > 20 || !(1..=19).contains(&count) {
-        return None;
-    }
-    let magnitude = digits::value(*window[sign..].first_chunk()?, *bytes[length..].first_chunk()?, count);
-    is_integer(window, sign, count, magnitude).then(|| (signed(magnitude, sign), length))
-}
-
-/// Whether `window` starts with a token that printing this number gives back.
-#[inline(always)]
-fn is_integer(window: &[u8; SLACK], sign: usize, count: usize, magnitude: u64) -> bool {
-    let length = sign + count;
-    let is_shortest = (window[sign] != b'0') | (length == 1);
-    (1..=19).contains(&count) & is_shortest & (magnitude as i64 >= 0) & !IS_OF_WORD[usize::from(window[length])]
 }
 
 #[inline(always)]

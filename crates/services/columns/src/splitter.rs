@@ -1,13 +1,11 @@
 //! Sorts records by their shapes, and packs them into a block.
 
-mod integers;
-
 use std::ops::Range;
 
 use weir_runtime::faults::planted;
 
 use crate::block::write_head;
-use crate::cell::{ABSENT, Cell, INTEGER, QUOTED, REPEATED, VERBATIM, is_text, range};
+use crate::cell::{ABSENT, Cell, QUOTED, REPEATED, VERBATIM, is_text, range};
 use crate::column::ColumnWriter;
 use crate::lexer::Text;
 use crate::template::Template;
@@ -54,8 +52,6 @@ struct Rows {
     template: Template,
     /// The slot whose token the first record's key repeats.
     key_slot: Option<usize>,
-    /// Whether the first record's tokens were all integers.
-    began_with_integers: bool,
     /// Row by row.
     cells: Vec<Cell>,
 }
@@ -71,19 +67,20 @@ impl Splitter {
     /// Adds a record. Panics if the block would pass one of the limits: [`MOST_RECORDS`], [`MOST_BYTES`] or [`LARGEST_RECORD`].
     #[inline]
     pub fn push(&mut self, timestamp: i64, parts: Parts<'_>) {
-        self.push_within(&[], timestamp, parts);
-    }
-
-    /// Does just what [`Splitter::push`] does, but is quicker if `parts` are slices of `around`.
-    #[inline(always)]
-    pub fn push_within(&mut self, around: &[u8], timestamp: i64, parts: Parts<'_>) {
         assert!(parts.size() <= LARGEST_RECORD && self.has_room(1, parts.size()), "the block is too small");
         self.content_bytes += parts.size();
         let headers = parts.headers.map_or(Cell::of(ABSENT), |bytes| Cell::text(VERBATIM, self.texts.add(bytes)));
-        let quickly = self
-            .latest
-            .and_then(|latest| Some((latest, self.shapes[latest].add_integers(around, parts, headers)?.has_key)));
-        let (number, has_key) = quickly.unwrap_or_else(|| self.add_any(parts, headers));
+        let value = parts.value.map(|bytes| self.texts.add(bytes));
+        let (number, Fit { has_text, has_key }) = if let (Some(value), Some(latest)) = (&value, self.latest)
+            && let Some(fit) = self.shapes[latest].add(self.texts.text(), value.start, parts.key, headers)
+        {
+            (latest, fit)
+        } else {
+            self.add_stranger(value.clone(), parts.key, headers)
+        };
+        if let Some(value) = value.filter(|_| !has_text) {
+            self.texts.used = value.start;
+        }
         if !has_key {
             self.add_key(number, parts.key.unwrap_or_default());
         }
@@ -143,23 +140,6 @@ impl Splitter {
     pub fn memory_bytes(&self) -> usize {
         let cells = self.shapes.iter().map(|rows| rows.cells.capacity()).sum::<usize>() + self.timestamps.capacity();
         cells * size_of::<Cell>() + self.texts.buffer.capacity() + self.writer.memory_bytes()
-    }
-
-    /// Adds a row. Gives the number of its shape, and whether it already says what its key is.
-    #[inline(never)]
-    fn add_any(&mut self, parts: Parts<'_>, headers: Cell) -> (usize, bool) {
-        let value = parts.value.map(|bytes| self.texts.add(bytes));
-        let (number, Fit { has_text, has_key }) = if let (Some(value), Some(latest)) = (&value, self.latest)
-            && let Some(fit) = self.shapes[latest].add(self.texts.text(), value.start, parts.key, headers)
-        {
-            (latest, fit)
-        } else {
-            self.add_stranger(value.clone(), parts.key, headers)
-        };
-        if let Some(value) = value.filter(|_| !has_text) {
-            self.texts.used = value.start;
-        }
-        (number, has_key)
     }
 
     /// Adds a record that does not have the latest shape, and gives the number of its own.
@@ -243,7 +223,6 @@ impl Splitter {
         let rows = &mut self.shapes[self.shape_count];
         std::mem::swap(&mut rows.template, &mut self.stranger.template);
         rows.key_slot = key_slot;
-        rows.began_with_integers = self.stranger.cells.iter().all(|cell| cell.kind == INTEGER);
         rows.cells.clear();
         self.shape_count += 1;
         self.shape_count - 1

@@ -34,24 +34,6 @@ pub fn pack(splitter: &mut Splitter, records: &[Sent]) -> Bytes {
     bytes.into()
 }
 
-/// Packs them from one buffer, in which digits and other records' bytes lie right beside each part.
-fn pack_within(splitter: &mut Splitter, records: &[Sent]) -> Bytes {
-    let (mut around, mut bytes) = (vec![b'7'; 16], Vec::new());
-    let mut place = |part: &Option<Vec<u8>>| {
-        let start = around.len();
-        around.extend(part.as_ref()?);
-        Some(start..around.len())
-    };
-    let places = Vec::from_iter(records.iter().map(|it| [&it.key, &it.value, &it.headers].map(&mut place)));
-    around.extend([0; 300]);
-    for (record, places) in records.iter().zip(places) {
-        let [key, value, headers] = places.map(|place| Some(&around[place?]));
-        splitter.push_within(&around, record.timestamp, Parts { key, value, headers });
-    }
-    splitter.finish(&mut bytes);
-    bytes.into()
-}
-
 /// Checks that `records` come back, with the same verdicts. Gives how many objects were read without their text.
 pub fn check(splitter: &mut Splitter, records: &[Sent]) -> usize {
     let objects = Layouts::default().objects_in(Block::open(pack(splitter, records)).unwrap());
@@ -71,7 +53,6 @@ pub fn check(splitter: &mut Splitter, records: &[Sent]) -> usize {
         ];
         accepted += verdicts.iter().filter(|verdict| verdict(&objects, index, record.value.as_deref())).count();
     }
-    assert!(pack_within(splitter, records) == pack(splitter, records), "the block depends on where the records lay");
     accepted
 }
 

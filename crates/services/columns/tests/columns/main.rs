@@ -75,36 +75,6 @@ fn every_small_edit_of_a_value_comes_back_with_the_same_verdict() {
 }
 
 #[test]
-fn integers_of_every_length_and_every_small_edit_of_them_come_back() {
-    let mut splitter = Splitter::default();
-    let sent = |key: &[u8], value: &[&[u8]]| {
-        [Sent::of(Some(b"1"), br#"{"id":1,"at":2}"#), Sent::of(Some(key), &value.concat())]
-    };
-    let digits = ["9223372036854775807", "9223372036854775808", "18446744073709551617", "0010", "1234567890987654321"];
-    let longest = digits.map(str::to_owned).into_iter().chain(["9".repeat(40)]).flat_map(|it| [format!("-{it}"), it]);
-    for number in longest.flat_map(|it| (0..=it.len()).map(move |length| it[..length].to_owned())) {
-        let value = format!(r#"{{"id":{number},"at":{number}}}"#).into_bytes();
-        for key in [&*number, &format!("{number}1"), &number.replacen('9', "8", 1), "1"] {
-            check(&mut splitter, &sent(key.as_bytes(), &[&value]));
-        }
-    }
-    let (key, sample) = (b"-1234567890987654321", br#"{"id":-1234567890987654321,"at":0}"#);
-    for (before, after) in (0..sample.len()).map(|at| sample.split_at(at)) {
-        for byte in 0..=255 {
-            let edits = [
-                sent(key, &[before, &[byte], after]),
-                sent(key, &[before, &[byte], &after[1..]]),
-                sent(key, &[before]),
-            ];
-            check(&mut splitter, edits.as_flattened());
-        }
-    }
-    for padding in 220..280 {
-        check(&mut splitter, &vec![Sent::of(None, format!("{:padding$}[1,22222222222]", "").as_bytes()); 3]);
-    }
-}
-
-#[test]
 fn blocks_at_the_limits_come_back() {
     let full = |value: Vec<u8>| vec![Sent::of(None, &value); MOST_RECORDS.min(MOST_BYTES / value.len().max(1))];
     let list = |count| format!(r#"{{"list":[{}1]}}"#, "1,".repeat(count)).into_bytes();

@@ -23,7 +23,7 @@ impl Content {
 
     /// Takes in the next records.
     pub fn step(&mut self, reader: &mut BatchReader) -> Result<Progress, BatchError> {
-        let progress = reader.step_with_extras(|record, extras, _| {
+        let progress = reader.step_with_extras(|record, extras| {
             if self.places.contains(&self.next_place) {
                 for field in [record.key, record.value, Some(extras.headers)] {
                     self.digest.update(&field.map_or(-1, |bytes| bytes.len() as i32).to_le_bytes());

@@ -138,7 +138,7 @@ impl BatchReader {
     #[inline]
     pub fn step(&mut self, mut visit: impl FnMut(Record<'_>)) -> Result<Progress, BatchError> {
         let from_offset = self.cursor.from_offset;
-        self.step_with_extras(|record, _, _| {
+        self.step_with_extras(|record, _| {
             if record.offset >= from_offset {
                 visit(record);
             }
@@ -146,15 +146,13 @@ impl BatchReader {
         })
     }
 
-    /// `visit` also gets the bytes among which the record lies.
     #[inline(always)]
     pub(super) fn step_with_extras(
         &mut self,
-        mut visit: impl FnMut(Record<'_>, Extras<'_>, &[u8]) -> Result<(), BatchError>,
+        mut visit: impl FnMut(Record<'_>, Extras<'_>) -> Result<(), BatchError>,
     ) -> Result<Progress, BatchError> {
         self.refill()?;
         let (mut cursor, mut input) = (self.cursor, self.unread());
-        let around = input;
         let (before, last) = (input.len(), cursor.remaining.saturating_sub(STEP_RECORDS));
         let (mut outcome, mut is_drained) = (Ok(()), false);
         while outcome.is_ok() && cursor.remaining > last && before - input.len() < STEP_WORK {
@@ -163,7 +161,7 @@ impl BatchReader {
                 outcome = (self.has_more_to_expand() && is_cut_short(input)).then_some(()).ok_or(MALFORMED);
                 break;
             };
-            outcome = visit(record, extras, around);
+            outcome = visit(record, extras);
         }
         let read = before - input.len();
         (self.cursor, self.position, self.is_drained) =

@@ -36,7 +36,7 @@ impl Sieve {
         mut is_wanted: impl FnMut(&Record<'_>) -> bool,
     ) -> Result<Progress, BatchError> {
         let codec = batch.consumers_codec()?;
-        reader.step_with_extras(|record: Record<'_>, extras: Extras<'_>, _| {
+        reader.step_with_extras(|record: Record<'_>, extras: Extras<'_>| {
             if is_wanted(&record) {
                 self.push(&record, extras.headers, codec, batch.max_timestamp());
             }

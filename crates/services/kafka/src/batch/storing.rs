@@ -136,21 +136,20 @@ impl Coder {
 
     fn push_all(&mut self, batch: &Storable) {
         let mut records = batch.small_records().expect("it is small");
-        let around = records;
         let mut cursor = Cursor::new(&batch.sent, i64::MIN).expect("it is valid");
         while cursor.remaining > 0 {
             let (record, extras) = cursor.parse(&mut records).expect("it is valid");
-            self.push(around, record.timestamp, parts_of(record, extras.headers));
+            self.push(record.timestamp, parts_of(record, extras.headers));
         }
     }
 
-    /// Adds a record that [suits columns](suits_columns), and lies in `around`.
+    /// Adds a record that [suits columns](suits_columns).
     #[inline(always)]
-    pub(super) fn push(&mut self, around: &[u8], timestamp: i64, parts: Parts<'_>) {
+    pub(super) fn push(&mut self, timestamp: i64, parts: Parts<'_>) {
         if self.splitter.is_empty() {
             self.base_timestamp = timestamp;
         }
-        self.splitter.push_within(around, timestamp, parts);
+        self.splitter.push(timestamp, parts);
     }
 
     /// Appends a batch of the records so far, which other consumers are to get in `codec`. Gives the work that they took.

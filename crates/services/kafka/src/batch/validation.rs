@@ -81,7 +81,7 @@ impl Validation {
         let footprint_before = self.footprint;
         let progress = match self.course {
             Course::Splitting(_) => self.split(reader)?,
-            _ => self.walk(reader, |_, _, _| true)?,
+            _ => self.walk(reader, |_, _| true)?,
         };
         if !self.suits_columns && matches!(self.course, Course::Splitting(_) | Course::Keeping(Form::Small(_))) {
             self.course = self.course_without_columns();
@@ -121,8 +121,8 @@ impl Validation {
     /// Makes one batch of columns of a step's records.
     fn split(&mut self, reader: &mut BatchReader) -> Result<Progress, BatchError> {
         let (mut coder, footprint_before) = (reader.coder.take().unwrap_or_default(), self.footprint);
-        let outcome = self.walk(reader, |around, timestamp, parts| {
-            coder.push(around, timestamp, parts);
+        let outcome = self.walk(reader, |timestamp, parts| {
+            coder.push(timestamp, parts);
             !coder.splitter.is_futile()
         });
         if let Course::Splitting(batches) = &mut self.course {
@@ -144,15 +144,15 @@ impl Validation {
     fn walk(
         &mut self,
         reader: &mut BatchReader,
-        mut take: impl FnMut(&[u8], i64, Parts<'_>) -> bool,
+        mut take: impl FnMut(i64, Parts<'_>) -> bool,
     ) -> Result<Progress, BatchError> {
         let (mut header_bytes, first_offset) = (0, self.next_offset);
-        let progress = reader.step_with_extras(|record, extras, around| {
+        let progress = reader.step_with_extras(|record, extras| {
             header_bytes += extras.headers.len();
             let parts = parts_of(record, extras.headers);
             self.check(record, parts, extras)?;
             self.suits_columns =
-                self.suits_columns && suits_columns(record.timestamp, parts) && take(around, record.timestamp, parts);
+                self.suits_columns && suits_columns(record.timestamp, parts) && take(record.timestamp, parts);
             Ok(())
         });
         reader.work += HEADER_WORK * header_bytes;

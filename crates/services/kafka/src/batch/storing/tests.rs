@@ -37,7 +37,7 @@ fn records_of(batches: &[Batch]) -> Vec<Owned> {
         reader.open(batch, 0).unwrap();
         let mut progress = Progress::Unfinished;
         while progress == Progress::Unfinished {
-            let step = reader.step_with_extras(|Record { offset, timestamp, key, value }, extras, _| {
+            let step = reader.step_with_extras(|Record { offset, timestamp, key, value }, extras| {
                 all.push((offset, timestamp, [key, value, Some(extras.headers)].map(|it| it.map(Vec::from))));
                 Ok(())
             });
