@@ -1,5 +1,7 @@
 //! Decimal digits, eight at a time.
 
+use std::ops::Range;
+
 /// A one in each byte of a word.
 const EACH: u64 = 0x0101_0101_0101_0101;
 const ZEROS: u64 = EACH * b'0' as u64;
@@ -24,6 +26,37 @@ pub(crate) fn leading(word: impl Fn(usize) -> u64) -> (u64, usize) {
         value = value.wrapping_mul(EIGHT_DIGITS).wrapping_add(join(digits));
     }
     (value, 24)
+}
+
+/// Where the digits of a number lie in a short text: up to eight at first, and then eight at a time.
+pub(crate) struct Places {
+    /// The word from here, shifted and masked like this, ends with the first digits.
+    word: u8,
+    shift: u8,
+    mask: u64,
+    rest: Range<u8>,
+}
+
+impl Places {
+    /// For 1 to 19 `digits`, in a text of 8 to 255 bytes.
+    pub fn new(digits: Range<usize>, text_bytes: usize) -> Places {
+        let (count, word) = ((digits.len() - 1) % 8 + 1, digits.start.min(text_bytes - 8));
+        let rest = digits.start + count;
+        let (shift, mask) = (8 * (word + 8 - rest), (EACH * 0xf) << (64 - 8 * count));
+        Places { word: word as u8, shift: shift as u8, mask, rest: rest as u8..digits.end as u8 }
+    }
+
+    /// The number, if `text` is known to have digits there.
+    #[inline(always)]
+    pub fn read(&self, text: &[u8]) -> Option<u64> {
+        let word = |at: u8| Some(u64::from_le_bytes(text.get(at.into()..usize::from(at) + 8)?.try_into().ok()?));
+        let (mut value, mut at) = (join(word(self.word)?.wrapping_shl(self.shift.into()) & self.mask), self.rest.start);
+        while at < self.rest.end {
+            value = value.wrapping_mul(EIGHT_DIGITS).wrapping_add(join(word(at)? ^ ZEROS));
+            at = at.wrapping_add(8);
+        }
+        Some(value)
+    }
 }
 
 /// Digits are joined into pairs, the pairs into fours, and those into one.

@@ -39,6 +39,7 @@ mod column;
 mod digits;
 pub mod json;
 mod lexer;
+mod patterns;
 mod printer;
 pub mod recoded;
 mod splitter;

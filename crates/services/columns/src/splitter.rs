@@ -5,9 +5,10 @@ use std::ops::Range;
 use weir_runtime::faults::planted;
 
 use crate::block::write_head;
-use crate::cell::{ABSENT, Cell, QUOTED, REPEATED, VERBATIM, is_text, range};
+use crate::cell::{ABSENT, Cell, INTEGER, QUOTED, REPEATED, VERBATIM, is_text, range};
 use crate::column::ColumnWriter;
 use crate::lexer::Text;
+use crate::patterns::{Pattern, Patterns};
 use crate::template::Template;
 use crate::{FIRST_SLOT, HEADERS, KEYS, LARGEST_RECORD, MOST_BYTES, MOST_RECORDS, MOST_SHAPES, Parts, SLACK};
 
@@ -35,6 +36,7 @@ pub struct Splitter {
     shape_count: usize,
     /// The shape to try first.
     latest: Option<usize>,
+    patterns: Patterns,
     texts: Texts,
     content_bytes: usize,
     misfits: usize,
@@ -70,17 +72,7 @@ impl Splitter {
         assert!(parts.size() <= LARGEST_RECORD && self.has_room(1, parts.size()), "the block is too small");
         self.content_bytes += parts.size();
         let headers = parts.headers.map_or(Cell::of(ABSENT), |bytes| Cell::text(VERBATIM, self.texts.add(bytes)));
-        let value = parts.value.map(|bytes| self.texts.add(bytes));
-        let (number, Fit { has_text, has_key }) = if let (Some(value), Some(latest)) = (&value, self.latest)
-            && let Some(fit) = self.shapes[latest].add(self.texts.text(), value.start, parts.key, headers)
-        {
-            (latest, fit)
-        } else {
-            self.add_stranger(value.clone(), parts.key, headers)
-        };
-        if let Some(value) = value.filter(|_| !has_text) {
-            self.texts.used = value.start;
-        }
+        let (number, has_key) = self.add_by_pattern(parts, headers).unwrap_or_else(|| self.add_any(parts, headers));
         if !has_key {
             self.add_key(number, parts.key.unwrap_or_default());
         }
@@ -129,6 +121,7 @@ impl Splitter {
         let cells: usize = self.shapes[..self.shape_count].iter().map(|rows| rows.cells.len()).sum();
         self.timestamps.clear();
         self.shape_numbers.clear();
+        self.patterns.clear();
         // Or each of them would keep room for the largest block that it ever had.
         self.shapes.truncate(3);
         (self.shape_count, self.latest, self.texts.used, self.content_bytes, self.misfits) = (0, None, 0, 0, 0);
@@ -140,6 +133,37 @@ impl Splitter {
     pub fn memory_bytes(&self) -> usize {
         let cells = self.shapes.iter().map(|rows| rows.cells.capacity()).sum::<usize>() + self.timestamps.capacity();
         cells * size_of::<Cell>() + self.texts.buffer.capacity() + self.writer.memory_bytes()
+    }
+
+    /// Does what [`Splitter::add_any`] would, if the value fits a pattern of the latest shape.
+    #[inline(always)]
+    fn add_by_pattern(&mut self, Parts { key, value, .. }: Parts<'_>, headers: Cell) -> Option<(usize, bool)> {
+        let pattern = self.patterns.find(value?).filter(|pattern| Some(pattern.shape) == self.latest)?;
+        Some((pattern.shape, self.shapes[pattern.shape].add_by(pattern, value?, key, headers)?))
+    }
+
+    /// Adds a row. Gives the number of its shape, and whether it already says what its key is.
+    #[inline(never)]
+    fn add_any(&mut self, parts: Parts<'_>, headers: Cell) -> (usize, bool) {
+        let value = parts.value.map(|bytes| self.texts.add(bytes));
+        let (number, Fit { has_text, has_key }) = if let (Some(value), Some(latest)) = (&value, self.latest)
+            && let Some(fit) = self.shapes[latest].add(self.texts.text(), value.start, parts.key, headers)
+        {
+            (latest, fit)
+        } else {
+            self.add_stranger(value.clone(), parts.key, headers)
+        };
+        if let Some(value) = value.filter(|_| !has_text) {
+            self.texts.used = value.start;
+        }
+        let rows = &self.shapes[number];
+        if let Some(value) = parts.value.filter(|_| !has_text)
+            && rows.cells[rows.cells.len() - rows.template.slots()..].iter().all(|cell| cell.kind == INTEGER)
+            && self.patterns.wants(self.len(), value)
+        {
+            self.patterns.add(number, &rows.template, value);
+        }
+        (number, has_key)
     }
 
     /// Adds a record that does not have the latest shape, and gives the number of its own.
@@ -256,10 +280,7 @@ impl Rows {
     /// Adds a row, if the value that starts at `start` has this template.
     #[inline(always)]
     fn add(&mut self, value: Text<'_>, start: usize, key: Option<&[u8]>, headers: Cell) -> Option<Fit> {
-        let before = self.cells.len();
-        let mut first = [Cell::of(if key.is_some() { REPEATED } else { ABSENT }); FIRST_SLOT];
-        first[HEADERS] = headers;
-        self.cells.extend(first);
+        let before = self.begin_row(key, headers);
         let Some((has_text, repeated)) = self.add_tokens(value, start) else {
             self.cells.truncate(before);
             return None;
@@ -267,6 +288,27 @@ impl Rows {
         let is_repeated =
             |key: &[u8]| self.key_slot.is_some() && (value.buffer[repeated] == *key || planted("columns-trust-keys"));
         Some(Fit { has_text, has_key: key.is_none_or(is_repeated) })
+    }
+
+    /// Adds a row for a value that fits `pattern`. Says whether the row already tells what its key is.
+    #[inline(always)]
+    fn add_by(&mut self, pattern: &Pattern, value: &[u8], key: Option<&[u8]>, headers: Cell) -> Option<bool> {
+        let before = self.begin_row(key, headers);
+        if pattern.cut(value, &mut self.cells).is_none() {
+            self.cells.truncate(before);
+            return None;
+        }
+        Some(key.is_none_or(|key| self.key_slot.is_some_and(|slot| value[pattern.place_of(slot)] == *key)))
+    }
+
+    /// Adds the cells that come before a value's, and gives the place of the first.
+    #[inline(always)]
+    fn begin_row(&mut self, key: Option<&[u8]>, headers: Cell) -> usize {
+        let before = self.cells.len();
+        let mut first = [Cell::of(if key.is_some() { REPEATED } else { ABSENT }); FIRST_SLOT];
+        first[HEADERS] = headers;
+        self.cells.extend(first);
+        before
     }
 
     /// Says whether any is text, and where the one in the key's slot lies.

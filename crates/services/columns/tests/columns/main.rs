@@ -52,6 +52,8 @@ fn those_checks_catch_planted_bugs() {
         let failure = catch_unwind(check_seeds).expect_err(bug);
         assert!(failure.downcast_ref::<String>().is_some_and(|it| it.contains(symptom)), "{bug}");
     }
+    observe(Some(Rc::new(Planted("columns-drop-leading-zero"))));
+    catch_unwind(every_small_edit_comes_back_of_integers_whose_pattern_is_known).expect_err("no pattern was used");
 }
 
 #[test]
@@ -71,6 +73,25 @@ fn every_small_edit_of_a_value_comes_back_with_the_same_verdict() {
             let edits = [sent(&[before, &[byte], after]), sent(&[before, &[byte], &after[1..]]), sent(&[before])];
             check(&mut splitter, edits.map(|edit| [sent(&[sample]), edit]).as_flattened());
         }
+    }
+}
+
+#[test]
+fn every_small_edit_comes_back_of_integers_whose_pattern_is_known() {
+    let mut splitter = Splitter::default();
+    let numbers = (1..=19).flat_map(|count| ["", "-"].map(|sign| format!("{sign}{}", &"9223372036854775807"[..count])));
+    for number in numbers {
+        let sample = format!(r#"{{"id":{number},"k9":0,"at":{number}}}"#).into_bytes();
+        let mut records = vec![Sent::of(Some(number.as_bytes()), &sample); 16];
+        for (at, byte) in (0..sample.len()).flat_map(|at| b"/0189:-.e \"\0\xb9".map(|byte| (at, byte))) {
+            records.push(Sent::of(Some(number.as_bytes()), &[&sample[..at], &[byte], &sample[at + 1..]].concat()));
+            records.push(records[0].clone());
+        }
+        // Here the last token ends with the value.
+        records.extend(vec![Sent::of(None, format!("{number} {number:>16}").as_bytes()); 300]);
+        check(&mut splitter, &records);
+        records.reverse();
+        check(&mut splitter, &records);
     }
 }
 
