@@ -35,4 +35,4 @@ With it gone, no instruction stands out: a record's five varints and its checks 
 
 ## What is left
 
-The aim is missed. Decompressing and splitting alone take 80 to 137 ns, by how busy the core's other thread is. The rest is paid for each request, flush and fetch, so fewer and larger ones are the way on, at the price of later acknowledgements.
+The aim is missed. At 4 million readings a second, brokers took 242 to 272 ns, against 268 to 334 before, in runs on different computers. Decompressing and splitting alone take 80 to 137 ns, by how busy the core's other thread is. The rest is paid for each request, flush and fetch, so fewer and larger ones are the way on, at the price of later acknowledgements.

@@ -26,6 +26,13 @@ As the job catches up, its backlog's room returns to the producers. So a job tha
 
 So a batch is stored at once, and only its answer waits, for at most 1 s from its arrival. And growth counts only once it has come to a sixteenth of the room, and has gone on until lately.
 
+## On real processes
+
+Five machines shared 700 MB, and librdkafka sent 40,000 readings a second. The status gave 83 s at second 24, and the room ran out at about second 88. Epochs went on committing every second.
+Once the disk had been grown, the log had exactly the 3,432,920 records that were sent.
+
+That run showed a mistake. Brokers counted small batches as they were sent, at several times what is stored, so they throttled from the first second. They now count what they flush.
+
 ## Limits
 
 - Slowing is not exact. Each connection can still send five requests a second, or 32 MiB if it is not idempotent. What overshoots until the next report, at most 5 s later, comes out of the tenth.
