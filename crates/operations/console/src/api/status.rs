@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
+use tokio::sync::Semaphore;
 use weir_cluster::machine::{
     FILE_PATH, KNOWN_PLAN_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Reading, SOCKETS_PATH, USAGE_PATH,
 };
@@ -43,8 +44,15 @@ async fn usage(State(bridge): State<Bridge>) -> Reply<Reading> {
 }
 
 async fn sockets(State(bridge): State<Bridge>) -> Reply<Vec<(Role, Socket)>> {
+    // A listing outlives a caller who gives up, so on an overloaded computer they would pile up.
+    static LISTING: Semaphore = Semaphore::const_new(1);
+    let turn = LISTING.acquire().await.expect("it is never closed");
     let processes = bridge.ask(async |site| site.processes()).await?;
-    let all = tokio::task::spawn_blocking(Socket::list).await.map_err(anyhow::Error::from)??;
+    let list = move || {
+        let _turn = turn;
+        Socket::list()
+    };
+    let all = tokio::task::spawn_blocking(list).await.map_err(anyhow::Error::from)??;
     let role_of = |pid| processes.iter().find(|process| process.pid == pid).map(|process| process.role);
     Ok(Json(all.into_iter().filter_map(|(pid, socket)| Some((role_of(pid)?, socket))).collect()))
 }
