@@ -59,7 +59,12 @@ async fn crash_at(simulation: &Simulation, name: &str) {
     if name.starts_with("offload-") {
         shape = shape.offloading_log();
     }
-    shape.is_changeable = name.starts_with("plan-");
+    shape.has_moving_votes = name.ends_with("-handover");
+    if shape.has_moving_votes {
+        // The last machine shares the first one's zone, and has no vote.
+        (shape.machines, shape.zones, shape.store) = (6, 5, weir_store::Settings::new(6, 5));
+    }
+    shape.is_changeable = name.starts_with("plan-") || shape.has_moving_votes;
     shape.has_upgrades = name.starts_with("upgrade-");
     let is_of_rewrite = name.ends_with("-rewrite");
     if is_of_rewrite {
@@ -86,7 +91,13 @@ async fn crash_at(simulation: &Simulation, name: &str) {
             _ => machines.iter().for_each(Machine::cut_power),
         }
     });
-    if trial.cluster.shape.is_changeable {
+    if trial.cluster.shape.has_moving_votes {
+        let operator = Operator::new(simulation, &trial.cluster);
+        operator.ask(Change::Drain("m1".into())).await.unwrap();
+        operator.expect_done().await;
+        let removal = operator.removal_of(&trial.cluster.machines[0]).await;
+        _ = simulation.host().timeout(SECOND, operator.ask(removal)).await;
+    } else if trial.cluster.shape.is_changeable {
         let operator = Operator::new(simulation, &trial.cluster);
         _ = simulation.host().timeout(SECOND, operator.ask(Change::Drain("m2".into()))).await;
     }
