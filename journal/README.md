@@ -21,6 +21,9 @@ ones to quote.
 | [formats](formats.md) | replaying old journals with a frozen catalog, converting by names, and six encodings |
 | [cluster-version](cluster-version.md) | one version that is raised by hand, a stand-in for the next release, and stored samples |
 | [large-catalog](large-catalog.md) | snapshots in pieces, and scans in batches, for 1.6 million extents |
+| [moving-votes](moving-votes.md) | a voter's slot passes to another machine with its journal |
+| [adding-columns](adding-columns.md) | files say how many columns they have |
+| [nightly-checks](nightly-checks.md) | how `weir verify` carries on, and how billing keeps its terms |
 | [backup](backup.md) | a backup is the catalog and its extents; closing a cluster for a move |
 | **The log and the ledger** | |
 | [sequences](sequences.md) | sequence numbers leave Raft, and a partition's end is the only fence |
@@ -41,11 +44,16 @@ ones to quote.
 | [columns](columns.md) | why the log stores templates and columns, and what each reader pays |
 | [small-requests](small-requests.md) | the roofline of a small request, reading in rounds, and other cores |
 | [flushes](flushes.md) | what a flush costs, and when to make one |
+| [recoding](recoding.md) | a dictionary of keys for sealed log, and the codec's rivals |
+| [log-in-a-bucket](log-in-a-bucket.md) | an extent keeps its id when it moves; six guards |
+| [patterns](patterns.md) | the broker's profile, and quicker ways to split integers |
+| [room-for-input](room-for-input.md) | slowing and refusing producers, and foretelling the time that is left |
 | [kafka-tools](kafka-tools.md) | retention for each topic and compaction, on extents that topics share |
 | [output-to-topics](output-to-topics.md) | pieces without offsets, in place of transactions |
 | [linked-files](linked-files.md) | the ledger's files as differences from the last epoch's |
 | **The engine** | |
-| [views](views.md) | a planner and four operators for views in SQL, before the engine can run them |
+| [views](views.md) | the operators and the stored plan of views in SQL; TPC-H |
+| [sql-jobs](sql-jobs.md) | how views were joined to the engine, and what they cost |
 | [engine](engine.md) | one thread, one graph, one way back |
 | [alignment](alignment.md) | queues bounded in time. Unaligned barriers lost: they are in `9b12f5d` |
 | [event-time](event-time.md) | time moves only at barriers, and a storm of timers spreads over epochs |
@@ -62,6 +70,9 @@ ones to quote.
 | [scale](scale.md) | what broke between 120 workers and 1,000. A relay for commands lost: it is in `7480400` |
 | [new-job](new-job.md) | `weir new`, what its builds cost, and a tutorial that is a test |
 | [packed-exchanges](packed-exchanges.md) | one codec of columns for any serde type |
+| [second-pass](second-pass.md) | known keys and multiples; why the workers' CPU hardly fell |
+| [four-million-a-second](four-million-a-second.md) | the target on one computer, through faults, and 10,000 producers |
+| [recovery-at-full-state](recovery-at-full-state.md) | what the seconds of a recovery consist of |
 | [pages](pages.md) | five ways to keep values beyond memory, and the aims that were missed |
 | [sorted-files](sorted-files.md) | packed blocks, tiered merges, ordered maps, and expiry |
 | [time-in-pages](time-in-pages.md) | windows, timers and expiry on tables that leave memory |

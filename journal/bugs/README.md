@@ -218,6 +218,9 @@ Independent attempts to break those fixes:
 - [A job with a tiny budget took a checkpoint for every few rows](a-checkpoint-for-every-few-rows.md)
 - [A backup's place that had once been full stayed full, in silence](a-full-place-stayed-full.md)
 - [`weir up` did not return for a job that writes no ledger](a-job-without-a-ledger-never-came-up.md)
+- [A jump of the clocks made `dedup_by` count a repeat](a-jump-of-the-clocks-forgot-ids.md)
+- [A lost record stopped all retention, and a long rewrite delayed other topics' pages](a-lost-record-stopped-all-retention.md)
+- [A new local cluster could take the ports of one that had been moved](a-moved-cluster-lost-its-ports.md)
 - [A new local cluster found its own port taken](a-probe-kept-a-port-taken.md)
 - [An outsider could reset a group whose coordinator had left and come back](a-returning-coordinator-forgot-members.md)
 - [A worker that could not read its pages was never left out](a-worker-without-stores-was-not-found.md)
@@ -227,7 +230,9 @@ Independent attempts to break those fixes:
 - [A checkpoint lost half of a page](half-a-page.md)
 - [Half a request held up everybody's flush](half-a-request-held-up-every-flush.md)
 - [With 1,000 producers, writes timed out without any fault](many-producers-timed-out.md)
+- [A voter's new folder hid the loss of the last changes](new-folder-hides-a-loss.md)
 - [Restoring one machine stopped a running cluster](one-restored-machine-stopped-the-cluster.md)
 - [A better packer would have refused old checkpoints](packed-otherwise.md)
 - [A broker crashed on a partition that was newer than its view](partition-newer-than-the-view.md)
+- [A restore gave the backup's last epoch another `committed_at`](restore-changes-committed-at.md)
 - [A retry was refused once its records had been copied to a segment](retries-of-copied-records-were-refused.md)
