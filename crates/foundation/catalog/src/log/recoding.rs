@@ -140,6 +140,10 @@ impl RecodedRange {
         log.history.note_unmoved(&self.unmoved, context.index);
         for extent in spans.iter().map(|span| span.extent).chain(self.unmoved.extents) {
             log.history.note_settled(extents, extent);
+            // Later records need the dictionary, and must be readable without the bucket while they are on the stores.
+            if !self.dictionary.iter().flat_map(|it| &it.parts).any(|part| part.extent == extent) {
+                extents.settle(extent);
+            }
         }
         super::index::cut_before(&mut partition.entries, to);
         let recoded = &mut partition.recoded;

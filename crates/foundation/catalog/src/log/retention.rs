@@ -105,7 +105,6 @@ impl History {
         if let Some(goal) = self.goal.as_ref().filter(|_| extents.contains(extent)) {
             // An unreadable page may go beyond the goal.
             self.keep(extents, extent, goal.command_index.max(self.in_doubt.1) | SETTLED);
-            extents.settle(extent);
         }
     }
 
