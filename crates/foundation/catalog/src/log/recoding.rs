@@ -141,7 +141,8 @@ impl RecodedRange {
         for extent in spans.iter().map(|span| span.extent).chain(self.unmoved.extents) {
             log.history.note_settled(extents, extent);
             // Later records need the dictionary, and must be readable without the bucket while they are on the stores.
-            if !self.dictionary.iter().flat_map(|it| &it.parts).any(|part| part.extent == extent) {
+            let has_keys = self.dictionary.iter().flat_map(|it| &it.parts).any(|part| part.extent == extent);
+            if !has_keys || planted("log-offloads-dictionaries") {
                 extents.settle(extent);
             }
         }

@@ -6,7 +6,7 @@ use weir_catalog::extents::{Census, ExtentId, LastObject, ListOffloaded};
 use weir_catalog::log::Survey;
 use weir_engine::Connections;
 use weir_engine::connections::S3;
-use weir_kafka::{Client, Consumer, TopicPartition};
+use weir_kafka::{Client, Consumer, Producer, TopicPartition};
 use weir_simulation::{Administrator, Shape, Trial, story_with_offloaded_backups, story_with_offloading};
 use weir_simulator::{Machine, PlantedBug, Process, Simulation, check_seeds};
 
@@ -140,6 +140,38 @@ fn consumers_that_wait_for_the_bucket_hold_up_neither_producers_nor_the_job() {
     };
     check_seeds(0..3, story);
     PlantedBug::new("offloaded-reads-never-give-up", "the job to keep up").assert_caught(0..3, story);
+}
+
+#[test]
+fn what_is_recoded_during_an_outage_is_read_without_the_bucket() {
+    let story = async |simulation: Simulation| {
+        let trial = running(&simulation, shape()).await;
+        let client = Client::new(&simulation.host(), trial.cluster.brokers());
+        client.create_topic("pulses", 1).await.unwrap();
+        let producer = Producer::new(&client, Default::default(), &["pulses"], |_| {}).await.unwrap();
+        // The second round needs the dictionary of the first.
+        for is_away in [false, true] {
+            trial.cluster.bucket.set_away(is_away);
+            for key in (0..500).map(|meter| format!("meter-{meter}")) {
+                producer.send(producer.topic("pulses").unwrap(), 0, Some(key.as_bytes()), Some(br#"{"n":1}"#), 0).await;
+                producer.flush().await.unwrap();
+            }
+            simulation.sleep(MINUTE).await;
+        }
+        processes(&trial, "log").iter().for_each(Process::crash);
+        let read = async |offset| {
+            let start = vec![(TopicPartition::new("pulses", 0), offset)];
+            let mut consumer = Consumer::new(&client, Default::default(), start);
+            while consumer.next().await.unwrap().next_offset < 1000 {}
+        };
+        simulation.within(MINUTE, "the records of the outage", read(500)).await;
+        assert!(simulation.host().timeout(SECOND * 20, read(0)).await.is_err(), "the first round has not moved");
+        trial.cluster.bucket.set_away(false);
+        simulation.within(MINUTE * 5, "the records in the bucket", read(0)).await;
+        trial.finish().await;
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("log-offloads-dictionaries", "the records of the outage").assert_caught(0..3, story);
 }
 
 /// If all machines have old disks, only the bucket can show it. Brokers must not count on until it no longer does.
