@@ -33,6 +33,8 @@ Once the disk had been grown, the log had exactly the 3,432,920 records that wer
 
 That run showed a mistake. Brokers counted small batches as they were sent, at several times what is stored, so they throttled from the first second. They now count what they flush.
 
+The simulator found another. With two machines being drained and one zone's disks full, producers were refused for as long as that lasted, though writes could use the drained stores. Their room now counts too.
+
 ## Limits
 
 - Slowing is not exact. Each connection can still send five requests a second, or 32 MiB if it is not idempotent. What overshoots until the next report, at most 5 s later, comes out of the tenth.

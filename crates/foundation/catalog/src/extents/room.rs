@@ -88,13 +88,14 @@ impl Catalog {
 impl Extents {
     /// How many bytes fit the stores' room for input, if the copies of each must lie apart.
     fn placeable_bytes(&self) -> Option<u64> {
-        let serving = self.stores.iter().filter(|store| store.duty == Duty::Serving && !store.is_given_up);
+        // A store that is being drained still takes copies if too few others can.
+        let usable = self.stores.iter().filter(|store| store.duty != Duty::Removed && !store.is_given_up);
         // The machines of a cluster on one computer all report the same disk.
         let mut sharers = BTreeMap::<&str, u64>::new();
-        serving.clone().for_each(|store| *sharers.entry(&store.address.host).or_default() += 1);
+        usable.clone().for_each(|store| *sharers.entry(&store.address.host).or_default() += 1);
         let (copies, fewest) = (self.layout.copies(), self.layout.fewest_copies());
         let mut apart = BTreeMap::<&str, u128>::new();
-        for store in serving {
+        for store in usable {
             let name = if self.layout.zones < copies { &store.machine } else { &store.zone };
             *apart.entry(name).or_default() += u128::from(store.input_room? / sharers[&*store.address.host]);
         }
