@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use weir_catalog::Tokenizer;
 use weir_catalog::extents::{Census, ExtentId, LastObject, ListOffloaded};
 use weir_catalog::log::Survey;
 use weir_engine::Connections;
@@ -152,10 +153,10 @@ fn what_is_recoded_during_an_outage_is_read_without_the_bucket() {
         // The second round needs the dictionary of the first.
         for is_away in [false, true] {
             trial.cluster.bucket.set_away(is_away);
-            for key in (0..500).map(|meter| format!("meter-{meter}")) {
+            for key in (0..500).map(|meter| format!("{:016x}", Tokenizer::new(1).integer(meter).0)) {
                 producer.send(producer.topic("pulses").unwrap(), 0, Some(key.as_bytes()), Some(br#"{"n":1}"#), 0).await;
-                producer.flush().await.unwrap();
             }
+            producer.flush().await.unwrap();
             simulation.sleep(MINUTE).await;
         }
         processes(&trial, "log").iter().for_each(Process::crash);
