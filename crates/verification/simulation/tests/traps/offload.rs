@@ -150,25 +150,26 @@ fn what_is_recoded_during_an_outage_is_read_without_the_bucket() {
         let client = Client::new(&simulation.host(), trial.cluster.brokers());
         client.create_topic("pulses", 1).await.unwrap();
         let producer = Producer::new(&client, Default::default(), &["pulses"], |_| {}).await.unwrap();
-        // The second round needs the dictionary of the first.
-        for is_away in [false, true] {
+        let read = async |offset, end| {
+            let start = vec![(TopicPartition::new("pulses", 0), offset)];
+            let mut consumer = Consumer::new(&client, Default::default(), start);
+            while consumer.next().await.unwrap().next_offset < end {}
+        };
+        // The second round is recoded with the dictionary of the first, which a read has brought into memory.
+        for (offset, is_away) in [(0, false), (500, true)] {
             trial.cluster.bucket.set_away(is_away);
             for key in (0..500).map(|meter| format!("{:016x}", Tokenizer::new(1).integer(meter).0)) {
                 producer.send(producer.topic("pulses").unwrap(), 0, Some(key.as_bytes()), Some(br#"{"n":1}"#), 0).await;
             }
             producer.flush().await.unwrap();
             simulation.sleep(MINUTE).await;
+            simulation.within(MINUTE, "the round's records", read(offset, offset + 500)).await;
         }
         processes(&trial, "log").iter().for_each(Process::crash);
-        let read = async |offset| {
-            let start = vec![(TopicPartition::new("pulses", 0), offset)];
-            let mut consumer = Consumer::new(&client, Default::default(), start);
-            while consumer.next().await.unwrap().next_offset < 1000 {}
-        };
-        simulation.within(MINUTE, "the records of the outage", read(500)).await;
-        assert!(simulation.host().timeout(SECOND * 20, read(0)).await.is_err(), "the first round has not moved");
+        simulation.within(MINUTE, "the records of the outage", read(500, 1000)).await;
+        assert!(simulation.host().timeout(SECOND * 20, read(0, 1000)).await.is_err(), "the first round has not moved");
         trial.cluster.bucket.set_away(false);
-        simulation.within(MINUTE * 5, "the records in the bucket", read(0)).await;
+        simulation.within(MINUTE * 5, "the records in the bucket", read(0, 1000)).await;
         trial.finish().await;
     };
     check_seeds(0..3, story);
