@@ -18,6 +18,8 @@ use crate::{Catalog, Command, Context, Query};
 pub const FULL_SEGMENT_BYTES: u64 = 32 << 20;
 /// A smaller one never moves to the bucket, so that a later one can take it in.
 const LEAST_SETTLED_BYTES: u64 = 1 << 20;
+/// Records that could not be copied are tried again this often, and at least 16 times within the cluster's retention.
+const RETRY_MS: u64 = 3_600_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Segments {
@@ -36,6 +38,10 @@ pub(super) struct Segments {
     /// The extents of records that could not be copied, each with an offset after those. A disk may yet be put back.
     #[serde(default)]
     unmoved: BTreeMap<ExtentId, i64>,
+    /// Where each segment with such records ends, and when it was written. They may need pieces or a dictionary in other
+    /// extents, which only the cluster's retention keeps.
+    #[serde(default)]
+    incomplete: BTreeMap<i64, u64>,
 }
 
 impl Segments {
@@ -52,6 +58,7 @@ impl Segments {
         let count = self.entries.partition_point(|entry| entry.next_offset <= start);
         self.entries.drain(..count).for_each(|entry| extents.release(entry.span.extent));
         self.unmoved.extract_if(.., |_, end| *end <= start).for_each(|(extent, _)| extents.release(extent));
+        self.incomplete.retain(|&end, _| end > start);
     }
 }
 
@@ -96,7 +103,8 @@ impl Query for DueRewrites {
             let partition = Some(&log.partitions[id.0 as usize]).filter(|it| it.leader == Some(self.0))?;
             let may_compact = log.may_compact(name) && held.allow(id, partition.segments.compaction_end());
             let compacting = may_compact.then(|| partition.due_compaction(id, config, log.clock_ms)).flatten();
-            compacting.or_else(|| partition.due_copy(&catalog.extents, id, log.end_to_copy(id, config)?))
+            let copying = || partition.due_copy(&catalog.extents, id, log.end_to_copy(id, config)?);
+            compacting.or_else(copying).or_else(|| partition.due_retry(id, log))
         });
         due.collect()
     }
@@ -135,6 +143,15 @@ impl Partition {
             (from, bytes) = (last.base_offset.max(self.bounds.start), bytes + last.bytes);
         }
         Some(Rewriting { partition, version: self.segments.version, from, to, compaction: None })
+    }
+
+    fn due_retry(&self, partition: PartitionId, log: &Log) -> Option<Rewriting> {
+        let Segments { version, entries, incomplete, .. } = &self.segments;
+        let (&to, &written_ms) = incomplete.iter().min_by_key(|&(_, written_ms)| written_ms)?;
+        let from = entries.get(entries.partition_point(|it| it.next_offset < to))?.base_offset.max(self.bounds.start);
+        let has_waited = log.clock_ms - written_ms >= RETRY_MS.min(log.policy.retention.age_ms / 16);
+        let is_due = has_waited && !planted("log-never-retries-copy");
+        is_due.then_some(Rewriting { partition, version: *version, from, to, compaction: None })
     }
 
     fn due_compaction(&self, partition: PartitionId, config: &TopicConfig, clock_ms: u64) -> Option<Rewriting> {
@@ -186,7 +203,13 @@ impl Command for Rewrite {
         cut_before(&mut partition.entries, to);
         cut_before(&mut partition.recoded.entries, to);
         let segments = &mut partition.segments;
-        log.history.note_unmoved(&self.unmoved, context.index);
+        // A retry must not keep yet more flushes.
+        if to > segments.end {
+            log.history.note_unmoved(&self.unmoved, context.index);
+        }
+        let incomplete = self.segment.filter(|_| !self.unmoved.extents.is_empty());
+        segments.incomplete.retain(|&end, _| end <= from || end > to);
+        segments.incomplete.extend(incomplete.map(|segment| (segment.next_offset, log.clock_ms)));
         for extent in self.unmoved.extents {
             if extents.contains(extent) {
                 let end = segments.unmoved.entry(extent).or_insert_with(|| {

@@ -274,6 +274,42 @@ fn a_lost_record_holds_up_neither_recoding_nor_retention_and_can_come_back() {
     check_seeds(0..16, loss);
 }
 
+/// The pieces of a page lie in other extents than the page, and the copy cannot know in which.
+#[test]
+fn records_that_come_back_after_their_copy_are_still_kept_for_ever() {
+    let story = async |simulation: Simulation| {
+        let retention = Retention { age_ms: 400_000, bytes: u64::MAX };
+        let policy = LogPolicy { retention, page_entries: 2, recode_ms: 100_000, ..LogPolicy::default() };
+        let adjust = |it: &mut Settings| (it.extents.roll_age, it.tail_bytes) = (seconds(2), 0);
+        let world = World::start_with(&simulation, 1, policy, LogLimits::default(), adjust).await;
+        configure(&world, &[("retention.ms", "-1")]).await.unwrap();
+        let sent = Vec::from_iter((0..8).map(|it| reading(&simulation, it)));
+        for record in sent.chunks(1) {
+            write(&mut world.connect().await, request(record, Compression::None, None)).await.unwrap();
+            simulation.sleep(seconds(5)).await;
+        }
+        let disks = world.cluster.machines.iter().map(|machine| machine.process("store").disk());
+        let disks = Vec::from_iter(disks.map(|disk| (disk.files(), disk)));
+        let invert = || {
+            for (files, disk) in &disks {
+                let is_copy = |name: &str| name.contains(".extent") && disk.contents(name).is_some();
+                for (name, _) in files.iter().filter(|(name, _)| is_copy(name)) {
+                    disk.damage(name, |bytes| bytes.iter_mut().for_each(|byte| *byte = !*byte));
+                }
+            }
+        };
+        invert();
+        settle(&world).await;
+        assert!(simulation.times_reached("log-passes-loss") > 0);
+        invert();
+        assert_eq!(read(&world, &sent).await.len(), sent.len());
+        pass(&world, 600).await;
+        assert_eq!(read(&world, &sent).await.len(), sent.len());
+    };
+    check_seeds(0..8, story);
+    PlantedBug::new("log-never-retries-copy", "cannot be read").assert_caught(0..8, story);
+}
+
 #[test]
 fn a_long_rewrite_does_not_delay_the_pages_of_the_jobs_topics() {
     check_seeds(0..1, async |simulation| {
