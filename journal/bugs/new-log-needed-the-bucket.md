@@ -9,3 +9,6 @@ The promise check found it, in `bucket-outages`.
 **Fix.** Dictionaries stay on the stores. For 4 million meters whose ids are numbers, that is about 32 MB a day in each copy.
 
 **Test.** `what_is_recoded_during_an_outage_is_read_without_the_bucket`, in `simulation/tests/traps/offload.rs`. It catches the old behaviour as the planted bug `log-offloads-dictionaries`.
+
+**A second, found by reading.** The manual says that compacted topics stay on the stores, but records that were copied before their compaction did move. In an outage that compaction would fail again and again.
+Its partition would copy nothing meanwhile, so all recoding and retention would wait. Now none of its segments move. The test is `records_that_wait_for_their_compaction_stay_on_the_stores`.

@@ -189,6 +189,8 @@ impl Command for Rewrite {
         let Some((name, _)) = log.layout.name_of(id) else { return false };
         let may_compact = |it: Compaction| log.may_compact(name) && held.allow(id, it.end);
         let is_allowed = compaction.is_none_or(may_compact) || planted("log-compacts-past-holds");
+        // A compaction that waited for the bucket would hold up all recoding and retention.
+        let may_settle = !log.may_compact(name) || planted("log-offloads-compacted-topics");
         let partition = &mut log.partitions[id.0 as usize];
         let is_current = version == partition.segments.version && from <= partition.start_of_shared();
         if !is_allowed || !is_current || self.segment.is_some_and(|it| extents.check(it.span).is_err()) {
@@ -197,7 +199,7 @@ impl Command for Rewrite {
         }
 
         self.segment.iter().for_each(|segment| extents.retain(segment.span.extent));
-        if let Some(segment) = self.segment.filter(|it| compaction.is_none() && it.bytes >= LEAST_SETTLED_BYTES) {
+        if let Some(segment) = self.segment.filter(|it| may_settle && it.bytes >= LEAST_SETTLED_BYTES) {
             extents.settle(segment.span.extent);
         }
         cut_before(&mut partition.entries, to);

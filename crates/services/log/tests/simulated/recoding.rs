@@ -311,6 +311,23 @@ fn records_that_come_back_after_their_copy_are_still_kept_for_ever() {
 }
 
 #[test]
+fn records_that_wait_for_their_compaction_stay_on_the_stores() {
+    let story = async |simulation: Simulation| {
+        let world = start(&simulation, u64::MAX, 8 << 20).await;
+        configure(&world, &[("cleanup.policy", "compact"), ("min.compaction.lag.ms", "86400000")]).await.unwrap();
+        for _ in 0..8 {
+            let noise = (0..400_000).map(|_| simulation.number(0..=255) as u8).collect();
+            let records = [(0, Some(b"key".into()), Some(noise))];
+            write(&mut world.connect().await, request(&records, Compression::None, None)).await.unwrap();
+        }
+        settle(&world).await;
+        assert_eq!(world.cluster.query(Census).await.settled_extents, 0, "they may move to a bucket");
+    };
+    check_seeds(0..1, story);
+    PlantedBug::new("log-offloads-compacted-topics", "they may move to a bucket").assert_caught(0..1, story);
+}
+
+#[test]
 fn a_long_rewrite_does_not_delay_the_pages_of_the_jobs_topics() {
     check_seeds(0..1, async |simulation| {
         let policy = LogPolicy { page_entries: 2, ..LogPolicy::default() };
