@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use weir_packed::{pack, unpack};
+use weir_runtime::faults::planted;
 
 use super::dictionary::{Dictionary, KeyList, Part, Texts};
 use super::lists::{Lists, Queue, put_bytes, put_numbers};
@@ -115,8 +116,13 @@ impl Repacker {
         let kind = self.kinds.pop()? as Kind;
         let mixed = self.kinds.take(if kind == MIXED { records } else { 0 })?;
         let [numbers, texts] = count_cells(kind, mixed, records);
-        output.push(kind);
-        pack(mixed, output);
+        if numbers == records && planted("columns-pack-otherwise") {
+            output.push(MIXED);
+            pack(&Vec::from_iter((0..records).map(|place| mixed.get(place).copied().unwrap_or(kind.into()))), output);
+        } else {
+            output.push(kind);
+            pack(mixed, output);
+        }
         pack(self.numbers.take(numbers)?, output);
         match &mut self.texts {
             _ if texts == 0 => {}

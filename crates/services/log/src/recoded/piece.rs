@@ -15,11 +15,14 @@ use weir_columns::Malformed;
 use weir_columns::recoded::{Decoder, Dictionary, Lists, MOST_BYTES, MOST_NUMBERS, Part, Queue, Recoder};
 use weir_columns::recoded::{put_bytes, put_numbers};
 use weir_kafka::{Batch, Envelope, Sequence};
+use weir_runtime::faults::planted;
 
 use crate::sequencer::{Claim, Placed, note};
 
 /// It stands where a note or a batch has its own.
 const FORMAT: u8 = 130;
+/// A piece may decode to so many times the size that it had.
+const MOST_GROWTH: usize = 4;
 
 /// What a reader needs before it can decode a piece's body.
 pub(crate) struct Head {
@@ -91,6 +94,9 @@ pub(crate) fn encode(
 }
 
 /// The piece of which [`encode`] made `body`.
+///
+/// Its columns are packed anew. A build with another packer or another zstd gives the same records in other bytes, so the
+/// size in `head` only sets a limit.
 pub(crate) fn decode(head: &Head, body: &[u8], parts: &[Arc<Part>]) -> Result<Vec<u8>, Malformed> {
     let (mut offset, size) = (head.base_offset, head.decoded_bytes);
     let (lists, mut plain) = (&mut Lists::new(body, MOST_NUMBERS + size, MOST_BYTES + size), Vec::with_capacity(size));
@@ -122,12 +128,12 @@ pub(crate) fn decode(head: &Head, body: &[u8], parts: &[Arc<Part>]) -> Result<Ve
         } else {
             plain.extend_from_slice(whole.take(whole_bytes as usize)?);
         }
-        if plain.len() > size || Batch::size_of_first(&plain[start..]) != Some(plain.len() - start) {
+        if plain.len() / MOST_GROWTH > size || Batch::size_of_first(&plain[start..]) != Some(plain.len() - start) {
             return Err(Malformed);
         }
         offset = Batch::place(&mut plain[start..], offset);
     }
-    if plain.len() == size { Ok(plain) } else { Err(Malformed) }
+    if plain.len() != size && planted("log-demands-same-size") { Err(Malformed) } else { Ok(plain) }
 }
 
 fn put_rows<const WIDTH: usize>(rows: &[[i64; WIDTH]], output: &mut Vec<u8>) {

@@ -328,6 +328,20 @@ fn records_that_wait_for_their_compaction_stay_on_the_stores() {
 }
 
 #[test]
+fn a_later_build_that_packs_columns_otherwise_reads_recoded_records() {
+    let story = async |simulation: Simulation| {
+        let world = start(&simulation, u64::MAX, 1 << 20).await;
+        let sent = Vec::from_iter((0..1_000).map(|it| reading(&simulation, it)));
+        write(&mut world.connect().await, request(&sent, Compression::Lz4, None)).await.unwrap();
+        settle(&world).await;
+        simulation.plant("columns-pack-otherwise");
+        assert_eq!(read(&world, &sent).await.len(), sent.len());
+    };
+    check_seeds(0..2, story);
+    PlantedBug::new("log-demands-same-size", "cannot be read").assert_caught(0..2, story);
+}
+
+#[test]
 fn a_long_rewrite_does_not_delay_the_pages_of_the_jobs_topics() {
     check_seeds(0..1, async |simulation| {
         let policy = LogPolicy { page_entries: 2, ..LogPolicy::default() };
