@@ -107,12 +107,12 @@ async fn expect_planned_restarts(cluster: &TestCluster, release: u64) -> bool {
 fn most_upgrades_cost_one_restart() {
     run(version(1), async |cluster| {
         let mut second_restarts = 0;
-        for release in 1..=8 {
+        for release in 1..=32 {
             cluster.commit().await;
             cluster.upgrade(version(1), &[]).await.unwrap();
             second_restarts += usize::from(expect_planned_restarts(cluster, release).await);
         }
-        assert!(second_restarts < 4, "{second_restarts} of eight cost two");
+        assert!(second_restarts < 16, "{second_restarts} of 32 cost two");
     });
 }
 
