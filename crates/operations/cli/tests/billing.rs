@@ -124,7 +124,7 @@ fn verify_follows_a_ledger_that_moves_on_while_its_changes_expire() {
     load.args("load --dir . --meters 1000 --seconds 120 --speed 15".split(' ')).current_dir(cluster.dir());
     let mut load = load.stdout(Stdio::null()).spawn().unwrap();
     while load.try_wait().unwrap().is_none() {
-        assert!(succeed(cluster.dir(), "verify --dir .").starts_with("Every bill is right"));
+        assert!(succeed(cluster.dir(), "verify --dir . --from-start").starts_with("Every bill is right"));
     }
     assert!(load.wait().unwrap().success());
 }

@@ -78,7 +78,7 @@ fn a_power_cut_everywhere_takes_nothing_that_was_acknowledged() {
 
 /// Checks every bill, and counts the bills, rejects, records and epochs.
 fn verify(cluster: &LocalCluster) -> [u64; 4] {
-    let verdict = succeed(cluster.dir(), "verify --dir .");
+    let verdict = succeed(cluster.dir(), "verify --dir . --from-start");
     let counts: Vec<u64> = verdict.split(' ').filter_map(|word| word.parse().ok()).collect();
     counts.try_into().unwrap_or_else(|_| panic!("{verdict}"))
 }
