@@ -285,9 +285,15 @@ fn install_index(tree: &Tree, run: &Run, part: usize, bytes: &[u8]) -> Rc<PartIn
     })
 }
 
-/// The positions that fetches are keeping in memory, by token and slot.
+/// The positions that fetches are keeping in memory, by [`place_of`].
 #[derive(Default)]
-pub struct Pins(BTreeMap<(Token, u64), Vec<Pin>>);
+pub struct Pins(BTreeMap<(Token, u64, u64), Vec<Pin>>);
+
+/// All entries of one key's map have the same token and slot, so only their hashes tell them apart.
+#[inline]
+fn place_of(position: Position<'_>) -> (Token, u64, u64) {
+    (position.token, position.slot(), position.hash())
+}
 
 struct Pin {
     key: Vec<u8>,
@@ -297,7 +303,7 @@ struct Pin {
 
 impl Pins {
     pub fn get(&self, position: Position<'_>) -> Lookup<&[u8]> {
-        let mut pins = self.0.get(&(position.token, position.slot())).into_iter().flatten();
+        let mut pins = self.0.get(&place_of(position)).into_iter().flatten();
         match pins.find(|pin| pin.key == position.key).map(|pin| &pin.answer) {
             Some(Lookup::Found(value)) => Lookup::Found(value),
             Some(Lookup::Absent) => Lookup::Absent,
@@ -316,11 +322,11 @@ impl Pins {
 
     #[inline]
     fn find(&mut self, position: Position<'_>) -> Option<&mut Pin> {
-        self.0.get_mut(&(position.token, position.slot()))?.iter_mut().find(|pin| pin.key == position.key)
+        self.0.get_mut(&place_of(position))?.iter_mut().find(|pin| pin.key == position.key)
     }
 
     fn pin(&mut self, position: Position<'_>) {
-        let pins = self.0.entry((position.token, position.slot())).or_insert_with(|| Vec::with_capacity(1));
+        let pins = self.0.entry(place_of(position)).or_insert_with(|| Vec::with_capacity(1));
         match pins.iter_mut().find(|pin| pin.key == position.key) {
             Some(pin) => pin.fetches += 1,
             None => pins.push(Pin { key: position.key.to_vec(), fetches: 1, answer: Lookup::NotInMemory }),
@@ -328,7 +334,7 @@ impl Pins {
     }
 
     fn unpin(&mut self, position: Position<'_>) {
-        let Entry::Occupied(mut pins) = self.0.entry((position.token, position.slot())) else {
+        let Entry::Occupied(mut pins) = self.0.entry(place_of(position)) else {
             panic!("{position:?} was released more often than fetched");
         };
         pins.get_mut().retain_mut(|pin| {
@@ -338,5 +344,17 @@ impl Pins {
         if pins.get().is_empty() {
             pins.remove();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pin_is_found_without_going_through_the_others_of_its_map() {
+        let mut pins = Pins::default();
+        (0..1000u32).for_each(|name| pins.pin(Position::new(Token(7), &name.to_be_bytes(), range::SLOT)));
+        assert_eq!(pins.0.values().map(Vec::len).max(), Some(1));
     }
 }
