@@ -57,7 +57,7 @@ fn job() -> Result<impl Fn(&weir::Pipeline) + Clone + Sync + 'static> {
 
 fn plan(PlanRequest { statements, previous, release, drops }: PlanRequest) -> Result<Planned> {
     let previous = previous.as_deref().map(SqlJob::load).transpose()?;
-    let job = SqlJob::plan(&statements, previous.as_ref(), release)?.dropping(&drops);
+    let job = SqlJob::plan(&statements, previous.as_ref(), release)?.dropping(&drops)?;
     let before = previous.map(|previous| previous.views().clone()).unwrap_or_default();
     Ok(Planned { plan: job.store(), views: Changes { added: job.views() - &before, dropped: &before - job.views() } })
 }

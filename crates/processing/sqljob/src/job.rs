@@ -21,6 +21,8 @@ const HEADING: &str = "weir-sql-1:";
 const MOST_STORED_BYTES: usize = 120 << 10;
 /// The engine numbers a job's stages with one byte.
 const MOST_EXCHANGES_IN_A_ROW: usize = 200;
+/// Followed by a topic, it is what an upgrade drops in order to give that to a sink again.
+const EARLIER_RECORDS_OF: &str = "earlier records of ";
 
 /// A job in SQL that has been planned, and can run.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,6 +36,10 @@ pub struct SqlJob {
     views: BTreeSet<String>,
     /// The topics whose expired records its new views may do without.
     partial_topics: BTreeSet<String>,
+    /// The topics of its sinks.
+    sinks: BTreeSet<String>,
+    /// Those whose sinks have been removed, so that nobody knows any longer which rows they hold.
+    former_sinks: BTreeSet<String>,
 }
 
 /// A materialized view, or a sink.
@@ -64,16 +70,27 @@ impl SqlJob {
         })?;
         ensure!(!outputs.is_empty(), "the job would show nothing: add a CREATE MATERIALIZED VIEW");
         let views = outputs.into_iter().map(|output| output.view.name).collect();
-        let job = SqlJob { plan: plan.to_bytes(), names, names_made, views, partial_topics: BTreeSet::new() };
+        let (sinks, partial_topics) = (plan.sinks.iter().map(|sink| sink.topic.clone()).collect(), BTreeSet::new());
+        let former_sinks = previous.map(|it| &it.former_sinks | &(&it.sinks - &sinks)).unwrap_or_default();
+        let job = SqlJob { plan: plan.to_bytes(), names, names_made, views, partial_topics, sinks, former_sinks };
         ensure!(job.store().len() <= MOST_STORED_BYTES, "the plan is too large: put long lists of values in a source");
         Ok(job)
     }
 
     /// Lets its new views begin with what the log still has, of each topic whose expired records the upgrade `drops`.
-    #[must_use]
-    pub fn dropping(self, drops: &BTreeSet<String>) -> SqlJob {
+    /// Refuses a sink to the topic of a former one, unless it drops the earlier records of that.
+    pub fn dropping(self, drops: &BTreeSet<String>) -> Result<SqlJob> {
+        for topic in self.sinks.intersection(&self.former_sinks) {
+            ensure!(
+                drops.contains(&format!("{EARLIER_RECORDS_OF}{topic}")),
+                "a sink that was removed has written to the topic '{topic}', and a new one would not delete the rows \
+                 that have gone since. Use another topic, or delete this one and give \
+                 `--drop '{EARLIER_RECORDS_OF}{topic}'`"
+            );
+        }
+        let former_sinks = &self.former_sinks - &self.sinks;
         let topics = drops.iter().filter_map(|name| name.strip_prefix(EXPIRED_RECORDS_OF));
-        SqlJob { partial_topics: topics.map(String::from).collect(), ..self }
+        Ok(SqlJob { partial_topics: topics.map(String::from).collect(), former_sinks, ..self })
     }
 
     /// What the catalog keeps.
@@ -97,7 +114,7 @@ impl SqlJob {
 
     /// Whether it writes to any topic.
     pub fn has_sinks(&self) -> bool {
-        self.names.len() > self.views.len()
+        !self.sinks.is_empty()
     }
 
     /// Lays the job out, as the function of a job in Rust does.

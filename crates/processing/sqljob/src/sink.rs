@@ -6,7 +6,7 @@
 use std::ops::Bound;
 
 use anyhow::Result;
-use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use weir::topics::{Message, Topics};
 use weir::{Pipeline, Stream};
 use weir_dialect::{Type, to_text};
@@ -18,6 +18,8 @@ use crate::exchange::{BUCKETS, bucket_of, deliver};
 use crate::publish::Edits;
 
 const ROWS_AT_ONCE: usize = 1024;
+/// The highest `max_record_kib`. A row may join several of the largest records, and its key may repeat it.
+const LONGEST_RECORD_BYTES: usize = 16 << 20;
 /// The entry of a bucket that says which view all of its records are from.
 const VIEW: &[u8] = &[];
 
@@ -41,16 +43,19 @@ pub(crate) fn write(
         has_answer,
         may_have_former: !planted("sink-keeps-rows-of-its-former-view"),
     });
-    news.write_to(topics.topic(topic, |message: &Message| Ok(message.clone())));
+    news.write_to(topics.topic(topic, |message: &Message| Ok(message.clone())).allowing(LONGEST_RECORD_BYTES));
 }
 
 fn records(view: &StoredView, Edits(edits): &Edits) -> Result<Vec<Record>> {
     let fields = view.columns.iter().zip(&edits.columns).map(|(column, values)| fields(&column.name, values));
     let (fields, key) = (fields.collect::<Result<Vec<_>>>()?, view.key_columns());
     let object = |fields: Vec<&str>| format!("{{{}}}", fields.join(","));
+    let is_json = |column: usize| matches!(Type::of(edits.columns[column].data_type()), Some(Type::Json | Type::Jsonb));
     let record = |(row, &copy): (usize, &i64)| {
         let number = (copy.abs() > 1).then(|| format!("\"#\":{}", copy.abs()));
-        let key = key.iter().map(|&column| &*fields[column][row]).chain(number.as_deref());
+        // JSON's own null is another value, and needs another key.
+        let key = key.iter().filter(|&&column| edits.columns[column].is_valid(row) || !is_json(column));
+        let key = key.map(|&column| &*fields[column][row]).chain(number.as_deref());
         (object(key.collect()), (copy > 0).then(|| object(fields.iter().map(|column| &*column[row]).collect())))
     };
     Ok(edits.weights.iter().enumerate().map(record).collect())

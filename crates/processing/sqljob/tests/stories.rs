@@ -99,6 +99,71 @@ fn a_sink_whose_view_is_changed_gets_the_difference() {
 }
 
 #[test]
+fn a_sink_that_was_removed_comes_back_to_its_topic_only_if_told_to() {
+    check_seeds(0..1, async |simulation| {
+        let trial = Trial::start(&simulation, settings(), &with_sink("true")).await;
+        trial.send("events", [event(1)]).await;
+        trial.send("seats", [seats(1, 1)]).await;
+        for statements in [USAGE, &format!("{USAGE}; {COUNTS}")] {
+            trial.settle().await;
+            trial.upgrade(statements).await.unwrap();
+        }
+        trial.settle().await;
+        let refusal = trial.upgrade(&with_sink("customer > 1")).await.unwrap_err();
+        assert!(refusal.contains("--drop 'earlier records of shares'"), "{refusal}");
+        trial.upgrade_dropping(&with_sink("true"), "earlier records of shares").await.unwrap();
+        trial.settle().await;
+        trial.upgrade(&with_sink("customer > 1")).await.unwrap();
+        assert_eq!(sink_by_key(&trial).await, [seats(1, 6), seats(1, 6), (seats(1, 6).0, None)]);
+    });
+}
+
+fn on_notes(query: &str) -> String {
+    format!(
+        "CREATE SOURCE notes (id BIGINT PRIMARY KEY, note JSONB) WITH (topic = 'notes');
+        CREATE MATERIALIZED VIEW shares AS {query};
+        CREATE SINK shares_out FROM shares WITH (topic = 'shares')"
+    )
+}
+
+fn note(id: u64, json: &str) -> Record {
+    (id.to_string(), Some(format!(r#"{{"id":{id},"note":{json}}}"#)))
+}
+
+#[test]
+fn a_sink_may_write_a_larger_record_than_a_producer() {
+    check_seeds(0..1, async |simulation| {
+        let trial = Trial::start(&simulation, settings(), &on_notes("SELECT note FROM notes")).await;
+        let text = format!("\"{}\"", "x".repeat(600_000));
+        trial.send("notes", [note(1, &text)]).await;
+        let row = format!("{{\"note\":{text}}}");
+        assert!(sink_by_key(&trial).await == [(row.clone(), Some(row))]);
+    });
+}
+
+#[test]
+fn a_sinks_keys_tell_null_from_the_null_of_json() {
+    check_seeds(0..1, async |simulation| {
+        let trial = Trial::start(&simulation, settings(), &on_notes("SELECT note->'a' AS a FROM notes")).await;
+        let row = r#"{"a":null}"#;
+        trial.send("notes", [note(1, row), note(2, "{}")]).await;
+        assert_eq!(sink_by_key(&trial).await, [row, "{}"].map(|key| (key.to_owned(), Some(row.to_owned()))));
+    });
+}
+
+#[test]
+fn a_huge_computed_row_fails_its_view_and_stays_out_of_the_state() {
+    check_seeds(0..1, async |simulation| {
+        let query = "SELECT count(*) FROM notes GROUP BY repeat('12345', note::int)";
+        let trial = Trial::start(&simulation, settings(), &on_notes(query)).await;
+        trial.send("notes", [note(1, "1"), note(2, "1000000")]).await;
+        assert_eq!(trial.view("shares").await.unwrap_err().state.code(), "54000");
+        trial.send("notes", [note(2, "1")]).await;
+        assert_eq!(trial.view("shares").await.unwrap(), ["2"]);
+    });
+}
+
+#[test]
 fn once_records_have_expired_a_view_can_build_on_state_and_does_without_them_only_if_told_to() {
     check_seeds(0..1, async |simulation| {
         let trial = Trial::start(&simulation, settings(), USAGE).await;

@@ -59,7 +59,8 @@ impl Trial {
 
     pub async fn upgrade_dropping(&self, statements: &str, dropped: &str) -> Result<(), String> {
         let (statements, job) = plan(statements, &self.jobs.borrow());
-        let laid_out = job.clone().dropping(&[dropped.to_owned()].into());
+        let job = job.dropping(&[dropped.to_owned()].into()).map_err(|error| error.to_string())?;
+        let laid_out = job.clone();
         let upgrading =
             self.cluster.upgrade(move |pipeline| laid_out.lay_out(pipeline), &[weir::ask::Changes::ANY_PART]);
         upgrading.await.map_err(|error| format!("{error:#}"))?;

@@ -4,10 +4,14 @@ use std::slice::from_ref;
 
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::DataType;
-use weir_dialect::{Formula, Result};
+use weir_dialect::{Formula, Result, SqlState};
 
 use crate::changes::Changes;
 use crate::failures::{Failure, Failures};
+use crate::rows::Rows;
+
+/// Rows become the names of entries, and the description of a checkpoint has some of those whole.
+const LONGEST_ROW_BYTES: usize = 4 << 20;
 
 /// The positions of the rows for which all `formulas` succeed, and those rows' values with their weights.
 pub(crate) fn evaluate(formulas: &[Formula], input: &Changes, failures: &mut Failures) -> (Vec<usize>, Changes) {
@@ -18,7 +22,8 @@ pub(crate) fn evaluate(formulas: &[Formula], input: &Changes, failures: &mut Fai
         let is_whole = range.len() == input.len();
         let part = |column: &ArrayRef| if is_whole { column.clone() } else { column.slice(range.start, range.len()) };
         let columns = Vec::from_iter(input.columns.iter().map(part));
-        match formulas.iter().map(|it| it.evaluate(&columns, range.len())).collect::<Result<_>>() {
+        match formulas.iter().map(|it| it.evaluate(&columns, range.len())).collect::<Result<_>>().and_then(within_limit)
+        {
             Ok(columns) => {
                 parts.push(Changes { columns, weights: input.weights[range.clone()].into() });
                 rows.extend(range);
@@ -37,6 +42,15 @@ pub(crate) fn evaluate(formulas: &[Formula], input: &Changes, failures: &mut Fai
         1 => (rows, parts.remove(0)),
         _ => (rows, Changes::concat(&Vec::from_iter(&parts))),
     }
+}
+
+fn within_limit(columns: Vec<ArrayRef>) -> Result<Vec<ArrayRef>> {
+    // Encoding at most doubles a value.
+    let may_be_long = columns.iter().map(|it| 2 * it.get_array_memory_size()).sum::<usize>() > LONGEST_ROW_BYTES;
+    if may_be_long && Rows::encode(&columns, columns[0].len()).iter().any(|row| row.len() > LONGEST_ROW_BYTES) {
+        return Err(SqlState::LIMIT_EXCEEDED.error("a computed row may have 4 MiB"));
+    }
+    Ok(columns)
 }
 
 /// The positions of the rows for which `condition` is true.

@@ -22,11 +22,13 @@ pub(super) struct Buffer {
     pub topic: String,
     messages: Vec<Message>,
     pub bytes: usize,
+    /// A record may be this large, whatever the cluster's limit is.
+    pub allowed_bytes: usize,
 }
 
 impl Buffer {
     pub fn new(topic: &str) -> Buffer {
-        Buffer { topic: topic.to_owned(), messages: Vec::new(), bytes: 0 }
+        Buffer { topic: topic.to_owned(), messages: Vec::new(), bytes: 0, allowed_bytes: 0 }
     }
 
     pub fn push(&mut self, message: Message) {
@@ -35,7 +37,7 @@ impl Buffer {
     }
 
     pub fn take(&mut self) -> Buffer {
-        std::mem::replace(self, Buffer::new(&self.topic))
+        std::mem::replace(self, Buffer { allowed_bytes: self.allowed_bytes, ..Buffer::new(&self.topic) })
     }
 }
 
@@ -57,7 +59,8 @@ impl Stager {
     pub async fn stage(&self, buffers: Vec<Buffer>) -> Result<Staged> {
         let (mut staged, mut chunk) = (Vec::new(), Chunk::default());
         let now_ms = self.environment.host.wall_clock_ms();
-        for Buffer { topic: name, messages, .. } in buffers.into_iter().filter(|it| !it.messages.is_empty()) {
+        for buffer in buffers.into_iter().filter(|it| !it.messages.is_empty()) {
+            let Buffer { topic: name, messages, allowed_bytes, .. } = buffer;
             let layout = self.layout().await;
             let topic = layout.topics.get(&name).with_context(|| format!("there is no topic `{name}`"))?;
             let mut batches = BTreeMap::<PartitionId, BatchBuilder>::new();
@@ -65,7 +68,7 @@ impl Stager {
                 let (bytes, limit) =
                     (key.iter().chain(&value).map(Vec::len).sum::<usize>(), layout.limits.max_record_bytes);
                 ensure!(
-                    bytes <= limit,
+                    bytes <= limit.max(allowed_bytes),
                     "the record with the key `{:.100}` for the topic `{name}` has {bytes} bytes; raise `max_record_kib`",
                     String::from_utf8_lossy(&key.unwrap_or_default())
                 );

@@ -81,6 +81,16 @@ pub struct Topic<F> {
     encode: F,
 }
 
+impl<F> Topic<F> {
+    /// Takes records of up to so many `bytes`, even if `max_record_kib` is lower.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn allowing(self, bytes: usize) -> Self {
+        self.output.open.borrow_mut().buffers[self.index].allowed_bytes = bytes;
+        self
+    }
+}
+
 impl<T, F: FnMut(&T) -> anyhow::Result<Message> + 'static> Destination<T> for Topic<F> {
     fn name(&self) -> String {
         format!("topic {}", self.output.open.borrow().buffers[self.index].topic)
