@@ -8,7 +8,7 @@ The only warning was a share of the disk, which says nothing of time. And a job 
 ## The design
 
 - **Each store reports its room for input** (`catalog/extents/room.rs`): what is free, less the voter's reserve and a tenth of the disk. It does so when that has changed by a sixteenth, so a disk that fills costs about a hundred commands.
-- **The catalog works out what fits,** given that copies must lie in different zones, and takes off the size of the job's backlog. Stores at one address are taken to share a disk.
+- **The catalog works out what fits,** given that copies must lie in different zones, and takes off the size of the job's backlog, [but for history](bugs/a-new-view-shut-the-producers-out.md). Stores at one address are taken to share a disk.
 - **Brokers slow producers** so that the room would last another 60 to 120 s (`log/intake.rs`). At 0 they answer `NOT_ENOUGH_REPLICAS`, which every client retries, and which they already gave for full disks.
 - **The time left comes from Weir's own growth** (`catalog/extents/growth.rs`), and the job's drift from the checkpoints that the coordinator already reports (`cluster/status/outlook.rs`).
 
@@ -37,6 +37,6 @@ The simulator found another. With two machines being drained and one zone's disk
 
 ## Limits
 
-- Slowing is not exact. Each connection can still send five requests a second, or 32 MiB if it is not idempotent. What overshoots until the next report, at most 5 s later, comes out of the tenth.
+- Slowing is not exact. Each connection can still send five requests a second, or 32 MiB if it is not idempotent. One that sends hundreds of requests ahead [is not slowed](bugs/slowing-made-a-producer-send-again.md). What overshoots until the next report, at most 5 s later, comes out of the tenth.
 - A job that writes far more than it reads can need more than its backlog and a tenth. So can the repair of a lost zone, which goes on until stores are full.
 - A store takes its disk to be the most that it has had room for since it started.

@@ -14,7 +14,7 @@ use weir_runtime::{Connection, Frame, FrameReceiver, FrameSender};
 use crate::api::{self, Answer, Line};
 use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace, pace::WINDOW, rounds::Turn};
 
-const MOST_UNANSWERED: usize = 1024;
+pub(crate) const MOST_UNANSWERED: usize = 1024;
 /// Answers of up to this many bytes wait for each other.
 const SMALL_ANSWERS: usize = 64 << 10;
 /// How long a dismissed client's connection stays open, to tell it that its writes have no outcome yet.

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use weir_runtime::Moment;
+use weir_runtime::{Moment, faults::planted};
 
-use crate::budget::Budget;
+use crate::{budget::Budget, connection::MOST_UNANSWERED};
 
 /// An idempotent producer sends no more than this many requests ahead of its answers.
 pub(crate) const WINDOW: usize = 5;
@@ -31,13 +31,14 @@ pub(crate) struct Pace {
     patient_requests: u8,
     bytes: Budget,
     is_light: bool,
+    has_run_far_ahead: bool,
 }
 
 impl Pace {
     pub fn new() -> Pace {
-        let (unanswered, last_answer, prompt_requests, is_light) = Default::default();
+        let (unanswered, last_answer, prompt_requests, is_light, has_run_far_ahead) = Default::default();
         let (patient_requests, bytes) = (PATIENT_REQUESTS, Budget::with_credit(LIGHT_CREDIT));
-        Pace { unanswered, last_answer, prompt_requests, patient_requests, bytes, is_light }
+        Pace { unanswered, last_answer, prompt_requests, patient_requests, bytes, is_light, has_run_far_ahead }
     }
 
     /// Whether a request since the last call has shown the client to be light.
@@ -55,7 +56,13 @@ impl Pace {
         let was_waiting = self.unanswered == 0 && now - self.last_answer <= PROMPT;
         self.prompt_requests = if was_waiting { self.prompt_requests.saturating_add(1) } else { 0 };
         self.unanswered += 1;
+        self.has_run_far_ahead |= self.unanswered > MOST_UNANSWERED / 2;
         self.unanswered >= WINDOW || self.prompt_requests >= LOCKSTEP
+    }
+
+    /// Whether late answers slow the client. If not, its requests would pile up in the socket until it sent them again.
+    pub fn can_be_slowed(&self) -> bool {
+        !self.has_run_far_ahead || planted("log-lets-requests-pile-up")
     }
 
     pub fn awaits_answer(&self) -> bool {

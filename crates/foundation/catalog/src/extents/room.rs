@@ -22,6 +22,10 @@ pub(super) struct Room {
     input_bytes: Option<u64>,
     /// Of what is stored or set aside for the backlog, counted once.
     growth: Growth,
+    /// What is set aside for the backlog. Only input adds to it: a job that begins to read a long history, as for a new
+    /// view or source, must not shut the producers out at once.
+    #[serde(default)]
+    set_aside: u64,
 }
 
 /// The sender, a store, has so many bytes of its disk free for input.
@@ -70,7 +74,7 @@ impl Query for ReadRoom {
     type Reply = Option<InputRoom>;
 
     fn answer(&self, Catalog { extents, .. }: &Catalog) -> Option<InputRoom> {
-        let Room { input_bytes, growth } = &extents.room;
+        let Room { input_bytes, growth, .. } = &extents.room;
         input_bytes.map(|bytes| InputRoom { bytes, lasts: growth.time_to_add(bytes) })
     }
 }
@@ -79,6 +83,8 @@ impl Catalog {
     pub(super) fn reckon_room(&mut self, now_ms: u64) {
         let backlog = if planted("input-takes-the-room-to-catch-up") { 0 } else { self.log.uncommitted_bytes() };
         let extents = &mut self.extents;
+        let backlog = if planted("history-counts-as-input") { backlog } else { backlog.min(extents.room.set_aside) };
+        extents.room.set_aside = backlog;
         let placed = extents.stores.iter().fold(0u64, |sum, store| sum.saturating_add(store.placed_bytes));
         extents.room.input_bytes = extents.placeable_bytes().map(|bytes| bytes.saturating_sub(backlog));
         extents.room.growth.note(now_ms, (placed / extents.layout.copies() as u64).saturating_add(backlog));
@@ -86,6 +92,11 @@ impl Catalog {
 }
 
 impl Extents {
+    /// Notes that producers have added `bytes` to the log.
+    pub(crate) fn note_input(&mut self, bytes: u64) {
+        self.room.set_aside = self.room.set_aside.saturating_add(bytes);
+    }
+
     /// How many bytes fit the stores' room for input, if the copies of each must lie apart.
     fn placeable_bytes(&self) -> Option<u64> {
         // A store that is being drained still takes copies if too few others can.

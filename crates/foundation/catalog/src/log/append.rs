@@ -148,6 +148,7 @@ impl Log {
             reached("log-refuses-stale-range");
             return false;
         }
+        extents.note_input(range.bytes());
         for piece in &range.pieces {
             partition.note_clock_error(origin_ms.saturating_sub(*self.clock_origin_ms.get_or_insert(origin_ms)));
             let span = span.split_off_front(piece.bytes.into());

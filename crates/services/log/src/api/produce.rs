@@ -66,7 +66,8 @@ pub(super) async fn begin<'a>(
             },
             None => None,
         };
-        let slowing = if is_relayed { Duration::ZERO } else { broker.intake.delay(host.now()).min(timeout / 3) };
+        let may_wait = !is_relayed && pace.borrow().can_be_slowed();
+        let slowing = if may_wait { broker.intake.delay(host.now()).min(timeout / 3) } else { Duration::ZERO };
         if !slowing.is_zero() {
             reached("log-slows-producer");
             _ = host.timeout(asked_at + slowing - host.now(), broker.dismissal.notified()).await;

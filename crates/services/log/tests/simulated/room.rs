@@ -84,6 +84,51 @@ fn producers_are_slowed_and_then_refused_while_the_job_still_has_room_to_catch_u
         .assert_caught(0..3, fill_while_the_job_is_away);
 }
 
+async fn read_history_again(simulation: Simulation) {
+    let world = world_with_small_disks(&simulation).await;
+    let commit = async |offset| world.client.commit_offsets(JOB_HOLD, &[(world.partitions[0].clone(), offset)]).await;
+    let (mut connection, mut end) = (world.connect().await, 0);
+    while world.cluster.query(PartitionSizes).await[0] < world.cluster.query(ReadRoom).await.unwrap().bytes * 3 / 2 {
+        end = write(&mut connection, produce(batch(&noise(&simulation), 0, None))).await.unwrap() + 1;
+        commit(end).await.unwrap();
+        simulation.sleep(seconds(1)).await;
+    }
+    commit(0).await.unwrap();
+    simulation.sleep(seconds(30)).await;
+    assert_eq!(write(&mut connection, produce(batch("", 0, None))).await, Ok(end), "history shut the producers out");
+}
+
+#[test]
+fn producers_go_on_while_the_job_reads_a_history_that_is_larger_than_the_room() {
+    check_seeds(0..3, read_history_again);
+    PlantedBug::new("history-counts-as-input", "shut the producers out").assert_caught(0..3, read_history_again);
+}
+
+async fn send_far_ahead_while_slowed(simulation: Simulation) {
+    let world = world_with_small_disks(&simulation).await;
+    simulation.set_socket_buffer(8 << 20);
+    let (mut filling, mut eager) = (world.connect().await, world.connect().await);
+    let mut fill = async || filling.call(&produce(batch(&noise(&simulation), 0, None))).await.unwrap().throttle_time_ms;
+    while fill().await == 0 {}
+    let began = simulation.elapsed();
+    for values in (0..200).map(|_| noise(&simulation)) {
+        for part in 0..40 {
+            eager.send(&produce(batch(&values[800 * part..][..800], 0, None))).await.unwrap();
+        }
+    }
+    for _ in 0..200 * 40 {
+        fate(&mut eager).await.unwrap();
+    }
+    let waited = simulation.elapsed() - began;
+    assert!(waited < seconds(3), "a client would have sent them again after {waited:?}");
+}
+
+#[test]
+fn a_producer_that_sends_thousands_of_requests_ahead_is_not_made_to_time_out() {
+    check_seeds(0..3, send_far_ahead_while_slowed);
+    PlantedBug::new("log-lets-requests-pile-up", "sent them again").assert_caught(0..3, send_far_ahead_while_slowed);
+}
+
 #[test]
 fn an_idempotent_producer_rides_out_the_lack_of_room_with_nothing_lost_or_doubled() {
     check_seeds(0..3, async |simulation| {
