@@ -112,7 +112,7 @@ fn most_upgrades_cost_one_restart() {
             cluster.upgrade(version(1), &[]).await.unwrap();
             second_restarts += usize::from(expect_planned_restarts(cluster, release).await);
         }
-        assert!(second_restarts < 16, "{second_restarts} of 32 cost two");
+        assert!(second_restarts <= 12, "{second_restarts} of 32 cost two");
     });
 }
 
