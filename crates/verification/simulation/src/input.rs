@@ -183,11 +183,22 @@ impl Input {
         let (client, mut reader) = (Client::new(&simulation.host(), cluster.brokers()), BatchReader::default());
         for Position { topic, partition, offset: last } in self.last_positions() {
             let name = [TopicPartition::new(topic.name(), partition)];
-            let starts = client.list_offsets(&name, weir_kafka::Position::Earliest).await;
-            let mut offset = starts.expect("cannot list offsets")[0];
-            let mut consumer = Consumer::new(&client, ConsumerSettings::default(), vec![(name[0].clone(), offset)]);
+            let begin = async || {
+                let starts = client.list_offsets(&name, weir_kafka::Position::Earliest).await;
+                let start = starts.expect("cannot list offsets")[0];
+                (start, Consumer::new(&client, ConsumerSettings::default(), vec![(name[0].clone(), start)]))
+            };
+            let (mut offset, mut consumer) = begin().await;
             while offset <= last {
-                let fetched = consumer.next().await.expect("cannot read the log");
+                let fetched = match consumer.next().await {
+                    // Retention may overtake this reader.
+                    Err(weir_kafka::Error::OffsetOutOfRange { offset: refused, .. }) => {
+                        (offset, consumer) = begin().await;
+                        assert!(offset > refused, "cannot read the log at {refused}, though it starts at {offset}");
+                        continue;
+                    }
+                    fetched => fetched.expect("cannot read the log"),
+                };
                 for batch in &fetched.batches {
                     for record in reader.records(batch, fetched.from_offset).expect("the log served a broken batch") {
                         let (record, history) =
