@@ -73,7 +73,9 @@ fn fetches_that_give_up_on_the_stores_together_are_answered_one_by_one() {
 #[test]
 fn fetches_of_batches_that_each_have_an_entry_in_the_index_stay_within_their_users_room() {
     alone(async |simulation| {
-        let world = World::start(&simulation, 1, |settings| settings.tail_bytes = 0).await;
+        // Writing takes over five minutes, and recoding would gather the batches under a few entries.
+        let (policy, limits) = (LogPolicy { recode_ms: 3_600_000, ..LogPolicy::default() }, LogLimits::default());
+        let world = World::start_with(&simulation, 1, policy, limits, |settings| settings.tail_bytes = 0).await;
         write_apart(&world, 0, 20_000).await;
         let mut readers = connections(&world, 200).await;
         let meter = MemoryMeter::start();
