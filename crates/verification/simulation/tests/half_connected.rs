@@ -101,12 +101,21 @@ fn the_voters_leader_loses_two_others() {
 /// Does `harm` for five minutes, given the coordinator's machine and then those that lead nothing.
 ///
 /// Gives how often commits stalled, how many generations began, and how many workers ran at the end.
-async fn cost_of(simulation: &Simulation, harm: fn(&Simulation, &Machine, &[Machine])) -> (u32, u64, usize) {
+async fn cost_of(simulation: &Simulation, harm: Harm) -> (u32, u64, usize) {
+    cost_in(simulation, running(simulation).await, harm).await
+}
+
+type Harm = fn(&Simulation, &Machine, &[Machine]);
+
+async fn running(simulation: &Simulation) -> Trial {
     let mut shape = Shape::usual(5);
     shape.job.interval = SECOND;
     let trial = Trial::start(simulation, shape).await;
     trial.expect_progress().await;
+    trial
+}
 
+async fn cost_in(simulation: &Simulation, trial: Trial, harm: Harm) -> (u32, u64, usize) {
     let leader = trial.cluster.leading_voter().await.expect("a cluster that commits has a leader").machine();
     let coordinator = trial.cluster.query(CurrentCoordinator).await.expect("it has a coordinator too").node.machine;
     let mut machines = trial.cluster.machines.clone();
@@ -149,12 +158,26 @@ fn a_cut_between_workers_that_lets_pings_pass_is_retried_less_and_less() {
     });
 }
 
+fn hide_a_worker(simulation: &Simulation, coordinator: &Machine, machines: &[Machine]) {
+    simulation.block_port(coordinator, &machines[0], Cluster::FIRST_WORKER_PORT);
+}
+
 #[test]
 fn a_worker_that_only_the_coordinator_cannot_reach_is_left_out_once() {
     check_seeds(0..3, async |simulation| {
-        let cost = cost_of(&simulation, |simulation, coordinator, machines| {
-            simulation.block_port(coordinator, &machines[0], Cluster::FIRST_WORKER_PORT);
-        });
-        assert_eq!(cost.await, (1, 1, 4));
+        let trial = running(&simulation).await;
+        let own = trial.cluster.query(CurrentCoordinator).await.unwrap().node.machine;
+        simulation.machine(&own).process("worker0").stop();
+        simulation.sleep(SECOND * 10).await;
+        assert_eq!(cost_in(&simulation, trial, hide_a_worker).await, (1, 1, 3));
+    });
+}
+
+/// If the worker beside the coordinator gives up first, a new connection is tried once.
+#[test]
+fn one_that_a_worker_cannot_reach_either_costs_at_most_one_generation_more() {
+    check_seeds(0..3, async |simulation| {
+        let cost = cost_of(&simulation, hide_a_worker).await;
+        assert!(matches!(cost, (1, 1..=2, 4)), "{cost:?}");
     });
 }
