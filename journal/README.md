@@ -45,6 +45,7 @@ ones to quote.
 | [small-requests](small-requests.md) | the roofline of a small request, reading in rounds, and other cores |
 | [flushes](flushes.md) | what a flush costs, and when to make one |
 | [recoding](recoding.md) | a dictionary of keys for sealed log, and the codec's rivals |
+| [recoding-attacked](recoding-attacked.md) | a second reader's finds in recoding and the bucket |
 | [log-in-a-bucket](log-in-a-bucket.md) | an extent keeps its id when it moves; six guards |
 | [patterns](patterns.md) | the broker's profile, and quicker ways to split integers |
 | [room-for-input](room-for-input.md) | slowing and refusing producers, and foretelling the time that is left |
@@ -53,6 +54,7 @@ ones to quote.
 | [linked-files](linked-files.md) | the ledger's files as differences from the last epoch's |
 | **The engine** | |
 | [views](views.md) | the operators and the stored plan of views in SQL; TPC-H |
+| [sql-jobs-attacked](sql-jobs-attacked.md) | five faults of jobs in SQL, and what held |
 | [sql-jobs](sql-jobs.md) | how views were joined to the engine, and what they cost |
 | [engine](engine.md) | one thread, one graph, one way back |
 | [alignment](alignment.md) | queues bounded in time. Unaligned barriers lost: they are in `9b12f5d` |
@@ -71,6 +73,7 @@ ones to quote.
 | [new-job](new-job.md) | `weir new`, what its builds cost, and a tutorial that is a test |
 | [packed-exchanges](packed-exchanges.md) | one codec of columns for any serde type |
 | [second-pass](second-pass.md) | known keys and multiples; why the workers' CPU hardly fell |
+| [attack-on-a-readings-path](attack-on-a-readings-path.md) | three faults in the room for input, and what held |
 | [four-million-a-second](four-million-a-second.md) | the target on one computer, through faults, and 10,000 producers |
 | [recovery-at-full-state](recovery-at-full-state.md) | what the seconds of a recovery consist of |
 | [pages](pages.md) | five ways to keep values beyond memory, and the aims that were missed |
