@@ -53,7 +53,8 @@ class Auditor:
 
     def check(self):
         """The judge applies the limits of time, since it knows when enough was alive."""
-        options = ["--max-lag", "Infinity", "--max-gap", "Infinity", "--memory", "2GB", "--sample", self.scenario.sample]
+        memory = f"{max(2, self.scenario.meters // 500_000)}GB"  # It holds every record of the run.
+        options = ["--max-lag", "Infinity", "--max-gap", "Infinity", "--memory", memory, "--sample", self.scenario.sample]
         code = self.start("check", *options, *["--imported", self.imported] * bool(self.scenario.history_days), heap="1500m").wait()
         report = self.history / "report.json"
         note("audit", code=code, report=json.loads(report.read_text()) if report.exists() else None)

@@ -2,6 +2,7 @@
 
 import subprocess
 import threading
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -46,18 +47,24 @@ def produce(world: Any, chance: Random, name: str) -> None:
             number, offset, error = line.split(" ", 2)
             record(int(number), int(offset), error.strip())
 
-    listener = threading.Thread(target=listen, daemon=True)
+    def feed() -> None:
+        """It waits while the program is far behind, which must not put off the program's end."""
+        assert program.stdin
+        with suppress(BrokenPipeError), program.stdin:
+            for number in range(1 << 20):
+                if world.stop_writing.wait(PAUSES.get(name, 0.03)):
+                    break
+                unanswered[number] = (now(), partition := chance.randrange(4))
+                print(number, partition, file=program.stdin)
+
+    listener, feeder = (threading.Thread(target=it, daemon=True) for it in (listen, feed))
     listener.start()
-    assert program.stdin
-    for number in range(1 << 20):
-        if world.stop_writing.wait(PAUSES.get(name, 0.03)):
-            break
-        unanswered[number] = (now(), chance.randrange(4))
-        print(number, unanswered[number][1], file=program.stdin)
-    program.stdin.close()
+    feeder.start()
+    world.stop_writing.wait()
     listener.join(70)
     program.kill()
     listener.join()
+    feeder.join()
     for number in list(unanswered):
         record(number, -1, "no answer")
 
