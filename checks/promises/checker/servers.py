@@ -12,7 +12,7 @@ import psycopg
 from .auditor import PROJECT
 from .cluster import KAFKA, LEDGER, send
 from .history import wait_until
-from .network import address
+from .network import CLIENTS, LOOPBACK, address
 
 NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]  # PostgreSQL refuses to run as root.
 
@@ -126,15 +126,15 @@ class Broker(Server):
 
 
 class S3(Server):
-    port = 9000
+    port, program = 9000, Path.home() / ".cache/weir-test-tools/bin/s3s-fs"
+    options = ["--port", str(port), "--access-key", "weir", "--secret-key", "right", "data"]
 
     def __init__(self, cluster, place):
         super().__init__(cluster, place)
         self.bucket = self.folder / "data/snapshots"
         self.bucket.mkdir(parents=True)
         self.give_secret("right")
-        self.line = [Path.home() / ".cache/weir-test-tools/bin/s3s-fs", "--host", address(place), "--port", str(self.port),
-                     "--access-key", "weir", "--secret-key", "right", "data"]
+        self.line = [self.program, "--host", address(place), *self.options]
         start([self])
 
     def give_secret(self, secret):
@@ -148,3 +148,26 @@ class S3(Server):
             with suppress(FileNotFoundError):
                 found[path] = path.read_bytes()
         return found
+
+
+class LoopbackS3(S3):
+    """One bucket, which each machine reaches through a server on its own loopback. Those outlive their machines."""
+
+    def start(self):
+        self.processes = []
+        for place in [*self.cluster.machines, CLIENTS]:
+            if not (folder := self.folder / place).exists():
+                (folder / "data").mkdir(parents=True)
+                (folder / "data" / self.bucket.name).symlink_to(self.bucket)
+                shutil.copy(self.program, folder / "loopback-s3")
+            line = [*self.cluster.network.inside(place), "./loopback-s3", "--host", address(LOOPBACK), *self.options]
+            self.processes.append(subprocess.Popen(line, stdout=subprocess.DEVNULL, cwd=folder))
+
+    def serves(self):
+        return all(f":{self.port:04X} 00000000:0000 0A" in Path(f"/proc/{it.pid}/net/tcp").read_text() for it in self.processes)
+
+    def signal(self, number):
+        return send([it.pid for it in self.processes if it.poll() is None], number)
+
+    def kill(self):
+        wait_until(lambda: not self.signal(signal.SIGKILL), 20, 0.02)

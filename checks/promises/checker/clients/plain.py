@@ -68,7 +68,7 @@ def transact(world, chance, topic, records, name):
                 note("transaction", producer=name, fate=fate, ends=ends)
 
 
-def read_input(world, topic):
+def read_input(world, topic, with_keys=False):
     """Records every committed record, as another client's consumer gets it."""
     consumer = Consumer(settings(world, "reader") | {"group.id": "unused", "enable.partition.eof": True, "check.crcs": True,
                                                      "enable.auto.commit": False, "isolation.level": "read_committed"})
@@ -77,7 +77,8 @@ def read_input(world, topic):
     while len(ends) < PARTITIONS and now() < deadline:
         for message in consumer.consume(10_000, 0.5):
             if not message.error():
-                found[message.partition()].append([message.offset(), (message.value() or b"").decode(errors="replace")])
+                parts = [message.key()] * with_keys + [message.value()]
+                found[message.partition()].append([message.offset(), *((it or b"").decode(errors="replace") for it in parts)])
             elif message.error().code() == KafkaError._PARTITION_EOF:
                 ends[message.partition()] = message.offset()
     consumer.close()

@@ -14,6 +14,7 @@ from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, C
 from ..history import note, now, wait_until
 from . import plain, survivors
 
+Drawn = tuple[str | None, bytes | None]  # A key and a value.
 PARTITIONS = 2
 RETENTION = 15  # The cluster's, in seconds.
 COMPACT = {"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0.01"}
@@ -51,6 +52,14 @@ def create(world: Any, topic: str, settings: dict[str, str], partitions: int = P
     insist(world, lambda link: link.create_topics(wanted), KafkaError.TOPIC_ALREADY_EXISTS)
 
 
+def set_retention(world: Any, topic: str, milliseconds: str | None) -> None:
+    """With None, the topic goes back to the cluster's."""
+    operation = AlterConfigOpType.SET if milliseconds else AlterConfigOpType.DELETE
+    entry = ConfigEntry("retention.ms", milliseconds, incremental_operation=operation)
+    change = [ConfigResource("topic", topic, incremental_configs=[entry])]
+    insist(world, lambda link: link.incremental_alter_configs(change))
+
+
 def digest(*parts: object) -> int:
     return zlib.crc32(repr(parts).encode())
 
@@ -60,16 +69,26 @@ def describe(message: Any) -> list[int]:
     return [message.offset(), message.timestamp()[1], digest(message.key(), message.value(), message.headers())]
 
 
-def produce(world: Any, chance: Random, topic: str) -> None:
+def assorted(chance: Random, number: int) -> Drawn:
     """Keys are hot, rare or absent. Values are JSON of one shape, other bytes, empty or null."""
+    name = chance.choice([None, *[f"hot{chance.randrange(20)}"] * 4, *[f"rare{chance.randrange(5000)}"] * 5])
+    regular = b'{"number":%d,"cents":%d}' % (number, chance.randrange(-(10**9), 10**9))
+    return name, chance.choice([None, None, b"", chance.randbytes(chance.randrange(2000)), *[regular] * 26])
+
+
+def produce(
+    world: Any, chance: Random, topic: str, draw: Callable[[Random, int], Drawn] = assorted, pace: int = 1
+) -> None:
+    """It sends about 40 records a second, times `pace`."""
+
+    def on_throttle(event: Any) -> None:
+        note("throttled", topic=topic, seconds=event.throttle_time)
 
     def on_delivery(sent: dict[str, Any], error: Any, message: Any) -> None:
         note("written", **sent, is_acknowledged=not error, offset=None if error else message.offset())
 
     def send(number: int) -> None:
-        name = chance.choice([None, *[f"hot{chance.randrange(20)}"] * 4, *[f"rare{chance.randrange(5000)}"] * 5])
-        regular = b'{"number":%d,"cents":%d}' % (number, chance.randrange(-(10**9), 10**9))
-        value = chance.choice([None, None, b"", chance.randbytes(chance.randrange(2000)), *[regular] * 26])
+        name, value = draw(chance, number)
         key, partition = name and name.encode(), chance.randrange(PARTITIONS)
         headers = [("trace", chance.randbytes(4))] if chance.random() < 0.05 else None
         sent = {"place": f"{topic}/{partition}", "number": number, "key": name, "is_tombstone": value is None}
@@ -78,11 +97,12 @@ def produce(world: Any, chance: Random, topic: str) -> None:
 
     numbers = itertools.count(1)
     while not world.stop_writing.is_set():
-        link = plain.producer(world, **{"compression.type": chance.choice(["none", "lz4", "gzip", "snappy", "zstd"])})
+        codec = chance.choice(["none", "lz4", "gzip", "snappy", "zstd"])
+        link = plain.producer(world, throttle_cb=on_throttle, **{"compression.type": codec})
         try:
             until = now() + 30
             while now() < until and not world.stop_writing.wait(0.3):
-                for number in itertools.islice(numbers, chance.choice([1, 1, 2, 2, 3, 5, 8, 80])):
+                for number in itertools.islice(numbers, pace * chance.choice([1, 1, 2, 2, 3, 5, 8, 80])):
                     send(number)
                 link.poll(0)
             link.flush(300)
@@ -146,9 +166,7 @@ class Meters(survivors.Meters):
     """The readings outlast the cluster's retention too."""
 
     def start(self, world: Any) -> None:
-        entry = ConfigEntry("retention.ms", "-1", incremental_operation=AlterConfigOpType.SET)
-        change = [ConfigResource("topic", self.topic, incremental_configs=[entry])]
-        insist(world, lambda link: link.incremental_alter_configs(change))
+        set_retention(world, self.topic, "-1")
         super().start(world)
         for topic, settings in TOPICS.items():
             create(world, topic, settings)

@@ -1,5 +1,6 @@
 """Topics with settings of their own. A reader of a whole topic may lack a record only for a reason that those give."""
 
+from bisect import bisect_left
 from collections import defaultdict
 from itertools import pairwise
 from typing import Any
@@ -86,9 +87,27 @@ def all_is_read_in_the_end(record: Any, check: Check) -> None:
     given = {number for it in record["member-got"] for _, number, _ in it["records"]}
     due = (it for it in record["written"] if it["place"].startswith("lasting/") and counts(record, it))
     missed = [it for it in due if it["number"] not in given]
-    check("P115", not missed, f"the static members never got {len(missed)} records", *missed[:1])
+    if any(it["topic"] == "lasting" for it in record["topic"]):
+        check("P115", not missed, f"the static members never got {len(missed)} records", *missed[:1])
     for failure in record["producer-restarted"]:
         check("P29", any(it["t"] < failure["t"] for it in record["restored"]), "a producer failed for good", failure)
 
 
-RULES = [scans_are_whole, all_is_read_in_the_end]
+def old_offsets_read_the_same(record: Any, check: Check) -> None:
+    """The last scan of a partition has been compared with what was sent. A record's number is its timestamp."""
+    logs = {it["place"]: it["records"] for it in record["scan"]}
+    for seek in (it for it in record["sought"] if record["clients-ended"] and not record["checker-failed"]):
+        log, first = logs.get(seek["place"], []), seek["offset"]
+        check("P136", seek["records"] == log[first : first + len(seek["records"])], "the log has other records", seek)
+        if seek["timestamp"] is not None:
+            due = bisect_left(log, seek["timestamp"], key=lambda it: it[1])
+            check("P136", first == due, f"that timestamp is at offset {due}", seek)
+
+
+def producers_are_slowed_first(record: Any, check: Check) -> None:
+    for refusal in record["out-of-room"]:
+        is_slowed = any(it["seconds"] and it["t"] < refusal["start"] for it in record["throttled"])
+        check("P142", is_slowed, "producers were refused without having been slowed", refusal)
+
+
+RULES = [scans_are_whole, all_is_read_in_the_end, old_offsets_read_the_same, producers_are_slowed_first]

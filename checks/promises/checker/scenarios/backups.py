@@ -82,11 +82,12 @@ def follow_under_faults(world: Any, place: str) -> Follower:
 
 
 def replace(world: Any, place: str, size: int, follower: Follower | None = None) -> None:
-    """Destroys all machines, and restores `size` new ones. With no follower, the backup is a final one."""
+    """Destroys all machines and any bucket's objects, and restores `size`. With no follower, the backup is final."""
     cluster = world.cluster
 
     def fill(machine: str) -> str:
-        return str(cluster.must("restore", "--name", machine, "--dir", cluster.disk(machine), "--from", place))
+        options = ["--from", place, *["--take-over"] * bool(follower and cluster.servers)]
+        return str(cluster.must("restore", "--name", machine, "--dir", cluster.disk(machine), *options))
 
     with f.fault(world, f"destroyed, and restored on {size}", cluster.founders, "P120", away=True):
         cluster.kill(cluster.machines)
@@ -94,6 +95,8 @@ def replace(world: Any, place: str, size: int, follower: Follower | None = None)
             follower.kill()
         for machine in cluster.machines:
             f.swap_disk(world, machine)
+        for path in (path for bucket in cluster.servers for path in bucket.objects()):
+            path.unlink()
         summary = verify(world, place)
         cluster.supervisors.clear()
         cluster.machines = cluster.founders[:size]
@@ -140,11 +143,7 @@ def move(world: Any, place: str, size: int) -> None:
 def strike(world: Any) -> None:
     """Five machines become three after a loss, one and then five by final backups, and five others after a loss."""
     cluster, began = world.cluster, now()
-    kept.start_readers(world)
-    world.hold(5)
-    seen = world.epochs[-1]
-    cluster.must("epoch", "keep", "before")
-    kept.remember(world, "before", seen)
+    kept.keep_and_reread(world, "before")
 
     follower = follow_under_faults(world, "first")
     rescale(world, 9)

@@ -32,16 +32,20 @@ def strike(world):
         damage(world, server, share)
 
 
+def with_wrong_bits(world, content):
+    wrong = bytearray(content)
+    for block in range(0, len(wrong), 4096):
+        wrong[world.random.randrange(block, min(block + 4096, len(wrong)))] ^= 1
+    return wrong
+
+
 def damage(world, server, share):
     """One bit in each block of some objects, which the job must read to recover. Its totals show whether it used them."""
     with f.fault(world, "objects damaged", [], "P86", excused=True):
         with f.down(world, world.cluster.machines, promise="P39"):
             sound = {path: content for path, content in server.objects().items() if world.random.random() < share}
             for path, content in sound.items():
-                wrong = bytearray(content)
-                for block in range(0, len(wrong), 4096):
-                    wrong[world.random.randrange(block, min(block + 4096, len(wrong)))] ^= 1
-                path.write_bytes(wrong)
+                path.write_bytes(with_wrong_bits(world, content))
         outside.says(world, "P86", "damaged objects", "damaged") if share == 1 else time.sleep(15)
         for path, content in sound.items():
             path.write_bytes(content)

@@ -7,6 +7,7 @@ import psycopg
 from .. import faults as f
 from ..clients.brokers import on_any_broker
 from ..clients.ledger import connect
+from ..clients.topics import set_retention
 from ..history import expect, note, wait_until
 from ..kafka import Link, batch
 from .changes import any_blow
@@ -18,6 +19,9 @@ INVALID_PARTITIONS = 37
 def before_the_load(world, _):
     """Unread input in any held partition stops retention for all, so only an idle log shows that a new one is not held."""
     world.fresh_status(lambda it: (it["epoch"] or 0) >= 3, 60)
+    # The job keeps this topic for ever, and then nothing here would depend on the hold.
+    set_retention(world, TOPIC, None)
+    world.kept_for_ever.remove(TOPIC)
     grow_unnoticed(world, 17, "coordinator")
 
 
@@ -35,6 +39,11 @@ def growth(world):
                 time.sleep(world.random.uniform(1, 7))
             expect_read(world, count - 1)
         world.hold(5)
+    expect("P151", "prices expire once an operator has said so, through restarts", wait_until(lambda: first_offset(world, 16), 120, 1), True)
+
+
+def first_offset(world, partition):
+    return on_any_broker(world, world.random, "reader", lambda link: link.offsets({TOPIC: partition + 1}, -2).get(f"{TOPIC}/{partition}"))
 
 
 def grow_unnoticed(world, count, paused_role):
@@ -43,8 +52,7 @@ def grow_unnoticed(world, count, paused_role):
         grow(world, count)
         fill(world, count - 1)
         time.sleep(2 * world.scenario.keeps)
-        start = on_any_broker(world, world.random, "reader", lambda link: link.offsets({TOPIC: count}, -2).get(f"{TOPIC}/{count - 1}"))
-        expect("P31", "the start of a new partition that the job has not read", start, 0)
+        expect("P31", "the start of a new partition that the job has not read", first_offset(world, count - 1), 0)
         # Only now, since a blow that restarts a machine ends its pause.
         with any_blow(world):
             time.sleep(world.random.uniform(1, 7))

@@ -81,6 +81,14 @@ def start_readers(world: Any) -> None:
         world.spawn(world.readers, reread, node)
 
 
+def keep_and_reread(world: Any, name: str) -> None:
+    start_readers(world)
+    world.hold(5)
+    seen = world.epochs[-1]
+    world.cluster.must("epoch", "keep", name)
+    remember(world, name, seen)
+
+
 def keep_under_a_fault(world: Any, name: str) -> None:
     seen = world.epochs[-1]
     changes.struck(world, ["epoch", "keep", name], lambda: name in (listed(world) or {}), 0.1)

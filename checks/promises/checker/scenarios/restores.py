@@ -85,11 +85,7 @@ def restore_beside_a_former_folder(world: Any, is_late: bool) -> None:
 
 def restores(world: Any) -> None:
     cluster, chance = world.cluster, world.random
-    kept.start_readers(world)
-    world.hold(5)
-    seen = world.epochs[-1]
-    cluster.must("epoch", "keep", "before")
-    kept.remember(world, "before", seen)
+    kept.keep_and_reread(world, "before")
 
     since = back_up(world, "first")
     cluster.must("epoch", "keep", "lost")

@@ -1,6 +1,6 @@
 """What cannot be done to a process from outside: a jump of its clock, a stuck disk, a freeze at one line of the commit.
 
-Only this scenario and `bookmarks` use WEIR_FAULTS, whose file is `Faults` of crates/foundation/runtime/src/real/injected/mod.rs, in postcard's encoding.
+These use WEIR_FAULTS, whose file is `Faults` of crates/foundation/runtime/src/real/injected/mod.rs, in postcard's encoding.
 """
 import signal
 import time
@@ -32,19 +32,26 @@ def imposed(world, what, machines, promise, **effects):
         impose(world, machines)
 
 
-def freeze_at(world, point):
-    """The first process to get there stops. Then everything is killed, or it wakes once it has been replaced."""
-    cluster, claim = world.cluster, world.cluster.folder / f"claim-{point}"
-    world.await_whole()
-    impose(world, cluster.machines, trap=(point, claim))
-    is_trapped = wait_until(lambda: claim.exists() and claim.read_text(), 15, 0.01)
-    impose(world, cluster.machines)
+def trap(world, machines, point, seconds, bait=lambda: None):
+    """Returns the id of the first process to get there, which stops."""
+    (claim := world.cluster.folder / f"claim-{point}").unlink(missing_ok=True)
+    impose(world, machines, trap=(point, claim))
+    bait()
+    is_trapped = wait_until(lambda: claim.exists() and claim.read_text(), seconds, 0.01)
+    impose(world, machines)
     if not is_trapped:
         raise RuntimeError(f"no process stopped at {point}. Has the format of WEIR_FAULTS changed?")
-    pid = int(claim.read_text())
-    with f.fault(world, f"frozen at {point}", [it for it in cluster.machines if pid in cluster.processes(it)], "P8", stopped=True):
+    return int(claim.read_text())
+
+
+def freeze_at(world, point, promise="P8", seconds=15):
+    """The first process to get there stops. Then everything is killed, or it wakes once it has been replaced."""
+    cluster = world.cluster
+    world.await_whole()
+    pid = trap(world, cluster.machines, point, seconds)
+    with f.fault(world, f"frozen at {point}", [it for it in cluster.machines if pid in cluster.processes(it)], promise, stopped=True):
         if world.random.random() < 0.4:
-            with f.down(world, cluster.machines, promise="P8"):
+            with f.down(world, cluster.machines, promise=promise):
                 pass
         world.hold(6, 10)
         send([pid], signal.SIGCONT)
