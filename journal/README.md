@@ -107,6 +107,7 @@ ones to quote.
 | [attack-on-epochs](attack-on-epochs.md) | the same for linked files, overlapping checkpoints and the large catalog |
 | [state-review](state-review.md) | the same for pages and sorted files |
 | [promises-after-columns-and-backups](promises-after-columns-and-backups.md) | 59 runs against 135 promises |
+| [promises-after-recoding-and-sql](promises-after-recoding-and-sql.md) | the promises of recoding, buckets, room for input, moving votes and SQL |
 | **Running it** | |
 | [upgrades](upgrades.md) | why state that decodes may still be wrong, and switching programs in one command |
 | [check-of-upgrades](check-of-upgrades.md) | a seed that lost three records, a first record that nothing vouches for, and upgrades beside PostgreSQL |

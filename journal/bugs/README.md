@@ -221,6 +221,7 @@ Independent attempts to break those fixes:
 - [A jump of the clocks made `dedup_by` count a repeat](a-jump-of-the-clocks-forgot-ids.md)
 - [A lost record stopped all retention, and a long rewrite delayed other topics' pages](a-lost-record-stopped-all-retention.md)
 - [A new local cluster could take the ports of one that had been moved](a-moved-cluster-lost-its-ports.md)
+- [A new view shut the producers out](a-new-view-shut-the-producers-out.md)
 - [A new local cluster found its own port taken](a-probe-kept-a-port-taken.md)
 - [An outsider could reset a group whose coordinator had left and come back](a-returning-coordinator-forgot-members.md)
 - [A worker that could not read its pages was never left out](a-worker-without-stores-was-not-found.md)
@@ -231,8 +232,15 @@ Independent attempts to break those fixes:
 - [Half a request held up everybody's flush](half-a-request-held-up-every-flush.md)
 - [With 1,000 producers, writes timed out without any fault](many-producers-timed-out.md)
 - [A voter's new folder hid the loss of the last changes](new-folder-hides-a-loss.md)
+- [Log that was written during an outage of the bucket could not be read](new-log-needed-the-bucket.md)
 - [Restoring one machine stopped a running cluster](one-restored-machine-stopped-the-cluster.md)
 - [A better packer would have refused old checkpoints](packed-otherwise.md)
 - [A broker crashed on a partition that was newer than its view](partition-newer-than-the-view.md)
+- [After a crash, `count(DISTINCT …)` could hang a worker for minutes](pins-of-one-map.md)
+- [Recoded log could be read only by a build that packs columns to the same size](recoded-log-needed-the-same-packer.md)
+- [Recoding took the room that was set aside for the job](recoding-took-the-jobs-room.md)
+- [Records of a topic that is kept for ever came back from a loss, and were freed later](records-that-came-back-were-freed.md)
 - [A restore gave the backup's last epoch another `committed_at`](restore-changes-committed-at.md)
 - [A retry was refused once its records had been copied to a segment](retries-of-copied-records-were-refused.md)
+- [Slowing made a producer send its records again](slowing-made-a-producer-send-again.md)
+- [Four faults of sinks and large rows in SQL](sql-sinks-and-large-rows.md)
