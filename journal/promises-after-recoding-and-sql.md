@@ -18,8 +18,9 @@ Nothing was lost. `2afa21fd` keeps dictionaries on the stores.
 
 **P152, on A and D: after a jump of the clocks, a job in SQL counted repeats again.** That had been found already, and `79609274` mends it. In each of four runs, every epoch before the jump was right.
 
-**On E no record was lost or doubled, and no answer was wrong. But three runs missed limits of time.** In `recoded` a reading waited for 77 s, and statements took 27 s. `sql` committed nothing for 67 s, and in `offloaded` a reading waited for 37 s where 22 are allowed.
+**On E no record was lost or doubled, and no answer was wrong. But four runs missed limits of time.** In `recoded` a reading waited for 77 s, and statements took 27 s. `sql` committed nothing for 67 s, and in `offloaded` a reading waited for 37 s where 22 are allowed.
 All of that fell into two minutes in which seven clusters got about five cores, at a load of over 400. So starvation is likely, but we did not show it, and did not run them again. P137 and P147 are broken only by those waits.
+In `cuts`, beside four or five other clusters, two right answers over about 200 epochs of changes took 27 and 38 s (P20). Plain statements took up to 19 s then.
 
 **P51 is not shown at full load.** `full` finished, with right bills. But its worst lag was 22.8 s of 20 allowed, and its producer was up to 12.4 s behind. It needs a quiet computer.
 In `hostile` on B, a reading waited for 5.0 s of 4 during the flood of logins (P82). On D the worst was 3.8 s.
@@ -70,19 +71,26 @@ The check had eight cores, and shared them. The load is the whole computer's, of
 | D | sql | 9004 | 80 to 87 | 11.1 | 23 | P152, and what follows from it |
 | D | votes | 9004 | 80 to 78 | 5.0 | 48 |  |
 | E | bucket-outages | 9001 | 65 to 253 | 12.5 | 48 | P28 |
+| E | bucket-restores | 9101 | 179 to 212 | 4.7 | 36 |  |
 | E | crashes, recoded | 9101 | 267 to 194 | 14.5 | 49 |  |
+| E | cuts | 9101 | 251 to 176 | 10.3 | 43 | P20 |
 | E | disks | 9101 | 219 to 260 | 8.2 | 44 |  |
+| E | expiry, recoded | 9101 | 198 to 92 | 5.9 | 45 |  |
 | E | offloaded | 9101 | 65 to 203 | 37.2 | 51 | P53 |
+| E | poison, recoded | 9101 | 189 to 165 | 3.4 | 17 |  |
 | E | q5, recoded | 9101 | 177 to 195 | 4.1 | 20 |  |
 | E | recoded | 9101 | 65 to 207 | 76.8 | 50 | P20, P34, P137 |
 | E | room | 9101 | 271 to 194 | 7.0 | 43 |  |
 | E | sql | 9101 | 65 to 190 | 67.3 | 38 | P147 |
+| E | three, recoded | 9101 | 197 to 123 | 6.4 | 42 |  |
+| E | upgrades | 9101 | 170 to 114 | 18.2 | 48 |  |
+| E | votes, recoded | 9101 | 259 to 222 | 8.4 | 49 |  |
 
 `crashes`, `room` and `votes` had also been among the seven on E. We stopped them there, late and unjudged, and started them again with the same seeds.
-Five early runs are left out, which failed or were stopped because their scenario was not yet right. The runs of `sql` on A had no topic of repeats.
+Five early runs are left out, which failed or were stopped because their scenario was not yet right. The runs of `sql` on A had no topic of repeats. `check doctor` noticed all nine new lies.
 
 ## What was not checked
 
-These had no evidence on E: P6, P7, P9, P16, P23, P31, P33, P41, P43, P47, P48, P49, P50, P51, P52, P55, P59, P60, P62, P64, P65, P73, P74, P76, P77, P82, P83, P84, P85, P87, P89, P90, P91, P94, P95, P96, P97, P98, P99, P100, P101, P102, P103, P104, P105, P106, P108, P109, P112, P113, P114, P115, P116, P118, P119, P120, P121, P122, P123, P124, P125, P126, P127, P128, P129, P130, P131, P132, P133, P134, P135, P144, P145, P146, P151, P153, P154, P155.
+These had no evidence on E: P6, P7, P23, P41, P43, P47, P48, P49, P51, P52, P55, P64, P65, P73, P74, P76, P77, P82, P84, P85, P87, P89, P90, P91, P97, P98, P99, P100, P101, P102, P103, P104, P105, P106, P108, P109, P112, P113, P114, P115, P116, P123, P124, P125, P126, P127, P128, P129, P130, P131, P132, P133, P134, P135, P153, P154, P155.
 
 No scenario adds a column, loses every copy of a block, keeps a dictionary for a day, or lets log expire in a bucket. None measures what recoding saves, or times P138's minute. SQLite stands in for PostgreSQL, so the views have only integers.
