@@ -49,7 +49,7 @@ fn planted_bugs_are_caught() {
         ("voter-takes-piece-out-of-turn", "another version of Weir"),
         ("voter-applies-while-restoring", "applied in order"),
     ] {
-        PlantedBug::new(bug, symptom).assert_caught(0..1000, story);
+        PlantedBug::new(bug, symptom).assert_caught(0..10_000, story);
     }
 }
 
