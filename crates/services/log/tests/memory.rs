@@ -88,6 +88,29 @@ fn fetches_of_batches_that_each_have_an_entry_in_the_index_stay_within_their_use
     });
 }
 
+/// One answer then has all the batches, so it is the room for answers that bounds them.
+#[test]
+fn so_do_they_once_they_are_recoded() {
+    alone(async |simulation| {
+        simulation.set_socket_buffer(64 << 10);
+        let adjust = |settings: &mut Settings| (settings.tail_bytes, settings.trusted_bytes) = (0, 32 * MIB);
+        let world = World::start(&simulation, 1, adjust).await;
+        write_apart(&world, 0, 20_000).await;
+        let mut answers =
+            world.connect().await.call(&fetch_all(&[(0, 0)])).await.unwrap().responses.remove(0).partitions;
+        assert!(answers[0].records.take().unwrap().len() > 10_000 * plain(0).len());
+        let mut readers = connections(&world, 200).await;
+        let meter = MemoryMeter::start();
+        for reader in &mut readers {
+            // The first answer fills the socket, and the second stays in the broker.
+            reader.send(&fetch_all(&[(0, 19_000)])).await.unwrap();
+            reader.send(&fetch_all(&[(0, 0)])).await.unwrap();
+        }
+        simulation.sleep(Duration::from_secs(5)).await;
+        assert_below(meter.peak_bytes(), 128 * MIB);
+    });
+}
+
 #[test]
 fn what_a_fetch_had_no_room_for_keeps_no_flush_in_memory() {
     alone(async |simulation| {
