@@ -43,3 +43,8 @@ It now waits for 48. In the policy's model that cuts the rows rewritten for each
 
 **An interval of 100 ms stays allowed.** The figures above count from when a record was due, with the producer's linger of 50 ms and a reader that looks every 100 ms. The promise counts from the acknowledgement.
 By the coordinator's clock, an epoch's worst lag was 80 ms at the median. But it passed 200 ms in 11 of 535 epochs, the warm-up included, and reached 311.
+
+## Waiting for 48 runs was taken out again
+
+"Wait for up to 48 runs if a merge can then take the whole table" also let a table that grows for a month reach 49 runs, where its test allows 32, and every read opens them all.
+The limit is 24 again. The figures above that include that change are therefore of other code. Being so patient only with tables whose rows are replaced would keep both gains, and was not tried.
