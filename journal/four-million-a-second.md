@@ -28,7 +28,7 @@ The cluster took 7 to 9 cores and 13 to 19 GB. `weir verify` passed on the run o
 For up to 24 s at a time it took 12 to 46 ms, at 400 to 580 MB/s, and lag rose in each such stretch. The job needs about 350 MB/s, 500 during a merge, and more while intervals close.
 
 **Early barriers fed the merges.** A job that is short of time takes twice the checkpoints. A merge of the whole table then needed 40 runs, and would wait for only 24, so partial merges copied rows and dropped none.
-It now waits for 48. In the policy's model that cuts the rows rewritten for each one written from 0.95 to 0.5. A reader may then open 41 runs, not 25.
+We let it wait for 48 (but see the last section). In the policy's model that cuts the rows rewritten for each one written from 0.95 to 0.5. A reader may then open 41 runs, not 25.
 
 ## The other aims
 

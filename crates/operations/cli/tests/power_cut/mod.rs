@@ -78,7 +78,8 @@ fn a_power_cut_everywhere_takes_nothing_that_was_acknowledged() {
 
 /// Checks every bill, and counts the bills, rejects, records and epochs.
 fn verify(cluster: &LocalCluster) -> [u64; 4] {
-    let verdict = succeed(cluster.dir(), "verify --dir . --from-start");
+    // This command is not traced, so its file must lie on another disk.
+    let verdict = succeed(cluster.dir(), "verify --dir . --from-start --progress ../../verified");
     let counts: Vec<u64> = verdict.split(' ').filter_map(|word| word.parse().ok()).collect();
     counts.try_into().unwrap_or_else(|_| panic!("{verdict}"))
 }
