@@ -133,6 +133,7 @@ async fn cost_in(simulation: &Simulation, trial: Trial, harm: Harm) -> (u32, u64
     assert!(!was_stalled, "commits have not resumed");
     let report = trial.cluster.report().await.unwrap();
     simulation.heal();
+    trial.cluster.machines.iter().for_each(Machine::start);
     trial.finish().await;
     (stalls, report.generation.0 - first, report.workers.len())
 }
