@@ -101,3 +101,7 @@ Nothing was tuned: eight files at a time, of up to 16 MiB. Passing blocks on wit
 - The catalog does not know an object's length. One that the job's bucket has cut short at a block's end is copied so.
 - A program is deleted by its digest. If a job is upgraded and taken back while a backup that was taken for dead is deleting, the place lacks the program until the next pass.
 - PostgreSQL is not taken back to a backup's epoch. Only a final backup is of use to such a job, unless the database is recovered to that very epoch.
+
+## The drill at full load
+
+On `35e05943`, once, `scripts/restore-drill` passed at 400,000 readings a second. The backup was at most 10.4 s behind, the restore took 3.6 s, and every bill was right.

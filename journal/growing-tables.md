@@ -65,3 +65,7 @@ So the aim that a row is rewritten no more often at 50 intervals than at 5 is mi
 - A lookup of one meter's whole history opens a file in each run, so twice as many as before after a month. With a range of `start` it opens few.
 - All bytes still pass through the node's one thread.
 - A slice of a table with hundreds of runs takes several passes, each of which reads its files again.
+
+## Fifty intervals
+
+On `35e05943`, once, on a noisy machine, all nine queries had DuckDB's answers in half its time by geometric mean. But the last hour took 0.26 s against 0.07, which misses the aim of three times.

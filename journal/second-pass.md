@@ -102,3 +102,9 @@ Both clusters lagged by over 25 s there, and the new one retried writes. Its exc
 - Each worker makes three appends and three commands for a checkpoint: tables, archive and ledger. They could be one.
 - Queries of columns that are multiples decode their sources too. That was not timed.
 - A chain may take three times its first file, which is now shorter. So by our estimate some of billing's chains end before their eighth file. Four times would restore them, and was not tested.
+
+## What the whole came to
+
+On a quiet machine, in turn with 0.1.0, the standard run fell from $5.00 to $3.18 a billion readings, but readings per CPU-second fell too: from 759,000 (1.49 times 0.1.0) at `13490fe5` to 682,000 (1.16 times) at `35e05943`.
+0.1.0 itself did 508,000 the first time and 590,000 the second. Brokers went from 0.117 to 0.152 cores and stores from 0.052 to 0.063, now that they recode, and workers from 0.283 to 0.291.
+With 1 s checkpoints there is no gain over 0.1.0 at all. A reading takes 1,470 ns, and the floor is about 440.
