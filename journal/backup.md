@@ -105,3 +105,10 @@ Nothing was tuned: eight files at a time, of up to 16 MiB. Passing blocks on wit
 ## The drill at full load
 
 On `35e05943`, once, `scripts/restore-drill` passed at 400,000 readings a second. The backup was at most 10.4 s behind, the restore took 3.6 s, and every bill was right.
+
+## Speed, and a drill
+
+On one busy computer, whose one disk also served the cluster, a backup copied 840 MB/s with about one core. `dd` wrote 1,300 MB/s there. Nothing slows a backup down for the job's sake.
+
+`scripts/restore-drill` follows a cluster under load for three minutes, destroys it, restores it on fewer machines, and checks every bill and what two readers saw.
+With `--meters 1700000`, which is 170,000 readings a second, the backup was never more than 11.5 s behind, and the restored cluster served after 5.8 s.

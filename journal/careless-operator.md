@@ -398,7 +398,7 @@ We had assumed that an offset and a leader epoch name one record. They do only w
 
 A connection's first fetch starts one record early, so it costs one batch for each partition, and no request of its own. Compaction keeps a batch's offsets but not its checksum, so the
 checksum counts only while both batches have all their records. A batch that is gone proves nothing, and the job must go on, since retention and compaction take batches every day.
-That leaves [a few cases](../docs/kafka.md#a-restore-that-is-not-noticed). A source now keeps any text with an offset, where it kept a number. That raised the versions of checkpoints, exports and the job's messages.
+That leaves [a few cases](../docs/kafka.md#lost-records). A source now keeps any text with an offset, where it kept a number. That raised the versions of checkpoints, exports and the job's messages.
 
 A stand-in now reads the latest checkpoint under the settings that it is to check, as the rest of the check always did.
 

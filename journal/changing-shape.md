@@ -97,3 +97,13 @@ led. Now the refusal also frees the job. No bill was wrong. Two readers had miss
 
 The test on real processes then failed once: `weir restart` had asked a machine that was just taking its turn, and gave up when
 told to ask another. Changes do no harm if they arrive twice, so the commands now try up to five machines. The test is unchanged.
+
+## What a change waits for
+
+The job changes workers between two epochs. The coordinator waits up to 8 s for the new ones, takes a checkpoint at once,
+and starts from it as soon as it is committed. Only then are the old ones stopped. The pause is the time to restore the
+state. If the job is failing, or no checkpoint completes within 30 s, the change is made without one, like any recovery.
+Those 30 s begin when no worker is restoring or busy in one long step, but a change waits no more than ten minutes in all.
+
+Before a machine restarts, or stops because it was removed, it answers the changes that it was asked for. It waits up to two minutes for a moment without any.
+Then it refuses new ones, and gives the rest two more minutes.

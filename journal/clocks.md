@@ -46,3 +46,20 @@ field of the manifest, so it also outlasts a program that has no event time at a
 
 A clock that is behind names a stage, and an upgrade may renumber the stages. The documents said not to do that, and nothing checked. The layout now
 records each operator's stage, and the clock is translated. That has a unit test only.
+
+## The rules in full
+
+No record moves the watermark past the time at which [the log appended it](../docs/log.md#the-logs-time). A record is **ahead** if its time is over a second later than that. It is counted in its own window, and moves nothing.
+So one record that is 50 minutes ahead makes no other late. If a partition has had only such records for a minute (or `idle_after`, if that is less), it follows their append times, unless they are more than `most_ahead` (an hour) ahead.
+Apache Kafka gives append times only with `message.timestamp.type=LogAppendTime`. Without them, the worker's time of day stands in.
+
+A record **leaps** if its time is more than `most_ahead` past the watermark, past its partition's highest time, and
+past the last timestamp there that did not leap. It is counted in its own window, but it may come from a
+producer whose clock is wrong. So the partition's offer follows only once it has had nothing but leaps, and their times
+span a minute (or `idle_after` if the job sets that, or `most_ahead` if that is less) and a thousandth of the leap, and no further than the latest record. So results start a minute late after a quiet
+night, and nine hours late after a quiet year. If live
+records are always more than an hour apart, the watermark stays one record behind: raise `most_ahead`.
+
+Until the job has a watermark, a partition's **first record** has nothing to be compared with, so it moves nothing by itself. It is believed once the
+partition's next record, or another partition, comes within `most_ahead` of it. If the next is that much earlier, the first was a leap. And if the first
+came from a clock that was never set, ten leaps in a row outweigh it, as soon as they span that minute. So no single record makes others late.

@@ -126,3 +126,16 @@ join's last partner; the earliest time, with the widest windows and bounds.
 ## Known weaknesses
 
 - Nothing slows a partition that runs ahead during a catch-up, so more windows are open than need be.
+
+## A storm of timers, as operators see it
+
+Timers fire a few hundred at a time. Between two batches the worker answers the coordinator, and it waits while the next
+stage has no room. If any worker's output outgrows its half of `memory_budget`, the epoch is committed with the remaining
+timers in its checkpoint. The sources then stand still, and epochs follow each other at once until all have fired. Only
+then do one barrier's results take several commits to appear. What is already in the queues still goes into that epoch,
+so the budget may be passed by that much.
+
+Operators still end each of those epochs. Once a later stage may have fired, `Stream::timed` judges what they emit by
+the time that the watermark is moving to. `Timers::watermark` gives the old one until all have fired, so leave it to
+`timed` to say what is late. If an upgrade in those epochs leads a window with results left into an operator that has already fired, the job
+waits and says so, with nothing lost, until you upgrade to the old program.

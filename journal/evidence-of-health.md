@@ -34,3 +34,14 @@ timings of a disk that are older than a minute are forgotten.
 
 The same job's simulated test waited for an epoch that covered its input, got one, and returned no rows. Reading rows, and the end of
 the test, now fail if the job's own code has failed. Seven of our own tests break a job on purpose, and now say so.
+
+## Repeated losses, and slow workers
+
+"All is well" also needs this:
+
+- If it has lost workers or its coordinator three times, each within an hour of the last, it has since run for twice the longer of those gaps.
+
+A worker is called slow when it stands far out from the others: it answers the coordinator's polls late, takes long to save its part
+of a checkpoint, or is much busier than its input explains. Full queues and late barriers accuse nobody, since a slow
+worker's victims have those too. A hot key is blamed only once output is late. With one worker there is nobody to
+compare it with. A worker is named within about ten seconds of slowing down, and cleared as soon after.

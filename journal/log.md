@@ -95,3 +95,14 @@ after any failure.
   epoch. A stream has no gaps, so we know that it is a duplicate, and say so.
 
 Both come from our knowledge of Kafka's code, not from experiments on it.
+
+## When leaders move
+
+While the load is light two brokers lead all partitions, which costs less than five doing so. `weir status` marks them.
+Within about a second of the load's passing `busy_broker_mib`, or two of a broker's link to the stores being busy, all brokers
+take equal shares. They keep them until the load has been light for 6 s, or for up to 384 s if it comes in bursts.
+
+A broker runs on one core. Once checking requests of 64 KiB or more takes a quarter of that, it uses up to eight more for them.
+
+Such a move fails no write, and nor does a partition's return to a broker that has come back. The former leader passes a producer's batches on until the producer next asks who leads,
+which Java's client does every five minutes. Consumers get one retriable `NOT_LEADER_OR_FOLLOWER`. So do producers when a broker is drained, restarted or found slow.

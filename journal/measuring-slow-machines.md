@@ -96,3 +96,52 @@ that did not answer. Restoring then filled every link. A machine seemed silent, 
 Lag did not suffer, but `weir status` then spoke of the disks, and not of the suspect.
 
 **`weir verify` waits for a silent ledger node.** The host lost a virtual machine in the middle of a query. The check would have waited out its patience of ten minutes, so we closed that connection by hand, and it went on with another node.
+
+## Every try at full size
+
+These runs were made before the first release. With no fault, lag was 1.5 s with 1 s checkpoints, and 10.8 s with 10 s. Of 43 faults on one machine or zone, one missed its aim.
+
+They were at Kelvane's size: 45 virtual machines of 2 cores, 120 workers, 200 GB of history and 400,000 readings
+a second. A slow machine stayed slow for two minutes, and a cut lasted 20 s. `weir verify` passed on all 2,403 million records.
+Each figure is one try, none is left out, and an empty cell was not tried. A leader is the voters' leader or the coordinator.
+
+| checkpoints | one machine | worst lag, s: a plain machine | a leading broker's | a leader's |
+| --- | --- | --- | --- | --- |
+| 1 s | 100 Mbit/s | | 7.2 | |
+| | 60 Mbit/s | 3.8 | | |
+| | 30 Mbit/s | | 3.9 | 4.3 |
+| | 5 Mbit/s | | | 7.0 |
+| | loses 5% of its packets | 2.8 | | |
+| | loses 25% of its packets | 4.1 | **11.1** | 4.7 |
+| | delayed by 75 ms | | 3.7 | |
+| | delayed by 400 ms | 4.2 | | 5.0 |
+| | a disk of 1 MiB/s | | | 2.6† |
+| | 20 disk operations a second | 1.9† | 2.2† | |
+| | stopped for 50 ms, and run for 4 | 2.5† | | |
+| | stopped for 200 ms, and run for 4 | | 4.6 | 5.5 |
+| | stopped for 1,000 ms, and run for 4 | | | 3.6 |
+| | cut off | 2.9; 3.4; 4.6 | 3.6; 3.4; 3.9 | 4.2; 3.9; 3.5 |
+| | destroyed | 3.7 | 3.4 | 4.0 |
+| | its zone cut off | 3.2; 3.5 | 3.6 | |
+| 10 s | 30 Mbit/s | | 14.1 | |
+| | 15 Mbit/s | 14.0 | | |
+| | 5 Mbit/s | | | 11.4 |
+| | loses 25% of its packets | 11.2 | 11.1 | |
+| | delayed by 400 ms | | | 14.2 |
+| | a disk of 1 MiB/s | 11.1† | 11.1† | |
+| | stopped for 200 ms, and run for 4 | | | 11.1 |
+
+† The job needed no recovery. Each other slow machine cost one, and its return at most one.
+
+With all 45 machines capped at 100 Mbit/s for 30 s, five became suspects where none should, and lag reached 34 s with 10 s checkpoints.
+
+The plots add a wider sweep on 10 machines, with 27 workers, half the load and faults of 30 s. Every try is a point, and lines join the worst.
+
+![Lag against bandwidth](plots/slow-bandwidth.svg)
+![Lag against loss](plots/slow-loss.svg)
+![Lag against delay](plots/slow-delay.svg)
+![Lag against a disk's throughput](plots/slow-disk.svg)
+![Lag against a disk's operations](plots/slow-disk-operations.svg)
+![Lag against the share of the processor](plots/slow-processor.svg)
+
+The rows are in [runs/slow-machines.jsonl](../docs/runs/slow-machines.jsonl) and [runs/slow-machines-small.jsonl](../docs/runs/slow-machines-small.jsonl).

@@ -53,3 +53,36 @@ Stores write past the page cache, so a backlog comes from the disk, and it cross
 
 Three times needs about 85 ns less. Direct reads in the store would save a copy and the cache's pages. Reading from the stores
 without a broker would save two copies, but the job would no longer speak plain Kafka. Neither is small, and neither was tried.
+
+## The method
+
+Events have 290 bytes on average: one person and three auctions to 46 bids, 10,000 in a second of their own time. We shuffle them within stretches of 2 s.
+Each partition ends with a `tick` an hour later, which closes the last windows. Ties all win. q4 counts an auction once it has closed, and rounds down. q1 and q7 leave out the bid's padding.
+
+A seed takes about three minutes, and up to about 12 GB of disk. It records 20 million events in eight partitions, and DuckDB works
+out the answers. Each system gets the recording in its log, in lz4 batches of 256 KiB with three copies, and then
+catches up. A run whose rows are not exactly DuckDB's fails.
+
+| | Weir | Flink |
+| --- | --- | --- |
+| runs on | three machines on one computer, four workers | three Kafka brokers, a JobManager, one TaskManager of four slots |
+| checkpoints | every second, three synced copies | every second, exactly once, one local copy |
+| writes to | the ledger | a Kafka topic, in transactions |
+| CPU is counted from | the job's restart | the job's submission |
+| until | the last row is visible in SQL | a `read_committed` consumer has the last row |
+| *engine only* is | workers and coordinators | the TaskManager and the JobManager |
+| *all* adds | brokers, stores, voters, ledger nodes and supervisors | the brokers |
+
+CPU is user and system time. Neither side counts writing the input into the log, the harness, or kernel threads.
+
+[The Flink jobs](../checks/flink/src/main/java/nexmark) use the DataStream API with state on the heap, object reuse, and a
+streaming JSON parser. q5 has a combiner before each shuffle, and builds its windows from slices, as Weir does.
+
+**What favours Flink.** Each query runs twice in the same JVMs, and only the second, warm run counts. Its four slots share a
+process, so its shuffles use no socket. Kafka serves the input from the page cache, while Weir's stores, which write
+past that cache, read it from the disk. It syncs nothing.
+
+**What handicaps it.** A checkpoint of heap state is a whole copy, every second. It takes longer over the input, and so makes
+more checkpoints. Tuning was brief: Flink SQL, RocksDB, watermark alignment and other collectors were not tried.
+
+**What it does not show.** It is a backlog of a few seconds' work, with little state. Steady traffic was not measured.

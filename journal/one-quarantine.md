@@ -98,3 +98,50 @@ Sending the coordinator's waits to the judge in its reports would save none, sin
 - **Two samples of a timer in a second were too few** to find a broker that is stopped for 300 ms and run for 25 within 30 s. And **with the stalls of trial traffic in the limit for timers,** a machine that was stopped for 260 ms hid among others that were stopped for 40.
 - **A link of 100 KB/s sent only seven slow pieces in 15 s,** one short of failing its probation, and passed by adding up its good spells (`silence_and_flapping_cost_little`). Three slow pieces are now enough after 6 s without a quick one.
 - **Keeping one piece of trial traffic for each witness** left three samples, and a mended suspect took 82 s to return among noisy machines. All pieces of the last 15 s count now.
+
+## The finer rules
+
+The *judge*, in the voters' leader, weighs silence, pings, timers and disks. Waits must be late for about 2 s, or now and then for longer.
+A wait is late if it is over 100 ms, four times what is usual among the machines, and more than could befall any of them by chance.
+While the job falls behind or a producer of small batches is held up, 30 ms is enough, except for a disk.
+The leader's own machine is allowed longer: twice as long while others are short of processor time too, and up to eight times with hundreds of workers, most of all while they call it for a checkpoint.
+
+A process does all of its periodic work at one *tick*, twice a second on the wall clock, so its machine's beats reach the leader together.
+It notes how late it wakes for that, and for one more timer in between, which is drawn at random. Clocks need not agree.
+With over 64 workers, each notes that only once a second, and one that answers within 30 ms is polled every 0.8 s and not every 0.4 s.
+
+The judge convicts nobody
+
+- if it would take more than two in five of the machines to explain the waits, so also in a cluster of one or two;
+- unless that machine's waits are late four times as often as all others';
+- for being late while it carries more than the prompt machines, and over half of what a sound one can;
+- for a short silence while most machines' reports are overdue too;
+- for a [long operator](../docs/guarantees.md).
+
+A suspect is still used if nothing else will do: as the only broker or coordinator, or as the third of three stores. Such a store
+is passed over for 15 s once it holds a write up for 250 ms. With stores in three zones or fewer, that write has two copies.
+A suspect's copies still count, and are not made anew unless it is also down.
+
+A voter on a suspect leads only if no other can, and offers the lead again after 20 s, then 40 s, and so on. Voters wait longer after each
+election that fails, so they find a leader with round trips of over a second.
+
+A starved worker must answer four times as slowly as the others, and its timers or its records must be four times as slow too.
+One failure of a machine's workers is enough after a wait of 5 s, and the two cures must fall within ten of their commits.
+
+Before a wait for storage, a partition or the coordinator counts, another machine must reach the sources and the sinks (`Partitions::identity`
+and `Sink::check`), and make a small write in a twentieth of that time. So an outage for all costs no machine.
+If a quarantine does not help, another machine is tried, and a second machine of one zone takes that zone with it. The limits double meanwhile, and
+are longer where checkpoints are slow, so work that just takes long gets done in the end.
+
+Reads and writes wait for no verdict. One that waits for a single store for 50 ms, and four times as long as for the others, is also sent
+elsewhere (a *hedge*). An acknowledged write has as many copies as ever. A process then prefers other stores for 15 s, or for a minute if a call
+went unanswered for 4 s. [journal/slow-copies.md](slow-copies.md) has the measurements.
+
+## Probation
+
+A suspect is released after its *probation*, which begins anew whenever its waits would convict a sound machine. It must also keep up with
+*trial traffic*: pieces of 1 MiB over its network or to its disk, in at most four times what they take sound machines. An idle link
+of 30 Mbit/s pings like a healthy one, and shows only so.
+
+After stalls, it is released just after a commit, or 30 s later if none comes. While more than two in five of the machines are suspects,
+probation after a cut or slowness takes 10 s. A new leader of the voters begins each probation anew, except after stalls.

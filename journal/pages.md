@@ -123,3 +123,19 @@ An earlier try ran beside seven other clusters, and fell behind before the fault
 
 At 1.2 times the budget we paid 26 bytes a reading for 62 MiB, since the ledger's files are no longer linked. A budget is there to keep a machine from running out of memory, so that came first.
 The aim for memory is still missed by up to 23 MiB. What is left is 24 MiB of the program, and many buffers of 4 to 7 MiB.
+
+## Four budgets, with billing
+
+These are single runs on an overloaded 32-core machine, of `weir bench --jitter --meters 1000000 --workers 1 --seconds 50 --warmup 20 --worker-memory-mib N`.
+The worker has about 195 MiB of billing's tables, and every key gets a record in each epoch.
+
+| budget | the cluster's CPU | the worker's | bytes that it writes and reads for a reading | its peak memory | worst lag |
+| --- | --- | --- | --- | --- | --- |
+| 1,024 MiB | 1 | 1 | 40 | 385 MiB | 15 s |
+| 165 MiB | 1.1 times | 1.4 times | 104 | 309 MiB | 15 s |
+| 64 MiB | 1.6 times | 2.8 times | 222 | 172 MiB | 21 s |
+| 20 MiB | 1.6 times | 3.1 times | 246 | 118 MiB | 23 s |
+
+A worker's process takes more than its budget. Beyond memory, allow one and a half times the budget, and 100 MiB. While all state fits, an epoch's output may take as much as the budget again.
+
+After a crash, reading pages back took about 1.5 s of a worker's thread for each GiB.

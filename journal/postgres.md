@@ -94,3 +94,19 @@ had shown that the sink overrides the setting, since `PREPARE` always syncs and 
 
 **The audit at full size,** once each. At commit 86946f3, before these fixes: 15 strikes, all 21 promises held, the worst lag was 7.1 s and
 the longest gap 6.7 s. At 85ba487 with the fixes: all 21 held, with 6.9 s and 6.3 s. The sink's 14 tests also pass as a user who is not root.
+
+## One epoch, step by step
+
+1. At a barrier, each worker checks the fence and the head, copies its rows with `COPY`, adds a *receipt*, and says `PREPARE TRANSACTION`. The first also rehearses step 3.
+   If the server has no room for that, it commits, and the views hide its rows.
+2. The coordinator checks that its own server has all of these transactions, notes there that it *offers* the epoch, completes the checkpoint, and commits each. The views still hide their rows.
+3. One more transaction checks that every receipt is there, merges the changes into the current rows, and moves the head.
+4. A new generation checks that the database is no newer than its checkpoint, raises the fence, ends the sessions of older workers, repeats 2 and 3, and takes out what is left.
+   If that was offered, it is set aside until the next offer.
+
+The sink's sessions raise `synchronous_commit` to at least `on`, and turn off `statement_timeout`, `transaction_timeout` and the timeouts of idle sessions.
+A call is given up after two checks, 3 s apart, in which a second connection does not find the server at work on it. A slow call is never given up.
+If a lock waits for a prepared transaction while the job waits for the lock, the job gives way within 2 s.
+A snapshot of whole disks from within the database's last epoch looks like a crash. It rolls back nothing that may be decided, but once it has written an epoch of its own, it is the job.
+Of two copies that run at once, only one can begin each generation or write each transaction, so their rows never mix.
+The coordinator reads all tables again and again, at a twentieth of one of the server's processors, and compares them with the digests of what the job wrote.

@@ -80,3 +80,27 @@ What remains: a retry that comes more than a day after its batch can be appended
 
 About seven minutes each found nothing: 17 million batches, 950,000 requests and a million replies. Every fault above was found by
 reading or by attack. Most need megabytes of input or many connections, which these targets do not reach.
+
+## The shares in full
+
+| what | each user's share | beyond it |
+| --- | --- | --- |
+| a broker's thread | about a millisecond at a time | the user's connections wait in line, and everything else gets a turn |
+| decompressing, and compressing again | to about 50 times a batch's size as sent, and less if it is mostly headers | it goes on at about 28 MB of records a second with zstd, and at up to 64 MiB with lz4, which is not compressed again. Other batches do not wait for it. Those that a request has not reached in half of its timeout get `REQUEST_TIMED_OUT`, which is retriable |
+| printing columns for a consumer | to about 50 times the size that the consumer is sent | it goes on in the same line as decompressing |
+| a broker's memory, for requests as sent and as decoded, for batches until they are stored (also with `acks=0`), and for unread answers | 512 MiB, and 1 GiB for the machines or an open cluster | the connection that holds most is closed |
+| a broker's queue for the stores | about 16 MiB. Busy users get equal numbers of bytes stored, whatever the size of their requests | the request waits, and after 5 s gets `NOT_ENOUGH_REPLICAS`, which is retriable |
+| reading old records | 32 reads and 128 MiB at a time on each broker, also if their clients have hung up. Batches that were stored apart count for at least 4 KiB each | the reading waits |
+| members of consumer groups | 64 MiB on each broker | large and silent members are dropped, and must join again |
+| groups' offsets and notes | 16 MiB of the catalog: about 15,000 groups, or 250,000 offsets. As much again for holds. See below if over eight users may read | `INVALID_COMMIT_OFFSET_SIZE` for what would add to it. The job's hold is never refused |
+| one commit of offsets | 8 KiB: 512 partitions, or fewer with notes | it waits its turn, at 1 MiB a second on each broker |
+| reading a group's offsets | 256 KiB: 4,096 partitions, or fewer with notes | it waits its turn, at 16 MiB a second on each broker |
+| producers, and partitions for each | any number | |
+
+All users together have 1 GiB of a broker's memory for requests, batches and answers. Beyond it, the user who holds most loses a connection.
+The catalog has room for eight full shares. If more users have the right `read`, they divide 128 MiB for groups equally, down to 256 KiB each.
+So adding users can shrink a share, but nothing that another user does can. What a user already has stays, and holds keep their 16 MiB.
+The other shares add up.
+
+A job reads in steps of a few thousand records or 256 KiB, also within a batch, and also from Apache Kafka. So no batch can
+keep a worker from answering.

@@ -128,3 +128,17 @@ That is our guess at the difference.
 [scale.md](scale.md#a-few-machines-lost-one-zone) has what followed.
 
 After these changes the simulator passed 219,000 new seeds on `d3764f3`, and none failed.
+
+## Sizes that were run
+
+Billing on machines of 2 cores and 8 GB, with the formats of 0.1.0. Add [a quarter](bugs/what-the-fixes-cost.md) to the cores for that release's last fixes.
+
+| meters | readings a second | machines | `--workers` | `--partitions` | Weir's cores, in all | most memory on a machine | 30 days of history, with copies | new bytes an hour, with copies |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 million, with history | 400,000 | 45 | 120 | 64 | 1.3 | 0.5 GB | 600 GB | 280 GB |
+| 4 million | 400,000 | 15 | 120 | 64 | 0.8 | 0.7 GB | | 400 GB |
+| 10 million | 1 million | 30 | 250 | 128 | 1.9 | 0.8 GB | 1.5 TB † | 970 GB |
+| 20 million | 2 million | 60 | 500 | 256 | 4.0 | 0.8 GB | 3 TB † | 2.1 TB |
+| 40 million | 4 million | 125 | 1,000 | 512 | 9.2 | 0.8 GB | 6 TB † | 4.2 TB |
+
+† In proportion, not measured. The runs without history lasted three minutes, before much was merged, so their last column is high.

@@ -83,3 +83,9 @@ Each fault was shown by a failing test before it was mended. None was found in t
   net and not a promise: the sweep goes on, and takes such an object once the catalog has counted past its id.
 - **The story of spoiled objects only ever reached the manifest**, since it spoils them all. Another now spares the
   manifest, and really removes the rest. It passed at once.
+
+## Requests in one run
+
+Billing, with 5 workers, 100,000 meters of `kelvane`, 5 days of history and 10 s checkpoints, made **12 PUTs and 67 GETs a
+checkpoint**, merges included, in one run of 14 checkpoints. Late records decide the bill. The GETs should grow with the meters, to about 2,500 a checkpoint for 4 million (an
+estimate), and far more under `backfill`. A process has at most 32 under way, and there is no cache on disk.

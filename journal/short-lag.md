@@ -47,3 +47,7 @@ With a load average of 90 to 130 on 32 cores, in runs of 15 to 20 s:
 - `a_decision_that_lands_after_a_successor_has_recovered_is_refused` failed in 12 of 61 seeds, and in none of 151 before. No wrong decision was taken: the frozen
   coordinator's decision never reached the catalog. We believe that its timeout now wakes before its connection's writer does. The test now freezes three
   coordinators in turn, with the same seeds and assertions.
+
+## The shortest interval that keeps the promise
+
+At full load on one computer, checkpoints every 250 ms kept lag within two intervals, and 100 ms broke that in one epoch of fifty.

@@ -138,3 +138,10 @@ The three rarest causes each showed in no more than one seed of 80,000, so the l
 - A disk whose failed sync is followed by one that wrongly succeeds.
 - Fuzzing mutates recorded requests, without coverage guidance. Well-formed lies in Raft's and the workers' own messages,
   and replies from a hostile Kafka broker, are not fuzzed.
+
+## What seeds draw
+
+Two seeds in five slow machines down during the storm, and one in five ends with a slow zone: bandwidth, loss, delay, disk or processor,
+from harmless to as good as dead. Two in five also run a job in event time beside billing, and upgrade it all through the storm: sources and sinks come and go, and
+some programs never work. Every record's fate and every window is checked, in every sink. Seeds also draw a retention of
+seconds, and producers that were idle until their broker dropped them from memory. With `--story growth`, machines and zones are added in the storm, and with `--story next-release` they go to a later release and back. With `--story backups`, backups are taken in the storm, and the cluster is then destroyed and restored from a final one. The ledger and PostgreSQL are added and dropped only in scripted tests.

@@ -48,3 +48,19 @@ Then, in pairs that shared one core:
 
 A map's range costs a binary search in every run that has the key, nearly all of it cache misses. Once the filters of `dedup_by` outgrow
 memory, each batch reads the missing ones again. That was not measured.
+
+## What ids cost
+
+A worker keeps about 2.3 bytes in memory for each id, in filters that recognise nearly every new one. For a repeat, and for the odd
+new id, it reads 4 KB from a store, while other keys go on. Filters may take about half of `worker_memory_mib`, or less if the job also has
+archives or ordered maps. So allow 64 MiB for each 10 million ids of a worker. With less, results stay exact, but
+filters are read again and again, which slows the job.
+
+That sends [a job](../jobs/usage/src/main.rs) 50 million UUIDs at 200,000 a second, and 100,000 of them twice, and checks the sum. On five workers of 64 MiB,
+on one busy virtual machine with 32 AMD EPYC cores:
+
+| | |
+| --- | --- |
+| worst lag, with 10 s checkpoints | 12.9 s |
+| a worker's peak memory | 111 to 121 MiB |
+| workers' CPU for an event | 4.7 µs |

@@ -90,3 +90,13 @@ copies that are not its own. So that folder has a label now. And a machine read 
 Two fault tests corrected us. We first refused a missing note of the owner too, and the test of a power cut that zeroes it failed. And the label was
 first an empty file, which `weir chaos` reported as an orphan. It is now an extended attribute. A plain `cp -r` drops that, so a store's folder that was copied that way into
 another machine's is still accepted. So is a whole folder that has lost both the label and its note of the owner, though its voter refuses the journal.
+
+## Copies of programs
+
+- Each machine checks its copies all the time, and reads them through once an hour. One that is damaged or gone, as after the loss of a disk, is made
+  again from PATH, from a running process, or from another machine. Until then `weir status` says what is lacking. Only a machine that can get
+  the program from nowhere runs no worker and no coordinator.
+- The billing job's program is `weir` itself, and is named in the same way. So a new `weir` never changes the job's logic unasked.
+  Machines keep a copy of it too, if that leaves 512 MiB free, and otherwise warn. Of those on one computer, only the first does so before the file is replaced.
+
+The first read of all state after an upgrade took about four seconds for each GB of a worker's share of the archives.
