@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from checker.kafka import Link, batch
+from checker.kafka import CREATE_TOPICS, Link, array, batch, pack, text
 
 from .site import PATIENCE_S, PORTS_PER_MACHINE, Site
 
@@ -36,6 +36,12 @@ def produce(site: Site, producer: int, sequence: int) -> int:
     """Sends one record, which billing rejects, and gives its offset."""
     records = batch([f"number {sequence}"], producer, sequence)
     return ask(site, lambda link: link.produce("readings", 0, records))
+
+
+def create_topic(site: Site, name: str, settings: dict[str, str]) -> None:
+    configs = array([text(setting) + text(value) for setting, value in settings.items()])
+    request = array([text(name) + pack("ihi", 2, -1, 0) + configs]) + pack("ib", 30_000, 0)
+    ask(site, lambda link: (link.manage(CREATE_TOPICS, 2, request), 0))
 
 
 def fill_journals(site: Site) -> None:

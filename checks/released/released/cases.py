@@ -1,35 +1,11 @@
 """The stored clusters. A release runs `prepare` and leaves them stopped. Any later build can run `resume`."""
 
-import json
-import os
-import random
-import signal
-import subprocess
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from pathlib import Path
 
-from . import broker
-from .site import Site, wait_until
-
-WORKLOADS = Path(__file__).resolve().parents[2] / "workloads/run"
-BILLING_TOPICS = ["readings", "contracts", "prices"]
-# All of their columns but those that depend on where epochs were cut.
-BILLING_TABLES = [
-    "account, month, readings, milli_wh, charge FROM bills",
-    "meter, start, readings, milli_wh FROM intervals",
-    "meter, readings, milli_wh FROM held WHERE readings > 0",
-    "topic, log_partition, log_offset, reason FROM rejects",
-]
-HISTORY = "7,1796082300,1"
-IMPORT = f"--history {HISTORY} --history-meters meters"
-# When the three parts of billing's input are due. The last lies in another interval and month.
-STRETCHES_MS = [(-1, 10_000), (10_000, 14_000), (60_000, 70_000)]
-# More than fit the catalog's part of a partition's index, so that some of it lies in pages.
-SINGLE_BATCHES = 300
-SPILLED_METERS = 100_000
-NEXT_BILLING = "examples/billing-next"
+from . import billing, jobs
+from .site import Site
 
 
 @dataclass
@@ -37,353 +13,35 @@ class Case:
     ports: int
     prepare: Callable[[Site], None]
     resume: Callable[[Site], None]
+    since: tuple[int, ...] = (0, 1, 0)
 
-
-def write_input(site: Site, parts: dict[str, Iterable[str]]) -> None:
-    for name, lines in parts.items():
-        (site.folder / name).write_text("".join(f"{line}\n" for line in lines))
-
-
-def write_billing_input(site: Site, meters: int) -> None:
-    """The later part sends some readings again, which only the stored state can show to be duplicates."""
-    workload = f"{WORKLOADS} backfill --meters {meters} --seconds 80 --seed 5"
-    site.run(f"weir meters --workload '{workload}' >meters")
-    # A record without a key may go to any partition.
-    lines = [line for line in site.run(workload).splitlines() if line.split("\t")[2] != r"\N"]
-    # Most prices are of the 35 days before. Readings that lack theirs are held.
-    lines = [line for line in lines if "\tprices\t" not in line or '"until":17960' in line or '"until":17961' in line]
-    first, second, later = ([line for line in lines if a <= int(line.split("\t")[0]) < b] for a, b in STRETCHES_MS)
-    again = [line for line in first[::5] + second[::5] if "\treadings\t" in line]
-    later = ["0\t" + line.split("\t", 1)[1] for line in again + later[::2]]
-    write_input(site, {"first.tsv": first, "second.tsv": second, "later.tsv": later})
-
-
-def send(site: Site, topics: list[str], file: str) -> None:
-    """Billing's files are workloads. The others have a key and a value on each line."""
-    if topics == BILLING_TOPICS:
-        site.weir(f"load --speed 0 --workload 'cat {file}'")
-    else:
-        site.run(f"$KCAT -P -X enable.idempotence=true -t {topics[0]} -K '\\t' -l {file}")
-
-
-def look(site: Site, when: str, topics: list[str], tables: list[str]) -> None:
-    site.settle(topics)
-    for table in tables:
-        site.note(f"{when}: {table}", digest(site, f'psql -XAt -c "SELECT {table}"'))
-    # kcat stamps what it sends with the time of day.
-    stamp = "%T" if topics == BILLING_TOPICS or when == "opened" else ""
-    for topic in topics:
-        site.note(f"{when}: {topic}", digest(site, f"$KCAT -C -e -t {topic} -f '%p %o {stamp} %k %s\\n'"))
-
-
-def digest(site: Site, command: str) -> str:
-    """The number of lines, a sample of them, and the hash of all, in any order."""
-    return site.run(f"{command} | sort >lines && wc -l <lines && sed -n '1~200p' lines && sha256sum lines && rm lines")
-
-
-def note_epoch(site: Site) -> None:
-    (site.folder / "epoch").write_text(site.sql("SELECT max(epoch) FROM epochs"))
-
-
-def go_on(site: Site, topics: list[str], tables: list[str], changes: str | None = None) -> None:
-    """Looks at everything, sends the later input, and looks again. What old epochs wrote must not change."""
-    look(site, "opened", topics, tables)
-    send(site, topics, "later.tsv")
-    look(site, "later", topics, tables)
-    for table in ["epochs", "epoch_offsets", *([changes] if changes else [])]:
-        site.note(table, digest(site, f'psql -XAt -c "SELECT * FROM {table} WHERE epoch <= $(cat epoch)"'))
-
-
-def stop(site: Site) -> None:
-    note_epoch(site)
-    site.weir("down")
-    site.run("rm -f first.tsv second.tsv")
-
-
-def prepare_billing(site: Site) -> None:
-    """Has history, a savepoint, a group and a producer, and dies with an epoch decided but not committed."""
-    site.environment["WEIR_FAULTS"] = str(site.folder / "faults")
-    write_billing_input(site, 500)
-    site.found(f"--machines 3 --workers 2 --interval 500ms {IMPORT}")
-    send(site, BILLING_TOPICS, "first.tsv")
-    site.settle(BILLING_TOPICS)
-    site.weir("savepoint take first")
-    site.run("$KCAT -G readers -X auto.offset.reset=earliest -e contracts")
-    producer = broker.new_producer(site)
-    (site.folder / "producer").write_text(str(producer))
-    for sequence in range(SINGLE_BATCHES):
-        broker.produce(site, producer, sequence)
-    broker.fill_journals(site)
-    site.weir("set interval 1h")
-    site.weir("savepoint take pause")
-    site.weir("savepoint delete pause")
-    send(site, BILLING_TOPICS, "second.tsv")
-    note_epoch(site)
-    die_after_next_decision(site)
-    site.run("rm first.tsv second.tsv faults claim")
-
-
-def die_after_next_decision(site: Site) -> None:
-    status = json.loads(site.weir("status --json"))
-    words = [b"coordinator-after-decision", bytes(site.folder / "claim")]
-    # `Faults` of the runtime in postcard's encoding, with nothing but a trap.
-    (site.folder / "draft").write_bytes(bytes(6) + b"\1" + b"".join(bytes([len(word)]) + word for word in words))
-    (site.folder / "draft").rename(site.folder / "faults")
-    site.run("sleep 2")
-    command = [str(site.programs / "weir"), "set", "interval", "500ms", "--dir", "cluster"]
-    with subprocess.Popen(command, cwd=site.folder, stdout=subprocess.DEVNULL) as setting:
-        wait_until("the decision", (site.folder / "claim").exists)
-        for signalled in (signal.SIGSTOP, signal.SIGKILL):
-            for process in status["processes"]:
-                os.kill(process["pid"], signalled)
-        setting.kill()
-
-
-def resume_billing(site: Site) -> None:
-    site.weir("up")
-    producer = int((site.folder / "producer").read_text())
-    offsets = [broker.produce(site, producer, sequence) for sequence in range(SINGLE_BATCHES - 2, SINGLE_BATCHES + 1)]
-    site.note("two retries and a new batch", str(offsets))
-    go_on(site, BILLING_TOPICS, BILLING_TABLES, "bills_changes")
-    site.note("the group", digest(site, "$KCAT -G readers -X auto.offset.reset=earliest -e contracts"))
-    site.note("the savepoint", site.weir("lookup --savepoint first aggregate $(head -n 1 meters)"))
-    site.weir("savepoint export first exported")
-    site.weir(f"verify --imported {HISTORY} --history-meters meters")
-
-
-def recode_billing(site: Site) -> None:
-    """Lets the stored log shrink. A retry from long before must then still get its offset."""
-
-    def copies() -> dict[Path, bytes]:
-        return {path: path.read_bytes() for path in site.folder.glob("cluster/m1/store/*.extent")}
-
-    # That byte is the format of a record batch, or else of a recoded piece.
-    flushed = {path: len(content) for path, content in copies().items() if content[16] == 2 and not any(content[:8])}
-    site.weir("up")
-    site.weir("set recode_interval 1s")
-    wait_until("the old log to be deleted", lambda: not any(path.exists() for path in flushed))
-    producer = int((site.folder / "producer").read_text())
-    early, last = (broker.produce(site, producer, sequence) for sequence in (0, SINGLE_BATCHES - 1))
-    assert last - early == SINGLE_BATCHES - 1, (early, last)
-    site.weir("down")
-    recoded = sum(len(content) for content in copies().values() if content[16:17] == b"\x82" and not any(content[:8]))
-    assert 0 < 5 * recoded < sum(flushed.values()), (recoded, flushed)
-
-
-def prepare_spilled(site: Site) -> None:
-    """One worker has more meters than fit its memory. Their ids are small, so that the files are too."""
-    start, meters = 1_796_083_200, range(SPILLED_METERS)
-
-    def line(topic: str, key: int, **fields: int) -> str:
-        return f"0\t{topic}\t{key}\t{(start + 1000) * 1000}\t{json.dumps(fields | ({} if 'at' in fields else period))}"
-
-    period = {"from": start, "until": start + 86_400}
-    first = [line("prices", 1, tariff=1, price=250_000)]
-    first += [line("contracts", meter, meter=meter, account=meter // 2, tariff=1) for meter in meters]
-    first += [line("readings", meter, meter=meter, at=start, milli_wh=7) for meter in meters]
-    times = [start, start + 10, start + 900]
-    later = [line("readings", meter, meter=meter, at=times[meter % 3], milli_wh=9) for meter in meters[::2]]
-    write_input(site, {"first.tsv": first, "later.tsv": later})
-    site.found("--machines 1 --workers 1 --interval 500ms --worker-memory-mib 16")
-    send(site, BILLING_TOPICS, "first.tsv")
-    site.settle(BILLING_TOPICS)
-    site.run("grep 'has outgrown' cluster/m1/logs/worker-0.log")
-    stop(site)
-
-
-def resume_spilled(site: Site) -> None:
-    site.weir("up")
-    go_on(site, BILLING_TOPICS, BILLING_TABLES, "bills_changes")
-
-
-def prepare_export(site: Site) -> None:
-    write_billing_input(site, 500)
-    site.found(f"--machines 1 --workers 2 --interval 500ms {IMPORT}")
-    send(site, BILLING_TOPICS, "first.tsv")
-    site.settle(BILLING_TOPICS)
-    site.weir("savepoint take last")
-    site.weir("savepoint export last exported --complete")
-    stop(site)
-    site.run("rm -r cluster")
-
-
-def resume_export(site: Site) -> None:
-    site.found("--machines 1 --workers 3 --interval 500ms --awaits-import")
-    site.weir("import --savepoint exported --new-input --allow-incomplete")
-    send(site, BILLING_TOPICS, "later.tsv")
-    look(site, "later", BILLING_TOPICS, BILLING_TABLES)
-
-
-def prepare_upgraded(site: Site) -> None:
-    """Has a savepoint of an earlier program, with a state that the job has dropped since."""
-    write_billing_input(site, 100)
-    site.found("--machines 1 --workers 2 --interval 500ms")
-    site.weir(f"upgrade {job(site, NEXT_BILLING)}")
-    send(site, BILLING_TOPICS, "first.tsv")
-    site.settle(BILLING_TOPICS)
-    site.weir("savepoint take earlier")
-    site.weir(f"upgrade {job(site, 'weir')} --drop revisions/count")
-    stop(site)
-
-
-def resume_upgraded(site: Site) -> None:
-    site.weir("up")
-    site.weir(f"savepoint export earlier exported {job(site, NEXT_BILLING)}")
-    site.note("the export", site.run("sha256sum exported/state-*"))
-    go_on(site, BILLING_TOPICS, BILLING_TABLES, "bills_changes")
-
-
-def prepare_secured(site: Site) -> None:
-    write_billing_input(site, 500)
-    site.found("--machines 3 --workers 2 --interval 500ms --secure")
-    site.run("echo a-password-for-this-test-only >password")
-    site.weir("user add clerk --rights read --password-file password")
-    log_in(site)
-    send(site, BILLING_TOPICS, "first.tsv")
-    site.settle(BILLING_TOPICS)
-    stop(site)
-
-
-def log_in(site: Site) -> None:
-    password, authority = (site.folder / "password").read_text().strip(), "cluster/credentials/authority.pem"
-    login = {"PGUSER": "clerk", "PGPASSWORD": password, "PGSSLMODE": "verify-full", "PGSSLROOTCERT": authority}
-    settings = ["security.protocol=SASL_SSL", f"ssl.ca.location={authority}", "sasl.mechanism=SCRAM-SHA-256"]
-    settings += ["sasl.username=clerk", f"sasl.password={password}"]
-    site.environment |= login | {"KCAT": f"kcat -q -b 127.0.0.1:{site.first_port} -X " + " -X ".join(settings)}
-
-
-def resume_secured(site: Site) -> None:
-    # Machines' certificates last for two years.
-    unexpired = "openssl x509 -checkend 86400 -in cluster/credentials/m1/certificate.pem"
-    site.run(f"{unexpired} || weir credentials renew --dir cluster")
-    interrupt_starts(site)
-    site.weir("up")
-    log_in(site)
-    go_on(site, BILLING_TOPICS, BILLING_TABLES, "bills_changes")
-    site.weir("verify")
-
-
-def interrupt_starts(site: Site) -> None:
-    """Kills the voters on each side of writing their journals anew, and then everything as soon as one has led."""
-    for point in ("meta-before-replace", "meta-during-replace", "meta-after-replace", ""):
-        sign = f"crashing at {point}" if point else "leading the voters"
-        fault = f"WEIR_CRASH_AT={point}" if point else ""
-        site.run(f"rm -rf cluster/*/logs; {fault} weir up --dir cluster &>/dev/null & echo $! >up")
-        wait_until(sign, partial(site.run, f"grep -ls '{sign}' cluster/*/logs/meta.log; true"))
-        site.run("kill $(cat up); weir down --dir cluster")
-
-
-def prepare_bucket(site: Site) -> None:
-    site.start_s3()
-    write_billing_input(site, 500)
-    endpoint = f"http://127.0.0.1:{site.server_port}"
-    (site.folder / "s3.toml").write_text(f"[s3]\nbucket = 'snapshots'\nprefix = 'zähler'\nendpoint = '{endpoint}'\n")
-    site.found(f"--machines 1 --workers 2 --interval 500ms --connections s3.toml {IMPORT}")
-    send(site, BILLING_TOPICS, "first.tsv")
-    site.settle(BILLING_TOPICS)
-    stop(site)
-    site.stop_servers()
-
-
-def resume_bucket(site: Site) -> None:
-    site.start_s3()
-    site.weir("up")
-    go_on(site, BILLING_TOPICS, BILLING_TABLES, "bills_changes")
-    site.weir(f"verify --imported {HISTORY} --history-meters meters")
-
-
-def prepare_postgres(site: Site) -> None:
-    """A job of one's own. Its database is stored as a dump, by the steps of docs/postgres.md for moving one."""
-    site.start_postgres()
-    chance = random.Random(1)
-    items = [f"item {chance.randrange(100)}" for _ in range(3000)]
-    values = [json.dumps({"item": item, "change": chance.randint(-5, 6)}) for item in items]
-    lines = [f"{item}\t{value}" for item, value in zip(items, values, strict=True)]
-    write_input(site, {"first.tsv": lines[:2000], "later.tsv": lines[2000:]})
-    section = f"[postgres]\nhost = '127.0.0.1'\nport = {site.server_port}\ndatabase = 'weir'\nuser = 'weir'\n"
-    (site.folder / "postgres.toml").write_text(section)
-    site.found(f"--machines 1 --workers 2 --interval 500ms --connections postgres.toml {job(site, 'weir-stock')}")
-    send(site, ["movements"], "first.tsv")
-    site.settle(["movements"])
-    site.weir("set interval 1h")
-    site.weir("savepoint take moved")
-    site.run("sleep 2 && pg_dump -U postgres >database.sql")
-    stop(site)
-    site.stop_servers()
-
-
-def resume_postgres(site: Site) -> None:
-    site.start_postgres()
-    site.run("psql -XU postgres -v ON_ERROR_STOP=1 -f database.sql")
-    start_rebuilt(site, "weir-stock")
-    site.weir("set interval 500ms")
-    go_on(
-        site,
-        ["movements"],
-        ["item, count FROM stock", "log_partition, log_offset, reason FROM refusals"],
-        "stock_changes",
-    )
-
-
-def job(site: Site, program: str) -> str:
-    return f"--job {site.programs / program}"
-
-
-def start_rebuilt(site: Site, program: str) -> None:
-    """The rebuilt program is not at the path that the stored cluster knows, so `up` asks for it to be deployed."""
-    site.run("weir up --dir cluster || true")
-    site.weir(f"upgrade {job(site, program)}")
-    site.weir("up")
-
-
-def prepare_event_time(query: str, site: Site) -> None:
-    """Stops with windows open and timers set. Each person, auction and bid has its own key."""
-    chance, start_ms, lines = random.Random(2), 1_600_000_000_000, []
-    for step in range(3000):
-        time_ms, newest = start_ms + 20 * step + chance.randrange(2000), step // 10
-        recent = [chance.randint(max(0, newest - 40), newest) for _ in range(2)]
-        person = {"kind": "person", "id": newest, "name": f"n{newest}", "city": "c", "state": "or"}
-        auction = {
-            "kind": "auction",
-            "id": newest,
-            "seller": recent[0],
-            "category": step % 3,
-            "expires": time_ms + 9000,
-        }
-        bid = {"kind": "bid", "auction": recent[0], "bidder": recent[1], "price": chance.randrange(10_000)}
-        event = [person, auction, bid][min(step % 10, 2)] | {"date_time": time_ms}
-        lines.append(f"{step}\t{json.dumps(event)}")
-    end_ms = start_ms + 200_000
-    lines += [f'{key}\t{{"kind":"tick","date_time":{end_ms}}}' for key in range(10)]
-    write_input(site, {"first.tsv": lines[:1500], "later.tsv": lines[1500:]})
-    site.environment["NEXMARK_QUERY"] = query
-    site.found(f"--machines 1 --workers 2 --interval 500ms {job(site, 'weir-nexmark')}")
-    send(site, ["nexmark"], "first.tsv")
-    site.settle(["nexmark"])
-    stop(site)
-
-
-def resume_event_time(query: str, columns: str, site: Site) -> None:
-    site.environment["NEXMARK_QUERY"] = query
-    start_rebuilt(site, "weir-nexmark")
-    go_on(site, ["nexmark"], [f"{columns} FROM {query}", "reason, record FROM rejected"])
+    def is_in(self, release: str) -> bool:
+        return self.since <= tuple(map(int, release.split(".")))
 
 
 def event_time(ports: int, query: str, columns: str) -> Case:
-    return Case(ports, partial(prepare_event_time, query), partial(resume_event_time, query, columns))
+    return Case(ports, partial(jobs.prepare_event_time, query), partial(jobs.resume_event_time, query, columns))
 
 
-# The ports lie below those that `weir up` chooses.
+# The ports lie below those that `weir up` chooses. The slowest to make comes first.
 CASES = {
-    "billing": Case(7104, prepare_billing, resume_billing),
-    "spilled": Case(7040, prepare_spilled, resume_spilled),
-    "export": Case(7168, prepare_export, resume_export),
-    "secured": Case(7232, prepare_secured, resume_secured),
-    "bucket": Case(7296, prepare_bucket, resume_bucket),
-    "postgres": Case(7360, prepare_postgres, resume_postgres),
+    "compacted": Case(6592, jobs.prepare_compacted, jobs.resume_compacted, since=(0, 2, 0)),
+    "billing": Case(7104, billing.prepare_billing, billing.resume_billing),
+    "spilled": Case(7040, billing.prepare_spilled, billing.resume_spilled),
+    "export": Case(7168, billing.prepare_export, billing.resume_export),
+    "secured": Case(7232, billing.prepare_secured, billing.resume_secured),
+    "bucket": Case(7296, billing.prepare_bucket, billing.resume_bucket),
+    "postgres": Case(7360, jobs.prepare_postgres, jobs.resume_postgres),
     "timers": event_time(7424, "q4", "category, auctions, average_price"),
     "windows": event_time(7488, "q5", "window_start, auction, bids"),
     "join": event_time(7552, "q8", "id, name, window_start"),
     "sessions": event_time(7616, "q11", "bidder, bids, session_start, session_end"),
-    "upgraded": Case(7680, prepare_upgraded, resume_upgraded),
+    "upgraded": Case(7680, billing.prepare_upgraded, billing.resume_upgraded),
+    "recoded": Case(6656, billing.prepare_recoded, billing.resume_recoded, since=(0, 2, 0)),
+    "offloaded": Case(6720, partial(billing.prepare_bucket, moves_log=True), billing.resume_bucket, since=(0, 2, 0)),
+    "maps": Case(6784, jobs.prepare_maps, jobs.resume_maps, since=(0, 2, 0)),
+    "sql": Case(6848, jobs.prepare_sql, jobs.resume_sql, since=(0, 2, 0)),
+    "backup": Case(
+        6912, partial(jobs.prepare_sql, is_backup=True), partial(jobs.resume_sql, is_backup=True), since=(0, 2, 0)
+    ),
 }

@@ -6,15 +6,18 @@ import json
 import shutil
 import subprocess
 import sys
-from functools import partial
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .cases import CASES, NEXT_BILLING, recode_billing
+from .billing import NEXT_BILLING, recode_billing
+from .cases import CASES
+from .jobs import LOTS
 from .site import Site
 
-STORED = Path(__file__).resolve().parents[1]
 # The catalog records where the job's program was, so a case is made from copies at a path that says nothing.
 PROGRAMS = Path("/tmp/weir-release")
+MADE_AT_ONCE = 4
 
 
 def main() -> None:
@@ -22,52 +25,70 @@ def main() -> None:
     parser.add_argument("command", choices=["make", "open"])
     parser.add_argument("release", help="the name of its folder here, such as 0.1.0")
     parser.add_argument("programs", type=Path, help="the folder with weir, weir-stock, weir-nexmark and examples/")
-    parser.add_argument("cases", nargs="*", help=f"by default all: {', '.join(CASES)}")
-    parser.add_argument("--recoded", action="store_true", help="open `billing` only once its log has been recoded")
+    parser.add_argument("cases", nargs="*", help=f"by default all that the release has of: {', '.join(CASES)}")
+    parser.add_argument("--recoded", action="store_true", help="open `billing` of 0.1.0 only once its log is recoded")
     options = parser.parse_args()
-    for name in options.cases or CASES:
-        command = make if options.command == "make" else partial(open_stored, is_recoded=options.recoded)
-        command(name, STORED / options.release / f"{name}.tar.xz", options.programs.resolve())
-        print(f"{name}: done")
+    names = [name for name in options.cases or CASES if CASES[name].is_in(options.release)]
+    if options.command == "make":
+        make_all(options.release, names, options.programs)
+    else:
+        for name in names:
+            open_stored(options.release, name, options.programs.resolve(), options.recoded and name == "billing")
 
 
-def make(name: str, archive: Path, programs: Path) -> None:
-    copies = PROGRAMS.with_name(f"{PROGRAMS.name}-{name}")
-    (copies / "examples").mkdir(parents=True, exist_ok=True)
-    for program in ("weir", "weir-stock", "weir-nexmark", NEXT_BILLING):
-        shutil.copy(programs / program, copies / program)
-    case = CASES[name]
-    with Site(case.ports, copies) as site:
-        case.prepare(site)
-        site.run("rm -rf cluster/*/logs cluster/*/programs && mkdir stored && cp -a $(ls | grep -vx stored) stored")
-        case.resume(site)
-        (site.folder / "stored/seen.json").write_text(json.dumps(site.seen, indent=0))
-        archive.parent.mkdir(exist_ok=True)
-        site.run(f"tar -C stored --sort=name --owner=0 --group=0 --xattrs -c . | xz -9e >'{archive}'")
-    shutil.rmtree(copies)
+def archive_of(release: str, name: str) -> Path:
+    return Path(__file__).resolve().parents[1] / release / f"{name}.tar.xz"
 
 
-def open_stored(name: str, archive: Path, programs: Path, is_recoded: bool) -> None:
-    case = CASES[name]
-    with Site(case.ports, programs) as site:
+def make_all(release: str, names: list[str], programs: Path) -> None:
+    (PROGRAMS / "examples").mkdir(parents=True, exist_ok=True)
+    try:
+        for program in ("weir", "weir-stock", "weir-nexmark", NEXT_BILLING, LOTS):
+            shutil.copy(programs / program, PROGRAMS / program)
+        with ThreadPoolExecutor(MADE_AT_ONCE) as pool:
+            tasks = {name: pool.submit(make, release, name) for name in names}
+    finally:
+        shutil.rmtree(PROGRAMS)
+    if failures := [f"{name}: {task.exception()!r}" for name, task in tasks.items() if task.exception()]:
+        sys.exit("\n".join(failures))
+
+
+def make(release: str, name: str) -> None:
+    case, archive = CASES[name], archive_of(release, name)
+    with tempfile.TemporaryDirectory() as stored:
+        with Site(case.ports, PROGRAMS, release) as site:
+            case.prepare(site)
+            site.run(f"rm -rf cluster/*/logs cluster/*/programs && cp -a . '{stored}'")
+        with Site(case.ports, PROGRAMS, release) as site:
+            site.run(f"cp -a '{stored}/.' .")
+            accept_copy(site)
+            case.resume(site)
+            Path(stored, "seen.json").write_text(json.dumps(site.seen, indent=0))
+            archive.parent.mkdir(exist_ok=True)
+            site.run(f"tar -C '{stored}' --sort=name --owner=0 --group=0 --xattrs -c . | xz -9e >'{archive}'")
+    print(f"{name}: made", flush=True)
+
+
+def accept_copy(site: Site) -> None:
+    """Folders know that they are copies, but for those of the first release."""
+    if (site.folder / "cluster").exists() and not site.is_of_first_release:
+        site.weir("reincarnate --nothing-lost")
+
+
+def open_stored(release: str, name: str, programs: Path, is_recoded: bool) -> None:
+    case, archive = CASES[name], archive_of(release, name)
+    with Site(case.ports, programs, release) as site:
         subprocess.run(["tar", "--xattrs", "--no-same-owner", "-xf", archive, "-C", site.folder], check=True)
         expected = json.loads((site.folder / "seen.json").read_text())
-        if is_recoded and name == "billing":
+        accept_copy(site)
+        if is_recoded:
             recode_billing(site)
         case.resume(site)
-        differences = [
-            line
-            for what in expected.keys() | site.seen.keys()
-            for line in list(
-                difflib.unified_diff(
-                    expected.get(what, ["(not looked at)"]),
-                    site.seen.get(what, ["(not looked at)"]),
-                    f"{what}, by the release",
-                    "by this build",
-                    n=0,
-                    lineterm="",
-                )
-            )[:20]
-        ]
+        differences = []
+        for what in expected.keys() | site.seen.keys():
+            then, now = (seen.get(what, ["(not looked at)"]) for seen in (expected, site.seen))
+            lines = difflib.unified_diff(then, now, f"{what}, by the release", "by this build", n=0, lineterm="")
+            differences += list(lines)[:20]
         if differences:
             sys.exit("\n".join(differences))
+    print(f"{name}: opened", flush=True)

@@ -23,7 +23,8 @@ NOBODY = 65534
 class Site:
     """The catalog holds the addresses of PostgreSQL and the bucket, so each case has fixed ports, which it locks."""
 
-    def __init__(self, first_port: int, programs: Path) -> None:
+    def __init__(self, first_port: int, programs: Path, release: str) -> None:
+        self.is_of_first_release = release == "0.1.0"
         self.first_port, self.server_port, self.programs = first_port, first_port + 60, programs
         self.lock = open(f"/tmp/weir-released-{os.getuid()}-{first_port}", "w")  # noqa: SIM115
         fcntl.flock(self.lock, fcntl.LOCK_EX)
@@ -73,14 +74,16 @@ class Site:
         self.seen[what] = text.splitlines()
 
     def found(self, options: str) -> None:
-        """Makes the cluster, and moves it to this site's ports."""
         self.weir(f"up --partitions 2 {options}")
+        self.move_to_own_ports()
+
+    def move_to_own_ports(self) -> None:
         self.weir("down")
         config = self.folder / "cluster/cluster.toml"
         ports = (self.first_port + machine * PORTS_PER_MACHINE + role for machine in range(3) for role in range(4))
         pattern = r"(?m)^(kafka|ledger|console|internal) = \d+$"
         text = re.sub(pattern, lambda line: f"{line[1]} = {next(ports)}", config.read_text())
-        config.write_text(text.replace("most_workers = 57", "most_workers = 9"))
+        config.write_text(re.sub(r"most_workers = \d+", "most_workers = 9", text))
         self.weir("up")
 
     def settle(self, topics: list[str]) -> None:

@@ -5,33 +5,47 @@ use std::process::Command;
 
 use crate::command::WEIR;
 
-const RELEASES: [&str; 1] = ["0.1.0"];
+const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../checks/released");
 
-fn open(case: &str) {
-    for release in RELEASES {
-        let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../checks/released/run"));
-        let output = command
-            .args(["open", release])
-            .arg(Path::new(WEIR).parent().unwrap())
-            .args(case.split(' '))
-            .output()
-            .unwrap();
-        assert!(output.status.success(), "{case} of {release}: {}", String::from_utf8_lossy(&output.stderr));
-    }
+/// The changelog's headings name them, so none can be made without its clusters.
+fn releases() -> Vec<String> {
+    let changelog = std::fs::read_to_string(format!("{STORED}/../../CHANGELOG.md")).unwrap();
+    let headings = changelog.lines().filter_map(|line| line.strip_prefix("## "));
+    let releases = Vec::from_iter(headings.filter(|heading| *heading != "Unreleased").map(String::from));
+    assert_eq!(releases.last().unwrap(), "0.1.0");
+    releases
+}
+
+fn open(release: &str, case: &str) {
+    let mut command = Command::new(format!("{STORED}/run"));
+    command.args(["open", release]).arg(Path::new(WEIR).parent().unwrap()).args(case.split(' '));
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{case} of {release}: {}", String::from_utf8_lossy(&output.stderr));
 }
 
 #[test]
 fn an_old_log_shrinks_by_itself_and_keeps_its_records() {
-    open("billing --recoded");
+    open("0.1.0", "billing --recoded");
 }
 
 macro_rules! cases {
-    ($($case:ident),*) => {
+    ($($case:ident)*) => {
         $(#[test]
         fn $case() {
-            open(stringify!($case));
+            releases().iter().for_each(|release| open(release, stringify!($case)));
         })*
+
+        #[test]
+        fn every_stored_cluster_has_a_test() {
+            for archive in releases().iter().flat_map(|it| std::fs::read_dir(format!("{STORED}/{it}")).unwrap()) {
+                let name = archive.unwrap().file_name();
+                assert!([$(concat!(stringify!($case), ".tar.xz")),*].iter().any(|it| name == *it), "{name:?}");
+            }
+        }
     };
 }
 
-cases!(billing, spilled, export, upgraded, secured, bucket, postgres, timers, windows, join, sessions);
+cases! {
+    billing spilled export upgraded secured bucket postgres timers windows join sessions
+    recoded offloaded compacted maps sql backup
+}
