@@ -96,6 +96,7 @@ fn no_format_changes_without_its_version() {
     weir_ledger::show_formats(&mut samples);
     weir_engine::show_formats(&mut samples);
     weir_backup::show_formats(&mut samples);
+    samples.packed::<weir_sqljob::SqlJob>("job in SQL 1");
     assert!(samples.problems.is_empty(), "{}", samples.problems.join("\n"));
 
     let (version, lines) = (ClusterVersion::NEWEST.0, samples.lines);
