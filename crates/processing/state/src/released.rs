@@ -1,7 +1,7 @@
 //! Tables as release 0.1.0 saved them.
 //!
 //! A table was a chain of deltas. A delta is a few *sections* by token. A section is its tombstones and then its
-//! entries, each as [`encode`](crate::encode) writes it.
+//! entries, each as [`encode`] writes it.
 
 use std::any::type_name;
 
