@@ -33,6 +33,8 @@ This tests the gates, and not that some later change uses them. The two builds a
 
 One run under the auditor, with 100,000 meters on five machines and 10 s checkpoints: forward with a machine killed, back, forward, and a raise, in 42 s.
 Every promise held, and the worst lag was 10.7 s. The computer was busy with other work, and the build was not fully optimized.
+We ran it again for 0.2.0, on `aeec7933` as users build it, since nearly every format had changed. The same steps took 41 s, at 10,000 records a second on a busy computer. All 21 checks passed, and the worst lag was 10.2 s.
+The run lasts three minutes, which is less than the default `recode_interval`.
 
 ## Samples
 
