@@ -174,11 +174,8 @@ fn a_worker_that_only_the_coordinator_cannot_reach_is_left_out_once() {
     });
 }
 
-/// If the worker beside the coordinator gives up first, a new connection is tried once.
+/// The worker beside the coordinator may complain first.
 #[test]
-fn one_that_a_worker_cannot_reach_either_costs_at_most_one_generation_more() {
-    check_seeds(0..3, async |simulation| {
-        let cost = cost_of(&simulation, hide_a_worker).await;
-        assert!(matches!(cost, (1, 1..=2, 4)), "{cost:?}");
-    });
+fn one_that_a_worker_cannot_reach_either_is_left_out_once() {
+    check_seeds(0..3, async |simulation| assert_eq!(cost_of(&simulation, hide_a_worker).await, (1, 1, 4)));
 }

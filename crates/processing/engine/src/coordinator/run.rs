@@ -34,6 +34,8 @@ pub(super) struct Run {
     pub catching_up: BTreeSet<WorkerIndex>,
     pub activities: Vec<Activity>,
     pub histories: Vec<History>,
+    /// When each worker last answered a poll.
+    answered_at: BTreeMap<WorkerIndex, Moment>,
     /// Of all epochs that have been collected.
     counts: Counts,
     places: BTreeMap<SessionId, WorkerIndex>,
@@ -82,6 +84,7 @@ impl Run {
             places: members.iter().map(|member| member.session).zip(everyone.iter().copied()).collect(),
             activities: vec![Activity::default(); members.len()],
             histories: vec![History::default(); members.len()],
+            answered_at: BTreeMap::new(),
             counts: restored.counts.clone(),
             prepared: VecDeque::new(),
             failure: None,
@@ -253,10 +256,16 @@ impl Run {
     }
 
     pub fn note_answer(&mut self, now: Moment, worker: WorkerIndex, activity: Option<Box<Activity>>) {
+        self.answered_at.insert(worker, now);
         self.activities[worker.0] = activity.map_or_else(Activity::default, |mut activity| {
             self.histories[worker.0].note_answer(now - Moment::after_start(activity.asked_at), activity.gauges.take());
             *activity
         });
+    }
+
+    /// For how long a worker that used to answer polls has not.
+    pub fn silence_of(&self, now: Moment, worker: WorkerIndex) -> Duration {
+        self.answered_at.get(&worker).map_or(Duration::ZERO, |at| now - *at)
     }
 
     pub fn workers(&self, parts: &[Part]) -> Vec<WorkerReport> {

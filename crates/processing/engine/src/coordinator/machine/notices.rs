@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_catalog::sessions::SessionId;
+use weir_health::timeouts::unanswered_polls;
 use weir_runtime::{Moment, faults};
 
 use super::epochs::barrier_period;
@@ -96,7 +97,9 @@ impl Coordinator {
                 self.complete_next();
             }
             (Progress::PeerSilent(peer), _) => {
-                if !run.members.get(peer.0).is_some_and(|peer| self.busy.contains(now, peer.session)) {
+                // One that misses the polls too is about to be left out, and a new generation with it would only fail.
+                let is_going = run.silence_of(now, peer) > unanswered_polls(self.roster.expected()) / 2;
+                if !is_going && !run.members.get(peer.0).is_some_and(|peer| self.busy.contains(now, peer.session)) {
                     let others = self.silent_links(now);
                     self.handle_lost_touch(now, [worker, peer], others, "it does not answer");
                 }

@@ -120,3 +120,13 @@ fn a_peer_that_is_silent_because_it_is_busy_is_waited_for() {
     job.wait(MILLISECOND);
     assert_eq!(job.hear(0, Progress::PeerSilent(WorkerIndex(2))), STOP);
 }
+
+#[test]
+fn a_silent_peer_that_misses_the_polls_too_is_left_to_those() {
+    let mut job = Harness::running(3);
+    let answer = || Event::Heard(SessionId(2), Notice::Pong(None));
+    assert_eq!([job.handle(answer()), job.wait(3 * SECOND)], [NOTHING; 2]);
+    assert_eq!(job.hear(0, Progress::PeerSilent(WorkerIndex(2))), NOTHING);
+    assert_eq!(job.handle(answer()), NOTHING);
+    assert_eq!(job.hear(0, Progress::PeerSilent(WorkerIndex(2))), STOP);
+}
