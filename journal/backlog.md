@@ -27,7 +27,7 @@ restore, and the last checkpoint (0.7 to 1.0 s of under 4). The peer's rate stop
 readings bear the same closing of an interval and a month as its 160 million.
 
 **Both aims were met once the computer was idle.** On 20 cores and with the peer's 160 million readings, `c7eea5f` did 1.39 to 1.53
-million per CPU-second and 14.7 to 24.9 million a second ([docs/performance.md](../docs/performance.md)). The short runs above had
+million per CPU-second and 14.7 to 24.9 million a second ([figures-before-0.1.0.md](figures-before-0.1.0.md)). The short runs above had
 misled us: a restart and a last checkpoint were a quarter of their time.
 
 ## What limits the rate

@@ -7,7 +7,7 @@ with no I/O needs 0.17. [cost-of-durability.md](cost-of-durability.md) is about 
 
 All figures here are from one 8-core virtual machine with nothing else on it: `weir bench --seconds 55 --warmup 15`
 (4 million meters, five workers, seed 1), with `perf record -a` for 30 s of it. These short runs close no interval and
-merge nothing in the ledger, so they flatter; [docs/performance.md](../docs/performance.md) has whole standard runs. Each
+merge nothing in the ledger, so they flatter; [figures-before-0.1.0.md](figures-before-0.1.0.md) has whole standard runs. Each
 line is a single run unless it shows several, and two runs of one binary differed by up to 6%.
 
 | version | workers' cores | all cores | readings per CPU-second | pause for a snapshot |

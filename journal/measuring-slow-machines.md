@@ -8,7 +8,7 @@ Fifteen virtual machines of 2 cores in five zones ran `495a828`, with 40 workers
 checkpoints. So a machine carried 1.5 times what it does at full size, and a leading broker half. Their network goes through tunnels, and
 their processors differ by up to a factor of two. **Each figure is from one try, and each fault lasted only 20 s**, so a lag near 20 s
 means that the fault's end ended it. `weir verify` passed on all 219 million records. The rows are in
-[docs/runs/slow-machines-before.jsonl](../docs/runs/slow-machines-before.jsonl).
+[runs/slow-machines-before.jsonl](runs/slow-machines-before.jsonl).
 
 All faults fell on one running cluster, in turn. Such a run has no known length, so `weir measure` can now be ended early, with its report.
 
@@ -144,4 +144,4 @@ The plots add a wider sweep on 10 machines, with 27 workers, half the load and f
 ![Lag against a disk's operations](plots/slow-disk-operations.svg)
 ![Lag against the share of the processor](plots/slow-processor.svg)
 
-The rows are in [runs/slow-machines.jsonl](../docs/runs/slow-machines.jsonl) and [runs/slow-machines-small.jsonl](../docs/runs/slow-machines-small.jsonl).
+The rows are in [runs/slow-machines.jsonl](runs/slow-machines.jsonl) and [runs/slow-machines-small.jsonl](runs/slow-machines-small.jsonl).

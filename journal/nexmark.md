@@ -1,7 +1,7 @@
 # Nexmark: jobs that are not billing
 
 Billing shaped the engine, so it says little about other jobs. Seven Nexmark queries test the event-time API against SQL,
-and give a second comparison with Flink. The results are in [performance.md](../docs/performance.md#nexmark).
+and give a second comparison with Flink. The results are in [figures-before-0.1.0.md](figures-before-0.1.0.md#nexmark).
 
 ## The oracle
 

@@ -101,4 +101,5 @@ No scenario adds a column, loses every copy of a block, keeps a dictionary for a
 The standard audit passed on the same code, with seed 9511 and a worst lag of 11.0 s.
 
 One limit of the simulator's tests was loosened. If a worker is hidden from the coordinator and from the worker beside it, that worker may give up first, and the cut then costs two generations where the test demanded one.
-The exact demand now stands for a worker that only the coordinator cannot reach. The coordinator could save those 4 s by noticing that it has not heard from that worker either.
+The exact demand now stands for a worker that only the coordinator cannot reach. The second reader objected, and the engine was then mended: the coordinator passes over a complaint about a peer that has missed half of the polls that it may miss, since
+that worker is about to be left out anyway. If it answers after all, the next complaint counts. Both cuts now cost exactly one generation, and both tests demand that.

@@ -30,7 +30,7 @@ generation was running within 1.6 s each time, since it reads only hot tables, 1
 machines held 19 GB each, the three replacements 5 to 6 GB, and the other ten about 1 GB. Only new extents went to them, so the
 next loss would find less room than the first did. They now [fill up again](balance.md), which has not run on these machines.
 
-A second run, of `e4051df` and with lag recorded, is in [docs/performance.md](../docs/performance.md). It showed what the changes of
+A second run, of `e4051df` and with lag recorded, is in [figures-before-0.1.0.md](figures-before-0.1.0.md). It showed what the changes of
 [scale.md](scale.md) cost at 120 workers. After a silent machine, a restart took about 2.6 s and not 1.5, and the next checkpoint 2.2
 to 4.3 s, which we put down to the roll call and the longer patience with stores. Two checkpoints also took 2.3 and 2.6 s about 100 s
 into the pause, with no new fault. We do not know why.
@@ -111,7 +111,7 @@ followed each other. That was before the changes of [scale.md](scale.md), and it
 
 ## Thirty-five minutes, and ten times the size
 
-The figures are in [docs/performance.md](../docs/performance.md#on-45-machines).
+The figures are in [figures-before-0.1.0.md](figures-before-0.1.0.md#on-45-machines).
 
 **Memory did not level off in the first long run.** It rose from 9 to 21 GiB, nearly all in the workers, and was still rising by 4 MB a second.
 A leak and a cache look alike from outside. So we ran it again with 128 MiB for each worker, not 1,024. The two curves agreed for nine

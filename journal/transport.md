@@ -62,7 +62,7 @@ For the whole job, `weir bench --meters 1000000 --seconds 40 --warmup 10`, witho
 
 That is 5% more CPU on average, but the noise is larger than that. Memory is up by about 70 MiB, and the worst lag is the same.
 
-That guess was low. Six pairs of full standard runs, on quiet machines, gave [a median of 11%](../docs/performance.md#what-tls-costs).
+That guess was low. Six pairs of full standard runs, on quiet machines, gave [a median of 11%](figures-before-0.1.0.md#what-tls-costs).
 
 ## Secrets
 
