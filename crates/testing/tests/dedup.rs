@@ -1,11 +1,16 @@
 //! `dedup_by`, and the other things that keep a record from counting twice or out of its order.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use weir::connections::Kafka;
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
-use weir::{Hazard, Pipeline, Stream};
+use weir::log::{Record, Topic};
+use weir::{Hazard, Partitions, Pipeline, Source, Stream};
 use weir_catalog::sessions::Role;
 use weir_kafka::{Error, ErrorCode};
+use weir_simulator::{PlantedBug, Simulation, check_seeds};
 use weir_testing::{TestCluster, run};
 
 /// Only time that really passes counts, so these tests have short hours.
@@ -30,10 +35,12 @@ impl Row for Line {
 }
 
 fn read(pipeline: &Pipeline, topic: &str) -> Stream<Event> {
-    weir::log::read(pipeline, topic, |record| {
-        let words = Vec::from_iter(str::from_utf8(record.value.unwrap()).unwrap().split(' ').map(str::to_owned));
-        (words[0].clone(), Some(words[1].clone()).filter(|id| id != "-"), words[2].clone())
-    })
+    weir::log::read(pipeline, topic, decode)
+}
+
+fn decode(record: Record<'_>) -> Event {
+    let words = Vec::from_iter(str::from_utf8(record.value.unwrap()).unwrap().split(' ').map(str::to_owned));
+    (words[0].clone(), Some(words[1].clone()).filter(|id| id != "-"), words[2].clone())
 }
 
 fn within_keys(pipeline: &Pipeline) {
@@ -114,6 +121,90 @@ fn the_horizon_goes_by_when_records_were_appended_and_not_by_their_timestamps_or
             assert_eq!(cluster.rows("lines").await, ["a 1 0", "a 1 147", "a 1 25"]);
         });
     }
+}
+
+/// Ids are kept for ten minutes beyond their horizon, which would hide too early an expiry from the other tests.
+#[test]
+fn an_id_outlives_barriers_until_the_end_of_a_long_horizon() {
+    let job = |pipeline: &Pipeline| {
+        let kept = read(pipeline, "events").dedup_by(|it| it.1.clone(), Duration::from_secs(900));
+        kept.map(Line).write_to(Ledger::new(pipeline).table());
+    };
+    let story = async move |simulation: Simulation| {
+        let cluster = &TestCluster::on(simulation, job).await;
+        send(cluster, &["a 1 first"]).await;
+        cluster.simulation().sleep(Duration::from_secs(800)).await;
+        send(cluster, &["a 2 first"]).await;
+        cluster.commit().await;
+        cluster.simulation().sleep(Duration::from_secs(5)).await;
+        send(cluster, &["a 1 again"]).await;
+        assert_eq!(cluster.rows("lines").await, ["a 1 first", "a 2 first"], "a repeat counts");
+    };
+    check_seeds(0..1, story);
+    PlantedBug::new("ids-expire-without-their-horizon", "a repeat counts").assert_caught(0..1, story);
+}
+
+/// A topic of Apache Kafka must have an id, and the simulated log gives none.
+struct WithoutId<S>(S);
+
+#[async_trait(?Send)]
+impl<S: Source> Partitions for WithoutId<S> {
+    async fn start(&self) -> anyhow::Result<BTreeMap<u32, i64>> {
+        self.0.start().await
+    }
+
+    async fn release(&self, _: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+impl<S: Source> Source for WithoutId<S> {
+    type Record = S::Record;
+    type Reader = S::Reader;
+
+    fn open(&self, offsets: BTreeMap<u32, i64>) -> S::Reader {
+        self.0.open(offsets)
+    }
+
+    fn is_timed_by_reading(&self) -> bool {
+        self.0.is_timed_by_reading()
+    }
+}
+
+/// The simulated log stands in for Apache Kafka. Its batches have their brokers' time of day, as with `LogAppendTime`.
+#[test]
+fn on_apache_kafka_neither_a_jump_of_its_clock_nor_a_late_reading_makes_a_repeat_count_and_ids_still_expire() {
+    let job = |pipeline: &Pipeline| {
+        let (host, kafka) = (&pipeline.environment().host, Kafka::at(pipeline.environment().kafka[0].clone()));
+        let events = pipeline.source("events", WithoutId(Topic::outside(host, &kafka, "events", decode)));
+        events.dedup_by(|it| it.1.clone(), HORIZON).map(Line).write_to(Ledger::new(pipeline).table());
+    };
+    let story = async move |simulation: Simulation| {
+        let cluster = &TestCluster::on(simulation, job).await;
+        send(cluster, &["a 1 first"]).await;
+        cluster.commit().await;
+        jump_clocks(cluster, YEAR_MS);
+        let_hours_pass(cluster, 1).await;
+        send(cluster, &["a 2 first"]).await;
+        let_hours_pass(cluster, 1).await;
+        send(cluster, &["b 1 again"]).await;
+        assert_eq!(cluster.rows("lines").await, ["a 1 first", "a 2 first"], "a repeat counts");
+
+        set_workers_running(cluster, false);
+        cluster.send_all("events", (0..20_000).map(|_| ("b", "b 1 again")).chain([("b", "b 2 again")])).await;
+        let_hours_pass(cluster, 90).await;
+        cluster.machines().iter().for_each(|machine| machine.process("log").pause());
+        set_workers_running(cluster, true);
+        cluster.simulation().sleep(Duration::from_secs(3)).await;
+        cluster.machines().iter().for_each(|machine| machine.process("log").resume());
+        assert_eq!(cluster.rows("lines").await, ["a 1 first", "a 2 first"]);
+
+        let_hours_pass(cluster, 1).await;
+        send(cluster, &["a 1 later"]).await;
+        assert_eq!(cluster.rows("lines").await, ["a 1 first", "a 1 later", "a 2 first"]);
+    };
+    check_seeds(0..2, story);
+    PlantedBug::new("kafkas-clock-is-believed", "a repeat counts").assert_caught(0..1, story);
 }
 
 #[test]

@@ -206,6 +206,11 @@ impl<Decode: Decoder> Source for Topic<Decode> {
         self.fingerprints.set(fingerprints);
     }
 
+    /// Weir cannot tell a jump of Apache Kafka's clock from a silence.
+    fn is_timed_by_reading(&self) -> bool {
+        !self.has_sound_times()
+    }
+
     fn open(&self, offsets: BTreeMap<u32, i64>) -> TopicReader<Decode> {
         let mut settings = ConsumerSettings {
             max_wait: Duration::from_secs(1),
@@ -228,7 +233,7 @@ impl<Decode: Decoder> Source for Topic<Decode> {
             latest_read: (0, Vec::new()),
             latest_batches: Vec::new(),
             offsets: offsets.into_iter().collect(),
-            append_time: if self.is_built_in() { built_in_append_time } else { Batch::append_time },
+            append_time: if self.has_sound_times() { built_in_append_time } else { Batch::append_time },
             clock_errors: self.catalog.as_ref().map(|meta| KnownErrors::new(meta, &self.name)),
             decode: self.decode.clone(),
         }

@@ -90,6 +90,16 @@ impl<Decode> Topic<Decode> {
         matches!(self.home, Home::BuiltIn { .. })
     }
 
+    pub(super) fn has_sound_times(&self) -> bool {
+        self.is_built_in() || weir_runtime::faults::planted("kafkas-clock-is-believed")
+    }
+
+    /// Where each partition begins now. Unlike [`Partitions::start`], this holds nothing.
+    #[doc(hidden)]
+    pub async fn earliest(&self) -> anyhow::Result<BTreeMap<u32, i64>> {
+        self.list(&self.beginnings().await?, Position::Earliest).await
+    }
+
     /// The id of Weir's own log, which never deletes a topic. A client that insists on none is a test's.
     fn built_in_identity(&self) -> Option<String> {
         self.client.cluster_id().map(str::to_owned)

@@ -6,7 +6,7 @@ use weir_runtime::{Moment, faults};
 
 use super::Pipe;
 use crate::pipeline::{Reader, Source};
-use crate::time::AppendTimes;
+use crate::time::{AppendTimes, ReadingClock};
 
 /// A source of any type, as a worker reads it.
 pub(crate) trait Input {
@@ -37,6 +37,8 @@ pub(crate) trait Input {
 
     fn gives_append_times(&self) -> bool;
 
+    fn is_timed_by_reading(&self) -> bool;
+
     /// How far it has come by those, if it gives them.
     fn append_times(&self) -> AppendTimes;
 }
@@ -51,6 +53,8 @@ pub(crate) struct SourceInput<S: Source> {
     context: Option<Rc<super::Context>>,
     /// That of each partition's last record.
     last_appended_ms: BTreeMap<u32, i64>,
+    /// It gives the times instead, if the source is timed by reading.
+    clock: Option<ReadingClock>,
 }
 
 impl<S: Source> SourceInput<S> {
@@ -62,6 +66,7 @@ impl<S: Source> SourceInput<S> {
             output,
             context: None,
             last_appended_ms: BTreeMap::new(),
+            clock: None,
         }
     }
 }
@@ -71,18 +76,24 @@ impl<S: Source> Input for SourceInput<S> {
         self.source.resume_after(fingerprints);
         identity.inspect(|identity| self.source.insist_on(identity));
         self.reader = (!offsets.is_empty()).then(|| self.source.open(offsets));
+        let context = self.context.as_ref().filter(|_| self.is_timed_by_reading());
+        self.clock = context.map(|context| ReadingClock::start(&context.environment));
     }
 
     fn poll_feed(&mut self, task: &mut Context<'_>, helping: usize) -> Poll<anyhow::Result<usize>> {
+        if let (Some(context), Some(clock)) = (&self.context, &mut self.clock) {
+            context.appended_ms.set(Some(std::task::ready!(clock.poll_now_ms(task))));
+        }
         if self.unfed.is_empty() {
             let Some(reader) = self.reader.as_mut() else { return Poll::Pending };
             let mut records = Vec::from(std::mem::take(&mut self.unfed));
             let outcome = reader.poll_read(task, &mut records);
             self.unfed = records.into();
+            self.clock.iter_mut().filter(|_| outcome.is_pending()).for_each(|clock| clock.note_ends(reader));
             std::task::ready!(outcome)?;
         }
         let mut count = self.unfed.len().min(helping);
-        if let (Some(context), Some(reader), 1..) = (&self.context, &mut self.reader, count) {
+        if let (Some(context), None, Some(reader), 1..) = (&self.context, &self.clock, &mut self.reader, count) {
             let appended = std::task::ready!(reader.poll_appended(task, self.unfed.len()));
             context.appended_ms.set(appended.map(|it| it.at_ms));
             self.last_appended_ms.extend(appended.map(|it| (it.partition, it.at_ms)));
@@ -133,10 +144,18 @@ impl<S: Source> Input for SourceInput<S> {
         self.context.is_some()
     }
 
+    fn is_timed_by_reading(&self) -> bool {
+        self.source.is_timed_by_reading()
+    }
+
     fn append_times(&self) -> AppendTimes {
         let offsets = self.context.iter().flat_map(|_| self.offsets());
         let partitions = offsets.map(|(partition, offset)| {
-            AppendTimes::of_partition(self.last_appended_ms.get(&partition).copied(), self.is_at_end(partition, offset))
+            let is_at_end = self.is_at_end(partition, offset);
+            match &self.clock {
+                Some(clock) => clock.append_times(partition, is_at_end),
+                None => AppendTimes::of_partition(self.last_appended_ms.get(&partition).copied(), is_at_end),
+            }
         });
         partitions.fold(AppendTimes::default(), AppendTimes::merge)
     }

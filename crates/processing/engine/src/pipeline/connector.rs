@@ -28,6 +28,12 @@ pub trait Source: Partitions {
     /// Gives the [fingerprints](Reader::fingerprint) that were kept with the offsets, before [`Source::open`].
     /// A reader must then fail if the records before an offset are no longer those that were read.
     fn resume_after(&self, _fingerprints: BTreeMap<u32, String>) {}
+
+    /// Whether [`dedup_by`](crate::Keyed::dedup_by) should go by when the job reads the records, and not ask
+    /// [`Reader::poll_appended`]. It then keeps an id until, a horizon later, each partition has been [at its end](Reader::is_at_end).
+    fn is_timed_by_reading(&self) -> bool {
+        false
+    }
 }
 
 /// The coordinator's side of a [`Source`].

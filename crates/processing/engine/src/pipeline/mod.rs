@@ -201,12 +201,14 @@ impl Pipeline {
         dataflow.upstream.insert(state, (operator.to_owned(), upstream));
     }
 
-    /// Has the sources that lead to the operator which was laid out last give their append times.
-    pub(crate) fn want_append_times(&self) {
+    /// Has the sources that lead to the operator which was laid out last give their append times. Says whether any is
+    /// [timed by reading](Source::is_timed_by_reading).
+    pub(crate) fn want_append_times(&self) -> bool {
         let mut dataflow = self.dataflow();
         let upstream = dataflow.outline.chart.upstream(dataflow.outline.chart.newest());
         let inputs = dataflow.inputs.iter_mut().filter(|(name, _)| upstream.contains(&**name));
         inputs.for_each(|(_, input)| input.give_append_times(self.context()));
+        dataflow.inputs.iter().any(|(name, input)| upstream.contains(&**name) && input.is_timed_by_reading())
     }
 
     /// Gives the append time of the records that a source is handing on, if it leads to a `dedup_by`. Unlike a record's

@@ -6,7 +6,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::marker::PhantomData;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,7 +16,7 @@ use weir_state::{ArchiveKind, try_decode};
 
 use super::{Timed, milliseconds};
 use crate::report::Counts;
-use crate::{Archive, Current, Data, Interrupt, Keyed, Operator, Output, Stream};
+use crate::{Archive, Current, Data, Emitter, Interrupt, Keyed, Operator, Output, SideOutput, Stream};
 
 const NEVER: i64 = i64::MAX;
 /// An id is kept for this much longer than its horizon. A batch gets its append time before it is stored, so it can
@@ -30,7 +29,8 @@ impl<K: Key, V: Data> Keyed<K, V> {
     ///
     /// Ids are compared whole. The horizon begins when the log appended the value that was kept, so the result is the
     /// same however late the job reads the records, whatever their timestamps, and whatever crashes. With a source
-    /// that has no [append times](crate::Reader::poll_appended), ids are kept for ever.
+    /// that has no [append times](crate::Reader::poll_appended), ids are kept for ever. With Apache Kafka they are kept
+    /// for at least the horizon, [by the job's own time](crate::Source::is_timed_by_reading).
     ///
     /// ```
     /// # use std::time::Duration;
@@ -49,15 +49,22 @@ impl<K: Key, V: Data> Keyed<K, V> {
     /// it by its source's name.
     pub fn dedup_by<I: Key>(self, id: impl FnMut(&V) -> Option<I> + 'static, horizon: Duration) -> Keyed<K, V> {
         let (stamped, origin) = self.with_append_times();
-        stamped.dedup_stamped(origin, id, horizon)
+        stamped.dedup_stamped(origin, id, horizon, None)
     }
 }
 
 impl<K: Key, V: 'static> Stream<(K, (Option<i64>, V))> {
     /// Like [`Keyed::dedup_by`], for records of `source` that have their append times, and are on their keys' workers.
+    /// What it drops goes to `repeats`.
     #[doc(hidden)]
-    pub fn dedup_in_place<I: Key>(self, source: &str, id: fn(&V) -> Option<I>, horizon: Duration) -> Stream<(K, V)> {
-        Keyed::in_place(self).dedup_stamped(source.into(), id, horizon).into_stream()
+    pub fn dedup_in_place<I: Key>(
+        self,
+        source: &str,
+        id: impl FnMut(&V) -> Option<I> + 'static,
+        horizon: Duration,
+        repeats: &SideOutput<V>,
+    ) -> Stream<(K, V)> {
+        Keyed::in_place(self).dedup_stamped(source.into(), id, horizon, Some(repeats)).into_stream()
     }
 }
 
@@ -67,6 +74,7 @@ impl<K: Key, V: 'static> Keyed<K, (Option<i64>, V)> {
         origin: Rc<str>,
         mut id: impl FnMut(&V) -> Option<I> + 'static,
         horizon: Duration,
+        dropped: Option<&SideOutput<V>>,
     ) -> Keyed<K, V> {
         let sighted = self.map_values(move |(appended_ms, value)| Sighting {
             id: id(&value),
@@ -74,13 +82,14 @@ impl<K: Key, V: 'static> Keyed<K, (Option<i64>, V)> {
             value: Cell::new(Some(value)),
         });
         sighted.process(&format!("dedup_by after {origin}"), |setup| {
-            setup.pipeline.want_append_times();
+            let is_timed_by_reading = setup.pipeline.want_append_times();
             let kind = ArchiveKind::Expiring(|mut kept| try_decode(&mut kept).expect("`Kept` begins with `last`"));
             let (ids, horizon_ms) = (Archive::new(setup, "ids", kind, None), milliseconds(horizon));
             let now_ms = ids.cold.context.environment.host.wall_clock_ms();
             ids.cold.on_import(move |kept: &mut Kept| kept.renew(now_ms));
             let repeats = setup.pipeline.dataflow().outline.chart.counter("repeats");
-            Dedup { ids, horizon_ms, repeats, origin, values: PhantomData }
+            let dropped = dropped.map(|dropped| setup.emitter(dropped));
+            Dedup { ids, horizon_ms, is_timed_by_reading, repeats, origin, dropped }
         })
     }
 }
@@ -131,9 +140,11 @@ impl<T: Data> Timed<T> {
 struct Dedup<K, I, V> {
     ids: Archive<(K, I), Kept>,
     horizon_ms: i64,
+    /// A record may then be far older than its time, so it is a repeat for as long as its id is remembered.
+    is_timed_by_reading: bool,
     repeats: Rc<RefCell<BTreeMap<String, u64>>>,
     origin: Rc<str>,
-    values: PhantomData<V>,
+    dropped: Option<Emitter<V>>,
 }
 
 struct Sighting<I, V> {
@@ -173,7 +184,8 @@ impl<K: Key, I: Key, V> Dedup<K, I, V> {
             Err(_) if planted("dedup-trusts-a-hash") => return Ok(false),
             kept => kept?.map_or_else(Vec::new, |kept| if kept.all.is_empty() { vec![kept.last] } else { kept.all }),
         };
-        if all.iter().any(|&other| time.max(other) == NEVER || time.abs_diff(other) <= self.horizon_ms as u64) {
+        let is_near = |other: i64| time.max(other) == NEVER || time.abs_diff(other) <= self.horizon_ms as u64;
+        if all.iter().any(|&other| self.is_timed_by_reading || is_near(other)) {
             return Ok(false);
         }
         let expired_ms = self.ids.cold.archive.borrow().now();
@@ -197,13 +209,15 @@ impl<K: Key, I: Key, V: 'static> Operator for Dedup<K, I, V> {
             output.emit(key, seen.value.take().expect("a record is finished once"));
         } else {
             Counts::add_label(&mut self.repeats.borrow_mut(), &self.origin, 1);
+            self.dropped.iter().zip(seen.value.take()).for_each(|(dropped, value)| dropped.emit(value));
         }
         Ok(())
     }
 
     fn end_epoch(&mut self, _: &mut Output<Self>) -> anyhow::Result<()> {
         if let Some(reached_ms) = self.ids.cold.context.clock.reading().appended.reached_ms() {
-            self.ids.cold.archive.borrow_mut().expire(reached_ms.saturating_sub(self.horizon_ms + SLACK_MS));
+            let horizon_ms = if planted("ids-expire-without-their-horizon") { 0 } else { self.horizon_ms };
+            self.ids.cold.archive.borrow_mut().expire(reached_ms.saturating_sub(horizon_ms + SLACK_MS));
         }
         Ok(())
     }
