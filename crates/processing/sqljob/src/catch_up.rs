@@ -35,6 +35,8 @@ pub(crate) struct Part {
     pub inputs: Vec<usize>,
     /// It is a source whose history may begin wherever its topic now does.
     pub may_lack_expired: bool,
+    /// It is a sink of this part, which has no answer while a row fails here.
+    pub view: Option<usize>,
     kind: Kind,
 }
 
@@ -85,6 +87,7 @@ pub(crate) struct CatchUp {
     duties: OnceCell<Duties>,
     /// For each source, whether at the latest barrier this worker had yet to get back to where it was in the topic.
     pub is_replaying: Vec<Cell<bool>>,
+    is_over: Cell<bool>,
 }
 
 impl CatchUp {
@@ -93,23 +96,28 @@ impl CatchUp {
             name: format!("node {:032x}", node.id),
             inputs: node.inputs.clone(),
             may_lack_expired: matches!(node.role(), Role::Source(source) if partial_topics.contains(&source.topic)),
+            view: None,
             kind: match node.role() {
                 Role::Source(source) => Kind::Source { topic: source.topic.clone() },
                 Role::Stateless => Kind::Stateless,
                 Role::Constant(_) | Role::Keyed => Kind::Stateful,
             },
         });
+        // A view comes before its sinks.
+        let view_of = |sink: &Output| outputs.iter().position(|it| it.view.name == sink.view.name);
         let outputs = outputs.iter().map(|output| Part {
             name: output.view.table.clone(),
             inputs: vec![output.node],
             may_lack_expired: false,
+            view: output.topic.as_ref().and(view_of(output)).map(|view| plan.nodes.len() + view),
             kind: Kind::Output { label: output.label() },
         });
         let parts: Rc<[Part]> = nodes.chain(outputs).collect();
         let (environment, checked) = (pipeline.environment().clone(), parts.clone());
         let known = pipeline
             .common("the job's parts", async move |known, read| check(&environment, &checked, known, read).await);
-        Rc::new(CatchUp { is_replaying: vec![Cell::new(false); parts.len()], parts, known, duties: OnceCell::new() })
+        let is_replaying = vec![Cell::new(false); parts.len()];
+        Rc::new(CatchUp { parts, known, duties: OnceCell::new(), is_replaying, is_over: Cell::new(false) })
     }
 
     /// This and what follows may be called only once the state has been restored.
@@ -127,8 +135,14 @@ impl CatchUp {
         batches.into_iter().filter(move |batch| takes_history || !batch.is_history).map(|batch| batch.changes)
     }
 
+    /// Whether an epoch of this generation has ended with no history left to read.
+    pub fn is_over(&self) -> bool {
+        self.is_over.get()
+    }
+
     /// Notes at the end of an epoch whether any worker `is_replaying`.
     pub fn end_epoch(&self, is_replaying: bool) {
+        self.is_over.set(!is_replaying);
         let Duties { round, parts, topics } = self.duties();
         let parts = || self.parts.iter().map(|part| part.name.clone()).zip(parts);
         let known = Known {

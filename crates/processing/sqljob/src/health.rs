@@ -184,12 +184,20 @@ impl BatchOperator for Judging {
 
     fn end_epoch(&mut self, output: &BatchOutput<Directory>) -> Result<()> {
         let is_replaying = self.reports.iter().any(|(_, is_replaying)| *is_replaying);
-        let mut failures = BTreeMap::from_iter(self.reports.drain(..).flat_map(|(failures, _)| failures));
+        let is_behind = |part: usize| is_replaying && self.catch_up.duty(part).is_behind;
+        // Nobody can ask a sink for its error, so it fails together with its view.
+        let shown_by = |part: usize| self.catch_up.parts[part].view.unwrap_or(part);
+        let failures = BTreeMap::from_iter(self.reports.drain(..).flat_map(|(failures, _)| failures));
+        let failures = failures.into_iter().filter(|(part, _)| !is_behind(*part));
+        let failures = BTreeMap::from_iter(failures.map(|(part, error)| (shown_by(part), error)));
         let mut problems: Vec<Option<SqlError>> = Vec::new();
         for (place, part) in self.catch_up.parts.iter().enumerate() {
-            problems.push(match is_replaying && self.catch_up.duty(place).is_behind {
+            problems.push(match is_behind(place) {
                 true => Some(NOT_READY.error("it is still catching up from the log")),
-                false => part.inputs.iter().find_map(|&input| problems[input].clone()).or(failures.remove(&place)),
+                false => {
+                    let inherited = part.inputs.iter().find_map(|&input| problems[input].as_ref());
+                    inherited.or(failures.get(&shown_by(place))).cloned()
+                }
             });
         }
         self.catch_up.end_epoch(is_replaying);

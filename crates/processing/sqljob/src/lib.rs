@@ -18,6 +18,7 @@ mod graph;
 mod health;
 mod job;
 mod publish;
+mod repeats;
 mod replay;
 mod sink;
 mod source;

@@ -12,6 +12,7 @@ use weir::{Key, Stream, Tokenizer};
 use weir_dialect::SqlState;
 use weir_engine::{BatchOperator, BatchOutput, Maps};
 use weir_runtime::faults::{planted, reached};
+use weir_sql::views::StoredView;
 use weir_views::{Changes, Failure, Rows};
 
 use crate::catch_up::{Batch, CatchUp};
@@ -19,6 +20,7 @@ use crate::exchange::{BUCKETS, Inbox, Outbox, Parcel, bucket_of, deliver};
 use crate::graph::Graph;
 use crate::health::{Failing, add};
 use crate::job::Output;
+use crate::sink;
 
 /// The ledger holds no longer text.
 const LONGEST_ROW_BYTES: usize = 4 << 20;
@@ -34,6 +36,7 @@ pub(crate) struct Edits(pub Changes);
 pub(crate) fn send(graph: &Graph<'_>, part: usize, output: &Output, changes: Stream<Batch>) -> Stream<Bytes> {
     let parcels = changes.process_batches(&format!("{}, input", output.label()), |setup| Sending {
         key: output.view.key.clone(),
+        sunk: output.topic.as_ref().map(|_| output.view.clone()),
         outbox: Outbox::new(graph.pipeline),
         catch_up: graph.catch_up.clone(),
         failing: Failing::new(graph, setup, part),
@@ -74,6 +77,8 @@ impl<'a> Change<'a> {
 
 struct Sending {
     key: Option<Vec<usize>>,
+    /// The view, if this is for a sink.
+    sunk: Option<StoredView>,
     outbox: Outbox,
     catch_up: Rc<CatchUp>,
     failing: Failing,
@@ -89,11 +94,17 @@ impl BatchOperator for Sending {
             let key = self.key.as_ref().map(|key| Vec::from_iter(key.iter().map(|&column| columns[column].clone())));
             let (keys, rows) =
                 (key.map(|key| Rows::encode(&key, weights.len())), Rows::encode(&columns, weights.len()));
+            let mut too_long =
+                self.sunk.as_ref().map(|view| sink::too_long(view, &columns)).transpose()?.unwrap_or_default();
             for (place, weight) in weights.into_iter().enumerate() {
                 let row = rows.get(place);
                 if row.len() > LONGEST_ROW_BYTES {
                     let error = SqlState::LIMIT_EXCEEDED.error("a row of a materialized view may have 4 MiB");
                     self.failing.rows.push((Failure { error, row: format!("of {} bytes", row.len()) }, weight));
+                    continue;
+                }
+                if let Some(failure) = too_long.remove(&place) {
+                    self.failing.rows.push((failure, weight));
                     continue;
                 }
                 Change::write(&tokenizer, keys.as_ref().map(|keys| keys.get(place)), row, &mut change);

@@ -92,6 +92,10 @@ impl<S: Source<Record = Read>> Source for Replayable<S> {
     fn resume_after(&self, fingerprints: BTreeMap<u32, String>) {
         self.fingerprints.set(fingerprints);
     }
+
+    fn is_timed_by_reading(&self) -> bool {
+        self.topic.is_timed_by_reading()
+    }
 }
 
 pub(crate) struct ReplayingReader<S: Source> {

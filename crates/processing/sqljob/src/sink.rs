@@ -3,16 +3,18 @@
 //! The sink remembers what it has last said of each key. So when an upgrade changes its view, the topic gets just the
 //! difference between the old view and the new.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use anyhow::Result;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use weir::topics::{Message, Topics};
 use weir::{Pipeline, Stream};
-use weir_dialect::{Type, to_text};
+use weir_dialect::{SqlState, Type, to_text};
 use weir_engine::{BatchOperator, BatchOutput, Maps};
 use weir_runtime::faults::planted;
 use weir_sql::views::StoredView;
+use weir_views::{Changes, Failure};
 
 use crate::exchange::{BUCKETS, bucket_of, deliver};
 use crate::publish::Edits;
@@ -20,6 +22,8 @@ use crate::publish::Edits;
 const ROWS_AT_ONCE: usize = 1024;
 /// The highest `max_record_kib`. A row may join several of the largest records, and its key may repeat it.
 const LONGEST_RECORD_BYTES: usize = 16 << 20;
+/// Room for the number of a row's copy, in its key.
+const COPY_BYTES: usize = 32;
 /// The entry of a bucket that says which view all of its records are from.
 const VIEW: &[u8] = &[];
 
@@ -44,6 +48,26 @@ pub(crate) fn write(
         may_have_former: !planted("sink-keeps-rows-of-its-former-view"),
     });
     news.write_to(topics.topic(topic, |message: &Message| Ok(message.clone())).allowing(LONGEST_RECORD_BYTES));
+}
+
+/// Those of some rows of `view` whose records no topic would take.
+pub(crate) fn too_long(view: &StoredView, columns: &[ArrayRef]) -> Result<BTreeMap<usize, Failure>> {
+    let (texts, mut failures) = (columns.iter().map(to_text).collect::<Result<Vec<_>, _>>()?, BTreeMap::new());
+    let names: usize = view.columns.iter().map(|column| column.name.len() + COPY_BYTES).sum();
+    for row in 0..columns.first().map_or(0, |column| column.len()) {
+        // JSON makes at most six bytes of one, and both the key and the value may have it.
+        let values: usize = texts.iter().map(|texts| texts.as_string::<i32>().value(row).len()).sum();
+        if 12 * (names + values) <= LONGEST_RECORD_BYTES {
+            continue;
+        }
+        let alone = Changes { columns: columns.iter().map(|column| column.slice(row, 1)).collect(), weights: vec![1] };
+        let (key, value) = records(view, &Edits(alone))?.remove(0);
+        if key.len() + value.map_or(0, |value| value.len()) + COPY_BYTES > LONGEST_RECORD_BYTES {
+            let error = SqlState::LIMIT_EXCEEDED.error("a sink's record may have 16 MiB");
+            failures.insert(row, Failure::new(error, columns, row));
+        }
+    }
+    Ok(failures)
 }
 
 fn records(view: &StoredView, Edits(edits): &Edits) -> Result<Vec<Record>> {

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::{Bytes, BytesMut};
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, TableSchema};
 use weir::log::{Record, Rows};
-use weir::{SideOutput, Stream};
+use weir::{Key, SideOutput, Stream, Token, Tokenizer};
 use weir_columns::Malformed;
 use weir_engine::{BatchOperator, BatchOutput};
 use weir_runtime::faults::planted;
@@ -20,6 +21,7 @@ use weir_views::{Changes, Decoded, Source};
 use crate::catch_up::Batch;
 use crate::exchange::{Outbox, Parcel, deliver, unpack};
 use crate::graph::Graph;
+use crate::repeats;
 use crate::replay::Replayable;
 
 pub(crate) const REJECTS: &str = "rejects";
@@ -35,21 +37,21 @@ pub(crate) struct Read {
     row: Result<Row, String>,
 }
 
-struct Row {
+pub(crate) struct Row {
     /// The id of `dedup_by`, and then the values.
     bytes: Bytes,
     /// `None` if it has no id.
     id_bytes: Option<usize>,
-    about: About,
+    pub about: About,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct About {
+pub(crate) struct About {
+    pub partition: u32,
+    pub offset: i64,
+    pub is_history: bool,
     weight: i64,
-    is_history: bool,
     appended_ms: Option<i64>,
-    /// Each reading of the topic has ids of its own, and is known by the round in which it began.
-    reading: u64,
 }
 
 pub(crate) struct Reject {
@@ -66,14 +68,9 @@ pub(crate) fn read(graph: &Graph<'_>, part: usize, source: &Source, rejects: &Si
     let replayable = Replayable { topic, catch_up: catch_up.clone(), part, fingerprints: Default::default() };
     let (topic, append_time) = (Rc::<str>::from(source.topic.as_str()), pipeline.append_time());
     let sort = move |Read { partition, offset, is_history, row }| {
-        let duty = catch_up.duty(part);
-        let is_history = is_history && !duty.is_behind;
-        let reading =
-            if is_history && !planted("history-is-taken-for-repeats") { catch_up.round() } else { duty.added };
+        let is_history = is_history && !catch_up.duty(part).is_behind;
         match row {
-            Ok(row) => {
-                Some(Ok(Row { about: About { is_history, reading, appended_ms: append_time(), ..row.about }, ..row }))
-            }
+            Ok(row) => Some(Ok(Row { about: About { is_history, appended_ms: append_time(), ..row.about }, ..row })),
             // It was listed when it was first read.
             Err(_) if is_history => None,
             Err(reason) => Some(Err(Reject { topic: topic.clone(), partition, offset, reason })),
@@ -81,17 +78,30 @@ pub(crate) fn read(graph: &Graph<'_>, part: usize, source: &Source, rejects: &Si
     };
     let mut rows = pipeline.source(&source.topic, replayable).flat_map(sort).divert_errors(rejects);
     if let Some(dedup) = &source.dedup {
-        let without_ids = pipeline.side_output();
-        let with_ids =
-            rows.map(|row| if row.id_bytes.is_some() { Ok(row) } else { Err(row) }).divert_errors(&without_ids);
-        let parcels =
-            with_ids.process_batches(&format!("ids of {}", source.topic), |_| SendingById(Outbox::new(pipeline)));
-        let arrived = deliver(parcels).flat_map(|(_, parcel)| rows_in(&parcel));
-        let first = arrived.dedup_in_place(&source.topic, |row| Some(row.about.reading), dedup.horizon);
-        rows = first.map(|(_, row)| row).merge(without_ids.into_stream());
+        rows = drop_repeats(graph, part, &source.topic, dedup.horizon, rows);
     }
     let (types, full_rows) = (graph.plan.nodes[part].types.clone(), graph.batch_rows());
     rows.process_batches(&graph.label(part), |_| Gather { types, full_rows, rows: Vec::new(), bytes: Vec::new() })
+}
+
+fn drop_repeats(graph: &Graph<'_>, part: usize, topic: &str, horizon: Duration, rows: Stream<Row>) -> Stream<Row> {
+    let ([without_ids, history, repeats], catch_up) =
+        ([(); 3].map(|()| graph.pipeline.side_output()), graph.catch_up.clone());
+    let divert = |rows: Stream<Row>, to: &SideOutput<Row>, is_diverted: fn(&Row) -> bool| {
+        rows.map(move |row| if is_diverted(&row) { Err(row) } else { Ok(row) }).divert_errors(to)
+    };
+    let send = |rows: Stream<Row>, what: &str, token: Placing| {
+        let sending = Sending { outbox: Outbox::new(graph.pipeline), token };
+        deliver(rows.process_batches(&format!("{what} of {topic}"), |_| sending)).flat_map(|(_, it)| rows_in(&it))
+    };
+    let with_ids = divert(rows, &without_ids, |row| row.id_bytes.is_none());
+    let news = divert(with_ids, &history, |row| row.about.is_history && !planted("history-is-taken-for-repeats"));
+    // A source that is changed judges all records again, with ids of its own.
+    let round = move |_: &Row| Some(catch_up.duty(part).added);
+    let first = send(news, "ids", Row::token_of_id).dedup_in_place(topic, round, horizon, &repeats);
+    let others = send(repeats.into_stream().merge(history.into_stream()), "offsets", Row::token_of_partition);
+    let counted = repeats::sift(graph, part, topic, others.map(|(_, (_, row))| row));
+    first.map(|(_, row)| row).merge(without_ids.into_stream().merge(counted))
 }
 
 /// With room for the next rows, so that they need no allocation each.
@@ -127,7 +137,7 @@ impl Read {
             }
             let id_bytes = id.map(|_| room.len());
             room.extend_from_slice(row);
-            let about = About { weight, is_history: false, appended_ms: None, reading: 0 };
+            let about = About { partition, offset, is_history: false, weight, appended_ms: None };
             Row { bytes: room.split().freeze(), id_bytes, about }
         });
         Read { partition, offset, is_history: false, row }
@@ -138,12 +148,25 @@ impl Row {
     fn split(&self) -> (&[u8], &[u8]) {
         self.bytes.split_at(self.id_bytes.unwrap_or(0))
     }
+
+    fn token_of_id(&self, tokenizer: &Tokenizer) -> Token {
+        tokenizer.bytes(self.split().0)
+    }
+
+    fn token_of_partition(&self, tokenizer: &Tokenizer) -> Token {
+        self.about.partition.token(tokenizer)
+    }
 }
 
-/// Sends each row to the worker that owns its id.
-struct SendingById(Outbox);
+type Placing = fn(&Row, &Tokenizer) -> Token;
 
-impl BatchOperator for SendingById {
+/// Sends each row to the worker that owns its token.
+struct Sending {
+    outbox: Outbox,
+    token: Placing,
+}
+
+impl BatchOperator for Sending {
     type Input = Row;
     type Output = Parcel;
 
@@ -154,13 +177,13 @@ impl BatchOperator for SendingById {
             message.clear();
             message = postcard::to_extend(&row.about, message)?;
             message.extend_from_slice(values);
-            self.0.add(self.0.tokenizer.bytes(id), id, &message, output);
+            self.outbox.add((self.token)(&row, &self.outbox.tokenizer), id, &message, output);
         }
         Ok(())
     }
 
     fn end_epoch(&mut self, output: &BatchOutput<Parcel>) -> Result<()> {
-        self.0.send_all(output);
+        self.outbox.send_all(output);
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod judge;
+mod repeats;
 mod stories;
 mod storm;
 mod trial;

@@ -41,7 +41,7 @@ async fn sink_by_key(trial: &Trial) -> Vec<Record> {
     records
 }
 
-async fn keep_log_for(trial: &Trial, age_ms: u64) {
+pub async fn keep_log_for(trial: &Trial, age_ms: u64) {
     let edit = |settings: &weir_catalog::settings::Settings| {
         let mut settings = settings.clone();
         settings.log.retention = Retention { age_ms, ..Retention::default() };
@@ -138,6 +138,28 @@ fn a_sink_may_write_a_larger_record_than_a_producer() {
         trial.send("notes", [note(1, &text)]).await;
         let row = format!("{{\"note\":{text}}}");
         assert!(sink_by_key(&trial).await == [(row.clone(), Some(row))]);
+    });
+}
+
+#[test]
+fn a_row_that_is_too_long_for_its_sink_fails_its_view_until_it_is_corrected_or_the_sink_is_removed() {
+    check_seeds(0..1, async |simulation| {
+        let job = on_notes("SELECT repeat(chr(2), note::int) AS text FROM notes");
+        let trial = Trial::start(&simulation, settings(), &job).await;
+        trial.send("notes", [note(1, "0"), note(2, "1500000")]).await;
+        let error = trial.view("shares").await.unwrap_err();
+        assert!(error.message.contains("a sink's record may have 16 MiB, for the row ("), "{error}");
+        assert_eq!(sink_by_key(&trial).await, []);
+
+        trial.send("notes", [note(2, "1")]).await;
+        assert_eq!(trial.view("shares").await.unwrap(), ["", "\u{2}"]);
+        let rows = [r#"{"text":""}"#, r#"{"text":"\u0002"}"#];
+        assert_eq!(sink_by_key(&trial).await, rows.map(|row| (row.to_owned(), Some(row.to_owned()))));
+
+        trial.send("notes", [note(3, "1500000")]).await;
+        assert_eq!(trial.view("shares").await.err(), Some(error));
+        trial.upgrade(job.rsplit_once(';').unwrap().0).await.unwrap();
+        assert_eq!(trial.view("shares").await.unwrap().len(), 3);
     });
 }
 

@@ -135,7 +135,12 @@ fn planted_bugs_are_caught() {
     ] {
         PlantedBug::new(bug, "is wrong").assert_caught(0..8, async |simulation| storm(simulation, false).await);
     }
-    for bug in ["kept-part-takes-history", "history-is-taken-for-repeats", "state-gives-no-history"] {
+    for bug in [
+        "kept-part-takes-history",
+        "history-is-taken-for-repeats",
+        "history-keeps-its-repeats",
+        "state-gives-no-history",
+    ] {
         PlantedBug::new(bug, "is wrong").assert_caught(100..108, async |simulation| storm(simulation, true).await);
     }
 }

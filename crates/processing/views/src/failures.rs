@@ -22,7 +22,8 @@ pub struct Failure {
 pub type Failures = Vec<(Failure, i64)>;
 
 impl Failure {
-    pub(crate) fn new(error: SqlError, columns: &[ArrayRef], row: usize) -> Self {
+    /// That of one `row` of `columns`.
+    pub fn new(error: SqlError, columns: &[ArrayRef], row: usize) -> Self {
         let values = Vec::from_iter(columns.iter().map(|column| describe(&column.slice(row, 1))));
         Self { error, row: format!("({})", values.join(", ")) }
     }
