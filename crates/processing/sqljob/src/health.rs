@@ -86,7 +86,7 @@ pub(crate) fn judge(
     let ((here, workers), health, keying) = (pipeline.share(), Health::default(), catch_up.clone());
     let failures = deliver(failures.map(move |failed| (key_of(&keying, failed.0), failed)));
     let reports = failures.process_batches("failing rows", |setup| Counting {
-        counts: setup.maps("counts of failing rows"),
+        counts: setup.minor_maps("counts of failing rows"),
         first: BTreeMap::new(),
         changed: (0..catch_up.parts.len()).collect(),
         catch_up: catch_up.clone(),
@@ -136,7 +136,7 @@ impl BatchOperator for Counting {
     fn process(&mut self, failures: Vec<(String, Failed)>, _: &BatchOutput<Self::Output>) -> Result<()> {
         let names = failures.iter().map(|(_, (_, error, _))| postcard::to_stdvec(error));
         let names = names.collect::<Result<Vec<_>, _>>()?;
-        failures.iter().zip(&names).for_each(|((key, _), name)| self.counts.will_get(key.clone(), name));
+        failures.iter().zip(&names).for_each(|((key, _), name)| self.counts.will_get(key, name));
         for ((key, (part, _, weight)), name) in failures.iter().zip(&names) {
             add(&mut self.counts, key, name, *weight)?;
             add(&mut self.counts, key, TOTAL, *weight)?;
@@ -148,7 +148,7 @@ impl BatchOperator for Counting {
     fn end_epoch(&mut self, output: &BatchOutput<Self::Output>) -> Result<()> {
         let changed = std::mem::take(&mut self.changed).into_iter().map(|part| (part, key_of(&self.catch_up, part)));
         let changed = Vec::from_iter(changed.filter(|(_, key)| self.counts.owns(key)));
-        changed.iter().for_each(|(_, key)| self.counts.will_get(key.clone(), TOTAL));
+        changed.iter().for_each(|(_, key)| self.counts.will_get(key, TOTAL));
         for (part, key) in changed {
             self.first.remove(&part);
             if self.counts.get(&key, TOTAL).is_some() {

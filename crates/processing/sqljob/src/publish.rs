@@ -135,7 +135,11 @@ pub(crate) fn show(
         has_answer,
         buffer: Inbox::default(),
         buffer_bytes,
-        maps: setup.maps(&output.view.table),
+        maps: if output.view.key.is_some() {
+            setup.minor_maps(&output.view.table)
+        } else {
+            setup.maps(&output.view.table)
+        },
         may_hold_any: !planted("held-changes-are-forgotten"),
     })
 }
@@ -199,7 +203,7 @@ impl Showing {
             reached("view-holds-changes-back");
             self.may_hold_any = true;
             let changes = || changes.iter().map(|(change, weight)| (Change(change), *weight));
-            changes().for_each(|(change, _)| self.maps.will_get(change.bucket(), change.name()));
+            changes().for_each(|(change, _)| self.maps.will_get(&change.bucket(), change.name()));
             changes().try_for_each(|(it, weight)| add(&mut self.maps, &it.bucket(), it.name(), weight).map(drop))?;
         }
         Ok(())
@@ -264,7 +268,7 @@ impl Showing {
             }
         } else {
             let changes = || ready.iter().map(|(it, weight)| (Change(it).bucket(), Change(it).split().1, *weight));
-            changes().for_each(|(bucket, row, _)| self.maps.will_get(bucket, &[&[COPIES], row].concat()));
+            changes().for_each(|(bucket, row, _)| self.maps.will_get(&bucket, &[&[COPIES], row].concat()));
             for (bucket, row, weight) in changes() {
                 let before = add(&mut self.maps, &bucket, &[&[COPIES], row].concat(), weight)?;
                 ensure!(before + weight >= 0, "by a bug in Weir it is wrong: it deletes a row that it lacks");

@@ -28,7 +28,7 @@ const ASK_FOR_EXPIRY_EVERY: Duration = Duration::from_secs(300);
 /// Takes repeats and history, each on the worker that owns its partition's number. Gives the history that has counted.
 pub(crate) fn sift(graph: &Graph<'_>, part: usize, topic: &str, rows: Stream<Row>) -> Stream<Row> {
     rows.process_batches(&format!("repeats of {topic}"), |setup| Repeats {
-        offsets: setup.maps(&format!("repeats of {}", graph.catch_up.parts[part].name)),
+        offsets: setup.minor_maps(&format!("repeats of {}", graph.catch_up.parts[part].name)),
         recent: BTreeMap::new(),
         in_hand: BTreeMap::new(),
         catch_up: graph.catch_up.clone(),

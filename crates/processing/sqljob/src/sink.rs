@@ -116,7 +116,7 @@ impl BatchOperator for News {
     type Output = Message;
 
     fn process(&mut self, records: Vec<(u16, Record)>, output: &BatchOutput<Message>) -> Result<()> {
-        records.iter().for_each(|(bucket, (key, _))| self.said.will_get(*bucket, key.as_bytes()));
+        records.iter().for_each(|(bucket, (key, _))| self.said.will_get(bucket, key.as_bytes()));
         for (bucket, (key, value)) in records {
             let said = self.said.get(&bucket, key.as_bytes());
             let said = said.as_deref().map(postcard::from_bytes::<(&str, &str)>).transpose()?;
@@ -136,7 +136,7 @@ impl BatchOperator for News {
         }
         let (mut buckets, view) = (Vec::from_iter(0..BUCKETS), Vec::from(self.view.clone()));
         buckets.retain(|bucket| self.said.owns(bucket));
-        buckets.iter().for_each(|&bucket| self.said.will_get(bucket, VIEW));
+        buckets.iter().for_each(|bucket| self.said.will_get(bucket, VIEW));
         buckets.retain(|bucket| self.said.get(bucket, VIEW).as_ref() != Some(&view));
         for bucket in buckets {
             self.said.set(&bucket, VIEW, Some(&view));

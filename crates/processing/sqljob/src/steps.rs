@@ -249,7 +249,7 @@ impl Entries for State {
     }
 
     fn will_get(&mut self, key: &[u8], name: &[u8]) {
-        self.maps.will_get(key.into(), name);
+        self.maps.will_get(copied(key, &mut self.key), name);
     }
 
     fn will_scan(&mut self, key: &[u8], names: Names<'_>, backward: bool, most: usize) {

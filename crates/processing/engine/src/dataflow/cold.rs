@@ -1,6 +1,7 @@
 //! State in sorted files, as checkpoints and tools see it: archives, ordered maps, and the ids of `dedup_by`.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 
 use anyhow::Result;
@@ -24,8 +25,8 @@ pub(crate) struct Cold<K, V> {
     pub archive: RefCell<Archive<K, V>>,
     pub context: Rc<Context>,
     pub options: ArchiveOptions,
-    /// Archives in one pool have the memory of one archive between them. This is its place there, and the pool's size.
-    pool: (usize, Rc<Cell<usize>>),
+    /// Archives in one pool have the memory of one archive between them. These are its shares, and how many there are.
+    pool: (Range<usize>, Rc<Cell<usize>>),
     names: Option<Names<K, V>>,
     on_import: OnceCell<Adapt<V>>,
     frozen: Cell<Option<(LocalBoxFuture<'static, ArchiveSnapshot>, i64)>>,
@@ -50,7 +51,7 @@ impl<K: Key, V: Data> Cold<K, V> {
             archive,
             context: context.clone(),
             options,
-            pool: (0, Rc::new(1.into())),
+            pool: (0..1, Rc::new(1.into())),
             names: None,
             on_import: OnceCell::new(),
             frozen: Cell::new(None),
@@ -70,7 +71,7 @@ impl<K: Key, V: Data> Cold<K, V> {
         Cold { names: Some(names), ..Cold::new(context, ArchiveKind::Maps, None) }
     }
 
-    pub fn in_pool(self, pool: (usize, Rc<Cell<usize>>)) -> Cold<K, V> {
+    pub fn in_pool(self, pool: (Range<usize>, Rc<Cell<usize>>)) -> Cold<K, V> {
         Cold { pool, ..self }
     }
 
@@ -103,7 +104,7 @@ impl<K: Key, V: Data> Saved for Cold<K, V> {
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> Result<()> {
         let (manifests, now) = self.decode(&descriptions)?;
         manifests.iter().try_for_each(|manifest| manifest.check_tokens::<K>(&self.context.tokenizer))?;
-        let memory = memory / self.pool.1.get();
+        let memory = memory / self.pool.1.get() * self.pool.0.len();
         // Every record asks these filters, so they are worth more than anything else that the memory could hold.
         let more = if matches!(self.options.kind, ArchiveKind::Expiring(_)) { memory / 2 } else { 0 };
         self.reopen(ArchiveOptions { memory_bytes: memory + more, ..self.options }, &manifests);
@@ -129,11 +130,11 @@ impl<K: Key, V: Data> Saved for Cold<K, V> {
     }
 
     fn is_archive(&self) -> bool {
-        self.pool.0 == 0
+        self.pool.0.start == 0
     }
 
     fn memory_bytes(&self) -> usize {
-        self.archive.borrow().usage().memory_bytes
+        self.archive.borrow().memory_bytes()
     }
 
     fn archived(&self) -> ArchiveReport {

@@ -57,7 +57,12 @@ pub struct BatchSetup {
 impl BatchSetup {
     /// An ordered map of bytes for each key. Checkpoints know it by `name` alone, whatever the operator is called.
     pub fn maps<K: Key>(&self, name: &str) -> Maps<K> {
-        Maps::new(&self.pipeline, name)
+        Maps::new(&self.pipeline, name, 4)
+    }
+
+    /// The same with a quarter of the memory, for maps that usually hold little.
+    pub fn minor_maps<K: Key>(&self, name: &str) -> Maps<K> {
+        Maps::new(&self.pipeline, name, 1)
     }
 
     /// Lets the operator emit into `side_output`.

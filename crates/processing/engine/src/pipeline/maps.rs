@@ -31,6 +31,8 @@ pub type Names<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 pub struct Maps<K> {
     cold: Rc<Cold<K, Bytes>>,
     announced: Vec<Read<K>>,
+    /// Reads that are over, and whose room the next can use.
+    spare: Vec<Read<K>>,
     /// Whether the last call was an announcement. The first after any other call forgets those before it.
     is_announcing: bool,
     fetched: Vec<Fetched>,
@@ -44,14 +46,14 @@ enum Read<K> {
 }
 
 impl<K: Key> Maps<K> {
-    pub(super) fn new(pipeline: &Pipeline, name: &str) -> Maps<K> {
+    pub(super) fn new(pipeline: &Pipeline, name: &str, shares: usize) -> Maps<K> {
         // A job has many of these, and they must leave room for the filters of its `dedup_by`.
         let count = pipeline.dataflow().maps.clone();
-        let pool = (count.replace(count.get() + 1), count);
+        let pool = (count.replace(count.get() + shares)..count.get(), count);
         let cold = Rc::new(Cold::of_maps::<Bytes>(pipeline.context()).in_pool(pool));
         pipeline.add_state(name, cold.clone());
-        let (announced, is_announcing, fetched, name, accesses) = Default::default();
-        Maps { cold, announced, is_announcing, fetched, name, accesses }
+        let (announced, spare, is_announcing, fetched, name, accesses) = Default::default();
+        Maps { cold, announced, spare, is_announcing, fetched, name, accesses }
     }
 
     /// Whether this worker owns `key`.
@@ -60,13 +62,22 @@ impl<K: Key> Maps<K> {
     }
 
     /// Announces a [`Maps::get`].
-    pub fn will_get(&mut self, key: K, name: &[u8]) {
-        self.announce(Read::Entry(key, name.into()));
+    pub fn will_get(&mut self, key: &K, name: &[u8]) {
+        self.begin_to_announce();
+        self.announced.push(match self.spare.pop() {
+            Some(Read::Entry(mut key_room, mut name_room)) => {
+                key_room.clone_from(key);
+                name.clone_into(&mut name_room);
+                Read::Entry(key_room, name_room)
+            }
+            _ => Read::Entry(key.clone(), name.into()),
+        });
     }
 
     /// Announces a [`Maps::scan`].
     pub fn will_scan(&mut self, key: &K, names: Names<'_>, is_backward: bool, most: usize) {
-        self.announce(Read::Range { names: self.range(key, names), is_backward, most });
+        self.begin_to_announce();
+        self.announced.push(Read::Range { names: self.range(key, names), is_backward, most });
     }
 
     /// The value that `key` has under `name`.
@@ -130,12 +141,12 @@ impl<K: Key> Maps<K> {
         self.cold.archive.borrow().range::<Bytes>(key, (low.map(Vec::from), high.map(Vec::from)))
     }
 
-    fn announce(&mut self, read: Read<K>) {
+    fn begin_to_announce(&mut self) {
         if !std::mem::replace(&mut self.is_announcing, true) {
-            self.announced.clear();
+            self.spare.clear();
+            std::mem::swap(&mut self.spare, &mut self.announced);
             self.fetched.clear();
         }
-        self.announced.push(read);
     }
 
     fn access(&mut self, count: usize) {

@@ -18,6 +18,7 @@ use weir_runtime::faults::{planted, reached};
 
 use super::Lookup;
 use super::part::PartIndex;
+use super::pins::Pins;
 use super::position::{OwnedPosition, Position};
 use super::range::{self, Listener, Wanted};
 use super::run::{Piece, Run};
@@ -78,7 +79,7 @@ impl Fetched {
         let (mut kept, limit) = (Fetched::new(self.tree.clone(), None, true), self.small_value_limit());
         for position in later.map(OwnedPosition::get).take_while(|position| position.has_key_of(first)) {
             if matches!(self.tree.pins.borrow().get(position), Lookup::Found(value) if value.len() > limit) {
-                kept.add(position);
+                kept.add(position.into_owned());
             }
         }
         let of_ranges = self.kept.range((first.token, 0)..=(first.token, usize::MAX));
@@ -118,9 +119,9 @@ impl Fetched {
         self.tree.small_value_limit().max(if self.is_only_copy { NEVER_LARGE_BYTES } else { 0 })
     }
 
-    pub(super) fn add(&mut self, position: Position<'_>) {
-        self.tree.pins.borrow_mut().pin(position);
-        self.positions.push(position.into_owned());
+    pub(super) fn add(&mut self, position: OwnedPosition) {
+        self.tree.pins.borrow_mut().pin(position.get());
+        self.positions.push(position);
     }
 
     pub(super) async fn load(mut self, mut ranges: Vec<Wanted>) -> Fetched {
@@ -244,7 +245,7 @@ fn try_to_settle(tree: &Tree, position: Position<'_>, needs: &mut Needs, quota: 
             quota.answer_bytes = quota.answer_bytes.saturating_sub(value.len());
         }
         if answer != Lookup::NotInMemory {
-            tree.pins.borrow_mut().find(position).expect("a fetch's positions are pinned").answer = answer;
+            *tree.pins.borrow_mut().answer_mut(position).expect("a fetch's positions are pinned") = answer;
             quota.has_answer = true;
             return true;
         }
@@ -283,78 +284,4 @@ fn install_index(tree: &Tree, run: &Run, part: usize, bytes: &[u8]) -> Rc<PartIn
         tree.cache.borrow_mut().add_index(index.clone());
         index
     })
-}
-
-/// The positions that fetches are keeping in memory, by [`place_of`].
-#[derive(Default)]
-pub struct Pins(BTreeMap<(Token, u64, u64), Vec<Pin>>);
-
-/// All entries of one key's map have the same token and slot, so only their hashes tell them apart.
-#[inline]
-fn place_of(position: Position<'_>) -> (Token, u64, u64) {
-    (position.token, position.slot(), position.hash())
-}
-
-struct Pin {
-    key: Vec<u8>,
-    fetches: usize,
-    answer: Lookup<Vec<u8>>,
-}
-
-impl Pins {
-    pub fn get(&self, position: Position<'_>) -> Lookup<&[u8]> {
-        let mut pins = self.0.get(&place_of(position)).into_iter().flatten();
-        match pins.find(|pin| pin.key == position.key).map(|pin| &pin.answer) {
-            Some(Lookup::Found(value)) => Lookup::Found(value),
-            Some(Lookup::Absent) => Lookup::Absent,
-            Some(Lookup::NotInMemory) | None => Lookup::NotInMemory,
-        }
-    }
-
-    #[inline]
-    pub fn note_put(&mut self, position: Position<'_>, value: &[u8]) {
-        if let Some(pin) = self.find(position)
-            && !planted("archive-put-skips-pins")
-        {
-            pin.answer = Lookup::Found(value.to_vec());
-        }
-    }
-
-    #[inline]
-    fn find(&mut self, position: Position<'_>) -> Option<&mut Pin> {
-        self.0.get_mut(&place_of(position))?.iter_mut().find(|pin| pin.key == position.key)
-    }
-
-    fn pin(&mut self, position: Position<'_>) {
-        let pins = self.0.entry(place_of(position)).or_insert_with(|| Vec::with_capacity(1));
-        match pins.iter_mut().find(|pin| pin.key == position.key) {
-            Some(pin) => pin.fetches += 1,
-            None => pins.push(Pin { key: position.key.to_vec(), fetches: 1, answer: Lookup::NotInMemory }),
-        }
-    }
-
-    fn unpin(&mut self, position: Position<'_>) {
-        let Entry::Occupied(mut pins) = self.0.entry(place_of(position)) else {
-            panic!("{position:?} was released more often than fetched");
-        };
-        pins.get_mut().retain_mut(|pin| {
-            pin.fetches -= usize::from(pin.key == position.key);
-            pin.fetches > 0
-        });
-        if pins.get().is_empty() {
-            pins.remove();
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_pin_is_found_without_going_through_the_others_of_its_map() {
-        let mut pins = Pins::default();
-        (0..1000u32).for_each(|name| pins.pin(Position::new(Token(7), &name.to_be_bytes(), range::SLOT)));
-        assert_eq!(pins.0.values().map(Vec::len).max(), Some(1));
-    }
 }

@@ -12,7 +12,7 @@ use weir_catalog::Key;
 use super::position::{OwnedPosition, Position};
 use super::range::{self, SLOT, Wanted};
 use super::{Archive, Fetched, LARGEST_FETCH_BYTES, Lookup, Name, WORTH_A_FETCH_BYTES};
-use crate::encoding::{decode, encode};
+use crate::encoding::{decode, encode, encode_whole};
 use crate::{EncodingError, StateError};
 
 const BEFORE_NAME: u8 = 0;
@@ -41,7 +41,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     /// The value of the entry `name` of `key`, if memory knows.
     pub fn get_named(&mut self, key: &K, name: &impl Name) -> Result<Option<V>, Miss> {
         self.scratch.clear();
-        encode(key, &mut self.scratch);
+        encode_whole(key, &mut self.scratch);
         add_name(name, &mut self.scratch);
         let position = Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, SLOT);
         match self.tree.get(position, usize::MAX, |bytes| self.decode_value(bytes)) {
@@ -99,7 +99,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         let (mut fetched, mut ranges) = (Fetched::new(self.tree.clone(), Some(most_bytes), true), Vec::new());
         for Miss(missed) in misses {
             match missed {
-                Missed::Entry(position) => fetched.add(position.get()),
+                Missed::Entry(position) => fetched.add(position),
                 Missed::Range(wanted) => ranges.push(wanted),
             }
         }

@@ -20,6 +20,7 @@ mod map;
 mod merge;
 mod name;
 mod part;
+mod pins;
 mod position;
 mod range;
 mod released;
@@ -52,7 +53,8 @@ use self::schema::Schema;
 use self::tree::Tree;
 use crate::Storage;
 use crate::encoding::{
-    decode, encode, encoder_for_keys, encoder_for_values, expect_end, expect_end_or_note, is_checked_when_saved,
+    decode_whole, encode, encode_whole, encoder_for_keys, encoder_for_values, expect_end, expect_end_or_note,
+    is_checked_when_saved,
 };
 
 /// What is fetched is decoded in one go, which must not hold the worker up for long.
@@ -180,7 +182,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     #[inline]
     fn decode_value(&self, mut bytes: &[u8]) -> V {
         let check_rest = if self.checks.is_some() { expect_end_or_note::<V> } else { expect_end::<V> };
-        let value = decode(&mut bytes).and_then(|value| check_rest(bytes).map(|()| value));
+        let value = decode_whole(&mut bytes).and_then(|value| check_rest(bytes).map(|()| value));
         value.unwrap_or_else(|error| panic!("{error}"))
     }
 
@@ -212,13 +214,13 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         self.scratch.clear();
         match self.checks {
             Some((encode_key, _)) => encode_key(key, &mut self.scratch),
-            None => encode(key, &mut self.scratch),
+            None => encode_whole(key, &mut self.scratch),
         }
         add_name(&mut self.scratch);
         let key_bytes = self.scratch.len();
         match (value, self.checks) {
             (Some(value), Some((_, encode_value))) => encode_value(value, &mut self.scratch),
-            (Some(value), None) => encode(value, &mut self.scratch),
+            (Some(value), None) => encode_whole(value, &mut self.scratch),
             (None, _) => {}
         }
         let (key, value) = self.scratch.split_at(key_bytes);
@@ -259,7 +261,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         for (key, slot) in slots {
             self.scratch.clear();
             encode(key, &mut self.scratch);
-            fetched.add(Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, slot));
+            fetched.add(Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, slot).into_owned());
         }
         Box::pin(fetched.load(Vec::new()))
     }
@@ -279,6 +281,11 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     /// The archive writes the puts by itself, and may be used meanwhile. If the archive is dropped, the future never ends.
     pub fn snapshot(&mut self) -> impl Future<Output = ArchiveSnapshot> + use<K, V> {
         flush::snapshot(&self.tree)
+    }
+
+    /// [`ArchiveUsage::memory_bytes`], without the cost of the rest.
+    pub fn memory_bytes(&self) -> usize {
+        self.tree.memory_bytes()
     }
 
     /// Sizes and counters.

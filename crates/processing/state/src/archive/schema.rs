@@ -1,10 +1,12 @@
 //! What the untyped parts of an archive know of its types, and of how it is used.
 
+use std::any::TypeId;
+
 use serde::de::DeserializeOwned;
 use weir_catalog::{Key, Token, Tokenizer};
 
 use super::columns::{Field, fields_of};
-use crate::encoding::decode;
+use crate::encoding::{borrow_bytes, decode};
 use crate::{Shape, StateError, try_decode};
 
 /// How an archive is used, which decides what its filters hold. It must stay the same through restores.
@@ -36,7 +38,10 @@ impl Schema {
             key_fields: fields_of(&Shape::of::<K>()),
             value_fields: fields_of(&Shape::of::<V>()),
             tokenizer,
-            token: |tokenizer, bytes| Ok(try_decode::<K>(bytes).map_or_else(|| decode(bytes), Ok)?.token(tokenizer)),
+            token: |tokenizer, bytes| match TypeId::of::<K>() == TypeId::of::<Vec<u8>>() {
+                true => Ok(tokenizer.bytes(borrow_bytes(bytes)?)),
+                false => Ok(try_decode::<K>(bytes).map_or_else(|| decode(bytes), Ok)?.token(tokenizer)),
+            },
             key_type: std::any::type_name::<K>(),
         }
     }

@@ -12,8 +12,8 @@ use weir_runtime::faults::planted;
 use super::block::{Block, PageReader};
 use super::buffer::Buffer;
 use super::cache::Cache;
-use super::fetch::Pins;
 use super::part::PartIndex;
+use super::pins::Pins;
 use super::position::Position;
 use super::range::Gaps;
 use super::run::{Piece, Probe, Run, SavedRun};
@@ -195,10 +195,14 @@ impl Tree {
         self.counters.set(counters);
     }
 
-    pub fn usage(&self) -> ArchiveUsage {
+    pub fn memory_bytes(&self) -> usize {
         let buffered = self.active.borrow().memory_bytes() + self.frozen_bytes();
+        buffered + self.directory_bytes() + self.cache.borrow().memory_bytes()
+    }
+
+    pub fn usage(&self) -> ArchiveUsage {
         ArchiveUsage {
-            memory_bytes: buffered + self.directory_bytes() + self.cache.borrow().memory_bytes(),
+            memory_bytes: self.memory_bytes(),
             stored_bytes: self.runs.borrow().iter().map(|run| run.saved.bytes).sum(),
             runs: self.runs.borrow().len(),
             unmerged_bytes: compaction::unmerged_bytes(&self.runs.borrow()),

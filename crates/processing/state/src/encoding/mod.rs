@@ -11,6 +11,8 @@ mod encoder;
 #[cfg(test)]
 mod tests;
 
+use std::any::Any;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -49,6 +51,35 @@ fn try_encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(),
 #[inline]
 pub fn decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, StateError> {
     take(bytes).map_err(wrong_type::<T>)
+}
+
+/// Like [`encode`], but copies a `Vec<u8>` at once, which serde would hand over byte by byte.
+#[inline]
+pub(crate) fn encode_whole<T: Serialize + Any>(value: &T, out: &mut Vec<u8>) {
+    match (value as &dyn Any).downcast_ref::<Vec<u8>>() {
+        Some(bytes) => {
+            encode(&bytes.len(), out);
+            out.extend_from_slice(bytes);
+        }
+        None => encode(value, out),
+    }
+}
+
+/// The same for [`decode`].
+#[inline]
+pub(crate) fn decode_whole<T: DeserializeOwned + Any>(bytes: &mut &[u8]) -> Result<T, StateError> {
+    let mut value = None::<T>;
+    if let Some(value) = (&mut value as &mut dyn Any).downcast_mut::<Option<Vec<u8>>>() {
+        *value = Some(borrow_bytes(bytes)?.to_vec());
+    }
+    value.map_or_else(|| decode(bytes), Ok)
+}
+
+/// Takes a `Vec<u8>` from the front of `bytes`, without copying it.
+#[inline]
+pub(crate) fn borrow_bytes<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], StateError> {
+    let taken = try_decode::<usize>(bytes).and_then(|length| bytes.split_off(..length));
+    taken.ok_or_else(|| wrong_type::<Vec<u8>>(EncodingError::Truncated))
 }
 
 /// Like [`decode`], without the reason for a failure, and quicker for it: the value stays in registers.
