@@ -91,6 +91,11 @@ def key(table: str) -> str:
     return ", ".join(f"{prefix}_{word}" for word in words.split())
 
 
+def source(table: str, names: list[str]) -> str:
+    declared = ", ".join(f"{name} {columns(table)[name]} NOT NULL" for name in names)
+    return f"CREATE SOURCE {table} ({declared}, PRIMARY KEY ({key(table)})) WITH (topic = '{table}')"
+
+
 def statements(folder: Path, number: int, scale: float) -> tuple[list[str], str]:
     """The plain views that a query needs, and the query."""
     text = (folder / f"{number}.sql").read_text().replace("day (3)", "day").replace("revenue:s", "supplier_revenue")
@@ -214,12 +219,15 @@ def difference(expected: list[Row], found: list[Row]) -> str | None:
     return None
 
 
-def check(weir: Pipe | Cluster, oracle: duckdb.DuckDBPyConnection, queries: dict[str, str]) -> None:
+def check(
+    weir: Pipe | Cluster, oracle: duckdb.DuckDBPyConnection, queries: dict[str, str], sent: dict[str, list[str]]
+) -> None:
+    """Each table's records have the columns that are `sent`."""
     answered, began = set(), time.monotonic()
 
     def send(table: str, rows: str, is_delete: bool = False) -> None:
-        value = "NULL" if is_delete else "to_json(it)"
-        result = oracle.execute(f"SELECT to_json(struct_pack({key(table)})), {value} FROM (FROM {rows}) AS it")
+        value = "NULL" if is_delete else f"to_json(struct_pack({', '.join(sent[table])}))"
+        result = oracle.execute(f"SELECT to_json(struct_pack({key(table)})), {value} FROM (FROM {rows})")
         while records := result.fetchmany(100_000):
             weir.send(table, records)
 
@@ -273,6 +281,7 @@ def main() -> None:
     parser.add_argument("--weir", default="weir", help="the program, or - to ask the process that started this one")
     parser.add_argument("--up", default="", help="further options of weir up")
     parser.add_argument("--patience", type=float, default=3600, help="seconds for the job to catch up")
+    parser.add_argument("--queries", type=int, nargs="+", help="only these, with only the columns that they name")
     options = parser.parse_args()
 
     oracle, job, queries = duckdb.connect(config={"threads": 4, "autoinstall_known_extensions": False}), [], {}
@@ -281,18 +290,18 @@ def main() -> None:
         arguments = [str(options.folder / f"{table}.tbl"), columns(table) | {"nothing": "TEXT"}]
         oracle.execute(f"CREATE TABLE all_{table} AS SELECT * EXCLUDE nothing FROM {reader}", arguments)
         oracle.execute(f"CREATE TABLE {table} AS FROM all_{table} LIMIT 0")
-        declared = ", ".join(f"{name} {kind} NOT NULL" for name, kind in columns(table).items())
-        job.append(f"CREATE SOURCE {table} ({declared}, PRIMARY KEY ({key(table)})) WITH (topic = '{table}')")
     scale = oracle.execute("SELECT count(*) / 10000 FROM all_supplier").fetchall()[0][0]
-    for number in range(1, len(PARAMETERS) + 1):
+    for number in options.queries or range(1, len(PARAMETERS) + 1):
         views, queries[f"q{number}"] = statements(options.folder, number, scale)
         for view in views:
             oracle.execute(view)
         job += [*views, f"CREATE MATERIALIZED VIEW q{number} AS {queries[f'q{number}']}"]
-    text = ";\n".join(job) + ";\n"
+    named = " ".join([*job, *map(key, TABLES)])
+    sent = {table: [it for it in columns(table) if it in named or not options.queries] for table in TABLES}
+    text = ";\n".join([source(table, sent[table]) for table in TABLES] + job) + ";\n"
     (options.folder / "job.sql").write_text(text)
     with nullcontext(Pipe(text)) if options.weir == "-" else cluster(options, text) as weir:
-        check(weir, oracle, queries)
+        check(weir, oracle, queries, sent)
 
 
 if __name__ == "__main__":
