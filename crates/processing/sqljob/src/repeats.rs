@@ -72,7 +72,7 @@ impl BatchOperator for Repeats {
     fn process(&mut self, rows: Vec<Row>, output: &BatchOutput<Row>) -> Result<()> {
         for row in rows {
             let (partition, offset) = (row.about.partition, row.about.offset);
-            if !row.about.is_history {
+            if !row.about.is_history || planted("history-is-taken-for-repeats") {
                 self.recent.entry(partition).or_default().push(offset);
             } else if !self.was_dropped(partition, offset)? || planted("history-keeps-its-repeats") {
                 output.emit(row);

@@ -15,7 +15,6 @@ use weir::log::{Record, Rows};
 use weir::{Key, SideOutput, Stream, Token, Tokenizer};
 use weir_columns::Malformed;
 use weir_engine::{BatchOperator, BatchOutput};
-use weir_runtime::faults::planted;
 use weir_views::{Changes, Decoded, Source};
 
 use crate::catch_up::Batch;
@@ -95,7 +94,7 @@ fn drop_repeats(graph: &Graph<'_>, part: usize, topic: &str, horizon: Duration, 
         deliver(rows.process_batches(&format!("{what} of {topic}"), |_| sending)).flat_map(|(_, it)| rows_in(&it))
     };
     let with_ids = divert(rows, &without_ids, |row| row.id_bytes.is_none());
-    let news = divert(with_ids, &history, |row| row.about.is_history && !planted("history-is-taken-for-repeats"));
+    let news = divert(with_ids, &history, |row| row.about.is_history);
     // A source that is changed judges all records again, with ids of its own.
     let round = move |_: &Row| Some(catch_up.duty(part).added);
     let first = send(news, "ids", Row::token_of_id).dedup_in_place(topic, round, horizon, &repeats);

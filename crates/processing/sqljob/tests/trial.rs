@@ -35,7 +35,7 @@ pub fn settings() -> Settings {
     Settings { workers: 5, interval: Duration::from_secs(1), partitions: PARTITIONS, ..Settings::default() }
 }
 
-fn plan(statements: &str, earlier: &[(String, SqlJob)]) -> (String, SqlJob) {
+pub fn plan(statements: &str, earlier: &[(String, SqlJob)]) -> (String, SqlJob) {
     let statements = format!("{statements}; CREATE MATERIALIZED VIEW job_{} AS SELECT 1 AS one", earlier.len());
     let job = SqlJob::plan(&statements, earlier.last().map(|(_, job)| job), earlier.len() as u64).unwrap();
     (statements, SqlJob::load(&job.store()).unwrap())
@@ -44,6 +44,10 @@ fn plan(statements: &str, earlier: &[(String, SqlJob)]) -> (String, SqlJob) {
 impl Trial {
     pub async fn start(simulation: &Simulation, settings: Settings, statements: &str) -> Trial {
         let (statements, job) = plan(statements, &[]);
+        Trial::running(simulation, settings, statements, job).await
+    }
+
+    pub async fn running(simulation: &Simulation, settings: Settings, statements: String, job: SqlJob) -> Trial {
         let jobs = RefCell::new(vec![(statements, job.clone())]);
         let cluster = TestCluster::on_with(simulation.clone(), settings, move |pipeline| job.lay_out(pipeline)).await;
         let reader = Reader::new(simulation.host(), cluster.tool().meta, cluster.tool().store);
