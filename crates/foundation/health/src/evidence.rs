@@ -18,7 +18,7 @@ const DEVIATIONS: f64 = 3.0;
 /// The waits of the last `KEPT` rounds: for each pair of machines `M` that had any, whether one was late.
 #[derive(Clone, Debug, Default)]
 pub struct Evidence<M, const KEPT: usize> {
-    past: VecDeque<BTreeMap<[M; 2], bool>>,
+    past: VecDeque<Vec<([M; 2], bool)>>,
     current: BTreeMap<[M; 2], bool>,
 }
 
@@ -40,41 +40,50 @@ impl<M: Ord + Clone, const KEPT: usize> Evidence<M, KEPT> {
 
     /// What was noted since the last call holds for `count` rounds.
     pub fn end_rounds(&mut self, count: u32) {
-        self.past.extend(std::iter::repeat_n(std::mem::take(&mut self.current), count as usize));
+        let waits = Vec::from_iter(std::mem::take(&mut self.current));
+        self.past.extend(std::iter::repeat_n(waits, count as usize));
         self.past.drain(..self.past.len().saturating_sub(KEPT));
     }
 
     /// The machines without which no wait would have been late. The highest in `rank` goes first, and one with none stays.
     pub fn culprits<R: Ord>(&self, most: usize, rank: impl Fn(&M, Account) -> Option<R>) -> BTreeMap<M, Account> {
-        let mut culprits = BTreeMap::new();
+        let (mut culprits, mut others) = (BTreeMap::new(), self.late_waits());
         while culprits.len() <= most {
-            let accounts = self.accounts(|machine| culprits.contains_key(machine)).into_iter();
+            let accounts = others.iter().map(|(machine, waits)| (*machine, waits.account()));
+            let accounts = accounts.filter(|(_, account)| account.late_waits > 0);
             let ranked = accounts.filter_map(|(machine, account)| Some((rank(machine, account)?, machine, account)));
             let Some((_, machine, account)) = ranked.max_by(|one, other| one.0.cmp(&other.0)) else { return culprits };
             culprits.insert(machine.clone(), account);
+            for (round, end) in others.remove(machine).into_iter().flat_map(|waits| waits.other_ends) {
+                others.entry(end).and_modify(|waits| waits.by_round[round] -= 1);
+            }
         }
         // If it takes more than `most`, that is how the cluster is.
         BTreeMap::new()
     }
 
-    /// As they would be without the machines that are `taken_out`.
-    pub(crate) fn accounts(&self, taken_out: impl Fn(&M) -> bool) -> BTreeMap<&M, Account> {
-        let mut accounts = BTreeMap::<_, (Account, usize)>::new();
-        for (round, waits) in self.past.iter().enumerate() {
-            for end in late(waits).filter(|ends| !ends.iter().any(&taken_out)).flatten() {
-                let (account, late_in) = accounts.entry(end).or_default();
-                (account.late_waits, *late_in) = (account.late_waits + 1, round);
-            }
-            for (Account { debt, .. }, late_in) in accounts.values_mut() {
-                // The ceiling lets lateness that has ended be forgotten soon, however long it lasted.
-                *debt = if *late_in == round { PROOF.min(*debt + WEIGHT) } else { debt.saturating_sub(1) };
-            }
-        }
-        accounts.into_iter().map(|(machine, (account, _))| (machine, account)).collect()
+    pub(crate) fn account(&self, machine: &M) -> Account {
+        self.late_waits().get(machine).map(LateWaits::account).unwrap_or_default()
     }
 
-    pub(crate) fn forget(&mut self, machine: &M) {
-        self.past.iter_mut().chain([&mut self.current]).for_each(|it| it.retain(|ends, _| !ends.contains(machine)));
+    /// Among 250 machines there are over 100,000 waits, so they are gone through once, and not for each culprit.
+    fn late_waits(&self) -> BTreeMap<&M, LateWaits<'_, M>> {
+        let mut machines = BTreeMap::new();
+        let none = || LateWaits { by_round: vec![0; self.past.len()], other_ends: Vec::new() };
+        for (round, waits) in self.past.iter().enumerate() {
+            for (end, other_end) in late(waits).flat_map(|[one, other]| [(one, other), (other, one)]) {
+                let waits = machines.entry(end).or_insert_with(none);
+                waits.by_round[round] += 1;
+                waits.other_ends.push((round, other_end));
+            }
+        }
+        machines
+    }
+
+    /// Forgets all waits but those whose ends `are_kept`.
+    pub(crate) fn retain(&mut self, are_kept: impl Fn(&[M; 2]) -> bool) {
+        self.past.iter_mut().for_each(|waits| waits.retain(|(ends, _)| are_kept(ends)));
+        self.current.retain(|ends, _| are_kept(ends));
     }
 
     /// Whether some links of `machine` have just been late every time, and the others never. A link that is narrow or
@@ -90,18 +99,37 @@ impl<M: Ord + Clone, const KEPT: usize> Evidence<M, KEPT> {
 
     /// Whether a wait in the last round was late that had no machine at either end which `is_culprit`.
     pub(crate) fn is_late_without(&self, is_culprit: impl Fn(&M) -> bool) -> bool {
-        self.past.back().into_iter().flat_map(late).any(|ends| !ends.iter().any(&is_culprit))
+        self.past.back().is_some_and(|waits| late(waits).any(|ends| !ends.iter().any(&is_culprit)))
     }
 
     /// Counts the waits whose ends `are_wanted`.
     pub(crate) fn count(&self, are_wanted: impl Fn(&[M; 2]) -> bool) -> Count {
         let waits = self.past.iter().flatten().filter(|(ends, _)| are_wanted(ends));
-        Count { all: waits.clone().count(), late: waits.filter(|(_, is_late)| **is_late).count() }
+        waits.fold(Count::default(), |sum, (_, is_late)| Count {
+            all: sum.all + 1,
+            late: sum.late + usize::from(*is_late),
+        })
     }
 }
 
-fn late<M>(waits: &BTreeMap<[M; 2], bool>) -> impl Iterator<Item = &[M; 2]> {
-    waits.iter().filter(|(_, is_late)| **is_late).map(|(ends, _)| ends)
+fn late<M>(waits: &[([M; 2], bool)]) -> impl Iterator<Item = &[M; 2]> {
+    waits.iter().filter(|(_, is_late)| *is_late).map(|(ends, _)| ends)
+}
+
+/// The late waits that one machine was an end of.
+struct LateWaits<'a, M> {
+    /// How many of each round no culprit explains.
+    by_round: Vec<u32>,
+    /// Each one's round and other end.
+    other_ends: Vec<(usize, &'a M)>,
+}
+
+impl<M> LateWaits<'_, M> {
+    fn account(&self) -> Account {
+        // The ceiling lets lateness that has ended be forgotten soon, however long it lasted.
+        let next = |debt: u32, late: &u32| if *late > 0 { PROOF.min(debt + WEIGHT) } else { debt.saturating_sub(1) };
+        Account { late_waits: self.by_round.iter().sum(), debt: self.by_round.iter().fold(0, next) }
+    }
 }
 
 impl Account {
@@ -127,5 +155,28 @@ impl Count {
     pub fn stands_out_from(self, others: Count) -> bool {
         let share = |count: Count, luck: f64| (count.late as f64 + luck) / count.all.max(1) as f64;
         share(self, 0.0) > f64::from(FACTOR) * share(others, DEVIATIONS * (others.late as f64).sqrt())
+    }
+}
+
+#[test]
+fn each_culprit_has_the_account_that_is_left_once_those_before_it_are_forgotten() {
+    let mut state = 1_u64;
+    let mut draw = |below: u64| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (state >> 33) % below
+    };
+    for machines in (1..20).cycle().take(200) {
+        let mut evidence = Evidence::<u64, 12>::default();
+        for _ in 0..draw(20) {
+            (0..draw(30)).for_each(|_| evidence.note([draw(machines), draw(machines)], draw(3) == 0));
+            evidence.end_rounds(1 + draw(2) as u32);
+        }
+        let rank = |account: Account| (account.debt, account.late_waits);
+        let mut culprits = evidence.culprits(usize::MAX, |_, account| Some(rank(account)));
+        while let Some((highest @ (_, 1..), next)) = (0..machines).map(|it| (rank(evidence.account(&it)), it)).max() {
+            assert_eq!(culprits.remove(&next).map(rank), Some(highest));
+            evidence.retain(|ends| !ends.contains(&next));
+        }
+        assert!(culprits.is_empty());
     }
 }

@@ -178,26 +178,22 @@ impl Judge {
                 machine.silence = machine.silence.min(Some(self.presence.silence(session.id)));
             }
         }
-        (0..self.machines.len()).for_each(|id| self.follow_catalog(catalog, id));
+        self.follow_catalog(catalog);
         // A leader that is swamped hears from everybody less often.
         let usual = quantile(self.machines.iter().filter_map(|machine| machine.silence), 2);
         ticks(SILENT_MACHINE).max(usual.unwrap_or(0) * u64::from(FACTOR))
     }
 
-    fn follow_catalog(&mut self, catalog: &Catalog, id: MachineId) {
-        let machine = &mut self.machines[id];
-        let suspect = catalog.health.suspect(&machine.name);
-        let is_heard = machine.silence.is_some_and(|silence| silence < ticks(SILENT_MACHINE));
-        if machine.probation.as_ref().map(|probation| &probation.suspect) != suspect {
-            machine.pending_until = 0;
-        } else if machine.is_heard == is_heard {
-            return;
-        }
-        (machine.probation, machine.is_heard) = (suspect.cloned().map(Probation::new), is_heard);
-        // What it made others wait is explained now, and must count against nobody.
-        for resource in [Network, Processor, Disk].into_iter().filter(|it| !machine.is_peer(*it)) {
-            self.comparisons[resource].evidence.forget(&id);
-            self.comparisons[resource].latest.retain(|ends, _| !ends.contains(&id));
+    fn follow_catalog(&mut self, catalog: &Catalog) {
+        let have_changed = Vec::from_iter(self.machines.iter_mut().map(|machine| machine.follow_catalog(catalog)));
+        for resource in [Network, Processor, Disk] {
+            let has_left = |id: MachineId| have_changed[id] && !self.machines[id].is_peer(resource);
+            // What it made others wait is explained now, and must count against nobody.
+            if (0..self.machines.len()).any(has_left) {
+                let are_kept = |ends: &[MachineId; 2]| !ends.iter().copied().any(has_left);
+                self.comparisons[resource].evidence.retain(are_kept);
+                self.comparisons[resource].latest.retain(|ends, _| are_kept(ends));
+            }
         }
     }
 
@@ -207,6 +203,19 @@ impl Judge {
 }
 
 impl Machine {
+    /// Says whether its standing has changed.
+    fn follow_catalog(&mut self, catalog: &Catalog) -> bool {
+        let suspect = catalog.health.suspect(&self.name);
+        let is_heard = self.silence.is_some_and(|silence| silence < ticks(SILENT_MACHINE));
+        if self.probation.as_ref().map(|probation| &probation.suspect) != suspect {
+            self.pending_until = 0;
+        } else if self.is_heard == is_heard {
+            return false;
+        }
+        (self.probation, self.is_heard) = (suspect.cloned().map(Probation::new), is_heard);
+        true
+    }
+
     /// Whether it is compared with the others on `resource`.
     fn is_peer(&self, resource: Resource) -> bool {
         self.is_heard && self.probation.as_ref().is_none_or(|it| it.resource() == Disk && resource != Disk)

@@ -81,7 +81,7 @@ impl Probation {
         self.evidence.iter_mut().for_each(|evidence| evidence.end_rounds(1));
         let late = [Network, Processor].into_iter().filter_map(|resource| {
             let evidence = &self.evidence[resource];
-            let account = *evidence.accounts(|_| false).get(&id).filter(|account| account.is_suspicious())?;
+            let account = Some(evidence.account(&id)).filter(|account| account.is_suspicious())?;
             evidence.count(|_| true).stands_out_from(sound[resource]).then_some((resource, account.is_proof()))
         });
         let late = late.max_by_key(|(_, is_proof)| *is_proof);

@@ -45,12 +45,15 @@ impl Judge {
         let room = if slow == quota && quota > 0 { 1 } else { quota.saturating_sub(slow) };
         let room = room.min((peers + mended).saturating_sub(2));
         let (comparison, late_after) = (&self.comparisons[resource], self.late_after(resource));
+        let mut complaints = vec![0; self.machines.len()];
+        for suspect in (0..self.machines.len()).filter(|id| !self.machines[*id].is_peer(resource)) {
+            for (&[_, id], waited) in comparison.latest.range([suspect, 0]..[suspect + 1, 0]) {
+                complaints[id] += usize::from(*waited > late_after);
+            }
+        }
         let rank = |&id: &MachineId, account: Account| {
-            let of_suspects = (0..self.machines.len()).filter(|other| !self.machines[*other].is_peer(resource));
-            let complaints = of_suspects.filter(|other| comparison.latest.get(&[*other, id]) > Some(&late_after));
-            account
-                .is_suspicious()
-                .then(|| (account.late_waits, complaints.count(), self.machines[id].name != self.own_machine))
+            let rank = (account.late_waits, complaints[id], self.machines[id].name != self.own_machine);
+            account.is_suspicious().then_some(rank)
         };
         // Those that there is no room for are worked out too, or suspects would fail their probation for waiting for them.
         let mut culprits = comparison.evidence.culprits(room.max(quota).min(peers.saturating_sub(1)), rank);
