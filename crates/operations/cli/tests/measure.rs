@@ -57,6 +57,8 @@ fn two_parts_send_one_workload_through_the_loss_of_the_coordinator_with_its_disk
         assert!(0.0 < crossing && crossing < figure(&first, "/sent_bytes_per_reading"), "{purpose} in {first:#}");
     }
     assert!(figure(&first, "/dollars_per_billion_readings/total") > 0.0);
+    let [one_replica, all] = ["/log/bytes", "/log/disk_bytes"].map(|path| figure(&first, path));
+    assert!(figure(&first, "/readings") < one_replica && one_replica < all, "{first:#}");
     assert!(figure(&second, "/worst_lag_seconds") > 0.0 && second.get("roles").is_none());
     assert_eq!(figure(&first, "/series/0/machines"), 4.0);
     let last = first["series"].as_array().unwrap().last().unwrap();

@@ -202,6 +202,10 @@ impl Run<'_> {
                 break;
             }
         }
+        if let Some(monitor) = monitor {
+            let size = monitor.log_size().await;
+            self.series.borrow_mut().log = size;
+        }
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Serialize;
 use weir_clients::Offsets;
-use weir_cluster::Role;
+use weir_cluster::{LogSize, Role};
 use weir_oracle::Topic;
 
 use super::MeasureOptions;
@@ -61,6 +61,8 @@ struct ClusterFigures {
     sent: SentPerReading,
     /// As if all that the brokers wrote were kept. Nothing if no machine could count its traffic.
     dollars_per_billion_readings: Option<Price>,
+    /// What the whole log took when the run had ended.
+    log: Option<LogSize>,
     #[serde(flatten)]
     total: Cost,
 }
@@ -144,6 +146,7 @@ impl ClusterFigures {
             sent_by_purpose: totals[1].keys().map(|&purpose| (purpose, sent_for(purpose))).collect(),
             sent,
             dollars_per_billion_readings: (!totals[1].is_empty()).then_some(price),
+            log: series.log,
             total,
         })
     }

@@ -6,7 +6,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use serde::Serialize;
-use weir_cluster::{Config, MachineUsage, Observation, Role, Usage};
+use weir_cluster::{Config, LogSize, MachineUsage, Observation, Role, Usage};
 use weir_engine::report::{ArchiveReport, CheckpointReport, RecoveryReport};
 
 use super::tally::Tally;
@@ -45,6 +45,8 @@ pub(super) struct Series {
     /// A coordinator's history dies with it, so these are gathered at every sample.
     pub checkpoints: BTreeMap<u64, CheckpointReport>,
     pub recoveries: BTreeMap<i64, RecoveryReport>,
+    /// After the last point.
+    pub log: Option<LogSize>,
     latest: Option<Observation>,
     /// What the next point's rates count from.
     previous: Option<Sample>,
@@ -104,6 +106,7 @@ impl Series {
             sent: Vec::new(),
             checkpoints: BTreeMap::new(),
             recoveries: BTreeMap::new(),
+            log: None,
             latest: None,
             previous: None,
             slowest_checkpoint: None,

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use weir_catalog::extents::{Census, Health};
 use weir_catalog::ledger::CountRuns;
+use weir_catalog::log::{LogSize, MeasureLog};
 use weir_engine::report::JobReport;
 use weir_meta::Voters;
 use weir_runtime::Host;
@@ -88,6 +89,11 @@ impl<'a> Monitor<'a> {
             ledger_runs: ledger_runs.ok().and_then(Result::ok),
             job: job.map(|(_, report)| report),
         }
+    }
+
+    /// Unknown without a quorum. The voters' leader walks all of the log's extents for it, so ask seldom.
+    pub async fn log_size(&self) -> Option<LogSize> {
+        self.host.timeout(QUORUM_PATIENCE, self.voters.query(MeasureLog)).await.ok()?.ok()
     }
 
     async fn ask<T: DeserializeOwned>(&self, machine: &Machine, path: &str) -> Option<T> {
