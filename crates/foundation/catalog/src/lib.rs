@@ -61,6 +61,9 @@ pub struct Catalog {
     /// Which backup is running, and whether a final one has closed the cluster.
     #[serde(default)]
     pub backups: backups::Backups,
+    /// How often the settings have been written.
+    #[serde(default)]
+    settings_version: u64,
     /// The field that is new in the version which stands for the next release.
     #[serde(default)]
     rehearsals: u64,

@@ -333,7 +333,6 @@ queries! {
     extents::LastObject = 37,
     extents::ClaimedObjects = 38,
     extents::ForeignObjects = 39,
-    extents::SettingsVersion = 230,
     extents::DueOffloads = 231,
     extents::ListOffloaded = 232,
 
@@ -344,6 +343,7 @@ queries! {
     plan::PlanNews = 43,
     versions::ListBuilds = 59,
     settings::ReadSettings = 44,
+    settings::SettingsVersion = 230,
     extents::LoadOf = 45,
 
     // Tests.

@@ -126,6 +126,7 @@ impl Catalog {
             self.log.follow_settings(settings.log, settings.log_limits);
             self.ledger.retention = settings.ledger;
         }
+        self.settings_version += 1;
         self.extents.note_new_settings();
         self.revise_plan();
     }
@@ -140,5 +141,17 @@ impl Query for ReadSettings {
 
     fn answer(&self, catalog: &Catalog) -> Option<Settings> {
         catalog.plan.settings.clone()
+    }
+}
+
+/// Asks how often the settings have been written. Whoever asks this first, and for them second, has none older.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SettingsVersion;
+
+impl Query for SettingsVersion {
+    type Reply = u64;
+
+    fn answer(&self, catalog: &Catalog) -> u64 {
+        catalog.settings_version
     }
 }

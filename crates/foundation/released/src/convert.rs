@@ -37,7 +37,9 @@ pub(crate) fn catalog(old: &old::Catalog) -> Catalog {
 fn set_extents_apart(mut old: old::Catalog) -> (Tree, Unindexed) {
     old.extents.stores.iter_mut().for_each(|store| store.copies.clear());
     old.extents.repair_queue.clear();
-    let extents = (std::mem::take(&mut old.extents.extents), std::mem::take(&mut old.log.history.last_writes));
+    // All of its log is in flushes, which do not outlast their recoding.
+    let flushes = std::mem::take(&mut old.log.history.last_writes).into_iter().map(|(id, index)| (id, (index, false)));
+    let extents = (std::mem::take(&mut old.extents.extents), std::collections::BTreeMap::from_iter(flushes));
     let bytes = rmp_serde::to_vec_named(&extents).expect("a value can always be encoded");
     let mut tree = Tree::of(old);
     tree.each("extents", |extents| extents.set("repair_queue", Tree::empty_map()));

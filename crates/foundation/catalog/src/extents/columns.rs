@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{CopyId, CopyState, Extent, ExtentId, Extents, StoreId};
+use crate::log::LastWrite;
 use crate::paged::PagedMap;
 
 /// One id in 2^13 begins a piece.
@@ -28,6 +29,8 @@ pub(crate) struct Columns {
     /// And these for each extent of the log.
     log_ids: Differences,
     last_writes: Differences,
+    #[serde(default)]
+    outlast_recoding: Vec<bool>,
     /// The extents that may move to the bucket.
     #[serde(default)]
     settled: Differences,
@@ -42,7 +45,7 @@ pub(crate) struct Columns {
 #[derive(Default, Deserialize)]
 pub struct Unindexed {
     extents: PagedMap<ExtentId, Extent>,
-    pub(crate) last_writes: PagedMap<ExtentId, u64>,
+    pub(crate) last_writes: PagedMap<ExtentId, LastWrite>,
     #[serde(skip)]
     settled: PagedMap<ExtentId, ()>,
     #[serde(skip)]
@@ -75,7 +78,7 @@ impl Extents {
     pub(crate) fn columns_from(
         &self,
         first: ExtentId,
-        last_writes: &PagedMap<ExtentId, u64>,
+        last_writes: &PagedMap<ExtentId, LastWrite>,
     ) -> (Columns, Option<ExtentId>) {
         let begins_piece = |id: &ExtentId| id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15).leading_zeros() >= PIECE_BITS;
         let next = self.extents.iter_from(first).skip(1).map(|(id, _)| *id).find(begins_piece);
@@ -96,7 +99,8 @@ impl Extents {
         }
         for (id, last_write) in last_writes.iter_from(first).take_while(|(id, _)| is_inside(id)) {
             columns.log_ids.push(id.0);
-            columns.last_writes.push(*last_write);
+            columns.last_writes.push(last_write.command_index);
+            columns.outlast_recoding.push(last_write.outlasts_recoding);
         }
         for (id, ()) in self.offloads.settled.iter_from(first).take_while(|(id, _)| is_inside(id)) {
             columns.settled.push(id.0);
@@ -151,8 +155,9 @@ impl Unindexed {
             }
             self.extents.insert(id, extent);
         }
-        for (id, last_write) in columns.log_ids.numbers().zip(columns.last_writes.numbers()) {
-            self.last_writes.insert(ExtentId(id), last_write);
+        let mut outlast = columns.outlast_recoding.into_iter();
+        for (id, command_index) in columns.log_ids.numbers().zip(columns.last_writes.numbers()) {
+            self.last_writes.insert(ExtentId(id), LastWrite { command_index, outlasts_recoding: outlast.next()? });
         }
         for id in columns.settled.numbers().map(ExtentId) {
             self.extents.get(&id)?;

@@ -50,9 +50,7 @@ pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesFrom, DutiesSince, Duty, News, NewsFor};
 pub use fitness::{Fitness, UnfitStores};
 pub use objects::{AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, ForeignObjects, LastObject};
-pub use offload::{
-    DueOffloads, FinishOffload, ListOffloaded, NoteUpload, Offload, OffloadWork, PauseOffloads, SettingsVersion,
-};
+pub use offload::{DueOffloads, FinishOffload, ListOffloaded, NoteUpload, Offload, OffloadWork, PauseOffloads};
 pub use placement::Layout;
 pub use reading::{ListCopies, Locate, Location, Replica};
 pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};

@@ -39,7 +39,6 @@ pub(super) struct Offloads {
     pub bytes: u64,
     uploads: BTreeMap<ExtentId, Upload>,
     paused_by: BTreeSet<SessionId>,
-    settings_version: u64,
 }
 
 /// An object that has yet to be read back. This has a reference to it.
@@ -51,8 +50,8 @@ struct Upload {
 }
 
 impl Offloads {
-    fn is_open_to(&self, extent: ExtentId, settings_version: u64) -> bool {
-        let is_current = settings_version == self.settings_version && self.paused_by.is_empty();
+    fn is_open_to(&self, extent: ExtentId, has_current_settings: bool) -> bool {
+        let is_current = has_current_settings && self.paused_by.is_empty();
         self.settled.contains_key(&extent) && (is_current || planted("offload-ignores-settings"))
     }
 }
@@ -72,7 +71,6 @@ impl Extents {
 
     /// The settings may name another bucket now, which has none of the uploads.
     pub(crate) fn note_new_settings(&mut self) {
-        self.offloads.settings_version += 1;
         self.drop_uploads(|_| !planted("offload-ignores-settings"));
     }
 
@@ -101,18 +99,6 @@ impl Extents {
     fn drop_uploads(&mut self, is_dropped: impl Fn(&Upload) -> bool) {
         let dropped = Vec::from_iter(self.offloads.uploads.extract_if(.., |_, upload| is_dropped(upload)));
         dropped.into_iter().for_each(|(_, upload)| self.release(upload.object));
-    }
-}
-
-/// Asks how often the settings have been written. Whoever asks this first, and for them second, has none older.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct SettingsVersion;
-
-impl Query for SettingsVersion {
-    type Reply = u64;
-
-    fn answer(&self, catalog: &Catalog) -> u64 {
-        catalog.extents.offloads.settings_version
     }
 }
 
@@ -192,7 +178,7 @@ pub struct Offload {
     pub extent: ExtentId,
     /// The object.
     pub object: ExtentId,
-    /// The [version](SettingsVersion) of the settings that led the sender to the bucket.
+    /// The [version](crate::settings::SettingsVersion) of the settings that led the sender to the bucket.
     pub settings_version: u64,
 }
 
@@ -203,10 +189,10 @@ pub struct NoteUpload(pub Offload);
 impl Command for NoteUpload {
     type Reply = ();
 
-    fn apply(self, Catalog { extents, .. }: &mut Catalog, context: &Context) {
+    fn apply(self, Catalog { extents, settings_version: current, .. }: &mut Catalog, context: &Context) {
         let Offload { extent, object, settings_version } = self.0;
         let is_own = object.is_object() && extents.holds.contains(&(context.session, object));
-        if is_own && !extents.is_open(extent) && extents.offloads.is_open_to(extent, settings_version) {
+        if is_own && !extents.is_open(extent) && extents.offloads.is_open_to(extent, settings_version == *current) {
             extents.retain(object);
             let upload = Upload { object, uploader: context.session, noted_ms: context.running_ms };
             if let Some(earlier) = extents.offloads.uploads.insert(extent, upload) {
@@ -223,11 +209,11 @@ pub struct FinishOffload(pub Offload);
 impl Command for FinishOffload {
     type Reply = ();
 
-    fn apply(self, Catalog { extents, .. }: &mut Catalog, _: &Context) {
+    fn apply(self, Catalog { extents, settings_version: current, .. }: &mut Catalog, _: &Context) {
         let Offload { extent, object, settings_version } = self.0;
         let (bytes, offloads) = (extents.confirmed_bytes(extent), &mut extents.offloads);
         let is_noted = offloads.uploads.get(&extent).is_some_and(|upload| upload.object == object);
-        if !is_noted || !offloads.is_open_to(extent, settings_version) {
+        if !is_noted || !offloads.is_open_to(extent, settings_version == *current) {
             return reached("offload-is-refused");
         }
         reached("extent-is-offloaded");

@@ -49,6 +49,7 @@ pub use output::{
 };
 pub use producers::{NewProducer, ProducerId, Producers, Provenance};
 pub use recoding::{DueRecodings, LogSize, MeasureLog, Recode, RecodedRange, Recoding, StoredDictionary, Unmoved};
+pub(crate) use retention::LastWrite;
 pub use retention::Retention;
 pub use rules::{CountRefusals, DeclareInputs, Hazard, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS};
 pub use segments::{Compaction, DueRewrites, FULL_SEGMENT_BYTES, Rewrite, Rewriting};

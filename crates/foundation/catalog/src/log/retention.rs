@@ -23,8 +23,6 @@ use crate::paged::PagedMap;
 const MARKS: u64 = 128;
 /// Records that are this old and not recoded are a backlog, as after an upgrade.
 const BACKLOG_MS: u64 = 1_800_000;
-/// Set in the index of an extent's last write if it has recoded records, or others that are to stay there.
-const SETTLED: u64 = 1 << 63;
 /// One tick looks at so many of the log's extents, and lets go of so many.
 const SEARCHED_EXTENTS: usize = 65_536;
 const RELEASED_EXTENTS: usize = 256;
@@ -47,8 +45,8 @@ impl Default for Retention {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct History {
-    /// The extents that the log refers to, each with the index of the last command that wrote to it, and [`SETTLED`].
-    last_writes: PagedMap<ExtentId, u64>,
+    /// The extents that the log refers to.
+    last_writes: PagedMap<ExtentId, LastWrite>,
     bytes_written: u64,
     marks: VecDeque<Mark>,
     /// The `clock_ms` and `bytes_written` of the latest mark that was no spare, even if it is gone.
@@ -65,6 +63,15 @@ pub(super) struct History {
     /// The newest extent, and the command's index, when a page was last found unreadable. Only retention frees those up to it.
     #[serde(default)]
     in_doubt: (ExtentId, u64),
+}
+
+/// For how long the log needs one of its extents.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LastWrite {
+    /// That of the last command that wrote to it.
+    pub command_index: u64,
+    /// Whether it has recoded records, or others that are to stay there. Only retention frees it then.
+    pub outlasts_recoding: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -97,14 +104,15 @@ impl History {
     pub fn note_write(&mut self, extents: &mut Extents, chunk: Span, wasted_bytes: u64, command_index: u64) {
         // Each write counts for something, or no mark would follow it, and its extent could never expire.
         self.bytes_written += (chunk.length - wasted_bytes).max(1);
-        self.keep(extents, chunk.extent, command_index);
+        self.keep(extents, chunk.extent, LastWrite { command_index, outlasts_recoding: false });
     }
 
     /// Keeps `extent`, if it lives, for as long as the records before the goal.
     pub fn note_settled(&mut self, extents: &mut Extents, extent: ExtentId) {
         if let Some(goal) = self.goal.as_ref().filter(|_| extents.contains(extent)) {
             // An unreadable page may go beyond the goal.
-            self.keep(extents, extent, goal.command_index.max(self.in_doubt.1) | SETTLED);
+            let command_index = goal.command_index.max(self.in_doubt.1);
+            self.keep(extents, extent, LastWrite { command_index, outlasts_recoding: true });
         }
     }
 
@@ -114,10 +122,11 @@ impl History {
         }
     }
 
-    fn keep(&mut self, extents: &mut Extents, extent: ExtentId, write: u64) {
-        let last = self.last_writes.get(&extent).copied().unwrap_or_default();
-        if self.last_writes.insert(extent, (last & !SETTLED).max(write & !SETTLED) | (last | write) & SETTLED).is_none()
-        {
+    fn keep(&mut self, extents: &mut Extents, extent: ExtentId, write: LastWrite) {
+        let mut last = self.last_writes.get(&extent).copied().unwrap_or_default();
+        last.command_index = last.command_index.max(write.command_index);
+        last.outlasts_recoding |= write.outlasts_recoding;
+        if self.last_writes.insert(extent, last).is_none() {
             extents.retain(extent);
         }
     }
@@ -134,14 +143,15 @@ impl History {
     fn release_batch(&mut self, extents: &mut Extents) {
         let Some((expired, first)) = self.releasing.take() else { return };
         let mut unneeded = Vec::new();
-        for (searched, (&extent, &last_write)) in self.last_writes.iter_from(first).enumerate() {
+        for (searched, (&extent, last)) in self.last_writes.iter_from(first).enumerate() {
             if searched == SEARCHED_EXTENTS || unneeded.len() == RELEASED_EXTENTS {
                 self.releasing = Some((expired, extent));
                 break;
             }
             // A page is written after all that it covers, so its extent never goes too early.
-            let is_recoded = last_write <= self.reached.command_index && extent > self.in_doubt.0;
-            unneeded.extend((last_write & !SETTLED <= expired || is_recoded).then_some(extent));
+            let is_recoded =
+                !last.outlasts_recoding && last.command_index <= self.reached.command_index && extent > self.in_doubt.0;
+            unneeded.extend((last.command_index <= expired || is_recoded).then_some(extent));
         }
         for extent in unneeded {
             self.last_writes.remove(&extent);
@@ -155,11 +165,11 @@ impl Log {
         self.history.releasing.is_some()
     }
 
-    pub(crate) fn last_writes(&self) -> &PagedMap<ExtentId, u64> {
+    pub(crate) fn last_writes(&self) -> &PagedMap<ExtentId, LastWrite> {
         &self.history.last_writes
     }
 
-    pub(crate) fn set_last_writes(&mut self, last_writes: PagedMap<ExtentId, u64>) {
+    pub(crate) fn set_last_writes(&mut self, last_writes: PagedMap<ExtentId, LastWrite>) {
         self.history.last_writes = last_writes;
     }
 

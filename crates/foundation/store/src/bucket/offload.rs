@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::extents::{
-    BLOCK_BYTES, DueOffloads, ExtentId, FinishOffload, ListOffloaded, NoteUpload, Offload, PauseOffloads,
-    SettingsVersion, Span,
+    BLOCK_BYTES, DueOffloads, ExtentId, FinishOffload, ListOffloaded, NoteUpload, Offload, PauseOffloads, Span,
 };
-use weir_catalog::settings::{ReadSettings, Settings};
+use weir_catalog::settings::{ReadSettings, Settings, SettingsVersion};
 use weir_runtime::faults::{crash_point, planted};
 
 use super::{Bucket, ObjectError, PAGE, READS_IN_FLIGHT};
