@@ -13,7 +13,7 @@ use weir_runtime::Address;
 use weir_runtime::faults::planted;
 
 use crate::changes::{Change, Outcome, Registration};
-use crate::extents::{ExtentId, JoinAsStore, Layout, Span};
+use crate::extents::{ExtentId, JoinAsStore, Layout, Ownership, Span};
 use crate::job::Epoch;
 use crate::plan::Blueprint;
 use crate::sessions::{NodeId, Role, SessionId};
@@ -262,12 +262,13 @@ impl Catalog {
     ///
     /// Each machine works it out for itself. It begins a timeline that is named after the outcome, so machines
     /// that were given different backups or descriptions find that they do not share a history.
-    pub fn move_to(&mut self, founding: Found, stores: &BTreeMap<String, Address>) {
+    pub fn move_to(&mut self, founding: Found, stores: &BTreeMap<String, Address>, bucket: Ownership) {
         let latest = self.history.timelines.latest();
         self.end_sessions();
         (self.backups, self.health) = Default::default();
         self.incarnations.forget_folders();
         self.extents.forget_stores();
+        self.extents.set_ownership(bucket);
         self.plan.wanted = Blueprint { machines: founding.machines, resting: None };
         self.plan.settings = Some(founding.settings);
         (self.plan.in_force, self.plan.restart) = (self.plan.wanted.clone(), None);

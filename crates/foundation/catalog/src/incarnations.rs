@@ -4,7 +4,7 @@
 //! A former incarnation may have gone on beyond this catalog, and readers remember what it showed them. So after a loss
 //! one number, which is above all that it can have reached, says where epochs, offsets and objects go on.
 //!
-//! No catalog can know of its lost future. So the number exceeds every counter by [`STRIDE`], and that needs no clock.
+//! No catalog can know of its lost future. So the number exceeds every counter by `STRIDE`, and that needs no clock.
 //! Two incarnations that are made from one copy know nothing of each other either. The time of day puts those in order.
 //! If it is wrong they may be out of order, but are still far apart, so a reader of the one gets errors from the other.
 
@@ -12,6 +12,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::extents::Ownership;
 use crate::job::{Epoch, Generation};
 use crate::sessions::Role;
 use crate::timelines::VoterRuns;
@@ -85,6 +86,7 @@ impl Catalog {
         if self.job.generation > Generation(0) {
             self.job.generation = self.incarnations.first_generation();
         }
+        let ownership = self.extents.set_ownership(Ownership::Shared);
         if succession == Succession::NothingLost {
             return;
         }
@@ -93,7 +95,7 @@ impl Catalog {
         self.plan.membership.version.incarnation = number;
         self.incarnations.losses.push(Loss { epochs: EpochGap { after: kept, next: Epoch(number) }, ends });
         self.log.jump_to(first_offset(Epoch(number)));
-        self.extents.take_over_objects(number / EPOCHS_PER_OBJECT);
+        self.extents.inherit_objects(number / EPOCHS_PER_OBJECT, ownership);
         self.ledger.next_version();
         // A broker that has kept running would go on telling of the old ends.
         let brokers = Vec::from_iter(self.sessions.iter().filter(|it| it.node.role == Role::Log).map(|it| it.id));

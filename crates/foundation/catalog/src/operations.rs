@@ -235,6 +235,7 @@ commands! {
     // Objects.
     extents::AllocateObject = 47,
     extents::ClaimObjects = 48,
+    extents::TakeOverObjects = 310,
     extents::NoteUpload = 230,
     extents::FinishOffload = 231,
     extents::PauseOffloads = 232,
@@ -330,6 +331,7 @@ queries! {
 
     // Objects.
     extents::DeadObjects = 36,
+    extents::DeletableObjects = 310,
     extents::LastObject = 37,
     extents::ClaimedObjects = 38,
     extents::ForeignObjects = 39,

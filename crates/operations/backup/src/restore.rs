@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::backups::ReadClosure;
-use weir_catalog::extents::{ExtentId, ListCopies, Span};
+use weir_catalog::extents::{ExtentId, LastObject, ListCopies, Ownership, Span};
 use weir_catalog::incarnations::Succession;
 use weir_catalog::settings::Found;
 use weir_catalog::{Catalog, Query};
@@ -31,20 +31,27 @@ pub struct Restore<'a> {
     catalog: Catalog,
     /// That for which the backup is the final one, unless the new cluster is to jump anyway.
     closing: Option<u64>,
+    takes_over: bool,
 }
 
 impl Restore<'_> {
     /// Fails if the backup lacks a file. `stores` says where the store of each machine that has one will listen.
     ///
-    /// The settings of `cluster` may differ from the backup's only in where the outside systems are.
-    pub fn new<'a>(backup: &'a Backup, cluster: Found, stores: &BTreeMap<String, Address>) -> Result<Restore<'a>> {
+    /// The settings of `cluster` may differ from the backup's only in where the outside systems are. If it
+    /// `takes_over`, no other cluster will use its bucket's folder again.
+    pub fn new<'a>(
+        backup: &'a Backup,
+        cluster: Found,
+        stores: &BTreeMap<String, Address>,
+        takes_over: bool,
+    ) -> Result<Restore<'a>> {
         if let Some(flaw) = backup.missing().next() {
             return Err(explain_flaw(&backup.place, anyhow!(flaw)));
         }
         let mut catalog = backup.catalog.clone();
-        catalog.move_to(cluster, stores);
+        catalog.move_to(cluster, stores, if takes_over { Ownership::TakenOver } else { Ownership::Restored });
         let closing = final_closing(ReadClosure.answer(&backup.catalog), &backup.listing);
-        Ok(Restore { backup, catalog, closing: closing.map(|closing| closing.number) })
+        Ok(Restore { backup, catalog, closing: closing.map(|closing| closing.number), takes_over })
     }
 
     /// Takes a final backup as any other, and so leaves it to another cluster to go on without a jump.
@@ -126,6 +133,15 @@ impl Restore<'_> {
     /// Puts the cluster's objects into its bucket, unless that has them still.
     pub async fn fill_bucket(&self, objects: Rc<dyn Objects>) -> Result<()> {
         let Backup { place, listing, .. } = self.backup;
+        let last = weir_state::object_name(self.backup.cluster(), LastObject.answer(&self.catalog));
+        let (folder, location) = (last.split('/').next().unwrap_or_default(), objects.location());
+        let newer = objects.list(folder, Some(&last), 1).await.with_context(|| format!("cannot list {location}"))?;
+        ensure!(
+            newer.is_empty() || self.takes_over,
+            "{location} has objects of a cluster that went on from this backup, and the restored one would take its bucket \
+             away. Nothing was changed. If that cluster is gone for good, add --take-over. Otherwise name another prefix \
+             with --connections"
+        );
         let bucket = Place::bucket(&place.host, objects);
         let pieces = self.catalog.contents().filter(|span| span.extent.is_object()).flat_map(|it| listing.cover(it).0);
         self.run(pieces.map(async |(piece, blocks)| {

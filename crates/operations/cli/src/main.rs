@@ -97,6 +97,10 @@ enum Command {
     /// have seen, and machines that still have the former history are turned away. On real machines, stop all of them,
     /// run this on each, and then start them. See docs/runbook.md.
     Reincarnate(cluster::Reincarnate),
+    /// Let a reincarnated cluster delete what only the original needs in their bucket.
+    ///
+    /// Run this only if the original is gone for good: it loses its state, and its log in the bucket. See docs/s3.md.
+    TakeOver(cluster::TakeOver),
     /// Run one real machine's processes in the foreground, and restart those that die.
     Machine(cluster::Machine),
     /// Say whether `weir machine` would start and join its cluster. A machine asks this before a rolling restart.
@@ -163,6 +167,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::User(user) => user.run(),
         Command::Format(format) => format.run(),
         Command::Reincarnate(reincarnate) => reincarnate.run(),
+        Command::TakeOver(take_over) => take_over.run(),
         Command::Machine(machine) => machine.run(),
         Command::CheckMachine(machine) => machine.check(),
         Command::Role(role) => role.run(),

@@ -237,7 +237,7 @@ impl Vault {
         let stores =
             cluster.machines.iter().map(|it| (it.name().to_owned(), it.address(Cluster::STORE_PORT))).collect();
         let restore =
-            Restore::new(&backup, cluster.founding(settings), &stores).expect("the backup cannot be restored");
+            Restore::new(&backup, cluster.founding(settings), &stores, false).expect("the backup cannot be restored");
         let slots = Vec::from_iter(0..cluster.shape.voters());
         let succession = restore.claim(&slots).await.expect("the place takes a claim");
         if only_claims {

@@ -49,7 +49,10 @@ pub use columns::Unindexed;
 pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesFrom, DutiesSince, Duty, News, NewsFor};
 pub use fitness::{Fitness, UnfitStores};
-pub use objects::{AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, ForeignObjects, LastObject};
+pub use objects::{
+    AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, DeletableObjects, ForeignObjects, LastObject, Ownership,
+    TakeOverObjects,
+};
 pub use offload::{DueOffloads, FinishOffload, ListOffloaded, NoteUpload, Offload, OffloadWork, PauseOffloads};
 pub use placement::Layout;
 pub use reading::{ListCopies, Locate, Location, Replica};
@@ -92,6 +95,8 @@ pub struct Extents {
     /// The objects that were named after that one, alive or not.
     unclaimed_objects: BTreeSet<ExtentId>,
     last_copy: CopyId,
+    #[serde(default)]
+    inherited: objects::Inherited,
     #[serde(default)]
     spared: backups::Spared,
     #[serde(default)]

@@ -120,6 +120,9 @@ pub struct OffloadWork {
     pub rest: Option<ExtentId>,
     /// Whether this broker sweeps the bucket, because the cluster has no coordinator.
     pub sweeps: bool,
+    /// Whether it is to upload a flag, which stops the sweeps of a former incarnation.
+    #[serde(default)]
+    pub flags: bool,
 }
 
 impl Query for DueOffloads {
@@ -131,8 +134,9 @@ impl Query for DueOffloads {
         };
         let brokers = Vec::from_iter(sessions.up(Role::Log).filter(|broker| broker.is_fit()));
         let has_job = planned(Role::Coordinator) > 0 || job.latest.is_some();
-        let sweeps = !has_job && brokers.first().is_some_and(|first| first.id == self.broker);
-        let (mut work, offloads) = (OffloadWork { sweeps, ..OffloadWork::default() }, &extents.offloads);
+        let is_first = brokers.first().is_some_and(|first| first.id == self.broker);
+        let (sweeps, flags) = (is_first && !has_job, is_first && extents.lacks_flag());
+        let (mut work, offloads) = (OffloadWork { sweeps, flags, ..OffloadWork::default() }, &extents.offloads);
         if !offloads.paused_by.is_empty() {
             return work;
         }

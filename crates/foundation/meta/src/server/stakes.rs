@@ -38,7 +38,7 @@ impl Stake {
             FenceOutput(_) | PrepareOutput(_) | AbortOutput(_) => Stake::Housekeeping,
             NoteUpload(_) | FinishOffload(_) | PauseOffloads(_) => Stake::Housekeeping,
             CommitOutput(_) => Stake::Promise,
-            TookOver(_) => Stake::Promise,
+            TookOver(_) | TakeOverObjects(_) => Stake::Promise,
             // It gives the checkpoint whose transactions the coordinator will commit.
             BeginGeneration(_) => Stake::Telling,
             AddPartitions(_)
@@ -75,7 +75,7 @@ impl Stake {
             Glance(glance) if glance.0.is_empty() => Stake::Housekeeping,
             CommittedOffsets(_) | FindRecords(_) | Glance(_) | ReadView(_) | LatestCheckpoint(_)
             | ListSavepoints(_) | ListNamedEpochs(_) | DeadObjects(_) | Count(_) => Stake::Telling,
-            ListGroups(_) => Stake::Telling,
+            ListGroups(_) | DeletableObjects(_) => Stake::Telling,
             // Those who only look on, as the status does, ask these without a session.
             Survey(_) | Head(_) | JobState(_) if has_session => Stake::Telling,
             _ => Stake::Housekeeping,

@@ -62,6 +62,9 @@ impl Bucket {
             let work = self.meta.query(DueOffloads { broker: self.meta.session(), from }).await;
             let sweep = || self.host.spawn(self.clone().keep_sweeping(period * ROUNDS_BETWEEN_SWEEPS));
             sweeping = work.sweeps.then(|| sweeping.unwrap_or_else(sweep));
+            if work.flags && self.check().await.is_ok() {
+                self.claim().await;
+            }
             for (span, object) in work.steps {
                 let outcome = match object {
                     Some(object) => self.read_back(span, object, settings_version).await,

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use weir_catalog::extents::{DeadObjects, ExtentId, Span};
+use weir_catalog::extents::{DeadObjects, DeletableObjects, ExtentId, Span};
 use weir_runtime::faults::crash_point;
 
 use super::{Bucket, PAGE};
@@ -44,14 +44,14 @@ impl Bucket {
         }
     }
 
-    /// Deletes every object that is dead by now.
+    /// Deletes every object that is dead by now, but for those that a former incarnation may need.
     pub async fn sweep(&self) -> Swept {
         let (mut after, mut swept) = (None, Swept { pages: 1, kept: BTreeSet::new() });
         loop {
             let mut names = self.insist("list", 0, || self.objects.list(&self.folder, after.as_deref(), PAGE)).await;
             let listed: Vec<_> = names.iter().filter_map(|name| self.object_called(name)).collect();
             self.keep_away_from_copy(&listed).await;
-            let dead = self.meta.query(DeadObjects(listed.clone())).await;
+            let dead = self.meta.query(DeletableObjects(listed.clone())).await;
             swept.kept.extend(listed.into_iter().filter(|object| object.is_object() && !dead.contains(object)));
             if !dead.is_empty() {
                 self.meta.witnessed().await;

@@ -111,7 +111,23 @@ impl Reincarnate {
             say!("Marked {}.", folder.display())?;
         }
         say!("Once every machine is marked, start them. The cluster then {outcome}.")?;
+        if !self.nothing_lost {
+            say!("If it has a bucket, all that is there now stays until you run `weir take-over`.")?;
+        }
         Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct TakeOver {
+    #[command(flatten)]
+    target: weir_console::Target,
+}
+
+impl TakeOver {
+    pub fn run(self) -> Result<()> {
+        let () = self.target.client()?.post_idempotent(weir_cluster::bucket::TAKE_OVER_PATH, &())?;
+        Ok(say!("The bucket's folder is now this cluster's alone. The next sweep deletes all that it does not need.")?)
     }
 }
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use weir_cluster::{Config, LocalCluster};
 
-pub use self::machines::{Configure, Format, Machine, Reincarnate};
+pub use self::machines::{Configure, Format, Machine, Reincarnate, TakeOver};
 pub use self::up::{Up, tell_addresses};
 use crate::output::say;
 

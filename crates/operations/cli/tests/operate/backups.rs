@@ -266,6 +266,9 @@ fn a_job_with_state_in_a_bucket_is_backed_up_to_a_bucket_and_a_rehearsal_leaves_
     fail(&site.0, &format!("restore --dir rehearsal --from {place}"), "take its bucket away");
     fs::write(site.path("other.toml"), own.section().replace("some/job", "rehearsal")).unwrap();
     site.weir(&format!("restore --dir rehearsal --from {place} --machines 1 --connections other.toml"));
+    site.bill("rehearsal");
+    let again = format!("restore --dir second --from {place} --machines 1 --connections other.toml");
+    fail(&site.0, &again, "has objects of a cluster that went on from this backup");
     ["rehearsal", "original"].into_iter().for_each(|dir| (site.bill(dir), site.destroy(dir)).0);
     own.objects().into_iter().for_each(|object| fs::remove_file(object).unwrap());
     site.weir(&format!("restore --dir new --from {place} --machines 2 --take-over"));

@@ -379,10 +379,32 @@ fn a_restored_cluster_deletes_nothing_from_a_bucket_that_lacks_its_state_and_tak
         fs::copy(site.path("bucket").join(object.strip_prefix(server.bucket_folder()).unwrap()), object).unwrap();
     }
     site.bill("backup");
+    site.weir("take-over --dir backup");
     until("the lost objects to be swept", || !newer.iter().any(|object| object.exists()));
     site.weir("down --dir backup");
     site.start("original");
     site.await_problem("original", "is newer than the catalog");
+}
+
+#[test]
+fn a_reincarnated_copy_deletes_only_its_own_objects_and_the_original_can_go_on_without_it() {
+    let server = S3Server::start();
+    let site = with_connections(&server.section());
+    let shared = server.objects();
+    let of_copy = || Vec::from_iter(server.objects().into_iter().filter(|object| !shared.contains(object)));
+    site.copy("original", "copy");
+    site.weir("reincarnate --dir copy");
+    site.weir("up --dir copy");
+    site.bill("copy");
+    let earlier = of_copy();
+    until("a sweep", || !earlier.iter().all(|object| object.exists()));
+    site.weir("down --dir copy");
+    assert_eq!(shared.iter().find(|object| !object.exists() && !object.to_string_lossy().contains("0-sweep")), None);
+
+    site.start("original");
+    site.await_problem("original", "is newer than the catalog");
+    of_copy().into_iter().for_each(|object| _ = fs::remove_file(object));
+    site.bill("original");
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl<'a> Filling<'a> {
 
         let stores = config.machines_with(Role::Store).map(|it| (it.name.clone(), it.address(Role::Store))).collect();
         let founding = Found { settings: shared_settings, ..config.founding()? };
-        let mut restore = Restore::new(backup, founding.clone(), &stores)?;
+        let mut restore = Restore::new(backup, founding.clone(), &stores, options.takes_over)?;
         if options.jumps {
             restore.jump();
         }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::extract::State;
 use axum::{Extension, Json};
 use serde::Deserialize;
+use weir_cluster::bucket;
 use weir_cluster::idle::{self, Idle};
 use weir_cluster::job::{self, Found, KEEP_PATH, Lookup, Program, Release, Savepoint, Upgrade, Upgraded};
 use weir_cluster::machine::{PIECE_PATH, Piece};
@@ -22,6 +23,7 @@ pub(super) fn routes(routes: Routes) -> Routes {
         .change("/api/savepoints/take", take_savepoint)
         .change("/api/savepoints/delete", delete_savepoint)
         .change(idle::PATH, mark_idle)
+        .change(bucket::TAKE_OVER_PATH, take_over)
         .query("/api/lookup", look_up)
 }
 
@@ -77,6 +79,10 @@ async fn mark_idle(
     Body(request): Body<Idle>,
 ) -> Reply<BTreeSet<u32>> {
     Ok(Json(bridge.ask(async move |site| idle::mark(&site, intent, request).await).await??))
+}
+
+async fn take_over(State(bridge): State<Bridge>, Intended(intent): Intended, Body(()): Body<()>) -> Reply<()> {
+    Ok(Json(bridge.ask(async move |site| bucket::take_over(&site, intent).await).await??))
 }
 
 async fn look_up(

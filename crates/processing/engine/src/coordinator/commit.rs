@@ -67,7 +67,7 @@ impl Committer {
         let gap = self.environment.meta.query(ListGaps).await.epochs.pop();
         manifest.jumps_to = gap.map(|gap| gap.next).filter(|&next| next > manifest.epoch);
         if manifest.jumps_to.is_some() {
-            // The next sweep deletes what the former incarnation has written, which may be all that is still whole.
+            // The next sweep may delete what the former incarnation has written, and that may be all that is still whole.
             self.environment.check_objects(manifest.ends()).await.with_context(|| {
                 format!("the bucket lacks state of {}: restore it to the same time as the cluster", manifest.epoch)
             })?;
