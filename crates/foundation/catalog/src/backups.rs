@@ -232,7 +232,7 @@ impl Catalog {
             Doubt(_) | AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) | JoinAsStore(_) | StoreReady(_) => false,
             GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_) | FinishRepair(_) | AbandonRepair(_) => false,
             ClaimMoves(_) | Unpin(_) | SpareExtents(_) | CloseCluster(_) | ReopenCluster(_) => false,
-            NoteBackup(_) | AnnouncePoint(_) | ReportRoom(_) => false,
+            NoteBackup(_) | AnnouncePoint(_) | ReportRoom(_) | ReportObject(_) => false,
             // A copy's newest epoch may be older than one that its readers have seen.
             Pin(_) => self.incarnations.is_copy,
             Append(_) if planted("closed-cluster-takes-records") => false,

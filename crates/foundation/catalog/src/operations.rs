@@ -239,6 +239,7 @@ commands! {
     extents::NoteUpload = 230,
     extents::FinishOffload = 231,
     extents::PauseOffloads = 232,
+    extents::ReportObject = 311,
 
     // The plan.
     plan::ChangePlan = 49,
@@ -337,6 +338,7 @@ queries! {
     extents::ForeignObjects = 39,
     extents::DueOffloads = 231,
     extents::ListOffloaded = 232,
+    extents::LossOf = 311,
 
     // The plan.
     plan::ReadPlan = 40,

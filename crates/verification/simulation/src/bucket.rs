@@ -36,6 +36,7 @@ pub struct SimulatedBucket {
     cut_off: Rc<RefCell<Option<String>>>,
     refuses_deletes: Rc<Cell<bool>>,
     denies_objects: Rc<Cell<bool>>,
+    hidden: Rc<Cell<Option<ExtentId>>>,
     loses_state: Rc<Cell<bool>>,
     listing_time: Rc<Cell<Duration>>,
     gets: Rc<Cell<u64>>,
@@ -85,6 +86,7 @@ impl SimulatedBucket {
             cut_off: Rc::default(),
             refuses_deletes: Rc::default(),
             denies_objects,
+            hidden: Rc::default(),
             loses_state,
             listing_time,
             gets,
@@ -114,6 +116,11 @@ impl SimulatedBucket {
     /// Makes it answer every read as if there were no such object, or stop that.
     pub fn set_denies_objects(&self, denies_objects: bool) {
         self.denies_objects.set(denies_objects);
+    }
+
+    /// The same, for one object.
+    pub fn hide(&self, object: Option<ExtentId>) {
+        self.hidden.set(object);
     }
 
     /// Has another server take every new object, as if its writer knew an old address, or stops that.
@@ -214,9 +221,10 @@ impl Objects for SimulatedBucket {
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, ObjectError> {
         self.gets.update(|count| count + 1);
+        let is_hidden = self.hidden.get().is_some_and(|object| name.ends_with(&format!("{:016x}", object.0)));
         let name = name.to_owned();
         let object = self.serve(move |contents| contents.get(&name).cloned()).await?;
-        let Some(object) = object.filter(|_| !self.denies_objects.get()) else { return Ok(None) };
+        let Some(object) = object.filter(|_| !self.denies_objects.get() && !is_hidden) else { return Ok(None) };
         let within = |offset: u64| object.len().min(offset as usize);
         let mut bytes = object[within(range.start)..within(range.end)].to_vec();
         if !bytes.is_empty() && self.has_mishap() {

@@ -31,6 +31,9 @@ pub struct Health {
     /// How many more would move there, if the cluster has one.
     #[serde(default)]
     pub settled_extents: u64,
+    /// The names, within the cluster's folder, of the log's objects that a reader has found missing or damaged.
+    #[serde(default)]
+    pub lost_objects: Vec<String>,
     /// How many stores are up and have checked their disks.
     pub ready_stores: usize,
     /// How many stores take no new copies, for lack of space.
@@ -69,6 +72,7 @@ impl Query for Census {
             bytes: extents.bytes.wrapping_sub(extents.offloads.bytes),
             offloaded_bytes: extents.offloads.bytes,
             settled_extents: extents.offloads.settled.len() as u64,
+            lost_objects: extents.losses.keys().map(|object| format!("{:016x}", object.0)).collect(),
             ready_stores: extents.each_store().filter(|(id, _)| extents.is_ready(*id)).count(),
             full_stores: extents.stores.iter().filter(|store| store.is_full).count(),
         }

@@ -24,6 +24,7 @@ mod drain;
 mod duties;
 mod fitness;
 mod growth;
+mod losses;
 mod objects;
 mod offload;
 mod passes;
@@ -49,6 +50,7 @@ pub use columns::Unindexed;
 pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesFrom, DutiesSince, Duty, News, NewsFor};
 pub use fitness::{Fitness, UnfitStores};
+pub use losses::{LossOf, ObjectLoss, ReportObject};
 pub use objects::{
     AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, DeletableObjects, ForeignObjects, LastObject, Ownership,
     TakeOverObjects,
@@ -101,6 +103,8 @@ pub struct Extents {
     spared: backups::Spared,
     #[serde(default)]
     offloads: offload::Offloads,
+    #[serde(default)]
+    losses: losses::Losses,
     /// The copies that are being fetched.
     #[serde(default)]
     fetches: BTreeMap<CopyId, ExtentId>,

@@ -87,6 +87,7 @@ impl Extents {
     /// Lets go of what an extent that is dying has in the bucket.
     pub(super) fn forget_offload(&mut self, extent: ExtentId) {
         self.offloads.settled.remove(&extent);
+        self.losses.remove(&extent);
         if let Some(upload) = self.offloads.uploads.remove(&extent) {
             self.release(upload.object);
         }
@@ -99,6 +100,12 @@ impl Extents {
     fn drop_uploads(&mut self, is_dropped: impl Fn(&Upload) -> bool) {
         let dropped = Vec::from_iter(self.offloads.uploads.extract_if(.., |_, upload| is_dropped(upload)));
         dropped.into_iter().for_each(|(_, upload)| self.release(upload.object));
+    }
+}
+
+impl Catalog {
+    pub(super) fn serving_machines(&self, role: Role) -> usize {
+        self.plan.wanted.machines.iter().filter(|it| it.duty == Duty::Serving && it.roles.contains(&role)).count()
     }
 }
 
@@ -123,27 +130,36 @@ pub struct OffloadWork {
     /// Whether it is to upload a flag, which stops the sweeps of a former incarnation.
     #[serde(default)]
     pub flags: bool,
+    /// Bytes of objects that seem [lost](super::losses), and are to be read again.
+    #[serde(default)]
+    pub losses: Vec<Span>,
 }
 
 impl Query for DueOffloads {
     type Reply = OffloadWork;
 
-    fn answer(&self, Catalog { extents, sessions, plan, history, job, log, .. }: &Catalog) -> OffloadWork {
-        let planned = |role| {
-            plan.wanted.machines.iter().filter(|it| it.duty == Duty::Serving && it.roles.contains(&role)).count()
-        };
+    fn answer(&self, catalog: &Catalog) -> OffloadWork {
+        let Catalog { extents, sessions, history, job, log, .. } = catalog;
         let brokers = Vec::from_iter(sessions.up(Role::Log).filter(|broker| broker.is_fit()));
-        let has_job = planned(Role::Coordinator) > 0 || job.latest.is_some();
+        let has_job = catalog.serving_machines(Role::Coordinator) > 0 || job.latest.is_some();
         let is_first = brokers.first().is_some_and(|first| first.id == self.broker);
         let (sweeps, flags) = (is_first && !has_job, is_first && extents.lacks_flag());
         let (mut work, offloads) = (OffloadWork { sweeps, flags, ..OffloadWork::default() }, &extents.offloads);
+        let now_ms = history.running_ms();
+        let has_turn = |id: ExtentId, able: &[&&Session]| {
+            let turn = id.0.wrapping_add(now_ms / TURN_MS).checked_rem(able.len() as u64);
+            turn.is_some_and(|turn| able[turn as usize].id == self.broker)
+        };
+        for (&object, loss) in extents.losses.iter().filter(|_| self.from == ExtentId(0)) {
+            let able = Vec::from_iter(brokers.iter().filter(|broker| !loss.was_found_only_by(&broker.node.machine)));
+            work.losses.extend(has_turn(object, &able).then_some(loss.span));
+        }
         if !offloads.paused_by.is_empty() {
             return work;
         }
         // No producer may depend on the bucket.
         let with_sequences = LazyCell::new(|| BTreeSet::from_iter(log.references_of_sequences()));
-        let now_ms = history.running_ms();
-        let may_check_itself = planned(Role::Log) == 1 || planted("uploader-checks-itself");
+        let may_check_itself = catalog.serving_machines(Role::Log) == 1 || planted("uploader-checks-itself");
         for (searched, (&id, ())) in offloads.settled.iter_from(self.from).enumerate() {
             if searched == SEARCHED_EXTENTS || work.steps.len() == MOST_STEPS {
                 work.rest = Some(id);
@@ -165,8 +181,7 @@ impl Query for DueOffloads {
             if able.is_empty() && upload.is_none() {
                 able.extend(&brokers);
             }
-            let turn = id.0.wrapping_add(now_ms / TURN_MS).checked_rem(able.len() as u64);
-            if turn.is_some_and(|turn| able[turn as usize].id == self.broker) {
+            if has_turn(id, &able) {
                 let whole = Span { extent: id, offset: 0, length: extent.confirmed_bytes };
                 work.steps.push((whole, upload.map(|upload| upload.object)));
             }

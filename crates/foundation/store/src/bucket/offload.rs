@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::extents::{
-    BLOCK_BYTES, DueOffloads, ExtentId, FinishOffload, ListOffloaded, NoteUpload, Offload, PauseOffloads, Span,
+    BLOCK_BYTES, DueOffloads, ExtentId, FinishOffload, ListOffloaded, NoteUpload, Offload, PauseOffloads, ReportObject,
+    Span,
 };
 use weir_catalog::settings::{ReadSettings, Settings, SettingsVersion};
 use weir_runtime::faults::{crash_point, planted};
@@ -64,6 +65,11 @@ impl Bucket {
             sweeping = work.sweeps.then(|| sweeping.unwrap_or_else(sweep));
             if work.flags && self.check().await.is_ok() {
                 self.claim().await;
+            }
+            for span in work.losses {
+                if self.read_unless_failing(&[span]).await.is_ok() {
+                    self.meta.execute(ReportObject { span, is_sound: true }).await;
+                }
             }
             for (span, object) in work.steps {
                 let outcome = match object {

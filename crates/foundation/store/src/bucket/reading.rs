@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use weir_catalog::extents::{DeadObjects, ExtentId, Span};
+use weir_catalog::extents::{BLOCK_BYTES, DeadObjects, ExtentId, LossOf, ReportObject, Span};
 use weir_runtime::faults::{planted, reached};
 
 use super::{Bucket, ObjectError, READS_IN_FLIGHT};
@@ -34,11 +34,15 @@ struct Request {
 impl Bucket {
     /// The bytes of each span, in order, verified against their checksums. This waits for as long as the bucket is away.
     pub async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, ObjectError> {
+        self.read_or_locate_loss(spans).await.map_err(|(_, error)| error)
+    }
+
+    async fn read_or_locate_loss(&self, spans: &[Span]) -> Result<Vec<Bytes>, (Span, ObjectError)> {
         let mut outputs = vec![Vec::new(); spans.len()];
-        let fetch = async |request: Request| self.fetch(&request).await.map(|stored| (request, stored));
+        let fetch = async |request: Request| (self.fetch(&request).await, request);
         let mut replies = stream::iter(plan(spans)).map(fetch).buffered(READS_IN_FLIGHT);
-        while let Some(reply) = replies.next().await {
-            let (request, stored) = reply?;
+        while let Some((reply, request)) = replies.next().await {
+            let stored = reply.map_err(|error| (request.span(), error))?;
             for (place, piece) in &request.pieces {
                 blocks::decode(spans[*place], piece.start, request.cut(&stored, piece), &mut outputs[*place]);
             }
@@ -48,7 +52,9 @@ impl Bucket {
 
     /// The same, but of all that are under way while requests fail, only one waits. The others give up, so that they free
     /// what their callers need for reading from the stores. The cause is logged.
-    pub(crate) async fn read_unless_failing(&self, spans: &[Span]) -> Option<Vec<Bytes>> {
+    ///
+    /// The error has an object if this read has failed on it, and its loss is confirmed.
+    pub(crate) async fn read_unless_failing(&self, spans: &[Span]) -> Result<Vec<Bytes>, Option<ExtentId>> {
         let giving_up = async {
             while self.troubles.failing().is_none() || planted("offloaded-reads-never-give-up") {
                 self.host.sleep(LOOK_PERIOD).await;
@@ -57,11 +63,25 @@ impl Bucket {
                 self.host.sleep(LONGEST_TRIAL).await;
             }
         };
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
-            () = giving_up => None,
-            outcome = self.read_many(spans) => outcome.ok(),
+            () = giving_up => return Err(None),
+            outcome = self.read_or_locate_loss(spans) => outcome,
+        };
+        match outcome {
+            Ok(bytes) => Ok(bytes),
+            Err((span, _)) => Err(self.report_loss(span).await.then_some(span.extent)),
         }
+    }
+
+    /// Says whether the loss was confirmed already. Consumers retry without end, so only news becomes a command.
+    async fn report_loss(&self, span: Span) -> bool {
+        match self.meta.query(LossOf(span.extent)).await {
+            Some(loss) if loss.only_finder.is_none() => return true,
+            Some(loss) if loss.was_found_only_by(&self.meta.identity().machine) => {}
+            _ => self.meta.execute(ReportObject { span, is_sound: false }).await,
+        }
+        false
     }
 
     async fn fetch(&self, request: &Request) -> Result<Bytes, ObjectError> {
@@ -96,6 +116,11 @@ impl Bucket {
 }
 
 impl Request {
+    fn span(&self) -> Span {
+        let Range { start, end } = self.blocks;
+        Span { extent: self.object, offset: start * BLOCK_BYTES, length: (end - start) * BLOCK_BYTES }
+    }
+
     fn is_met_by(&self, stored: &[u8]) -> bool {
         self.pieces.iter().all(|(_, piece)| blocks::are_sound(self.object, piece.clone(), self.cut(stored, piece)))
     }

@@ -47,21 +47,30 @@ impl Store {
         }
         let Some((&extent, &object)) = objects.first_key_value() else { return outcome };
         let mut stored = outcome?.into_iter();
-        let Some(offloaded) = Box::pin(self.read_objects(spans, &objects)).await else {
-            let alive = self.directory.locate(objects.keys().copied().collect()).await;
-            let gone = objects.into_keys().find(|extent| !alive.contains_key(extent));
-            return Err(gone.map_or(ReadError::Offloaded { extent, object }, ReadError::Gone));
+        let mut offloaded = match Box::pin(self.read_objects(spans, &objects)).await {
+            Ok(offloaded) => offloaded.into_iter(),
+            Err(lost) => {
+                let alive = self.directory.locate(objects.keys().copied().collect()).await;
+                let gone = objects.keys().copied().find(|extent| !alive.contains_key(extent)).map(ReadError::Gone);
+                let lost =
+                    objects.keys().copied().find(|extent| Some(objects[extent]) == lost).map(ReadError::ObjectLost);
+                return Err(gone.or(lost).unwrap_or(ReadError::Offloaded { extent, object }));
+            }
         };
-        let mut offloaded = offloaded.into_iter();
         let next = |span: &Span| if objects.contains_key(&span.extent) { offloaded.next() } else { stored.next() };
         Ok(spans.iter().filter_map(next).collect())
     }
 
-    async fn read_objects(&self, spans: &[Span], objects: &BTreeMap<ExtentId, ExtentId>) -> Option<Vec<Bytes>> {
+    /// The error has the object that is lost, if that is its cause.
+    async fn read_objects(
+        &self,
+        spans: &[Span],
+        objects: &BTreeMap<ExtentId, ExtentId>,
+    ) -> Result<Vec<Bytes>, Option<ExtentId>> {
         reached("offloaded-extent-is-read");
         let in_object = |span: &Span| Some(Span { extent: *objects.get(&span.extent)?, ..*span });
         let spans = Vec::from_iter(spans.iter().filter_map(in_object));
-        self.current_bucket().await?.read_unless_failing(&spans).await
+        self.current_bucket().await.ok_or(None)?.read_unless_failing(&spans).await
     }
 
     async fn current_bucket(&self) -> Option<Bucket> {

@@ -49,6 +49,9 @@ pub enum ReadError {
         /// Its object.
         object: ExtentId,
     },
+    /// The extent has moved to the bucket, and another machine has found its object missing or damaged too.
+    #[error("{0} has moved to the bucket, which has lost or damaged it; put back the object that `weir status` names")]
+    ObjectLost(ExtentId),
 }
 
 /// Blocks of one span that are still to be read.

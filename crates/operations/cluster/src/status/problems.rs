@@ -18,6 +18,8 @@ use super::catalog::Catalog;
 use super::{LEADER_UNHEARD, OUT_OF_REACH, PROBE_PATIENCE, SLOW_CHECKPOINT, Status, UNASKED, VOTERS_REFUSE};
 use crate::{Config, Machine, Node, Peers, Process, Role};
 
+const MOST_NAMED_OBJECTS: usize = 5;
+
 impl Status {
     pub(super) fn examine_shape(&mut self, shape: &Blueprint) {
         self.flaws = shape.flaws();
@@ -85,6 +87,14 @@ impl Status {
         ];
         self.problems
             .extend(counts.iter().filter(|(count, _)| *count > 0).map(|(count, text)| format!("{count} {text}")));
+        let lost = &health.lost_objects;
+        if !lost.is_empty() {
+            self.problems.push(format!(
+                "The bucket has lost or damaged {} of the log's objects, so their records cannot be read. Put back {}.",
+                lost.len(),
+                lost[..lost.len().min(MOST_NAMED_OBJECTS)].join(", ")
+            ));
+        }
     }
 }
 

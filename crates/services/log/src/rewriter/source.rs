@@ -84,7 +84,9 @@ impl<'a> Source<'a> {
             match error.downcast_ref() {
                 // Unless the index still leads there, retention or another broker has overtaken the read.
                 Some(&ReadError::Gone(extent)) if gone.replace(extent) != Some(extent) => {}
-                Some(&ReadError::Gone(extent) | &ReadError::Corrupt { extent, .. }) => {
+                Some(
+                    &ReadError::Gone(extent) | &ReadError::Corrupt { extent, .. } | &ReadError::ObjectLost(extent),
+                ) => {
                     reached("log-passes-loss");
                     let offsets = entry.base_offset..entry.next_offset;
                     tracing::error!("offsets {offsets:?} of {:?} stay where they are: {error}", want.partition);

@@ -4,10 +4,11 @@ use bytes::Bytes;
 use futures::future::join_all;
 use weir_catalog::Tokenizer;
 use weir_catalog::extents::{Census, ExtentId, LastObject, ListOffloaded};
-use weir_catalog::log::Survey;
+use weir_catalog::log::{ConfigureTopic, MeasureLog, Survey};
 use weir_engine::Connections;
 use weir_engine::connections::S3;
 use weir_kafka::{Client, Consumer, Producer, TopicPartition};
+use weir_meta::Meta;
 use weir_simulation::{Administrator, Shape, Trial, story_with_offloaded_backups, story_with_offloading};
 use weir_simulator::{Machine, PlantedBug, Process, Simulation, check_seeds};
 
@@ -115,6 +116,56 @@ fn objects_that_are_missing_damaged_or_swapped_give_no_record_until_they_are_bac
     });
 }
 
+#[test]
+fn a_missing_object_is_reported_and_holds_up_no_recoding_and_can_come_back() {
+    let story = async |simulation: Simulation| {
+        let trial = offloading(&simulation).await;
+        let (cluster, bucket) = (&trial.cluster, &trial.cluster.bucket);
+        let object = simulation.pick(&cluster.query(ListOffloaded(ExtentId(0))).await.0).extent;
+        bucket.hide(Some(object));
+        keep_for_ever(&simulation, &trial).await;
+        simulation.sleep(MINUTE).await;
+        trial.input.stop();
+        simulation.sleep(MINUTE * 2).await;
+        assert!(cluster.query(MeasureLog).await.is_settled, "recoding waits for what is lost");
+        assert_eq!(cluster.query(Census).await.lost_objects, [format!("{:016x}", object.0)]);
+
+        bucket.hide(None);
+        simulation.sleep(SECOND * 20).await;
+        assert!(cluster.query(Census).await.lost_objects.is_empty());
+        trial.finish().await;
+    };
+    check_seeds(0..6, story);
+    PlantedBug::new("log-stops-at-loss", "recoding waits for what is lost").assert_caught(0..3, story);
+}
+
+/// Retention would then free the pieces of a page that only seemed lost.
+#[test]
+fn a_broker_that_is_led_to_another_server_passes_over_no_record() {
+    let story = async |simulation: Simulation| {
+        let trial = offloading(&simulation).await;
+        until_all_has_moved(&simulation, &trial).await;
+        simulation.sleep(SECOND * 20).await;
+        let (buckets, machine) = (&trial.cluster.buckets, &trial.cluster.machines[0]);
+        buckets.mislead(Some(machine));
+        processes(&trial, "log").iter().for_each(Process::stop);
+        machine.process("log").start();
+        keep_for_ever(&simulation, &trial).await;
+        simulation.sleep(MINUTE).await;
+        assert!(!trial.cluster.query(Census).await.lost_objects.is_empty());
+        assert_eq!(simulation.times_reached("log-passes-loss"), 0, "records that are not lost were passed over");
+
+        buckets.mislead(None);
+        machine.process("log").stop();
+        processes(&trial, "log").iter().for_each(Process::start);
+        simulation.sleep(MINUTE).await;
+        assert!(trial.cluster.query(Census).await.lost_objects.is_empty());
+        trial.finish().await;
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("one-machine-confirms-a-loss", "were passed over").assert_caught(0..3, story);
+}
+
 /// Here the job has its snapshots on the stores, and brokers keep no records in memory.
 #[test]
 fn consumers_that_wait_for_the_bucket_hold_up_neither_producers_nor_the_job() {
@@ -216,6 +267,15 @@ async fn offloading(simulation: &Simulation) -> Trial {
     simulation.sleep(SECOND * 30).await;
     until_more_has_moved(simulation, &trial).await;
     trial
+}
+
+/// Has the brokers copy all topics to segments.
+async fn keep_for_ever(simulation: &Simulation, trial: &Trial) {
+    let meta = Meta::join(&simulation.host(), trial.cluster.tool()).await;
+    for name in trial.cluster.query(Survey).await.0.topics.into_keys() {
+        let changes = [("retention.ms".to_owned(), Some("-1".to_owned()))].into();
+        meta.execute(ConfigureTopic { name, changes, is_trial: false }).await.unwrap();
+    }
 }
 
 async fn until_more_has_moved(simulation: &Simulation, trial: &Trial) {
