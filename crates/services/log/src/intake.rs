@@ -12,8 +12,6 @@ use crate::{broker::Broker, budget::Budget};
 
 /// Well within the 3 s that producers are advised to wait. As much again may come in a burst.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
-/// At the limit, the room lasts at least this long.
-const LEAST_SECONDS: u64 = 60;
 
 pub(crate) struct Intake {
     /// In bytes a second, for all brokers together.
@@ -30,11 +28,6 @@ impl Default for Intake {
 impl Intake {
     pub fn is_closed(&self) -> bool {
         self.limit.get() == Some(0)
-    }
-
-    /// Whether each of so many `leaders` can surely write `bytes`, and leave the job its room.
-    pub fn has_room_for(&self, bytes: u64, leaders: usize) -> bool {
-        self.limit.get().is_none_or(|limit| bytes.saturating_mul(leaders as u64).div_ceil(LEAST_SECONDS) <= limit)
     }
 
     /// Counts `bytes` that this broker, which is one of `leaders`, adds to the log.

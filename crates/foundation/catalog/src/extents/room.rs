@@ -97,6 +97,11 @@ impl Extents {
         self.room.set_aside = self.room.set_aside.saturating_add(bytes);
     }
 
+    /// By how much the log may still grow, and leave the job its room.
+    pub(crate) fn room_for_input(&self) -> u64 {
+        self.room.input_bytes.unwrap_or(u64::MAX)
+    }
+
     /// How many bytes fit the stores' room for input, if the copies of each must lie apart.
     fn placeable_bytes(&self) -> Option<u64> {
         // A store that is being drained still takes copies if too few others can.

@@ -3,6 +3,9 @@
 //! Every few minutes the catalog takes a [mark](super::retention) as the *goal*. Each leader recodes its partitions up to
 //! that, and once all have got there, the flushes before it are let go.
 //!
+//! Until then recoding only takes room, so a goal waits while the disks lack that. Its flushes may move to the bucket
+//! meanwhile, which makes room, and are then recoded from there.
+//!
 //! Recoded records share extents as flushed ones do, expire by the same marks, and have the same kind of index. So the
 //! catalog's share grows only with the number of large extents. Topics that need [segments](super::segments) reach the
 //! goal by copying to those.
@@ -64,7 +67,7 @@ impl Query for DueRecodings {
         let due = topics.flat_map(|topic| topic.ids()).filter_map(|id| {
             let partition = Some(&log.partitions[id.0 as usize]).filter(|it| it.leader == Some(self.0))?;
             let from = partition.start_of_flushes();
-            let to = log.history.goal_of(id).filter(|&to| from < to)?;
+            let to = log.history.goal_of(id).filter(|&to| from < to && !log.history.awaits_room)?;
             // So the keys of deleted records go too, in the end.
             let is_young = |it: &StoredDictionary| {
                 partition.start_of_shared() <= it.first_offset && log.clock_ms - it.began_ms < DICTIONARY_MS

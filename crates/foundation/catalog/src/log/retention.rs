@@ -9,6 +9,8 @@
 //!
 //! Marks can be hours apart, so two *spare* ones follow the holds closely. Otherwise shortening the retention, to make
 //! room for a job that is stuck, would free nothing of those hours.
+//!
+//! A mark also serves as the goal of [recoding](super::recoding).
 
 use std::collections::VecDeque;
 
@@ -23,6 +25,8 @@ use crate::paged::PagedMap;
 const MARKS: u64 = 128;
 /// Records that are this old and not recoded are a backlog, as after an upgrade.
 const BACKLOG_MS: u64 = 1_800_000;
+/// So many goals may queue behind one that takes long.
+const LATER_GOALS: usize = 64;
 /// One tick looks at so many of the log's extents, and lets go of so many.
 const SEARCHED_EXTENTS: usize = 65_536;
 const RELEASED_EXTENTS: usize = 256;
@@ -57,6 +61,12 @@ pub(super) struct History {
     /// Up to where the log is being [recoded](super::recoding).
     #[serde(default)]
     goal: Option<Mark>,
+    /// Whether no broker is to begin on that, because the disks lack the room.
+    #[serde(default)]
+    pub awaits_room: bool,
+    /// The goals that have fallen due meanwhile. If room is short, the log catches up by way of these.
+    #[serde(default)]
+    later_goals: Vec<Mark>,
     /// The last goal, without its ends.
     #[serde(default)]
     reached: Mark,
@@ -140,6 +150,21 @@ impl History {
         self.reached.bytes_written == self.bytes_written && self.releasing.is_none()
     }
 
+    /// Has the next ticks look at all of the log's extents.
+    fn review_extents(&mut self) {
+        self.releasing = Some((self.releasing.unwrap_or_default().0, ExtentId::default()));
+    }
+
+    /// If they are too many, the two that are smallest together become one.
+    fn queue_goal(&mut self, goal: Mark) {
+        let goals = &mut self.later_goals;
+        goals.push(goal);
+        let joined_bytes = |&place: &usize| goals[place + 1].bytes_written - goals[place - 1].bytes_written;
+        if let Some(place) = (1..goals.len() - 1).min_by_key(joined_bytes).filter(|_| goals.len() > LATER_GOALS) {
+            goals.remove(place);
+        }
+    }
+
     fn release_batch(&mut self, extents: &mut Extents) {
         let Some((expired, first)) = self.releasing.take() else { return };
         let mut unneeded = Vec::new();
@@ -147,6 +172,9 @@ impl History {
             if searched == SEARCHED_EXTENTS || unneeded.len() == RELEASED_EXTENTS {
                 self.releasing = Some((expired, extent));
                 break;
+            }
+            if self.awaits_room && !last.outlasts_recoding && !planted("log-keeps-waiting-flushes") {
+                extents.settle(extent);
             }
             // A page is written after all that it covers, so its extent never goes too early.
             let is_recoded =
@@ -194,7 +222,7 @@ impl Log {
             }
             self.history.releasing = Some((mark.command_index, ExtentId::default()));
         }
-        self.advance_goal(command_index);
+        self.advance_goal(command_index, extents.room_for_input());
         self.history.release_batch(extents);
     }
 
@@ -259,27 +287,58 @@ impl Log {
     }
 
     /// Lets go of the flushes before the goal once all partitions have reached it, and takes the next when that is due.
-    fn advance_goal(&mut self, command_index: u64) {
+    fn advance_goal(&mut self, command_index: u64, room: u64) {
         let is_reached = |goal: &mut Mark| {
             self.partitions.iter().zip(&goal.ends).all(|(partition, &end)| partition.start_of_flushes() >= end)
                 || planted("log-frees-before-recoding")
         };
         let history = &mut self.history;
         if let Some(goal) = history.goal.take_if(is_reached) {
+            history.later_goals.retain(|later| later.bytes_written > goal.bytes_written);
             history.reached = Mark { ends: Vec::new(), ..goal };
-            history.releasing = Some((history.releasing.unwrap_or_default().0, ExtentId::default()));
+            history.review_extents();
         }
         let history = &self.history;
-        let is_new = |bytes_written: u64| bytes_written > history.reached.bytes_written;
-        let has_waited = |mark: &Mark| self.clock_ms - mark.clock_ms >= self.policy.recode_ms;
-        if history.goal.is_none() && is_new(history.bytes_written) && has_waited(&history.reached) {
-            // A backlog goes mark by mark. So it frees room as it goes, and its records expire when they would have.
-            let is_overdue = |mark: &&Mark| !mark.is_spare && is_new(mark.bytes_written) && has_waited(mark);
-            let overdue = history.marks.iter().find(is_overdue).filter(|it| self.clock_ms - it.clock_ms >= BACKLOG_MS);
-            // If a mark has followed the last write, no later one may come to expire what is recoded now.
-            let last = history.marks.iter().find(|mark| mark.bytes_written == history.bytes_written);
-            let newest = self.mark(last.map_or(command_index, |mark| mark.command_index), false);
-            self.history.goal = Some(overdue.cloned().unwrap_or(newest));
+        let newest = history.goal.as_ref().map_or(&history.reached, |goal| history.later_goals.last().unwrap_or(goal));
+        let is_due = history.bytes_written > newest.bytes_written && self.has_waited(newest);
+        if is_due && history.goal.is_some() {
+            self.history.queue_goal(self.goal_at_end(command_index));
+        } else if is_due {
+            self.history.goal = Some(self.next_goal(command_index, room));
         }
+        let awaits_room = self.history.goal.as_ref().is_some_and(|goal| !self.fits(goal, room));
+        let was_waiting = std::mem::replace(&mut self.history.awaits_room, awaits_room);
+        if awaits_room && (is_due || !was_waiting) {
+            reached("log-awaits-room");
+            self.history.review_extents();
+        }
+    }
+
+    fn has_waited(&self, mark: &Mark) -> bool {
+        self.clock_ms - mark.clock_ms >= self.policy.recode_ms
+    }
+
+    fn next_goal(&self, command_index: u64, room: u64) -> Mark {
+        let History { marks, reached, later_goals, .. } = &self.history;
+        // A backlog goes mark by mark. So it frees room as it goes, and its records expire when they would have.
+        let is_overdue = |it: &&Mark| !it.is_spare && it.bytes_written > reached.bytes_written && self.has_waited(it);
+        let overdue = marks.iter().find(is_overdue).filter(|it| self.clock_ms - it.clock_ms >= BACKLOG_MS);
+        let goal = overdue.cloned().unwrap_or_else(|| self.goal_at_end(command_index));
+        let nearer = later_goals.first().filter(|it| it.bytes_written < goal.bytes_written && !self.fits(&goal, room));
+        nearer.filter(|_| !planted("log-catches-up-at-once")).cloned().unwrap_or(goal)
+    }
+
+    fn goal_at_end(&self, command_index: u64) -> Mark {
+        // If a mark has followed the last write, no later one may come to expire what is recoded now.
+        let last = self.history.marks.iter().find(|mark| mark.bytes_written == self.history.bytes_written);
+        self.mark(last.map_or(command_index, |mark| mark.command_index), false)
+    }
+
+    /// Whether half of `room` holds the flushes before `goal` once more. They stay until all leaders are done, and may
+    /// not shrink. The other half is for the producers.
+    fn fits(&self, goal: &Mark, room: u64) -> bool {
+        let due = self.partitions.iter().zip(&goal.ends).map(|(it, &end)| it.bytes_between(it.start_of_flushes(), end));
+        // The first is quicker, but counts records that have been deleted too.
+        goal.bytes_written - self.history.reached.bytes_written <= room / 2 || due.sum::<u64>() <= room / 2
     }
 }

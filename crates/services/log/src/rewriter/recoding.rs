@@ -34,9 +34,7 @@ pub(super) async fn recode(broker: &Broker, due: Vec<Recoding>) {
         ([(); 2].map(|()| broker.store.appender(AppenderOptions::default())), broker.settings.segment_bytes / 4);
     let mut steps = Steps { broker, appenders, steps: Vec::new(), outputs: Vec::new(), bytes: 0, full_bytes };
     let (mut source, bytes) = (Source::new(broker), due.iter().map(|it| it.bytes).sum());
-    // The flushes stay until all leaders are done, so at first recoding only takes room.
-    let has_room = broker.intake.has_room_for(bytes, broker.view.borrow().layout.homes());
-    source.skips_pieces = !has_room || bytes >= full_bytes && !would_pay(broker, &due, bytes).await.unwrap_or(true);
+    source.skips_pieces = bytes >= full_bytes && !would_pay(broker, &due, bytes).await.unwrap_or(true);
     for recoding in due {
         let partition = recoding.work.partition;
         if let Err(error) = steps.add(&mut source, recoding).await {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::messages::ProduceRequest;
 use weir_catalog::extents::{Census, ReadRoom};
-use weir_catalog::log::{JOB_HOLD, PartitionSizes};
+use weir_catalog::log::{JOB_HOLD, MeasureLog, PartitionSizes};
 use weir_kafka::{ErrorCode, Position, Producer, ProducerSettings};
 use weir_simulator::{DiskFaults, PlantedBug, Simulation, check_seeds};
 use weir_store::AppenderOptions;
@@ -82,6 +82,56 @@ fn producers_are_slowed_and_then_refused_while_the_job_still_has_room_to_catch_u
     check_seeds(0..3, fill_while_the_job_is_away);
     PlantedBug::new("input-takes-the-room-to-catch-up", "room to catch up")
         .assert_caught(0..3, fill_while_the_job_is_away);
+}
+
+/// Other data takes nearly all of the room for a while, and then gives back less than the log has grown by.
+async fn recode_after_a_shortage(simulation: Simulation) {
+    let world = world_with_small_disks(&simulation).await;
+    let room = async || world.cluster.query(ReadRoom).await.unwrap().bytes;
+    let (mut connection, mut stored, mut ballast) = (world.connect().await, Vec::new(), Vec::new());
+    let mut send = async |count| {
+        // Only recoding sees that they are alike.
+        let value = &noise(&simulation)[..8000];
+        for _ in 0..count {
+            write(&mut connection, produce(batch(value, 0, None))).await.unwrap();
+            stored.push(value.to_owned());
+        }
+    };
+    send(150).await;
+    let due = world.cluster.query(PartitionSizes).await[0];
+    while room().await > due * 3 / 2 {
+        ballast.push(world.cluster.store.appender(Default::default()).write(Bytes::from(vec![0; 1 << 16])).await);
+        simulation.sleep(Duration::from_millis(if room().await > 4 * due { 200 } else { 2000 })).await;
+    }
+    assert_eq!(world.cluster.query(MeasureLog).await.recoded_offsets, 0, "the shortage came too late");
+    simulation.sleep(seconds(300)).await;
+    assert!(world.cluster.query(Census).await.settled_extents > 0, "nothing could move to a bucket");
+
+    let mut make_room = async |bytes| {
+        while room().await < bytes {
+            ballast.pop().expect("room is left to give back");
+            simulation.sleep(seconds(10)).await;
+        }
+    };
+    for _ in 0..5 {
+        let next_goal = simulation.host().sleep(seconds(300));
+        make_room(due * 5 / 4).await;
+        send(100).await;
+        next_goal.await;
+    }
+    let before = world.cluster.query(MeasureLog).await.bytes;
+    make_room(due * 5 / 2).await;
+    simulation.sleep(seconds(600)).await;
+    let after = world.cluster.query(MeasureLog).await;
+    assert!(after.is_settled && after.bytes < before / 3, "it was not recoded: {due} due, {before}, then {after:?}");
+    assert!(world.values().await == stored);
+}
+
+#[test]
+fn records_that_fall_due_while_room_is_short_are_recoded_once_there_is_a_little() {
+    check_seeds(0..3, recode_after_a_shortage);
+    PlantedBug::new("log-catches-up-at-once", "it was not recoded").assert_caught(0..3, recode_after_a_shortage);
+    PlantedBug::new("log-keeps-waiting-flushes", "move to a bucket").assert_caught(0..3, recode_after_a_shortage);
 }
 
 async fn read_history_again(simulation: Simulation) {
