@@ -63,7 +63,8 @@ impl Cluster {
     /// Where each machine's first worker listens.
     pub const FIRST_WORKER_PORT: u16 = 7300;
 
-    pub(crate) async fn start(simulation: &Simulation, shape: Shape, output: &Rc<Output>) -> Cluster {
+    /// Founds a cluster that has no clients yet.
+    pub async fn start(simulation: &Simulation, shape: Shape, output: &Rc<Output>) -> Cluster {
         let host = simulation.host();
         let machines: Vec<_> = (1..=shape.machines).map(|number| simulation.machine(&format!("m{number}"))).collect();
         let id = ClusterId(u128::from(host.random()) << 64 | u128::from(host.random()));

@@ -4,6 +4,7 @@
 
 mod bucket;
 mod bucket_copies;
+mod bucket_incarnations;
 mod decisions;
 mod offload;
 mod overlap;
