@@ -8,6 +8,7 @@ mod folders;
 mod health;
 mod http;
 mod incarnations;
+mod kafkajs;
 mod late;
 mod lost_programs;
 mod moves;
