@@ -24,9 +24,9 @@ This covers [recoding](recoding.md) and the [move to a bucket](log-in-a-bucket.m
 
 All of these come from reading.
 
-- A missing object is not passed over as a lost block is. If its topic is later compacted or given a long retention, its copy fails until the object is back, and all recoding and retention wait.
+- A missing object is not passed over as a lost block is. If its topic is later compacted or given a long retention, its copy fails until the object is back, and all recoding and retention wait. ([Fixed since.](bugs/a-lost-object-stopped-all-recoding.md))
 - Giving a large topic a long retention holds up all recoding until all of it has been copied.
 - One partition that needs an absent bucket fails the other partitions of the same fetch that read from the stores.
 - A retry that is older than its producer's last few batches is looked up in the log, so it can need the bucket.
-- `weir reincarnate` on a copy sweeps the newer objects of an original that shares its folder. Those now include that original's only copy of its log.
+- `weir reincarnate` on a copy sweeps the newer objects of an original that shares its folder. Those now include that original's only copy of its log. ([Fixed since.](bugs/reincarnated-copy-swept-the-original.md))
 - If the dictionaries that consumers need exceed a broker's 320 MiB, its fetches read them again and again.
