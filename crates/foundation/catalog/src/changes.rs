@@ -232,14 +232,7 @@ impl Catalog {
             Change::End(session) => self.end(Context { session, ..context }),
             Change::Judge(verdicts) => self.enter_verdicts(verdicts, context),
             Change::Tick => self.announce(Event::Tick, &context),
-            Change::BeginTimeline(runs) => {
-                let earlier = self.history.timelines.runs();
-                let is_cold = !earlier.0.is_empty() && runs.restarts_since(earlier) == runs.0.len();
-                self.begin_timeline(previous, runs);
-                if is_cold && planted("every-cold-start-jumps") {
-                    self.begin_incarnation(Succession::AfterLoss, Folders::default(), context);
-                }
-            }
+            Change::BeginTimeline(runs) => self.begin_timeline(previous, runs),
             Change::Reincarnate(Reincarnation { succession, runs, folders }) => {
                 self.begin_timeline(previous, runs);
                 self.begin_incarnation(succession, folders, context);

@@ -161,24 +161,3 @@ pub fn accept_loss(machines: &[Machine]) {
         machine.start();
     }
 }
-
-#[test]
-fn if_every_cold_start_jumps_a_snapshot_gives_out_no_offset_again() {
-    check_seeds(0..20, async |simulation| {
-        simulation.plant("every-cold-start-jumps");
-        let world = World::start(&simulation, 1, |_| {}).await;
-        let machines = &world.cluster.machines;
-        world.cluster.meta.clone().leave().await;
-        let backup = Vec::from_iter(machines.iter().map(Machine::image));
-        let restart = async |goes_back| {
-            machines.iter().for_each(Machine::cut_power);
-            machines.iter().zip(&backup).filter(|_| goes_back).for_each(|(machine, image)| machine.restore(image));
-            machines.iter().for_each(Machine::start);
-            simulation.sleep(seconds(20)).await;
-            write(&mut world.connect().await, produce(batch("", 0, None))).await.unwrap()
-        };
-        let offsets = [restart(false).await, restart(true).await, restart(false).await, restart(true).await];
-        println!("a power cut, the snapshot, a power cut, the snapshot: {offsets:?}");
-        assert!(offsets[1] > offsets[0]);
-    });
-}
