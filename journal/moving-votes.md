@@ -46,4 +46,4 @@ The model has one move. The search without the tenure first ran out of memory, s
 ## What is left
 
 - The number of voters never changes, and a lone voter cannot move.
-- `weir reincarnate` on folders of which some are from before a move and some from after it has no test.
+- `weir reincarnate` on journals of which some are from before a move and some from after it has no test. [An attack](bugs/a-restore-from-before-a-vote-moved.md) found stalls near that.

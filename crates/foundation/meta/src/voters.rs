@@ -114,6 +114,15 @@ impl Voters {
         self.leader_moved.notify_waiters();
     }
 
+    /// Prefers `addresses` to those in its newest membership, which are only as new as the last move.
+    pub fn prefer(&self, addresses: &[Address]) {
+        for (client, address) in self.clients.iter().zip(addresses) {
+            if client.borrow().address() != address {
+                client.replace(Rc::new(self.connect(address)));
+            }
+        }
+    }
+
     /// Waits until it has heard of a later membership than `known`. It asks nobody for one.
     pub async fn membership_after(&self, known: MembershipVersion) -> Arc<Membership> {
         while self.membership().version <= known {

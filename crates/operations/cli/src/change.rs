@@ -228,7 +228,8 @@ fn remove(name: &str, watch: &Watch) -> Result<()> {
         say!("Its vote has moved to {}.", successor.name)?;
         if successor.is_added && watch.target.dir().is_none() {
             say!(
-                "So that cluster.toml always leads to the cluster, add to its end:\n\n{}",
+                "So that cluster.toml always leads to the cluster, add this to its end, unless it lists a former \
+                 machine with the same host and ports:\n\n{}",
                 Machine::section_of(successor)
             )?;
         }

@@ -401,7 +401,11 @@ impl Server {
             link.is_used.notified().await;
             let backlog = Duration::from_millis(link.unchecked_bytes.take() / SLOWEST_LINK_BYTES_PER_MS);
             let pause = self.host.sleep(LINK_CHECK);
-            let outcome = self.voters.call(slot, &Request::Status, Vec::new(), limit + backlog).await;
+            let outcome = self.voters.client(slot).call(&Request::Status, Vec::new(), limit + backlog).await.ok();
+            // An answer does not show whether it comes from the history that is being given up.
+            if self.voter.borrow().folder().succession != Some(Succession::AfterLoss) {
+                outcome.iter().flat_map(|(answer, _)| &answer.membership).for_each(|newer| self.voters.learn(newer));
+            }
             // The next connects first, which takes three round trips more. But a cut that heals must soon be noticed.
             limit = if outcome.is_none() && limit == LINK_CHECK { 3 * LINK_CHECK } else { LINK_CHECK };
             pause.await;

@@ -65,7 +65,7 @@ impl Site {
         assert!(verdict.starts_with("Every bill is right"), "{verdict}");
     }
 
-    fn copy(&self, from: &str, to: &str) {
+    pub fn copy(&self, from: &str, to: &str) {
         copy(&self.path(from), &self.path(to));
     }
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use weir_cluster::changes::Progress;
 use weir_cluster::{LocalCluster, Machine};
@@ -31,6 +32,19 @@ impl Site {
         });
     }
 
+    /// Runs a machine as on a host of its own, where `weir up` does not help it to the newest plan.
+    fn machine(&self, name: &str, dir: &str) -> Background {
+        Background(self.command(&format!("machine --config cluster.toml --name {name} --dir {dir}")).spawn().unwrap())
+    }
+
+    fn await_whole(&self) {
+        until("the cluster to be whole", || {
+            let output = self.command("status --config cluster.toml --json").stdout(Stdio::piped()).output().unwrap();
+            let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            status["catching_up"] == 0 && status["missing_copies"] == 0
+        });
+    }
+
     fn command(&self, arguments: &str) -> Command {
         let mut weir = Command::new(WEIR);
         weir.current_dir(&self.0).args(arguments.split(' ')).stdout(Stdio::null());
@@ -42,6 +56,18 @@ fn three_machines(options: &str) -> (Site, LocalCluster) {
     let site = Site::new();
     site.weir(&format!("up --dir a --machines 3 --workers 2 --partitions 1 --interval 300ms {options}"));
     let cluster = LocalCluster::open(WEIR, &site.path("a")).unwrap();
+    (site, cluster)
+}
+
+/// `old` is a copy from before the vote of m1 moved to m4.
+fn copied_before_a_move() -> (Site, LocalCluster) {
+    let (site, cluster) = three_machines("");
+    site.change("add m4 --zone m1 --roles store,log,ledger,coordinator");
+    site.weir("down --dir a");
+    site.copy("a", "old");
+    site.weir("up --dir a");
+    site.change("drain m1");
+    site.remove("m1");
     (site, cluster)
 }
 
@@ -115,4 +141,64 @@ fn a_file_that_names_no_present_voter_leads_to_the_cluster_and_a_removed_voter_s
     let _m4 = Background(site.command("machine --config cluster.toml --name m4 --dir empty").spawn().unwrap());
     site.await_voters();
     site.bill("a");
+}
+
+#[test]
+fn a_move_is_given_up_with_the_journals_that_the_operator_takes_out() {
+    let (site, _) = copied_before_a_move();
+    site.weir("down --dir a");
+    site.copy("a/m3", "old/m3");
+    fs::remove_dir_all(site.path("old/m3/meta")).unwrap();
+    fs::create_dir(site.path("old/m3/meta")).unwrap();
+    site.weir("reincarnate --dir old");
+    site.weir("up --dir old");
+    assert!(site.weir("plan --dir old").contains("voters m1, m2, m3"));
+    site.bill("old");
+}
+
+#[test]
+fn a_successor_that_a_restore_overlooks_does_not_pass_on_its_move() {
+    restore_beside("m4");
+}
+
+#[test]
+fn another_voter_that_a_restore_overlooks_does_not_pass_on_a_move() {
+    restore_beside("m3");
+}
+
+fn restore_beside(overlooked: &str) {
+    let (site, cluster) = copied_before_a_move();
+    ["m2", "m3", "m4"].into_iter().filter(|it| *it != overlooked).for_each(|it| cluster.kill(it).unwrap());
+    let log = |path| fs::read_to_string(site.path(path)).unwrap_or_default();
+    until("m1 to stop", || log("a/m1/logs/machine.log").contains("has been removed"));
+    fs::copy(site.path("a/cluster.toml"), site.path("cluster.toml")).unwrap();
+    site.weir("reincarnate --dir old");
+    let _restored = [site.machine("m1", "old/m1"), site.machine("m2", "old/m2")];
+    until("it to be noticed", || log("old/m2/logs/meta.log").contains("If a restore has left it out"));
+    // By then a machine without a quorum has asked around.
+    std::thread::sleep(Duration::from_secs(4));
+
+    site.weir("down --dir a");
+    let _others = [site.machine("m3", "empty"), site.machine("m4", "old/m4")];
+    site.await_whole();
+    assert!(site.weir("plan --config cluster.toml").contains("voters m1, m2, m3"));
+}
+
+#[test]
+fn an_empty_machine_finds_successors_whose_addresses_have_changed_since() {
+    let (site, cluster) = three_machines("");
+    for (new, old) in [("m4", "m1"), ("m5", "m2"), ("m6", "m3")] {
+        site.add_and_drain(new, old);
+        site.remove(old);
+    }
+    let progress: Progress = Client::new(&cluster.current_config(), None).unwrap().get("/api/plan").unwrap();
+    let successors = progress.machines.iter().filter(|it| it.planned.is_voter);
+    let sections = String::from_iter(successors.map(|it| Machine::section_of(&it.planned)));
+    site.weir("down --dir a");
+    let file = fs::read_to_string(site.path("a/cluster.toml")).unwrap() + &sections.replace("127.0.0.1", "127.0.0.2");
+    fs::write(site.path("cluster.toml"), file).unwrap();
+
+    let _machines = [site.machine("m4", "a/m4"), site.machine("m5", "empty"), site.machine("m6", "a/m6")];
+    until("m5 to hear from the leader", || site.path("empty/plan").exists());
+    site.await_whole();
 }

@@ -30,7 +30,9 @@ use weir_runtime::{Address, Format};
 
 pub use machine::{Machine, Ports};
 pub use names::show_setting;
-pub(crate) use plan::{founding_in, remember_founding, remember_plan, remembered_plan, remembered_version};
+pub(crate) use plan::{
+    forget_plan, founding_in, remember_founding, remember_plan, remembered_plan, remembered_version,
+};
 pub use role::{Node, Role};
 pub use security::Security;
 pub use settings::Settings;

@@ -145,6 +145,12 @@ pub(crate) fn remember_plan(dir: &Path, plan: &Plan) -> Result<()> {
     write(&dir.join(PLAN_FILE), plan)
 }
 
+pub(crate) fn forget_plan(dir: &Path) -> Result<()> {
+    let path = dir.join(PLAN_FILE);
+    fs::remove_file(&path)?;
+    Ok(crate::sync_parent(&path)?)
+}
+
 /// How the machine in `dir` was formatted to found its cluster, if it was.
 pub(crate) fn founding_in(dir: &Path) -> Option<Found> {
     read(&dir.join(FOUNDING_FILE))

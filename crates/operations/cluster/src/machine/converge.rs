@@ -17,6 +17,7 @@ use weir_runtime::version::{Versions, WrongVersion};
 use weir_runtime::{Host, Task};
 
 use super::folder::Folder;
+use super::incarnation::has_restored_voter;
 use super::restart::{take_leave, take_turn};
 use super::{Launcher, Site};
 use crate::Role;
@@ -48,6 +49,8 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
     let founding = founding_in(&folder.path).filter(|_| !plan.is_founded());
     // A machine that has lost its disk first tries to learn from the cluster whether it has a voter.
     let mut may_start = plan.is_founded() || founding.is_some();
+    // A machine that the restore has left out may tell of moves that are being given up.
+    let is_restored = has_restored_voter(&folder.path);
     let mut is_probing = false;
     let ending = loop {
         if site.has_plan() && !std::mem::replace(&mut is_probing, true) {
@@ -67,8 +70,8 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
                 newer
             }
             // There may be no quorum until this machine has started the voter whose vote has moved here.
-            _ = site.voters.membership_after(plan.membership.version) => plan.clone(),
-            never = ask_for_voters(site), if !is_fresh => match never {},
+            _ = site.voters.membership_after(plan.membership.version), if is_fresh || !is_restored => plan.clone(),
+            never = ask_for_voters(site), if !is_fresh && !is_restored => match never {},
             restart = take_turn(site, launcher, restart) => match take_leave(site).await {
                 true => break Ending::Restart(restart),
                 false => continue,
@@ -98,6 +101,9 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
         }
         let roster = site.config().roster();
         site.follow(&plan);
+        if plan.membership.has_moves() {
+            site.voters.prefer(&site.config().addresses(Role::Meta));
+        }
         if site.config().roster() != roster {
             // Its voter was started from a file that is wrong about the voters, so the others ignore it.
             running.remove(Role::Meta.name());

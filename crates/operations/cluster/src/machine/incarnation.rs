@@ -11,7 +11,9 @@ pub use weir_catalog::incarnations::Succession;
 
 use super::folder::lock_stopped;
 use super::is_folder;
+use super::ownership::holds_data;
 use crate::Role;
+use crate::config::{forget_plan, remembered_plan};
 
 const BIRTH_NOTE: &str = "birth";
 
@@ -28,17 +30,19 @@ pub fn reincarnate(dir: &Path, succession: Succession) -> Result<Vec<PathBuf>> {
         dir.display()
     );
     let _locks = folders.iter().map(|folder| lock_stopped(folder)).collect::<Result<Vec<_>>>()?;
-    let has_loss =
-        |folder: &PathBuf| folder.join(Role::Meta.name()).join(weir_meta::file_of(Succession::AfterLoss)).exists();
     ensure!(
-        succession == Succession::AfterLoss || !folders.iter().any(has_loss),
+        succession == Succession::AfterLoss || !folders.iter().any(|folder| has_loss(folder)),
         "a loss has been accepted in {} already, and that cannot be taken back. Nothing was changed. Leave out \
          --nothing-lost: epochs and offsets then jump, which loses nothing by itself",
         dir.display()
     );
     // No store gives anything up before every voter here has been told.
     for folder in &folders {
-        mark(&folder.join(Role::Meta.name()), succession)?;
+        let home = folder.join(Role::Meta.name());
+        // The journal that the operator has taken out may have been the only one with those moves.
+        if mark(&home, succession)? && !holds_data(&home)? && remembered_plan(folder).membership.has_moves() {
+            forget_plan(folder)?;
+        }
     }
     for folder in folders.iter().filter(|_| succession == Succession::AfterLoss) {
         let store = folder.join(Role::Store.name());
@@ -49,6 +53,15 @@ pub fn reincarnate(dir: &Path, succession: Succession) -> Result<Vec<PathBuf>> {
         }
     }
     Ok(folders)
+}
+
+fn has_loss(folder: &Path) -> bool {
+    folder.join(Role::Meta.name()).join(weir_meta::file_of(Succession::AfterLoss)).exists()
+}
+
+/// Whether a machine's `folder` has a journal that the cluster is to go on from, after a loss.
+pub(super) fn has_restored_voter(folder: &Path) -> bool {
+    has_loss(folder) && holds_data(&folder.join(Role::Meta.name())).unwrap_or(false)
 }
 
 /// Returns whether the machine has such a `home`.
