@@ -126,6 +126,7 @@ class Broker(Server):
 
 
 class S3(Server):
+    """One bucket, which each machine reaches through a server on its own loopback. Those outlive their machines."""
     port, program = 9000, Path.home() / ".cache/weir-test-tools/bin/s3s-fs"
     options = ["--port", str(port), "--access-key", "weir", "--secret-key", "right", "data"]
 
@@ -134,7 +135,6 @@ class S3(Server):
         self.bucket = self.folder / "data/snapshots"
         self.bucket.mkdir(parents=True)
         self.give_secret("right")
-        self.line = [self.program, "--host", address(place), *self.options]
         start([self])
 
     def give_secret(self, secret):
@@ -148,10 +148,6 @@ class S3(Server):
             with suppress(FileNotFoundError):
                 found[path] = path.read_bytes()
         return found
-
-
-class LoopbackS3(S3):
-    """One bucket, which each machine reaches through a server on its own loopback. Those outlive their machines."""
 
     def start(self):
         self.processes = []

@@ -4,11 +4,11 @@ from contextlib import contextmanager
 
 from .. import faults as f
 from ..history import expect, wait_until
-from ..network import address
+from ..network import LOOPBACK, address
 from ..servers import S3
 from . import outside
 
-CONNECTIONS = (f'[s3]\nbucket = "snapshots"\nprefix = "job"\nendpoint = "http://{address("m41")}:{S3.port}"\n'
+CONNECTIONS = (f'[s3]\nbucket = "snapshots"\nprefix = "job"\nendpoint = "http://{address(LOOPBACK)}:{S3.port}"\n'
                'credentials_file = "{folder}/s3-keys"\n')
 
 

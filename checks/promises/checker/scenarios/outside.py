@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from .. import faults as f, servers
 from ..clients.plain import look_once
 from ..history import expect, wait_until
+from ..network import LOOPBACK
 from .changes import rescale
 from .failures import ROLES
 
@@ -32,6 +33,9 @@ def paused(struck):
 def cut(world, struck, direction="both ways", machines=None):
     """From Weir's machines. The other clients still reach them."""
     places, machines = [it.place for it in struck], machines or world.cluster.machines
+    if isinstance(struck[0], servers.S3):
+        ends = {"both ways": ["dport", "sport"], "deaf": ["dport"], "unheard": ["sport"]}[direction]
+        return world.cluster.network.dropping([(LOOPBACK, it) for it in machines], [f"tcp {end} {servers.S3.port}" for end in ends])
     return world.cluster.network.dropping({"both ways": f.both_ways(places, machines), "deaf": list(itertools.product(machines, places)),
                                            "unheard": list(itertools.product(places, machines))}[direction])
 

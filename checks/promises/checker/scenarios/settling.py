@@ -10,13 +10,12 @@ from ..clients import rereaders, survivors
 from ..clients.brokers import on_any_broker
 from ..history import expect, wait_until
 from ..network import LOOPBACK, address
-from ..servers import LoopbackS3
+from ..servers import S3
 from . import backups, bucket, outside
 from .changes import any_blow
 from .poison import leader
 from .within import freeze_at
 
-CONNECTIONS = bucket.CONNECTIONS.replace(address("m41"), address(LOOPBACK))
 STORAGE_ERROR = 56
 NO_LEADER_HERE = (5, 6)
 
@@ -55,7 +54,7 @@ def recoded(world: Any) -> None:
 
 
 def start_bucket(world: Any) -> None:
-    LoopbackS3(world.cluster, "m41")
+    S3(world.cluster, "m41")
 
 
 def fetch(world: Any, topic: str, offset: int) -> int | None:
