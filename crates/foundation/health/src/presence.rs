@@ -1,12 +1,12 @@
 //! Which processes are alive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::changes::Change;
 use weir_catalog::sessions::{Session, SessionId, Sessions};
 
-use crate::timeouts::{ELECTION, MISSED_BEATS, RECONNECTING, SESSION, SILENT_MACHINE, beat, ticks};
+use crate::timeouts::{ELECTION, MISSED_BEATS, RECONNECTING, SESSION, SILENT_MACHINE, STALL, beat, ticks};
 
 /// A change that has not reached the catalog after so many ticks is proposed again.
 pub(crate) const REPEAT_TICKS: u64 = 10;
@@ -24,6 +24,8 @@ pub(crate) struct Presence {
 #[derive(Default)]
 struct Signs {
     heard_at: u64,
+    /// It was up under the last leader, and has yet to reach this one.
+    is_awaited: bool,
     /// `None` if this leader has never heard from the session, or not since its machine fell silent.
     connection: Option<ConnectionId>,
     closed_at: Option<u64>,
@@ -33,12 +35,14 @@ struct Signs {
 
 impl Presence {
     pub fn taking_over(sessions: &Sessions) -> Presence {
-        let signs = sessions.iter().map(|session| (session.id, Signs::default()));
+        let signs =
+            sessions.iter().map(|session| (session.id, Signs { is_awaited: session.is_up, ..Signs::default() }));
         Presence { now: ticks(ELECTION), signs: signs.collect() }
     }
 
     pub fn heard(&mut self, session: SessionId, connection: ConnectionId) {
         let signs = self.signs.entry(session).or_default();
+        signs.is_awaited = false;
         // After a cut, an abandoned connection may deliver its last request, and then close.
         let open = signs.connection.filter(|_| signs.closed_at.is_none());
         (signs.heard_at, signs.connection, signs.closed_at) = (self.now, open.max(Some(connection)), None);
@@ -60,6 +64,17 @@ impl Presence {
     /// For how many ticks `session` has not been heard.
     pub fn silence(&self, session: SessionId) -> u64 {
         self.signs.get(&session).map_or(0, |signs| self.now - signs.heard_at)
+    }
+
+    /// True at one tick, if by then most machines have a process that reached the last leader, and not this one.
+    ///
+    /// If those are dead, they have been marked down. So the next leader awaits none of them, and stays.
+    pub fn is_out_of_reach(&self, sessions: &Sessions) -> bool {
+        let machines = |is_counted: &dyn Fn(&Signs) -> bool| {
+            let counted = sessions.iter().filter(|session| self.signs.get(&session.id).is_some_and(is_counted));
+            BTreeSet::from_iter(counted.map(|session| &session.node.machine)).len()
+        };
+        self.now == ticks(STALL) && 2 * machines(&|signs| signs.is_awaited) > machines(&|_| true)
     }
 
     /// The changes that would bring `sessions` into line with what has been heard. Each has `slack` more ticks than usual.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use weir_catalog::job::CurrentCoordinator;
 use weir_catalog::ledger::Head;
 use weir_simulation::{Cluster, Shape, Trial};
-use weir_simulator::{DiskFaults, Machine, Simulation, check_seeds};
+use weir_simulator::{DiskFaults, Machine, PlantedBug, Simulation, check_seeds};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -96,6 +96,29 @@ fn the_voters_leader_loses_two_others() {
         simulation.heal();
         trial.finish().await;
     });
+}
+
+/// The voters are connected to each other already, so that machine's can be elected.
+async fn an_election_beside_a_machine_that_takes_no_new_connections(simulation: Simulation) {
+    let trial = running(&simulation).await;
+    let leader = trial.cluster.leading_voter().await.expect("a cluster that commits has a leader");
+    let mut machines = trial.cluster.machines.clone();
+    simulation.shuffle(&mut machines);
+    machines.sort_by_key(|machine| machine.name() == leader.machine().name());
+    machines[1..].iter().for_each(|other| simulation.drop_new_connections(other, &machines[0]));
+    leader.stop();
+    simulation.sleep(SECOND * 3).await;
+    leader.machine().start();
+    trial.expect_to_catch_up().await;
+    simulation.heal();
+    trial.finish().await;
+}
+
+#[test]
+fn a_new_leader_that_takes_no_new_connections_makes_way() {
+    let story = an_election_beside_a_machine_that_takes_no_new_connections;
+    check_seeds(0..30, story);
+    PlantedBug::new("leader-out-of-reach-stays", "waited").assert_caught(0..30, story);
 }
 
 /// Does `harm` for five minutes, given the coordinator's machine and then those that lead nothing.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use weir_catalog::extents::{Census, Confirmed};
 use weir_catalog::health::{ListSuspects, Quarantine};
 use weir_catalog::job::{CurrentCoordinator, LatestCheckpoint};
+use weir_catalog::ledger::Head;
 use weir_catalog::log::Survey;
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_simulation::{Cluster, Hindrance, Port, Shape, Trial};
@@ -399,6 +400,33 @@ fn a_coordinator_that_finds_its_own_machine_second_leaves_both_out() {
         until_suspects(&simulation, cluster, 30, |suspects| suspects == [first.name()]).await;
         hinder(&own);
         until_suspects(&simulation, cluster, 30, |suspects| suspects.len() == 2).await;
+        trial.expect_to_catch_up().await;
+    });
+}
+
+#[test]
+fn the_second_machine_of_a_zone_is_found_as_soon_as_the_first() {
+    check_seeds(0..5, async |simulation| {
+        let trial = start(&simulation, 10, 10, SECOND).await;
+        let (cluster, own) = (&trial.cluster, coordinator(&simulation, &trial.cluster).await);
+        let first = (cluster.machines.iter().position(|it| it.name() == own.name()).unwrap() + 1) % 5;
+        simulation.sleep(SECOND * 5).await;
+        for (count, machine) in (1..).zip(cluster.machines.iter().skip(first).step_by(5)) {
+            Hindrance::Firewall(Port::Store).impose(&simulation, cluster, machine);
+            // The job may go on committing for some seconds, and nobody is blamed for that.
+            let (mut head, mut since) = (cluster.query(Head).await, simulation.elapsed());
+            let watch = async {
+                while suspects(cluster).await.len() != count {
+                    let newest = cluster.query(Head).await;
+                    if newest != head {
+                        (head, since) = (newest, simulation.elapsed());
+                    }
+                    assert!(simulation.elapsed() - since < SECOND * 18, "machine {count} holds the job up");
+                    simulation.sleep(SECOND / 10).await;
+                }
+            };
+            simulation.within(SECOND * 60, "the machine to be found", watch).await;
+        }
         trial.expect_to_catch_up().await;
     });
 }

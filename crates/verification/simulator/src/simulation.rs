@@ -172,6 +172,11 @@ impl Simulation {
         self.world.network.narrow_paths.borrow_mut().insert((from.state.number, to.state.number, Some(port)));
     }
 
+    /// Drops each new connection from `from` to `to`, as a firewall whose table is full would. Open ones go on.
+    pub fn drop_new_connections(&self, from: &Machine, to: &Machine) {
+        self.world.network.closed_doors.borrow_mut().insert((from.state.number, to.state.number));
+    }
+
     /// Cuts `side` off from every other machine but the story's, both ways, on top of earlier cuts.
     pub fn partition(&self, side: &[Machine]) {
         tracing::info!("{:?} are cut off", side.iter().map(Machine::name).collect::<Vec<_>>());
@@ -200,6 +205,7 @@ impl Simulation {
         let number = machine.state.number;
         let network = &self.world.network;
         network.cuts.borrow_mut().retain(|&(from, to)| from != number && to != number);
+        network.closed_doors.borrow_mut().retain(|&(from, to)| from != number && to != number);
         network.narrow_paths.borrow_mut().retain(|&(from, to, _)| from != number && to != number);
         network.blocked_ports.borrow_mut().retain(|&(from, to, _)| from != number && to != number);
         self.world.network.retransmit(&self.world);
@@ -210,6 +216,7 @@ impl Simulation {
         tracing::info!("the network heals");
         self.world.network.cuts.take();
         self.world.network.blocked_ports.take();
+        self.world.network.closed_doors.take();
         self.world.network.narrow_paths.take();
         self.world.network.retransmit(&self.world);
     }

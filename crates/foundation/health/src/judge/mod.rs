@@ -118,6 +118,11 @@ impl Judge {
         self.presence.disconnected(connection);
     }
 
+    /// Whether another voter should lead, since this one may take no new connections.
+    pub fn is_out_of_reach(&self, catalog: &Catalog) -> bool {
+        self.presence.is_out_of_reach(&catalog.sessions)
+    }
+
     /// Takes in the `report` of `session`, and says what it is to do next if it is a prober.
     pub fn take_report(&mut self, catalog: &Catalog, session: SessionId, report: &Report) -> Orders {
         self.presence.allow(session, report.longest_silence);

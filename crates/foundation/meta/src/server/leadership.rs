@@ -299,6 +299,10 @@ impl Leadership {
         (is_suspect || is_stuck) && needed.is_none_or(|times| self.ticks >= NEEDED_SUSPECT_TICKS << times.min(4))
     }
 
+    pub fn is_out_of_reach(&self, state: &State) -> bool {
+        self.judge.is_out_of_reach(&state.catalog) && !planted("leader-out-of-reach-stays")
+    }
+
     pub fn applied(&mut self, id: LogId, position: Position, outcome: Outcome, stake: Stake) {
         self.witnesses.note(stake, position);
         if let Some(responder) = self.proposals.remove(&id) {

@@ -156,6 +156,9 @@ impl Voter {
             tracing::warn!("making way, because this voter's machine is slower than the others");
             self.state.replica.make_way();
             self.needed = self.needed.map(|times| times.saturating_add(1));
+        } else if self.leadership.as_ref().is_some_and(|leadership| leadership.is_out_of_reach(&self.state)) {
+            tracing::warn!("making way, because processes of most machines have not reached this voter");
+            self.state.replica.make_way();
         }
         self.notice_deposal();
         match &mut self.leadership {

@@ -63,6 +63,8 @@ pub(crate) struct Network {
     pub(crate) blocked_ports: RefCell<BTreeSet<(usize, usize, u16)>>,
     /// The same for frames that do not fit a small packet, on all connections or on those to one port.
     pub(crate) narrow_paths: RefCell<BTreeSet<(usize, usize, Option<u16>)>>,
+    /// Pairs of machines of which the first cannot open a connection to the second.
+    pub(crate) closed_doors: RefCell<BTreeSet<(usize, usize)>>,
     pub(crate) tap: RefCell<Option<Tap>>,
     /// Sockets whose next packet could not get through.
     held: RefCell<Vec<Socket>>,
@@ -79,6 +81,7 @@ impl Default for Network {
             cuts: RefCell::default(),
             blocked_ports: RefCell::default(),
             narrow_paths: RefCell::default(),
+            closed_doors: RefCell::default(),
             tap: RefCell::default(),
             held: RefCell::default(),
         }
@@ -170,7 +173,8 @@ pub(crate) async fn connect(life: &Rc<Life>, address: &Address, largest_frame: u
     world.sleep(client.interface.connect(world.now()) + latency(world, client, &server)).await;
     greet(world, client, &server).await;
     let can_pass = |from, to| world.network.can_pass(from, to, address.port);
-    while !(life.is_alive() && can_pass(client, &server) && can_pass(&server, client)) {
+    let is_admitted = || !world.network.closed_doors.borrow().contains(&(client.number, server.number));
+    while !(life.is_alive() && is_admitted() && can_pass(client, &server) && can_pass(&server, client)) {
         world.sleep(RETRANSMISSION).await;
     }
     let port = server.ports.borrow().get(&address.port).cloned();

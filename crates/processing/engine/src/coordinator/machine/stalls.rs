@@ -15,7 +15,7 @@ use super::{Coordinator, Effect, Fault, Phase, Setback};
 use crate::coordinator::brokers::{Brokers, Server};
 use crate::coordinator::loads;
 use crate::coordinator::probe::Probe;
-use crate::coordinator::roster::machines;
+use crate::coordinator::roster::{Member, machines};
 use crate::protocol::WorkerIndex;
 
 /// How often it looks. Time is counted in looks, so that a coordinator that was paused blames nobody.
@@ -116,9 +116,17 @@ impl Coordinator {
         // One that finishes does not excuse the others.
         let steps = BTreeMap::from_iter(run.awaited().into_iter().map(|it| (it, run.activities[it.0].headway.steps)));
         let has_moved = steps.iter().any(|(worker, steps)| is_busy(worker) || stalls.steps.get(worker) != Some(steps));
-        let limit = doubled(STALL, stalls.doublings).max((2 * slowest).min(LONGEST_ALLOWANCE));
+        // A neighbour of one that was just blamed is likelier to share its fault than to show that the limit was too short.
+        let is_blamed = |member: &&Member| self.blame.blamed.contains_key(&member.node.machine);
+        let blamed_zones = BTreeSet::from_iter(self.roster.members().filter(is_blamed).map(|it| &it.zone));
+        let limit = |worker: WorkerIndex| {
+            let member = &run.members[worker.0];
+            let is_neighbour = !is_blamed(&member) && blamed_zones.contains(&member.zone);
+            doubled(STALL, stalls.doublings.saturating_sub(is_neighbour.into()))
+                .max((2 * slowest).min(LONGEST_ALLOWANCE))
+        };
         let stuck = steps.keys().filter(|it| !has_moved && run.activities[it.0].headway.waits_for_storage);
-        waits.extend(stuck.map(|&worker| ((Work::Storage, run.link([worker; 2])), limit - LOOK)));
+        waits.extend(stuck.map(|&worker| ((Work::Storage, run.link([worker; 2])), limit(worker) - LOOK)));
         stalls.steps = steps;
 
         // A worker may be as slow as it likes while output is on time.
