@@ -11,7 +11,7 @@ use serde_json::Value;
 use weir::Job;
 use weir_engine::stored::Export;
 use weir_ledger::Scan;
-use weir_simulator::simulate;
+use weir_simulator::{Simulation, simulate};
 use weir_sql::views::{DIRECTORY, read_directory};
 use weir_sqljob::SqlJob;
 
@@ -37,7 +37,7 @@ fn sample(name: &str, renewed: impl FnOnce() -> String) -> String {
 fn the_stored_job_keeps_the_same_state_and_tables_and_an_upgrade_to_itself_changes_neither() {
     let (statements, planned) = plan(TEXT, &[]);
     let job = SqlJob::load(sample("format-1.job", || planned.store() + "\n").trim_end()).unwrap();
-    let report = simulate(0, async move |simulation| {
+    let story = async move |simulation: Simulation| {
         let trial = Trial::running(&simulation, settings(), statements, job.clone()).await;
         let event = |it: u64| {
             let fields = format!(r#""customer":{},"units":{it},"used_at":"2027-01-01T{it:02}:30:00Z""#, it / 22);
@@ -60,8 +60,10 @@ fn the_stored_job_keeps_the_same_state_and_tables_and_an_upgrade_to_itself_chang
         let later = ledger(&trial).await;
         assert_eq!(later[1..], tables[1..]);
         String::from_iter(state.into_iter().chain(tables).map(|line| line + "\n"))
-    });
-    assert_eq!(report.value, sample("format-1.state", || report.value.clone()));
+    };
+    let kept = [0, 1, 2].map(|seed| simulate(seed, story.clone()).value);
+    let stored = sample("format-1.state", || kept[0].clone());
+    kept.iter().for_each(|kept| assert_eq!(*kept, stored));
 }
 
 async fn checkpoint(trial: &Trial, job: SqlJob) -> BTreeSet<String> {
