@@ -30,7 +30,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 public final class Usage {
     private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
     private static final List<String> ROLES = List.of("taskmanager", "jobmanager", "broker");
-    private static final int CUSTOMERS = 10_000, REPEAT_EVERY = 500;
+    private static final int CUSTOMERS = Integer.parseInt(System.getenv().getOrDefault("CUSTOMERS", "10000")), REPEAT_EVERY = 500;
     private static final long JANUARY_MS = 1_798_761_600_000L;
 
     private final int rate;
