@@ -63,7 +63,7 @@ A node's name is a hash of all that leads to it, so the checkpoint says what is 
   emits its whole output from its state, marked as history, which kept operators ignore.
 - A second source for the replay would have shown in `epoch_offsets`, and fought over the topic's one hold. So the one reader goes back, reports the
   offsets that it had, and keeps its place in the fingerprint. The hold follows that place. New records wait meanwhile, which also keeps the clock of `dedup_by` right.
-- The replay decides again which repeat is first, with ids of its own. If repeats of one id differ and lie in several partitions, a new view may pick another than an old one did.
+- At first the replay decided again which repeat is first. [That was wrong](bugs/a-later-view-counted-another-copy.md), and it now leaves out the offsets that were dropped.
 - A table's name passes only from a plan to its direct successor. Otherwise going from A to B and back would fill A's stale table from empty state.
 
 ## The plan lies in the catalog

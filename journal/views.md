@@ -70,7 +70,7 @@ TPC-H's 22 views at scale factor 0.1 ran on five machines, on the same computer,
 | delete and update a twentieth each, while a machine is destroyed | 50 | 83 |
 | delete a hundred orders | 11 | 1.1 |
 
-At scale factor 0.25, the first step had not ended 150 s after its last record was sent. Nor had it after 200 s, once receivers sorted their keys, on a still busier computer. The cause is not known. Scale factor 1 has not been run.
+At scale factor 0.25, the first step had not ended 150 s after its last record was sent. Nor had it after 200 s, once receivers sorted their keys, on a still busier computer. [sql-at-scale.md](sql-at-scale.md) has later runs, up to scale factor 1.
 
 ## What is refused, and why
 

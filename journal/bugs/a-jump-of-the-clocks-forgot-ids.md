@@ -23,7 +23,7 @@ So a record has one time whenever it is read, and a cluster whose clocks never j
 **What it costs.** One query for each fetch, in such jobs only. A stop of the whole cluster cannot be told from a jump, so it makes the horizon longer.
 Another cluster has other errors, so an import begins each id's horizon anew.
 
-**What is left.** Weir cannot see a jump of Apache Kafka's clocks.
+**What is left.** Weir cannot see a jump of Apache Kafka's clocks, so [it no longer uses them](a-jump-of-kafkas-clock-forgot-ids.md).
 
 **Tests.** `no_jump_of_the_clocks_makes_a_repeat_count_whenever_the_job_reads_it` failed before the fix. Four older tests let hours pass by setting the clocks, which is the bug itself.
 They now sleep, with an hour of 10 s, and assert what they did before. All four passed on the old code in that form too.

@@ -7,7 +7,7 @@ no deletion for those that had gone meanwhile. Now the job remembers the topics 
 Keeping the old memory was the rival. It loses rows if somebody has deleted the topic in between.
 
 **A record of 600 KB stopped the whole job.** A view without a key has each value twice in its sink's record, which was then over `max_record_kib`. A sink's records may now have 16 MiB,
-the highest value of that setting. Failing the view was the rival, but a failure must come and go by the row alone, and the setting can change in between. A computed record over 16 MiB still stops the job.
+the highest value of that setting. Failing the view was the rival, but a failure must come and go by the row alone, and the setting can change in between. A record over 16 MiB [was mended later](a-long-record-of-a-sink-stopped-the-job.md).
 
 **SQL's `NULL` and JSON's `null` had one key.** For `SELECT j->'a' …`, a topic folded to 13 rows where the view had 16. A key now leaves out a JSON column that is `NULL`.
 
