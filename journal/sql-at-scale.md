@@ -45,6 +45,7 @@ The three jobs ran at once, under a load of 300, in builds with `dialect` not fu
 | SQL after | 10,700 | 12,974 | 2.74 | 637 |
 | Rust | 3,304 | 4,741 | | 349 |
 
-An earlier pair of runs of the old code had a ratio of 3.03. What remains is spread as thinly: about 15% is finding entries in the write buffers and keeping them in order, and 6% is the kernel clearing new pages.
+An earlier pair of runs of the old code had a ratio of 3.03. The new code had 2.86 over 20 million events, with a worst lag of 23 s against 13.
+What remains is spread as thinly: about 15% is finding entries in the write buffers and keeping them in order, and 6% is the kernel clearing new pages.
 Local changes will not reach twice Rust. One changed group goes through four sorted maps and six exchanges, three of those by the same customer, where Rust touches one value.
 The next step is to run neighbouring operators with one key as one. That was not tried.
