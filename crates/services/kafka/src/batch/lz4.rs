@@ -30,7 +30,6 @@ impl Ending {
 pub(super) fn decompress(mut block: &[u8], room: &mut [u8]) -> Option<Ending> {
     let (mut end, mut matched) = (0usize, 0);
     loop {
-        take_short_sequences(&mut block, room, &mut end, &mut matched);
         let token = *block.split_off_first()?;
         let literals = length(token >> 4, &mut block)?;
         copy(block, literals, room.get_mut(end..)?)?;
@@ -56,71 +55,6 @@ pub(super) fn decompress(mut block: &[u8], room: &mut [u8]) -> Option<Ending> {
             repeat(room.get_mut(start..end + matched)?, distance)?;
         }
         end = end.wrapping_add(matched);
-    }
-}
-
-/// Takes sequences whose literals and match have at most [`SLACK`] bytes each, until one is near an end or overlaps itself.
-///
-/// Nearly all sequences are such, but their lengths cannot be foreseen. So no branch here tells one from another.
-#[inline(always)]
-fn take_short_sequences(block: &mut &[u8], room: &mut [u8], end: &mut usize, last_match: &mut usize) -> Option<()> {
-    loop {
-        let bytes: &[u8; 2 * SLACK] = block.first_chunk()?;
-        let Token { literals, more_literals, matched, more_matched, head, framing } = &TOKENS[usize::from(bytes[0])];
-        let literals = usize::from(*literals) + usize::from(bytes[1] & more_literals);
-        if literals > SLACK {
-            return None;
-        }
-        let bytes = &bytes[usize::from(head & 3)..];
-        let distance = usize::from(u16::from_le_bytes([bytes[literals], bytes[literals + 1]]));
-        let matched = usize::from(*matched) + usize::from(bytes[literals + 2] & more_matched);
-        room.get_mut(*end..)?.first_chunk_mut::<{ 2 * SLACK }>()?[..SLACK].copy_from_slice(&bytes[..SLACK]);
-        let middle = end.wrapping_add(literals);
-        let start = middle.checked_sub(distance)?;
-        room.copy_within(start..start + SLACK, middle);
-        if matched > distance.min(SLACK) {
-            return None;
-        }
-        *block = &block[literals + usize::from(framing & 7)..];
-        (*end, *last_match) = (middle.wrapping_add(matched), matched);
-    }
-}
-
-/// What the first byte of a sequence says, if neither of its lengths takes over one more byte.
-#[derive(Clone, Copy)]
-#[repr(align(8))]
-struct Token {
-    literals: u8,
-    matched: u8,
-    /// These have all bits if that length goes on in another byte, or else none.
-    more_literals: u8,
-    more_matched: u8,
-    /// The bytes before the literals, and all bytes but those.
-    head: u8,
-    framing: u8,
-}
-
-static TOKENS: [Token; 256] = {
-    let (mut tokens, mut byte) = ([Token::of(0); 256], 0);
-    while byte < tokens.len() {
-        tokens[byte] = Token::of(byte as u8);
-        byte += 1;
-    }
-    tokens
-};
-
-impl Token {
-    const fn of(byte: u8) -> Token {
-        let (literals, matched) = (byte >> 4, byte & 0xf);
-        let (long_literals, long_match) = ((literals == 0xf) as u8, (matched == 0xf) as u8);
-        Token {
-            literals,
-            matched: matched + SHORTEST_MATCH as u8,
-            more_literals: u8::MAX * long_literals,
-            more_matched: u8::MAX * long_match,
-            head: 1 + long_literals,
-            framing: 3 + long_literals + long_match,
-        }
     }
 }
 
