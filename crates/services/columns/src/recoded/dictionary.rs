@@ -3,11 +3,12 @@
 //! Keys that are numbers and keys that are texts are counted apart. A dictionary only grows, and is stored in [`Part`]s.
 
 use std::hash::{BuildHasher, Hash};
-use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::quality::RandomState;
+use weir_packed::prefetch;
+use wide::{CmpEq, i32x8};
 
 use super::lists::{Lists, put_numbers};
 use crate::cell::{Span, range, span};
@@ -27,6 +28,8 @@ pub(super) trait KeyList: Default {
     fn of(part: &Part) -> &Run<Self>;
     fn count(&self) -> usize;
     fn key(&self, place: usize) -> &Self::Key;
+    /// Asks for the memory that [`Self::key`] needs first. There need be no such key.
+    fn prefetch(&self, place: usize);
     fn add(&mut self, key: &Self::Key);
     fn reserve(&mut self, count: usize);
     fn memory_bytes(key: &Self::Key) -> usize;
@@ -54,6 +57,11 @@ impl KeyList for Vec<i64> {
     #[inline(always)]
     fn key(&self, place: usize) -> &i64 {
         &self[place]
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, place: usize) {
+        prefetch(self.as_ptr().wrapping_add(place));
     }
 
     #[inline(always)]
@@ -124,6 +132,11 @@ impl KeyList for Texts {
     #[inline(always)]
     fn key(&self, place: usize) -> &[u8] {
         &self.buffer[self.range(place)]
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, place: usize) {
+        prefetch(self.ends.as_ptr().wrapping_add(place));
     }
 
     #[inline(always)]
@@ -232,18 +245,57 @@ impl Dictionary {
 /// A hash table with open addressing. It is ours so that a look-up of many keys can wait for the memory of all at once.
 pub(super) struct Index<List> {
     pub list: List,
-    /// Each is [`VACANT`], or has an id and some bits of its key's hash. At most half are taken.
-    slots: Vec<u32>,
+    /// At most half of their slots are taken, so nearly all keys are in the first group that is tried.
+    groups: Vec<Group>,
     /// Nobody can aim at its collisions, and no id depends on its seed.
     hasher: RandomState,
 }
 
-const VACANT: u32 = u32::MAX;
+/// Each slot is [`VACANT`], or has an id and the [tag](tag_of) of its key. Vacant ones come last.
+#[derive(Clone, Copy)]
+#[repr(align(32))]
+struct Group([u32; GROUP]);
+
+const GROUP: usize = 8;
+const VACANT: u32 = 0;
 const ID_MASK: u32 = (1 << 24) - 1;
+/// So many cache misses overlap.
+const STRIDE: usize = 64;
+
+/// Some bits of `hash`, above those of an id. They are never all zero.
+#[inline(always)]
+fn tag_of(hash: u64) -> u32 {
+    ((hash >> 56) as u32).max(1) << 24
+}
+
+impl Group {
+    /// The likeliest id for `hash`. It may be any number.
+    #[inline(always)]
+    fn guess(&self, hash: u64) -> usize {
+        (self.0[self.slots_with(tag_of(hash)).trailing_zeros() as usize % GROUP] & ID_MASK) as usize
+    }
+
+    fn ids_like(&self, hash: u64) -> impl Iterator<Item = usize> {
+        let slots = std::iter::successors(Some(self.slots_with(tag_of(hash))), |it| Some(it & it.wrapping_sub(1)));
+        slots.map_while(|slots| Some((self.0.get(slots.trailing_zeros() as usize)? & ID_MASK) as usize))
+    }
+
+    #[inline(always)]
+    fn vacancy(&self) -> Option<usize> {
+        Some(self.slots_with(VACANT).trailing_zeros() as usize).filter(|&slot| slot < GROUP)
+    }
+
+    /// A bit for each slot that has `tag`.
+    #[inline(always)]
+    fn slots_with(&self, tag: u32) -> u32 {
+        let tags = bytemuck::cast::<_, i32x8>(self.0) & i32x8::splat(!ID_MASK as i32);
+        tags.cmp_eq(i32x8::splat(tag as i32)).move_mask() as u32
+    }
+}
 
 impl<List: KeyList> Index<List> {
     fn of(parts: &[Arc<Part>]) -> Result<Index<List>, Malformed> {
-        let mut index = Index { list: List::default(), slots: Vec::new(), hasher: RandomState::default() };
+        let mut index = Index { list: List::default(), groups: Vec::new(), hasher: RandomState::default() };
         for run in parts.iter().map(|part| List::of(part)) {
             require(run.first_id == index.list.count())?;
             run.keys().for_each(|key| index.list.add(key));
@@ -256,52 +308,78 @@ impl<List: KeyList> Index<List> {
         parts.iter().map(|part| List::of(part).list.count()).sum()
     }
 
-    /// Calls `visit` for each of `keys`, with its id if it has one by then.
+    /// Appends the id of each of `keys` to `ids`, or calls `lacks` with its place if it has none by then.
     #[inline(always)]
-    pub fn find_each(&mut self, keys: &List, mut visit: impl FnMut(&mut Self, usize, Option<u32>)) {
-        let mut hashes = [0; 128];
-        for start in (0..keys.count()).step_by(hashes.len()) {
-            let places = start..keys.count().min(start + hashes.len());
-            hashes.iter_mut().zip(keys.keys(places.clone())).for_each(|(hash, key)| *hash = self.hasher.hash_one(key));
-            let mask = self.slots.len() - 1;
-            black_box(hashes.iter().fold(0, |all, &hash| all ^ self.slots[hash as usize & mask]));
-            for (place, &hash) in places.zip(&hashes) {
-                let slot = self.slots[self.probe(hash, |id| self.list.key(id) == keys.key(place))];
-                visit(self, place, (slot != VACANT).then_some(slot & ID_MASK));
+    pub fn find_each(&mut self, keys: &List, ids: &mut Vec<i64>, mut lacks: impl FnMut(&mut Self, usize)) {
+        let hashes = Vec::from_iter(keys.keys(0..keys.count()).map(|key| self.hasher.hash_one(key)));
+        for (start, hashes) in (0..).step_by(STRIDE).zip(hashes.chunks(STRIDE)) {
+            let mut guesses = [0; STRIDE];
+            hashes.iter().for_each(|&hash| prefetch(self.groups.as_ptr().wrapping_add(self.home(hash))));
+            for (guess, &hash) in guesses.iter_mut().zip(hashes) {
+                *guess = self.groups[self.home(hash)].guess(hash);
+                self.list.prefetch(*guess);
             }
+            for ((place, &hash), guess) in (start..usize::MAX).zip(hashes).zip(guesses) {
+                let key = keys.key(place);
+                let is_right = guess < self.list.count() && self.list.key(guess) == key;
+                match if is_right { Some(guess) } else { self.find(hash, key) } {
+                    Some(id) => ids.push(id as i64),
+                    None => lacks(self, place),
+                }
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn find(&self, hash: u64, key: &List::Key) -> Option<usize> {
+        let mut place = self.home(hash);
+        loop {
+            let group = &self.groups[place];
+            let found = group.ids_like(hash).find(|&id| self.list.key(id) == key);
+            if found.is_some() || group.vacancy().is_some() {
+                return found;
+            }
+            place = (place + 1) & (self.groups.len() - 1);
         }
     }
 
     /// Adds a key that it lacks.
     pub fn add(&mut self, key: &List::Key) {
         self.list.add(key);
-        if 2 * self.list.count() > self.slots.len() { self.rebuild() } else { self.enter(self.list.count() - 1) }
+        if 2 * self.list.count() > GROUP * self.groups.len() {
+            self.rebuild();
+        } else {
+            self.enter(self.list.count() - 1, self.hasher.hash_one(key));
+        }
     }
 
     fn rebuild(&mut self) {
-        self.slots = vec![VACANT; (3 * self.list.count()).next_power_of_two()];
-        (0..self.list.count()).for_each(|id| self.enter(id));
-    }
-
-    #[inline(always)]
-    fn enter(&mut self, id: usize) {
-        let hash = self.hasher.hash_one(self.list.key(id));
-        let place = self.probe(hash, |_| false);
-        self.slots[place] = (hash >> 32) as u32 & !ID_MASK | id as u32;
-    }
-
-    /// The place of the first slot for `hash` that has the wanted id, or is vacant.
-    #[inline(always)]
-    fn probe(&self, hash: u64, is_wanted: impl Fn(usize) -> bool) -> usize {
-        let mut place = hash as usize;
-        loop {
-            place &= self.slots.len().wrapping_sub(1);
-            let slot = self.slots[place];
-            if slot == VACANT || slot ^ (hash >> 32) as u32 <= ID_MASK && is_wanted((slot & ID_MASK) as usize) {
-                return place;
+        let (count, mut hashes) = (self.list.count(), [0; STRIDE]);
+        self.groups = vec![Group([VACANT; GROUP]); (3 * count).div_ceil(GROUP).next_power_of_two()];
+        for ids in (0..count).step_by(STRIDE).map(|start| start..count.min(start + STRIDE)) {
+            for (hash, key) in hashes.iter_mut().zip(self.list.keys(ids.clone())) {
+                *hash = self.hasher.hash_one(key);
+                prefetch(self.groups.as_ptr().wrapping_add(self.home(*hash)));
             }
-            place = place.wrapping_add(1);
+            ids.zip(hashes).for_each(|(id, hash)| self.enter(id, hash));
         }
+    }
+
+    #[inline(always)]
+    fn enter(&mut self, id: usize, hash: u64) {
+        let mut place = self.home(hash);
+        loop {
+            if let Some(slot) = self.groups[place].vacancy() {
+                return self.groups[place].0[slot] = tag_of(hash) | id as u32;
+            }
+            place = (place + 1) & (self.groups.len() - 1);
+        }
+    }
+
+    /// The first group in which to look.
+    #[inline(always)]
+    fn home(&self, hash: u64) -> usize {
+        hash as usize & self.groups.len().wrapping_sub(1)
     }
 
     /// Says how many keys it has written.

@@ -26,6 +26,8 @@ const FIRST_HOT: i64 = 3;
 
 /// So many known keys share a centre.
 const GROUP: usize = 512;
+/// A key is asked for so many ids before it is needed.
+const AHEAD: usize = 48;
 const HOT_SAMPLES: usize = 256;
 /// A key is hot if it is so often among those.
 const HOT_REPEATS: usize = 6;
@@ -40,10 +42,8 @@ pub(super) fn write<List: KeyList>(
     put_count(index.list.count(), output);
     let (mut marks, mut known, mut left_out) = (vec![KNOWN; keys.count()], Vec::new(), List::default());
     known.reserve(keys.count());
-    index.find_each(keys, |index, place, id| {
-        if let Some(id) = id {
-            known.push(i64::from(id));
-        } else if let Some(left) = room.checked_sub(List::memory_bytes(keys.key(place))) {
+    index.find_each(keys, &mut known, |index, place| {
+        if let Some(left) = room.checked_sub(List::memory_bytes(keys.key(place))) {
             index.add(keys.key(place));
             (marks[place], *room) = (NEW, left);
         } else {
@@ -130,7 +130,8 @@ pub(super) fn read<List: KeyList>(lists: &mut Lists<'_>, parts: &[Arc<Part>]) ->
         (Vec::from_iter(parts.iter().map(|part| List::of(part)).chain([&left_out])), List::default());
     let (first, budget) = (runs[0], lists.bytes.clone());
     keys.reserve(ids.len());
-    for id in ids.into_iter().map(|id| id as usize) {
+    for (place, id) in ids.iter().map(|&id| id as usize).enumerate() {
+        first.list.prefetch(ids.get(place + AHEAD).map_or(0, |&id| id as usize));
         let key = first.get(id).or_else(|| runs.iter().find_map(|run| run.get(id))).ok_or(Malformed)?;
         budget.spend(size_of_val(key))?;
         keys.add(key);
