@@ -50,7 +50,7 @@ mod wire;
 pub use block::{Block, Row, Shape};
 pub use cell::Token;
 pub use printer::{Piece, Pieces, Printer};
-pub use splitter::Splitter;
+pub use splitter::{RUN, Splitter};
 
 /// A block has at most so many records.
 pub const MOST_RECORDS: usize = 4096;

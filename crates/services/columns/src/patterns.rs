@@ -17,11 +17,11 @@ const LENGTHS: Range<usize> = 16..256;
 const RECORDS_A_PATTERN: usize = 8;
 const MOST_PATTERNS: usize = 32;
 
-/// Those of one block.
+/// They last from block to block, for as long as they fit.
 pub(crate) struct Patterns {
-    /// By [`fingerprint`], a place in `all`, or one beyond it. The first to have a fingerprint keeps it.
+    /// By [`Fingerprint`], a place in `all`, or one beyond it. The first to have a fingerprint keeps it.
     places: [u8; 256],
-    /// The first `count` are this block's.
+    /// The first `count` are in use.
     all: Vec<Pattern>,
     count: usize,
 }
@@ -29,9 +29,9 @@ pub(crate) struct Patterns {
 #[derive(Default)]
 pub(crate) struct Pattern {
     pub shape: usize,
-    /// The lowest byte that each place may have, and by how much it may be higher.
-    lowest: Vec<u8>,
-    leeway: Vec<u8>,
+    length: usize,
+    /// For [each sixteen](each_sixteen) places, the lowest byte that each may have, and by how much it may be higher.
+    ranges: [[u8x16; 2]; LENGTHS.end / 16],
     integers: Vec<Integer>,
 }
 
@@ -51,28 +51,35 @@ impl Default for Patterns {
 impl Patterns {
     /// The one that `value` fits.
     #[inline(always)]
-    pub fn find(&self, value: &[u8]) -> Option<&Pattern> {
+    pub fn find(&self, fingerprint: Fingerprint, value: &[u8]) -> Option<&Pattern> {
         if self.count == 0 || !LENGTHS.contains(&value.len()) {
             return None;
         }
-        self.all.get(usize::from(self.places[fingerprint(value)])).filter(|pattern| pattern.fits(value))
+        self.all.get(usize::from(self.places[usize::from(fingerprint.0)])).filter(|pattern| pattern.fits(value))
     }
 
     /// Whether a block of so many records should get the pattern of `value`.
     #[inline(always)]
-    pub fn wants(&self, records: usize, value: &[u8]) -> bool {
+    pub fn wants(&self, records: usize, fingerprint: Fingerprint, value: &[u8]) -> bool {
         self.count < MOST_PATTERNS.min(records / RECORDS_A_PATTERN)
             && LENGTHS.contains(&value.len())
-            && self.places[fingerprint(value)] == u8::MAX
+            && self.places[usize::from(fingerprint.0)] == u8::MAX
     }
 
     /// Adds the pattern of a `value` that has `template`, with an integer in each slot.
     #[inline(never)]
-    pub fn add(&mut self, shape: usize, template: &Template, value: &[u8]) {
+    pub fn add(&mut self, shape: usize, template: &Template, fingerprint: Fingerprint, value: &[u8]) {
         self.all.resize_with(self.all.len().max(self.count + 1), Pattern::default);
         self.all[self.count].learn(shape, template, value);
-        self.places[fingerprint(value)] = self.count as u8;
+        self.places[usize::from(fingerprint.0)] = self.count as u8;
         self.count += 1;
+    }
+
+    /// Notes that the shape with this number has got another template.
+    pub fn forget(&mut self, shape: usize) {
+        if self.all[..self.count].iter().any(|pattern| pattern.shape == shape) && !planted("columns-keep-patterns") {
+            self.clear();
+        }
     }
 
     pub fn clear(&mut self) {
@@ -100,22 +107,19 @@ impl Pattern {
 
     #[inline(always)]
     fn fits(&self, value: &[u8]) -> bool {
-        if value.len() != self.lowest.len() || value.len() != self.leeway.len() {
-            return false;
-        }
         let mut excess = u8x16::default();
-        each_sixteen(value, |at| {
-            let sixteen = |bytes: &[u8]| bytemuck::pod_read_unaligned::<u8x16>(&bytes[at..at + 16]);
-            excess |= (sixteen(value) - sixteen(&self.lowest)).saturating_sub(sixteen(&self.leeway));
+        each_sixteen(value, |number, bytes| {
+            let [lowest, leeway] = self.ranges[number];
+            excess |= (bytes - lowest).saturating_sub(leeway);
         });
-        bytemuck::cast::<_, u128>(excess) == 0
+        value.len() == self.length && bytemuck::cast::<_, u128>(excess) == 0
     }
 
     fn learn(&mut self, shape: usize, template: &Template, value: &[u8]) {
-        self.shape = shape;
-        value.clone_into(&mut self.lowest);
-        self.leeway.clear();
-        self.leeway.resize(value.len(), 0);
+        (self.shape, self.length) = (shape, value.len());
+        let mut room = [[0; LENGTHS.end]; 2];
+        let [lowest, leeway] = room.each_mut().map(|bytes| &mut bytes[..value.len()]);
+        lowest.copy_from_slice(value);
         self.integers.clear();
         let mut end = 0;
         for literal in &template.literals[..template.slots()] {
@@ -123,37 +127,47 @@ impl Pattern {
             let is_negative = value[start] == b'-';
             let first = start + usize::from(is_negative);
             end = first + value[first..].iter().take_while(|byte| byte.is_ascii_digit()).count();
-            self.lowest[first..end].fill(b'0');
-            self.leeway[first..end].fill(9);
+            lowest[first..end].fill(b'0');
+            leeway[first..end].fill(9);
             // `007` and `-0` would not come back from a number.
             if end - start > 1 && !planted("columns-drop-leading-zero") {
-                (self.lowest[first], self.leeway[first]) = (b'1', 8);
+                (lowest[first], leeway[first]) = (b'1', 8);
             }
             let digits = digits::Places::new(first..end, value.len());
             self.integers.push(Integer { text: start as u8..end as u8, is_negative, digits });
         }
+        each_sixteen(lowest, |number, bytes| self.ranges[number][0] = bytes);
+        each_sixteen(leeway, |number, bytes| self.ranges[number][1] = bytes);
     }
 }
 
-/// A hash of the length of `value`, and of the places that have digits.
-#[inline(always)]
-fn fingerprint(value: &[u8]) -> usize {
-    let mut hash = value.len() as u64;
-    each_sixteen(value, |at| {
-        let bytes: i8x16 = bytemuck::pod_read_unaligned(&value[at..at + 16]);
-        let digits = bytes.cmp_gt(i8x16::splat(0x2f)) & bytes.cmp_lt(i8x16::splat(0x3a));
-        hash = hash.rotate_left(15) ^ digits.move_mask() as u64;
-    });
-    (hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as usize
+/// A hash of a value's length, and of the places that have digits.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Fingerprint(u8);
+
+impl Fingerprint {
+    #[inline(always)]
+    pub fn of(value: Option<&[u8]>) -> Fingerprint {
+        let Some(value) = value.filter(|value| LENGTHS.contains(&value.len())) else { return Fingerprint::default() };
+        let mut hash = value.len() as u64;
+        each_sixteen(value, |_, bytes| {
+            let bytes: i8x16 = bytemuck::cast(bytes);
+            let digits = bytes.cmp_gt(i8x16::splat(0x2f)) & bytes.cmp_lt(i8x16::splat(0x3a));
+            hash = hash.rotate_left(15) ^ digits.move_mask() as u64;
+        });
+        Fingerprint((hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8)
+    }
 }
 
-/// Gives places from which runs of sixteen bytes cover all of `value`. The last may overlap the one before.
+/// Gives numbered runs of sixteen bytes, which cover all of `value` and may overlap. The first four take no branch.
 #[inline(always)]
-fn each_sixteen(value: &[u8], mut visit: impl FnMut(usize)) {
-    let (mut at, last) = (0, value.len() - 16);
-    while at < last {
-        visit(at);
-        at += 16;
+fn each_sixteen(value: &[u8], mut visit: impl FnMut(usize, u8x16)) {
+    let last = value.len() - 16;
+    let sixteen = |number: usize| bytemuck::pod_read_unaligned(&value[last.min(16 * number)..][..16]);
+    for number in 0..4 {
+        visit(number, sixteen(number));
     }
-    visit(last);
+    for number in 4..value.len().div_ceil(16) {
+        visit(number, sixteen(number));
+    }
 }

@@ -8,9 +8,14 @@ use crate::block::write_head;
 use crate::cell::{ABSENT, Cell, INTEGER, QUOTED, REPEATED, VERBATIM, is_text, range};
 use crate::column::ColumnWriter;
 use crate::lexer::Text;
-use crate::patterns::{Pattern, Patterns};
+use crate::patterns::{Fingerprint, Pattern, Patterns};
 use crate::template::Template;
 use crate::{FIRST_SLOT, HEADERS, KEYS, LARGEST_RECORD, MOST_BYTES, MOST_RECORDS, MOST_SHAPES, Parts, SLACK};
+
+/// So many records are best taken through one stage of the work, before any goes through the next.
+///
+/// One record's stages wait for each other, and are too long together for the processor to begin the next record meanwhile.
+pub const RUN: usize = 16;
 
 /// So many records may be unlike all before them, and then one in four, before splitting counts as futile.
 const FREE_MISFITS: usize = 12;
@@ -19,6 +24,8 @@ const TRIED_SHAPES: usize = 4;
 /// A block may have so many columns, and one more for each so many bytes of its records.
 const FREE_COLUMNS: usize = 24;
 const BYTES_FOR_A_COLUMN: usize = 12;
+/// The next block begins without patterns if over one in so many records has fitted none.
+const RECORDS_A_MISS: usize = 4;
 /// The work of cutting and packing a cell, of planning a column, and of cutting a byte whose template is not known.
 const CELL_WORK: usize = 8;
 const COLUMN_WORK: usize = 256;
@@ -37,6 +44,8 @@ pub struct Splitter {
     /// The shape to try first.
     latest: Option<usize>,
     patterns: Patterns,
+    /// How many of the block's records fitted none of those.
+    unpatterned: usize,
     texts: Texts,
     content_bytes: usize,
     misfits: usize,
@@ -69,10 +78,33 @@ impl Splitter {
     /// Adds a record. Panics if the block would pass one of the limits: [`MOST_RECORDS`], [`MOST_BYTES`] or [`LARGEST_RECORD`].
     #[inline]
     pub fn push(&mut self, timestamp: i64, parts: Parts<'_>) {
+        self.add(timestamp, parts, Fingerprint::of(parts.value));
+    }
+
+    /// [Pushes](Self::push) `records`, and stops after one that makes splitting [futile](Self::is_futile).
+    pub fn push_until_futile(&mut self, records: &[(i64, Parts<'_>)]) {
+        for run in records.chunks(RUN) {
+            let mut fingerprints = [Fingerprint::default(); RUN];
+            for (fingerprint, (_, parts)) in fingerprints.iter_mut().zip(run) {
+                *fingerprint = Fingerprint::of(parts.value);
+            }
+            for (&fingerprint, &(timestamp, parts)) in fingerprints.iter().zip(run) {
+                self.add(timestamp, parts, fingerprint);
+                if self.is_futile() {
+                    return;
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add(&mut self, timestamp: i64, parts: Parts<'_>, fingerprint: Fingerprint) {
         assert!(parts.size() <= LARGEST_RECORD && self.has_room(1, parts.size()), "the block is too small");
         self.content_bytes += parts.size();
         let headers = parts.headers.map_or(Cell::of(ABSENT), |bytes| Cell::text(VERBATIM, self.texts.add(bytes)));
-        let (number, has_key) = self.add_by_pattern(parts, headers).unwrap_or_else(|| self.add_any(parts, headers));
+        let (number, has_key) = self
+            .add_by_pattern(parts, headers, fingerprint)
+            .unwrap_or_else(|| self.add_any(parts, headers, fingerprint));
         if !has_key {
             self.add_key(number, parts.key.unwrap_or_default());
         }
@@ -119,9 +151,11 @@ impl Splitter {
     /// Forgets the records so far. Gives the work that they took, in units of about a nanosecond.
     pub fn clear(&mut self) -> usize {
         let cells: usize = self.shapes[..self.shape_count].iter().map(|rows| rows.cells.len()).sum();
+        if RECORDS_A_MISS * std::mem::take(&mut self.unpatterned) > self.len() {
+            self.patterns.clear();
+        }
         self.timestamps.clear();
         self.shape_numbers.clear();
-        self.patterns.clear();
         // Or each of them would keep room for the largest block that it ever had.
         self.shapes.truncate(3);
         (self.shape_count, self.latest, self.texts.used, self.content_bytes, self.misfits) = (0, None, 0, 0, 0);
@@ -137,14 +171,20 @@ impl Splitter {
 
     /// Does what [`Splitter::add_any`] would, if the value fits a pattern of the latest shape.
     #[inline(always)]
-    fn add_by_pattern(&mut self, Parts { key, value, .. }: Parts<'_>, headers: Cell) -> Option<(usize, bool)> {
-        let pattern = self.patterns.find(value?).filter(|pattern| Some(pattern.shape) == self.latest)?;
+    fn add_by_pattern(
+        &mut self,
+        Parts { key, value, .. }: Parts<'_>,
+        headers: Cell,
+        fingerprint: Fingerprint,
+    ) -> Option<(usize, bool)> {
+        let pattern = self.patterns.find(fingerprint, value?).filter(|pattern| Some(pattern.shape) == self.latest)?;
         Some((pattern.shape, self.shapes[pattern.shape].add_by(pattern, value?, key, headers)?))
     }
 
     /// Adds a row. Gives the number of its shape, and whether it already says what its key is.
     #[inline(never)]
-    fn add_any(&mut self, parts: Parts<'_>, headers: Cell) -> (usize, bool) {
+    fn add_any(&mut self, parts: Parts<'_>, headers: Cell, fingerprint: Fingerprint) -> (usize, bool) {
+        self.unpatterned += 1;
         let value = parts.value.map(|bytes| self.texts.add(bytes));
         let (number, Fit { has_text, has_key }) = if let (Some(value), Some(latest)) = (&value, self.latest)
             && let Some(fit) = self.shapes[latest].add(self.texts.text(), value.start, parts.key, headers)
@@ -159,9 +199,9 @@ impl Splitter {
         let rows = &self.shapes[number];
         if let Some(value) = parts.value.filter(|_| !has_text)
             && rows.cells[rows.cells.len() - rows.template.slots()..].iter().all(|cell| cell.kind == INTEGER)
-            && self.patterns.wants(self.len(), value)
+            && self.patterns.wants(self.len(), fingerprint, value)
         {
-            self.patterns.add(number, &rows.template, value);
+            self.patterns.add(number, &rows.template, fingerprint, value);
         }
         (number, has_key)
     }
@@ -245,6 +285,9 @@ impl Splitter {
             self.shapes.push(Rows::default());
         }
         let rows = &mut self.shapes[self.shape_count];
+        if rows.template != self.stranger.template {
+            self.patterns.forget(self.shape_count);
+        }
         std::mem::swap(&mut rows.template, &mut self.stranger.template);
         rows.key_slot = key_slot;
         rows.cells.clear();
@@ -298,7 +341,7 @@ impl Rows {
             self.cells.truncate(before);
             return None;
         }
-        Some(key.is_none_or(|key| self.key_slot.is_some_and(|slot| value[pattern.place_of(slot)] == *key)))
+        Some(key.is_none_or(|key| self.key_slot.is_some_and(|slot| are_same(&value[pattern.place_of(slot)], key))))
     }
 
     /// Adds the cells that come before a value's, and gives the place of the first.
@@ -307,7 +350,9 @@ impl Rows {
         let before = self.cells.len();
         let mut first = [Cell::of(if key.is_some() { REPEATED } else { ABSENT }); FIRST_SLOT];
         first[HEADERS] = headers;
-        self.cells.extend(first);
+        for cell in first {
+            self.cells.push(cell);
+        }
         before
     }
 
@@ -337,6 +382,19 @@ fn find_key(template: &Template, value: Text<'_>, mut at: usize, key: &[u8]) -> 
         (*cell, at) = value.token(start).expect("a value fits its own template");
         value.buffer[unquoted(*cell, start..at)] == *key
     })
+}
+
+/// Like `==`, which would call the C library.
+#[inline(always)]
+fn are_same(one: &[u8], other: &[u8]) -> bool {
+    let word = |bytes: &[u8], at: usize| bytemuck::pod_read_unaligned::<u64>(&bytes[at..][..8]);
+    match one.len().wrapping_sub(8) {
+        last @ 0..=16 if one.len() == other.len() => {
+            let differences = |at| word(one, at) ^ word(other, at);
+            differences(0) | differences(last.min(8)) | differences(last) == 0
+        }
+        _ => one == other,
+    }
 }
 
 #[inline(always)]

@@ -54,6 +54,8 @@ fn those_checks_catch_planted_bugs() {
     }
     observe(Some(Rc::new(Planted("columns-drop-leading-zero"))));
     catch_unwind(every_small_edit_comes_back_of_integers_whose_pattern_is_known).expect_err("no pattern was used");
+    observe(Some(Rc::new(Planted("columns-keep-patterns"))));
+    catch_unwind(a_pattern_lasts_only_as_long_as_its_template).expect_err("no pattern outlasted its block");
 }
 
 #[test]
@@ -61,6 +63,37 @@ fn a_block_depends_on_nothing_but_its_records() {
     let mut used = Splitter::default();
     for records in (0..300).map(records::of_seed) {
         assert_eq!(pack(&mut used, &records), pack(&mut Splitter::default(), &records));
+    }
+}
+
+#[test]
+fn a_pattern_lasts_only_as_long_as_its_template() {
+    let (mut random, mut used) = (StdRng::seed_from_u64(1), Splitter::default());
+    let names = ["a".to_owned(), "b".to_owned(), "c".repeat(40), "d".repeat(100), "e".repeat(215)];
+    for _ in 0..300 {
+        let mut records = Vec::new();
+        for _ in 0..random.random_range(1..7) {
+            let (name, digits) = (&names[random.random_range(0..names.len())], random.random_range(1..19));
+            records.extend((0..80).map(|_| {
+                let (id, other) = (random.random_range(0..10u64.pow(digits)), random.random_range(0..50));
+                let key = if other == 0 { id ^ 10u64.pow(random.random_range(0..digits)) } else { id };
+                Sent::of(Some(key.to_string().as_bytes()), format!(r#"{{"id":{id},"{name}":{other}}}"#).as_bytes())
+            }));
+        }
+        assert_eq!(pack(&mut used, &records), pack(&mut Splitter::default(), &records));
+        check(&mut used, &records);
+    }
+}
+
+#[test]
+fn a_key_that_differs_from_its_token_in_any_place_comes_back() {
+    for id in (1..=19).map(|digits| &"1234567890123456789"[..digits]) {
+        let sent = |key: &str| Sent::of(Some(key.as_bytes()), format!(r#"{{"id":{id},"other":1}}"#).as_bytes());
+        let mut records = vec![sent(id); 16];
+        for (before, after) in (0..id.len()).map(|at| id.split_at(at)) {
+            records.extend([&format!("{before}x{}", &after[1..]), before, &format!("{id}{after}")].map(sent));
+        }
+        check(&mut Splitter::default(), &records);
     }
 }
 

@@ -59,6 +59,34 @@ pub enum Progress {
     Finished,
 }
 
+/// The records of one step.
+pub(super) struct Step<'a> {
+    cursor: Cursor,
+    input: &'a [u8],
+    /// How many records are left for later steps, at the least.
+    last: u32,
+    /// The size of `input` at the start.
+    before: usize,
+    /// Whether it has met a record that is malformed or cut short.
+    is_drained: bool,
+}
+
+impl<'a> Iterator for Step<'a> {
+    type Item = (Record<'a>, Extras<'a>);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.cursor.remaining <= self.last || self.before.wrapping_sub(self.input.len()) >= STEP_WORK {
+            return None;
+        }
+        let parsed = self.cursor.parse(&mut self.input);
+        if parsed.is_none() {
+            self.is_drained = true;
+        }
+        parsed
+    }
+}
+
 impl Default for BatchReader {
     fn default() -> Self {
         BatchReader::with_limit(1 << 30)
@@ -151,17 +179,31 @@ impl BatchReader {
         &mut self,
         mut visit: impl FnMut(Record<'_>, Extras<'_>) -> Result<(), BatchError>,
     ) -> Result<Progress, BatchError> {
+        self.step_through(
+            #[inline(always)]
+            |records| {
+                for (record, extras) in records {
+                    visit(record, extras)?;
+                }
+                Ok(())
+            },
+        )
+    }
+
+    /// `take` must take all of the step's records, or fail.
+    #[inline(always)]
+    pub(super) fn step_through(
+        &mut self,
+        take: impl FnOnce(&mut Step<'_>) -> Result<(), BatchError>,
+    ) -> Result<Progress, BatchError> {
         self.refill()?;
-        let (mut cursor, mut input) = (self.cursor, self.unread());
+        let (cursor, input) = (self.cursor, self.unread());
         let (before, last) = (input.len(), cursor.remaining.saturating_sub(STEP_RECORDS));
-        let (mut outcome, mut is_drained) = (Ok(()), false);
-        while outcome.is_ok() && cursor.remaining > last && before - input.len() < STEP_WORK {
-            let Some((record, extras)) = cursor.parse(&mut input) else {
-                is_drained = true;
-                outcome = (self.has_more_to_expand() && is_cut_short(input)).then_some(()).ok_or(MALFORMED);
-                break;
-            };
-            outcome = visit(record, extras);
+        let mut step = Step { cursor, input, last, before, is_drained: false };
+        let mut outcome = take(&mut step);
+        let Step { cursor, input, is_drained, .. } = step;
+        if is_drained && !(self.has_more_to_expand() && is_cut_short(input)) {
+            outcome = outcome.and(Err(MALFORMED));
         }
         let read = before - input.len();
         (self.cursor, self.position, self.is_drained) =

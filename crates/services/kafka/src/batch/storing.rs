@@ -152,6 +152,15 @@ impl Coder {
         self.splitter.push(timestamp, parts);
     }
 
+    /// Adds several such, and says whether they still gain from columns.
+    pub(super) fn push_until_futile(&mut self, records: &[(i64, Parts<'_>)]) -> bool {
+        if let Some(&(timestamp, _)) = records.first().filter(|_| self.splitter.is_empty()) {
+            self.base_timestamp = timestamp;
+        }
+        self.splitter.push_until_futile(records);
+        !self.splitter.is_futile()
+    }
+
     /// Appends a batch of the records so far, which other consumers are to get in `codec`. Gives the work that they took.
     pub(super) fn finish(
         &mut self,

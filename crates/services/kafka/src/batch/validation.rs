@@ -2,8 +2,9 @@
 //!
 //! The same walk through the records brings them into the [form in which they are stored](super::storing).
 
-use weir_columns::Parts;
+use weir_columns::{Parts, RUN};
 
+use super::reader::Step;
 use super::recompressor::Recompressor;
 use super::records::{Extras, FRAMING_BYTES, nullable_bytes};
 use super::storing::{Form, parts_of, suits_columns};
@@ -81,7 +82,7 @@ impl Validation {
         let footprint_before = self.footprint;
         let progress = match self.course {
             Course::Splitting(_) => self.split(reader)?,
-            _ => self.walk(reader, |_, _| true)?,
+            _ => self.walk(reader, |_| true)?,
         };
         if !self.suits_columns && matches!(self.course, Course::Splitting(_) | Course::Keeping(Form::Small(_))) {
             self.course = self.course_without_columns();
@@ -121,10 +122,7 @@ impl Validation {
     /// Makes one batch of columns of a step's records.
     fn split(&mut self, reader: &mut BatchReader) -> Result<Progress, BatchError> {
         let (mut coder, footprint_before) = (reader.coder.take().unwrap_or_default(), self.footprint);
-        let outcome = self.walk(reader, |timestamp, parts| {
-            coder.push(timestamp, parts);
-            !coder.splitter.is_futile()
-        });
+        let outcome = self.walk(reader, |records| coder.push_until_futile(records));
         if let Course::Splitting(batches) = &mut self.course {
             if outcome.is_ok() && self.suits_columns && !coder.splitter.is_empty() {
                 let earlier = self.next_offset.wrapping_sub(self.sent.base_offset()) as usize - coder.splitter.len();
@@ -139,20 +137,22 @@ impl Validation {
         outcome
     }
 
-    /// Checks a step's records. `take` gets each, for as long as they suit columns, and says whether they still do.
+    /// Checks a step's records. `take` gets runs of them, for as long as they suit columns, and says whether they still do.
     #[inline(always)]
     fn walk(
         &mut self,
         reader: &mut BatchReader,
-        mut take: impl FnMut(i64, Parts<'_>) -> bool,
+        mut take: impl FnMut(&[(i64, Parts<'_>)]) -> bool,
     ) -> Result<Progress, BatchError> {
         let (mut header_bytes, first_offset) = (0, self.next_offset);
-        let progress = reader.step_with_extras(|record, extras| {
-            header_bytes += extras.headers.len();
-            let parts = parts_of(record, extras.headers);
-            self.check(record, parts, extras)?;
-            self.suits_columns =
-                self.suits_columns && suits_columns(record.timestamp, parts) && take(record.timestamp, parts);
+        let progress = reader.step_through(|records| {
+            let (mut run, mut count) = ([(0, Parts { key: None, value: None, headers: None }); RUN], RUN);
+            while count == RUN {
+                count = self.check_run(records, &mut run, &mut header_bytes)?;
+                let suiting =
+                    run[..count].iter().take_while(|(timestamp, parts)| suits_columns(*timestamp, *parts)).count();
+                self.suits_columns = self.suits_columns && take(&run[..suiting]) && suiting == count;
+            }
             Ok(())
         });
         reader.work += HEADER_WORK * header_bytes;
@@ -169,6 +169,23 @@ impl Validation {
             return Err(BatchError::TooLarge { what, limit: MOST_FOOTPRINT });
         }
         Ok(progress)
+    }
+
+    /// Fills `run` with checked records, and says how many there were.
+    #[inline(never)]
+    fn check_run<'a>(
+        &mut self,
+        records: &mut Step<'a>,
+        run: &mut [(i64, Parts<'a>); RUN],
+        header_bytes: &mut usize,
+    ) -> Result<usize, BatchError> {
+        for (count, place) in run.iter_mut().enumerate() {
+            let Some((record, extras)) = records.next() else { return Ok(count) };
+            *header_bytes += extras.headers.len();
+            *place = (record.timestamp, parts_of(record, extras.headers));
+            self.check(record, place.1, extras)?;
+        }
+        Ok(RUN)
     }
 
     /// What to store, once the steps have finished.

@@ -3,24 +3,40 @@
 /// Reads a field. Sets `is_odd` if it is padded or has over 64 bits, which stops some clients' consumers for good.
 #[inline(always)]
 pub(super) fn read(input: &mut &[u8], is_odd: &mut bool) -> Option<i64> {
-    // Nearly all lengths and deltas take one byte or two.
-    let (raw, rest) = match **input {
-        [low, ref rest @ ..] if low < 0x80 => (u64::from(low), rest),
-        [low, high, ref rest @ ..] if (1..0x80).contains(&high) => (u64::from(low & 0x7f) | u64::from(high) << 7, rest),
-        _ => read_long(input, is_odd)?,
-    };
-    *input = rest;
-    Some((raw >> 1) as i64 ^ -((raw & 1) as i64))
+    read_usual(input).map(i64::from).or_else(|| read_rest(input, is_odd))
 }
 
 /// Reads a 32-bit field. Java's reader gives up after five bytes, so this one must too.
 #[inline(always)]
 pub(super) fn read_short(input: &mut &[u8], is_odd: &mut bool) -> Option<i32> {
+    if let Some(value) = read_usual(input) {
+        return Some(value);
+    }
     let before = input.len();
-    let value = read(input, is_odd)?;
+    let value = read_rest(input, is_odd)?;
     if before.wrapping_sub(input.len()) > 5 { None } else { i32::try_from(value).ok() }
 }
 
+/// Nearly all lengths and deltas take one byte or two.
+#[inline(always)]
+fn read_usual(input: &mut &[u8]) -> Option<i32> {
+    let (raw, rest) = match **input {
+        [low, ref rest @ ..] if low < 0x80 => (i32::from(low), rest),
+        [low, high, ref rest @ ..] if (1..0x80).contains(&high) => (i32::from(low & 0x7f) | i32::from(high) << 7, rest),
+        _ => return None,
+    };
+    *input = rest;
+    Some(raw >> 1 ^ -(raw & 1))
+}
+
+#[inline(always)]
+fn read_rest(input: &mut &[u8], is_odd: &mut bool) -> Option<i64> {
+    let (raw, rest) = read_long(input, is_odd)?;
+    *input = rest;
+    Some((raw >> 1) as i64 ^ -((raw & 1) as i64))
+}
+
+#[cold]
 fn read_long<'a>(input: &'a [u8], is_odd: &mut bool) -> Option<(u64, &'a [u8])> {
     let mut raw = 0;
     for (index, &byte) in input.iter().take(10).enumerate() {
