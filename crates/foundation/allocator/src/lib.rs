@@ -6,13 +6,13 @@
 
 #[cfg(target_os = "linux")]
 mod mapped;
-mod recent;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 
+use mimalloc::MiMalloc;
+
 #[cfg(target_os = "linux")]
 use self::mapped::Mapped;
-use self::recent::Recent;
 #[cfg(not(target_os = "linux"))]
 use std::alloc::System as Mapped;
 
@@ -75,7 +75,7 @@ impl Class {
 macro_rules! delegate {
     ($layout:expr, $method:ident($($argument:expr),*)) => {
         match Class::of($layout) {
-            Class::Small => Recent.$method($($argument),*),
+            Class::Small => MiMalloc.$method($($argument),*),
             Class::Medium => System.$method($($argument),*),
             Class::Large => Mapped.$method($($argument),*),
         }
