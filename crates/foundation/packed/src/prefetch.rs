@@ -3,14 +3,14 @@
 /// Asks the processor to bring `value` into its cache, and does not wait for it. It need not exist.
 #[inline(always)]
 pub fn prefetch<T>(value: *const T) {
-    let start = value.cast::<u8>();
-    line(start);
     // It may straddle cache lines. Of a large value, only the start is worth the bandwidth.
-    if size_of::<T>() > 64 {
+    let (start, last) = (value.cast::<u8>(), size_of::<T>().min(128).saturating_sub(align_of::<T>().min(64)));
+    line(start);
+    if last > 64 {
         line(start.wrapping_add(64));
     }
-    if size_of::<T>() > align_of::<T>() {
-        line(start.wrapping_add(size_of::<T>().min(128) - 1));
+    if last > 0 {
+        line(start.wrapping_add(last));
     }
 }
 

@@ -3,6 +3,8 @@
 //! Indexing an entry costs as much as storing it, and a pile may be written out with hardly a look-up. So entries are
 //! indexed only once look-ups have spent about that long in going through their hashes.
 
+use weir_packed::prefetch_growth;
+
 use super::position::Position;
 use super::rows::Rows;
 use crate::index::{Hash32, Index};
@@ -30,6 +32,7 @@ impl Finder {
     #[inline]
     pub fn push(&mut self, hash: u64) {
         self.unindexed.push(Hash32::of(hash));
+        prefetch_growth(&self.unindexed, 64);
     }
 
     /// `hash` is the position's own.

@@ -39,10 +39,10 @@ impl Places {
         self.room == 0
     }
 
-    /// Starts to bring the buckets of `hash` into the cache.
+    /// Starts to bring the buckets of `hash` into the cache, and those that it overflows into.
     #[inline(always)]
     pub fn prefetch(&self, hash: Hash32) {
-        prefetch(&self.groups[self.home(hash)]);
+        prefetch(self.groups.as_ptr().wrapping_add(self.home(hash)).cast::<[Group; 2]>());
     }
 
     /// Nearly always the place of the key with this hash, if it has one. Otherwise any number.
