@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use crate::bits::{self, MOST_WIDTH};
 use crate::plan::{Plan, Planner};
+use crate::vectors::vectorized;
 use crate::{Error, narrow, put_signed, put_varint, take_signed, take_varint};
 
 const BLOCK: usize = 512;
@@ -34,6 +35,11 @@ pub fn pack(values: &[i64], out: &mut Vec<u8>) {
 
 /// Like [`pack`], for values that are likely to be like those that `planner` has last seen.
 pub(crate) fn pack_with(planner: &mut Planner, values: &[i64], out: &mut Vec<u8>) {
+    vectorized!(put_blocks(planner, values, out));
+}
+
+#[inline(always)]
+fn put_blocks(planner: &mut Planner, values: &[i64], out: &mut Vec<u8>) {
     let mut previous = 0;
     for block in values.chunks(BLOCK) {
         let start = out.len();
@@ -70,7 +76,7 @@ pub fn unpack(bytes: &mut &[u8], count: usize, out: &mut Vec<i64>) -> Result<(),
     let (start, mut previous) = (out.len(), 0);
     out.resize(start + count, 0);
     let outcome = out[start..].chunks_mut(BLOCK).try_for_each(|block| {
-        take_block(bytes, previous, block)?;
+        vectorized!(take_block(bytes, previous, block))?;
         previous = block[block.len() - 1];
         Ok(())
     });
@@ -99,10 +105,12 @@ pub fn unpack_part(bytes: &mut &[u8], count: usize, wanted: Range<usize>, out: &
 }
 
 /// About half of all columns are: a month, a flag, the top of a 128-bit sum.
+#[inline(always)]
 fn is_constant(values: &[i64]) -> bool {
     values.chunks(32).all(|some| some.iter().fold(0, |all, value| all | (value ^ values[0])) == 0)
 }
 
+#[inline(always)]
 fn put_block(plan: Plan, values: &[i64], previous: i64, out: &mut Vec<u8>) {
     // Clearing room for a whole block would be much of the work for a short one.
     let codes: &mut [i64] = if values.len() <= 64 { &mut [0; 64] } else { &mut [0; BLOCK] };
@@ -128,8 +136,14 @@ fn put_block(plan: Plan, values: &[i64], previous: i64, out: &mut Vec<u8>) {
     bits::put(codes, width, out);
 
     let (mask, mut after_last) = ((1 << width) - 1, 0);
-    let mut put_exceptions = |group: &[i64], first: usize| {
-        let mut flags = group.iter().rfold(0u64, |flags, &code| flags << 1 | u64::from(code as u64 > mask as u64));
+    for (group, first) in codes.chunks(64).zip((0..).step_by(64)) {
+        if group.iter().fold(0, |all, code| all | code) & !mask == 0 {
+            continue;
+        }
+        let mut flags = 0;
+        for (index, &code) in group.iter().enumerate() {
+            flags |= u64::from(code as u64 > mask as u64).wrapping_shl(index as u32);
+        }
         while flags != 0 {
             let index = flags.trailing_zeros() as usize;
             let wanted = group[index].rotate_left(twos).wrapping_mul((factor >> twos) as i64);
@@ -138,14 +152,7 @@ fn put_block(plan: Plan, values: &[i64], previous: i64, out: &mut Vec<u8>) {
             put_signed(wanted.wrapping_sub(given) >> exception_shift(plan), out);
             (flags, after_last) = (flags & (flags - 1), first + index + 1);
         }
-    };
-    let (groups, rest) = codes.as_chunks::<64>();
-    for (number, group) in groups.iter().enumerate() {
-        if group.iter().fold(0, |all, code| all | code) & !mask != 0 {
-            put_exceptions(group, 64 * number);
-        }
     }
-    put_exceptions(rest, 64 * groups.len());
     out.push(0);
 }
 
@@ -174,6 +181,7 @@ fn skip_block(bytes: &mut &[u8], count: usize) -> Result<(), Error> {
 }
 
 /// Fills `values`, which are zero.
+#[inline(always)]
 fn take_block(bytes: &mut &[u8], mut previous: i64, values: &mut [i64]) -> Result<(), Error> {
     let (plan, codes) = take_codes(bytes, values.len())?;
     let Some(plan) = plan else {

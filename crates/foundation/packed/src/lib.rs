@@ -30,6 +30,7 @@ mod serializer;
 mod tests;
 mod unpacker;
 mod varint;
+mod vectors;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -4,6 +4,7 @@
 //! If the factors are few, as prices are, each is listed once and the rows have their numbers.
 
 use crate::plan::bits_of;
+use crate::vectors::vectorized;
 use crate::{Error, narrow, pack, put_varint, take_varint, unpack};
 
 const FEWEST_VALUES: usize = 64;
@@ -49,11 +50,7 @@ impl Multiples {
     /// Appends any `values`, given as many `sources`.
     pub fn pack(&mut self, values: &[i64], sources: &[i64], out: &mut Vec<u8>) {
         assert_eq!(values.len(), sources.len());
-        self.factors.clear();
-        self.others.clear();
-        self.factors.extend(values.iter().zip(sources).map(|(&value, &source)| factor(value, source)));
-        self.others
-            .extend(values.iter().zip(&self.factors).filter(|&(_, &factor)| factor == 0).map(|(value, _)| value));
+        vectorized!(self.divide(values, sources));
         let is_listed = self.list_factors();
         put_varint(if is_listed { self.listed.len() as u64 } else { 0 }, out);
         if is_listed {
@@ -86,27 +83,45 @@ impl Multiples {
         self.factors
     }
 
+    /// Finds the factors, and the values that have none.
+    #[inline(always)]
+    fn divide(&mut self, values: &[i64], sources: &[i64]) {
+        self.factors.resize(values.len(), 0);
+        for ((found, &value), &source) in self.factors.iter_mut().zip(values).zip(sources) {
+            *found = factor(value, source);
+        }
+        self.others.resize(values.len(), 0);
+        let (others, mut count) = (&mut self.others[..], 0usize);
+        for (&value, &factor) in values.iter().zip(&self.factors) {
+            others[count] = value;
+            count = count.wrapping_add((factor == 0).into());
+        }
+        self.others.truncate(count);
+    }
+
     /// Lists and numbers the factors, and says whether that is shorter.
     fn list_factors(&mut self) -> bool {
         let Multiples { factors, listed, numbers, slots, .. } = self;
         let most = (factors.len() * 3 / 8).min(SLOTS / 4);
         slots.clear();
         slots.resize(SLOTS + MOST_PROBES, u16::MAX);
-        listed.clear();
+        listed.resize(most + 1, 0);
         numbers.resize(factors.len(), 0);
+        let (room, slots, mut count) = (&mut listed[..], &mut slots[..SLOTS + MOST_PROBES], 0);
         for (&factor, number) in factors.iter().zip(numbers) {
             let home = ((factor as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SLOTS.ilog2())) as usize;
-            let is_free_or_its = |slot: &&mut u16| listed.get(usize::from(**slot)).is_none_or(|&it| it == factor);
+            // Whether a factor is new cannot be predicted. So each is put after the last, where a free slot then leads.
+            room[count] = factor;
+            let is_free_or_its = |slot: &&mut u16| room[count.min(usize::from(**slot))] == factor;
             let Some(slot) = slots[home..][..MOST_PROBES].iter_mut().find(is_free_or_its) else { return false };
-            if *slot == u16::MAX {
-                if listed.len() == most {
-                    return false;
-                }
-                *slot = listed.len() as u16;
-                listed.push(factor);
+            let is_new = *slot == u16::MAX;
+            *slot = (count as u16).min(*slot);
+            (*number, count) = ((*slot).into(), count + usize::from(is_new));
+            if count > most {
+                return false;
             }
-            *number = (*slot).into();
         }
+        listed.truncate(count);
         let (lowest, highest) =
             listed.iter().fold((i64::MAX, i64::MIN), |(low, high), &it| (it.min(low), it.max(high)));
         !listed.is_empty() && 2 * bits_of(highest.abs_diff(lowest)) > 3 * bits_of(listed.len() as u64)

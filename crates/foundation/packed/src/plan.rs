@@ -47,6 +47,7 @@ impl Planner {
 
 impl Plan {
     /// `None` if `values`, which come after `previous`, are best left as they are.
+    #[inline(always)]
     pub fn choose(values: &[i64], previous: i64) -> Option<Plan> {
         let (mut plain, mut differences, count) = ([0; SAMPLES], [0; SAMPLES], values.len().min(SAMPLES));
         for sample in 0..count {
@@ -66,6 +67,7 @@ impl Plan {
         Plan::fit(if has_differences { differences } else { plain }, has_differences)
     }
 
+    #[inline(always)]
     fn fit(samples: &mut [i64], has_differences: bool) -> Option<Plan> {
         if scatter(samples) > (MOST_WIDTH + 1) * (samples.len() as u32 - 1) {
             return None;
@@ -84,11 +86,13 @@ impl Plan {
 }
 
 /// How many bits lie between each sample and the next, added up.
+#[inline(always)]
 fn scatter(samples: &[i64]) -> u32 {
     samples.windows(2).fold(0, |sum, pair| sum.wrapping_add(bits_of(pair[0].abs_diff(pair[1]))))
 }
 
 /// Leaves out the highest and the lowest of `sorted`, as far as they are cheaper as exceptions.
+#[inline(always)]
 fn without_outliers(sorted: &[i64]) -> &[i64] {
     let (count, median) = (sorted.len(), sorted[sorted.len() / 2]);
     let cost = |low: usize, high: usize| {
