@@ -23,6 +23,8 @@ const FEWEST_JUDGED: u64 = 1 << 22;
 const LEAST_DISTANCE: u64 = 1 << 32;
 /// So many cache misses overlap.
 const STRIDE: usize = 128;
+/// A look-up asks for the group of the key that comes this much later.
+const AHEAD: usize = 48;
 
 /// One end's table of the keys on one channel.
 #[derive(Default)]
@@ -57,19 +59,7 @@ impl Dictionary {
     /// Appends `keys`, and leaves their slots in their place.
     pub(crate) fn pack(&mut self, keys: &mut [i64], out: &mut Vec<u8>) {
         self.learn();
-        let groups = if self.groups.is_empty() { &[Group([0; GROUP])] } else { &self.groups[..] };
-        for some in keys.chunks_mut(STRIDE) {
-            some.iter().for_each(|&key| prefetch(groups.as_ptr().wrapping_add(home(key, groups.len()))));
-            for key in some {
-                let at = home(*key, groups.len());
-                let slots = groups[at].0.iter().enumerate().map(|(place, &known)| (at << GROUP.ilog2() | place, known));
-                let slot = slots.rfold(0, |found, (slot, known)| select_unpredictable(known == *key, slot, found));
-                if slot == 0 {
-                    self.unknown.push(*key);
-                }
-                *key = slot as i64;
-            }
-        }
+        self.find_slots(keys);
         self.look_ups += keys.len() as u64;
         self.hits += (keys.len() - self.unknown.len()) as u64;
         self.next_groups = self.choose_groups();
@@ -93,15 +83,33 @@ impl Dictionary {
         }
         self.next_groups = groups;
         let mut unknown = self.unknown.iter();
-        for some in out[start..].chunks_mut(STRIDE) {
-            some.iter().for_each(|&slot| prefetch(self.groups.as_ptr().wrapping_add(slot as usize / GROUP)));
-            for key in some {
-                let slot = *key as usize;
-                let known = || self.groups.get(slot / GROUP).map(|group| &group.0[slot % GROUP]);
-                *key = *if slot == 0 { unknown.next() } else { known() }.ok_or(Error::Invalid)?;
-            }
+        let (keys, groups) = (&mut out[start..], &self.groups[..]);
+        let ask_for = |&slot: &i64| prefetch(groups.as_ptr().wrapping_add(slot as usize / GROUP));
+        keys.iter().take(AHEAD).for_each(ask_for);
+        for turn in 0..keys.len() {
+            keys.get(turn + AHEAD).into_iter().for_each(ask_for);
+            let slot = keys[turn] as usize;
+            let known = || groups.get(slot / GROUP).map(|group| &group.0[slot % GROUP]);
+            keys[turn] = *if slot == 0 { unknown.next() } else { known() }.ok_or(Error::Invalid)?;
         }
         Ok(())
+    }
+
+    /// Puts each key's slot in its place, and notes those that have none.
+    fn find_slots(&mut self, keys: &mut [i64]) {
+        let groups = if self.groups.is_empty() { &[Group([0; GROUP])] } else { &self.groups[..] };
+        let ask_for = |&key: &i64| prefetch(groups.as_ptr().wrapping_add(home(key, groups.len())));
+        keys.iter().take(AHEAD).for_each(ask_for);
+        for turn in 0..keys.len() {
+            keys.get(turn + AHEAD).into_iter().for_each(ask_for);
+            let (key, at) = (keys[turn], home(keys[turn], groups.len()));
+            let slots = groups[at].0.iter().enumerate().map(|(place, &known)| (at << GROUP.ilog2() | place, known));
+            let slot = slots.rfold(0, |found, (slot, known)| select_unpredictable(known == key, slot, found));
+            if slot == 0 {
+                self.unknown.push(key);
+            }
+            keys[turn] = slot as i64;
+        }
     }
 
     /// How many groups the table is to have after this batch. With none, it forgets all.

@@ -144,6 +144,7 @@ pub(crate) fn ranks_of(values: Bounds<i64>) -> Bounds<u64> {
 
 fn hash_cell(column: &Column, row: usize, tokenizer: &Tokenizer) -> Token {
     match &column.values {
+        Values::Integers(integers) => tokenizer.integer(integers[row] as u64),
         Values::Strings(strings) => tokenizer.bytes(strings.get(row)),
         _ => hash(&column.value(row), tokenizer),
     }

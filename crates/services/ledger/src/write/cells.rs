@@ -160,13 +160,15 @@ impl Cells {
         let mut columns: Vec<Vec<i64>> = (0..count).map(|_| Vec::with_capacity(rows.len())).collect();
         let mut later = rows.chunks(GROUP_ROWS).skip(1);
         for group in rows.chunks(GROUP_ROWS) {
-            for &row in later.next().unwrap_or_default() {
-                // A row may straddle two cache lines.
-                let start = self.words.as_ptr().wrapping_add((row as usize).wrapping_mul(width));
-                prefetch(start);
-                prefetch(start.wrapping_add(count - 1));
-            }
+            // The next group is asked for a few rows at a time, so that fetching it overlaps the work on this one.
+            let mut next = later.next().unwrap_or_default().chunks(GROUP_ROWS.div_ceil(count.max(1)));
             for (position, column) in columns.iter_mut().enumerate() {
+                for &row in next.next().unwrap_or_default() {
+                    // A row may straddle two cache lines.
+                    let start = self.words.as_ptr().wrapping_add((row as usize).wrapping_mul(width));
+                    prefetch(start);
+                    prefetch(start.wrapping_add(count - 1));
+                }
                 let words = &self.words[position..];
                 column.extend(group.iter().map(|&row| words[(row as usize).wrapping_mul(width)]));
             }
