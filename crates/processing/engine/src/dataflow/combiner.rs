@@ -1,4 +1,7 @@
+use std::hint::select_unpredictable;
+
 use weir_catalog::{Key, Token, Tokenizer};
+use weir_packed::prefetch;
 
 /// Small enough to stay in the processor's cache.
 const MOST_SLOTS: usize = 4096;
@@ -16,6 +19,9 @@ pub(crate) struct Combiner<K, V> {
     tokenizer: Tokenizer,
     doors: Vec<Door>,
     slots: Vec<Option<(K, V)>>,
+    /// The batch in hand, and each key's token and hash.
+    records: Vec<(K, V)>,
+    hashes: Vec<(Token, u64)>,
 }
 
 /// Who sits in a slot and who last asked to, each by a few bits of its hash.
@@ -44,17 +50,51 @@ impl Door {
 
 impl<K: Key, V> Combiner<K, V> {
     pub fn new(tokenizer: Tokenizer) -> Combiner<K, V> {
-        let mut combiner = Combiner { tokenizer, doors: Vec::new(), slots: Vec::new() };
+        let mut combiner =
+            Combiner { tokenizer, doors: Vec::new(), slots: Vec::new(), records: Vec::new(), hashes: Vec::new() };
         combiner.resize(0);
         combiner
     }
 
-    /// Takes a record in, and calls `send` with one that has to be sent now, if any.
+    /// Takes `records` in, and calls `send` with those that have to be sent now.
+    ///
+    /// Whether a key is hot cannot be predicted. So hashes, doors and slots are got ready first, in passes with no such branch.
     #[inline(always)]
-    pub fn add(&mut self, key: K, value: V, merge: impl Fn(&mut V, V), mut send: impl FnMut(Token, K, V)) {
-        let token = key.token(&self.tokenizer);
-        let hash = key.whole_hash(token, &self.tokenizer);
-        let (place, tag) = (hash as usize & (self.doors.len() - 1), (hash >> 16) as u16);
+    pub fn extend(
+        &mut self,
+        records: impl Iterator<Item = (K, V)>,
+        merge: impl Fn(&mut V, V),
+        mut send: impl FnMut(Token, K, V),
+    ) {
+        let (mut batch, mut hashes) = (std::mem::take(&mut self.records), std::mem::take(&mut self.hashes));
+        batch.extend(records);
+        let (tokenizer, doors) = (self.tokenizer, &self.doors[..]);
+        hashes.extend(batch.iter().map(|(key, _)| {
+            let token = key.token(&tokenizer);
+            let hash = key.whole_hash(token, &tokenizer);
+            prefetch(&doors[place_and_tag(hash, doors).0].resident);
+            (token, hash)
+        }));
+        for &(_, hash) in &hashes {
+            let (place, tag) = place_and_tag(hash, doors);
+            prefetch(self.slots.as_ptr().wrapping_add(select_unpredictable(doors[place].resident == tag, place, 0)));
+        }
+        for ((key, value), (token, hash)) in batch.drain(..).zip(hashes.drain(..)) {
+            self.add((token, hash), key, value, &merge, &mut send);
+        }
+        (self.records, self.hashes) = (batch, hashes);
+    }
+
+    #[inline(always)]
+    fn add(
+        &mut self,
+        (token, hash): (Token, u64),
+        key: K,
+        value: V,
+        merge: impl Fn(&mut V, V),
+        send: &mut impl FnMut(Token, K, V),
+    ) {
+        let (place, tag) = place_and_tag(hash, &self.doors);
         let door = &mut self.doors[place];
         if door.resident == tag
             && let Some((resident, sum)) = &mut self.slots[place]
@@ -84,6 +124,11 @@ impl<K: Key, V> Combiner<K, V> {
     }
 }
 
+#[inline(always)]
+fn place_and_tag(hash: u64, doors: &[Door]) -> (usize, u16) {
+    (hash as usize & (doors.len() - 1), (hash >> 16) as u16)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -94,8 +139,8 @@ mod tests {
         combiner.resize(usize::MAX);
         let records = (1..=1_000_000u64).map(|number| (if number % 50 == 0 { 0 } else { number }, 1u64));
         let mut sent = Vec::new();
-        for (key, one) in records {
-            combiner.add(key, one, |sum, one| *sum += one, |_, key, sum| sent.push((key, sum)));
+        for batch in Vec::from_iter(records).chunks(512) {
+            combiner.extend(batch.iter().copied(), |sum, one| *sum += one, |_, key, sum| sent.push((key, sum)));
         }
         sent.extend(combiner.drain());
         assert!(sent.iter().filter(|(key, _)| *key == 0).count() < 5);

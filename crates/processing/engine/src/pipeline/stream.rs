@@ -130,15 +130,12 @@ impl<T: 'static> Stream<T> {
         self.feed("combine_by", move |batch| {
             let mut combiner = node.combiner.borrow_mut();
             node.shuffle.send(|router| {
-                for (key, value) in batch.drain(..).map(&mut split) {
-                    combiner.add(
-                        key,
-                        value,
-                        &merge,
-                        #[inline(always)]
-                        |token, key, value| router.send(token, key, value),
-                    );
-                }
+                combiner.extend(
+                    batch.drain(..).map(&mut split),
+                    &merge,
+                    #[inline(always)]
+                    |token, key, value| router.send(token, key, value),
+                );
             });
         });
         keyed
@@ -267,6 +264,10 @@ struct Combining<K, V> {
 }
 
 impl<K: Key, V: Data> Node for Combining<K, V> {
+    fn is_idle(&self) -> bool {
+        true
+    }
+
     fn end_epoch(&self) -> anyhow::Result<()> {
         if !faults::planted("combiner-keeps-sums-past-barrier") {
             let mut combiner = self.combiner.borrow_mut();
