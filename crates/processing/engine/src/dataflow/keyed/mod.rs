@@ -112,6 +112,10 @@ impl<O: Operator> Node for KeyedNode<O> {
         Ok(step != Step::Stuck)
     }
 
+    fn is_idle(&self) -> bool {
+        !self.is_busy() && self.runner.borrow().is_idle()
+    }
+
     fn hurry(&self) {
         if !self.is_busy() {
             self.pages.read_awaited();

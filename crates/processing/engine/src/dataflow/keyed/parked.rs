@@ -105,6 +105,10 @@ impl<K: Key, V> Parked<K, V> {
         self.records == 0
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.is_empty() && self.requests.is_empty() && self.arrival.is_none()
+    }
+
     pub fn is_full(&self) -> bool {
         self.records >= MOST_BATCHES_PARKED * self.context.batch_records()
     }

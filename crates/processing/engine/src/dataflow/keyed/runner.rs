@@ -20,8 +20,8 @@ const TIME_SLICE: Duration = Duration::from_millis(2);
 /// During a restore, records may wait that take this long, and this many for each that has been timed.
 const LOOK_AHEAD: Duration = Duration::from_millis(50);
 const LOOK_AHEAD_PER_RECORD: usize = 64;
-/// Prefetches overlap the work best in small bursts, but each burst costs a call.
-const RECORDS_PER_PREFETCH: usize = 8;
+/// Prefetches overlap the work best in small bursts, but each burst costs a call. A table takes no more than 16.
+const RECORDS_PER_PREFETCH: usize = 16;
 
 pub(super) struct Runner<O: Operator> {
     context: Rc<Context>,
@@ -94,6 +94,14 @@ impl<O: Operator> Runner<O> {
             self.queues.borrow_mut().push(self.pages.locate(&record.0).page, record);
         }
         Ok(self.spots.len())
+    }
+
+    /// Whether nothing waits for state, and none is on its way.
+    pub fn is_idle(&self) -> bool {
+        self.parked.is_idle()
+            && self.queues.borrow().is_empty()
+            && self.pages.usage().waiting_bytes == 0
+            && !self.pages.has_servable(true)
     }
 
     pub fn can_go_on(&mut self) -> bool {
