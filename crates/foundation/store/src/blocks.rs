@@ -73,3 +73,39 @@ fn checksum(extent: ExtentId, number: u64, data: &[u8]) -> u32 {
     let seed = (extent.0 as u32).wrapping_mul(0x9e37_79b1) ^ (number as u32).wrapping_mul(0x85eb_ca6b);
     crc_fast::crc32_iscsi(data) ^ seed
 }
+
+/// Several buffers, read as one.
+pub(crate) struct Parts<'a> {
+    current: &'a [u8],
+    later: &'a [Bytes],
+    remaining: usize,
+}
+
+impl<'a> Parts<'a> {
+    pub fn new(later: &'a [Bytes]) -> Parts<'a> {
+        let mut parts = Parts { current: &[], later, remaining: later.iter().map(Bytes::len).sum() };
+        parts.advance(0);
+        parts
+    }
+}
+
+impl Buf for Parts<'_> {
+    fn remaining(&self) -> usize {
+        self.remaining
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.current
+    }
+
+    fn advance(&mut self, mut count: usize) {
+        self.remaining -= count;
+        while count >= self.current.len()
+            && let Some(next) = self.later.split_off_first()
+        {
+            count -= self.current.len();
+            self.current = next;
+        }
+        self.current = &self.current[count..];
+    }
+}

@@ -75,16 +75,16 @@ impl Files for Depot {
 
 #[async_trait(?Send)]
 impl FileWriter for DepotWriter {
-    async fn write(&self, bytes: Bytes) -> (Span, Holds) {
-        let Written { span, hold } = self.write_parts(&[bytes]).await;
+    async fn write(&self, parts: &[Bytes]) -> (Span, Holds) {
+        let Written { span, hold } = self.write_parts(parts).await;
         (span, Holds::of(hold))
     }
 }
 
 #[async_trait(?Send)]
 impl FileWriter for Bucket {
-    async fn write(&self, bytes: Bytes) -> (Span, Holds) {
-        let Written { span, hold } = self.write_parts(&[bytes]).await;
+    async fn write(&self, parts: &[Bytes]) -> (Span, Holds) {
+        let Written { span, hold } = self.write_parts(parts).await;
         (span, Holds::of(hold))
     }
 

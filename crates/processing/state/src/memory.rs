@@ -143,8 +143,9 @@ struct MemoryWriter {
 
 #[async_trait(?Send)]
 impl FileWriter for MemoryWriter {
-    async fn write(&self, bytes: Bytes) -> (Span, Holds) {
+    async fn write(&self, parts: &[Bytes]) -> (Span, Holds) {
         self.files.delay().await;
+        let bytes = Bytes::from(parts.concat());
         let open = self.open.take().filter(|extent| extent.end() < self.files.0.roll_bytes);
         let extent = open.unwrap_or_else(|| self.files.new_extent());
         let span =

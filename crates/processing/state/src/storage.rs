@@ -39,8 +39,8 @@ pub trait Files {
 /// Appends to extents.
 #[async_trait(?Send)]
 pub trait FileWriter {
-    /// Makes `bytes` durable from the start of a block, however long that takes.
-    async fn write(&self, bytes: Bytes) -> (Span, Holds);
+    /// Makes `parts` durable as one span from the start of a block, however long that takes.
+    async fn write(&self, parts: &[Bytes]) -> (Span, Holds);
 
     /// How many parts of a run are worth one write, which costs a sync and a command.
     fn parts_per_write(&self) -> usize {
@@ -62,8 +62,8 @@ impl Files for Store {
 
 #[async_trait(?Send)]
 impl FileWriter for Appender {
-    async fn write(&self, bytes: Bytes) -> (Span, Holds) {
-        let Written { span, hold } = Appender::write(self, bytes).await;
+    async fn write(&self, parts: &[Bytes]) -> (Span, Holds) {
+        let Written { span, hold } = self.write_parts(parts).await;
         (span, Holds::of(hold))
     }
 }

@@ -11,12 +11,11 @@ mod retry;
 mod sweep;
 
 use std::cell::Cell;
-use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use tokio::sync::{Mutex, Semaphore};
 use weir_catalog::extents::{ExtentId, LastObject, Span};
 use weir_catalog::sessions::ClusterId;
@@ -125,7 +124,7 @@ impl Bucket {
         let hold = self.store.allocate_object().await;
         let length = parts.iter().map(|part| part.len() as u64).sum();
         let span = Span { extent: hold.extent(), offset: 0, length };
-        let (mut data, mut pieces) = (Parts(parts.iter().filter(|it| !it.is_empty()).cloned().collect()), Vec::new());
+        let (mut data, mut pieces) = (blocks::Parts::new(parts), Vec::new());
         for piece in blocks::pieces(span.blocks()) {
             pieces.push(blocks::encode(span.extent, piece.start, piece.end - piece.start, &mut data));
             self.host.yield_now().await;
@@ -180,27 +179,5 @@ impl Bucket {
     fn object_called(&self, name: &str) -> Option<ExtentId> {
         let object = ExtentId(u64::from_str_radix(name.rsplit('/').next()?, 16).ok()?);
         (self.name_of(object) == name).then_some(object)
-    }
-}
-
-/// Buffers, none of them empty, that are read as one.
-struct Parts(VecDeque<Bytes>);
-
-impl Buf for Parts {
-    fn remaining(&self) -> usize {
-        self.0.iter().map(Bytes::len).sum()
-    }
-
-    fn chunk(&self) -> &[u8] {
-        self.0.front().map_or(&[], |part| part)
-    }
-
-    fn advance(&mut self, mut count: usize) {
-        while count > 0 {
-            let step = count.min(self.0[0].len());
-            self.0[0].advance(step);
-            self.0.pop_front_if(|part| part.is_empty());
-            count -= step;
-        }
     }
 }

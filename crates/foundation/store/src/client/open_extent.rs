@@ -52,7 +52,7 @@ impl OpenExtent {
         parts: &[Bytes],
         laggard: oneshot::Sender<Rc<Peer>>,
     ) -> Result<(OpenExtent, Written), Failure> {
-        let (mut data, laggard) = (Parts::new(parts), Cell::new(Some(laggard)));
+        let (mut data, laggard) = (blocks::Parts::new(parts), Cell::new(Some(laggard)));
         let extent = self.hold.extent();
         let length = data.remaining() as u64;
         // An empty write lies after a block of padding, so that confirming it gives its extent copies like any other.
@@ -125,41 +125,5 @@ impl OpenExtent {
             outcome?;
         }
         Ok(())
-    }
-}
-
-/// Several buffers, read as one.
-struct Parts<'a> {
-    current: &'a [u8],
-    later: &'a [Bytes],
-    remaining: usize,
-}
-
-impl<'a> Parts<'a> {
-    fn new(later: &'a [Bytes]) -> Parts<'a> {
-        let mut parts = Parts { current: &[], later, remaining: later.iter().map(Bytes::len).sum() };
-        parts.advance(0);
-        parts
-    }
-}
-
-impl Buf for Parts<'_> {
-    fn remaining(&self) -> usize {
-        self.remaining
-    }
-
-    fn chunk(&self) -> &[u8] {
-        self.current
-    }
-
-    fn advance(&mut self, mut count: usize) {
-        self.remaining -= count;
-        while count >= self.current.len()
-            && let Some(next) = self.later.split_off_first()
-        {
-            count -= self.current.len();
-            self.current = next;
-        }
-        self.current = &self.current[count..];
     }
 }

@@ -202,7 +202,7 @@ impl RunWriter {
         let room = Vec::with_capacity(self.out.len() + self.out.len() / 16);
         let bytes = std::mem::replace(&mut self.out, room);
         crash_point("archive-before-write");
-        let (span, holds) = self.file.write(bytes.into()).await;
+        let (span, holds) = self.file.write(&[bytes.into()]).await;
         crash_point("archive-after-write");
         // One hold keeps a whole extent.
         if self.written.last().is_none_or(|part| part.span.extent != span.extent) {

@@ -165,16 +165,7 @@ impl Blobs {
         if blobs.is_empty() {
             return;
         }
-        let (bytes, mut start) = (Bytes::from(parts.concat()), 0);
-        drop(parts);
-        let mut rest = bytes.clone();
-        for blob in blobs {
-            let part = rest.split_to(blob.len());
-            if let Location::Unwritten(copy) = &mut *blob.0.borrow_mut() {
-                *copy = part;
-            }
-        }
-        let (span, holds) = writer.write(bytes).await;
+        let ((span, holds), mut start) = (writer.write(&parts).await, 0);
         self.note_end(span);
         let holds = if planted("page-holds-no-extent") { Holds::default() } else { holds };
         for blob in blobs {
