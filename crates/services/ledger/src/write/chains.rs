@@ -17,10 +17,19 @@ const MOST_CHAIN_GROWTH: u64 = 3;
 const FEWEST_BYTES: u64 = 256;
 /// A file may be this many times the usual size, so that it can end where the one before it did.
 pub(super) const MOST_OVERSIZE: usize = 2;
+/// After this many epochs without a link, a table's keys probably never come again, as when they include a time.
+/// Only the rows of its first files are then kept, which show if that changes.
+const MOST_UNLINKED_EPOCHS: usize = 3;
+const FILES_ALWAYS_KEPT: usize = 2;
 
-/// The files that a transaction wrote to a table, in order.
+/// The files that a transaction wrote to a table.
 #[derive(Default)]
-pub(super) struct ChainEnds(VecDeque<ChainEnd>);
+pub(super) struct ChainEnds {
+    /// In order.
+    files: VecDeque<ChainEnd>,
+    /// How many epochs in a row, up to this transaction's, have linked no file.
+    pub unlinked_epochs: usize,
+}
 
 struct ChainEnd {
     first_token: u32,
@@ -30,12 +39,19 @@ struct ChainEnd {
 
 impl ChainEnds {
     /// `contents` are what [`ChainEnds::next_file`] gave with each of the `files`, which now have their places.
-    pub fn new(files: &[Listed], contents: Vec<Option<Contents>>) -> ChainEnds {
+    pub fn new(files: &[Listed], contents: Vec<Option<Contents>>, unlinked_before: usize) -> ChainEnds {
         let end = |(listed, contents): (&Listed, Option<_>)| ChainEnd {
             first_token: listed.file.tokens.first,
             open: contents.map(|contents| (contents, listed.chain().collect())),
         };
-        ChainEnds(files.iter().zip(contents).map(end).collect())
+        let has_linked = files.iter().any(|listed| !listed.earlier.is_empty());
+        let unlinked_epochs = if has_linked { 0 } else { unlinked_before + 1 };
+        ChainEnds { files: files.iter().zip(contents).map(end).collect(), unlinked_epochs }
+    }
+
+    /// Whether the rows of the next transaction's file with this `number` are worth their memory.
+    pub fn is_worth_keeping(&self, number: usize) -> bool {
+        self.unlinked_epochs < MOST_UNLINKED_EPOCHS || number < FILES_ALWAYS_KEPT
     }
 
     /// Makes a file of the first of `rows`, which are in order. Also gives its contents, if a later file may be linked to it.
@@ -47,12 +63,12 @@ impl ChainEnds {
         tokenizer: &Tokenizer,
     ) -> (EncodedFile, Option<Contents>) {
         let token = |row: u32| tokens(&cells.keys(&[row], 1)[0], tokenizer)[0];
-        while self.0.get(1).is_some_and(|next| next.first_token <= token(rows[0])) {
-            self.0.pop_front();
+        while self.files.get(1).is_some_and(|next| next.first_token <= token(rows[0])) {
+            self.files.pop_front();
         }
-        let (before, usual) = (self.0.pop_front().and_then(|end| end.open), cells.rows_that_fit(rows, 1));
+        let (before, usual) = (self.files.pop_front().and_then(|end| end.open), cells.rows_that_fit(rows, 1));
         let alike = before.as_ref().map(|_| {
-            self.0.front().map_or(rows.len(), |next| rows.partition_point(|&row| token(row) < next.first_token))
+            self.files.front().map_or(rows.len(), |next| rows.partition_point(|&row| token(row) < next.first_token))
         });
         let count = alike.filter(|&count| 4 * count >= usual && count <= cells.rows_that_fit(rows, MOST_OVERSIZE));
         let mut contents = Contents::new(cells.file(&rows[..count.unwrap_or(usual)], schema.key_columns));

@@ -170,8 +170,10 @@ impl Ledger {
                 let (schema, cells) = (buffer.schema(), buffer.part(part).await?);
                 if cells.rows() > 0 {
                     // Rows that did not fit in memory at once are not kept there for the next epoch.
-                    let ends = Some(earlier.remove(&schema.name).unwrap_or_default());
-                    parts.push(self.encode(schema, &cells, ends.filter(|_| cells.rows() == buffer.rows()), sink).await);
+                    let ends = earlier.remove(&schema.name).unwrap_or_default();
+                    let (unlinked_epochs, ends) =
+                        (ends.unlinked_epochs, (cells.rows() == buffer.rows()).then_some(ends));
+                    parts.push((self.encode(schema, &cells, ends, sink).await, unlinked_epochs));
                 }
             }
         }
@@ -180,13 +182,15 @@ impl Ledger {
         for (buffer, parts) in buffers.iter().zip(parts) {
             let schema = buffer.schema();
             tables.extend(buffer.early.iter().map(|part| TableFiles::new(schema, part.files.clone())));
-            for contents in parts {
+            for (contents, unlinked_epochs) in parts {
                 let files = Vec::from_iter(staged.by_ref().take(contents.len()));
                 tables.push(match staged.next_if(|next| next.file.is_index) {
                     Some(index) => TableFiles::indexed(schema, index.file, files.iter().flat_map(Listed::chain)),
                     None => TableFiles::new(schema, files.iter().map(|listed| listed.file).collect()),
                 });
-                chains.extend(schema.is_keyed().then(|| (schema.name.clone(), ChainEnds::new(&files, contents))));
+                if schema.is_keyed() {
+                    chains.insert(schema.name.clone(), ChainEnds::new(&files, contents, unlinked_epochs));
+                }
             }
         }
         Ok((tables, chains))
@@ -220,7 +224,7 @@ impl Ledger {
             let (file, contents) = ends.next_file(schema, cells, &rows[done..], &tokenizer);
             done += file.listed.file.rows as usize;
             has_linked |= !file.listed.earlier.is_empty();
-            files.push(contents.filter(|_| may_link));
+            files.push(contents.filter(|_| may_link && ends.is_worth_keeping(files.len())));
             sink.push(file).await;
         }
         if has_linked {

@@ -81,6 +81,27 @@ fn a_named_epoch_holds_the_room_that_it_says_and_no_more_as_time_passes() {
     });
 }
 
+#[test]
+fn files_are_linked_again_once_keys_that_kept_changing_stay() {
+    check_seeds(0..1, async |simulation| {
+        let (_cluster, client) = start(&simulation).await;
+        let mut links = Vec::new();
+        for epoch in 1..=8 {
+            let mut buffer = RowBuffer::new(totals());
+            for key in (0..60_000).map(|key| key + 1_000_000 * epoch.min(5) as i64) {
+                buffer.upsert().integer(key).integer(epoch as i64).finish().unwrap();
+            }
+            let before = simulation.times_reached("ledger-file-linked");
+            client.ledger.prepare(id(1, epoch, 0), &[buffer]).await.unwrap();
+            client.commit(&describe(epoch, epoch - 1, &[id(1, epoch, 0)])).await;
+            links.push(simulation.times_reached("ledger-file-linked") - before);
+        }
+        assert_eq!(links, [0, 0, 0, 0, 0, 2, 4, 4]);
+        let totals = integers(&client.reader.snapshot().await, "totals", &[1]).await.concat();
+        assert_eq!(totals.iter().sum::<i64>(), 60_000 * (1 + 2 + 3 + 4 + 8));
+    });
+}
+
 /// Each epoch has a quarter hour of one half of the meters, and the next of the other half. So neighbours' ranks overlap.
 #[test]
 fn a_growing_table_is_counted_unread_and_its_last_rows_are_read_alone() {
