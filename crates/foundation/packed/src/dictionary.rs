@@ -8,8 +8,7 @@
 
 use std::hint::select_unpredictable;
 
-use crate::vectors::vectorized;
-use crate::{Error, narrow, pack, prefetch, prefetch_once, put_varint, take_varint, unpack};
+use crate::{Error, narrow, pack, prefetch, put_varint, take_varint, unpack};
 
 const GROUP: usize = 8;
 /// A table grows when its groups have this many keys on average. A key whose group is full is not learnt.
@@ -24,6 +23,7 @@ const FEWEST_JUDGED: u64 = 1 << 22;
 const LEAST_DISTANCE: u64 = 1 << 32;
 /// So many cache misses overlap.
 const STRIDE: usize = 128;
+/// A look-up asks for the group of the key that comes this much later.
 const AHEAD: usize = 48;
 
 /// One end's table of the keys on one channel.
@@ -59,7 +59,7 @@ impl Dictionary {
     /// Appends `keys`, and leaves their slots in their place.
     pub(crate) fn pack(&mut self, keys: &mut [i64], out: &mut Vec<u8>) {
         self.learn();
-        vectorized!(self.find_slots(keys));
+        self.find_slots(keys);
         self.look_ups += keys.len() as u64;
         self.hits += (keys.len() - self.unknown.len()) as u64;
         self.next_groups = self.choose_groups();
@@ -84,7 +84,7 @@ impl Dictionary {
         self.next_groups = groups;
         let mut unknown = self.unknown.iter();
         let (keys, groups) = (&mut out[start..], &self.groups[..]);
-        let ask_for = |&slot: &i64| prefetch_once(groups.as_ptr().wrapping_add(slot as usize / GROUP));
+        let ask_for = |&slot: &i64| prefetch(groups.as_ptr().wrapping_add(slot as usize / GROUP));
         keys.iter().take(AHEAD).for_each(ask_for);
         for turn in 0..keys.len() {
             keys.get(turn + AHEAD).into_iter().for_each(ask_for);
@@ -96,19 +96,15 @@ impl Dictionary {
     }
 
     /// Puts each key's slot in its place, and notes those that have none.
-    #[inline(always)]
     fn find_slots(&mut self, keys: &mut [i64]) {
         let groups = if self.groups.is_empty() { &[Group([0; GROUP])] } else { &self.groups[..] };
-        let ask_for = |&key: &i64| prefetch_once(groups.as_ptr().wrapping_add(home(key, groups.len())));
+        let ask_for = |&key: &i64| prefetch(groups.as_ptr().wrapping_add(home(key, groups.len())));
         keys.iter().take(AHEAD).for_each(ask_for);
         for turn in 0..keys.len() {
             keys.get(turn + AHEAD).into_iter().for_each(ask_for);
-            let (key, mut matches) = (keys[turn], 0u8);
-            let at = home(key, groups.len());
-            for (place, &known) in groups[at].0.iter().enumerate() {
-                matches |= u8::from(known == key) << place;
-            }
-            let slot = select_unpredictable(matches == 0, 0, at << GROUP.ilog2() | matches.trailing_zeros() as usize);
+            let (key, at) = (keys[turn], home(keys[turn], groups.len()));
+            let slots = groups[at].0.iter().enumerate().map(|(place, &known)| (at << GROUP.ilog2() | place, known));
+            let slot = slots.rfold(0, |found, (slot, known)| select_unpredictable(known == key, slot, found));
             if slot == 0 {
                 self.unknown.push(key);
             }

@@ -39,7 +39,7 @@ pub use self::dictionary::Dictionary;
 pub use self::integers::{pack, unpack, unpack_part};
 pub use self::multiples::Multiples;
 pub use self::packer::Packer;
-pub use self::prefetch::{prefetch, prefetch_growth, prefetch_once};
+pub use self::prefetch::{prefetch, prefetch_growth};
 pub use self::unpacker::Unpacker;
 pub use self::varint::{put_signed, put_varint, take_signed, take_varint};
 

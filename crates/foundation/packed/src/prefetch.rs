@@ -3,13 +3,15 @@
 /// Asks the processor to bring `value` into its cache, and does not wait for it. It need not exist.
 #[inline(always)]
 pub fn prefetch<T>(value: *const T) {
-    lines::<T, false>(value);
-}
-
-/// The same for one value among millions, which will not be needed again soon. It pushes less else out of the cache.
-#[inline(always)]
-pub fn prefetch_once<T>(value: *const T) {
-    lines::<T, true>(value);
+    // It may straddle cache lines. Of a large value, only the start is worth the bandwidth.
+    let (start, last) = (value.cast::<u8>(), size_of::<T>().min(128).saturating_sub(align_of::<T>().min(64)));
+    line(start);
+    if last > 64 {
+        line(start.wrapping_add(64));
+    }
+    if last > 0 {
+        line(start.wrapping_add(last));
+    }
 }
 
 /// Asks for the memory that `buffer` will soon grow into.
@@ -17,36 +19,17 @@ pub fn prefetch_once<T>(value: *const T) {
 /// The processor does not see writes coming that take turns among many buffers, and soon stalls behind them.
 #[inline(always)]
 pub fn prefetch_growth<T>(buffer: &[T], bytes_ahead: usize) {
-    line::<false>(buffer.as_ptr_range().end.cast::<u8>().wrapping_add(bytes_ahead));
-}
-
-#[inline(always)]
-fn lines<T, const IS_USED_ONCE: bool>(value: *const T) {
-    // It may straddle cache lines. Of a large value, only the start is worth the bandwidth.
-    let (start, last) = (value.cast::<u8>(), size_of::<T>().min(128).saturating_sub(align_of::<T>().min(64)));
-    line::<IS_USED_ONCE>(start);
-    if last > 64 {
-        line::<IS_USED_ONCE>(start.wrapping_add(64));
-    }
-    if last > 0 {
-        line::<IS_USED_ONCE>(start.wrapping_add(last));
-    }
+    line(buffer.as_ptr_range().end.cast::<u8>().wrapping_add(bytes_ahead));
 }
 
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 #[expect(unsafe_code, reason = "stable Rust has no safe prefetch")]
-fn line<const IS_USED_ONCE: bool>(address: *const u8) {
-    use std::arch::x86_64::{_MM_HINT_NTA, _MM_HINT_T0, _mm_prefetch};
+fn line(address: *const u8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 processor has this instruction, and it is only a hint, whatever the address.
-    unsafe {
-        if IS_USED_ONCE {
-            _mm_prefetch::<_MM_HINT_NTA>(address.cast())
-        } else {
-            _mm_prefetch::<_MM_HINT_T0>(address.cast())
-        }
-    }
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn line<const IS_USED_ONCE: bool>(_address: *const u8) {}
+fn line(_address: *const u8) {}

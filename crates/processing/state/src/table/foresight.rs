@@ -9,14 +9,12 @@ use weir_catalog::Key;
 
 use super::{Entry, Table};
 use crate::pages::{PageId, Spot};
-use weir_packed::{prefetch, prefetch_once};
+use weir_packed::prefetch;
 
 /// How many keys apart the steps of [`Table::look_ahead`] are. Working through this many outlasts a cache miss.
 const LOOK_AHEAD_STRIDE: usize = 16;
 /// A table this small is in the processor's cache anyway.
 const WORTH_LOOKING_AHEAD: usize = 4096;
-/// In a table this large, an entry has left the cache by the time that its key comes again.
-const BEYOND_CACHE_BYTES: usize = 8 << 20;
 
 /// A key's position in its batch. It is only a hint: a wrong one costs time, and nothing else.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,31 +28,21 @@ impl<K: Key, V> Table<K, V> {
     /// Prepares for a batch of keys at these `spots`. Call it just before their `turns`, up to 16 at a time.
     #[inline]
     pub fn look_ahead(&mut self, spots: &[Spot], turns: Range<usize>) {
-        if self.len * size_of::<(K, V)>() >= BEYOND_CACHE_BYTES {
-            self.foresee::<true>(spots, turns);
-        } else if self.len >= WORTH_LOOKING_AHEAD {
-            self.foresee::<false>(spots, turns);
+        if self.len < WORTH_LOOKING_AHEAD {
+            return;
         }
-    }
-
-    #[inline(always)]
-    fn foresee<const IS_LARGE: bool>(&mut self, spots: &[Spot], turns: Range<usize>) {
         let ahead = |keys: usize| {
             // Nothing came before the first turns to prepare for them.
             let start = if turns.start == 0 { 0 } else { turns.start.wrapping_add(keys) };
             start..turns.end.wrapping_add(keys).min(spots.len())
         };
         let sheets = &self.sheets[..];
-        for turn in ahead(2 * LOOK_AHEAD_STRIDE) {
-            let [home, next] = sheets[spots[turn].page.index()].index.guessed_from(spots[turn].hash);
-            ask_for(home, IS_LARGE);
-            ask_for(next, IS_LARGE);
-        }
+        ahead(2 * LOOK_AHEAD_STRIDE).for_each(|turn| sheets[spots[turn].page.index()].index.prefetch(spots[turn].hash));
         for turn in ahead(LOOK_AHEAD_STRIDE) {
             let Spot { page, hash } = spots[turn];
             let (sheet, place) = (&sheets[page.index()], sheets[page.index()].index.guess(hash));
             // A new key goes after the last.
-            ask_for(sheet.entries.as_ptr().wrapping_add(place.min(sheet.entries.len())), IS_LARGE);
+            prefetch(sheet.entries.as_ptr().wrapping_add(place.min(sheet.entries.len())));
             sheet.changed.prefetch(place);
             self.foresight.0[turn % (2 * LOOK_AHEAD_STRIDE)] = (page, place as u32);
         }
@@ -82,9 +70,4 @@ impl<K: Key, V> Table<K, V> {
         let (found, value) = self.sheets.get(page.index())?.entries.get(place as usize)?;
         (found == key).then_some(((page, place as usize), value))
     }
-}
-
-#[inline(always)]
-fn ask_for<T>(value: *const T, is_used_once: bool) {
-    if is_used_once { prefetch_once(value) } else { prefetch(value) }
 }

@@ -4,6 +4,7 @@
 //! key's bucket ahead of time, and with millions of keys the cache misses are nearly the whole cost.
 
 use crate::index::Hash32;
+use weir_packed::prefetch;
 
 const GROUP: usize = 8;
 /// How many buckets of a group may be used on average, before the index has to be built anew.
@@ -14,7 +15,7 @@ const REMOVED: u32 = 1 << 31;
 /// A bucket is some bits of hash and then a place plus one, or zero. Those in use come first.
 #[derive(Clone, Copy, Default)]
 #[repr(align(32))]
-pub(super) struct Group([u32; GROUP]);
+struct Group([u32; GROUP]);
 
 #[repr(C)]
 pub(super) struct Places {
@@ -38,11 +39,10 @@ impl Places {
         self.room == 0
     }
 
-    /// What [`Places::guess`] will probably read. The second is needed if the first is full, and need not exist.
+    /// Starts to bring the buckets of `hash` into the cache, and those that it overflows into.
     #[inline(always)]
-    pub fn guessed_from(&self, hash: Hash32) -> [*const Group; 2] {
-        let home = self.groups.as_ptr().wrapping_add(self.home(hash));
-        [home, home.wrapping_add(1)]
+    pub fn prefetch(&self, hash: Hash32) {
+        prefetch(self.groups.as_ptr().wrapping_add(self.home(hash)).cast::<[Group; 2]>());
     }
 
     /// Nearly always the place of the key with this hash, if it has one. Otherwise any number.
