@@ -19,6 +19,7 @@ impl Row for BillRow {
         table.column("charge", Numeric { scale: 12 }).column("posted", Numeric { scale: 12 })
     }
 
+    #[inline]
     fn write(&self, cells: &mut Cells<'_>) {
         write_usage(cells.integer(self.account.0).integer(self.month.into()), self.total.usage);
         cells.numeric(self.total.amount).numeric(self.posted);
