@@ -224,7 +224,7 @@ impl Ledger {
             let (file, contents) = ends.next_file(schema, cells, &rows[done..], &tokenizer);
             done += file.listed.file.rows as usize;
             has_linked |= !file.listed.earlier.is_empty();
-            files.push(contents.filter(|_| may_link && ends.is_worth_keeping(files.len())));
+            files.push(contents.filter(|_| may_link && (has_linked || ends.is_worth_keeping(files.len()))));
             sink.push(file).await;
         }
         if has_linked {
