@@ -30,6 +30,8 @@ use crate::encoding::encode;
 const SLOTS_PER_ROUND: usize = 512;
 /// Fewer are, if the indexes that they need come to more than this.
 const INDEX_BYTES_PER_ROUND: u64 = 4 << 20;
+/// A fetch of no more slots than this keeps the blocks that it has read, if they are of the usual size.
+const FEW_SLOTS: usize = 16;
 const RANGES_PER_ROUND: usize = 128;
 /// About how much larger a block is once it is unpacked.
 const GROWTH_IN_MEMORY: usize = 4;
@@ -43,6 +45,8 @@ pub struct Fetched {
     tree: Rc<Tree>,
     positions: Vec<OwnedPosition>,
     kept: Kept,
+    /// A key's next records often want the neighbouring slots. With a full cache, each would cost a round trip.
+    blocks: Vec<Rc<dyn Any>>,
     /// About how much it may bring, if not all that was asked for.
     most_bytes: Option<usize>,
     /// Whether the caller keeps no value that it has read, and may come back for it.
@@ -66,7 +70,7 @@ type Kept = BTreeMap<(Token, usize), Rc<dyn Any>>;
 
 impl Fetched {
     pub(super) fn new(tree: Rc<Tree>, most_bytes: Option<usize>, is_only_copy: bool) -> Fetched {
-        Fetched { tree, positions: Vec::new(), kept: BTreeMap::new(), most_bytes, is_only_copy }
+        Fetched { tree, positions: Vec::new(), kept: BTreeMap::new(), blocks: Vec::new(), most_bytes, is_only_copy }
     }
 
     /// Keeps the ranges and large values of `key` in memory though this [shrinks](Fetched::shrink), if it is their only copy.
@@ -87,9 +91,10 @@ impl Fetched {
         Some(kept).filter(|kept| !kept.is_empty() && !planted("waiting-record-loses-its-large-values"))
     }
 
-    /// Lets go of what a [partial fetch](super::Archive::fetch_some) has left out, of its ranges, and of its large values.
+    /// Lets go of what a [partial fetch](super::Archive::fetch_some) has left out, of its blocks, and of its large values.
     pub fn shrink(&mut self) {
         self.kept.clear();
+        self.blocks.clear();
         let (mut pins, limit) = (self.tree.pins.borrow_mut(), self.small_value_limit());
         let is_spare = |pins: &Pins, position: &OwnedPosition| match pins.get(position.get()) {
             Lookup::Found(value) => value.len() > limit,
@@ -132,7 +137,11 @@ impl Fetched {
             Quota { answer_bytes: most_bytes, large_block_bytes: most_bytes, has_answer: false, index_bytes: 0 };
         let mut rest = &self.positions[..];
         while !rest.is_empty() {
-            rest = &rest[resolve(&self.tree, &rest[..rest.len().min(SLOTS_PER_ROUND)], &mut quota).await..];
+            let (count, blocks) = resolve(&self.tree, &rest[..rest.len().min(SLOTS_PER_ROUND)], &mut quota).await;
+            rest = &rest[count..];
+            if self.positions.len() <= FEW_SLOTS && quota.large_block_bytes == most_bytes {
+                self.blocks = blocks;
+            }
         }
         ranges.sort_by_key(|wanted| wanted.token);
         let mut reading = Reading { needs: Needs::new(), kept: &mut self.kept, token: Token(0), read_bytes: 0 };
@@ -154,8 +163,8 @@ impl Drop for Fetched {
     }
 }
 
-/// Settles some of the first `positions`, and says how many.
-async fn resolve(tree: &Tree, positions: &[OwnedPosition], quota: &mut Quota) -> usize {
+/// Settles some of the first `positions`, and gives how many, with the indexes and blocks that it read.
+async fn resolve(tree: &Tree, positions: &[OwnedPosition], quota: &mut Quota) -> (usize, Vec<Rc<dyn Any>>) {
     let (mut needs, mut unknown, mut count) = (Needs::new(), Vec::new(), 0);
     quota.index_bytes = INDEX_BYTES_PER_ROUND;
     while let Some(position) = positions.get(count).map(OwnedPosition::get).filter(|_| quota.index_bytes > 0) {
@@ -168,7 +177,7 @@ async fn resolve(tree: &Tree, positions: &[OwnedPosition], quota: &mut Quota) ->
         read_or_pause(tree, std::mem::take(&mut needs), &mut loaded).await;
         unknown.retain(|&position| !try_to_settle(tree, position, &mut needs, quota));
     }
-    count
+    (count, loaded)
 }
 
 /// What ranges have used so far, and what they lack.
