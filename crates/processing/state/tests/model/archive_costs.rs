@@ -69,7 +69,7 @@ fn a_small_fetch_serves_the_neighbouring_slots_though_the_cache_is_full() {
     simulate(1, async |simulation| {
         let world = World::new(&simulation, 1 << 20);
         let (imported, options) = (import(&world, 1, 10).await, ArchiveOptions { memory_bytes: 1, ..OPTIONS });
-        let archive = Archive::<u64, Value>::open(&world.storage, TokenRange::ALL, options, [&imported.manifest]);
+        let mut archive = Archive::<u64, Value>::open(&world.storage, TokenRange::ALL, options, [&imported.manifest]);
         let mut fetched = archive.fetch([(&0, 0)]).await;
         assert_eq!(archive.get(&0, STEP), Lookup::Found([1; 16]));
         fetched.shrink();
