@@ -103,6 +103,7 @@ ones to quote.
 | [promises-after-the-rebuilds](promises-after-the-rebuilds.md) | 109 promises, after sequencing, health and restores were rebuilt |
 | [known-bugs-run-again](known-bugs-run-again.md) | the first reproductions, `weir chaos` and the promises of time, on the fixed code |
 | [reading](reading.md) | the code as a newcomer found it, and how to find unused public items |
+| [manual](manual.md) | the shorter manual, and what a newcomer stumbled on in it |
 | [attack-on-the-log](attack-on-the-log.md) | columns, segments, compaction, output and rounds, tried by another |
 | [attack-on-epochs](attack-on-epochs.md) | the same for linked files, overlapping checkpoints and the large catalog |
 | [state-review](state-review.md) | the same for pages and sorted files |
