@@ -55,6 +55,7 @@ ones to quote.
 | **The engine** | |
 | [views](views.md) | the operators and the stored plan of views in SQL; TPC-H |
 | [sql-jobs-attacked](sql-jobs-attacked.md) | five faults of jobs in SQL, and what held |
+| [sql-at-scale](sql-at-scale.md) | TPC-H at scale factor 1, and a million customers |
 | [sql-jobs](sql-jobs.md) | how views were joined to the engine, and what they cost |
 | [engine](engine.md) | one thread, one graph, one way back |
 | [alignment](alignment.md) | queues bounded in time. Unaligned barriers lost: they are in `9b12f5d` |
@@ -75,6 +76,7 @@ ones to quote.
 | [second-pass](second-pass.md) | known keys and multiples; why the workers' CPU hardly fell |
 | [attack-on-a-readings-path](attack-on-a-readings-path.md) | three faults in the room for input, and what held |
 | [four-million-a-second](four-million-a-second.md) | the target on one computer, through faults, and 10,000 producers |
+| [many-machines](many-machines.md) | the target with its history, on separate machines |
 | [recovery-at-full-state](recovery-at-full-state.md) | what the seconds of a recovery consist of |
 | [pages](pages.md) | five ways to keep values beyond memory, and the aims that were missed |
 | [sorted-files](sorted-files.md) | packed blocks, tiered merges, ordered maps, and expiry |
@@ -145,5 +147,8 @@ ones to quote.
 | [cost-of-output](cost-of-output.md) | the sink, merges and readers, and where the other roles' CPU goes |
 | [counting-cost](counting-cost.md) | billed readings, and bytes by purpose and zone |
 | [fixed-cost](fixed-cost.md) | wake-ups by role, and one tick |
+| [third-pass](third-pass.md) | a tenth off the workers, and why the floor is still far |
+| [cost-of-servers](cost-of-servers.md) | the same for brokers, stores and voters |
+| [figures-before-0.1.0](figures-before-0.1.0.md) | earlier builds beside Flink, on 45 machines, and with 1,000 workers |
 | [zones](zones.md) | what must cross a zone, and what need not |
 | [nexmark](nexmark.md) | jobs that are not billing, an oracle in SQL, and a fair Flink |

@@ -218,18 +218,26 @@ Independent attempts to break those fixes:
 - [A job with a tiny budget took a checkpoint for every few rows](a-checkpoint-for-every-few-rows.md)
 - [A backup's place that had once been full stayed full, in silence](a-full-place-stayed-full.md)
 - [`weir up` did not return for a job that writes no ledger](a-job-without-a-ledger-never-came-up.md)
+- [A jump of Apache Kafka's clock made `dedup_by` count a repeat](a-jump-of-kafkas-clock-forgot-ids.md)
 - [A jump of the clocks made `dedup_by` count a repeat](a-jump-of-the-clocks-forgot-ids.md)
+- [A view that was added later counted another copy of an id](a-later-view-counted-another-copy.md)
+- [A leader that nobody could connect to, and a zone's second machine](a-leader-that-nobody-could-connect-to.md)
+- [A sink's record over 16 MiB stopped a job in SQL](a-long-record-of-a-sink-stopped-the-job.md)
+- [One lost object stopped all recoding and retention](a-lost-object-stopped-all-recoding.md)
 - [A lost record stopped all retention, and a long rewrite delayed other topics' pages](a-lost-record-stopped-all-retention.md)
 - [A new local cluster could take the ports of one that had been moved](a-moved-cluster-lost-its-ports.md)
 - [A new view shut the producers out](a-new-view-shut-the-producers-out.md)
 - [A new local cluster found its own port taken](a-probe-kept-a-port-taken.md)
+- [A restore from before a vote moved, and successors at new addresses](a-restore-from-before-a-vote-moved.md)
 - [An outsider could reset a group whose coordinator had left and come back](a-returning-coordinator-forgot-members.md)
 - [A worker that could not read its pages was never left out](a-worker-without-stores-was-not-found.md)
 - [A snapshot met a table that a waiting operator had borrowed](borrowed-while-saved.md)
+- [A busy key read the same block for each of its records](busy-key-reads-one-block-again.md)
 - [A checkpoint could be decided after old disks had lost its pre-commit](decision-outlives-a-lost-pre-commit.md)
 - [A broker served a deleted value from memory after its tombstone had gone](deleted-values-were-served-from-memory.md)
 - [A checkpoint lost half of a page](half-a-page.md)
 - [Half a request held up everybody's flush](half-a-request-held-up-every-flush.md)
+- [kafkajs reports success for records that it never sent](kafkajs-skips-a-broker-on-retry.md)
 - [With 1,000 producers, writes timed out without any fault](many-producers-timed-out.md)
 - [A voter's new folder hid the loss of the last changes](new-folder-hides-a-loss.md)
 - [Log that was written during an outage of the bucket could not be read](new-log-needed-the-bucket.md)
@@ -240,7 +248,10 @@ Independent attempts to break those fixes:
 - [Recoded log could be read only by a build that packs columns to the same size](recoded-log-needed-the-same-packer.md)
 - [Recoding took the room that was set aside for the job](recoding-took-the-jobs-room.md)
 - [Records of a topic that is kept for ever came back from a loss, and were freed later](records-that-came-back-were-freed.md)
+- [A reincarnated copy deleted the original's objects](reincarnated-copy-swept-the-original.md)
 - [A restore gave the backup's last epoch another `committed_at`](restore-changes-committed-at.md)
 - [A retry was refused once its records had been copied to a segment](retries-of-copied-records-were-refused.md)
+- [Records that fell due while room was short were never recoded](short-room-left-records-unrecoded.md)
 - [Slowing made a producer send its records again](slowing-made-a-producer-send-again.md)
+- [A snapshot of all disks gives out offsets and epochs again](snapshots-give-out-numbers-again.md)
 - [Four faults of sinks and large rows in SQL](sql-sinks-and-large-rows.md)
