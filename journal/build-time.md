@@ -18,6 +18,8 @@ New code then took much of that back. One clean build of each, in turn, on one q
 | minutes of CPU | 89 | 74 | 60 |
 | `weir`, MB | 188 | 192 | 94 |
 
+By 0.2.0, new features had taken the rest. A clean build of `ee7d8d05`, once, on a busy computer, took 83 minutes of CPU, and `weir` was 221 MB. **Both aims are missed.**
+
 The standard run is no slower. Planning a query was not timed.
 
 ## What was not
