@@ -68,13 +68,14 @@ impl Presence {
 
     /// True at one tick, if by then most machines have a process that reached the last leader, and not this one.
     ///
-    /// If those are dead, they have been marked down. So the next leader awaits none of them, and stays.
+    /// Only those that have been marked down count. So if they are dead, the next leader awaits none of them, and stays.
     pub fn is_out_of_reach(&self, sessions: &Sessions) -> bool {
-        let machines = |is_counted: &dyn Fn(&Signs) -> bool| {
-            let counted = sessions.iter().filter(|session| self.signs.get(&session.id).is_some_and(is_counted));
+        let machines = |is_counted: &dyn Fn(&Session, &Signs) -> bool| {
+            let counted =
+                sessions.iter().filter(|it| self.signs.get(&it.id).is_some_and(|signs| is_counted(it, signs)));
             BTreeSet::from_iter(counted.map(|session| &session.node.machine)).len()
         };
-        self.now == ticks(STALL) && 2 * machines(&|signs| signs.is_awaited) > machines(&|_| true)
+        self.now == ticks(STALL) && 2 * machines(&|it, signs| signs.is_awaited && !it.is_up) > machines(&|_, _| true)
     }
 
     /// The changes that would bring `sessions` into line with what has been heard. Each has `slack` more ticks than usual.
