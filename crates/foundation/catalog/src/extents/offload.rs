@@ -130,7 +130,7 @@ pub struct OffloadWork {
     /// Whether it is to upload a flag, which stops the sweeps of a former incarnation.
     #[serde(default)]
     pub flags: bool,
-    /// Bytes of objects that seem [lost](super::losses), and are to be read again.
+    /// Bytes of objects that seem lost, and are to be read again.
     #[serde(default)]
     pub losses: Vec<Span>,
 }
