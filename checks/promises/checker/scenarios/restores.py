@@ -29,6 +29,7 @@ def back_up(world: Any, name: str) -> float:
         for machine in cluster.machines:
             cluster.keep_logs(machine)
             subprocess.run(["cp", "-a", cluster.disk(machine), cluster.folder / f"{name}-{machine}"], check=True)
+        world.old_objects = {path: content for it in cluster.servers for path, content in it.objects().items()}
         # Clients note what they were told before the stop.
         time.sleep(2)
         moment: float = now()

@@ -8,12 +8,13 @@ from typing import Any
 from .. import faults as f
 from ..clients import rereaders, survivors
 from ..clients.brokers import on_any_broker
-from ..history import expect, wait_until
-from ..network import LOOPBACK, address
+from ..history import expect, note, wait_until
+from ..network import LOOPBACK
 from ..servers import S3
 from . import backups, bucket, outside
 from .changes import any_blow
 from .poison import leader
+from .restores import back_up, put_back
 from .within import freeze_at
 
 STORAGE_ERROR = 56
@@ -109,6 +110,36 @@ def restores(world: Any) -> None:
     world.hold(5)
 
 
+def copies(world: Any) -> None:
+    """A copy of the folders takes the place of an original that has gone on, and shares its bucket."""
+    cluster, server = world.cluster, world.cluster.servers[0]
+    world.hold(40)
+    since = back_up(world, "copy")
+    world.hold(70)
+    with f.down(world, cluster.machines, promise="P94"):
+        # A sweep's flag holds no data, and the next sweep replaces it.
+        originals = {path: it for path, it in server.objects().items() if not path.name.startswith("0-sweep-")}
+        for path in world.old_objects.keys() - originals.keys():
+            path.write_bytes(world.old_objects[path])
+        put_back(world, "copy", cluster.machines)
+        time.sleep(2)
+        note("restored", since=since)
+    for _ in range(3):
+        outside.goes_on(world, "P94", "on a copy that shares the bucket")
+        world.hold(15)
+        outside.blow(world)
+    left, later = server.objects(), originals.keys() - world.old_objects.keys()
+    harmed = [path.name for path, content in originals.items() if left.get(path) != content]
+    expect("P98", "the original wrote objects, and those that the copy has harmed", [bool(later), harmed], [True, []])
+    world.await_whole()
+    cluster.must("take-over")
+    wait_until(lambda: not any(it.exists() for it in later), 180)
+    expect("P86", "the original's later objects, after `weir take-over`", [it.name for it in later if it.exists()], [])
+    with f.down(world, cluster.machines, promise="P86"):
+        pass
+    outside.goes_on(world, "P86", "from what the sweeps have left")
+
+
 @contextmanager
 def spoilt(world: Any, server: Any) -> Iterator[None]:
     """Every object is missing or has a wrong bit in each block. The servers are not there to see it happen."""
@@ -155,6 +186,7 @@ def outages(world: Any) -> None:
         kill_brokers(world)
         time.sleep(15)
         expect_fetch(world, "P139", "while its object is damaged or missing", "readings", 0, STORAGE_ERROR)
+        outside.says(world, "P139", "the log's lost objects", "has lost or damaged")
     outside.goes_on(world, "P86", "once sound objects are back")
     expect_fetch(world, "P139", "once sound objects are back", "readings", 0, 0)
     world.hold(10)
