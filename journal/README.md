@@ -111,6 +111,8 @@ ones to quote.
 | [state-review](state-review.md) | the same for pages and sorted files |
 | [promises-after-columns-and-backups](promises-after-columns-and-backups.md) | 59 runs against 135 promises |
 | [promises-after-recoding-and-sql](promises-after-recoding-and-sql.md) | the promises of recoding, buckets, room for input, moving votes and SQL |
+| [promises-before-0-2-0](promises-before-0-2-0.md) | all 62 scenarios, on the frozen code |
+| [checks-of-0-2-0](checks-of-0-2-0.md) | 20,400 new seeds, the audits, and a fresh clone |
 | **Running it** | |
 | [upgrades](upgrades.md) | why state that decodes may still be wrong, and switching programs in one command |
 | [check-of-upgrades](check-of-upgrades.md) | a seed that lost three records, a first record that nothing vouches for, and upgrades beside PostgreSQL |
