@@ -48,3 +48,10 @@ By the coordinator's clock, an epoch's worst lag was 80 ms at the median. But it
 
 "Wait for up to 48 runs if a merge can then take the whole table" also let a table that grows for a month reach 49 runs, where its test allows 32, and every read opens them all.
 The limit is 24 again. The figures above that include that change are therefore of other code. Being so patient only with tables whose rows are replaced would keep both gains, and was not tried.
+
+## On the code of 0.2.0
+
+One run of `83489dfc` on a quiet computer took 7.84 cores. After the warm-up, lag was 0.89 s at the median, 1.90 at p99 and 2.18 at worst. With the warm-up it reached 5.48 s. `weir verify` passed.
+
+    weir up --dir D --interval 1s --workers 15 --partitions 40 --worker-memory-mib 4096
+    weir measure --dir D --meters 40000000 --seconds 60 --warmup 12 --producers 8 --seed 9520 --patience 40s
