@@ -33,6 +33,8 @@ We first used `serde_ignored` for that. It passed on an empty catalog, and faile
 One run under the auditor, with 200,000 meters and one day of history on three machines: new readings were billed 4.7 s after `weir down`. Every promise held, and the worst lag was 12.4 s.
 One with ten days of history (9.5 GB in the three folders), at 20,000 records a second, on four cores of a busy computer and with the build `eeed6f0d`: the voters had converted 1.5 s after `weir down`,
 `weir up` returned after 6.7 s, and new readings were billed after 18.6 s. All 21 of the auditor's checks passed, and the worst lag was 23.8 s.
+We ran that again for 0.2.0, since the formats of the log, the state and the ledger had all changed. With `09f6f3b0` on four cores, the voters had converted after 0.6 s, `weir up` returned after 2.7 s,
+and new readings were billed after 7.9 s. All 21 checks passed, and the worst lag was 12.6 s. A run with eight days on `aeec7933` passed too, and billed after 8.3 s.
 [Attempts to break it](bugs/attempts-on-conversion.md) are listed apart.
 
 ## The encoding

@@ -1,7 +1,7 @@
 # The target on many machines
 
 250 virtual machines with 1.54 TB of history billed 4 million readings a second for ten minutes, through a destroyed machine and a zone that was cut off.
-**Lag through the faults met its target. Lag at p99 did not.** Five of the six parts of `weir verify` passed, and the sixth did not finish.
+**Lag through the faults met its target. Lag at p99 did not.** `weir verify` passed.
 
 ## The question
 
@@ -81,7 +81,8 @@ With no load the cluster still took 11 cores while it was measured. The machines
 
 ## Verification
 
-Parts 0, 1, 2, 4 and 5 passed on all 2,564,972,550 records, in 16 to 17 minutes and about 14 GB each. We lost the client that ran part 3 before it had finished, and do not know why.
+All six parts passed, on 2,564,972,550 records, 60.7 million bills and 1.97 billion changes to them. Five took 16 to 17 minutes and about 14 GB each.
+We lost the client that ran part 3 before it gave a verdict, and do not know why. That part then passed on another, in 11 minutes. Three stores' machines vanished likewise after the load had ended, and no replica was missing at the end.
 
 ## What this does not show
 

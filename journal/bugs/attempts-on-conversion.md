@@ -26,7 +26,7 @@ A star marks those that were run again once the brokers kept the producers' sequ
 | **The new `weir up` while machines still run 0.1.0** | It waited for two minutes, and then said that the voters might be down. **Mended** |
 | **A savepoint of an earlier program, with a state that the job has dropped since** | 0.1.0 exported it, and today's build could not. **Mended** |
 
-The two jobs were tried again for 0.2.0, on `aeec7933`: the tutorial's with all of its page's edits, and `jobs/stock` as a crate of its own. With their old source and lock files they built without a warning, and their tests passed.
+The two jobs were tried again for 0.2.0, on `aeec7933` and on `ee7d8d05`: the tutorial's with all of its page's edits, and `jobs/stock` as a crate of its own. With their old source and lock files they built without a warning, and their tests passed.
 Each had counted 20,000 records under 0.1.0, on three machines. After a plain `weir up` and 20,000 more, all 1,000 keys had the right sum.
 No test does this. The stored cluster `postgres` runs today's `jobs/stock`, which has changed, on the old one's data, and the tutorial's test follows today's page.
 

@@ -1,8 +1,8 @@
 //! What a job in SQL keeps lasts from release to release.
 //!
 //! `format-1.job` is what the catalog has of [`TEXT`], and `format-1.state` is what that job then keeps: its checkpoint, the
-//! ledger's row of views, and their hidden tables. `WEIR_RENEW_SAMPLES=1` writes both anew, which is right only until
-//! format 1 is released. After that, raise the job's heading, and go on reading these.
+//! ledger's row of views, and their hidden tables. They are released, and never change: raise the job's heading, and go on
+//! reading these. `WEIR_RENEW_SAMPLES=1` writes the files that a new format lacks.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -27,7 +27,7 @@ const TEXT: &str = concat!(
 
 fn sample(name: &str, renewed: impl FnOnce() -> String) -> String {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(name);
-    if std::env::var_os("WEIR_RENEW_SAMPLES").is_some() {
+    if std::env::var_os("WEIR_RENEW_SAMPLES").is_some() && !path.exists() {
         std::fs::write(&path, renewed()).unwrap();
     }
     std::fs::read_to_string(path).unwrap()

@@ -1,7 +1,7 @@
 //! A stored plan and its operators' entries last from release to release, and an upgrade keeps what has not changed.
 //!
-//! `format-1.json` is a plan of `stored.sql`, and `format-1.entries` its state after [`run`]. `WEIR_RENEW_SAMPLES=1` writes
-//! both anew, which is right only until format 1 is released. After that, raise `FORMAT`, and go on reading these.
+//! `format-1.json` is a plan of `stored.sql`, and `format-1.entries` its state after [`run`]. They are released, and never change:
+//! raise `FORMAT`, and go on reading these. `WEIR_RENEW_SAMPLES=1` writes the files that a new format lacks.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -14,7 +14,7 @@ const TEXT: &str = include_str!("stored.sql");
 
 fn sample(name: &str, renewed: impl FnOnce() -> String) -> String {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/views").join(name);
-    if std::env::var_os("WEIR_RENEW_SAMPLES").is_some() {
+    if std::env::var_os("WEIR_RENEW_SAMPLES").is_some() && !path.exists() {
         std::fs::write(&path, renewed()).unwrap();
     }
     std::fs::read_to_string(path).unwrap()
