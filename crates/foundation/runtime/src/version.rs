@@ -31,10 +31,12 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// That of a cluster which was converted from a release without versions.
     pub const FIRST: ClusterVersion = ClusterVersion(1);
+    /// That of the release after 0.2.0.
+    pub const SECOND: ClusterVersion = ClusterVersion(2);
     /// The oldest at which this source runs. Raising it also shuts out the jobs' programs of earlier versions.
     pub const OLDEST: ClusterVersion = ClusterVersion(1);
     /// The newest.
-    pub const NEWEST: ClusterVersion = ClusterVersion(1);
+    pub const NEWEST: ClusterVersion = ClusterVersion::SECOND;
     /// Stands for the next release in tests. It has a command, a message and a format of the log's index that no
     /// ordinary build can read. See `journal/cluster-version.md`.
     pub const REHEARSAL: ClusterVersion = ClusterVersion(1000);
