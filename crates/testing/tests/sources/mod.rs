@@ -3,6 +3,7 @@
 mod apache_kafka;
 mod built_in;
 mod fingerprints;
+mod guards;
 mod hung_reads;
 mod owed;
 mod planted;

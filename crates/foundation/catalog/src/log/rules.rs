@@ -137,6 +137,18 @@ pub struct DeclareInputs {
     pub lasting: BTreeSet<String>,
 }
 
+impl DeclareInputs {
+    /// What a program may declare before its first checkpoint: this, but with all that `rules` refuse for the job's sake.
+    /// Until then the job can go back to the program that needed those refusals.
+    pub fn keeping_guards_of(&self, rules: &Rules) -> DeclareInputs {
+        let mut guarded = self.clone();
+        for (name, before) in rules.by_topic.iter().filter_map(|(name, it)| Some((name, it.job_tolerates.as_ref()?))) {
+            guarded.topics.entry(name.clone()).or_insert_with(|| before.clone()).retain(|it| before.contains(it));
+        }
+        guarded
+    }
+}
+
 impl Command for DeclareInputs {
     type Reply = ();
 

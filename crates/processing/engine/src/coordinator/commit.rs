@@ -203,7 +203,7 @@ impl Committer {
         self.inputs.holdups.replace(std::mem::take(&mut manifest.holdups));
 
         let decided = host.now();
-        self.commit(&manifest).await?;
+        futures::join!(self.commit(&manifest), self.inputs.lift_former_guards()).0?;
         faults::crash_point("coordinator-after-commit");
         Ok(Event::Committed { decision: decided - began, commit: host.now() - decided })
     }

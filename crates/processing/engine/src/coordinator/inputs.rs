@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Context;
-use weir_catalog::log::DeclareInputs;
+use weir_catalog::log::{DeclareInputs, Survey};
 use weir_meta::Meta;
 use weir_runtime::Host;
 
@@ -29,7 +29,7 @@ const GROWTH_PATIENCE: Duration = Duration::from_secs(10);
 pub(super) struct Inputs {
     host: Host,
     meta: Meta,
-    /// Until the log has heard it.
+    /// Until the log goes by it alone.
     declaration: RefCell<Option<DeclareInputs>>,
     /// Those of the last checkpoint that this process has completed.
     pub holdups: RefCell<Vec<Holdup>>,
@@ -58,7 +58,18 @@ impl Inputs {
     }
 
     /// Tells the log which topics the job reads and what it tolerates there. No source may be started before that.
+    ///
+    /// The log also goes on refusing what it has refused for earlier programs.
     pub async fn declare(&self) {
+        let Some(own) = self.declaration.borrow().clone() else { return };
+        let guarded = own.keeping_guards_of(&self.meta.query(Survey).await.0.rules);
+        let is_final = guarded.topics == own.topics;
+        self.meta.execute(guarded).await;
+        self.declaration.borrow_mut().take_if(|_| is_final);
+    }
+
+    /// Ends what the log refuses only for earlier programs. This one must have completed a checkpoint.
+    pub async fn lift_former_guards(&self) {
         let declaration = self.declaration.borrow().clone();
         if let Some(declaration) = declaration {
             self.meta.execute(declaration).await;
