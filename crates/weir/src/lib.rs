@@ -91,9 +91,9 @@ pub use weir_catalog::job::{Epoch, Generation};
 pub use weir_catalog::{Key, Token, Tokenizer};
 pub use weir_engine::connections::{self, Connections};
 pub use weir_engine::{
-    Appended, Archive, Arrival, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Entries, Environment,
-    Expiring, Hazard, HeapSize, Interrupt, Job, Keyed, Name, Offsets, Operator, OrderedMap, Output, Partitions,
-    Pipeline, ProgramId, QueueBound, Reader, Recovery, Rejected, Replica, Settings, Setup, SideOutput, Sink, Skip,
-    Source, Spilling, SpillingBroadcast, SpillingReplica, State, Stream, Timed, Timers, Transaction, Watermarks,
-    Window, Windows,
+    Appended, Archive, Arrival, Broadcast, Commit, Current, Data, Destination, Edition, Either, Emitter, Entries,
+    Environment, Expiring, Hazard, HeapSize, Interrupt, Job, Keyed, Name, Offsets, Operator, OrderedMap, Output,
+    Partitions, Pipeline, ProgramId, QueueBound, Reader, Recovery, Rejected, Replica, Settings, Setup, SideOutput,
+    Sink, Skip, Source, Spilling, SpillingBroadcast, SpillingReplica, State, Stream, Timed, Timers, Transaction,
+    Watermarks, Window, Windows,
 };

@@ -2,17 +2,21 @@
 
 mod clock_errors;
 mod decode;
+mod gaps;
 mod kept;
 mod topic;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::marker::PhantomData;
+use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anyhow::Context as _;
+use futures::FutureExt;
+use futures::future::{self, LocalBoxFuture};
 use serde::de::DeserializeOwned;
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_engine::{Appended, Arrival, Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
@@ -25,6 +29,9 @@ use self::clock_errors::KnownErrors;
 use self::decode::{BatchDecoder, Json};
 #[doc(hidden)]
 pub use self::decode::{Decoder, Origin, Rows};
+use self::gaps::Gaps;
+#[doc(hidden)]
+pub use self::kept::{Kept, Replay};
 pub use self::topic::Topic;
 
 /// One partition may fill a fetch: each one of old records costs the broker a query of the catalog.
@@ -194,6 +201,19 @@ fn arrival(partition: u32, timestamp_ms: i64, appended_ms: Option<i64>) -> Arriv
     Arrival { partition, timestamp_ms: Some(timestamp_ms).filter(|&it| it > 0), appended_ms }
 }
 
+impl<Decode> Topic<Decode> {
+    fn consumer_settings(&self) -> ConsumerSettings {
+        ConsumerSettings {
+            max_wait: Duration::from_secs(1),
+            max_bytes: FETCH_BYTES,
+            max_partition_bytes: FETCH_BYTES,
+            topic_ids: self.id.get().map(|id| (self.name.clone(), id)).into_iter().collect(),
+            takes_columns: self.is_built_in(),
+            ..Default::default()
+        }
+    }
+}
+
 impl<Decode: Decoder> Source for Topic<Decode> {
     type Record = Decode::Output;
     type Reader = TopicReader<Decode>;
@@ -206,23 +226,27 @@ impl<Decode: Decoder> Source for Topic<Decode> {
         self.fingerprints.set(fingerprints);
     }
 
+    fn insist_on_all_but(&self, excused: BTreeMap<u32, Range<i64>>) {
+        self.excused.set(Some(excused));
+    }
+
     /// Weir cannot tell a jump of Apache Kafka's clock from a silence.
     fn is_timed_by_reading(&self) -> bool {
         !self.has_sound_times()
     }
 
     fn open(&self, offsets: BTreeMap<u32, i64>) -> TopicReader<Decode> {
-        let mut settings = ConsumerSettings {
-            max_wait: Duration::from_secs(1),
-            max_bytes: FETCH_BYTES,
-            max_partition_bytes: FETCH_BYTES,
-            topic_ids: self.id.get().map(|id| (self.name.clone(), id)).into_iter().collect(),
-            takes_columns: self.is_built_in(),
-            witness_group: self.witness_group.clone(),
-            ..Default::default()
-        };
+        let read_before = self.read_before.take();
+        let mut settings = ConsumerSettings { witness_group: self.witness_group.clone(), ..self.consumer_settings() };
+        if !self.is_built_in() {
+            settings.read_before = self.locate(&read_before).into_iter().collect();
+        }
         for (number, text) in self.fingerprints.take() {
-            let (partition, (batch, testimony)) = (TopicPartition::new(&self.name, number as i32), kept::read(&text));
+            let (partition, Kept { replay, proof }) =
+                (TopicPartition::new(&self.name, number as i32), Kept::read(&text));
+            let (mut batch, testimony) = kept::read_proof(proof);
+            // A replay of 0.2.0 kept the batch at its own position, which a reader that begins later has no use for.
+            batch.take_if(|batch| replay.is_some() && Some(&batch.next_offset()) < offsets.get(&number));
             settings.fingerprints.extend(batch.map(|batch| (partition.clone(), batch)));
             settings.testimonies.extend(testimony.map(|testimony| (partition, testimony)));
         }
@@ -230,6 +254,7 @@ impl<Decode: Decoder> Source for Topic<Decode> {
             consumer: Consumer::new(&self.client, settings, self.locate(&offsets)),
             batches: BatchDecoder::default(),
             stretch: None,
+            gaps: self.excused.take().and_then(|excused| self.gaps(excused)),
             latest_read: (0, Vec::new()),
             latest_batches: Vec::new(),
             offsets: offsets.into_iter().collect(),
@@ -245,6 +270,7 @@ pub struct TopicReader<Decode> {
     consumer: Consumer,
     batches: BatchDecoder,
     stretch: Option<Stretch>,
+    gaps: Option<Gaps>,
     /// The place in `offsets` of the partition that was read last, and the offset of each record that it gave.
     latest_read: (usize, Vec<i64>),
     /// The batches that those are of.
@@ -268,6 +294,8 @@ struct Stretch {
     /// Whether the first of them is open in the reader.
     is_begun: bool,
     end: i64,
+    /// If it has gaps, nothing of it is yielded before this has found them harmless.
+    doubt: Option<LocalBoxFuture<'static, anyhow::Result<()>>>,
 }
 
 /// Small batches are read several at a time, until either is reached. Large ones take several reads.
@@ -281,6 +309,7 @@ impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
             None => {
                 let fetched = ready!(pin!(self.consumer.next()).poll(task))?;
                 Stretch {
+                    doubt: self.gaps.as_ref().and_then(|gaps| gaps.check(self.offsets[fetched.index].0, &fetched)),
                     index: fetched.index,
                     batches: fetched.batches.into(),
                     is_begun: false,
@@ -288,6 +317,16 @@ impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
                 }
             }
         };
+        if let Some(verdict) = stretch.doubt.as_mut().map(|doubt| doubt.as_mut().poll(task)) {
+            if let Poll::Ready(outcome) = &verdict {
+                stretch.doubt =
+                    outcome.as_ref().err().map(|error| future::err(anyhow::anyhow!("{error}")).boxed_local());
+            }
+            if stretch.doubt.is_some() {
+                self.stretch = Some(stretch);
+                return verdict;
+            }
+        }
         self.latest_read.0 = stretch.index;
         self.latest_read.1.clear();
         self.latest_batches.clear();
@@ -340,7 +379,7 @@ impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
 
     fn fingerprint(&self, partition: u32, offset: i64) -> Option<String> {
         let index = self.index_of(partition)?;
-        kept::write(self.consumer.fingerprint(index, offset), self.consumer.testimony(index, offset))
+        kept::write_proof(self.consumer.fingerprint(index, offset), self.consumer.testimony(index, offset))
     }
 
     fn poll_appended(&mut self, task: &mut Context<'_>, unused: usize) -> Poll<Option<Appended>> {

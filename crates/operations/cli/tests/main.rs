@@ -9,6 +9,7 @@ mod compiled;
 mod import;
 mod jars;
 mod kafka;
+mod kafka_losses;
 mod log;
 mod measure;
 mod operate;

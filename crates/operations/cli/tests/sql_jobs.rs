@@ -8,7 +8,7 @@ use crate::command::{fail, succeed};
 use crate::tutorial::shell::Shell;
 
 /// `events FIRST LAST` gives each of 100 customers 2 units in each of those rounds. Odd rounds lie in the second hour.
-const HELPERS: &str = r#"
+pub const HELPERS: &str = r#"
 connect() {
     KAFKA=$(weir status --dir data | awk '$1 == "kafka" { print $2 }')
     LEDGER=postgresql://weir@$(weir status --dir data | awk '$1 == "ledger" { print $2 }')/weir

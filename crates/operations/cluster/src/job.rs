@@ -77,12 +77,16 @@ pub struct Upgraded {
 pub async fn upgrade(
     site: &Site,
     intent: Option<Intent>,
-    Upgrade { path, drops, is_rehearsal, statements }: Upgrade,
+    Upgrade { path, mut drops, is_rehearsal, statements }: Upgrade,
 ) -> Result<Upgraded> {
     ensure!(
         Path::new(&path).is_absolute(),
         "give the program's absolute path, which must be the same on every machine"
     );
+    if !drops.is_empty() {
+        // Drops apply once. This tells them from the same ones of an earlier upgrade to the same program.
+        drops.insert(format!("as of release {}", release(site).await?.id.0));
+    }
     let here = site.machine().name;
     let (program, views) = match statements {
         Some(statements) => {

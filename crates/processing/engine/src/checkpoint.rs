@@ -11,7 +11,7 @@ use weir_kafka::KnownBrokers;
 use weir_runtime::Format;
 
 use crate::Sink;
-use crate::layout::{Changes, Layout, Misfit, expired_part, former_part, sink_part};
+use crate::layout::{Changes, Layout, Misfit, sink_part};
 use crate::report::{Counts, Holdup};
 use crate::time::{Past, Position};
 
@@ -22,7 +22,8 @@ pub type Offsets = BTreeMap<String, BTreeMap<u32, i64>>;
 pub(crate) type Fingerprints = BTreeMap<String, BTreeMap<u32, String>>;
 
 /// For each source that has one, the [identity](crate::Partitions::identity) of the input that its offsets point into.
-/// Also, under `sink NAME`, [that](crate::Sink::identity) of each store that holds its transactions.
+/// Also, under `sink NAME`, [that](crate::Sink::identity) of each store that holds its transactions, and
+/// under names of their own, the [notes](crate::resuming) on how the sources go on.
 pub(crate) type Identities = BTreeMap<String, String>;
 
 /// Extents, each with the end of the last bytes in it that are needed.
@@ -179,17 +180,6 @@ impl Manifest {
         self.former_sources.get(name).filter(|former| former.identity == *identity).map(|former| &former.offsets)
     }
 
-    /// Refuses to bring back the dropped source `name` with another `identity`, which may hold the same records again.
-    pub fn check_former_source(&self, name: &str, identity: &Option<String>) -> anyhow::Result<()> {
-        anyhow::ensure!(
-            self.former_sources.get(name).is_none_or(|former| former.identity == *identity),
-            "the source `{name}` is not the one that the job read before it was dropped, so the job would read it from \
-             its beginning. If it holds no record that the job has counted, use `weir upgrade --drop '{}'`",
-            former_part(name)
-        );
-        Ok(())
-    }
-
     /// Refuses an input of another `identity` than the offsets of the source `name` point into.
     pub fn check_source(&self, name: &str, identity: Option<&String>) -> anyhow::Result<()> {
         let is_known = self.offsets.contains_key(name) || self.identities.contains_key(name);
@@ -237,25 +227,6 @@ pub(crate) fn furthest(ends: impl IntoIterator<Item = (ExtentId, u64)>) -> Ends 
         furthest.entry(extent).and_modify(|known| *known = end.max(*known)).or_insert(end);
     }
     furthest
-}
-
-/// Refuses to bring back a source whose `oldest` records lie beyond what the job had `read` of it.
-pub(crate) fn check_none_expired(
-    name: &str,
-    read: &BTreeMap<u32, i64>,
-    oldest: &BTreeMap<u32, i64>,
-) -> anyhow::Result<()> {
-    for (partition, &oldest) in oldest {
-        let unread = read.get(partition).copied().unwrap_or(0);
-        anyhow::ensure!(
-            unread >= oldest,
-            "offsets {unread} to {} of partition {partition} expired while the job did without the source `{name}`. To \
-             carry on without all such records, use `weir upgrade --drop '{}'`",
-            oldest - 1,
-            expired_part(name)
-        );
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -151,6 +151,16 @@ pub(crate) fn expired_part(name: &str) -> String {
     format!("expired records of {name}")
 }
 
+/// What an upgrade calls the records of the source `name` that compaction has removed, though the job needs them.
+pub fn compacted_part(name: &str) -> String {
+    format!("compacted records of {name}")
+}
+
+/// What an upgrade calls the proof that the returning source `name` is the one that the job has read.
+pub(crate) fn identity_part(name: &str) -> String {
+    format!("identity of {name}")
+}
+
 /// What an upgrade calls the input that the source `name` had, when another has taken its place.
 pub(crate) fn former_part(name: &str) -> String {
     format!("former input of {name}")

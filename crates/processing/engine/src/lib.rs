@@ -17,6 +17,7 @@ mod link;
 mod pipeline;
 mod protocol;
 pub mod report;
+mod resuming;
 mod settings;
 pub mod stored;
 mod time;
@@ -27,10 +28,12 @@ pub use connections::Connections;
 pub use coordinator::coordinate;
 pub use exchange::QueueBound;
 pub use formats::show_formats;
+#[doc(hidden)]
+pub use layout::compacted_part;
 pub use pipeline::{
-    Appended, Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Entries, HeapSize, Interrupt,
-    Job, Keyed, Operator, OrderedMap, Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink,
-    Skip, Source, Spilling, SpillingBroadcast, SpillingReplica, State, Stream,
+    Appended, Archive, Broadcast, Commit, Current, Data, Destination, Edition, Either, Emitter, Entries, HeapSize,
+    Interrupt, Job, Keyed, Operator, OrderedMap, Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup,
+    SideOutput, Sink, Skip, Source, Spilling, SpillingBroadcast, SpillingReplica, State, Stream,
 };
 #[doc(hidden)]
 pub use pipeline::{BatchOperator, BatchOutput, BatchSetup, Common, Keys, Maps, Names};

@@ -13,7 +13,7 @@ use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use weir::log::Record;
 use weir::{Environment, Partitions, Pipeline};
-use weir_engine::Common;
+use weir_engine::{Common, compacted_part};
 use weir_views::{Changes, Plan, Role};
 
 use crate::job::Output;
@@ -35,6 +35,8 @@ pub(crate) struct Part {
     pub inputs: Vec<usize>,
     /// It is a source whose history may begin wherever its topic now does.
     pub may_lack_expired: bool,
+    /// It is a source whose history may lack what compaction has removed.
+    pub may_lack_compacted: bool,
     /// It is a sink of this part, which has no answer while a row fails here.
     pub view: Option<usize>,
     kind: Kind,
@@ -96,6 +98,7 @@ impl CatchUp {
             name: format!("node {:032x}", node.id),
             inputs: node.inputs.clone(),
             may_lack_expired: matches!(node.role(), Role::Source(source) if partial_topics.contains(&source.topic)),
+            may_lack_compacted: matches!(node.role(), Role::Source(it) if partial_topics.contains(&compacted_part(&it.topic))),
             view: None,
             kind: match node.role() {
                 Role::Source(source) => Kind::Source { topic: source.topic.clone() },
@@ -109,6 +112,7 @@ impl CatchUp {
             name: output.view.table.clone(),
             inputs: vec![output.node],
             may_lack_expired: false,
+            may_lack_compacted: false,
             view: output.topic.as_ref().and(view_of(output)).map(|view| plan.nodes.len() + view),
             kind: Kind::Output { label: output.label() },
         });
@@ -202,13 +206,15 @@ async fn check(
 ) -> Result<BTreeSet<String>> {
     let read_by_others = &read - &known.topics;
     let (duties, mut replayed) = (Duties::new(parts, known)?.parts, BTreeSet::new());
+    let mut trials = Vec::new();
     for (place, part) in parts.iter().enumerate() {
         let Kind::Source { topic } = &part.kind else { continue };
         ensure!(!read_by_others.contains(topic), "a job in Rust has read the topic '{topic}'. Use a new cluster");
         if duties[place].replays {
-            let beginnings = weir::log::locate(environment, topic, |_: Record<'_>| ()).start().await?;
+            let source = weir::log::locate(environment, topic, |_: Record<'_>| ());
+            let beginnings = source.start().await?;
             if let Some((partition, offset)) =
-                beginnings.into_iter().find(|&(_, offset)| offset > 0 && !part.may_lack_expired)
+                beginnings.iter().find(|&(_, &offset)| offset > 0 && !part.may_lack_expired)
             {
                 bail!(
                     "{} needs all records of the topic '{topic}', and those before offset {offset} of partition \
@@ -217,9 +223,13 @@ async fn check(
                     needing(parts, &duties, place).map_or("the new job".into(), |label| format!("the {label}"))
                 );
             }
+            if !part.may_lack_compacted {
+                trials.push(async move { source.look_for_gaps(&beginnings).await });
+            }
             replayed.insert(topic.clone());
         }
     }
+    futures::future::try_join_all(trials).await?;
     Ok(replayed)
 }
 

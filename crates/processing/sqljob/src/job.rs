@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir::Pipeline;
 use weir::ledger::{ColumnType, TableSchema};
 use weir_catalog::log::check_topic_name;
+use weir_engine::compacted_part;
 use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
 use weir_views::{Plan, Relation, RelationKind, Role};
 
@@ -34,7 +35,7 @@ pub struct SqlJob {
     names: BTreeMap<String, String>,
     names_made: u64,
     views: BTreeSet<String>,
-    /// The topics whose expired records its new views may do without.
+    /// What its new views may do without: a topic stands for its expired records, and compacted ones have their full name.
     partial_topics: BTreeSet<String>,
     /// The topics of its sinks.
     sinks: BTreeSet<String>,
@@ -90,7 +91,8 @@ impl SqlJob {
         }
         let former_sinks = &self.former_sinks - &self.sinks;
         let topics = drops.iter().filter_map(|name| name.strip_prefix(EXPIRED_RECORDS_OF));
-        Ok(SqlJob { partial_topics: topics.map(String::from).collect(), former_sinks, ..self })
+        let compacted = drops.iter().filter(|name| name.starts_with(&compacted_part(""))).cloned();
+        Ok(SqlJob { partial_topics: topics.map(String::from).chain(compacted).collect(), former_sinks, ..self })
     }
 
     /// What the catalog keeps.

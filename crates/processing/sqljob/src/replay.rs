@@ -1,17 +1,19 @@
 //! A topic that can be read again from its beginning, without the job's offsets going back.
 //!
-//! The offsets stand still at where the upgrade found them. How far a reader has come on its way back there is kept in
-//! each partition's fingerprint, so a replay goes on after a crash, and with any number of workers.
+//! The offsets stand still at where the upgrade found them. How far a reader has come on its way back there is [`Kept`]
+//! with each of them, so a replay goes on after a crash, and with any number of workers.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
 use anyhow::Result;
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
-use weir::{Appended, Partitions, Reader, Source};
+use weir::log::{Decoder, Kept, Replay, Topic, TopicReader};
+use weir::{Appended, Edition, Partitions, Reader, Source};
 use weir_runtime::Moment;
 use weir_runtime::faults::{planted, reached, show};
 
@@ -19,38 +21,22 @@ use crate::catch_up::CatchUp;
 use crate::source::Read;
 
 type Offsets = BTreeMap<u32, i64>;
+type Excused = BTreeMap<u32, Range<i64>>;
 
 /// Shown to the simulator after each read of so many records of history, so that a test can make a replay last.
 #[doc(hidden)]
 pub struct HistoryRead(pub usize);
 
-pub(crate) struct Replayable<S> {
-    pub topic: Rc<S>,
+pub(crate) struct Replayable<D> {
+    pub topic: Rc<Topic<D>>,
     pub catch_up: Rc<CatchUp>,
     pub part: usize,
     pub fingerprints: Cell<BTreeMap<u32, String>>,
-}
-
-/// A fingerprint: `ROUND OFFSET`, and after another space that of the topic's own reader at this offset.
-struct Mark<'a> {
-    round: u64,
-    offset: i64,
-    of_topic: &'a str,
-}
-
-impl Mark<'_> {
-    fn write(&self) -> String {
-        format!("{} {} {}", self.round, self.offset, self.of_topic)
-    }
-
-    fn read(fingerprint: &str) -> Option<Mark<'_>> {
-        let mut words = fingerprint.splitn(3, ' ');
-        Some(Mark { round: words.next()?.parse().ok()?, offset: words.next()?.parse().ok()?, of_topic: words.next()? })
-    }
+    pub excused: Cell<Excused>,
 }
 
 #[async_trait(?Send)]
-impl<S: Source> Partitions for Replayable<S> {
+impl<D: Decoder> Partitions for Replayable<D> {
     async fn start(&self) -> Result<Offsets> {
         self.topic.start().await
     }
@@ -60,7 +46,11 @@ impl<S: Source> Partitions for Replayable<S> {
     }
 
     fn still_needs(&self, offset: i64, fingerprint: &str) -> i64 {
-        Mark::read(fingerprint).filter(|_| !planted("replay-holds-nothing")).map_or(offset, |mark| mark.offset)
+        Kept::read(fingerprint).replay.filter(|_| !planted("replay-holds-nothing")).map_or(offset, |it| it.position)
+    }
+
+    fn without_proof(&self, fingerprint: &str) -> Option<String> {
+        Kept { proof: "", ..Kept::read(fingerprint) }.write()
     }
 
     async fn added(&self, known: &Offsets) -> Result<Offsets> {
@@ -74,15 +64,28 @@ impl<S: Source> Partitions for Replayable<S> {
     async fn identity(&self) -> Result<Option<String>> {
         self.topic.identity().await
     }
+
+    async fn edition(&self) -> Option<Edition> {
+        self.topic.edition().await
+    }
+
+    fn can_be_compacted(&self) -> bool {
+        self.topic.can_be_compacted()
+    }
+
+    async fn look_for_gaps(&self, offsets: &Offsets) -> Result<()> {
+        self.topic.look_for_gaps(offsets).await
+    }
 }
 
-impl<S: Source<Record = Read>> Source for Replayable<S> {
+impl<D: Decoder<Output = Read>> Source for Replayable<D> {
     type Record = Read;
-    type Reader = ReplayingReader<S>;
+    type Reader = ReplayingReader<D>;
 
-    fn open(&self, offsets: Offsets) -> ReplayingReader<S> {
+    fn open(&self, offsets: Offsets) -> ReplayingReader<D> {
         let (topic, catch_up, fingerprints) = (self.topic.clone(), self.catch_up.clone(), self.fingerprints.take());
-        ReplayingReader { topic, catch_up, part: self.part, offsets, fingerprints, earliest: None, reader: None }
+        let (part, excused) = (self.part, self.excused.take());
+        ReplayingReader { topic, catch_up, part, offsets, fingerprints, excused, earliest: None, reader: None }
     }
 
     fn insist_on(&self, identity: &str) {
@@ -93,36 +96,54 @@ impl<S: Source<Record = Read>> Source for Replayable<S> {
         self.fingerprints.set(fingerprints);
     }
 
+    fn insist_on_all_but(&self, excused: Excused) {
+        self.excused.set(excused);
+    }
+
     fn is_timed_by_reading(&self) -> bool {
         self.topic.is_timed_by_reading()
     }
 }
 
-pub(crate) struct ReplayingReader<S: Source> {
-    topic: Rc<S>,
+pub(crate) struct ReplayingReader<D> {
+    topic: Rc<Topic<D>>,
     catch_up: Rc<CatchUp>,
     part: usize,
     /// The checkpoint's. Records before these are history.
     offsets: Offsets,
     fingerprints: BTreeMap<u32, String>,
+    excused: Excused,
     /// Asks where the topic begins now, for a replay that may do without expired records.
     earliest: Option<LocalBoxFuture<'static, Result<Offsets>>>,
     /// The first read opens it, since where to begin is known only once the state has been restored.
-    reader: Option<S::Reader>,
+    reader: Option<TopicReader<D>>,
 }
 
-impl<S: Source<Record = Read>> ReplayingReader<S> {
+impl<D: Decoder<Output = Read>> ReplayingReader<D> {
     /// Where this generation begins to read `partition`.
-    fn beginning(&self, partition: u32) -> Mark<'_> {
-        let (round, mark) = (self.catch_up.round(), self.fingerprints.get(&partition).and_then(|it| Mark::read(it)));
-        let offset = match self.catch_up.duty(self.part).replays {
-            true => mark.as_ref().filter(|mark| mark.round == round).map_or(0, |mark| mark.offset),
+    fn beginning(&self, partition: u32) -> i64 {
+        let replay = self.kept(partition).replay.filter(|replay| replay.round == self.catch_up.round());
+        match self.catch_up.duty(self.part).replays {
+            true => replay.map_or(0, |replay| replay.position),
             false => self.offsets[&partition],
-        };
-        Mark { round, offset, of_topic: mark.filter(|mark| mark.offset == offset).map_or("", |mark| mark.of_topic) }
+        }
     }
 
-    fn poll_open(&mut self, task: &mut Context<'_>) -> Poll<Result<S::Reader>> {
+    fn kept(&self, partition: u32) -> Kept<'_> {
+        self.fingerprints.get(&partition).map(|text| Kept::read(text)).unwrap_or_default()
+    }
+
+    /// What the job may lack excuses nothing in its history, which compaction may have thinned since it was read.
+    fn excused_gaps(&self) -> Excused {
+        let may_lack = self.catch_up.parts[self.part].may_lack_compacted;
+        let excused = self.offsets.iter().map(|(&partition, &end_of_history)| {
+            let end = self.excused.get(&partition).map_or(0, |it| it.end).max(end_of_history);
+            (partition, if may_lack { 0..end } else { end_of_history..end })
+        });
+        excused.collect()
+    }
+
+    fn poll_open(&mut self, task: &mut Context<'_>) -> Poll<Result<TopicReader<D>>> {
         let mut earliest = Offsets::new();
         if self.catch_up.parts[self.part].may_lack_expired && self.is_replaying(0) {
             let topic = self.topic.clone();
@@ -131,17 +152,18 @@ impl<S: Source<Record = Read>> ReplayingReader<S> {
             self.earliest = None;
             earliest = answer?;
         }
-        let (mut beginnings, mut fingerprints) = (Offsets::new(), BTreeMap::new());
+        let mut beginnings = Offsets::new();
         for (&partition, &end_of_history) in &self.offsets {
-            let Mark { offset, of_topic, .. } = self.beginning(partition);
+            let offset = self.beginning(partition);
             if 0 < offset && offset < end_of_history {
                 reached("replay-is-resumed");
             }
             let kept = earliest.get(&partition).map_or(offset, |&earliest| earliest.clamp(offset, end_of_history));
             beginnings.insert(partition, kept);
-            fingerprints.extend((kept == offset && !of_topic.is_empty()).then(|| (partition, of_topic.to_owned())));
         }
-        self.topic.resume_after(fingerprints);
+        self.topic.resume_after(self.fingerprints.clone());
+        self.topic.read_again_up_to(self.offsets.clone());
+        self.topic.insist_on_all_but(self.excused_gaps());
         Poll::Ready(Ok(self.topic.open(beginnings)))
     }
 
@@ -149,12 +171,12 @@ impl<S: Source<Record = Read>> ReplayingReader<S> {
         self.catch_up.duty(self.part).replays
             && match &self.reader {
                 Some(reader) => reader.offsets(unused).iter().any(|(partition, read)| *read < self.offsets[partition]),
-                None => self.offsets.iter().any(|(&partition, &end)| self.beginning(partition).offset < end),
+                None => self.offsets.iter().any(|(&partition, &end)| self.beginning(partition) < end),
             }
     }
 
     /// Where the topic's `reader` is at a barrier, given one of [`Reader::offsets`].
-    fn position(&self, reader: &S::Reader, partition: u32, offset: i64) -> i64 {
+    fn position(&self, reader: &TopicReader<D>, partition: u32, offset: i64) -> i64 {
         match self.catch_up.duty(self.part).replays {
             true => offset.min(reader.offsets(0)[&partition]),
             false => offset,
@@ -162,7 +184,7 @@ impl<S: Source<Record = Read>> ReplayingReader<S> {
     }
 }
 
-impl<S: Source<Record = Read>> Reader<Read> for ReplayingReader<S> {
+impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
     fn poll_read(&mut self, task: &mut Context<'_>, records: &mut Vec<Read>) -> Poll<Result<()>> {
         if self.reader.is_none() {
             self.reader = Some(ready!(self.poll_open(task))?);
@@ -192,10 +214,12 @@ impl<S: Source<Record = Read>> Reader<Read> for ReplayingReader<S> {
     }
 
     fn fingerprint(&self, partition: u32, offset: i64) -> Option<String> {
-        let Some(reader) = &self.reader else { return Some(self.beginning(partition).write()) };
-        let offset = self.position(reader, partition, offset);
-        let of_topic = &reader.fingerprint(partition, offset).unwrap_or_default();
-        Some(Mark { round: self.catch_up.round(), offset, of_topic }.write())
+        let (position, proof) = match &self.reader {
+            Some(reader) => (self.position(reader, partition, offset), reader.fingerprint(partition, offset)),
+            None => (self.beginning(partition), Some(self.kept(partition).proof.to_owned())),
+        };
+        Kept { replay: Some(Replay { round: self.catch_up.round(), position }), proof: &proof.unwrap_or_default() }
+            .write()
     }
 
     fn poll_appended(&mut self, task: &mut Context<'_>, unused: usize) -> Poll<Option<Appended>> {

@@ -64,7 +64,8 @@ pub(crate) fn read(graph: &Graph<'_>, part: usize, source: &Source, rejects: &Si
     let (pipeline, catch_up) = (graph.pipeline, graph.catch_up.clone());
     let decoder = Decoder(RefCell::new((source.decoder(), BytesMut::new())));
     let topic = Rc::new(weir::log::locate(pipeline.environment(), &source.topic, decoder));
-    let replayable = Replayable { topic, catch_up: catch_up.clone(), part, fingerprints: Default::default() };
+    let (fingerprints, excused) = Default::default();
+    let replayable = Replayable { topic, catch_up: catch_up.clone(), part, fingerprints, excused };
     let (topic, append_time) = (Rc::<str>::from(source.topic.as_str()), pipeline.append_time());
     let sort = move |Read { partition, offset, is_history, row }| {
         let is_history = is_history && !catch_up.duty(part).is_behind;

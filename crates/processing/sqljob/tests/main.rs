@@ -3,6 +3,7 @@
 mod clocks;
 mod judge;
 mod repeats;
+mod replays;
 mod stored;
 mod stories;
 mod storm;

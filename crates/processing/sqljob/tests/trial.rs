@@ -64,9 +64,8 @@ impl Trial {
     pub async fn upgrade_dropping(&self, statements: &str, dropped: &str) -> Result<(), String> {
         let (statements, job) = plan(statements, &self.jobs.borrow());
         let job = job.dropping(&[dropped.to_owned()].into()).map_err(|error| error.to_string())?;
-        let laid_out = job.clone();
-        let upgrading =
-            self.cluster.upgrade(move |pipeline| laid_out.lay_out(pipeline), &[weir::ask::Changes::ANY_PART]);
+        let (laid_out, drops) = (job.clone(), [weir::ask::Changes::ANY_PART, dropped]);
+        let upgrading = self.cluster.upgrade(move |pipeline| laid_out.lay_out(pipeline), &drops);
         upgrading.await.map_err(|error| format!("{error:#}"))?;
         self.jobs.borrow_mut().push((statements, job));
         self.until("the job is upgraded", async || self.cluster.tool().meta.query(JobRelease).await.next.is_none())

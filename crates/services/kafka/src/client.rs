@@ -3,9 +3,9 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use futures::{StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
 use kafka_protocol::messages::{
-    CreatePartitionsRequest, CreateTopicsRequest, MetadataRequest, MetadataResponse, TopicName,
+    CreatePartitionsRequest, CreateTopicsRequest, DescribeConfigsRequest, MetadataRequest, MetadataResponse, TopicName,
     create_partitions_request::CreatePartitionsTopic, create_topics_request::CreatableTopic,
-    metadata_request::MetadataRequestTopic,
+    describe_configs_request::DescribeConfigsResource, metadata_request::MetadataRequestTopic,
 };
 use kafka_protocol::protocol::StrBytes;
 use weir_runtime::{Address, Host, Realm};
@@ -61,7 +61,7 @@ pub struct Metadata {
     pub brokers: Vec<Address>,
     /// For each of the topics that exists, the leader of each partition, if it has one.
     pub leaders: BTreeMap<String, Vec<Option<Address>>>,
-    /// The ids of those that have one. Weir's log gives none, as it never deletes a topic.
+    /// The ids of those that have one. Weir's log gives none.
     pub ids: BTreeMap<String, TopicId>,
     /// For each partition of the topics that have an id, its leader's epoch, which grows with every election.
     pub epochs: BTreeMap<String, Vec<LeaderEpoch>>,
@@ -134,6 +134,11 @@ impl Client {
         Client { realm: Some(realm), ..self }
     }
 
+    /// What it does its I/O through.
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
     /// The cluster that it [insists on](Client::only_of_cluster), if any.
     pub fn cluster_id(&self) -> Option<&str> {
         self.cluster_id.get().map(String::as_str)
@@ -188,6 +193,21 @@ impl Client {
     pub async fn partition_count(&self, topic: &str) -> Result<i32, Error> {
         let count = self.metadata(&[topic]).await?.leaders.get(topic).map(|leaders| leaders.len() as i32);
         count.ok_or_else(|| Error::UnknownTopic(topic.to_owned()))
+    }
+
+    /// Whether the settings of `topic` have it compacted now. Apache Kafka tells only users with `DescribeConfigs`.
+    pub async fn is_compacted(&self, topic: &str) -> Result<bool, Error> {
+        const TOPIC: i8 = 2;
+        const POLICY: &str = "cleanup.policy";
+        let wanted = DescribeConfigsResource::default()
+            .with_resource_type(TOPIC)
+            .with_resource_name(topic_name(topic).0)
+            .with_configuration_keys(Some(vec![POLICY.into()]));
+        let request = DescribeConfigsRequest::default().with_resources(vec![wanted]);
+        let results = self.retry(async |limit| self.ask_any(&request, limit).await).await?.results;
+        results.iter().try_for_each(|it| Error::check(it.error_code, format_args!("the settings of `{topic}`")))?;
+        let mut policies = results.iter().flat_map(|it| &it.configs).filter(|it| it.name.as_str() == POLICY);
+        Ok(policies.any(|it| it.value.as_deref().is_some_and(|policy| policy.contains("compact"))))
     }
 
     /// Creates `topic` unless it exists, and gives the number of partitions that it has.

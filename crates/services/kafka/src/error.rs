@@ -50,6 +50,12 @@ pub enum Error {
         /// The group that should have its offset.
         group: String,
     },
+    /// A partition that was read is no longer among its topic's.
+    #[error(
+        "Kafka has lost records that were already read: it no longer has the partition {0}. A restore from a backup \
+         does that. Nothing more is read. Bring back the newer disks, or start over in a new cluster"
+    )]
+    PartitionLost(TopicPartition),
     /// The group that vouches for the log does not answer, or takes no offsets.
     #[error("cannot ask the group `{group}` whether Kafka was restored from a backup, so nothing is read: {cause}")]
     Unwitnessed {

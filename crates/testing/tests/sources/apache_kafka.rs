@@ -240,7 +240,10 @@ impl Input for Outside {
     type Source = Topic<Decode>;
 
     fn connect(&self) -> Topic<Decode> {
-        Topic::outside(&self.host, &self.kafka, "suite", decode)
+        let topic: Topic<Decode> = Topic::outside(&self.host, &self.kafka, "suite", decode);
+        // Markers and aborted records must not pass for gaps.
+        topic.insist_on_all_but(Default::default());
+        topic
     }
 
     /// The records of a committed transaction lie between records of an aborted one.

@@ -76,6 +76,20 @@ fn an_operator_can_drop_one_fingerprint_and_that_only_at_the_offset_that_was_nam
 }
 
 #[test]
+fn a_dropped_fingerprint_is_dropped_once() {
+    weir_testing::run(reading("quiet", &Resumed::default()), async move |cluster| {
+        cluster.commit().await;
+        let resumed = Resumed::default();
+        cluster.upgrade(reading("quiet", &resumed), &["fingerprint of quiet, partition 1, offset 20"]).await.unwrap();
+        cluster.simulation().sleep(UPGRADE_TIME).await;
+        resumed.take();
+        cluster.machines()[0].cut_power();
+        cluster.simulation().sleep(UPGRADE_TIME).await;
+        assert_eq!(distinct(&resumed), FINGERPRINTS);
+    });
+}
+
+#[test]
 fn an_exported_savepoint_keeps_its_fingerprints() {
     let (origin, resumed) = (Rc::new(RefCell::new(None)), Resumed::default());
     let (slot, job) = (origin.clone(), Job::new(reading("quiet", &resumed)));

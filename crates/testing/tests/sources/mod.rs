@@ -8,6 +8,7 @@ mod hung_reads;
 mod owed;
 mod planted;
 mod replaced;
+mod returning;
 mod security;
 
 use weir::log::Record;

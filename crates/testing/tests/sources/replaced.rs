@@ -1,13 +1,13 @@
 //! A source that an upgrade has dropped, and that comes back as another input under the same name.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use weir::ledger::Ledger;
-use weir::{Partitions, Pipeline, Source};
+use weir::{Edition, Partitions, Pipeline, Source};
 use weir_testing::TestCluster;
 
 use crate::number::Number;
@@ -15,6 +15,8 @@ use crate::sources::decode;
 use crate::sources::fingerprints::QuietReader;
 
 const SETTLING: Duration = Duration::from_secs(30);
+/// Where a reader of [`Orders`] gets to at once.
+const READ: i64 = 5;
 const PERMISSION: &str = "former input of orders";
 
 #[test]
@@ -43,6 +45,33 @@ fn an_input_that_is_replaced_after_the_upgrade_was_checked_is_not_read_either() 
         assert!(problem.contains(PERMISSION), "{problem}");
         let_it_in(cluster, &orders).await;
     });
+}
+
+#[test]
+fn the_operator_says_whether_a_source_is_the_same_if_an_earlier_release_has_not_noted_that() {
+    const SAME: &str = "identity of orders";
+    // Whether none came before it, where it ends, the drops, and where the job then goes on or what it asks for.
+    let cases: [(_, _, &[&str], _); 6] = [
+        (true, 9, &[], Ok(READ)),
+        (false, 9, &[], Err(SAME)),
+        (false, 9, &[SAME, PERMISSION], Err(SAME)),
+        (false, 9, &[SAME], Ok(READ)),
+        (false, 9, &[PERMISSION], Ok(0)),
+        (false, READ - 1, &[SAME], Err("is not the one")),
+    ];
+    for (is_first, end, drops, expected) in cases {
+        let orders = Orders::default();
+        weir_testing::run(job(Some(&orders)), async move |cluster| {
+            drop_orders(cluster).await;
+            orders.edition.replace(Some(Edition { id: "7".into(), is_first, ends: [(0, end)].into() }));
+            let outcome = cluster.upgrade(job(Some(&orders)), drops).await.map_err(|error| format!("{error:#}"));
+            cluster.simulation().sleep(SETTLING).await;
+            match expected {
+                Ok(offset) => assert_eq!(outcome.map(|_| orders.last_offset.get()), Ok(offset)),
+                Err(words) => assert!(outcome.as_ref().is_err_and(|it| it.contains(words)), "{outcome:?}"),
+            }
+        });
+    }
 }
 
 async fn drop_orders(cluster: &TestCluster) {
@@ -75,6 +104,8 @@ struct Orders {
     id: Rc<Cell<u32>>,
     /// The id that it had when a worker last began to read it.
     last_opened: Rc<Cell<u32>>,
+    last_offset: Rc<Cell<i64>>,
+    edition: Rc<RefCell<Option<Edition>>>,
 }
 
 #[async_trait(?Send)]
@@ -90,6 +121,10 @@ impl Partitions for Orders {
     async fn identity(&self) -> anyhow::Result<Option<String>> {
         Ok(Some(self.id.get().to_string()))
     }
+
+    async fn edition(&self) -> Option<Edition> {
+        self.edition.borrow().clone()
+    }
 }
 
 impl Source for Orders {
@@ -98,6 +133,7 @@ impl Source for Orders {
 
     fn open(&self, offsets: BTreeMap<u32, i64>) -> QuietReader {
         self.last_opened.set(self.id.get());
-        QuietReader(offsets)
+        self.last_offset.set(offsets[&0]);
+        QuietReader([(0, READ)].into())
     }
 }

@@ -2,18 +2,20 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use async_trait::async_trait;
-use weir_catalog::log::{JOB_HOLD, check_topic_name};
-use weir_engine::Partitions;
+use weir_catalog::log::{JOB_HOLD, Survey, check_topic_name};
+use weir_engine::{Edition, Partitions};
 use weir_kafka::{Client, Error, Metadata, OutsideKafka, Position, TopicId, TopicPartition};
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};
 
 use super::Record;
+use super::gaps::Gaps;
 
 /// For how long an outside cluster may give no answer before the job says so. It keeps trying afterwards.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -27,8 +29,12 @@ pub struct Topic<Decode> {
     pub(super) id: Cell<Option<TopicId>>,
     /// Those that the next reader goes on from.
     pub(super) fingerprints: Cell<BTreeMap<u32, String>>,
+    /// The offsets that those go with, if that reader begins earlier.
+    pub(super) read_before: Cell<BTreeMap<u32, i64>>,
+    /// The only offsets that it may pass without their records, if it has been told.
+    pub(super) excused: Cell<Option<BTreeMap<u32, Range<i64>>>>,
     pub(super) witness_group: Option<String>,
-    /// Where to ask by how much the log's clock has jumped.
+    /// Where to ask which topic has the name, and by how much the log's clock and offsets have jumped.
     pub(super) catalog: Option<Meta>,
     pub(super) decode: Rc<Decode>,
 }
@@ -71,15 +77,30 @@ impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
     }
 
     fn new(client: Client, name: &str, home: Home, decode: Decode) -> Self {
-        let (id, fingerprints, witness_group, catalog) = Default::default();
-        Topic { client, name: name.to_owned(), home, id, fingerprints, witness_group, catalog, decode: Rc::new(decode) }
+        let (id, fingerprints, read_before, excused, witness_group, catalog) = Default::default();
+        let (name, decode) = (name.to_owned(), Rc::new(decode));
+        Topic { client, name, home, id, fingerprints, read_before, excused, witness_group, catalog, decode }
     }
 }
 
 impl<Decode> Topic<Decode> {
     pub(super) fn decoded_by<Other>(self, decode: Other) -> Topic<Other> {
-        let Topic { client, name, home, id, fingerprints, witness_group, catalog, decode: _ } = self;
-        Topic { client, name, home, id, fingerprints, witness_group, catalog, decode: Rc::new(decode) }
+        let Topic { client, name, home, id, fingerprints, read_before, excused, witness_group, catalog, decode: _ } =
+            self;
+        let decode = Rc::new(decode);
+        Topic { client, name, home, id, fingerprints, read_before, excused, witness_group, catalog, decode }
+    }
+
+    /// Says that the next reader's fingerprints go with `offsets`, though it may begin before them.
+    #[doc(hidden)]
+    pub fn read_again_up_to(&self, offsets: BTreeMap<u32, i64>) {
+        self.read_before.set(offsets);
+    }
+
+    /// Without the catalog, a gap in Weir's own log cannot be told from the jump of a restore.
+    pub(super) fn gaps(&self, excused: BTreeMap<u32, Range<i64>>) -> Option<Gaps> {
+        let can_tell = !self.is_built_in() || self.catalog.is_some();
+        can_tell.then(|| Gaps { topic: self.name.clone(), excused, catalog: self.catalog.clone() })
     }
 
     pub(super) fn locate<T: Copy>(&self, by_number: &BTreeMap<u32, T>) -> Vec<(TopicPartition, T)> {
@@ -100,7 +121,7 @@ impl<Decode> Topic<Decode> {
         self.list(&self.beginnings().await?, Position::Earliest).await
     }
 
-    /// The id of Weir's own log, which never deletes a topic. A client that insists on none is a test's.
+    /// The id of Weir's own log, which deletes no topic while the job reads it. A client that insists on none is a test's.
     fn built_in_identity(&self) -> Option<String> {
         self.client.cluster_id().map(str::to_owned)
     }
@@ -116,7 +137,7 @@ impl<Decode> Topic<Decode> {
     }
 
     /// Weir's own log is waited for in silence, since `weir status` knows how it is.
-    async fn ask<T>(&self, question: impl Future<Output = Result<T, Error>>) -> anyhow::Result<T> {
+    pub(super) async fn ask<T>(&self, question: impl Future<Output = Result<T, Error>>) -> anyhow::Result<T> {
         if let Home::BuiltIn { .. } = self.home {
             return Ok(question.await?);
         }
@@ -202,6 +223,25 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
         let mut all = self.beginnings().await?;
         all.extend(known);
         self.list(&all, Position::End).await
+    }
+
+    /// No two topics ever have the same first partition.
+    async fn edition(&self) -> Option<Edition> {
+        let (layout, bounds) = self.catalog.as_ref()?.query(Survey).await;
+        let ids = Vec::from_iter(layout.topics.get(&self.name).into_iter().flat_map(|topic| topic.ids()));
+        // One that does not exist will get no id that has been used.
+        let first = ids.first().map_or(layout.partition_ids(), |id| id.0);
+        let older = layout.topics.values().flat_map(|topic| topic.ids()).filter(|id| id.0 < first).count();
+        let ends = (0..).zip(ids.iter().map(|id| bounds[id.0 as usize].end)).collect();
+        Some(Edition { id: first.to_string(), is_first: older == first as usize, ends })
+    }
+
+    fn can_be_compacted(&self) -> bool {
+        true
+    }
+
+    async fn look_for_gaps(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
+        self.read_on_trial(offsets).await
     }
 
     fn held_topic(&self) -> Option<String> {

@@ -104,7 +104,7 @@ impl Committer {
         }
         self.target.set(manifest.clock.target());
         self.open_sinks(generation, &mut manifest).await?;
-        self.inputs.resume(&mut manifest, async || self.drops().await).await?;
+        self.inputs.resume(&mut manifest).await?;
         Ok(Event::Recovered(generation, Box::new(manifest)))
     }
 

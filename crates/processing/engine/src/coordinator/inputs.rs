@@ -7,16 +7,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Context;
+use weir_catalog::job::JobRelease;
 use weir_catalog::log::{DeclareInputs, Survey};
 use weir_meta::Meta;
 use weir_runtime::Host;
 
 use super::machine::Event;
-use crate::checkpoint::{Manifest, Offsets, check_none_expired};
+use crate::checkpoint::{Manifest, Offsets};
 use crate::dataflow::Outline;
-use crate::layout::{expired_part, fingerprint_part, former_part};
 use crate::pipeline::held_topics;
 use crate::report::Holdup;
+use crate::resuming::Resuming;
 use crate::{Environment, Partitions};
 
 /// The sources are asked for new partitions twice in an interval, within these limits.
@@ -78,55 +79,19 @@ impl Inputs {
     }
 
     /// Adds to `checkpoint` the sources and partitions that it lacks. Refuses an input that is not the one it has read,
-    /// and one that comes back as another or with a gap, unless that is among the upgrade's `drops`.
-    pub async fn resume(
-        &self,
-        checkpoint: &mut Manifest,
-        drops: impl AsyncFn() -> BTreeSet<String>,
-    ) -> anyhow::Result<()> {
+    /// and one that comes back as another or with a gap, unless the upgrade drops that.
+    pub async fn resume(&self, checkpoint: &mut Manifest) -> anyhow::Result<()> {
+        let drops = checkpoint.spend_drops(self.meta.query(JobRelease).await.program);
         for (name, source) in &self.sources {
-            let failure = || format!("cannot open the source `{name}`");
-            let identity = source.identity().await.with_context(failure)?;
-            checkpoint.check_source(name, identity.as_ref())?;
-            if let Some(offsets) = checkpoint.offsets.get_mut(name) {
-                for (&partition, &beginning) in self.added.borrow().get(name).into_iter().flatten() {
-                    offsets.entry(partition).or_insert(beginning);
-                }
-                if let Some(fingerprints) = checkpoint.fingerprints.get_mut(name).filter(|all| !all.is_empty()) {
-                    let drops = drops().await;
-                    for (&partition, &offset) in offsets.iter() {
-                        if drops.contains(&fingerprint_part(name, partition, offset)) {
-                            tracing::warn!("partition {partition} of `{name}` is read from {offset} without proof");
-                            fingerprints.remove(&partition);
-                        }
+            match checkpoint.offsets.get_mut(name) {
+                Some(offsets) => {
+                    for (&partition, &beginning) in self.added.borrow().get(name).into_iter().flatten() {
+                        offsets.entry(partition).or_insert(beginning);
                     }
                 }
-            } else {
-                if let Err(other) = checkpoint.check_former_source(name, &identity)
-                    && !drops().await.contains(&former_part(name))
-                {
-                    return Err(other);
-                }
-                self.added.borrow_mut().remove(name);
-                let mut offsets = source.start().await.with_context(failure)?;
-                if let Some(read) = checkpoint.former_offsets(name, &identity) {
-                    if let Err(gap) = check_none_expired(name, read, &offsets)
-                        && !drops().await.contains(&expired_part(name))
-                    {
-                        return Err(gap);
-                    }
-                    for (partition, offset) in &mut offsets {
-                        *offset = read.get(partition).map_or(*offset, |&read| read.max(*offset));
-                    }
-                }
-                if let Some(mut former) = checkpoint.former_sources.remove(name).filter(|it| it.identity == identity) {
-                    // A fingerprint says nothing of any other offset than its own.
-                    former.fingerprints.retain(|partition, _| offsets.get(partition) == former.offsets.get(partition));
-                    checkpoint.fingerprints.insert(name.clone(), former.fingerprints);
-                }
-                checkpoint.offsets.insert(name.clone(), offsets);
-                checkpoint.identities.extend(identity.map(|identity| (name.clone(), identity)));
+                None => _ = self.added.borrow_mut().remove(name),
             }
+            Resuming { name, source: &**source, drops: &drops }.enter_in(checkpoint).await?;
         }
         Ok(())
     }

@@ -5,12 +5,20 @@ use std::task::{Context, Poll};
 use weir_runtime::{Moment, faults};
 
 use super::Pipe;
+use crate::checkpoint::Identities;
 use crate::pipeline::{Reader, Source};
+use crate::resuming::excused_ends;
 use crate::time::{AppendTimes, ReadingClock};
 
 /// A source of any type, as a worker reads it.
 pub(crate) trait Input {
-    fn open(&mut self, offsets: BTreeMap<u32, i64>, fingerprints: BTreeMap<u32, String>, identity: Option<&String>);
+    fn open(
+        &mut self,
+        offsets: BTreeMap<u32, i64>,
+        fingerprints: BTreeMap<u32, String>,
+        name: &str,
+        identities: &Identities,
+    );
 
     /// Hands on at most `helping` records, and says how many.
     fn poll_feed(&mut self, task: &mut Context<'_>, helping: usize) -> Poll<anyhow::Result<usize>>;
@@ -72,9 +80,17 @@ impl<S: Source> SourceInput<S> {
 }
 
 impl<S: Source> Input for SourceInput<S> {
-    fn open(&mut self, offsets: BTreeMap<u32, i64>, fingerprints: BTreeMap<u32, String>, identity: Option<&String>) {
+    fn open(
+        &mut self,
+        offsets: BTreeMap<u32, i64>,
+        fingerprints: BTreeMap<u32, String>,
+        name: &str,
+        identities: &Identities,
+    ) {
         self.source.resume_after(fingerprints);
-        identity.inspect(|identity| self.source.insist_on(identity));
+        identities.get(name).inspect(|identity| self.source.insist_on(identity));
+        let excused = excused_ends(identities, name).into_iter();
+        self.source.insist_on_all_but(excused.map(|(partition, end)| (partition, 0..end)).collect());
         self.reader = (!offsets.is_empty()).then(|| self.source.open(offsets));
         let context = self.context.as_ref().filter(|_| self.is_timed_by_reading());
         self.clock = context.map(|context| ReadingClock::start(&context.environment));

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::Import;
+use crate::resuming::excused_ends;
 use crate::stored::{Entry, Origin};
 use crate::time::Past;
 
@@ -50,6 +51,7 @@ impl Import {
             if identity.is_some() && origin.identities.get(name) == identity.as_ref() {
                 start.offsets.insert(name.clone(), origin.offsets[name].clone());
                 start.fingerprints.insert(name.clone(), origin.fingerprints.get(name).cloned().unwrap_or_default());
+                start.excuse(name, excused_ends(&origin.identities, name));
             } else {
                 start.former_sources.remove(name);
                 ensure!(

@@ -1,6 +1,7 @@
 //! What the engine asks of the systems that a job reads from and writes to.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
@@ -29,6 +30,10 @@ pub trait Source: Partitions {
     /// A reader must then fail if the records before an offset are no longer those that were read.
     fn resume_after(&self, _fingerprints: BTreeMap<u32, String>) {}
 
+    /// For an input that [can be compacted](Partitions::can_be_compacted), before [`Source::open`]: a reader must fail
+    /// rather than pass a record that has been removed, unless its offset is among the `excused` of its partition.
+    fn insist_on_all_but(&self, _excused: BTreeMap<u32, Range<i64>>) {}
+
     /// Whether [`dedup_by`](crate::Keyed::dedup_by) should go by when the job reads the records, and not ask
     /// [`Reader::poll_appended`]. It then keeps an id until, a horizon later, each partition has been [at its end](Reader::is_at_end).
     fn is_timed_by_reading(&self) -> bool {
@@ -49,6 +54,12 @@ pub trait Partitions: 'static {
     /// is an earlier one while the reader goes through old records again.
     fn still_needs(&self, offset: i64, _fingerprint: &str) -> i64 {
         offset
+    }
+
+    /// What remains of `fingerprint` when an operator gives up its proof: where a reader of old records has got to.
+    #[doc(hidden)]
+    fn without_proof(&self, _fingerprint: &str) -> Option<String> {
+        None
     }
 
     /// The partitions that have appeared beside `known`. The coordinator asks twice in an interval, and an error ends
@@ -78,11 +89,42 @@ pub trait Partitions: 'static {
         Ok(None)
     }
 
+    /// Tells it from earlier inputs of the same [identity](Partitions::identity), if it can be deleted and made again,
+    /// but only while the job does without it.
+    #[doc(hidden)]
+    async fn edition(&self) -> Option<Edition> {
+        None
+    }
+
+    /// Whether records can be removed from among others. The job then does without those that were before the
+    /// [ends](Partitions::ends) when it began, and [insists](Source::insist_on_all_but) on all later ones.
+    fn can_be_compacted(&self) -> bool {
+        false
+    }
+
+    /// Before an upgrade that would read from `offsets`: fails if it finds within seconds that a record from there on
+    /// has been removed. It need not find all, since the reader does.
+    async fn look_for_gaps(&self, _offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// The topic of Weir's own log that it keeps from expiring, if that is not named like the source. The job lets go
     /// of all topics that none of its sources names.
     fn held_topic(&self) -> Option<String> {
         None
     }
+}
+
+/// See [`Partitions::edition`].
+#[doc(hidden)]
+#[derive(Clone, Debug)]
+pub struct Edition {
+    /// No other edition has it.
+    pub id: String,
+    /// Whether it is certain that there was none before it.
+    pub is_first: bool,
+    /// Where each of its partitions ends.
+    pub ends: BTreeMap<u32, i64>,
 }
 
 /// Every name under which the source `name` may hold a topic of Weir's own log.

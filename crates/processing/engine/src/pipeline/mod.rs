@@ -21,7 +21,7 @@ use weir_catalog::log::Hazard;
 
 pub use self::batches::{BatchOperator, BatchOutput, BatchSetup, Common};
 pub(crate) use self::connector::held_topics;
-pub use self::connector::{Appended, Commit, Destination, Partitions, Reader, Recovery, Sink, Skip, Source};
+pub use self::connector::{Appended, Commit, Destination, Edition, Partitions, Reader, Recovery, Sink, Skip, Source};
 pub use self::keyed::{Either, Keyed};
 pub use self::maps::{Keys, Maps, Names};
 pub use self::operator::{Current, Interrupt, Operator, Output, Setup};

@@ -19,13 +19,14 @@ pub use self::export::{Export, Origin};
 pub use self::lookup::{Found, FoundEntry, FoundState, Lookup, look_up};
 pub use self::requests::{change_settings, settings, take_savepoint, upgrade};
 pub use self::systems::{Systems, check_stand_in, check_systems};
-use crate::checkpoint::{Manifest, check_none_expired};
+use crate::checkpoint::Manifest;
 pub use crate::dataflow::Entry;
 use crate::dataflow::{Context, Dataflow};
 pub use crate::layout::Changes;
-use crate::layout::{Layout, expired_part, former_part};
+use crate::layout::Layout;
 use crate::pipeline::held_topics;
 use crate::protocol::WorkerIndex;
+use crate::resuming::Resuming;
 use crate::{Environment, Job};
 
 /// How long to read the latest checkpoint before asking whether it still is. Its files may be gone once it is not.
@@ -62,17 +63,13 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
         let sources = manifest.offsets.keys().chain(manifest.former_sources.keys()).cloned().collect();
         added_topics.extend(check(sources).await.context("nothing was changed")?);
     }
-    for (name, source) in outline.sources.iter().filter(|(name, _)| !manifest.offsets.contains_key(*name)) {
-        let unfit = || format!("Nothing was changed, since this program could not read the source `{name}`");
-        let identity = source.identity().await.with_context(unfit)?;
-        if !drops.contains(&former_part(name)) {
-            manifest.check_former_source(name, &identity).with_context(unfit)?;
-        }
-        if let Some(read) = manifest.former_offsets(name, &identity).filter(|_| !drops.contains(&expired_part(name))) {
-            check_none_expired(name, read, &source.start().await.with_context(unfit)?).with_context(unfit)?;
-        }
-        added_topics.extend(held_topics(name, &**source));
-    }
+    let added = outline.sources.iter().filter(|(name, _)| !manifest.offsets.contains_key(*name));
+    added_topics.extend(added.clone().flat_map(|(name, source)| held_topics(name, &**source)));
+    let checks = added.map(async |(name, source)| {
+        let checked = Resuming { name, source: &**source, drops }.check_addition_to(&manifest).await;
+        checked.with_context(|| format!("Nothing was changed, since this program could not read the source `{name}`"))
+    });
+    futures::future::try_join_all(checks).await?;
     // A sink also remembers tables that no checkpoint names any more.
     for (name, sink) in &outline.sinks {
         let unfit = || format!("Nothing was changed, since this program could not write to the sink `{name}`");

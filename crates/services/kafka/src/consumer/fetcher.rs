@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -47,7 +48,9 @@ pub(super) struct Fetcher {
     partitions: Vec<TopicPartition>,
     /// For each partition, the offset after what was sent to `output`, and the high watermark that came with it.
     cursors: Vec<Cell<(i64, Option<i64>)>>,
-    /// The last batch before each cursor.
+    /// How far an earlier reader had got in each partition.
+    read_before: Vec<i64>,
+    /// The last batch before each [frontier](Fetcher::frontier).
     last_read: Vec<RefCell<Option<Fingerprint>>>,
     /// The epoch of the leader that was last looked up, for each partition of a topic that is read by its id. Without it
     /// in the fetch, a broker of Apache Kafka that no longer leads goes on answering from its replica.
@@ -104,7 +107,14 @@ impl Lanes for Fetcher {
         if !self.settings.topic_ids.is_empty() {
             self.client.stay_with(metadata);
         }
-        for (partition, epoch) in self.partitions.iter().zip(&self.epochs) {
+        for (index, (partition, epoch)) in self.partitions.iter().zip(&self.epochs).enumerate() {
+            // No leader will ever be asked for the proof of a partition that is gone.
+            let count = metadata.epochs.get(&partition.topic).map_or(usize::MAX, Vec::len);
+            if partition.partition as usize >= count && self.frontier(index) > 0 {
+                // The broker may only have old news, so the next reader asks another.
+                self.client.suspect(&self.client.first_choice());
+                return Err(Error::PartitionLost(partition.clone()));
+            }
             epoch.set(metadata.epoch(partition).filter(|_| self.settings.topic_ids.contains_key(&partition.topic)));
         }
         Ok(())
@@ -128,6 +138,7 @@ impl Fetcher {
         Fetcher {
             client: client.clone(),
             cursors: assignment.iter().map(|(_, offset)| Cell::new((*offset, None))).collect(),
+            read_before: assignment.iter().map(|(key, at)| *settings.read_before.get(key).unwrap_or(at)).collect(),
             last_read: assignment.iter().map(|(key, _)| settings.fingerprints.get(key).cloned().into()).collect(),
             epochs: vec![Cell::new(None); assignment.len()],
             unknown_epochs: vec![Cell::new(None); assignment.len()],
@@ -191,8 +202,17 @@ impl Fetcher {
         self.unknown_epochs[index].get().filter(|&(epoch, _)| Some(epoch) == self.read_epoch(index)).map(|it| it.1)
     }
 
+    /// The offset after all that was ever read. It is beyond the cursor while the partition is read again.
+    fn frontier(&self, index: usize) -> i64 {
+        self.cursors[index].get().0.max(self.read_before[index])
+    }
+
+    fn is_rereading(&self, index: usize) -> bool {
+        self.cursors[index].get().0 < self.read_before[index]
+    }
+
     fn diverged(&self, index: usize) -> Error {
-        Error::Diverged { partition: self.partitions[index].clone(), offset: self.cursors[index].get().0 }
+        Error::Diverged { partition: self.partitions[index].clone(), offset: self.frontier(index) }
     }
 
     /// Apache Kafka keeps a leader that only this consumer cannot reach, so waiting for another would be for ever.
@@ -223,7 +243,7 @@ impl Fetcher {
                 order.iter().for_each(|&index| self.ends.note_answer(index));
             }
         };
-        let cursors = order.iter().map(|&index| (index, self.cursors[index].get().0));
+        let cursors = order.iter().map(|&index| (index, self.frontier(index)));
         let mut lines = self.witness.open(cursors, &note_answer).await?;
         let by_name = if self.settings.takes_columns { FETCH_WITH_TAGS } else { FetchRequest::VERSION };
         let version = if self.settings.topic_ids.is_empty() { by_name } else { FETCH_BY_ID };
@@ -300,9 +320,10 @@ impl Fetcher {
         let narrow = |bytes: usize| i32::try_from(bytes).unwrap_or(i32::MAX);
         let entries = order.iter().map(|&index| {
             let unknown_since = self.unknown_since(index);
-            let offset = match (self.cursors[index].get().0, unproven.get(&index)) {
-                (cursor, Some(Proof::Wanted(last))) => unknown_since.unwrap_or(last.look_back_from(cursor)),
-                (cursor, _) => cursor,
+            let offset = match unproven.get(&index) {
+                Some(Proof::Wanted(last)) => unknown_since.unwrap_or(last.look_back_from(self.frontier(index))),
+                Some(Proof::Postponed(_)) => self.frontier(index),
+                None => self.cursors[index].get().0,
             };
             let read_epoch = self.read_epoch(index).filter(|_| unknown_since.is_none());
             let entry = FetchPartition::default()
@@ -357,7 +378,9 @@ impl Fetcher {
             let name = by_id.map_or(topic.topic.as_str(), |(name, _)| name);
             for data in topic.partitions {
                 let Some(&index) = indexes.get(&(name, data.partition_index)) else { continue };
+                let is_beyond_cursor = self.is_rereading(index) && unproven.contains_key(&index);
                 let data = match self.prove(index, data, unproven) {
+                    Ok(Some(data)) if is_beyond_cursor => data.with_records(None),
                     Ok(Some(data)) => data,
                     Ok(None) => continue,
                     Err(error) => return (stretches, seen, Err(error)),
@@ -439,20 +462,25 @@ impl Fetcher {
         if data.diverging_epoch.end_offset >= 0 {
             return Err(self.diverged(index));
         }
+        if self.is_rereading(index) && data.high_watermark < self.frontier(index) {
+            return Err(Error::OffsetOutOfRange { partition: partition.clone(), offset: self.frontier(index) });
+        }
         let high_watermark = if data.last_stable_offset >= 0 { data.last_stable_offset } else { data.high_watermark };
         // A replica may be cut off from its leader too.
         let epoch = self.epochs[index].get();
         if asked.is_of_leader {
             self.ends.hear(index, End { offset: data.high_watermark, epoch }, asked.at);
         }
-        let fingerprints = data.records.clone().filter(|_| epoch.is_some()).map(Fingerprints::of).unwrap_or_default();
-        let fingerprints = fingerprints.following(self.last_read[index].borrow().clone());
-        let (batches, next_offset) = committed_batches(data, offset).map_err(|cause| Error::Unreadable {
-            partition: partition.clone(),
-            offset,
-            cause,
-        })?;
-        Ok(Fetched { index, from_offset: offset, next_offset, high_watermark, batches, fingerprints })
+        let mut fingerprints =
+            data.records.clone().filter(|_| epoch.is_some()).map(Fingerprints::of).unwrap_or_default();
+        let last_read = self.last_read[index].borrow().clone();
+        if let Some(last) = last_read.as_ref().filter(|_| self.is_rereading(index)) {
+            fingerprints.forget_before(last.next_offset);
+        }
+        let fingerprints = fingerprints.following(last_read);
+        let Committed { batches, between_batches, next_offset } = committed_batches(data, offset)
+            .map_err(|cause| Error::Unreadable { partition: partition.clone(), offset, cause })?;
+        Ok(Fetched { index, from_offset: offset, next_offset, high_watermark, batches, between_batches, fingerprints })
     }
 
     /// Cursors move in the same step as the handing over, so a lane can be stopped at any moment.
@@ -462,8 +490,9 @@ impl Fetcher {
         {
             for stretch in &stretches {
                 self.cursors[stretch.index].set((stretch.next_offset, Some(stretch.high_watermark)));
-                if stretch.next_offset > stretch.from_offset {
-                    self.last_read[stretch.index].replace(stretch.fingerprints.at(stretch.next_offset));
+                let last = stretch.fingerprints.at(stretch.next_offset);
+                if stretch.next_offset > stretch.from_offset && (last.is_some() || !self.is_rereading(stretch.index)) {
+                    self.last_read[stretch.index].replace(last);
                 }
             }
             room.send(Ok(stretches));
@@ -471,12 +500,22 @@ impl Fetcher {
     }
 }
 
-/// The batches that hold committed data at `next_offset` or later, and the offset that follows all whole batches.
-pub(super) fn committed_batches(data: PartitionData, mut next_offset: i64) -> Result<(Vec<Batch>, i64), BatchError> {
+/// What an answer has of one partition.
+pub(super) struct Committed {
+    pub batches: Vec<Batch>,
+    /// The offsets that lie in no batch, not even in a marker or an aborted one.
+    pub between_batches: Vec<Range<i64>>,
+    /// The offset that follows all whole batches.
+    pub next_offset: i64,
+}
+
+/// The batches that hold committed data at `next_offset` or later.
+pub(super) fn committed_batches(data: PartitionData, mut next_offset: i64) -> Result<Committed, BatchError> {
     let mut aborted = data.aborted_transactions.unwrap_or_default();
     let mut bytes = data.records.unwrap_or_default();
     let mut aborting = BTreeSet::new();
-    let mut batches = Vec::new();
+    let (mut batches, mut between_batches) = (Vec::new(), Vec::new());
+    let mut note_gap = |gap: Range<i64>| between_batches.extend((!gap.is_empty()).then_some(gap));
     let mut converted_bytes = 0;
     // The next fetch asks for whatever is left.
     while converted_bytes < MOST_CONVERTED_BYTES {
@@ -484,6 +523,7 @@ pub(super) fn committed_batches(data: PartitionData, mut next_offset: i64) -> Re
             let Some(message) = OldMessage::split_from(&mut bytes) else { break };
             for batch in message.into_batches()? {
                 if batch.next_offset() > next_offset {
+                    note_gap(next_offset..batch.base_offset());
                     (next_offset, converted_bytes) = (batch.next_offset(), converted_bytes + batch.bytes().len());
                     batches.push(batch);
                 }
@@ -496,6 +536,7 @@ pub(super) fn committed_batches(data: PartitionData, mut next_offset: i64) -> Re
         aborting.extend(begun.map(|transaction| transaction.producer_id.0));
         let producer = batch.sequence().map_or(-1, |sequence| sequence.producer);
         let is_new = batch.next_offset() > next_offset;
+        note_gap(next_offset..batch.base_offset());
         next_offset = next_offset.max(batch.next_offset());
         if batch.is_control() {
             aborting.remove(&producer);
@@ -503,5 +544,5 @@ pub(super) fn committed_batches(data: PartitionData, mut next_offset: i64) -> Re
             batches.push(batch);
         }
     }
-    Ok((batches, next_offset))
+    Ok(Committed { batches, between_batches, next_offset })
 }

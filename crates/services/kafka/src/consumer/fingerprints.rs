@@ -30,6 +30,11 @@ pub struct Fingerprint {
 }
 
 impl Fingerprint {
+    /// The offset after its batch.
+    pub fn next_offset(&self) -> i64 {
+        self.next_offset
+    }
+
     /// Where a reader at `offset` must fetch to get this batch again.
     pub(super) fn look_back_from(&self, offset: i64) -> i64 {
         offset.min(self.next_offset - 1)
@@ -138,9 +143,18 @@ impl Fingerprints {
         self.0.first()
     }
 
+    pub fn last(&self) -> Option<&Fingerprint> {
+        self.0.last()
+    }
+
+    /// Forgets those that do not reach up to `offset`.
+    pub fn forget_before(&mut self, offset: i64) {
+        self.0.retain(|it| it.next_offset >= offset);
+    }
+
     /// Goes on with the stretch that starts at `offset`, and forgets all that no offset from there on needs.
     pub fn continue_with(&mut self, offset: i64, next: &Fingerprints) {
-        self.0.retain(|it| it.next_offset >= offset);
+        self.forget_before(offset);
         let known = self.0.last().map(|it| it.next_offset);
         self.0.extend(next.0.iter().filter(|it| Some(it.next_offset) > known).cloned());
     }

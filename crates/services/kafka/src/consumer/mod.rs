@@ -1,6 +1,7 @@
 mod ends;
 mod fetcher;
 mod fingerprints;
+mod gaps;
 #[cfg(test)]
 mod leader_tests;
 #[cfg(test)]
@@ -8,6 +9,7 @@ mod tests;
 mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -65,6 +67,9 @@ pub struct ConsumerSettings {
     pub witness_group: Option<String>,
     /// What [`Consumer::testimony`] gave for the offset to start at.
     pub testimonies: BTreeMap<TopicPartition, Testimony>,
+    /// For partitions of such topics that are read again, the offset up to which they were read before. Their
+    /// fingerprints and testimonies go with that offset, and are checked on the whole way back to it.
+    pub read_before: BTreeMap<TopicPartition, i64>,
     /// Whether Weir's log may send batches that [have columns](Batch::has_columns), which costs both sides far less.
     pub takes_columns: bool,
 }
@@ -81,6 +86,7 @@ impl Default for ConsumerSettings {
             fingerprints: BTreeMap::new(),
             witness_group: None,
             testimonies: BTreeMap::new(),
+            read_before: BTreeMap::new(),
             takes_columns: false,
         }
     }
@@ -100,6 +106,8 @@ pub struct Fetched {
     /// Batches in order, with checksums verified, and without markers or aborted transactions. May be empty, as it is
     /// in the first answer for a partition that has nothing to read.
     pub batches: Vec<Batch>,
+    /// The offsets that lie in no batch at all.
+    between_batches: Vec<Range<i64>>,
     fingerprints: Fingerprints,
 }
 
@@ -178,9 +186,11 @@ impl Consumer {
     }
 
     /// What to keep with `offset`, for [`ConsumerSettings::fingerprints`]. The offset must lie in the stretch of the
-    /// partition at `index` that was handed out last, or at its end.
+    /// partition at `index` that was handed out last, or at its end, or be the one that was
+    /// [reached before](ConsumerSettings::read_before).
     pub fn fingerprint(&self, index: usize, offset: i64) -> Option<Fingerprint> {
-        self.fingerprints[index].at(offset)
+        let known = &self.fingerprints[index];
+        known.at(offset).or_else(|| known.last().filter(|_| self.progress[index].0 < offset).cloned())
     }
 
     /// What else to keep with `offset`, for [`ConsumerSettings::testimonies`].

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kafka_protocol::messages::ProducerId;
 use kafka_protocol::messages::fetch_response::{AbortedTransaction, PartitionData};
 
-use super::fetcher::committed_batches;
+use super::fetcher::{Committed, committed_batches};
 use crate::{BatchBuilder, BatchReader, Compression, HEADER_BYTES, Sequence};
 
 const PLAIN: u8 = 0;
@@ -51,7 +51,7 @@ fn just_the_committed_records_are_read_from_any_offset_in_answers_of_any_size() 
 fn read(mut offset: i64, limit: usize) -> Vec<i64> {
     let (mut reader, mut offsets) = (BatchReader::default(), Vec::new());
     while offset < 28 {
-        let (batches, next_offset) = committed_batches(answer(offset, limit), offset).unwrap();
+        let Committed { batches, next_offset, .. } = committed_batches(answer(offset, limit), offset).unwrap();
         for batch in &batches {
             offsets.extend(reader.records(batch, offset).unwrap().map(|record| record.unwrap().offset));
         }

@@ -125,7 +125,7 @@ impl Share {
         for (name, input) in &mut self.dataflow.borrow_mut().inputs {
             let offsets = deployment.offsets.get(&**name).cloned().unwrap_or_default();
             let fingerprints = deployment.fingerprints.get(&**name).cloned().unwrap_or_default();
-            input.open(offsets, fingerprints, deployment.identities.get(&**name));
+            input.open(offsets, fingerprints, name, &deployment.identities);
         }
         let states = self.dataflow.borrow().states.clone();
         let connecting = Peers::connect(

@@ -39,7 +39,7 @@ fn wrapper(format: u8, compression: Compression, attributes: u8, offsets: &[i64]
 /// Each record from `offset` on, and the offset after them.
 fn records(bytes: &[u8], offset: i64) -> Result<(Vec<Seen>, i64), BatchError> {
     let data = PartitionData::default().with_records(Some(Bytes::copy_from_slice(bytes)));
-    let ((batches, next_offset), mut reader, mut found) =
+    let (Committed { batches, next_offset, .. }, mut reader, mut found) =
         (committed_batches(data, offset)?, Salvager::default(), Vec::new());
     for batch in batches {
         reader.open(&batch, offset)?;

@@ -1,0 +1,104 @@
+//! A job in SQL whose topic in Apache Kafka has lost records, to compaction or to a restore.
+
+use std::fs;
+
+use tempfile::TempDir;
+use weir_servers::kafka::Broker;
+
+use crate::sql_jobs::HELPERS;
+use crate::tutorial::shell::Shell;
+
+const JOB: &str = "CREATE SOURCE s (n INT) WITH (topic = 't'); CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM s;";
+const ADDED: &str = "CREATE MATERIALIZED VIEW squares AS SELECT sum(n * n) AS squares FROM s";
+const BOTH: &str = "caught_up 'SELECT sum, squares FROM total, squares'";
+
+/// `add PARTITION N…` sends each number as a batch, with itself as the key.
+const MORE_HELPERS: &str = r#"
+add() { for n in "${@:2}"; do echo "$n|{\"n\": $n}" | kcat -b "$BROKER" -P -t t -p $1 -K'|'; sleep 0.1; done; }
+compacted_to() { for try in {1..300}; do [[ $(kcat -b "$BROKER" -C -t t -eq | wc -l) == $1 ]] && return; sleep 0.2; done; false; }
+stops_with() { for try in {1..300}; do [[ $(weir status --dir data 2>&1) == *"$1"* ]] && return; sleep 0.2; done; false; }
+upgrade() { weir upgrade --dir data --job "$@" 2>&1; }
+"#;
+
+struct Story {
+    shell: Shell,
+    broker: Broker,
+    _dir: TempDir,
+}
+
+impl Story {
+    fn begin(topic: &str) -> Story {
+        let (broker, dir) = (Broker::start(), tempfile::tempdir().unwrap());
+        broker.java_client().run(&format!("create t {topic}"));
+        fs::write(dir.path().join("kafka.toml"), format!("[kafka]\nbrokers = ['{}']", broker.address)).unwrap();
+        fs::write(dir.path().join("job.sql"), JOB).unwrap();
+        fs::write(dir.path().join("next.sql"), [JOB, ADDED].concat()).unwrap();
+        let mut shell = Shell::start(dir.path(), dir.path(), &dir.path().join("data"));
+        shell.run(&format!(
+            "{HELPERS}{MORE_HELPERS}BROKER={}; DISK={:?}
+            weir up --dir data --job job.sql --machines 1 --workers 2 --interval 500ms --connections kafka.toml
+            connect\n",
+            broker.address,
+            broker.file("data")
+        ));
+        Story { shell, broker, _dir: dir }
+    }
+
+    fn run(&mut self, commands: &str) -> String {
+        self.shell.run(&format!("{commands}\n")).trim().to_owned()
+    }
+
+    fn while_kafka_is_down(&mut self, commands: &str) {
+        self.broker.kill();
+        self.run(commands);
+        self.broker.resume();
+    }
+
+    fn back_up(&mut self) {
+        self.while_kafka_is_down("cp -a $DISK backup");
+    }
+
+    fn restore(&mut self) {
+        self.while_kafka_is_down("rm -r $DISK; cp -a backup $DISK");
+    }
+}
+
+#[test]
+fn neither_a_new_view_nor_a_job_that_was_down_passes_compacted_records_unless_told_to_each_time() {
+    let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
+    story.run("add 0 1 2; wait_for 2; add 0 2 3; wait_for 4; compacted_to 3");
+    let refusal = story.run("upgrade next.sql --drop 'expired records of t' || true");
+    assert!(refusal.contains("nothing was changed: compaction has removed offset 1 of partition 0"), "{refusal}");
+    story.run("upgrade next.sql --drop 'compacted records of t'");
+    assert_eq!(story.run(BOTH), "8|14");
+
+    story.run("weir down --dir data; add 0 4 4 5; compacted_to 5; timeout 10 weir up --dir data || true");
+    story.run("stops_with 'compaction has removed offset 4 of partition 0'");
+    assert_eq!(story.run(BOTH), "8|14");
+    story.run("upgrade next.sql --drop 'compacted records of t'; wait_for 7");
+    assert_eq!(story.run(BOTH), "17|55");
+}
+
+#[test]
+fn a_view_that_catches_up_does_not_hide_that_kafka_has_other_records_at_the_jobs_offsets() {
+    let mut story = Story::begin("1");
+    story.run("add 0 1; wait_for 1");
+    story.back_up();
+    story.run("add 0 2; wait_for 2");
+    story.restore();
+    story.run("add 0 10 20; stops_with 'lost records of t-0 before offset 2'");
+    story.run("upgrade next.sql || true; stops_with 'lost records of t-0 before offset 2'; sleep 3");
+    assert_eq!(story.run("ask 'SELECT sum FROM total'"), "3");
+}
+
+#[test]
+fn the_job_stops_if_kafka_comes_back_without_a_partition_that_it_has_read() {
+    let mut story = Story::begin("1");
+    story.run("add 0 1; wait_for 1");
+    story.back_up();
+    story.broker.java_client().run("grow t 2");
+    story.run("add 1 2; wait_for 2");
+    story.restore();
+    story.run("add 0 2; stops_with 'no longer has the partition t-1'; sleep 10");
+    assert_eq!(story.run("ask 'SELECT sum FROM total'"), "3");
+}

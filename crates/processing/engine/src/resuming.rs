@@ -1,0 +1,203 @@
+//! Where a source goes on, and whether its input is still what the job takes it for.
+//!
+//! An input may have been replaced, cut or compacted since the job last read it. Each such loss has a name, and the job
+//! goes on only if an upgrade drops that.
+//!
+//! This needs three *notes* in a checkpoint. They lie among its identities, which every release hands on untouched.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use weir_catalog::job::Program;
+
+use crate::checkpoint::{FormerSource, Identities, Manifest};
+use crate::layout::{compacted_part, expired_part, fingerprint_part, former_part, identity_part};
+use crate::{Edition, Partitions};
+
+type ByPartition = BTreeMap<u32, i64>;
+
+/// The note of the upgrade whose drops have had their effect.
+const SPENT_DROPS: &str = "spent drops";
+
+/// The note of the [edition](Partitions::edition) that the offsets of the source `name` point into.
+fn edition_note(name: &str) -> String {
+    format!("edition of {name}")
+}
+
+/// The note of its [`excused_ends`], as `PARTITION:OFFSET` with spaces between.
+fn excuse_note(name: &str) -> String {
+    format!("excused gaps of {name}")
+}
+
+/// For partitions of the source `name`, the offset before which the job does without what compaction removes.
+pub(crate) fn excused_ends(notes: &Identities, name: &str) -> ByPartition {
+    let pairs = notes.get(&excuse_note(name)).into_iter().flat_map(|note| note.split(' '));
+    let parse = |(partition, end): (&str, &str)| Some((partition.parse().ok()?, end.parse().ok()?));
+    pairs.filter_map(|pair| parse(pair.split_once(':')?)).collect()
+}
+
+impl Manifest {
+    /// What the upgrade to `program` drops, unless that is in this checkpoint already. A drop excuses no later loss.
+    pub fn spend_drops(&mut self, program: Option<Program>) -> BTreeSet<String> {
+        let spent = self.identities.remove(SPENT_DROPS);
+        let Some(Program { digest, drops, .. }) = program.filter(|it| !it.drops.is_empty()) else {
+            return BTreeSet::new();
+        };
+        let upgrade = drops.iter().fold(digest, |text, name| text + "\n" + name);
+        let is_spent = spent.as_ref() == Some(&upgrade);
+        self.identities.insert(SPENT_DROPS.to_owned(), upgrade);
+        if is_spent { BTreeSet::new() } else { drops }
+    }
+
+    /// Replaces the [`excused_ends`] of the source `name`, which has offsets here.
+    pub fn excuse(&mut self, name: &str, ends: ByPartition) {
+        let read = &self.offsets[name];
+        let ahead = ends.into_iter().filter(|(partition, end)| end > read.get(partition).unwrap_or(&0));
+        let note = Vec::from_iter(ahead.map(|(partition, end)| format!("{partition}:{end}"))).join(" ");
+        self.identities.remove(&excuse_note(name));
+        self.identities.extend((!note.is_empty()).then(|| (excuse_note(name), note)));
+    }
+}
+
+/// One source of a program that takes up a checkpoint.
+pub(crate) struct Resuming<'a> {
+    pub name: &'a str,
+    pub source: &'a dyn Partitions,
+    /// What the upgrade to that program gives up.
+    pub drops: &'a BTreeSet<String>,
+}
+
+impl Resuming<'_> {
+    /// Before an upgrade: refuses a source that `checkpoint` lacks, if it could not go on where the job once left it.
+    pub async fn check_addition_to(&self, checkpoint: &Manifest) -> Result<()> {
+        let Some(former) = self.former(checkpoint, &self.source.identity().await?).await? else { return Ok(()) };
+        let offsets = self.go_on(&former.offsets, self.source.start().await?)?;
+        let ends = self.source.ends(&offsets).await?;
+        for (partition, offset) in &offsets {
+            ensure!(ends.get(partition).is_none_or(|end| end >= offset), self.lost(*partition, *offset));
+        }
+        match self.drops.contains(&compacted_part(self.name)) {
+            true => Ok(()),
+            false => self.source.look_for_gaps(&offsets).await,
+        }
+    }
+
+    /// Gives `checkpoint` all that the source's readers need.
+    pub async fn enter_in(&self, checkpoint: &mut Manifest) -> Result<()> {
+        let Resuming { name, source, drops } = *self;
+        let identity = source.identity().await.with_context(|| self.failure())?;
+        checkpoint.check_source(name, identity.as_ref())?;
+        let was_read = checkpoint.offsets.contains_key(name) || self.add(checkpoint, identity).await?;
+        if !checkpoint.identities.contains_key(&edition_note(name)) {
+            checkpoint.identities.extend(source.edition().await.map(|edition| (edition_note(name), edition.id)));
+        }
+
+        let offsets = &checkpoint.offsets[name];
+        if let Some(fingerprints) = checkpoint.fingerprints.get_mut(name) {
+            for (&partition, &offset) in offsets {
+                if drops.contains(&fingerprint_part(name, partition, offset)) {
+                    tracing::warn!("partition {partition} of `{name}` is read from {offset} without proof");
+                    let rest = fingerprints.remove(&partition).and_then(|it| source.without_proof(&it));
+                    fingerprints.extend(rest.map(|rest| (partition, rest)));
+                }
+            }
+        }
+        let excused = match source.can_be_compacted() && (!was_read || drops.contains(&compacted_part(name))) {
+            true => source.ends(offsets).await.with_context(|| self.failure())?,
+            false => excused_ends(&checkpoint.identities, name),
+        };
+        checkpoint.excuse(name, excused);
+        Ok(())
+    }
+
+    /// Gives `checkpoint` the offsets of a source that it lacks. Says whether the job has read this input before.
+    async fn add(&self, checkpoint: &mut Manifest, identity: Option<String>) -> Result<bool> {
+        let former = self.former(checkpoint, &identity).await?.cloned();
+        let mut offsets = self.source.start().await.with_context(|| self.failure())?;
+        let was_read = former.is_some();
+        if let Some(mut former) = former {
+            offsets = self.go_on(&former.offsets, offsets)?;
+            // A fingerprint says nothing of any other offset than its own.
+            former.fingerprints.retain(|partition, _| offsets.get(partition) == former.offsets.get(partition));
+            checkpoint.fingerprints.insert(self.name.to_owned(), former.fingerprints);
+        }
+        checkpoint.former_sources.remove(self.name);
+        checkpoint.identities.remove(&edition_note(self.name));
+        checkpoint.identities.extend(identity.map(|identity| (self.name.to_owned(), identity)));
+        checkpoint.offsets.insert(self.name.to_owned(), offsets);
+        Ok(was_read)
+    }
+
+    /// How far the job had read this very input when an upgrade dropped the source. Refuses another input in its place,
+    /// which may hold the same records again.
+    async fn former<'a>(
+        &self,
+        checkpoint: &'a Manifest,
+        identity: &Option<String>,
+    ) -> Result<Option<&'a FormerSource>> {
+        let Resuming { name, source, drops } = *self;
+        let Some(former) = checkpoint.former_sources.get(name) else { return Ok(None) };
+        let is_same = former.identity == *identity
+            && match (source.edition().await, checkpoint.identities.get(&edition_note(name))) {
+                (None, _) => true,
+                (Some(edition), Some(noted)) => edition.id == *noted,
+                (Some(edition), None) => self.is_unnoted_edition(&edition, &former.offsets)?,
+            };
+        ensure!(
+            is_same || drops.contains(&former_part(name)),
+            "the source `{name}` is not the one that the job read before it was dropped, so the job would read it from \
+             its beginning. If it holds no record that the job has counted, use `weir upgrade --drop '{}'`",
+            former_part(name)
+        );
+        Ok(is_same.then_some(former))
+    }
+
+    /// Whether `edition` is the one that a program of 0.2.0 or earlier has `read`. Those noted none.
+    fn is_unnoted_edition(&self, edition: &Edition, read: &ByPartition) -> Result<bool> {
+        if read.iter().any(|(partition, offset)| offset > edition.ends.get(partition).unwrap_or(&0)) {
+            return Ok(false);
+        } else if edition.is_first || read.values().all(|&offset| offset == 0) {
+            return Ok(true);
+        }
+        let (name, same, other) = (self.name, identity_part(self.name), former_part(self.name));
+        ensure!(
+            self.drops.contains(&same) != self.drops.contains(&other),
+            "an earlier release of Weir last read the source `{name}`, and did not note which topic that was. If it has \
+             not been deleted since, go on where the job stopped with `weir upgrade --drop '{same}'`. If it was made \
+             anew, and holds no record that the job has counted, use `--drop '{other}'` instead"
+        );
+        Ok(self.drops.contains(&same))
+    }
+
+    /// Where to go on in an input that the job has `read` so far, and that now has these `oldest` records.
+    fn go_on(&self, read: &ByPartition, mut oldest: ByPartition) -> Result<ByPartition> {
+        let name = self.name;
+        for (partition, &offset) in read {
+            ensure!(offset == 0 || oldest.contains_key(partition), self.lost(*partition, offset));
+        }
+        for (partition, oldest) in &mut oldest {
+            let unread = read.get(partition).copied().unwrap_or(0);
+            ensure!(
+                unread >= *oldest || self.drops.contains(&expired_part(name)),
+                "offsets {unread} to {} of partition {partition} expired while the job did without the source \
+                 `{name}`. To carry on without all such records, use `weir upgrade --drop '{}'`",
+                *oldest - 1,
+                expired_part(name)
+            );
+            *oldest = unread.max(*oldest);
+        }
+        Ok(oldest)
+    }
+
+    fn lost(&self, partition: u32, offset: i64) -> String {
+        format!(
+            "the source `{}` has lost records of partition {partition} before offset {offset}, which the job has \
+             counted. Bring them back at their offsets, or use a new topic",
+            self.name
+        )
+    }
+
+    fn failure(&self) -> String {
+        format!("cannot open the source `{}`", self.name)
+    }
+}

@@ -1,0 +1,77 @@
+//! Keeps a job from passing records that compaction has removed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use weir_catalog::incarnations::ListGaps;
+use weir_engine::compacted_part;
+use weir_kafka::{Consumer, Fetched};
+use weir_meta::Meta;
+
+use super::Topic;
+
+/// For how long an upgrade's check reads a topic that may be set to be compacted.
+const LONG_LOOK: Duration = Duration::from_secs(10);
+/// And one that is not, but may once have been. Compaction begins with the oldest records.
+const SHORT_LOOK: Duration = Duration::from_secs(1);
+
+pub(super) struct Gaps {
+    pub topic: String,
+    /// By partition, the offsets that may lack their records.
+    pub excused: BTreeMap<u32, Range<i64>>,
+    /// Where to ask which offsets a restore of Weir's own log has passed over.
+    pub catalog: Option<Meta>,
+}
+
+impl Gaps {
+    /// `None` if `fetched` plainly has all of its records. Otherwise the future fails if it lacks any.
+    pub fn check(&self, partition: u32, fetched: &Fetched) -> Option<LocalBoxFuture<'static, Result<()>>> {
+        let excused = self.excused.get(&partition).cloned();
+        fetched.first_missing(excused.as_slice())?;
+        let (topic, catalog, fetched) = (self.topic.clone(), self.catalog.clone(), fetched.clone());
+        let judge = async move {
+            let mut excused = Vec::from_iter(excused);
+            if let Some(catalog) = catalog {
+                let jumps = catalog.query(ListGaps).await.offsets.into_iter();
+                let jumps = jumps.filter(|jump| jump.topic == topic && jump.partition == partition as i32);
+                excused.extend(jumps.map(|jump| jump.first_offset..jump.next_offset));
+            }
+            let Some(offset) = fetched.first_missing(&excused) else { return Ok(()) };
+            bail!(
+                "compaction has removed offset {offset} of partition {partition} from the topic `{topic}`, and the job \
+                 needs that record. Nothing was skipped. To carry on without all such records, give `weir upgrade` the \
+                 option `--drop '{}'`",
+                compacted_part(&topic)
+            )
+        };
+        Some(judge.boxed_local())
+    }
+}
+
+impl<Decode> Topic<Decode> {
+    /// Reads from `offsets` to the end, or for as long as an upgrade can wait.
+    pub(super) async fn read_on_trial(&self, offsets: &BTreeMap<u32, i64>) -> Result<()> {
+        let Some(gaps) = self.gaps(BTreeMap::new()) else { return Ok(()) };
+        let read = async {
+            let mut consumer = Consumer::new(&self.client, self.consumer_settings(), self.locate(offsets));
+            let partitions = Vec::from_iter(offsets.keys().copied());
+            let mut unfinished = BTreeSet::from_iter(0..partitions.len());
+            while !unfinished.is_empty() {
+                let fetched = consumer.next().await?;
+                if let Some(verdict) = gaps.check(partitions[fetched.index], &fetched) {
+                    verdict.await?;
+                }
+                if fetched.next_offset >= fetched.high_watermark {
+                    unfinished.remove(&fetched.index);
+                }
+            }
+            Ok(())
+        };
+        let is_compacted = self.ask(self.client.is_compacted(&self.name)).await.unwrap_or(true);
+        self.client.host().timeout(if is_compacted { LONG_LOOK } else { SHORT_LOOK }, read).await.unwrap_or(Ok(()))
+    }
+}
