@@ -195,6 +195,7 @@ commands! {
     log::NewProducer = 18,
     log::SpreadLeaders = 19,
     log::DeclareInputs = 70,
+    log::KeepOrder = 470 since 2,
     log::CountRefusals = 71,
     log::MergeSequences = 60,
 
@@ -302,6 +303,8 @@ queries! {
     log::Survey = 16,
     log::ListRefusals = 70,
     log::ReadClockErrors = 250,
+    log::LatestStamp = 470 since 2,
+    log::ReadChronicles = 471 since 2,
     log::ReadSequences = 60,
     log::DueMerges = 61,
 

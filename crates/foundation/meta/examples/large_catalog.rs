@@ -107,8 +107,11 @@ impl Voter<'_> {
             let pages =
                 vec![StagedPage { partition: PartitionId(u32::MAX), bytes, level: 0, base_offset: 0, next_offset: 0 }];
             self.commands += (random >> 48) % 1000;
-            self.execute(writer, Append { chunk, max_record_bytes: 0, appended_ms: 0, ranges: Vec::new(), pages })
-                .expect("it is open");
+            self.execute(
+                writer,
+                Append { chunk, max_record_bytes: 0, appended_ms: 0, era: 0, ranges: Vec::new(), pages },
+            )
+            .expect("it is open");
             self.execute(writer, DropHold(held));
         }
         writers.into_iter().for_each(|writer| _ = self.change(Change::End(writer)));

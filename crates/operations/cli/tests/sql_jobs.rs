@@ -167,3 +167,25 @@ fn a_job_that_cannot_run_is_refused_before_a_cluster_is_made() {
     fail(&dir, "new --sql job", "exists already");
     assert!(!dir.path().join("data").exists());
 }
+
+#[test]
+fn a_topic_of_apache_kafka_that_grew_keeps_its_latest_rows_when_it_is_read_again() {
+    let (broker, dir) = (Broker::start(), tempfile::tempdir().unwrap());
+    let (java, mut shell) = (broker.java_client(), Shell::start(dir.path(), dir.path(), &dir.path().join("data")));
+    java.run("create t 2");
+    fs::write(dir.path().join("kafka.toml"), format!("[kafka]\nbrokers = ['{}']", broker.address)).unwrap();
+    let job = "CREATE SOURCE s (id INT PRIMARY KEY, price INT) WITH (topic = 't');
+        CREATE MATERIALIZED VIEW prices AS SELECT price, count(*) FROM s GROUP BY 1";
+    fs::write(dir.path().join("job.sql"), job).unwrap();
+    succeed(&dir, "up --dir data --job job.sql --machines 1 --workers 2 --interval 500ms --connections kafka.toml");
+    let rows = |price| format!(r#"sed 's/.*/{{"id": &}}|{{"id": &, "price": {price}}}/' | send t"#);
+    shell.run(&format!("{HELPERS}connect; KAFKA={}; seq 1000 | {}; wait_for 1000\n", broker.address, rows(10)));
+    java.run("grow t 4");
+    shell.run(&format!("seq 900 | {}; seq 901 1000 | sed 's/.*/{{\"id\": &}}|/' | send t; wait_for 2000\n", rows(20)));
+
+    let prices = "caught_up 'SELECT price, count FROM prices'\n";
+    assert_eq!(shell.run(prices), "20|900\n");
+    fs::write(dir.path().join("job.sql"), job.replace("price INT", "price INT, note TEXT")).unwrap();
+    succeed(&dir, "upgrade --dir data --job job.sql");
+    assert_eq!(shell.run(prices), "20|900\n");
+}

@@ -87,7 +87,7 @@ pub(crate) struct CatchUp {
     pub parts: Rc<[Part]>,
     known: Common<Known>,
     duties: OnceCell<Duties>,
-    /// For each source, whether at the latest barrier this worker had yet to get back to where it was in the topic.
+    /// For each source, whether at the latest barrier this worker had yet to read some of the topic's past.
     pub is_replaying: Vec<Cell<bool>>,
     is_over: Cell<bool>,
 }

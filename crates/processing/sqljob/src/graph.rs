@@ -11,6 +11,7 @@ use weir_views::{Plan, Role};
 use crate::catch_up::CatchUp;
 use crate::health::{self, Failed};
 use crate::job::Output;
+use crate::order::Order;
 use crate::{publish, sink, source, steps, table};
 
 /// More would keep a barrier waiting.
@@ -24,21 +25,33 @@ pub(crate) struct Graph<'a> {
     pub failures: SideOutput<Failed>,
     /// How much input each part with state may gather and net, before it works on that.
     pub buffer_bytes: usize,
+    pub order: Order,
 }
 
-pub(crate) fn lay_out(pipeline: &Pipeline, plan: &Rc<Plan>, outputs: &[Output], partial_topics: &BTreeSet<String>) {
+pub(crate) fn lay_out(
+    pipeline: &Pipeline,
+    plan: &Rc<Plan>,
+    outputs: &[Output],
+    partial_topics: &BTreeSet<String>,
+    order: Order,
+) {
     let (ledger, rejects) = (Ledger::new(pipeline), pipeline.side_output());
     let buffers = outputs.len() + plan.nodes.iter().filter(|node| matches!(node.role(), Role::Keyed)).count();
     // A view's changes all wait for the barrier anyway, and the ledger's share of the memory is free until then.
     let memory = pipeline.environment().settings.memory_budget as usize;
     let (buffer_bytes, output_bytes) = ((memory / 8 / buffers).min(MOST_BUFFERED_BYTES), memory / 8 / outputs.len());
     let catch_up = CatchUp::new(pipeline, plan, outputs, partial_topics);
+    // An upgrade may give any topic a primary key.
+    if order == Order::Stamps {
+        pipeline.keep_order_of_log();
+    }
     let graph = Graph {
         pipeline,
         plan: plan.clone(),
         catch_up: catch_up.clone(),
         failures: pipeline.side_output(),
         buffer_bytes,
+        order,
     };
 
     let mut streams = Vec::new();

@@ -14,6 +14,7 @@ use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
 use weir_views::{Plan, Relation, RelationKind, Role};
 
 use crate::catch_up::EXPIRED_RECORDS_OF;
+use crate::order::Order;
 use crate::source::REJECTS;
 
 /// Begins a stored job. The plan inside has a version of its own.
@@ -121,11 +122,17 @@ impl SqlJob {
 
     /// Lays the job out, as the function of a job in Rust does.
     pub fn lay_out(&self, pipeline: &Pipeline) {
+        self.lay_out_by(Order::of(pipeline), pipeline);
+    }
+
+    /// The same, for a test that has no other log than the simulator's.
+    #[doc(hidden)]
+    pub fn lay_out_by(&self, order: Order, pipeline: &Pipeline) {
         let has_ledger = pipeline.environment().connections.postgres.is_none();
         assert!(has_ledger, "a job in SQL writes to Weir's own ledger, and cannot have the setting `postgres`");
         let plan = Plan::from_bytes(&self.plan).expect("it has been read before");
         let outputs = outputs(&plan, |signature| self.names.get(&signature).cloned()).expect("they have been checked");
-        crate::graph::lay_out(pipeline, &Rc::new(plan), &outputs, &self.partial_topics);
+        crate::graph::lay_out(pipeline, &Rc::new(plan), &outputs, &self.partial_topics, order);
     }
 }
 

@@ -12,18 +12,22 @@
 //! The operators pass changes on as they come. A view shows them at the end of an epoch, and only if it has an answer: no
 //! row fails above it, and it has all of its input's past. `docs/sql-jobs.md` is for users.
 
+mod backlog;
 mod catch_up;
 mod exchange;
 mod graph;
 mod health;
 mod job;
+mod order;
 mod publish;
 mod repeats;
 mod replay;
+mod sightings;
 mod sink;
 mod source;
 mod steps;
 mod table;
 
 pub use self::job::SqlJob;
+pub use self::order::Order;
 pub use self::replay::HistoryRead;

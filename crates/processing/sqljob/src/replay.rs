@@ -17,6 +17,7 @@ use weir::{Appended, Edition, Partitions, Reader, Source};
 use weir_runtime::Moment;
 use weir_runtime::faults::{planted, reached, show};
 
+use crate::backlog::Backlog;
 use crate::catch_up::CatchUp;
 use crate::source::Read;
 
@@ -29,6 +30,8 @@ pub struct HistoryRead(pub usize);
 
 pub(crate) struct Replayable<D> {
     pub topic: Rc<Topic<D>>,
+    /// What new views wait for, if the source is new too.
+    pub backlog: Option<Backlog>,
     pub catch_up: Rc<CatchUp>,
     pub part: usize,
     pub fingerprints: Cell<BTreeMap<u32, String>>,
@@ -84,8 +87,8 @@ impl<D: Decoder<Output = Read>> Source for Replayable<D> {
 
     fn open(&self, offsets: Offsets) -> ReplayingReader<D> {
         let (topic, catch_up, fingerprints) = (self.topic.clone(), self.catch_up.clone(), self.fingerprints.take());
-        let (part, excused) = (self.part, self.excused.take());
-        ReplayingReader { topic, catch_up, part, offsets, fingerprints, excused, earliest: None, reader: None }
+        let (part, excused, backlog) = (self.part, self.excused.take(), self.backlog.clone());
+        ReplayingReader { topic, backlog, catch_up, part, offsets, fingerprints, excused, earliest: None, reader: None }
     }
 
     fn insist_on(&self, identity: &str) {
@@ -107,6 +110,7 @@ impl<D: Decoder<Output = Read>> Source for Replayable<D> {
 
 pub(crate) struct ReplayingReader<D> {
     topic: Rc<Topic<D>>,
+    backlog: Option<Backlog>,
     catch_up: Rc<CatchUp>,
     part: usize,
     /// The checkpoint's. Records before these are history.
@@ -175,6 +179,11 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
             }
     }
 
+    fn has_backlog(&self, unused: usize) -> bool {
+        let backlog = self.backlog.as_ref().filter(|_| self.catch_up.duty(self.part).is_behind);
+        backlog.is_some_and(|backlog| backlog.is_unread(&self.offsets(unused)))
+    }
+
     /// Where the topic's `reader` is at a barrier, given one of [`Reader::offsets`].
     fn position(&self, reader: &TopicReader<D>, partition: u32, offset: i64) -> i64 {
         match self.catch_up.duty(self.part).replays {
@@ -187,6 +196,8 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
 impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
     fn poll_read(&mut self, task: &mut Context<'_>, records: &mut Vec<Read>) -> Poll<Result<()>> {
         if self.reader.is_none() {
+            // It asks now, so that the first barrier has the answer.
+            self.has_backlog(0);
             self.reader = Some(ready!(self.poll_open(task))?);
         }
         let (before, is_replaying) = (records.len(), self.is_replaying(0));
@@ -209,7 +220,7 @@ impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
     /// The engine asks this last of all before each barrier, so it also notes whether the replay is over.
     fn owed(&self, unused: usize) -> usize {
         let is_replaying = self.is_replaying(unused);
-        self.catch_up.is_replaying[self.part].set(is_replaying);
+        self.catch_up.is_replaying[self.part].set(is_replaying || self.has_backlog(unused));
         self.reader.as_ref().map_or(0, |reader| reader.owed(unused)).max(if is_replaying { unused } else { 0 })
     }
 

@@ -11,17 +11,18 @@ use datafusion::arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, TableSchema};
-use weir::log::{Record, Rows};
+use weir::log::{Origin, Record, Rows};
 use weir::{Key, SideOutput, Stream, Token, Tokenizer};
 use weir_columns::Malformed;
 use weir_engine::{BatchOperator, BatchOutput};
 use weir_views::{Changes, Decoded, Source};
 
+use crate::backlog::Backlog;
 use crate::catch_up::Batch;
-use crate::exchange::{Outbox, Parcel, deliver, unpack};
+use crate::exchange::{Hashed, Outbox, Parcel, deliver, unpack};
 use crate::graph::Graph;
-use crate::repeats;
 use crate::replay::Replayable;
+use crate::{order, repeats};
 
 pub(crate) const REJECTS: &str = "rejects";
 const FULL_BATCH_BYTES: usize = 1 << 20;
@@ -49,8 +50,9 @@ pub(crate) struct About {
     pub partition: u32,
     pub offset: i64,
     pub is_history: bool,
-    weight: i64,
-    appended_ms: Option<i64>,
+    pub weight: i64,
+    /// As its batch has it, or for `dedup_by` without the jumps of the log's clock.
+    pub appended_ms: Option<i64>,
 }
 
 pub(crate) struct Reject {
@@ -65,12 +67,18 @@ pub(crate) fn read(graph: &Graph<'_>, part: usize, source: &Source, rejects: &Si
     let decoder = Decoder(RefCell::new((source.decoder(), BytesMut::new())));
     let topic = Rc::new(weir::log::locate(pipeline.environment(), &source.topic, decoder));
     let (fingerprints, excused) = Default::default();
-    let replayable = Replayable { topic, catch_up: catch_up.clone(), part, fingerprints, excused };
+    // A job's first views follow its input from the start.
+    let backlog = (pipeline.first_epoch().0 > 1).then(|| Backlog::of(&pipeline.environment().host, topic.clone()));
+    let replayable = Replayable { topic, backlog, catch_up: catch_up.clone(), part, fingerprints, excused };
     let (topic, append_time) = (Rc::<str>::from(source.topic.as_str()), pipeline.append_time());
+    let has_ids = source.dedup.is_some();
     let sort = move |Read { partition, offset, is_history, row }| {
         let is_history = is_history && !catch_up.duty(part).is_behind;
         match row {
-            Ok(row) => Some(Ok(Row { about: About { is_history, appended_ms: append_time(), ..row.about }, ..row })),
+            Ok(row) => {
+                let appended_ms = if has_ids { append_time() } else { row.about.appended_ms };
+                Some(Ok(Row { about: About { is_history, appended_ms, ..row.about }, ..row }))
+            }
             // It was listed when it was first read.
             Err(_) if is_history => None,
             Err(reason) => Some(Err(Reject { topic: topic.clone(), partition, offset, reason })),
@@ -79,6 +87,9 @@ pub(crate) fn read(graph: &Graph<'_>, part: usize, source: &Source, rejects: &Si
     let mut rows = pipeline.source(&source.topic, replayable).flat_map(sort).divert_errors(rejects);
     if let Some(dedup) = &source.dedup {
         rows = drop_repeats(graph, part, &source.topic, dedup.horizon, rows);
+    }
+    if graph.order != order::Order::Arrival && !source.key.is_empty() {
+        return order::place(graph, part, &source.topic, rows);
     }
     let (types, full_rows) = (graph.plan.nodes[part].types.clone(), graph.batch_rows());
     rows.process_batches(&graph.label(part), |_| Gather { types, full_rows, rows: Vec::new(), bytes: Vec::new() })
@@ -91,8 +102,7 @@ fn drop_repeats(graph: &Graph<'_>, part: usize, topic: &str, horizon: Duration, 
         rows.map(move |row| if is_diverted(&row) { Err(row) } else { Ok(row) }).divert_errors(to)
     };
     let send = |rows: Stream<Row>, what: &str, token: Placing| {
-        let sending = Sending { outbox: Outbox::new(graph.pipeline), token };
-        deliver(rows.process_batches(&format!("{what} of {topic}"), |_| sending)).flat_map(|(_, it)| rows_in(&it))
+        send(graph, rows, &format!("{what} of {topic}"), token, Vec::new()).flat_map(|parcel| rows_in(&parcel))
     };
     let with_ids = divert(rows, &without_ids, |row| row.id_bytes.is_none());
     let news = divert(with_ids, &history, |row| row.about.is_history);
@@ -110,22 +120,23 @@ struct Decoder(RefCell<(weir_views::Decoder, BytesMut)>);
 impl weir::log::Decoder for Decoder {
     type Output = Read;
 
-    fn record(&self, Record { partition, offset, key, value, .. }: Record<'_>) -> Read {
+    fn record(&self, Record { partition, offset, appended_ms, key, value, .. }: Record<'_>) -> Read {
         let (decoder, room) = &mut *self.0.borrow_mut();
-        Read::new(partition, offset, decoder.record(key, value), room)
+        Read::new(Origin { partition, appended_ms }, offset, decoder.record(key, value), room)
     }
 
     fn rows(&self, rows: Rows<'_>, output: &mut Vec<Read>) -> Result<(), Malformed> {
         let (Rows { objects, indexes, printer, origin, base_offset }, (decoder, room)) =
             (rows, &mut *self.0.borrow_mut());
         decoder.rows(objects, indexes, printer, &mut |index, decoded| {
-            output.push(Read::new(origin.partition, base_offset + index as i64, decoded, room));
+            output.push(Read::new(origin, base_offset + index as i64, decoded, room));
         })
     }
 }
 
 impl Read {
-    fn new(partition: u32, offset: i64, decoded: Result<Decoded<'_>, String>, room: &mut BytesMut) -> Read {
+    fn new(origin: Origin, offset: i64, decoded: Result<Decoded<'_>, String>, room: &mut BytesMut) -> Read {
+        let Origin { partition, appended_ms } = origin;
         let row = decoded.map(|Decoded { row, id, weight }| {
             if room.capacity() < 3 * row.len() {
                 room.reserve(ROOM_BYTES);
@@ -137,7 +148,7 @@ impl Read {
             }
             let id_bytes = id.map(|_| room.len());
             room.extend_from_slice(row);
-            let about = About { partition, offset, is_history: false, weight, appended_ms: None };
+            let about = About { partition, offset, is_history: false, weight, appended_ms };
             Row { bytes: room.split().freeze(), id_bytes, about }
         });
         Read { partition, offset, is_history: false, row }
@@ -147,6 +158,10 @@ impl Read {
 impl Row {
     fn split(&self) -> (&[u8], &[u8]) {
         self.bytes.split_at(self.id_bytes.unwrap_or(0))
+    }
+
+    pub fn values(&self) -> &[u8] {
+        self.split().1
     }
 
     fn token_of_id(&self, tokenizer: &Tokenizer) -> Token {
@@ -160,10 +175,17 @@ impl Row {
 
 type Placing = fn(&Row, &Tokenizer) -> Token;
 
-/// Sends each row to the worker that owns its token.
+/// Sends each row to the worker that owns its `token`. In an epoch with any, each of `alerted` gets an empty parcel too.
+pub(crate) fn send(graph: &Graph, rows: Stream<Row>, name: &str, token: Placing, alerted: Vec<Token>) -> Stream<Bytes> {
+    let sending = Sending { outbox: Outbox::new(graph.pipeline), token, alerted, has_sent: false };
+    deliver(rows.process_batches(name, |_| sending)).map(|(_, parcel)| parcel)
+}
+
 struct Sending {
     outbox: Outbox,
     token: Placing,
+    alerted: Vec<Token>,
+    has_sent: bool,
 }
 
 impl BatchOperator for Sending {
@@ -172,6 +194,7 @@ impl BatchOperator for Sending {
 
     fn process(&mut self, rows: Vec<Row>, output: &BatchOutput<Parcel>) -> Result<()> {
         let mut message = Vec::new();
+        self.has_sent |= !rows.is_empty();
         for row in rows {
             let (id, values) = row.split();
             message.clear();
@@ -184,12 +207,15 @@ impl BatchOperator for Sending {
 
     fn end_epoch(&mut self, output: &BatchOutput<Parcel>) -> Result<()> {
         self.outbox.send_all(output);
+        if std::mem::take(&mut self.has_sent) {
+            self.alerted.iter().for_each(|token| output.emit((Hashed(token.0), Bytes::new())));
+        }
         Ok(())
     }
 }
 
 /// Each with its id and its append time.
-fn rows_in(parcel: &Bytes) -> Vec<(String, (Option<i64>, Row))> {
+pub(crate) fn rows_in(parcel: &Bytes) -> Vec<(String, (Option<i64>, Row))> {
     let row = |(id, message): (&[u8], _)| {
         let (about, values): (About, _) = postcard::take_from_bytes(message).expect("its sender wrote it");
         let row = Row { bytes: parcel.slice_ref(values), id_bytes: None, about };

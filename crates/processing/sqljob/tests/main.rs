@@ -1,7 +1,9 @@
 //! Jobs in SQL on the simulated engine. Each epoch of each view must be the batch answer for that epoch's part of the log.
 
+mod backlog;
 mod clocks;
 mod judge;
+mod keys;
 mod repeats;
 mod replays;
 mod stored;

@@ -1,6 +1,7 @@
 //! What a job in SQL keeps lasts from release to release.
 //!
-//! `format-1.job` is what the catalog has of [`TEXT`], and `format-1.state` is what that job then keeps: its checkpoint, the
+//! `format-1.job` is what the catalog has of [`TEXT`], and `format-1.state` is what that job keeps at cluster version 1:
+//! its checkpoint, the
 //! ledger's row of views, and their hidden tables. They are released, and never change: raise the job's heading, and go on
 //! reading these. `WEIR_RENEW_SAMPLES=1` writes the files that a new format lacks.
 
@@ -13,7 +14,7 @@ use weir_engine::stored::Export;
 use weir_ledger::Scan;
 use weir_simulator::{Simulation, simulate};
 use weir_sql::views::{DIRECTORY, read_directory};
-use weir_sqljob::SqlJob;
+use weir_sqljob::{Order, SqlJob};
 
 use crate::trial::{Trial, plan, settings};
 
@@ -38,7 +39,7 @@ fn the_stored_job_keeps_the_same_state_and_tables_and_an_upgrade_to_itself_chang
     let (statements, planned) = plan(TEXT, &[]);
     let job = SqlJob::load(sample("format-1.job", || planned.store() + "\n").trim_end()).unwrap();
     let story = async move |simulation: Simulation| {
-        let trial = Trial::running(&simulation, settings(), statements, job.clone()).await;
+        let trial = Trial::running(&simulation, settings(), statements, job.clone(), Some(Order::Arrival)).await;
         let event = |it: u64| {
             let fields = format!(r#""customer":{},"units":{it},"used_at":"2027-01-01T{it:02}:30:00Z""#, it / 22);
             (it.to_string(), Some(format!(r#"{{"id":"é{it}",{fields},"tags":{{"kind":"paid"}}}}"#)))

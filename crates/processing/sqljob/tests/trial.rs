@@ -1,17 +1,17 @@
 //! A simulated cluster that runs one job in SQL after another.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir::Settings;
+use weir::{Pipeline, Settings};
 use weir_catalog::job::{Epoch, JobRelease};
 use weir_dialect::SqlError;
 use weir_kafka::{BatchReader, Consumer, Position, Producer, TopicPartition, partition_for_key};
 use weir_ledger::{Reader, Snapshot};
 use weir_simulator::Simulation;
 use weir_sql::views::read_view;
-use weir_sqljob::SqlJob;
+use weir_sqljob::{Order, SqlJob};
 use weir_testing::TestCluster;
 
 use crate::judge::{covered, lines};
@@ -25,6 +25,8 @@ pub type Record = (String, Option<String>);
 pub struct Trial {
     pub cluster: TestCluster,
     reader: Reader,
+    /// Unless the jobs choose for themselves.
+    pub order: Cell<Option<Order>>,
     /// The statements of each job, and its plan. The ledger shows the job `N` by an empty view, `job_N`.
     pub jobs: RefCell<Vec<(String, SqlJob)>>,
     /// By topic and partition.
@@ -41,17 +43,27 @@ pub fn plan(statements: &str, earlier: &[(String, SqlJob)]) -> (String, SqlJob) 
     (statements, SqlJob::load(&job.store()).unwrap())
 }
 
+pub fn lay_out(job: SqlJob, order: Option<Order>) -> impl Fn(&Pipeline) {
+    move |pipeline| order.map_or_else(|| job.lay_out(pipeline), |order| job.lay_out_by(order, pipeline))
+}
+
 impl Trial {
     pub async fn start(simulation: &Simulation, settings: Settings, statements: &str) -> Trial {
         let (statements, job) = plan(statements, &[]);
-        Trial::running(simulation, settings, statements, job).await
+        Trial::running(simulation, settings, statements, job, None).await
     }
 
-    pub async fn running(simulation: &Simulation, settings: Settings, statements: String, job: SqlJob) -> Trial {
+    pub async fn running(
+        simulation: &Simulation,
+        settings: Settings,
+        statements: String,
+        job: SqlJob,
+        order: Option<Order>,
+    ) -> Trial {
         let jobs = RefCell::new(vec![(statements, job.clone())]);
-        let cluster = TestCluster::on_with(simulation.clone(), settings, move |pipeline| job.lay_out(pipeline)).await;
+        let cluster = TestCluster::on_with(simulation.clone(), settings, lay_out(job, order)).await;
         let reader = Reader::new(simulation.host(), cluster.tool().meta, cluster.tool().store);
-        let trial = Trial { cluster, reader, jobs, sent: RefCell::default() };
+        let trial = Trial { cluster, reader, order: order.into(), jobs, sent: RefCell::default() };
         trial.settle().await;
         trial
     }
@@ -64,8 +76,8 @@ impl Trial {
     pub async fn upgrade_dropping(&self, statements: &str, dropped: &str) -> Result<(), String> {
         let (statements, job) = plan(statements, &self.jobs.borrow());
         let job = job.dropping(&[dropped.to_owned()].into()).map_err(|error| error.to_string())?;
-        let (laid_out, drops) = (job.clone(), [weir::ask::Changes::ANY_PART, dropped]);
-        let upgrading = self.cluster.upgrade(move |pipeline| laid_out.lay_out(pipeline), &drops);
+        let drops = [weir::ask::Changes::ANY_PART, dropped];
+        let upgrading = self.cluster.upgrade(lay_out(job.clone(), self.order.get()), &drops);
         upgrading.await.map_err(|error| format!("{error:#}"))?;
         self.jobs.borrow_mut().push((statements, job));
         self.until("the job is upgraded", async || self.cluster.tool().meta.query(JobRelease).await.next.is_none())

@@ -105,7 +105,7 @@ fn describe(node: &Node, inputs: &[&Described]) -> Described {
         }
         Operator::Latest(key) => Described {
             step: format!("take the latest record of {label} for each {}", tuple(&picked(names, key))),
-            keeps: Some("each key's row, until it is deleted".into()),
+            keeps: Some("each key's row, and the key alone once that is deleted".into()),
             growth: None,
             ..same
         },

@@ -18,6 +18,7 @@ mod net;
 mod operators;
 mod plan;
 mod planner;
+mod position;
 mod rows;
 mod runner;
 
@@ -27,5 +28,6 @@ pub use self::entries::{Entries, Names};
 pub use self::failures::{Failure, Failures};
 pub use self::operators::{Receiver, Role, Sender};
 pub use self::plan::{Dedup, Node, Plan, Relation, RelationKind, Sink, Source};
+pub use self::position::Position;
 pub use self::rows::Rows;
 pub use self::runner::{Message, Runner};

@@ -15,7 +15,7 @@ use weir_runtime::{Host, Moment, TimedOut};
 use weir_store::Store;
 
 use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
-use crate::{clock::Clock, door::Guest, doubt::Gaps, memory::CommonPool, refusals::Refusals};
+use crate::{clock::Clock, door::Guest, doubt::Gaps, memory::CommonPool, refusals::Refusals, stamps::Stamps};
 
 /// How many times the isolation limit a call to the catalog may take.
 const MOST_WAITS: u32 = 4;
@@ -26,6 +26,7 @@ pub(crate) struct Broker {
     pub store: Store,
     pub settings: Settings,
     pub clock: Clock,
+    pub stamps: Stamps,
     pub refusals: Refusals,
     pub view: RefCell<View>,
     pub tail: RefCell<Tail>,
@@ -74,6 +75,7 @@ impl Broker {
         Broker {
             view: RefCell::new(View::new(meta.session())),
             clock: Clock::new(&host, &meta),
+            stamps: Stamps::default(),
             refusals: Refusals::default(),
             tail: RefCell::new(Tail::default()),
             surplus: RefCell::default(),

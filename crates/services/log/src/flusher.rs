@@ -6,11 +6,11 @@ use std::{ops::Range, pin::pin, rc::Rc, time::Duration};
 use bytes::Bytes;
 use futures::future::select;
 use weir_catalog::extents::Span;
-use weir_catalog::log::{Append, Appended, Bounds, Page, PartitionId};
+use weir_catalog::log::{Append, Appended, Bounds, Page, PartitionId, Stamp};
 use weir_kafka::Batch;
 use weir_meta::Urgency;
 use weir_runtime::faults::{crash_point, planted, reached};
-use weir_store::Appender;
+use weir_store::{Appender, Written};
 
 use crate::sequencer::{self, Draft, Fate, Misses, Offer, Sequencer};
 use crate::staging::{Pending, ValidBatch};
@@ -168,18 +168,28 @@ async fn flush(
     pages: &mut Vec<Page>,
     urgency: Urgency,
 ) -> Vec<Decision> {
-    let appended_ms = broker.clock.now_ms();
-    let Chunk { bytes, ranges, batches, pages: staged_pages, .. } =
-        assemble(broker, &decisions, pages, appended_ms).await;
-    let bytes = Bytes::from(bytes.into_boxed_slice());
-    // They came in once, and go out to two other machines.
-    broker.meta.vitals().carry(3 * bytes.len());
-    if planted("log-acknowledges-early") {
-        decisions.iter_mut().flat_map(|it| it.batches.drain(..)).for_each(|(pending, fate)| pending.settle(fate));
-    }
+    let (mut stamp, mut is_sure) = (broker.stamps.guess(broker), false);
+    let (bytes, written, Chunk { ranges, batches, pages: staged_pages, .. }) = loop {
+        let writing = async {
+            let mut chunk = assemble(broker, &decisions, pages, stamp.appended_ms).await;
+            let bytes = Bytes::from(std::mem::take(&mut chunk.bytes).into_boxed_slice());
+            // They came in once, and go out to two other machines.
+            broker.meta.vitals().carry(3 * bytes.len());
+            if planted("log-acknowledges-early") {
+                decisions.iter_mut().flat_map(|it| it.batches.drain(..)).for_each(|(it, fate)| it.settle(fate));
+            }
+            (bytes.clone(), stage(broker, appender, &bytes).await, chunk)
+        };
+        let checking = async { if is_sure { None } else { broker.stamps.correct(broker, stamp).await } };
+        match futures::join!(checking, writing) {
+            (None, staged) => break staged,
+            (Some(higher), _) => (stamp, is_sure) = (higher, true),
+        }
+    };
+    let Stamp { era, appended_ms } = stamp;
     broker.sequencer.count_notes(ranges.iter().map(|range| range.pieces.len()).max().unwrap_or(0));
-    let append = Append { chunk: Span::default(), max_record_bytes, appended_ms, ranges, pages: staged_pages };
-    let appended = commit(broker, appender, &bytes, append, urgency).await;
+    let append = Append { chunk: Span::default(), max_record_bytes, appended_ms, era, ranges, pages: staged_pages };
+    let appended = commit(broker, appender, &bytes, written, append, urgency).await;
     *pages = appended.pages;
 
     let taken =
@@ -214,16 +224,27 @@ async fn assemble(broker: &Broker, decisions: &[Decision], pages: &[Page], now_m
     chunk
 }
 
-async fn commit(broker: &Broker, appender: &Appender, bytes: &Bytes, append: Append, urgency: Urgency) -> Appended {
+async fn stage(broker: &Broker, appender: &Appender, bytes: &Bytes) -> Option<Written> {
+    crash_point("log-before-staging");
+    let began = broker.host.now();
+    let written = if bytes.is_empty() { None } else { Some(appender.stage(bytes.clone()).await) };
+    if bytes.len() >= LARGE_FLUSH_BYTES {
+        // One flush that waited for a failed store says nothing of the load.
+        broker.load.add_writing((broker.host.now() - began).min(broker.settings.flush_interval));
+    }
+    written
+}
+
+async fn commit(
+    broker: &Broker,
+    appender: &Appender,
+    bytes: &Bytes,
+    mut written: Option<Written>,
+    append: Append,
+    urgency: Urgency,
+) -> Appended {
     loop {
-        crash_point("log-before-staging");
-        let began = broker.host.now();
-        let written = if bytes.is_empty() { None } else { Some(appender.stage(bytes.clone()).await) };
         let chunk = written.as_ref().map_or(Span::default(), |written| written.span);
-        if bytes.len() >= LARGE_FLUSH_BYTES {
-            // One flush that waited for a failed store says nothing of the load.
-            broker.load.add_writing((broker.host.now() - began).min(broker.settings.flush_interval));
-        }
         crash_point("log-before-sequencing");
         broker.is_sequencing.set(true);
         let question = broker.begin_question();
@@ -241,6 +262,8 @@ async fn commit(broker: &Broker, appender: &Appender, bytes: &Bytes, append: App
                 reached("log-stages-again");
                 tracing::info!(%refusal, "writing a flush again, to a new extent");
                 appender.abandon(chunk.extent);
+                drop(written);
+                written = stage(broker, appender, bytes).await;
             }
         }
     }

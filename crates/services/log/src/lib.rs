@@ -42,6 +42,7 @@ mod sequencer;
 mod simulated;
 mod staging;
 mod stall;
+mod stamps;
 mod stretch;
 mod surplus;
 mod tail;

@@ -2,7 +2,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
 use super::index::{fold, full_pages};
-use super::{BrokerId, Log, Page, PartitionId};
+use super::{BrokerId, Log, Page, PartitionId, Stamp};
 use crate::extents::{Extents, Refusal, Span};
 use crate::{Catalog, Command, Context};
 
@@ -20,6 +20,9 @@ pub struct Append {
     /// The append time that the broker gave the batches.
     #[serde(rename = "t")]
     pub appended_ms: i64,
+    /// With that, it makes the flush's [`Stamp`].
+    #[serde(default)]
+    pub era: u32,
     /// One for each partition that was sent a batch.
     pub ranges: Vec<StagedRange>,
     /// Pages that an earlier reply asked for.
@@ -106,9 +109,13 @@ impl Command for Append {
         let has_limit = self.max_record_bytes == log.layout.limits.max_record_bytes;
         let broker = log.layout.broker_of(context.session).map(|broker| broker.id).filter(|_| has_limit);
         let origin_ms = self.appended_ms.saturating_sub_unsigned(context.running_ms);
+        let era = if log.layout.rules.keeps_order { self.era } else { 0 };
+        if era > 0 {
+            log.latest_stamp = log.latest_stamp.max(Stamp { era, appended_ms: self.appended_ms });
+        }
         let (mut are_taken, mut wasted_bytes) = (Vec::new(), 0);
         for range in &self.ranges {
-            let is_taken = log.take(extents, range, rest.split_off_front(range.bytes()), broker, origin_ms);
+            let is_taken = log.take(extents, range, rest.split_off_front(range.bytes()), broker, origin_ms, era);
             wasted_bytes += if is_taken { 0 } else { range.bytes() };
             are_taken.push(is_taken);
         }
@@ -137,6 +144,7 @@ impl Log {
         mut span: Span,
         broker: Option<BrokerId>,
         origin_ms: i64,
+        era: u32,
     ) -> bool {
         // Another broker's range would be safe to take, but the leader's readers would not hear of it.
         let partition = self.partitions.get_mut(range.partition.0 as usize).filter(|partition| !partition.is_output);
@@ -151,6 +159,7 @@ impl Log {
         extents.note_input(range.bytes());
         for piece in &range.pieces {
             partition.note_clock_error(origin_ms.saturating_sub(*self.clock_origin_ms.get_or_insert(origin_ms)));
+            partition.eras.note(partition.bounds.end, era);
             let span = span.split_off_front(piece.bytes.into());
             let offset = partition.push(span, piece.records, piece.max_timestamp);
             if (1..=piece.bytes).contains(&piece.note_bytes) {

@@ -9,7 +9,7 @@ use super::index::Partition;
 use crate::{Catalog, Query};
 
 /// A flush may take this long to be committed, so a smaller change is not noted.
-const TOLERANCE_MS: u64 = 5000;
+pub(super) const TOLERANCE_MS: u64 = 5000;
 
 /// Offsets of one partition, each with how far the log's clock had got ahead of the running time from there on.
 ///

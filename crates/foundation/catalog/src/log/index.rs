@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
+use super::order::Eras;
 use super::recoding::Recoded;
 use super::segments::Segments;
 use super::{BrokerId, ClockErrors, PartitionId, Sequences, StagedPage};
@@ -22,6 +23,8 @@ pub(super) struct Partition {
     pub bounds: Bounds,
     #[serde(default)]
     pub clock_errors: ClockErrors,
+    #[serde(default)]
+    pub eras: Eras,
     /// In order of offset, with gaps only where offsets have [jumped](super::gaps). Levels never rise from one to the next.
     pub entries: Vec<Entry>,
     /// Its records before those.

@@ -14,6 +14,7 @@ mod holds;
 mod index;
 mod job_hold;
 mod layout;
+mod order;
 mod output;
 mod producers;
 mod recoding;
@@ -43,6 +44,7 @@ pub use groups::{
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};
 pub use layout::{Broker, BrokerId, Glance, Layout, LayoutVersion, PartitionId, Survey, Topic};
+pub use order::{Chronicle, KeepOrder, LatestStamp, ReadChronicles, Stamp};
 pub use output::{
     AbortOutput, CanOutput, CommitOutput, FenceOutput, OUTPUT_SINK, OutputChunk, OutputPages, OutputRefusal,
     PendingOutput, PrepareOutput,
@@ -83,6 +85,8 @@ pub struct Log {
     /// The time of day at which that was 0, as the first append had it. [`ClockErrors`] count from this.
     #[serde(default)]
     clock_origin_ms: Option<i64>,
+    #[serde(default)]
+    latest_stamp: Stamp,
     /// Where a new partition's records begin. Readers may remember one of its name from before a loss.
     #[serde(default)]
     first_offset: i64,

@@ -34,6 +34,9 @@ pub struct Rules {
     has_job: bool,
     /// Whether a job has said which topics it reads.
     knows_inputs: bool,
+    /// Whether flushes get [stamps](super::Stamp).
+    #[serde(default)]
+    pub keeps_order: bool,
 }
 
 /// What sets one topic apart from the default.
@@ -116,7 +119,7 @@ impl Log {
         }
     }
 
-    fn change_rules(&mut self, change: impl FnOnce(&mut Rules)) {
+    pub(super) fn change_rules(&mut self, change: impl FnOnce(&mut Rules)) {
         let before = self.layout.rules.clone();
         change(&mut self.layout.rules);
         if self.layout.rules != before {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::version::ClusterVersion;
 
 use super::index::{Partition, cut_before};
 use super::{BrokerId, Entry, Log, PartitionId, TopicConfig, Unmoved};
@@ -33,6 +34,9 @@ pub(super) struct Segments {
     pub ripe_end: i64,
     /// No two records before this offset have the same key.
     clean_end: i64,
+    /// How far any compaction has gathered records into new batches, even one that was not finished.
+    #[serde(default)]
+    sifted_end: i64,
     /// An earlier `clean_end` with tombstones before it, and when it was reached.
     tombstones: Option<(i64, u64)>,
     /// The extents of records that could not be copied, each with an offset after those. A disk may yet be put back.
@@ -47,6 +51,10 @@ pub(super) struct Segments {
 impl Segments {
     pub fn references(&self) -> impl Iterator<Item = ExtentId> {
         self.entries.iter().map(|entry| entry.span.extent).chain(self.unmoved.keys().copied())
+    }
+
+    pub fn sifted_end(&self) -> i64 {
+        self.sifted_end.max(self.clean_end)
     }
 
     fn compaction_end(&self) -> i64 {
@@ -185,7 +193,7 @@ impl Command for Rewrite {
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> bool {
         let (Rewriting { partition: id, version, from, to, compaction }, held) = (self.step, catalog.held_offsets());
-        let Catalog { log, extents, .. } = catalog;
+        let Catalog { log, extents, plan, .. } = catalog;
         let Some((name, _)) = log.layout.name_of(id) else { return false };
         let may_compact = |it: Compaction| log.may_compact(name) && held.allow(id, it.end);
         let is_allowed = compaction.is_none_or(may_compact) || planted("log-compacts-past-holds");
@@ -205,6 +213,9 @@ impl Command for Rewrite {
         cut_before(&mut partition.entries, to);
         cut_before(&mut partition.recoded.entries, to);
         let segments = &mut partition.segments;
+        if let Some(compaction) = compaction.filter(|_| plan.version >= ClusterVersion::SECOND) {
+            segments.sifted_end = segments.sifted_end.max(to.min(compaction.end));
+        }
         // A retry must not keep yet more flushes.
         if to > segments.end {
             log.history.note_unmoved(&self.unmoved, context.index);

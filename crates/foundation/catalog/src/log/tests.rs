@@ -94,7 +94,7 @@ impl Fixture {
         let chunk = self.stage(100 * (ranges.iter().map(|range| range.pieces.len()).sum::<usize>() + pages.len()));
         let max_record_bytes = LogLimits::default().max_record_bytes;
         let Appended { are_taken, pages, .. } =
-            self.apply(Append { chunk, max_record_bytes, appended_ms: 0, ranges, pages }).unwrap();
+            self.apply(Append { chunk, max_record_bytes, appended_ms: 0, era: 0, ranges, pages }).unwrap();
         self.pages = pages;
         are_taken
     }

@@ -129,6 +129,7 @@ impl Command for ChangePlan {
         if plan != catalog.plan {
             plan.reason = self.0.to_string();
             catalog.plan = plan;
+            catalog.keep_order_for_sql();
             catalog.revise_plan();
             catalog.enact_if_no_job_runs();
         }

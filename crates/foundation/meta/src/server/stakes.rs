@@ -33,7 +33,7 @@ impl Stake {
             DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) | Rewrite(_) | Recode(_) => Stake::Housekeeping,
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) => Stake::Promise,
             SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) => Stake::Housekeeping,
-            ReportRoom(_) => Stake::Housekeeping,
+            ReportRoom(_) | KeepOrder(_) => Stake::Housekeeping,
             CloseCluster(_) | ReopenCluster(_) => Stake::Promise,
             FenceOutput(_) | PrepareOutput(_) | AbortOutput(_) => Stake::Housekeeping,
             NoteUpload(_) | FinishOffload(_) | PauseOffloads(_) | ReportObject(_) => Stake::Housekeeping,

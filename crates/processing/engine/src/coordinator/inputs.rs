@@ -32,6 +32,7 @@ pub(super) struct Inputs {
     meta: Meta,
     /// Until the log goes by it alone.
     declaration: RefCell<Option<DeclareInputs>>,
+    needs_order: bool,
     /// Those of the last checkpoint that this process has completed.
     pub holdups: RefCell<Vec<Holdup>>,
     sources: BTreeMap<String, Rc<dyn Partitions>>,
@@ -52,6 +53,7 @@ impl Inputs {
             declaration: Some(DeclareInputs { release: settings.program.release, topics: topics.collect(), lasting })
                 .into(),
             holdups: RefCell::default(),
+            needs_order: job.needs_order,
             sources: job.sources.clone(),
             added: RefCell::default(),
             growth_patience: GROWTH_PATIENCE.into(),
@@ -73,6 +75,9 @@ impl Inputs {
     pub async fn lift_former_guards(&self) {
         let declaration = self.declaration.borrow().clone();
         if let Some(declaration) = declaration {
+            if self.needs_order {
+                self.meta.execute(weir_catalog::log::KeepOrder).await;
+            }
             self.meta.execute(declaration).await;
             self.declaration.take();
         }

@@ -31,6 +31,7 @@ use weir_catalog::Command;
 use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, ImportProgress, ImportState, ReadDiary, Refusal};
 use weir_catalog::plan::{AssignmentOf, PlanNews, Revision};
 use weir_meta::Meta;
+use weir_runtime::version::{ClusterVersion, Versions};
 use weir_runtime::{Moment, Task, faults, rpc};
 use weir_state::Bucket;
 
@@ -51,6 +52,7 @@ const CHECKPOINTS_BETWEEN_SWEEPS: u32 = 6;
 
 /// A coordinator whose machine is slow or leaving is refused for as long as another might claim the job.
 const CLAIM_PAUSE: Duration = Duration::from_millis(100);
+const VERSION_PAUSE: Duration = Duration::from_millis(100);
 
 /// The state machine, while this process leads.
 type Leading = Rc<RefCell<Option<Coordinator>>>;
@@ -58,12 +60,14 @@ type Leading = Rc<RefCell<Option<Coordinator>>>;
 /// Stands ready to coordinate `job`, and does so whenever nobody else does. Returns if the process must restart.
 pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<Infallible> {
     let Environment { host, meta, .. } = &environment;
-    let committer = Rc::new(Committer::new(&environment, job.outline(&environment)?));
+    let lay_out = || anyhow::Ok(Rc::new(Committer::new(&environment, job.outline(&environment)?)));
+    let committer = Rc::new(RefCell::new(lay_out()?));
     let address = meta.identity().address.as_ref().expect("a coordinator has an address");
     let leading = Leading::default();
     let inspections = rpc::serve::<Inspection, _, _>(host, meta.realm(), address, || {
         let (environment, leading, committer) = (environment.clone(), leading.clone(), committer.clone());
         move |inquiry, _| {
+            let committer = committer.borrow().clone();
             let probe = if let Inquiry::Probe(probe) = inquiry { Some(probe) } else { None };
             let report = leading.borrow_mut().as_mut().and_then(|machine| match inquiry {
                 Inquiry::Report => Some(report(&environment, machine, &committer)),
@@ -73,7 +77,7 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
                 }
                 Inquiry::Probe(_) => None,
             });
-            let (environment, committer) = (environment.clone(), committer.clone());
+            let environment = environment.clone();
             async move {
                 let answer = match probe {
                     Some(probe) => Answer::Passes(probe.passes_here(&environment, &committer.job).await),
@@ -83,11 +87,31 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
             }
         }
     });
+    let turns = async {
+        loop {
+            let current = committer.borrow().clone();
+            tokio::select! {
+                biased;
+                () = raise_beyond(&environment, current.job.cluster_version) => drop(leading.take()),
+                never = take_turns(&environment, &current, &leading) => return Ok(never),
+            }
+            tracing::info!("the cluster version has been raised, so the job is laid out again");
+            committer.replace(lay_out()?);
+        }
+    };
     tokio::select! {
         biased;
         ended = meta.ended() => Err(ended.into()),
         error = inspections => Err(error.into()),
-        never = take_turns(&environment, &committer, &leading) => Ok(never),
+        outcome = turns => outcome,
+    }
+}
+
+/// Waits until the cluster's version is above this one.
+async fn raise_beyond(Environment { host, meta, .. }: &Environment, version: Option<ClusterVersion>) {
+    let Some(version) = version.filter(|&it| it < Versions::own().newest) else { return pending().await };
+    while meta.version() <= version {
+        host.sleep(VERSION_PAUSE).await;
     }
 }
 

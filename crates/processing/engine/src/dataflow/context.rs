@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
+use weir_catalog::job::Epoch;
 use weir_catalog::{TokenRange, Tokenizer};
+use weir_runtime::version::ClusterVersion;
 use weir_state::{Budget, Storage};
 use weir_store::AppenderOptions;
 
@@ -26,6 +28,10 @@ pub(crate) struct Context {
     pub tokenizer: Tokenizer,
     pub here: WorkerIndex,
     pub workers: usize,
+    /// The same on all workers of a generation.
+    pub cluster_version: Cell<ClusterVersion>,
+    /// The epoch with which the generation begins.
+    pub first_epoch: Cell<Epoch>,
     pub clock: Clock,
     /// The append time of the records that are on their way from a source to their first exchange, if it is wanted.
     pub appended_ms: Cell<Option<i64>>,
@@ -54,6 +60,8 @@ impl Context {
             tokenizer,
             here,
             workers,
+            cluster_version: environment.meta.version().into(),
+            first_epoch: Epoch(1).into(),
             clock: Clock::default(),
             appended_ms: Cell::new(None),
             waker: AtomicWaker::new(),

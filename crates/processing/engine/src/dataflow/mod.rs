@@ -22,6 +22,7 @@ use std::rc::Rc;
 use futures::future::LocalBoxFuture;
 use weir_catalog::job::Epoch;
 use weir_catalog::log::Hazard;
+use weir_runtime::version::ClusterVersion;
 
 pub(crate) use self::batched::BatchNode;
 pub(crate) use self::chart::{Chart, Outlet, Trace};
@@ -84,14 +85,28 @@ pub(crate) struct Outline {
     pub sinks: BTreeMap<String, Rc<dyn Sink>>,
     pub states: BTreeSet<String>,
     pub chart: Chart,
+    /// Whether it needs the order of records in different partitions.
+    pub needs_order: bool,
+    /// The cluster version for which it is laid out, if that makes a difference.
+    pub cluster_version: Option<ClusterVersion>,
 }
 
+const LAYOUT_OF_VERSION: &str = "the layout of cluster version ";
+
 impl Outline {
-    /// Names each source, sink and piece of state.
+    /// Names each source, sink and piece of state, and any cluster version after the first.
     pub fn parts(&self) -> BTreeSet<String> {
         let sources = self.sources.keys().map(|name| format!("the source `{name}`"));
         let sinks = self.sinks.keys().map(|name| format!("the sink `{name}`"));
-        sources.chain(sinks).chain(self.states.iter().map(|name| format!("the state `{name}`"))).collect()
+        let states = self.states.iter().map(|name| format!("the state `{name}`"));
+        let version = self.cluster_version.filter(|&it| it > ClusterVersion::FIRST);
+        sources.chain(sinks).chain(states).chain(version.map(|it| format!("{LAYOUT_OF_VERSION}{it}"))).collect()
+    }
+
+    /// The cluster version for which the job with these [`parts`](Self::parts) was laid out.
+    pub fn version_of(parts: &BTreeSet<String>) -> ClusterVersion {
+        let named = parts.iter().find_map(|part| part.strip_prefix(LAYOUT_OF_VERSION)?.parse().ok());
+        named.map_or(ClusterVersion::FIRST, ClusterVersion)
     }
 }
 

@@ -3,9 +3,12 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::task::Poll;
 
 use anyhow::Result;
 use weir_catalog::Key;
+use weir_catalog::job::Epoch;
+use weir_runtime::version::ClusterVersion;
 
 use super::{Data, Emitter, Maps, Pipeline, SideOutput, Stream};
 use crate::dataflow::{BatchNode, UpgradeCheck, Values};
@@ -45,6 +48,17 @@ impl<T> BatchOutput<T> {
     /// Lets the worker do other things, and returns when there is room for more output.
     pub fn pause(&self) {
         self.0.context.pause();
+    }
+
+    /// Lets the worker do other things until `future` is ready.
+    pub fn wait<Outcome: 'static>(&self, future: impl Future<Output = Outcome> + 'static) -> Outcome {
+        let (context, outcome) = (&self.0.context, Rc::new(Cell::new(None)));
+        let (waiting, slot) = (context.clone(), outcome.clone());
+        let _task = context.environment.host.spawn(async move {
+            slot.set(Some(future.await));
+            waiting.waker.wake();
+        });
+        context.wait_for(|| outcome.take().map_or(Poll::Pending, Poll::Ready))
     }
 }
 
@@ -111,6 +125,23 @@ impl Pipeline {
     /// Which worker this is, and how many there are.
     pub fn share(&self) -> (usize, usize) {
         (self.context().here.0, self.context().workers)
+    }
+
+    /// The epoch with which this generation begins. Each of its later ones is one higher.
+    pub fn first_epoch(&self) -> Epoch {
+        self.context().first_epoch.get()
+    }
+
+    /// The cluster version, on which all workers agree. When it is raised, a job that has asked is laid out again.
+    ///
+    /// This is for a job whose workers may be of two releases of Weir at once.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        *self.dataflow().outline.cluster_version.insert(self.context().cluster_version.get())
+    }
+
+    /// Has Weir's log [keep the order](weir_catalog::log::KeepOrder) of all records. It needs cluster version 2.
+    pub fn keep_order_of_log(&self) {
+        self.dataflow().outline.needs_order = true;
     }
 
     /// The [`Common`] value called `name`.

@@ -57,7 +57,7 @@ impl Sender {
     /// Calls `send` with keys and their messages. It may hold about a megabyte back.
     pub fn push(&mut self, input: &Changes, failures: &mut Failures, send: &mut Send<'_>) {
         match &*self.node.operator {
-            Operator::Latest(key) => latest::send(key, input, send),
+            Operator::Latest(key) => latest::send(&self.node, key, input, send),
             Operator::Aggregate(aggregate) => self.partials.add(aggregate, input, failures),
             Operator::Join(join) => join.route(self.input, input, failures, &mut self.net),
             Operator::Threshold(threshold) => threshold.route(self.input, input, failures, &mut self.net),
@@ -117,7 +117,7 @@ impl Receiver {
         let step = &mut Step { output: Output::new(&self.node.types, entries.batch_rows(), emit), entries, failures };
         let nets = take(&mut self.nets);
         match &*self.node.operator {
-            Operator::Latest(_) => take(&mut self.latest).apply(step),
+            Operator::Latest(key) => take(&mut self.latest).apply(&self.node, key, step),
             Operator::Aggregate(aggregate) => aggregate.apply(take(&mut self.partials), step),
             Operator::Join(join) => join.apply(&nets, step),
             Operator::Threshold(threshold) => threshold.apply(&nets, step),

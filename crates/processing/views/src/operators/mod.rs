@@ -1,8 +1,8 @@
 //! The operators. The dialect's binder reduces subqueries, `DISTINCT` and set operations to these.
 //!
-//! An epoch's changes may reach a keyed operator in any number of pieces, and, but for [`latest`], in any order. So a
-//! deletion can come before its insertion. That does no harm, since an operator's output is a function of its state,
-//! whatever that is, and it emits only the difference.
+//! An epoch's changes may reach a keyed operator in any number of pieces, and in any order. So a deletion can come
+//! before its insertion. That does no harm, since an operator's output is a function of its state, whatever that is,
+//! and it emits only the difference. Only records without positions must reach [`latest`] in their order.
 
 mod aggregate;
 mod exchange;

@@ -26,7 +26,8 @@ async fn store(Broker { meta, view, .. }: &Broker, leader: BrokerId, appender: &
     if !pages.is_empty() {
         reached("log-stores-pages-of-output");
         let written = appender.stage(bytes.concat()).await;
-        let append = Append { chunk: written.span, max_record_bytes: 0, appended_ms: 0, ranges: Vec::new(), pages };
+        let append =
+            Append { chunk: written.span, max_record_bytes: 0, appended_ms: 0, era: 0, ranges: Vec::new(), pages };
         if meta.execute(append).await.is_err() {
             appender.abandon(written.span.extent);
         }

@@ -222,6 +222,7 @@ impl World {
             chunk: setting.write(bytes),
             max_record_bytes: LogLimits::default().max_record_bytes,
             appended_ms: 0,
+            era: 0,
             ranges: vec![StagedRange { partition: PARTITION, base_offset: draft.base_offset, pieces }],
             pages: Vec::new(),
         };

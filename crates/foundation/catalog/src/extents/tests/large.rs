@@ -23,7 +23,7 @@ impl Fixture {
             let page = StagedPage { partition: PartitionId(0), bytes: 1000, level: 0, base_offset: 0, next_offset: 0 };
             self.execute(
                 writer,
-                Append { chunk, max_record_bytes: 0, appended_ms: 0, ranges: Vec::new(), pages: vec![page] },
+                Append { chunk, max_record_bytes: 0, appended_ms: 0, era: 0, ranges: Vec::new(), pages: vec![page] },
             )
             .unwrap();
             self.execute(writer, DropHold(vec![chunk.extent]));

@@ -35,7 +35,7 @@ fn each_piece_is_found_where_it_was_staged_and_only_staged_bytes_are_confirmed()
     let chunk = Span { extent: log.next_byte.0, offset: 1000, length: 9999 };
     let range = |partition, bytes| StagedRange { pieces: vec![StagedPiece { bytes, ..PIECE }], ..log.range(partition) };
     let (ranges, max_record_bytes) = (vec![range(0, 30), range(1, 70)], LogLimits::default().max_record_bytes);
-    log.apply(Append { chunk, max_record_bytes, appended_ms: 0, ranges, pages: Vec::new() }).unwrap();
+    log.apply(Append { chunk, max_record_bytes, appended_ms: 0, era: 0, ranges, pages: Vec::new() }).unwrap();
     let spans = log.catalog.log.partitions.iter().map(|partition| partition.entries[0].span);
     assert_eq!(Vec::from_iter(spans.map(|span| span.offset..span.end())), [1000..1030, 1030..1100]);
     assert!(log.catalog.extents.check(Span { length: 101, ..chunk }).is_err());

@@ -27,7 +27,7 @@ use super::pace::Pace;
 use super::peers::{Peers, Switchboard};
 use super::snapshot::{Snapshots, restore};
 use super::{Reporter, Watchdog};
-use crate::dataflow::{Context, Dataflow};
+use crate::dataflow::{Context, Dataflow, Outline};
 use crate::exchange::{Exchange, Parcel, QueueBound};
 use crate::pipeline::contain_panics;
 use crate::protocol::{Activity, Deployment, EdgeId, Failure, Progress, Queue, Stage};
@@ -79,6 +79,8 @@ impl Share {
     ) -> Result<Rc<Share>, Failure> {
         let Deployment { index, routes, epoch, next_epoch, .. } = *deployment;
         let context = Context::new(environment, index, routes.workers());
+        context.cluster_version.set(Outline::version_of(&deployment.parts));
+        context.first_epoch.set(next_epoch);
         context.show_operators_to(watchdog);
         let dataflow = job.instantiate(&context)?;
         if let Some(part) = dataflow.outline.parts().symmetric_difference(&deployment.parts).next() {

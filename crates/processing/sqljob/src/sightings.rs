@@ -1,0 +1,204 @@
+//! What the job has seen of the order of a topic in Apache Kafka, whose timestamps prove nothing.
+//!
+//! Once all workers have read an epoch's records, the job asks where the partitions end. Whatever lies beyond was appended
+//! later than those records. So each record came after the end of one epoch, and before the end of that which read it.
+//! Both are kept for as long as the record is, so that a source which reads it again finds the same order.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::Shared;
+use weir::log::Record;
+use weir::{Environment, Key, Partitions, Stream};
+use weir_engine::{BatchOperator, BatchOutput, Maps};
+use weir_runtime::Task;
+use weir_views::Position;
+
+use crate::graph::Graph;
+use crate::order::Placed;
+use crate::source::{About, Row, rows_in, send};
+
+/// The partitions are shared out among so many keys, so at most so many workers ask.
+const GROUPS: u32 = 16;
+/// A barrier waits this long for the answer, so that a committed epoch comes before all that is sent afterwards.
+const PATIENCE: Duration = Duration::from_secs(2);
+const ENTRIES_AT_ONCE: usize = 256;
+
+/// Entries that lead from a number to an epoch.
+#[derive(Clone, Copy)]
+enum Series {
+    /// From the last offset that an epoch was the first to read in this partition.
+    Read(u32),
+    /// From where this partition ended, to the last epoch after which it did.
+    End(u32),
+    /// The same for the number of partitions.
+    Count,
+}
+
+/// Where each partition began and ended, at some time after the end of `epoch`.
+#[derive(Clone)]
+struct Sighting {
+    epoch: i64,
+    beginnings: BTreeMap<u32, i64>,
+    ends: BTreeMap<u32, i64>,
+}
+
+pub(crate) fn place(graph: &Graph<'_>, part: usize, topic: &str, rows: Stream<Row>) -> Stream<Placed> {
+    let (environment, name) = (graph.pipeline.environment().clone(), format!("order of {topic}"));
+    let groups = Vec::from_iter((0..GROUPS).map(|group| group.token(&environment.meta.tokenizer())));
+    let parcels = send(
+        graph,
+        rows,
+        &format!("rows of {topic}"),
+        |row, tokenizer| (row.about.partition % GROUPS).token(tokenizer),
+        groups,
+    );
+    parcels.process_batches(&graph.label(part), |setup| Sightings {
+        epochs: setup.minor_maps(&name),
+        epoch: graph.pipeline.first_epoch().0 as i64,
+        environment,
+        topic: topic.to_owned(),
+        in_hand: BTreeMap::new(),
+        newly_read: BTreeMap::new(),
+        has_to_ask: true,
+        asking: None,
+    })
+}
+
+struct Sightings {
+    /// By group.
+    epochs: Maps<u32>,
+    epoch: i64,
+    environment: Environment,
+    topic: String,
+    /// For each partition, the stretch that was last looked up in this epoch, and the epochs that it came after and before.
+    in_hand: BTreeMap<u32, (Range<i64>, i64, i64)>,
+    /// The last offset of each partition that this epoch is the first to read.
+    newly_read: BTreeMap<u32, i64>,
+    /// Whether any worker may have read a record since the last question.
+    has_to_ask: bool,
+    asking: Option<Shared<Task<Option<Sighting>>>>,
+}
+
+impl BatchOperator for Sightings {
+    type Input = Bytes;
+    type Output = Placed;
+
+    fn process(&mut self, parcels: Vec<Bytes>, output: &BatchOutput<Placed>) -> Result<()> {
+        self.has_to_ask |= !parcels.is_empty();
+        for parcel in parcels.iter().filter(|parcel| !parcel.is_empty()) {
+            let rows = rows_in(parcel).into_iter().map(|(_, (_, row))| row);
+            output.emit(rows.map(|row| self.position(row.about).map(|it| (row, it))).collect::<Result<_>>()?);
+        }
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, output: &BatchOutput<Placed>) -> Result<()> {
+        for (partition, offset) in std::mem::take(&mut self.newly_read) {
+            self.set(partition % GROUPS, Series::Read(partition), offset, self.epoch)?;
+        }
+        self.note_answer()?;
+        let owns_any = (0..GROUPS).any(|group| self.epochs.owns(&group));
+        if owns_any && self.asking.is_none() && std::mem::take(&mut self.has_to_ask) {
+            let (host, asking) = (self.environment.host.clone(), self.ask().shared());
+            self.asking = Some(asking.clone());
+            output.wait(async move { drop(host.timeout(PATIENCE, asking).await) });
+            self.note_answer()?;
+        }
+        self.in_hand.clear();
+        self.epoch += 1;
+        Ok(())
+    }
+}
+
+impl Sightings {
+    fn position(&mut self, About { partition, offset, .. }: About) -> Result<Position> {
+        if !self.in_hand.get(&partition).is_some_and(|(stretch, ..)| stretch.contains(&offset)) {
+            let stretch = self.stretch_from(partition, offset)?;
+            self.in_hand.insert(partition, stretch);
+        }
+        let (_, after, before) = self.in_hand[&partition];
+        if before == self.epoch {
+            self.newly_read.insert(partition, offset);
+        }
+        Ok(Position { partition, offset, after, before, stamp: None })
+    }
+
+    fn stretch_from(&mut self, partition: u32, offset: i64) -> Result<(Range<i64>, i64, i64)> {
+        let (group, ends) = (partition % GROUPS, Series::End(partition));
+        let lacked_it = match self.find(group, ends, 0..offset + 1, true)? {
+            None => self.find(group, Series::Count, 0..i64::from(partition) + 1, true)?,
+            found => found,
+        };
+        let next_end = self.find(group, ends, offset + 1..i64::MAX, false)?.map_or(i64::MAX, |(end, _)| end);
+        let read = self.find(group, Series::Read(partition), offset..i64::MAX, false)?;
+        let (read_end, before) = read.map_or((i64::MAX, self.epoch), |(last, epoch)| (last + 1, epoch));
+        Ok((offset..next_end.min(read_end), lacked_it.map_or(0, |(_, epoch)| epoch), before))
+    }
+
+    fn ask(&self) -> Task<Option<Sighting>> {
+        let (topic, epoch) = (weir::log::locate(&self.environment, &self.topic, |_: Record<'_>| ()), self.epoch);
+        // Its reader reports a topic that cannot be reached.
+        self.environment.host.spawn(async move {
+            let known = BTreeMap::new();
+            let (beginnings, ends) = futures::try_join!(topic.earliest(), topic.ends(&known)).ok()?;
+            Some(Sighting { epoch, beginnings, ends })
+        })
+    }
+
+    fn note_answer(&mut self) -> Result<()> {
+        let Some(answer) = self.asking.clone().and_then(FutureExt::now_or_never) else { return Ok(()) };
+        self.asking = None;
+        self.has_to_ask |= answer.is_none();
+        let Some(Sighting { epoch, beginnings, ends }) = answer else { return Ok(()) };
+        for group in Vec::from_iter((0..GROUPS).filter(|group| self.epochs.owns(group))) {
+            self.set(group, Series::Count, ends.len() as i64, epoch)?;
+            for (&partition, &end) in ends.iter().filter(|(partition, _)| *partition % GROUPS == group) {
+                self.set(group, Series::End(partition), end, epoch)?;
+                self.forget_before(partition, beginnings.get(&partition).copied().unwrap_or(0))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Forgets some of what concerns only records before `offset`, and more than an epoch adds.
+    fn forget_before(&mut self, partition: u32, offset: i64) -> Result<()> {
+        let group = partition % GROUPS;
+        let Some((end, _)) = self.find(group, Series::End(partition), 0..offset + 1, true)? else { return Ok(()) };
+        for series in [Series::Read(partition), Series::End(partition)].into_iter().filter(|_| end > 0) {
+            let (from, to) = (series.name(0), series.name(end));
+            for (name, _) in self.epochs.scan(&group, (Included(&from), Excluded(&to)), false, ENTRIES_AT_ONCE) {
+                self.epochs.set(&group, &name, None);
+            }
+        }
+        Ok(())
+    }
+
+    fn set(&mut self, group: u32, series: Series, number: i64, epoch: i64) -> Result<()> {
+        self.epochs.set(&group, &series.name(number), Some(&postcard::to_stdvec(&(number, epoch))?));
+        Ok(())
+    }
+
+    /// The first of `numbers` that has an entry, or the last, and its epoch.
+    fn find(&mut self, group: u32, series: Series, numbers: Range<i64>, last: bool) -> Result<Option<(i64, i64)>> {
+        let (from, to) = (series.name(numbers.start), series.name(numbers.end));
+        let entry = self.epochs.scan(&group, (Included(&from), Excluded(&to)), last, 1).pop();
+        Ok(entry.map(|(_, value)| postcard::from_bytes(&value)).transpose()?)
+    }
+}
+
+impl Series {
+    fn name(self, number: i64) -> Vec<u8> {
+        let (kind, partition) = match self {
+            Series::Read(partition) => (0, partition),
+            Series::End(partition) => (1, partition),
+            Series::Count => (2, 0),
+        };
+        [&[kind][..], &partition.to_be_bytes(), &number.to_be_bytes()].concat()
+    }
+}

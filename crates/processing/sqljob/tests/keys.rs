@@ -1,0 +1,142 @@
+//! The records of one primary key lie in several partitions.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_simulator::{PlantedBug, Simulation, check_seeds};
+use weir_sqljob::Order;
+
+use crate::trial::{Record, Trial, plan, settings};
+
+const CUSTOMERS: u64 = 12;
+
+fn prices(more_columns: &str) -> String {
+    format!(
+        "CREATE SOURCE plans (customer BIGINT PRIMARY KEY, price BIGINT {more_columns}) WITH (topic = 'plans');
+        CREATE MATERIALIZED VIEW prices AS SELECT customer, price FROM plans"
+    )
+}
+
+/// A deletion has to name its row. Any other record goes wherever `key` leads.
+fn record(key: u64, customer: u64, price: Option<u64>) -> Record {
+    match price {
+        Some(price) => (key.to_string(), Some(format!(r#"{{"customer":{customer},"price":{price}}}"#))),
+        None => (format!(r#"{{"customer":{customer}}}"#), None),
+    }
+}
+
+struct Story {
+    trial: Trial,
+    latest: BTreeMap<u64, Option<u64>>,
+}
+
+impl Story {
+    async fn start(simulation: &Simulation, order: Option<Order>) -> Story {
+        let (statements, job) = plan(&prices(""), &[]);
+        Story { trial: Trial::running(simulation, settings(), statements, job, order).await, latest: BTreeMap::new() }
+    }
+
+    /// Changes or deletes this share of the rows, and returns once that is acknowledged.
+    async fn change(&mut self, share: f64) {
+        let (simulation, mut records) = (self.trial.cluster.simulation(), Vec::new());
+        for customer in (0..CUSTOMERS).filter(|_| simulation.chance(share)) {
+            let price = simulation.chance(0.7).then(|| simulation.number(0..=999));
+            self.latest.insert(customer, price);
+            records.push(record(simulation.number(0..=99), customer, price));
+        }
+        self.trial.send("plans", records).await;
+    }
+
+    async fn check(&self) {
+        let rows = self.latest.iter().filter_map(|(customer, price)| Some(format!("{customer}|{}", (*price)?)));
+        let mut rows = Vec::from_iter(rows);
+        rows.sort();
+        assert_eq!(self.trial.view("prices").await, Ok(rows), "a row is not the latest");
+    }
+
+    async fn check_replay(&self, more_columns: &str) {
+        self.trial.upgrade(&prices(more_columns)).await.unwrap();
+        self.check().await;
+    }
+}
+
+#[test]
+fn the_later_record_counts_in_a_backlog_and_in_a_replay_whatever_the_clocks_do() {
+    let story = async |simulation: Simulation| {
+        let mut story = Story::start(&simulation, None).await;
+        for jump_ms in [0, -900, 600_000, -3000, -1_200_000, -30_000] {
+            story.trial.rescale(0);
+            story.change(1.0).await;
+            for machine in story.trial.cluster.machines().to_vec() {
+                machine.jump_clock(jump_ms);
+                story.change(0.1).await;
+                story.change(0.2).await;
+            }
+            story.trial.rescale(simulation.number(1..=5) as usize);
+            story.check().await;
+        }
+        story.check_replay(", note TEXT").await;
+    };
+    assert!(check_seeds(0..4, story).reached["log-corrects-stamp"] > 0);
+    for bug in ["last-arrival-of-a-key-wins", "log-orders-by-its-clock"] {
+        PlantedBug::new(bug, "a row is not the latest").assert_caught(0..4, story);
+    }
+}
+
+#[test]
+fn without_stamps_the_order_that_the_job_has_seen_holds_through_crashes_and_in_a_replay() {
+    check_seeds(0..4, async |simulation| {
+        let mut story = Story::start(&simulation, Some(Order::Sightings)).await;
+        for round in 0..12 {
+            story.trial.rescale(simulation.pick(&[0, 5]));
+            story.change(0.5).await;
+            story.trial.rescale(simulation.number(1..=5) as usize);
+            story.check().await;
+            if round % 5 == 4 {
+                story.trial.cluster.crash_a_machine();
+                story.check_replay(&format!(", note_{round} TEXT")).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_key_whose_order_nobody_has_seen_fails_its_views_until_it_is_sent_again() {
+    check_seeds(0..2, async |simulation| {
+        let mut story = Story::start(&simulation, Some(Order::Sightings)).await;
+        story.trial.rescale(0);
+        story.change(1.0).await;
+        story.change(1.0).await;
+        for workers in [5, 2] {
+            story.trial.rescale(workers);
+            let error = story.trial.view("prices").await.unwrap_err();
+            assert!(error.message.contains("\"plans\" has two records of one primary key, at offset"), "{error}");
+        }
+        story.change(1.0).await;
+        story.check().await;
+
+        story.trial.send("plans", (0..9).map(|key| record(key, 1, Some(5)))).await;
+        story.latest.insert(1, Some(5));
+        story.check().await;
+        story.check_replay(", note TEXT").await;
+    });
+}
+
+#[test]
+fn rows_and_records_of_cluster_version_1_give_way_to_later_ones() {
+    check_seeds(0..2, async |simulation| {
+        let mut story = Story::start(&simulation, Some(Order::Arrival)).await;
+        for _ in 0..3 {
+            story.change(0.8).await;
+            story.check().await;
+            story.trial.cluster.machines().iter().for_each(|machine| machine.jump_clock(-60_000));
+            simulation.sleep(Duration::from_secs(21)).await;
+        }
+        story.trial.order.set(None);
+        story.check_replay("").await;
+        story.change(0.3).await;
+        story.change(0.3).await;
+        story.check().await;
+        story.check_replay(", note TEXT").await;
+    });
+}
