@@ -93,14 +93,16 @@ impl Planner<'_> {
         } else if statement.has(1, "sink") {
             return self.sink(statement);
         }
-        match statement.parse()? {
-            ast::Statement::CreateTable(table) if statement.has(1, "source") => self.source(&table),
-            ast::Statement::CreateView(view) => self.view(&view),
+        let parsed = statement.parse()?;
+        let wording = statement.wording(&parsed);
+        match parsed {
+            ast::Statement::CreateTable(table) if statement.has(1, "source") => self.source(&table, &wording),
+            ast::Statement::CreateView(view) => self.view(&view, &wording),
             _ => Err(unknown_statement()),
         }
     }
 
-    fn view(&mut self, view: &CreateView) -> Result<()> {
+    fn view(&mut self, view: &CreateView, wording: &str) -> Result<()> {
         let is_plain = !(view.or_replace || view.or_alter || view.temporary || view.if_not_exists);
         if !is_plain || view.options != CreateTableOptions::None {
             return Err(unknown_statement());
@@ -117,7 +119,7 @@ impl Planner<'_> {
         names.iter_mut().zip(&view.columns).for_each(|(name, column)| *name = folded(&column.name));
         let node = self.query(&plan)?;
         let kind = if view.materialized { RelationKind::MaterializedView } else { RelationKind::View };
-        self.declare(&view.to_string(), &names, kind, node)
+        self.declare(wording, &names, kind, node)
     }
 
     fn bind(&self, query: &ast::Query) -> Result<Bound> {

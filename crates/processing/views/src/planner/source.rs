@@ -23,7 +23,7 @@ const MOST_COLUMNS: usize = 1600;
 const FORM_OF_SOURCE: &str = "cannot read this source. Write CREATE SOURCE name (column TYPE, …) WITH (topic = 'NAME')";
 
 impl Planner<'_> {
-    pub(super) fn source(&mut self, table: &CreateTable) -> Result<()> {
+    pub(super) fn source(&mut self, table: &CreateTable, wording: &str) -> Result<()> {
         self.begin(&table.name)?;
         let plain = CreateTableBuilder::new(table.name.clone()).columns(table.columns.clone());
         let plain = plain.constraints(table.constraints.clone()).table_options(table.table_options.clone()).build();
@@ -63,7 +63,7 @@ impl Planner<'_> {
         if !key.is_empty() {
             node = self.graph.add(Operator::Latest(key.clone()), &[node], types)?;
         }
-        self.declare(&table.to_string(), &names, RelationKind::Source { topic, key }, node)
+        self.declare(wording, &names, RelationKind::Source { topic, key }, node)
     }
 
     pub(super) fn sink(&mut self, statement: &Statement) -> Result<()> {

@@ -84,6 +84,23 @@ impl Statement<'_> {
         weir_dialect::parse(&text)?.pop().ok_or_else(|| SqlState::SYNTAX.error("syntax error: this is no statement"))
     }
 
+    /// A text that no statement with another meaning has. Its hash is stored.
+    ///
+    /// That is the statement as it prints, if it reads back from there. But the printer drops quotes inside texts and names,
+    /// and plans of 0.2.0 have the hashes of such prints. So one with quotes or backslashes in those is taken as written.
+    pub fn wording(&self, parsed: &ast::Statement) -> String {
+        let may_be_misprinted = |it: &TokenWithSpan| {
+            let text = it.token.to_string();
+            text.contains('\\') || text.matches(['\'', '"']).count() > 2
+        };
+        let printed = parsed.to_string();
+        let reads_back = || weir_dialect::parse(&printed).is_ok_and(|again| again == std::slice::from_ref(parsed));
+        if !self.tokens.iter().any(may_be_misprinted) && reads_back() {
+            return printed;
+        }
+        format!("written: {}", self.between(self.tokens[0].span.start, self.tokens[self.tokens.len() - 1].span.end))
+    }
+
     fn between(&self, start: Location, end: Location) -> String {
         let part = |number: u64| {
             let line = self.lines.get(number as usize - 1).copied().unwrap_or_default().chars();

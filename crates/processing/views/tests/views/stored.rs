@@ -111,3 +111,18 @@ fn explaining_names_each_key_and_the_state_that_grows_without_bound() {
     assert!(Plan::new(keyed).unwrap().explain().ends_with("No state grows without bound.\n"));
     assert!(Plan::new(&keyed.replace("PRIMARY KEY", "")).unwrap().explain().contains("grows with every record of s"));
 }
+
+#[test]
+fn statements_that_print_alike_are_not_taken_for_the_same() {
+    let job = |value| {
+        let source = r#"CREATE SOURCE s ("a""b" INT, "a""""b" INT) WITH (topic = 's')"#;
+        format!("{source}; CREATE MATERIALIZED VIEW v AS SELECT {value} AS c FROM s")
+    };
+    for (one, other) in [("''''", "''''''"), (r#""a""b""#, r#""a""""b""#), (r"'\'''", r"'\'''''")] {
+        for (old, new) in [(one, other), (other, one)] {
+            let plan = Plan::new(&job(old)).unwrap();
+            assert_eq!(changed(&plan, &Plan::after(&plan, &job(new)).unwrap()), "v", "{old} to {new}");
+            assert_eq!(changed(&plan, &Plan::after(&plan, &job(old)).unwrap()), "");
+        }
+    }
+}
