@@ -5,7 +5,7 @@
 
 use weir_dialect::Formula;
 
-use crate::operators::{Aggregate, Join, Numbering, Operator};
+use crate::operators::{Aggregate, Function, Join, Numbering, Operator};
 use crate::plan::Node;
 
 /// Views that join views with themselves double the rules each time. Beyond this, all are forgotten.
@@ -16,9 +16,19 @@ pub(super) struct Facts {
     /// It never takes a row back, so those after it need not keep what only a deletion would bring to light.
     pub only_adds: bool,
     columns: Vec<usize>,
+    origins: Vec<Origin>,
     identity: usize,
     variables: usize,
     rules: Vec<(Vec<usize>, Vec<usize>)>,
+}
+
+/// Where a column's value comes from. A key prefers the first of these.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Origin {
+    Row,
+    /// An aggregate that may be how a group shows its key, as one of `numeric`s does.
+    Group,
+    Aggregate,
 }
 
 impl Facts {
@@ -52,15 +62,22 @@ impl Facts {
             }
         };
         let only_adds = keeps_adding && node.inputs.iter().all(|&input| known[input].only_adds);
-        Self { only_adds, ..if facts.rules.len() > MOST_RULES { unknown() } else { facts } }
+        Self {
+            only_adds,
+            origins: origins_of(node, &facts, known),
+            ..if facts.rules.len() > MOST_RULES { unknown() } else { facts }
+        }
     }
 
-    /// Columns that tell the rows apart, and of which none can be left out. It prefers early ones.
+    /// Columns that tell the rows apart, and of which none can be left out. It avoids aggregates, and prefers
+    /// early ones.
     pub fn key(&self) -> Option<Vec<usize>> {
         let is_key =
             |key: &Vec<usize>| self.implies(&Vec::from_iter(key.iter().map(|&it| self.columns[it])), self.identity);
         let mut key = Some(Vec::from_iter(0..self.columns.len())).filter(is_key)?;
-        for column in (0..self.columns.len()).rev() {
+        let mut best_first = key.clone();
+        best_first.sort_by_key(|&column| self.origins[column]);
+        for column in best_first.into_iter().rev() {
             key = Some(Vec::from_iter(key.iter().copied().filter(|it| *it != column))).filter(is_key).unwrap_or(key);
         }
         Some(key)
@@ -72,6 +89,7 @@ impl Facts {
             only_adds: false,
             rules: vec![(vec![identity], columns.clone())],
             columns,
+            origins: Vec::new(),
             identity,
             variables: width + 1,
         }
@@ -116,6 +134,11 @@ impl Facts {
     /// The input's variables become those of one row of each group, so its rules still hold.
     fn grouped(mut self, aggregate: &Aggregate) -> Self {
         let (keys, arguments) = (self.variables_of(aggregate.keys()), self.variables_of(aggregate.arguments()));
+        let origins = aggregate.calls.iter().zip(&arguments).map(|(call, &argument)| {
+            let gives_key = keys.iter().any(|&key| self.rules.contains(&(vec![argument], vec![key])));
+            if gives_key && call.function == Function::Least { Origin::Group } else { Origin::Aggregate }
+        });
+        self.origins = keys.iter().map(|_| Origin::Row).chain(origins).collect();
         let fixed_by = |argument| Vec::from_iter(keys.iter().copied().filter(|&key| self.implies(&[argument], key)));
         let fixed = Vec::from_iter(arguments.into_iter().map(fixed_by));
         self.identity = self.follows_from(keys.clone());
@@ -158,5 +181,15 @@ impl Facts {
                 return is_known[wanted];
             }
         }
+    }
+}
+
+fn origins_of(node: &Node, facts: &Facts, known: &[Facts]) -> Vec<Origin> {
+    let inputs = Vec::from_iter(node.inputs.iter().flat_map(|&input| known[input].origins.iter().copied()));
+    let of_value = |value: &Formula| value.columns().iter().map(|&column| inputs[column]).max().unwrap_or(Origin::Row);
+    match &*node.operator {
+        Operator::Project(values) => values.iter().map(of_value).collect(),
+        Operator::Aggregate(_) => facts.origins.clone(),
+        _ => inputs.iter().copied().chain(std::iter::repeat(Origin::Row)).take(node.types.len()).collect(),
     }
 }

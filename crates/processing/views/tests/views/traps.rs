@@ -204,3 +204,17 @@ fn a_garbled_job_is_planned_or_refused() {
     });
     assert!((1..2000).contains(&planned.count()));
 }
+
+#[test]
+fn a_views_key_is_its_group_even_if_an_aggregate_comes_first_and_tells_the_rows_apart() {
+    for query in [
+        "SELECT max(id), customer FROM orders GROUP BY customer",
+        "SELECT min(id), price FROM orders GROUP BY price",
+        "SELECT min(customer), customer / 10 FROM orders GROUP BY 2",
+        "SELECT last, c FROM (SELECT customer AS c, max(id) AS last FROM orders GROUP BY 1) g JOIN orders ON id = last",
+    ] {
+        let source = "CREATE SOURCE orders (id INT PRIMARY KEY, customer INT, price NUMERIC) WITH (topic = 'orders')";
+        let plan = Plan::new(&format!("{source}; CREATE MATERIALIZED VIEW v AS {query}")).unwrap();
+        assert_eq!(plan.relations[1].key, Some(vec![1]), "{query}");
+    }
+}
