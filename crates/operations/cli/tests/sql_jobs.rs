@@ -189,3 +189,28 @@ fn a_topic_of_apache_kafka_that_grew_keeps_its_latest_rows_when_it_is_read_again
     succeed(&dir, "upgrade --dir data --job job.sql");
     assert_eq!(shell.run(prices), "20|900\n");
 }
+
+#[test]
+fn a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut shell = Shell::start(dir.path(), dir.path(), &dir.path().join("data"));
+    let mut run = |commands: &str| shell.run(&format!("{commands}\n")).trim().to_owned();
+    let write = |query: &str| {
+        let others = "CREATE SOURCE s (a INT, b INT) WITH (topic = 's'); CREATE MATERIALIZED VIEW w AS SELECT * FROM s";
+        fs::write(dir.path().join("job.sql"), format!("{others}; CREATE MATERIALIZED VIEW v AS {query}")).unwrap();
+    };
+    write("SELECT a, b FROM s");
+    succeed(&dir, "up --dir data --job job.sql --machines 1 --interval 500ms");
+    run(&format!(r#"{HELPERS}connect; echo '1|{{"a": 1, "b": 2}}' | send s; wait_for 1"#));
+    for (query, rows) in [("SELECT a AS b, b AS a FROM s", "2|1"), ("SELECT a, b FROM s WHERE a > 1", "")] {
+        let follow = |view: &str, after: &str| format!("ask 'SELECT a, b FROM {view}_changes WHERE epoch > {after}'");
+        let seen = run("ask 'SELECT max(epoch) FROM epochs'");
+        assert_eq!(run(&follow("v", &seen)), "");
+        write(query);
+        succeed(&dir, "upgrade --dir data --job job.sql");
+        assert_eq!(run("caught_up 'SELECT a, b FROM v'"), rows);
+        let answer = run(&follow("v", &seen));
+        assert!(answer.contains("an upgrade changed this view"), "{query}: {answer}");
+        assert_eq!([run(&follow("v", "0")), run(&follow("w", &seen))], [rows, ""]);
+    }
+}

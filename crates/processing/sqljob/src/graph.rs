@@ -11,6 +11,7 @@ use weir_views::{Plan, Role};
 use crate::catch_up::CatchUp;
 use crate::health::{self, Failed};
 use crate::job::Output;
+use crate::lineage::Lineage;
 use crate::order::Order;
 use crate::{publish, sink, source, steps, table};
 
@@ -70,7 +71,9 @@ pub(crate) fn lay_out(
     let sent =
         Vec::from_iter(outputs().map(|(part, it)| publish::send(&graph, part, it, branch(&mut streams[it.node]))));
     let views = outputs().filter(|(_, it)| it.topic.is_none()).map(|(part, it)| (part, it.view.clone())).collect();
-    let (health, judged) = health::judge(pipeline, &catch_up, graph.failures.into_stream(), views);
+    // Workers of cluster version 1 have no such state.
+    let lineage = (order != Order::Arrival).then(|| Lineage::new(pipeline));
+    let (health, judged) = health::judge(pipeline, &catch_up, graph.failures.into_stream(), views, lineage);
     let mut judged = Some(judged);
     branch(&mut judged).write_to(ledger.table());
     let topics = (!plan.sinks.is_empty()).then(|| Topics::new(pipeline));

@@ -16,12 +16,13 @@ use weir_catalog::TokenRange;
 use weir_dialect::{SqlError, SqlState};
 use weir_engine::{BatchOperator, BatchOutput, BatchSetup, Maps};
 use weir_runtime::faults::planted;
-use weir_sql::views::{StoredView, directory_schema};
+use weir_sql::views::{StoredView, directory_schema, write_directory};
 use weir_views::{Failure, Failures};
 
 use crate::catch_up::CatchUp;
 use crate::exchange::{Hashed, deliver};
 use crate::graph::Graph;
+use crate::lineage::Lineage;
 
 /// What PostgreSQL says of a materialized view that has not been filled.
 const NOT_READY: SqlState = SqlState::new("55000");
@@ -82,6 +83,7 @@ pub(crate) fn judge(
     catch_up: &Rc<CatchUp>,
     failures: Stream<Failed>,
     views: Vec<(usize, StoredView)>,
+    lineage: Option<Lineage>,
 ) -> (Health, Stream<Directory>) {
     let ((here, workers), health, keying) = (pipeline.share(), Health::default(), catch_up.clone());
     let failures = deliver(failures.map(move |failed| (key_of(&keying, failed.0), failed)));
@@ -96,7 +98,9 @@ pub(crate) fn judge(
         reports: Vec::new(),
         health: health.clone(),
         catch_up: catch_up.clone(),
-        views: Some(views).filter(|_| here == 0),
+        views,
+        lineage,
+        writes_directory: here == 0,
         written: None,
     });
     (health, directory)
@@ -168,8 +172,9 @@ struct Judging {
     reports: Vec<Report>,
     health: Health,
     catch_up: Rc<CatchUp>,
-    /// On the worker that writes the directory.
-    views: Option<Vec<(usize, StoredView)>>,
+    views: Vec<(usize, StoredView)>,
+    lineage: Option<Lineage>,
+    writes_directory: bool,
     written: Option<Directory>,
 }
 
@@ -201,11 +206,15 @@ impl BatchOperator for Judging {
             });
         }
         self.catch_up.end_epoch(is_replaying);
-        if let Some(views) = &mut self.views {
+        let views = &mut self.views;
+        if let Some(lineage) = self.lineage.take() {
+            lineage.trace(views.iter_mut().map(|(_, view)| view));
+        }
+        if self.writes_directory {
             for (part, StoredView { name, problem, .. }) in views.iter_mut() {
                 *problem = problems[*part].as_ref().map(|it| it.state.error(format!("\"{name}\" has no answer: {it}")));
             }
-            let directory = Directory(serde_json::to_string(&Vec::from_iter(views.iter().map(|(_, view)| view)))?);
+            let directory = Directory(write_directory(views.iter().map(|(_, view)| view))?);
             if self.written.replace(directory.clone()).as_ref() != Some(&directory) {
                 output.emit(directory);
             }

@@ -57,13 +57,15 @@ pub(crate) struct Output {
 impl SqlJob {
     /// Plans `statements`, or says what is wrong with them. The job takes over from `previous` as the cluster's `release`.
     pub fn plan(statements: &str, previous: Option<&SqlJob>, release: u64) -> Result<SqlJob> {
-        let plan = match previous {
-            Some(previous) => Plan::after(&Plan::from_bytes(&previous.plan)?, statements)?,
+        let earlier = previous.map(|previous| Plan::from_bytes(&previous.plan)).transpose()?;
+        let plan = match &earlier {
+            Some(earlier) => Plan::after(earlier, statements)?,
             None => Plan::new(statements)?,
         };
         check_shape(&plan)?;
         let (mut names, mut names_made) = (BTreeMap::new(), previous.map_or(0, |it| it.names_made));
-        let outputs = outputs(&plan, |signature| {
+        let outputs = outputs(&plan, |view, signature| {
+            let previous = previous.filter(|_| !earlier.iter().any(|earlier| moves_a_name(view, earlier)));
             let name = previous.and_then(|it| it.names.get(&signature).cloned()).unwrap_or_else(|| {
                 names_made += 1;
                 format!("{HIDDEN}{release}_{names_made}")
@@ -131,7 +133,8 @@ impl SqlJob {
         let has_ledger = pipeline.environment().connections.postgres.is_none();
         assert!(has_ledger, "a job in SQL writes to Weir's own ledger, and cannot have the setting `postgres`");
         let plan = Plan::from_bytes(&self.plan).expect("it has been read before");
-        let outputs = outputs(&plan, |signature| self.names.get(&signature).cloned()).expect("they have been checked");
+        let outputs =
+            outputs(&plan, |_, signature| self.names.get(&signature).cloned()).expect("they have been checked");
         crate::graph::lay_out(pipeline, &Rc::new(plan), &outputs, &self.partial_topics, order);
     }
 }
@@ -155,8 +158,14 @@ fn check_shape(plan: &Plan) -> Result<()> {
     Ok(())
 }
 
+/// Whether a column of `view` has the name that another had in the `earlier` plan. That changes all of its rows.
+fn moves_a_name(view: &Relation, earlier: &Plan) -> bool {
+    let old = earlier.relations.iter().filter(|it| it.name == view.name).flat_map(|it| it.schema.fields());
+    old.enumerate().any(|(place, column)| view.schema.index_of(column.name()).is_ok_and(|now| now != place))
+}
+
 /// Signatures are stored, so their form must not change.
-fn outputs(plan: &Plan, mut name_of: impl FnMut(String) -> Option<String>) -> Result<Vec<Output>> {
+fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, String) -> Option<String>) -> Result<Vec<Output>> {
     let mut outputs = Vec::new();
     for relation in plan.relations.iter().filter(|it| it.kind == RelationKind::MaterializedView) {
         let columns = columns_of(relation).with_context(|| format!("the ledger cannot hold \"{}\"", relation.name))?;
@@ -165,8 +174,8 @@ fn outputs(plan: &Plan, mut name_of: impl FnMut(String) -> Option<String>) -> Re
             let (name, key, id) = (relation.name.clone(), relation.key.clone(), plan.nodes[relation.node].id);
             let fields = topic.as_ref().map(|_| Vec::from_iter(columns.iter().map(|column| &column.name)));
             let signature = serde_json::to_string(&(topic.as_ref().unwrap_or(&name), fields, format!("{id:x}"), &key))?;
-            let table = name_of(signature).context("the job lacks a name")?;
-            let view = StoredView { name, table, columns: columns.clone(), key, problem: None };
+            let table = name_of(relation, signature).context("the job lacks a name")?;
+            let view = StoredView { name, table, columns: columns.clone(), key, problem: None, changed_in: None };
             outputs.push(Output { node: relation.node, view, topic });
         }
     }

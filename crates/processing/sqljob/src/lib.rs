@@ -18,6 +18,7 @@ mod exchange;
 mod graph;
 mod health;
 mod job;
+mod lineage;
 mod order;
 mod publish;
 mod repeats;

@@ -34,6 +34,12 @@ pub async fn read_directory(snapshot: &Snapshot) -> Result<Option<Vec<StoredView
     serde_json::from_slice(views).map_err(|_| ReadError::InvalidScan("a later release of Weir has listed the views"))
 }
 
+/// The text of the [`DIRECTORY`]'s row.
+pub fn write_directory<'a>(views: impl Iterator<Item = &'a StoredView>) -> serde_json::Result<String> {
+    // Serde must not skip the field itself: views also travel to the queries' processes, in a form without names.
+    Ok(serde_json::to_string(&Vec::from_iter(views))?.replace(r#","changed_in":null"#, ""))
+}
+
 /// One materialized view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredView {
@@ -47,6 +53,9 @@ pub struct StoredView {
     pub key: Option<Vec<usize>>,
     /// What reading it gives in place of rows.
     pub problem: Option<SqlError>,
+    /// The epoch in which it took the place of another view of its name.
+    #[serde(default)]
+    pub changed_in: Option<u64>,
 }
 
 /// One column of a [`StoredView`].

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::nullif;
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
-use weir_ledger::{Batch, Piece, Relation, Scan, Snapshot};
+use weir_ledger::{Batch, Epoch, Piece, Relation, Scan, Snapshot};
 
 use super::{columns, read_failed};
 use crate::error::{Result, SqlError, SqlState};
@@ -21,6 +21,7 @@ pub(super) struct ViewRelation {
     /// Which columns of the view tell its rows apart.
     pub key: Vec<usize>,
     pub problem: Option<SqlError>,
+    pub changed_in: Option<Epoch>,
 }
 
 /// Some columns of a [`ViewRelation`].
@@ -69,6 +70,7 @@ impl ViewRelation {
             shown: Shown { schema: Arc::new(Schema::new(fields)), stored: stored_schema.clone(), columns },
             stored,
             problem: view.problem.clone(),
+            changed_in: view.changed_in.map(Epoch),
         }
     }
 }

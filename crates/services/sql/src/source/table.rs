@@ -17,7 +17,8 @@ use super::log::Topic;
 use super::rows::Rows;
 use super::shown::{Shown, ViewRelation};
 use super::{Contents, Lender, Loan, columns, expiry, filters};
-use crate::error::SqlError;
+use crate::error::{SqlError, SqlState};
+use crate::variables::EXPIRED_CHANGES;
 
 /// A table with this before its name is in the schema `log`.
 const TOPIC_PREFIX: &str = "log.";
@@ -62,9 +63,9 @@ impl SchemaProvider for LedgerTables {
         if let Some(topic) = self.topic(name) {
             return Ok(Some(Arc::new(Topic::new(topic, self.loan.clone()))));
         }
-        let (relation, shown, problem) = match (self.view(name), self.relation(name)) {
-            (Some(view), _) => (view.stored, Some(view.shown), view.problem),
-            (None, Some(relation)) => (relation.clone(), None, None),
+        let (relation, shown, problem, changed_in) = match (self.view(name), self.relation(name)) {
+            (Some(view), _) => (view.stored, Some(view.shown), view.problem, view.changed_in),
+            (None, Some(relation)) => (relation.clone(), None, None, None),
             (None, None) => return Ok(None),
         };
         Ok(Some(Arc::new(Table {
@@ -72,6 +73,7 @@ impl SchemaProvider for LedgerTables {
             relation,
             shown,
             problem,
+            changed_in,
             contents: self.contents.clone(),
             loan: self.loan.clone(),
         })))
@@ -81,9 +83,10 @@ impl SchemaProvider for LedgerTables {
 #[derive(Debug)]
 struct Table {
     relation: Relation,
-    /// For a materialized view: how it is shown, and why it has no answer.
+    /// For a materialized view: how it is shown, why it has no answer, and when an upgrade changed it.
     shown: Option<Shown>,
     problem: Option<SqlError>,
+    changed_in: Option<Epoch>,
     contents: Arc<Contents>,
     schema: SchemaRef,
     loan: Loan,
@@ -98,6 +101,25 @@ impl Table {
         let keys = relation.lookup_column.and_then(|column| filters::keys(&condition, &relation.columns[column]));
         let ranges = filters::ranges(&condition, relation);
         Scan { projection: projection.cloned(), epochs, keys, ranges, ..Scan::of(&relation.name) }
+    }
+
+    /// Refuses a reader that goes on from an epoch of the view's predecessor, whose rows nothing deletes.
+    fn check_continuity(&self, conditions: &[Expr], session: &dyn Session) -> Result<(), SqlError> {
+        let Contents { gaps, skips_expired, .. } = &*self.contents;
+        let changed_in = self.changed_in.filter(|_| self.relation.expires() && !skips_expired);
+        let Some((epoch, condition)) = changed_in.zip(conjunction(conditions.iter().cloned())) else { return Ok(()) };
+        let wants_none_through = |last| {
+            filters::epochs(&condition).from > Some(last)
+                || expiry::rules_out(&condition, &EpochGap::outside(gaps, last), session)
+        };
+        if !wants_none_through(Epoch(1)) || wants_none_through(epoch) {
+            return Ok(());
+        }
+        Err(SqlState::EXPIRED.error(format!(
+            "an upgrade changed this view in epoch {}, and its changes do not lead on from the rows that it had before. \
+             Read the view again, and go on from the epoch of that reading. Or SET {EXPIRED_CHANGES} = 'skip'",
+            epoch.0
+        )))
     }
 
     /// The ledger refuses a range of changes that includes an expired epoch. This leaves them out only where it may.
@@ -152,6 +174,7 @@ impl TableProvider for Table {
         _: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         self.problem.clone().map_or(Ok(()), Err)?;
+        self.check_continuity(conditions, session)?;
         let shown = self.shown.as_ref().map(|shown| shown.project(projection)).transpose()?;
         let scan = self.narrowest_scan(shown.as_ref().map(Shown::cells).as_ref().or(projection), conditions, session);
         let schema = datafusion::common::project_schema(&self.schema, projection)?;
