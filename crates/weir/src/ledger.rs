@@ -1,6 +1,6 @@
 //! The ledger as a sink: tables that any PostgreSQL client can read, a whole epoch at a time.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -9,9 +9,12 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use weir_catalog::job::RunningTime;
+use weir_catalog::ledger::CountRuns;
 use weir_engine::{Commit, Destination, Environment, Pipeline, Sink, Skip, Transaction};
 pub use weir_ledger::{ColumnType, Row as Cells, TableSchema};
+use weir_ledger::{DIRECTORY, directory_schema};
 use weir_ledger::{Epoch, EpochDescription, Generation, Offset, Progress, RowBuffer, TransactionId};
+use weir_meta::Meta;
 use weir_postgres::PostgresSink;
 use weir_runtime::faults;
 
@@ -105,6 +108,7 @@ impl Ledger {
                 ledger: weir_ledger::Ledger::new(host.clone(), meta.clone(), store.clone()),
                 buffers: buffers.clone(),
                 spares: Rc::default(),
+                catalog: Some(meta.clone()).into(),
                 batch_transactions: settings.batch_transactions.max(1),
             }),
         };
@@ -190,6 +194,8 @@ struct Tables {
     /// The last epoch's buffers, emptied. Growing new ones costs more than filling them does.
     spares: Buffers,
     batch_transactions: usize,
+    /// Until its first transaction.
+    catalog: Cell<Option<Meta>>,
 }
 
 impl Tables {
@@ -208,8 +214,15 @@ impl Sink for Tables {
         }
         std::mem::swap(&mut *buffers, &mut written);
         let (ledger, buffers, spares) = (self.ledger.clone(), self.buffers.clone(), self.spares.clone());
+        let has_views = written.iter().any(|table| table.schema().name == DIRECTORY);
+        let catalog = self.catalog.take().filter(|_| transaction.writer == 0 && !has_views);
         Box::pin(async move {
+            let own_tables = written.len();
+            if let Some(catalog) = catalog {
+                written.extend(drop_former_views(&catalog).await?);
+            }
             ledger.prepare(identify(&transaction), &written).await?;
+            written.truncate(own_tables);
             for (written, open) in written.iter_mut().zip(buffers.borrow_mut().iter_mut()) {
                 written.recycle();
                 // A table whose rows all come at the barrier then needs only one large buffer.
@@ -293,6 +306,16 @@ impl Sink for Tables {
     async fn skip(&self, Skip { generation, after, through }: Skip) -> anyhow::Result<()> {
         Ok(self.ledger.skip(generation, after, through).await?)
     }
+}
+
+/// The row that takes away the views of an earlier job in SQL, if there was one. They would hide tables of their names.
+async fn drop_former_views(catalog: &Meta) -> anyhow::Result<Option<RowBuffer>> {
+    if !catalog.query(CountRuns).await.contains_key(DIRECTORY) {
+        return Ok(None);
+    }
+    let mut directory = RowBuffer::new(directory_schema());
+    directory.upsert().integer(0).text("[]").finish()?;
+    Ok(Some(directory))
 }
 
 pub(crate) fn identify(&Transaction { generation, epoch, writer }: &Transaction) -> TransactionId {

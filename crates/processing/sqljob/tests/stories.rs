@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
 use weir_catalog::log::Retention;
 use weir_engine::stored::change_settings;
 use weir_kafka::{Position, TopicPartition};
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
+use weir_sql::views::read_directory;
 
+use crate::judge::covered;
 use crate::trial::{Record, Trial, settings, view};
 
 const USAGE: &str = "
@@ -241,4 +244,35 @@ fn a_view_that_catches_up_over_many_epochs_and_crashes_keeps_the_log_and_appears
     };
     assert!(check_seeds(0..2, story).reached["replay-is-resumed"] > 0);
     PlantedBug::new("replay-holds-nothing", "in vain").assert_caught(0..1, story);
+}
+
+#[test]
+fn a_job_in_rust_that_takes_over_leaves_no_views_but_in_earlier_epochs() {
+    check_seeds(0..1, async |simulation| {
+        let trial = Trial::start(&simulation, settings(), USAGE).await;
+        trial.send("events", [event(1)]).await;
+        let last = trial.settle().await;
+        let job = |pipeline: &weir::Pipeline| {
+            let offsets = weir::log::read(pipeline, "others", |record| Usage(record.offset));
+            offsets.write_to(Ledger::new(pipeline).table());
+        };
+        trial.cluster.upgrade(job, &[weir::ask::Changes::ANY_PART]).await.unwrap();
+        let has_taken_over = async || covered(&trial.snapshot().await).await.keys().any(|(topic, _)| topic == "others");
+        trial.until("the new job commits", has_taken_over).await;
+        let newest = trial.snapshot().await;
+        assert_eq!(read_directory(&newest).await.unwrap(), Some(Vec::new()));
+        assert_eq!(view(&newest.as_of(last).unwrap(), "usage").await.unwrap(), ["1|6"]);
+    });
+}
+
+struct Usage(i64);
+
+impl Row for Usage {
+    fn schema() -> TableSchema {
+        TableSchema::new("usage").column("units", ColumnType::BigInt)
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.integer(self.0);
+    }
 }

@@ -10,6 +10,7 @@
 //! them in a timeout, and take it to mean that the outcome is unknown.
 
 mod column;
+mod directory;
 mod error;
 mod file;
 mod maintenance;
@@ -18,6 +19,7 @@ mod read;
 mod write;
 
 pub use column::{Batch, Column, Strings, Value, Values};
+pub use directory::{DIRECTORY, directory_schema};
 pub use error::{ReadError, RowError};
 pub use file::show_formats;
 pub use maintenance::{Offload, Settings, maintain};

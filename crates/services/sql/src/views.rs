@@ -10,19 +10,13 @@ use datafusion::arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 use weir_dialect::{Result, SqlError, Type, from_text, to_text};
 use weir_ledger::{ColumnType, ReadError, Scan, Snapshot, TableSchema, Value};
+pub use weir_ledger::{DIRECTORY, directory_schema};
 
 use crate::source::columns::data_type;
 pub use crate::source::shown::read_view;
 
 /// Begins the names of the hidden tables.
 pub const HIDDEN: &str = "weir_sql_";
-/// It has one row, with all [`StoredView`]s as JSON.
-pub const DIRECTORY: &str = "weir_sql_views";
-
-/// That of the [`DIRECTORY`].
-pub fn directory_schema() -> TableSchema {
-    TableSchema::new(DIRECTORY).key("zero", ColumnType::BigInt).column("views", ColumnType::Text)
-}
 
 /// The views of the epoch that `snapshot` shows. `None` unless the cluster has ever run a job in SQL.
 pub async fn read_directory(snapshot: &Snapshot) -> Result<Option<Vec<StoredView>>, ReadError> {
