@@ -65,6 +65,9 @@ impl Inputs {
     /// The log also goes on refusing what it has refused for earlier programs.
     pub async fn declare(&self) {
         let Some(own) = self.declaration.borrow().clone() else { return };
+        if self.needs_order {
+            self.meta.execute(weir_catalog::log::KeepOrder).await;
+        }
         let guarded = own.keeping_guards_of(&self.meta.query(Survey).await.0.rules);
         let is_final = guarded.topics == own.topics;
         self.meta.execute(guarded).await;
@@ -75,9 +78,6 @@ impl Inputs {
     pub async fn lift_former_guards(&self) {
         let declaration = self.declaration.borrow().clone();
         if let Some(declaration) = declaration {
-            if self.needs_order {
-                self.meta.execute(weir_catalog::log::KeepOrder).await;
-            }
             self.meta.execute(declaration).await;
             self.declaration.take();
         }
