@@ -1,11 +1,13 @@
 //! Makes a value of its cells. Each step mirrors one of the serializer.
 
+use std::any::type_name;
+
 use serde::de::value::SeqDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
 
 use crate::layout::Place;
 use crate::serializer::{BYTE_LIST_ARM, BYTE_LIST_TAG};
-use crate::{Error, join_wide, narrow};
+use crate::{Error, StackLimit, join_wide, narrow};
 
 type Result<T> = std::result::Result<T, Error>;
 
@@ -13,7 +15,14 @@ type Result<T> = std::result::Result<T, Error>;
 pub(crate) trait Source {
     fn cell(&mut self) -> Result<i64>;
 
-    fn bytes(&mut self) -> Result<&[u8]>;
+    /// The bytes whose `length` was the last cell.
+    fn text(&mut self, length: i64) -> Result<&[u8]>;
+
+    #[inline(always)]
+    fn bytes(&mut self) -> Result<&[u8]> {
+        let length = self.cell()?;
+        self.text(length)
+    }
 
     /// Goes on in the chain of `arm`, whose tag was the last cell. Gives the place to come back to.
     fn enter(&mut self, arm: u32) -> Result<Place>;
@@ -25,6 +34,18 @@ pub(crate) trait Source {
 
     /// No list can be longer.
     fn most_items(&self) -> usize;
+
+    /// `None` if it has no arms, and so no value within another of its type.
+    #[inline(always)]
+    fn stack(&mut self) -> Option<&mut StackLimit> {
+        None
+    }
+
+    /// Whether the last cell was the length of bytes, though a list of the type with this name is read.
+    #[inline(always)]
+    fn is_list_in_one_piece(&mut self, _length: i64, _list: &str) -> bool {
+        false
+    }
 
     #[inline(always)]
     fn end_item(&mut self, start: Place) -> Result<()> {
@@ -42,7 +63,10 @@ impl<S: Source> Joiner<'_, S> {
     #[inline(always)]
     fn within<T>(self, arm: u32, read: impl FnOnce(Joiner<'_, S>) -> Result<T>) -> Result<T> {
         let fork = self.0.enter(arm)?;
-        let value = read(Joiner(self.0));
+        let value = match self.0.stack().filter(|limit| limit.is_reached()).copied() {
+            Some(limit) => in_new_stack(self.0, limit, read),
+            None => read(Joiner(self.0)),
+        };
         self.0.go_to(fork);
         value
     }
@@ -58,10 +82,24 @@ impl<S: Source> Joiner<'_, S> {
 
     #[cold]
     fn byte_list<'de, V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        self.within(BYTE_LIST_ARM, |Joiner(source)| {
-            SeqDeserializer::new(source.bytes()?.iter().copied()).deserialize_seq(visitor)
-        })
+        self.within(BYTE_LIST_ARM, |Joiner(source)| visit_each(source.bytes()?, visitor))
     }
+}
+
+#[cold]
+fn in_new_stack<S: Source, T>(source: &mut S, outer: StackLimit, read: impl FnOnce(Joiner<'_, S>) -> T) -> T {
+    let set_limit = |source: &mut S, limit| source.stack().into_iter().for_each(|stack| *stack = limit);
+    StackLimit::in_new_stack(|inner| {
+        set_limit(source, inner);
+        let value = read(Joiner(source));
+        set_limit(source, outer);
+        value
+    })
+}
+
+#[cold]
+fn visit_each<'de, V: Visitor<'de>>(bytes: &[u8], visitor: V) -> Result<V::Value> {
+    SeqDeserializer::new(bytes.iter().copied()).deserialize_seq(visitor)
 }
 
 #[inline(always)]
@@ -120,6 +158,9 @@ impl<'de, S: Source> Deserializer<'de> for Joiner<'_, S> {
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         match self.0.cell()? {
             BYTE_LIST_TAG => self.byte_list(visitor),
+            length if self.0.is_list_in_one_piece(length, type_name::<V::Value>()) => {
+                visit_each(self.0.text(length)?, visitor)
+            }
             length => self.items(length, |items| visitor.visit_seq(items)),
         }
     }

@@ -53,6 +53,11 @@ impl Layout {
         known.map(|known| known.1).unwrap_or_else(|| self.add_arm(fork.into(), arm))
     }
 
+    /// Whether any arm has been taken after the column `fork`.
+    pub fn has_arms(&self, fork: Place) -> bool {
+        self.arms.get(usize::from(fork)).is_some_and(|arms| !arms.is_empty())
+    }
+
     #[cold]
     fn link(&mut self, place: Place) -> Place {
         self.newest = self.newest.saturating_add(1);

@@ -26,6 +26,7 @@ mod packer;
 mod plan;
 mod prefetch;
 mod serializer;
+mod stack;
 #[cfg(test)]
 mod tests;
 mod unpacker;
@@ -40,6 +41,7 @@ pub use self::integers::{pack, unpack, unpack_part};
 pub use self::multiples::Multiples;
 pub use self::packer::Packer;
 pub use self::prefetch::{prefetch, prefetch_growth};
+pub use self::stack::StackLimit;
 pub use self::unpacker::Unpacker;
 pub use self::varint::{put_signed, put_varint, take_signed, take_varint};
 
@@ -56,7 +58,7 @@ pub fn unpack_values<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Vec<T>, E
     unpacker.take_into(&mut values, count).map(|()| values)
 }
 
-/// Why values cannot be packed or unpacked. It has no text of its own, so that results stay in registers.
+/// Why values cannot be written or read. It has no text of its own, so that results stay in registers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 // As a single byte, it would make the compiler move the value that it overlaps in odd pieces, by way of the stack.
 #[repr(u64)]
@@ -70,6 +72,9 @@ pub enum Error {
     /// The type needs names, tags or lengths that this format does not have.
     #[error("serde's `flatten`, `untagged`, `tag` and `skip_serializing_if` are not supported")]
     Unsupported,
+    /// Writing the value would take too much of the stack.
+    #[error("the value is nested too deeply")]
+    TooDeep,
 }
 
 impl serde::ser::Error for Error {

@@ -4,7 +4,7 @@ use crate::integers::{KNOWN_KEYS, MULTIPLES, pack_with};
 use crate::layout::{Layout, Place, ROOT};
 use crate::plan::Planner;
 use crate::serializer::{Splitter, Target};
-use crate::{Dictionary, Error, Multiples, put_varint};
+use crate::{Dictionary, Error, Multiples, StackLimit, put_varint};
 
 const TILE_COLUMNS: usize = 16;
 const TILE_ROWS: usize = 64;
@@ -24,6 +24,7 @@ pub struct Packer {
     unpacked_bytes: usize,
     tile: Option<Box<Tile>>,
     multiples: Multiples,
+    stack: StackLimit,
 }
 
 #[derive(Default)]
@@ -40,6 +41,7 @@ impl Packer {
     /// Adds `value`. After an error, all that was added is forgotten.
     #[inline]
     pub fn push<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
+        self.stack = StackLimit::for_writing();
         value.serialize(Splitter(self)).inspect_err(|_| self.clear())?;
         self.end_item(ROOT);
         self.values += 1;
@@ -130,6 +132,12 @@ impl Packer {
         (self.place, self.values, self.unpacked_bytes) = (ROOT, 0, 0);
     }
 
+    /// The cells and the text of each column.
+    pub(crate) fn columns(&self) -> impl Iterator<Item = (&[i64], &[u8])> {
+        let column = |place| self.columns.get(place).map(|it: &Column| (&it.cells[..], &it.text[..]));
+        (1..=self.layout.columns()).map(column).map(Option::unwrap_or_default)
+    }
+
     fn add_tile(&mut self, tile: &[[i64; TILE_ROWS]], rows: usize) {
         tile.iter().for_each(|cells| self.next_column().cells.extend_from_slice(&cells[..rows]));
         self.place = ROOT;
@@ -168,6 +176,9 @@ impl Target for Packer {
 
     #[inline]
     fn enter(&mut self, tag: i64, arm: u32) -> Result<Place, Error> {
+        if self.stack.is_reached() {
+            return Err(Error::TooDeep);
+        }
         self.put(tag);
         let start = self.layout.arm(self.place, arm);
         Ok(std::mem::replace(&mut self.place, start))

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use crate::deserializer::{Joiner, Source};
 use crate::integers::{KNOWN_KEYS, MULTIPLES};
 use crate::layout::{Layout, Place, ROOT};
-use crate::{Dictionary, Error, Multiples, narrow, take_varint, unpack};
+use crate::{Dictionary, Error, Multiples, Packer, StackLimit, narrow, take_varint, unpack};
 
 /// Gives back the values of a batch that a [`Packer`](crate::Packer) made, in their order.
 #[derive(Default)]
@@ -22,7 +22,20 @@ pub struct Unpacker {
     /// Whether each column has one cell for each value, and no text, and all values so far have had no arms.
     is_flat: bool,
     multiples: Multiples,
+    stack: StackLimit,
+    mixed: Option<Mixed>,
 }
+
+/// Which lists of a batch were written as bytes.
+#[derive(Default)]
+struct Mixed {
+    columns: Vec<Place>,
+    /// A bit for each column that does not show which it is.
+    guesses: u32,
+}
+
+/// So many columns may be in doubt.
+const MOST_GUESSES: u32 = 8;
 
 #[derive(Default)]
 struct Unread {
@@ -39,12 +52,7 @@ impl Unpacker {
     /// The same for the next batch that was [finished with](crate::Packer::finish_with) the other end of `dictionary`,
     /// or for the last again.
     pub fn load_with(&mut self, mut dictionary: Option<&mut Dictionary>, bytes: &mut &[u8]) -> Result<usize, Error> {
-        self.layout.clear();
-        self.cells.clear();
-        self.text.clear();
-        self.unread.clear();
-        self.unread.push(Unread::default());
-        (self.place, self.remaining) = (ROOT, 0);
+        self.clear();
         self.values = narrow(take_varint(bytes)?)?;
         for _ in 0..narrow::<_, Place>(take_varint(bytes)?)? {
             let (cells, text, header) = (self.cells.len(), self.text.len(), take_varint(bytes)?);
@@ -58,9 +66,34 @@ impl Unpacker {
         if self.values != self.unread.get(1).map_or(0, |first| first.cells.len()) {
             return Err(Error::Invalid);
         }
-        self.is_flat = self.text.is_empty() && self.unread[1..].iter().all(|it| it.cells.len() == self.values);
-        self.remaining = self.values;
+        self.begin();
         self.check_end().map(|()| self.values)
+    }
+
+    /// The same for the batch that `packer` is about to finish.
+    pub fn load_unpacked(&mut self, packer: &Packer) {
+        self.clear();
+        self.values = packer.len();
+        for column in packer.columns() {
+            let (cells, text) = (self.cells.len(), self.text.len());
+            self.cells.extend_from_slice(column.0);
+            self.text.extend_from_slice(column.1);
+            self.unread.push(Unread { cells: cells..self.cells.len(), text: text..self.text.len() });
+        }
+        self.begin();
+    }
+
+    /// Takes a whole batch of a type that writes bytes where it reads a list of them, as one with `serialize_bytes` for a
+    /// `Vec<u8>` does. Weir 0.2.0 saved such batches.
+    pub fn take_mixed<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Vec<T>, Error> {
+        let (mut unpacker, batch) = (Unpacker::default(), *bytes);
+        let attempt = |guesses| {
+            *bytes = batch;
+            let (count, mut values) = (unpacker.load(bytes).ok()?, Vec::new());
+            unpacker.mixed = Some(Mixed { guesses, ..Mixed::default() });
+            unpacker.take_into(&mut values, count).ok().map(|()| values)
+        };
+        (0..1 << MOST_GUESSES).find_map(attempt).ok_or(Error::Invalid)
     }
 
     /// How many values the batch at the front of `bytes` says it has.
@@ -78,7 +111,7 @@ impl Unpacker {
     #[inline]
     pub fn take<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
         let remaining = std::mem::take(&mut self.remaining).checked_sub(1).ok_or(Error::Truncated)?;
-        self.is_flat = false;
+        (self.is_flat, self.stack) = (false, StackLimit::for_reading());
         let value = T::deserialize(Joiner(self))?;
         self.end_item(ROOT)?;
         self.remaining = remaining;
@@ -105,6 +138,40 @@ impl Unpacker {
             self.remaining -= out.len() - start;
         }
         (out.len() - start..count).try_for_each(|_| self.take().map(|value| out.push(value)))
+    }
+
+    fn clear(&mut self) {
+        self.layout.clear();
+        self.cells.clear();
+        self.text.clear();
+        self.unread.clear();
+        self.unread.push(Unread::default());
+        (self.place, self.remaining, self.mixed) = (ROOT, 0, None);
+    }
+
+    fn begin(&mut self) {
+        self.is_flat = self.text.is_empty() && self.unread[1..].iter().all(|it| it.cells.len() == self.values);
+        self.remaining = self.values;
+    }
+
+    /// Bytes leave text in their column. A list leaves an empty column, where the chain of its items begins. If it has no
+    /// items, that may as well be the beginning of another chain.
+    #[cold]
+    fn has_bytes_here(&mut self, length: i64) -> bool {
+        let Some(mixed) = self.mixed.as_mut().filter(|_| !self.layout.has_arms(self.place)) else { return false };
+        if !mixed.columns.contains(&self.place) {
+            let has_text = !self.unread[usize::from(self.place)].text.is_empty();
+            let may_be_list = self.unread.get(self.layout.columns() + 1).is_some_and(|next| next.cells.is_empty());
+            let mut guess = || {
+                mixed.guesses = mixed.guesses.rotate_right(1);
+                mixed.guesses.leading_ones() > 0
+            };
+            if !has_text && (length != 0 || may_be_list && !guess()) {
+                return false;
+            }
+            mixed.columns.push(self.place);
+        }
+        true
     }
 
     fn load_cells(
@@ -145,8 +212,8 @@ impl Source for Unpacker {
     }
 
     #[inline]
-    fn bytes(&mut self) -> Result<&[u8], Error> {
-        let length: usize = narrow(self.cell()?)?;
+    fn text(&mut self, length: i64) -> Result<&[u8], Error> {
+        let length: usize = narrow(length)?;
         let unread = &mut self.unread[usize::from(self.place)].text;
         let bytes = self.text[unread.clone()].get(..length).ok_or(Error::Truncated)?;
         unread.start += length;
@@ -173,6 +240,16 @@ impl Source for Unpacker {
     fn most_items(&self) -> usize {
         self.cells.len()
     }
+
+    #[inline(always)]
+    fn stack(&mut self) -> Option<&mut StackLimit> {
+        Some(&mut self.stack)
+    }
+
+    #[inline(always)]
+    fn is_list_in_one_piece(&mut self, length: i64, list: &str) -> bool {
+        self.mixed.is_some() && list.contains("u8") && self.has_bytes_here(length)
+    }
 }
 
 /// Gives a value that has no text and no arms, from columns that are all as long.
@@ -191,7 +268,7 @@ impl Source for FlatRow<'_> {
     }
 
     #[inline(always)]
-    fn bytes(&mut self) -> Result<&[u8], Error> {
+    fn text(&mut self, _: i64) -> Result<&[u8], Error> {
         Err(Error::Unsupported)
     }
 

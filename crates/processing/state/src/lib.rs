@@ -26,7 +26,8 @@ pub use archive::{
 };
 pub use depot::{Depot, DepotWriter};
 pub use encoding::{
-    Assurance, EncodingError, Unfit, check_noted, check_type, decode, encode, encode_checked, try_decode,
+    Assurance, EncodingError, Given, Proofreader, Unfit, check_noted, check_type, decode, encode, encode_checked,
+    try_decode,
 };
 pub use memory::{MemoryFiles, Traffic};
 pub use pages::{

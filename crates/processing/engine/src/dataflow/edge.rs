@@ -6,6 +6,7 @@ use weir_catalog::{Key, Token};
 use weir_packed::{Dictionary, Unpacker};
 use weir_state::check_type;
 
+use super::checker::hash_keys;
 use super::outbox::{Form, Outboxes};
 use super::{Context, Pipe};
 use crate::Data;
@@ -68,7 +69,8 @@ impl<K: Key, V: Data> Shuffle<K, V> {
         let assurances = [check_type::<K>(), check_type::<V>()].map(|it| it.unwrap_or_else(|unfit| panic!("{unfit}")));
         let form = Form::of::<(K, V)>(&assurances);
         let key_bytes = context.environment.settings.memory_budget as usize / BUDGET_PER_DICTIONARY / context.workers;
-        let outboxes = Outboxes::new(form, context.here, context.workers, context.batch_records(), key_bytes);
+        let outboxes =
+            Outboxes::new(form, hash_keys, context.here, context.workers, context.batch_records(), key_bytes);
         Shuffle {
             form,
             context: context.clone(),

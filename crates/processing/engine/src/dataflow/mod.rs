@@ -2,6 +2,7 @@
 
 mod batched;
 mod chart;
+mod checker;
 mod cold;
 mod combiner;
 mod contents;

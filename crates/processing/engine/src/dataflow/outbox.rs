@@ -1,8 +1,9 @@
 //! Records that wait to leave for other workers, and the form in which they travel.
 
-use weir_packed::{Dictionary, Packer, Unpacker, pack_values, unpack_values};
-use weir_state::{Assurance, Shape, encode, encode_checked};
+use weir_packed::{Dictionary, Packer, Unpacker};
+use weir_state::{Assurance, Given, Proofreader, Shape, Unfit};
 
+use super::checker::{Checker, Expected};
 use crate::Data;
 use crate::exchange::{Portion, RECORD_WEIGHT};
 use crate::protocol::WorkerIndex;
@@ -17,13 +18,13 @@ const FULL_PARCEL_BYTES: usize = 4 << 20;
 pub(super) enum Form {
     /// Batches of packed columns.
     Columns,
-    /// One record after another. Each is read back before it leaves, since its type may have values that arrive as others.
-    CheckedRows,
+    /// One record after another. That leaves a type's own code freer in how it reads what it has written.
+    Rows,
 }
 
 impl Form {
     pub fn of<T: Data>(assurances: &[Assurance]) -> Form {
-        if !assurances.contains(&Assurance::Partial) && unpacks::<T>() { Form::Columns } else { Form::CheckedRows }
+        if !assurances.contains(&Assurance::Partial) && unpacks::<T>() { Form::Columns } else { Form::Rows }
     }
 
     /// Appends up to `most` records from the front of `bytes` to `out`, passing over the first `taken`.
@@ -38,7 +39,7 @@ impl Form {
     ) -> Option<()> {
         let (start, end) = (out.len(), out.len() + most);
         while out.len() < end && !bytes.is_empty() {
-            if self == Form::CheckedRows {
+            if self == Form::Rows {
                 out.push(weir_state::try_decode(bytes)?);
                 continue;
             }
@@ -58,21 +59,16 @@ impl Form {
 
 /// Whether made-up values come back from columns. One whose own code writes it in another form than it reads may not.
 fn unpacks<T: Data>() -> bool {
-    // A hash map has its entries in another order each time.
-    let sorted_bytes = |values: &[T]| {
-        let mut bytes = Vec::new();
-        encode(values, &mut bytes);
-        bytes.sort_unstable();
-        bytes
-    };
-    let (values, mut packed) = (Shape::covering::<T>(), Vec::new());
-    let back = pack_values(&values, &mut packed).and_then(|()| unpack_values(&mut &packed[..]));
-    back.is_ok_and(|back| sorted_bytes(&back) == sorted_bytes(&values))
+    let (values, mut proofreader) = (Shape::covering::<T>(), Proofreader::default());
+    let (mut packer, mut given) = (Packer::default(), Given::default());
+    packer.extend(&values).is_ok()
+        && proofreader.note(&values, &mut given).and_then(|()| proofreader.check(&packer, given, |_| ())).is_ok()
 }
 
 /// One edge's records for each worker, this one included.
 pub(super) struct Outboxes<T> {
     form: Form,
+    checker: Checker<T>,
     each: Vec<Outbox<T>>,
     batch_records: usize,
     /// For records that wait as they are. One packer for all workers stays in the processor's cache.
@@ -88,6 +84,7 @@ struct Outbox<T> {
     waiting: Vec<T>,
     most_waiting: usize,
     packer: Option<Box<Packer>>,
+    expected: Expected,
     dictionary: Box<Dictionary>,
     parcel: Vec<u8>,
     /// How many are in `packer` and `parcel`.
@@ -99,15 +96,24 @@ impl<T: Data> Outboxes<T> {
     const OWNS_MEMORY: bool = std::mem::needs_drop::<T>();
 
     /// The keys that have been sent to one worker may take `key_bytes`.
-    pub fn new(form: Form, here: WorkerIndex, workers: usize, batch_records: usize, key_bytes: usize) -> Self {
-        let most_waiting = if Self::OWNS_MEMORY || form == Form::CheckedRows { 1 } else { batch_records };
+    pub fn new(
+        form: Form,
+        hash_keys: fn(&[T]) -> u64,
+        here: WorkerIndex,
+        workers: usize,
+        batch_records: usize,
+        key_bytes: usize,
+    ) -> Self {
+        let most_waiting = if Self::OWNS_MEMORY || form == Form::Rows { 1 } else { batch_records };
         let outbox = |worker| {
             let most_waiting = if worker == here.0 { usize::MAX } else { most_waiting };
             let dictionary = Box::new(Dictionary::within(key_bytes));
-            Outbox { waiting: Vec::new(), most_waiting, packer: None, dictionary, parcel: Vec::new(), count: 0 }
+            let (waiting, packer, expected, parcel, count) = Default::default();
+            Outbox { waiting, most_waiting, packer, expected, dictionary, parcel, count }
         };
         let (each, record_weight) = ((0..workers).map(outbox).collect(), RECORD_WEIGHT + size_of::<T>() / 2);
-        Self { form, each, batch_records, packer: Packer::default(), record_weight, full: Vec::new() }
+        let checker = Checker::new(hash_keys);
+        Self { form, checker, each, batch_records, packer: Packer::default(), record_weight, full: Vec::new() }
     }
 
     /// A record that stays here goes the same way as the others, since a branch on its random owner would be mispredicted.
@@ -148,27 +154,41 @@ impl<T: Data> Outboxes<T> {
     }
 
     /// Encodes the records that wait for `worker`, and then `more`.
+    ///
+    /// # Panics
+    /// If they would arrive as others.
     #[inline(never)]
     fn encode(&mut self, worker: usize, more: &[T], ends_parcel: bool) {
-        let Outbox { waiting, packer, dictionary, parcel, count, .. } = &mut self.each[worker];
-        let (records, added) = (waiting.iter().chain(more), waiting.len() + more.len());
-        let refuse = |error| panic!("{} cannot be encoded: {error}", std::any::type_name::<T>());
-        if self.form == Form::CheckedRows {
-            records.for_each(|record| encode_checked(record, parcel));
+        self.try_encode(worker, more, ends_parcel).unwrap_or_else(|unfit| panic!("{unfit}"));
+    }
+
+    fn try_encode(&mut self, worker: usize, more: &[T], ends_parcel: bool) -> Result<(), Unfit> {
+        let Outbox { waiting, packer, expected, dictionary, parcel, count, .. } = &mut self.each[worker];
+        let (mut records, added) = (waiting.iter().chain(more), waiting.len() + more.len());
+        let slices = [&waiting[..], more];
+        if self.form == Form::Rows {
+            records.try_for_each(|record| self.checker.add_row(record, parcel))?;
         } else if Self::OWNS_MEMORY {
             let packer = packer.get_or_insert_default();
-            records.for_each(|record| packer.push(record).unwrap_or_else(refuse));
+            records.try_for_each(|record| packer.push(record)).map_err(Unfit::of::<T>)?;
+            slices.into_iter().try_for_each(|some| self.checker.note(some, expected))?;
             let is_full = packer.len() >= self.batch_records || packer.most_bytes() >= FULL_BATCH_BYTES;
             if is_full || ends_parcel && !packer.is_empty() {
                 let was_huge = packer.most_bytes() >= 2 * FULL_BATCH_BYTES;
+                self.checker.check(packer, std::mem::take(expected))?;
                 packer.finish_with(Some(dictionary), parcel);
                 if was_huge {
                     **packer = Packer::default();
+                    self.checker.release_buffers();
                 }
             }
         } else if added > 0 {
             let start = parcel.len();
-            [waiting, more].into_iter().for_each(|some| self.packer.extend(some).unwrap_or_else(refuse));
+            for some in slices {
+                self.packer.extend(some).map_err(Unfit::of::<T>)?;
+                self.checker.note(some, expected)?;
+            }
+            self.checker.check(&self.packer, std::mem::take(expected))?;
             self.packer.finish_with(Some(dictionary), parcel);
             self.record_weight = RECORD_WEIGHT + (parcel.len() - start).div_ceil(added);
         }
@@ -179,6 +199,7 @@ impl<T: Data> Outboxes<T> {
             let next = Vec::with_capacity(if ends_parcel { parcel.len() + parcel.len() / 8 } else { 0 });
             self.full.push((WorkerIndex(worker), std::mem::replace(parcel, next), std::mem::take(count)));
         }
+        Ok(())
     }
 }
 
@@ -199,7 +220,7 @@ mod tests {
         assert_eq!(form, expected);
         for seed in 0..60 {
             let mut random = StdRng::seed_from_u64(seed);
-            let mut outboxes = Outboxes::new(form, WorkerIndex(1), 3, [1, 7, 512][seed as usize % 3], 1 << 20);
+            let mut outboxes = Outboxes::new(form, |_| 0, WorkerIndex(1), 3, [1, 7, 512][seed as usize % 3], 1 << 20);
             let (mut sent, mut arrived, mut parcels) = (vec![Vec::new(); 3], vec![Vec::new(); 3], Vec::new());
             for left in (0..3000).rev() {
                 let (worker, record) = (
@@ -252,7 +273,7 @@ mod tests {
                 }
             }
         }
-        check(Form::CheckedRows, |number| Odd { maybe: (number % 2 == 0).then_some(number), wide: number.into() });
-        check(Form::CheckedRows, |number| bytes::Bytes::from(number.to_string()));
+        check(Form::Rows, |number| Odd { maybe: (number % 2 == 0).then_some(number), wide: number.into() });
+        check(Form::Rows, |number| bytes::Bytes::from(number.to_string()));
     }
 }

@@ -53,8 +53,8 @@ use self::schema::Schema;
 use self::tree::Tree;
 use crate::Storage;
 use crate::encoding::{
-    decode_whole, encode, encode_whole, encoder_for_keys, encoder_for_values, expect_end, expect_end_or_note,
-    is_checked_when_saved,
+    Assurance, check_type, decode_whole, encode, encode_whole, encoder_for_keys, encoder_for_values, expect_end,
+    expect_end_or_note, is_standard,
 };
 
 /// What is fetched is decoded in one go, which must not hold the worker up for long.
@@ -70,8 +70,9 @@ pub struct Archive<K, V> {
     tree: Rc<Tree>,
     /// Room to encode a key and a value in.
     scratch: Vec<u8>,
-    /// How each put is read back, if the types may have values that do not come back.
+    /// How each put is read back, if the types are a job's own.
     checks: Option<(Encoder<K>, Encoder<V>)>,
+    may_have_notes: bool,
     _background: Vec<Task>,
 }
 
@@ -152,8 +153,9 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         let tree = Rc::new(Tree::new(storage.clone(), range, options, schema, manifest::inherit(manifests, range)));
         let mut background = vec![storage.host.spawn(flush::run(tree.clone()))];
         background.extend((0..compaction::LANES).map(|_| storage.host.spawn(compaction::run(tree.clone()))));
-        let checks = is_checked_when_saved::<(K, V)>().then(|| (encoder_for_keys(), encoder_for_values()));
-        Archive { tree, scratch: Vec::new(), checks, _background: background }
+        let checks = (!is_standard::<(K, V)>()).then(|| (encoder_for_keys(), encoder_for_values()));
+        let may_have_notes = !matches!(check_type::<(K, V)>(), Ok(Assurance::Full));
+        Archive { tree, scratch: Vec::new(), checks, may_have_notes, _background: background }
     }
 
     /// The value of `key` at `slot`, as far as memory knows.
@@ -181,7 +183,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
 
     #[inline]
     fn decode_value(&self, mut bytes: &[u8]) -> V {
-        let check_rest = if self.checks.is_some() { expect_end_or_note::<V> } else { expect_end::<V> };
+        let check_rest = if self.may_have_notes { expect_end_or_note::<V> } else { expect_end::<V> };
         let value = decode_whole(&mut bytes).and_then(|value| check_rest(bytes).map(|()| value));
         value.unwrap_or_else(|error| panic!("{error}"))
     }

@@ -2,7 +2,7 @@
 //!
 //! Serde lets a type write what it cannot read, or reads as something else: `tag` needs names, and after a `skip` the
 //! variants are numbered one way for writing and another for reading. So a type is tried on made-up values before a
-//! job may use it. Where those cannot show everything, each real value is read back as it is encoded.
+//! job may use it. Those cannot show what its own code does to others, so each real value is also read back as it is encoded.
 
 use std::any::{TypeId, type_name};
 use std::cell::RefCell;
@@ -11,9 +11,10 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::Key;
+use weir_packed::prefetch_growth;
 
-use super::drift::Drift;
-use super::{EncodingError, encode, take, try_encode};
+use super::digest::{Lists, digest};
+use super::{EncodingError, encode_whole, take, try_encode};
 use crate::Shape;
 use crate::shape::try_out;
 
@@ -22,116 +23,157 @@ use crate::shape::try_out;
 pub enum Assurance {
     /// Real values may fare otherwise: its own code reads them, or refused some, or it has unnamed fields to skip.
     Partial,
-    /// Nothing is misread. But it has an enum, whose last variants may be ones that can only be written.
+    /// Derived code reads it. But it has an enum, whose last variants may be ones that can only be written.
     NeverMisread,
-    /// Every value comes back.
+    /// Derived code reads it, and all of it was seen.
     Full,
 }
 
 /// A type whose values would be lost, or turn into others.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error(
-    "`{0}` does not come back as it was encoded, so a job cannot keep it or send it. Weir stores no names: do without \
-     serde's `tag`, `untagged`, `flatten`, `skip_serializing`, `skip_serializing_if` and `skip_deserializing`, put \
-     variants with `skip` last, and keep JSON as text. Round and tidy values when they are made, and not as they are \
-     written or read"
-)]
-pub struct Unfit(&'static str);
+#[error(transparent)]
+pub struct Unfit(Flaw);
 
-/// A type of key under which saved state could not be found again.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "a key of `{0}` does not come back as it was encoded, so a job cannot keep state under it. Tidy keys when they are \
-     made, and not as they are read"
-)]
-struct UnfitKey(&'static str);
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+enum Flaw {
+    #[error(
+        "`{0}` does not come back as it was encoded, so a job cannot keep it or send it. Weir stores no names: do \
+         without serde's `tag`, `untagged`, `flatten`, `skip_serializing`, `skip_serializing_if` and \
+         `skip_deserializing`, put variants with `skip` last, write fields in the order in which they are read, and \
+         keep JSON as text. Round and tidy values when they are made, and not as they are written or read"
+    )]
+    Changed(&'static str),
+    #[error(
+        "a key of `{0}` does not come back as it was encoded, so a job cannot keep state under it. Tidy keys when they \
+         are made, and not as they are read"
+    )]
+    Key(&'static str),
+    #[error(
+        "a value of `{0}` is nested too deeply to be saved or sent. Nothing that depends on it was committed. Keep a \
+         long chain in a `Vec`"
+    )]
+    TooDeep(&'static str),
+}
+
+impl Unfit {
+    /// A `T` could not be written or read back, for this `cause`.
+    #[cold]
+    pub fn of<T>(cause: EncodingError) -> Unfit {
+        if cause == EncodingError::TooDeep { Unfit(Flaw::TooDeep(type_name::<T>())) } else { Unfit::changed::<T>() }
+    }
+
+    /// The key of a `T` was read back as another.
+    pub fn key<T>() -> Unfit {
+        Unfit(Flaw::Key(type_name::<T>()))
+    }
+
+    pub(super) fn changed<T>() -> Unfit {
+        Unfit(Flaw::Changed(type_name::<T>()))
+    }
+}
 
 /// Tries `T` on made-up values.
 pub fn check_type<T: Serialize + DeserializeOwned + 'static>() -> Result<Assurance, Unfit> {
+    known::<T>().verdict
+}
+
+/// Whether a value of `T` may rightly come back with a list in another order.
+pub(super) fn lists_of<T: Serialize + DeserializeOwned + 'static>() -> Lists {
+    known::<T>().lists
+}
+
+/// What made-up values have shown of a type.
+#[derive(Clone, Copy)]
+struct Known {
+    verdict: Result<Assurance, Unfit>,
+    lists: Lists,
+}
+
+#[inline(never)]
+fn known<T: Serialize + DeserializeOwned + 'static>() -> Known {
     thread_local! {
-        static KNOWN: RefCell<BTreeMap<TypeId, Result<Assurance, Unfit>>> = RefCell::default();
+        static KNOWN: RefCell<BTreeMap<TypeId, Known>> = RefCell::default();
     }
     KNOWN.with_borrow_mut(|known| *known.entry(TypeId::of::<T>()).or_insert_with(try_type::<T>))
 }
 
-fn try_type<T: Serialize + DeserializeOwned>() -> Result<Assurance, Unfit> {
+fn try_type<T: Serialize + DeserializeOwned>() -> Known {
+    let shape = Shape::of::<T>();
+    let lists = if shape.may_reorder() { Lists::InAnyOrder } else { Lists::InOrder };
     let trial = try_out(|value: T| {
-        let mut bytes = Vec::new();
-        try_encode(&value, &mut bytes)?;
-        comes_back::<T>(&bytes).then_some(()).ok_or(EncodingError::Unsupported)
+        write_and_read(&value, &mut Vec::new(), || lists).map(drop).or(Err(EncodingError::Unsupported))
     });
     let verdict = match trial {
-        _ if trial.is_unsupported => Err(Unfit(type_name::<T>())),
-        _ if trial.has_gaps || !is_plain::<T>() => Ok(Assurance::Partial),
+        _ if trial.is_unsupported => Err(Unfit::changed::<T>()),
+        _ if trial.has_gaps || !shape.is_plain() => Ok(Assurance::Partial),
         _ if trial.has_enum => Ok(Assurance::NeverMisread),
         _ => Ok(Assurance::Full),
     };
     tracing::debug!(name = type_name::<T>(), assurance = ?verdict.ok(), "a type was tried on made-up values");
-    verdict
+    Known { verdict, lists }
 }
 
-/// Like [`encode`], and reads the value back.
+/// Like [`encode`](super::encode), and reads the value back. Gives what it has read.
 ///
 /// # Panics
 /// If it does not come back.
-#[inline(never)]
-pub fn encode_checked<T: Serialize + DeserializeOwned>(value: &T, out: &mut Vec<u8>) {
-    let start = out.len();
-    encode(value, out);
-    assert!(comes_back::<T>(&out[start..]), "{}", Unfit(type_name::<T>()));
-}
-
-/// A checkpoint that cannot be read is found out too late, so saving takes nothing on trust.
-pub(crate) fn is_checked_when_saved<T: Serialize + DeserializeOwned + 'static>() -> bool {
-    !matches!(check_type::<T>(), Ok(Assurance::Full))
+#[inline]
+pub fn encode_checked<T: Serialize + DeserializeOwned + 'static>(value: &T, out: &mut Vec<u8>) -> T {
+    prefetch_growth(out, 192);
+    write_and_read(value, out, lists_of::<T>).unwrap_or_else(|cause| panic!("{}", Unfit::of::<T>(cause)))
 }
 
 /// A value that is read as another would make results depend on whether there was a recovery. So none is saved.
 pub(crate) fn encoder_for_values<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
-    if is_checked_when_saved::<T>() { encode_checked } else { encode }
+    if is_standard::<T>() { encode_whole } else { |value, out| drop(encode_checked(value, out)) }
 }
 
-/// A table restores its keys by reading them, and an archive looks for one by its bytes. So both must come back.
+/// A key can also be compared with what it is read as, which shows what serde does not.
 pub(crate) fn encoder_for_keys<K: Key>() -> fn(&K, &mut Vec<u8>) {
-    if is_checked_when_saved::<K>() { encode_key } else { encode }
+    if is_standard::<K>() { encode_whole } else { encode_key }
 }
 
 fn encode_key<K: Key>(key: &K, out: &mut Vec<u8>) {
-    let start = out.len();
-    encode(key, out);
-    let is_same = take::<K>(&mut &out[start..]).is_ok_and(|read| read == *key);
-    assert!(is_same && comes_back::<K>(&out[start..]), "{}", UnfitKey(type_name::<K>()));
+    let is_same = write_and_read(key, out, lists_of::<K>).is_ok_and(|read| read == *key);
+    assert!(is_same, "{}", Unfit::key::<K>());
 }
 
 pub(crate) fn is_plain<T: DeserializeOwned>() -> bool {
     Shape::of::<T>().is_plain()
 }
 
-/// Whether all of `bytes` decode, to a value that is encoded as them.
-fn comes_back<T: Serialize + DeserializeOwned>(mut bytes: &[u8]) -> bool {
-    Drift::of::<T>(&mut bytes).is_ok_and(|drift| drift.is_none()) && bytes.is_empty()
+/// Whether `T` is made of the standard library's types alone. Serde's own code for those gives every value back.
+pub(crate) fn is_standard<T>() -> bool {
+    let mut names = type_name::<T>().split(|letter: char| !letter.is_alphanumeric() && !"_:".contains(letter));
+    names.all(|name| name.split_once("::").is_none_or(|(root, _)| ["core", "alloc", "std"].contains(&root)))
 }
 
-/// A hash map has its entries in another order each time.
-pub(super) fn are_alike(one: &[u8], other: &[u8]) -> bool {
-    one == other || counts(one) == counts(other)
-}
-
-/// A checksum of `items` in their order, which is the same for those that [are alike](are_alike).
-pub(crate) fn fingerprint<'a, T: Serialize + 'a>(items: impl IntoIterator<Item = &'a T>) -> Option<[u8; 8]> {
-    let scatter = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15).swap_bytes();
-    let (mut print, mut bytes) = (0, Vec::new());
-    for item in items {
-        bytes.clear();
-        try_encode(item, &mut bytes).ok()?;
-        let squares = bytes.iter().map(|&byte| scatter(u64::from(byte) + 1).wrapping_pow(2));
-        print = squares.fold(scatter(print), u64::wrapping_add);
+/// Appends `value` to `out`, and gives what those bytes are read as, if serde shows that to be the same.
+#[inline(always)]
+fn write_and_read<T: Serialize + DeserializeOwned>(
+    value: &T,
+    out: &mut Vec<u8>,
+    lists: impl FnOnce() -> Lists,
+) -> Result<T, EncodingError> {
+    let start = out.len();
+    try_encode(value, out)?;
+    let mut rest = &out[start..];
+    let read: T = take(&mut rest)?;
+    if !rest.is_empty() {
+        return Err(EncodingError::Invalid);
     }
-    Some(print.to_le_bytes())
+    let is_same = are_same(value, &read, Lists::InOrder)? || is_same_anyway(value, &read, &out[start..], lists())?;
+    if is_same { Ok(read) } else { Err(EncodingError::Invalid) }
 }
 
-fn counts(bytes: &[u8]) -> [usize; 256] {
-    let mut counts = [0; 256];
-    bytes.iter().for_each(|&byte| counts[usize::from(byte)] += 1);
-    counts
+#[inline(always)]
+fn are_same<T: Serialize>(value: &T, read: &T, lists: Lists) -> Result<bool, EncodingError> {
+    Ok(digest(0, [value], lists)? == digest(0, [read], lists)?)
+}
+
+/// Whether only a set has another order, or the `written` bytes are made by other calls.
+#[inline(never)]
+fn is_same_anyway<T: Serialize>(value: &T, read: &T, written: &[u8], lists: Lists) -> Result<bool, EncodingError> {
+    let mut again = Vec::new();
+    Ok(are_same(value, read, lists)? || try_encode(read, &mut again).is_ok() && again == written)
 }

@@ -1,10 +1,11 @@
 use serde::de::{self, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
+use weir_packed::StackLimit;
 
 use super::{DOUBLE_WIDTH, EncodingError, FULL_WIDTH};
 
 type Result<T> = std::result::Result<T, EncodingError>;
 
-pub(super) struct Decoder<'a>(pub &'a [u8]);
+pub(super) struct Decoder<'a>(pub &'a [u8], pub StackLimit);
 
 impl<'a> Decoder<'a> {
     #[inline(always)]
@@ -62,6 +63,21 @@ impl<'a> Decoder<'a> {
     fn counted(&mut self) -> Result<Parts<'_, 'a>> {
         Ok(Parts { left: narrow(self.unsigned()?)?, decoder: self })
     }
+
+    /// Reads a part that may hold another value of the type that is being read.
+    #[inline(always)]
+    fn deeper<T>(&mut self, read: impl FnOnce(&mut Self) -> T) -> T {
+        if !self.1.is_reached() {
+            return read(self);
+        }
+        let bytes = self.0;
+        let (value, rest) = StackLimit::in_new_stack(move |limit| {
+            let mut inner = Decoder(bytes, limit);
+            (read(&mut inner), inner.0)
+        });
+        self.0 = rest;
+        value
+    }
 }
 
 #[cold]
@@ -108,14 +124,26 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         deserialize_unit() => visit_unit();
         deserialize_unit_struct(&'static str) => visit_unit();
         deserialize_newtype_struct(&'static str) => visit_newtype_struct(self);
-        deserialize_seq() => visit_seq(self.counted()?);
-        deserialize_map() => visit_map(self.counted()?);
-        deserialize_enum(&'static str, &'static [&'static str]) => visit_enum(self);
+    }
+
+    #[inline(always)]
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.deeper(|decoder| visitor.visit_seq(decoder.counted()?))
+    }
+
+    #[inline(always)]
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.deeper(|decoder| visitor.visit_map(decoder.counted()?))
+    }
+
+    #[inline(always)]
+    fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value> {
+        self.deeper(|decoder| visitor.visit_enum(decoder))
     }
 
     #[inline(always)]
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        if self.flag()? { visitor.visit_some(self) } else { visitor.visit_none() }
+        if self.flag()? { self.deeper(|decoder| visitor.visit_some(decoder)) } else { visitor.visit_none() }
     }
 
     #[inline(always)]

@@ -10,7 +10,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Tokenizer;
 
-use super::check::are_alike;
 use super::{decode, expect_end, try_encode};
 use crate::StateError;
 
@@ -57,6 +56,30 @@ pub fn check_noted<T: Serialize + DeserializeOwned>(mut bytes: &[u8]) -> Result<
 /// Like [`expect_end`], but a note may be left.
 pub(crate) fn expect_end_or_note<T>(rest: &[u8]) -> Result<(), StateError> {
     if rest.len() == size_of::<Drift>() { Ok(()) } else { expect_end::<T>(rest) }
+}
+
+/// Whether they have the same bytes in any order, as two encodings of a hash map do. Stored checksums rest on this.
+fn are_alike(one: &[u8], other: &[u8]) -> bool {
+    one == other || counts(one) == counts(other)
+}
+
+/// A checksum of `items` in their order, which is the same for those that [are alike](are_alike).
+pub(crate) fn fingerprint<'a, T: Serialize + 'a>(items: impl IntoIterator<Item = &'a T>) -> Option<[u8; 8]> {
+    let scatter = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15).swap_bytes();
+    let (mut print, mut bytes) = (0, Vec::new());
+    for item in items {
+        bytes.clear();
+        try_encode(item, &mut bytes).ok()?;
+        let squares = bytes.iter().map(|&byte| scatter(u64::from(byte) + 1).wrapping_pow(2));
+        print = squares.fold(scatter(print), u64::wrapping_add);
+    }
+    Some(print.to_le_bytes())
+}
+
+fn counts(bytes: &[u8]) -> [usize; 256] {
+    let mut counts = [0; 256];
+    bytes.iter().for_each(|&byte| counts[usize::from(byte)] += 1);
+    counts
 }
 
 #[cfg(test)]

@@ -1,10 +1,11 @@
 use serde::ser::{self, Serialize, Serializer};
+use weir_packed::StackLimit;
 
 use super::{DOUBLE_WIDTH, EncodingError, FULL_WIDTH};
 
 type Done = Result<(), EncodingError>;
 
-pub(super) struct Encoder<'a>(pub &'a mut Vec<u8>);
+pub(super) struct Encoder<'a>(pub &'a mut Vec<u8>, pub StackLimit);
 
 impl Encoder<'_> {
     #[inline(always)]
@@ -30,7 +31,13 @@ impl Encoder<'_> {
 
     #[inline(always)]
     fn counted(&mut self, count: Option<usize>) -> Result<&mut Self, EncodingError> {
-        self.unsigned(count.ok_or(EncodingError::Unsupported)? as u64).map(|()| self)
+        self.unsigned(count.ok_or(EncodingError::Unsupported)? as u64)?;
+        self.deeper()
+    }
+
+    #[inline(always)]
+    fn deeper(&mut self) -> Result<&mut Self, EncodingError> {
+        if self.1.is_reached() { Err(EncodingError::TooDeep) } else { Ok(self) }
     }
 }
 
@@ -93,7 +100,7 @@ impl Serializer for &mut Encoder<'_> {
     #[inline(always)]
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Done {
         self.serialize_bool(true)?;
-        value.serialize(self)
+        value.serialize(self.deeper()?)
     }
 
     #[inline(always)]
@@ -114,7 +121,7 @@ impl Serializer for &mut Encoder<'_> {
     #[inline(always)]
     fn serialize_newtype_variant<T: Serialize + ?Sized>(self, _: &str, index: u32, _: &str, value: &T) -> Done {
         self.serialize_u32(index)?;
-        value.serialize(self)
+        value.serialize(self.deeper()?)
     }
 
     #[inline(always)]

@@ -6,8 +6,10 @@
 
 mod check;
 mod decoder;
+mod digest;
 mod drift;
 mod encoder;
+mod packing;
 #[cfg(test)]
 mod tests;
 
@@ -17,13 +19,15 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::check::{Assurance, Unfit, check_type, encode_checked};
-pub(crate) use self::check::{encoder_for_keys, encoder_for_values, fingerprint, is_checked_when_saved, is_plain};
+pub(crate) use self::check::{encoder_for_keys, encoder_for_values, is_plain, is_standard};
 use self::decoder::Decoder;
 pub use self::drift::check_noted;
-pub(crate) use self::drift::{Drift, expect_end_or_note};
+pub(crate) use self::drift::{Drift, expect_end_or_note, fingerprint};
 use self::encoder::Encoder;
+pub use self::packing::{Given, Proofreader};
 use crate::StateError;
-use weir_packed::prefetch_growth;
+pub use weir_packed::Error as EncodingError;
+use weir_packed::{StackLimit, prefetch_growth};
 
 /// Appends `value` to `out`. That takes at least one byte, so whoever counts bytes misses no value.
 ///
@@ -40,7 +44,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
 #[inline(always)]
 fn try_encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), EncodingError> {
     let start = out.len();
-    value.serialize(&mut Encoder(out))?;
+    value.serialize(&mut Encoder(out, StackLimit::for_writing()))?;
     if out.len() == start {
         out.push(FILLER);
     }
@@ -85,7 +89,7 @@ pub(crate) fn borrow_bytes<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], StateEr
 /// Like [`decode`], without the reason for a failure, and quicker for it: the value stays in registers.
 #[inline(always)]
 pub fn try_decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
-    let mut decoder = Decoder(bytes);
+    let mut decoder = Decoder(bytes, StackLimit::for_reading());
     let value = T::deserialize(&mut decoder).ok()?;
     *bytes = after_value(bytes, decoder.0)?;
     Some(value)
@@ -93,7 +97,7 @@ pub fn try_decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 
 #[inline(always)]
 fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, EncodingError> {
-    let mut decoder = Decoder(bytes);
+    let mut decoder = Decoder(bytes, StackLimit::for_reading());
     let value = T::deserialize(&mut decoder)?;
     *bytes = after_value(bytes, decoder.0).ok_or(EncodingError::Truncated)?;
     Ok(value)
@@ -113,34 +117,6 @@ pub fn expect_end<T>(rest: &[u8]) -> Result<(), StateError> {
 #[cold]
 fn wrong_type<T>(cause: EncodingError) -> StateError {
     StateError::WrongType { type_name: std::any::type_name::<T>(), cause }
-}
-
-/// Why a value cannot be encoded or decoded. It has no text of its own, so that results stay in registers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-// As a single byte, it would make the compiler move the value that it overlaps in odd pieces, by way of the stack.
-#[repr(u64)]
-pub enum EncodingError {
-    /// The bytes stop within a value.
-    #[error("the bytes end too soon")]
-    Truncated,
-    /// The bytes are no value of this type, or the type's own code refused.
-    #[error("the value is not valid for its type")]
-    Invalid,
-    /// The type needs names, tags or lengths that this format does not have.
-    #[error("serde's `flatten`, `untagged`, `tag` and `skip_serializing_if` are not supported")]
-    Unsupported,
-}
-
-impl serde::ser::Error for EncodingError {
-    fn custom<T: std::fmt::Display>(_: T) -> EncodingError {
-        EncodingError::Invalid
-    }
-}
-
-impl serde::de::Error for EncodingError {
-    fn custom<T: std::fmt::Display>(_: T) -> EncodingError {
-        EncodingError::Invalid
-    }
 }
 
 /// Stands for a value that has no bytes of its own, such as `()`.

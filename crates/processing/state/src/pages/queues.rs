@@ -10,7 +10,7 @@ use weir_catalog::Key;
 use weir_runtime::faults::{planted, reached};
 
 use super::{Addresses, PageId, Paged, Pages};
-use crate::encoding::{Assurance, check_type, encode, encode_checked, try_decode};
+use crate::encoding::{encoder_for_values, try_decode};
 
 /// A queue takes memory a chunk at a time. Each is twice as large as the one before, up to a limit. That is
 /// large enough for the allocator to use the memory that pages have left.
@@ -36,7 +36,7 @@ pub struct RecordCodec<R> {
 impl<R: Serialize + DeserializeOwned + 'static> Default for RecordCodec<R> {
     fn default() -> RecordCodec<R> {
         RecordCodec {
-            encode: if matches!(check_type::<R>(), Ok(Assurance::Partial)) { encode_checked } else { encode },
+            encode: encoder_for_values(),
             decode_all: |mut bytes, records| {
                 while !bytes.is_empty() {
                     records.push(try_decode(&mut bytes).expect("a record comes back as it was encoded"));

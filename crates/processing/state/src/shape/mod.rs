@@ -84,6 +84,17 @@ impl Shape {
         self.is_converted || self.parts.iter().any(|(_, part)| part.is_packed_by_hand())
     }
 
+    /// Whether a list in it may be a hash set, or be made from one.
+    pub(crate) fn may_reorder(&self) -> bool {
+        ["", "set", "heap", "map"].contains(&self.kind.as_str())
+            || self.is_converted && self.has_list()
+            || self.parts().any(Shape::may_reorder)
+    }
+
+    fn has_list(&self) -> bool {
+        self.kind == "list" || self.parts().any(Shape::has_list)
+    }
+
     /// The first reason why `new` would misread what was saved as this, which is called `path`.
     ///
     /// The only change that is harmless is more variants at the end of an enum.

@@ -12,7 +12,7 @@ use weir_packed::{Packer, Unpacker, pack, prefetch, put_varint, take_varint, unp
 use weir_runtime::faults::{planted, reached};
 
 use super::bitmap::Bitmap;
-use crate::encoding::{Assurance, Drift, check_type, decode, expect_end, fingerprint};
+use crate::encoding::{Assurance, Drift, Given, Proofreader, check_type, decode, expect_end, fingerprint};
 use crate::pages::{Blob, Blobs};
 use crate::{EncodingError, StateError};
 
@@ -154,7 +154,8 @@ pub(super) struct Codec<T> {
     /// Encodes an item as a row, and panics unless it comes back.
     encode_checked: fn(&T, &mut Vec<u8>),
     /// Whether an item has come back as it was, beyond being encoded alike.
-    is_same: fn(&T, &T) -> bool,
+    is_same: Option<fn(&T, &T) -> bool>,
+    proofreader: Proofreader<T>,
     buffers: Buffers,
 }
 
@@ -167,18 +168,19 @@ struct Buffers {
 }
 
 impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
-    pub fn new(encode_checked: fn(&T, &mut Vec<u8>), is_same: fn(&T, &T) -> bool) -> Codec<T> {
+    pub fn new(encode_checked: fn(&T, &mut Vec<u8>), is_same: Option<fn(&T, &T) -> bool>) -> Codec<T> {
         Codec {
             assurance: check_type::<T>().unwrap_or(Assurance::Partial),
             encode_checked,
             is_same,
+            proofreader: Proofreader::default(),
             buffers: Buffers::default(),
         }
     }
 
     /// A patch with the `item` at each of `places`.
     ///
-    /// A checkpoint that cannot be read is found out too late, so only a type that is sure to come back is trusted.
+    /// A checkpoint that cannot be read is found out too late, so each item is read back.
     pub fn write<'a>(&mut self, blobs: &Blobs, places: &Bitmap, item: impl Fn(usize) -> &'a T) -> Blob {
         let Buffers { places: listed, bytes, .. } = &mut self.buffers;
         listed.clear();
@@ -256,18 +258,22 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
 
     /// `None` if the type does not come back from columns. It may from rows, which leave it freer in how it reads.
     fn write_columns<'a>(&mut self, item: impl Fn(&i64) -> &'a T) -> Option<()> {
-        let (Buffers { packer, unpacker, places, bytes }, mut read) = (&mut self.buffers, Vec::new());
+        let Buffers { packer, places, bytes, .. } = &mut self.buffers;
         let mut ahead = places.iter().map(|place| prefetch(item(place)));
         ahead.by_ref().take(ITEMS_PREFETCHED).for_each(drop);
         for batch in places.chunks(ITEMS_IN_A_BATCH) {
-            let (start, items) = (bytes.len(), batch.iter().map(&item));
+            let (items, mut given) = (batch.iter().map(&item), Given::default());
             packer.extend(items.clone().inspect(|_| _ = ahead.next())).ok()?;
+            self.proofreader.note(items.clone(), &mut given).ok()?;
+            let (mut written, mut are_same) = (items.clone(), true);
+            let compare = |read: &[T]| {
+                let Some(is_same) = self.is_same else { return };
+                are_same &= read.iter().zip(&mut written).all(|(read, item)| is_same(item, read));
+            };
+            self.proofreader.check(packer, given, compare).ok().filter(|_| are_same)?;
             packer.finish(bytes);
             if self.assurance != Assurance::Full {
-                read.clear();
-                unpacker.load(&mut &bytes[start..]).and_then(|count| unpacker.take_into(&mut read, count)).ok()?;
-                let are_same = items.clone().zip(&read).all(|(item, read)| (self.is_same)(item, read));
-                bytes.extend(fingerprint(items).filter(|&print| are_same && fingerprint(&read) == Some(print))?);
+                bytes.extend(fingerprint(items)?);
             }
         }
         Some(())
@@ -281,8 +287,16 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
             if encoding == AS_ROWS {
                 items.push(decode(&mut bytes)?);
             } else {
+                let (mut batch, before) = (bytes, items.len());
                 let count = unpacker.load(&mut bytes).map_err(invalid::<T, _>)?;
-                unpacker.take_into(items, count).map_err(invalid::<T, _>)?;
+                match unpacker.take_into(items, count) {
+                    // Only these were ever saved without being read back.
+                    Err(_) if encoding == AS_COLUMNS => {
+                        items.truncate(before);
+                        items.extend(Unpacker::take_mixed::<T>(&mut batch).map_err(invalid::<T, _>)?);
+                    }
+                    outcome => outcome.map_err(invalid::<T, _>)?,
+                }
                 if encoding == AS_CHECKED_COLUMNS {
                     _ = bytes.split_off(..size_of::<u64>());
                 }
@@ -302,7 +316,7 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
 
     fn release_buffers(&mut self, bytes: usize) {
         if bytes > MOST_KEPT_BYTES {
-            self.buffers = Buffers::default();
+            (self.buffers, self.proofreader) = Default::default();
         }
     }
 }
@@ -323,7 +337,7 @@ mod tests {
 
     #[test]
     fn a_plain_type_has_not_changed_though_another_release_packed_its_cells_otherwise() {
-        let (mut codec, mut patch) = (Codec::<u64>::new(crate::encode, |_, _| true), vec![AS_COLUMNS, 1]);
+        let (mut codec, mut patch) = (Codec::<u64>::new(crate::encode, None), vec![AS_COLUMNS, 1]);
         pack(&[0], &mut patch);
         let (values, columns, cells, uncoded) = (1, 1, 2, 0x3f);
         patch.extend([values, columns, cells, uncoded].into_iter().chain(7u64.to_le_bytes()));

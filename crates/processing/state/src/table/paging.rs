@@ -52,7 +52,7 @@ impl<K: Key, V> Unpacked<K, V> {
 
 impl<K: Key, V: Serialize + DeserializeOwned + 'static> Codecs<K, V> {
     pub fn new() -> Codecs<K, V> {
-        Codecs { keys: Codec::new(encoder_for_keys(), K::eq), values: Codec::new(encoder_for_values(), |_, _| true) }
+        Codecs { keys: Codec::new(encoder_for_keys(), Some(K::eq)), values: Codec::new(encoder_for_values(), None) }
     }
 }
 

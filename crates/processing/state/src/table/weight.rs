@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use serde::ser::{self, Serializer};
+use weir_packed::StackLimit;
 
 use crate::EncodingError;
 
@@ -13,27 +14,32 @@ const HANDLE_BYTES: usize = 24;
 /// About how many bytes `value` points to. This is asked at every change, and takes a few nanoseconds.
 #[inline]
 pub fn heap_bytes<T: Serialize>(value: &T) -> usize {
-    if std::mem::needs_drop::<T>() { Weight::<SAMPLED_ITEMS>::of(value).heap } else { 0 }
+    if std::mem::needs_drop::<T>() { Weight::<SAMPLED_ITEMS>::of(value, StackLimit::for_writing()).heap } else { 0 }
 }
 
 /// The same, from all of its items.
 pub(super) fn exact_heap_bytes<T: Serialize>(value: &T) -> usize {
-    Weight::<{ usize::MAX }>::of(value).heap
+    Weight::<{ usize::MAX }>::of(value, StackLimit::for_writing()).heap
 }
 
-#[derive(Default)]
 struct Weight<const SAMPLE: usize> {
     in_place: usize,
     heap: usize,
+    stack: StackLimit,
 }
 
 impl<const SAMPLE: usize> Weight<SAMPLE> {
     #[inline]
-    fn of<T: Serialize + ?Sized>(value: &T) -> Self {
-        let mut weight = Self::default();
+    fn of<T: Serialize + ?Sized>(value: &T, stack: StackLimit) -> Self {
+        let mut weight = Self { in_place: 0, heap: 0, stack };
         // A value that cannot be serialized is refused when it is saved.
         _ = value.serialize(&mut weight);
         weight
+    }
+
+    #[inline]
+    fn deeper(&mut self) -> Outcome<&mut Self> {
+        if self.stack.is_reached() { Err(EncodingError::TooDeep) } else { Ok(self) }
     }
 
     #[inline]
@@ -51,9 +57,10 @@ impl<const SAMPLE: usize> Weight<SAMPLE> {
     /// Collections have room for about half as many items again as they hold.
     #[inline]
     fn add_collection<T: Serialize>(&mut self, mut items: impl Iterator<Item = T>) -> Outcome {
+        self.deeper()?;
         let (mut count, mut bytes) = (0, 0);
         for item in items.by_ref().take(SAMPLE) {
-            (count, bytes) = (count + 1, bytes + Self::of(&item).total());
+            (count, bytes) = (count + 1, bytes + Self::of(&item, self.stack).total());
         }
         let rest = if count == SAMPLE { items.size_hint().0 * bytes / SAMPLE } else { 0 };
         self.point_to((bytes + rest) * 3 / 2)
@@ -77,7 +84,7 @@ macro_rules! with_parts {
         #[inline]
         fn $method(self, $(_: $argument),*) -> Outcome<Self> {
             self.in_place += $bytes;
-            Ok(self)
+            self.deeper()
         }
     )*};
 }
@@ -135,7 +142,7 @@ impl<const SAMPLE: usize> Serializer for &mut Weight<SAMPLE> {
 
     #[inline]
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Outcome {
-        value.serialize(self)
+        value.serialize(self.deeper()?)
     }
 
     #[inline]
@@ -178,7 +185,7 @@ macro_rules! parts {
             $(
                 #[inline]
                 fn $method<T: Serialize + ?Sized>(&mut self, $(_: $argument,)? part: &T) -> Outcome {
-                    let part = Weight::<SAMPLE>::of(part);
+                    let part = Weight::<SAMPLE>::of(part, self.stack);
                     self.$add += part.in_place;
                     self.heap += part.heap;
                     Ok(())

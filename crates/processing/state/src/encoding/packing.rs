@@ -1,0 +1,60 @@
+//! Columns that are read back before they are saved or sent.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_packed::{Packer, Unpacker};
+
+use super::check::{Unfit, is_standard, lists_of};
+use super::digest::{Lists, digest};
+
+/// So many values are read back at a time, which stay in the processor's nearest cache.
+const VALUES_AT_A_TIME: usize = 128;
+
+/// Compares the values that a [`Packer`] was given with what a reader will make of its columns.
+pub struct Proofreader<T> {
+    /// `None` if no code of a job's own has a part in writing or reading a `T`.
+    lists: Option<Lists>,
+    unpacker: Unpacker,
+    read: Vec<T>,
+}
+
+/// A digest of the values that a [`Packer`] was given.
+#[derive(Default)]
+pub struct Given(u64);
+
+impl<T: Serialize + DeserializeOwned + 'static> Default for Proofreader<T> {
+    fn default() -> Proofreader<T> {
+        Proofreader {
+            lists: (!is_standard::<T>()).then(lists_of::<T>),
+            unpacker: Unpacker::default(),
+            read: Vec::new(),
+        }
+    }
+}
+
+impl<T: Serialize + DeserializeOwned + 'static> Proofreader<T> {
+    /// Adds `values` to those that were `given`.
+    #[inline]
+    pub fn note<'a>(&self, values: impl IntoIterator<Item = &'a T>, given: &mut Given) -> Result<(), Unfit> {
+        if let Some(lists) = self.lists {
+            given.0 = digest(given.0, values, lists).map_err(Unfit::of::<T>)?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless the columns in `packer` are read as the values that it was `given`. `inspect` sees what is read, a few
+    /// values at a time. Says whether there was any need to read them.
+    pub fn check(&mut self, packer: &Packer, given: Given, mut inspect: impl FnMut(&[T])) -> Result<bool, Unfit> {
+        let Some(lists) = self.lists else { return Ok(false) };
+        let mut read_back = 0;
+        self.unpacker.load_unpacked(packer);
+        while self.unpacker.remaining() > 0 {
+            self.read.clear();
+            self.unpacker.take_into(&mut self.read, VALUES_AT_A_TIME).map_err(Unfit::of::<T>)?;
+            read_back = digest(read_back, &self.read, lists).map_err(Unfit::of::<T>)?;
+            inspect(&self.read);
+        }
+        self.read.clear();
+        if read_back == given.0 { Ok(true) } else { Err(Unfit::changed::<T>()) }
+    }
+}
