@@ -47,6 +47,19 @@ pub(crate) struct StateLayout {
     pub echoes: [BTreeMap<u8, u64>; 2],
     /// What the job has [declared](crate::Pipeline::declare_version).
     pub version: Option<u32>,
+    /// The key and the value [at first sight](Shape::at_first_sight). A program knows these only of its own states.
+    #[serde(skip)]
+    pub first_sight: FirstSight,
+}
+
+/// It is not recorded, so two layouts do not differ in it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct FirstSight([Shape; 2]);
+
+impl PartialEq for FirstSight {
+    fn eq(&self, _: &FirstSight) -> bool {
+        true
+    }
 }
 
 /// How a program that fits a checkpoint differs from the one that took it.
@@ -177,7 +190,25 @@ impl StateLayout {
     pub fn of<K: Key, V: Serialize + DeserializeOwned>(kind: &str) -> StateLayout {
         let (key, value) = (Shape::of::<K>(), Shape::of::<V>());
         let echoes = [Shape::echoes::<K>(), Shape::echoes::<V>()];
-        StateLayout { kind: kind.to_owned(), key, value, placement: placement::<K>(), echoes, version: None }
+        let first_sight = FirstSight([Shape::at_first_sight::<K>(), Shape::at_first_sight::<V>()]);
+        StateLayout {
+            kind: kind.to_owned(),
+            key,
+            value,
+            placement: placement::<K>(),
+            echoes,
+            version: None,
+            first_sight,
+        }
+    }
+
+    /// For the key and the value: its name, its shape here, and the shape in `new` that was found in the same way.
+    fn shapes<'a>(&'a self, new: &'a StateLayout) -> [(&'static str, &'a Shape, &'a Shape); 2] {
+        let like = |part: usize, whole| match Shape::is_beyond_first_sight(&self.echoes[part]) {
+            true => whole,
+            false => &new.first_sight.0[part],
+        };
+        [("key", &self.key, like(0, &new.key)), ("value", &self.value, like(1, &new.value))]
     }
 
     fn difference(&self, new: &StateLayout, is_same_program: bool) -> Option<String> {
@@ -187,7 +218,7 @@ impl StateLayout {
         } else if versions[0] != versions[1] {
             Some(format!("the declared version was {} and is now {}", versions[0], versions[1]))
         } else {
-            let shapes = self.key.difference(&new.key, "key").or_else(|| self.value.difference(&new.value, "value"));
+            let shapes = self.shapes(new).into_iter().find_map(|(part, old, new)| old.difference(new, part));
             let has_moved = |(key, token)| new.placement.get(key).is_some_and(|now| now != token);
             shapes
                 .or_else(|| self.placement.iter().any(has_moved).then(|| "`Key::token` has changed".to_owned()))
@@ -208,12 +239,11 @@ impl StateLayout {
     }
 
     fn inner_change(&self, new: &StateLayout) -> Option<String> {
-        let parts = [("key", &self.key, &new.key), ("value", &self.value, &new.value)];
+        let parts = self.shapes(new);
         parts.into_iter().zip(self.echoes.iter().zip(&new.echoes)).find_map(|((part, old, new), (before, now))| {
             // An enum that has grown is given other values.
             let is_comparable = new.difference(old, part).is_none();
-            let differs = before.iter().any(|(number, echo)| now.get(number).is_some_and(|it| it != echo));
-            (is_comparable && differs)
+            (is_comparable && Shape::do_echoes_differ(before, now))
                 .then(|| format!("`{part}` has changed inside, and saves made-up values otherwise"))
         })
     }

@@ -26,8 +26,8 @@ pub use archive::{
 };
 pub use depot::{Depot, DepotWriter};
 pub use encoding::{
-    Assurance, EncodingError, Given, Proofreader, Unfit, check_noted, check_type, decode, encode, encode_checked,
-    try_decode,
+    Assurance, EncodingError, Given, Proofreader, Unfit, check_noted, check_type, check_value, decode, encode,
+    encode_checked, needs_seals, seal_entry, try_decode,
 };
 pub use memory::{MemoryFiles, Traffic};
 pub use pages::{

@@ -5,13 +5,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange, Tokenizer};
-use weir_state::{Shape, Unfit, check_noted, decode};
+use weir_state::{Shape, Unfit, check_noted, check_value, decode};
 
 use super::Context;
 use crate::Data;
 use crate::layout::StateLayout;
 
-/// One encoded value of some state. Its key and its value may each end in a [note](check_noted).
+/// One encoded value of some state. Its key and its value may each end in a [note](check_noted), or the value in a seal.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Entry<'a> {
     pub(crate) key: &'a [u8],
@@ -55,7 +55,7 @@ pub(crate) trait Contents {
 }
 
 pub(super) fn check_entry<K: Key, V: Data>(entry: Entry<'_>) -> Result<()> {
-    Ok(check_noted::<K>(entry.key).and(check_noted::<V>(entry.value))?)
+    Ok(check_noted::<K>(entry.key).and(check_value::<K, V>(entry.key, entry.value))?)
 }
 
 pub(super) fn owns(context: &Context, key: &impl Key) -> bool {

@@ -12,7 +12,7 @@ use super::schema::Schema;
 use super::writer::RunWriter;
 use super::{ArchiveOptions, ArchiveSnapshot};
 use crate::Storage;
-use crate::encoding::{encoder_for_keys, encoder_for_values};
+use crate::encoding::{encoder_for_keys, encoder_for_values, needs_seals, seal_entry};
 
 const ENTRIES_BETWEEN_YIELDS: usize = 32_768;
 
@@ -30,6 +30,7 @@ pub struct BulkWriter<K, V> {
     entries_since_yield: usize,
     encode_key: fn(&K, &mut Vec<u8>),
     encode_value: fn(&V, &mut Vec<u8>),
+    needs_seals: bool,
 }
 
 struct Entry {
@@ -52,6 +53,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> BulkWriter<K, V> {
             entries_since_yield: 0,
             encode_key: encoder_for_keys(),
             encode_value: encoder_for_values(),
+            needs_seals: needs_seals::<K, V>(),
         }
     }
 
@@ -66,10 +68,13 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> BulkWriter<K, V> {
             self.write_token().await;
             self.token = token;
         }
-        let key = self.append(key, self.encode_key);
+        let key_bytes = self.append(key, self.encode_key);
         for (slot, value) in slots {
-            let value = self.append(&value, self.encode_value);
-            self.entries.push(Entry { key: key.clone(), slot, value });
+            let start = self.append(&value, self.encode_value).start;
+            if self.needs_seals {
+                seal_entry(key, &value, &mut self.bytes);
+            }
+            self.entries.push(Entry { key: key_bytes.clone(), slot, value: start..self.bytes.len() });
         }
     }
 

@@ -53,8 +53,8 @@ use self::schema::Schema;
 use self::tree::Tree;
 use crate::Storage;
 use crate::encoding::{
-    Assurance, check_type, decode_whole, encode, encode_whole, encoder_for_keys, encoder_for_values, expect_end,
-    expect_end_or_note, is_standard,
+    Assurance, SEAL_BYTES, check_type, decode_whole, encode, encode_whole, encoder_for_keys, encoder_for_values,
+    expect_end, expect_end_or_note, is_standard, needs_seals, seal_entry,
 };
 
 /// What is fetched is decoded in one go, which must not hold the worker up for long.
@@ -73,6 +73,7 @@ pub struct Archive<K, V> {
     /// How each put is read back, if the types are a job's own.
     checks: Option<(Encoder<K>, Encoder<V>)>,
     may_have_notes: bool,
+    needs_seals: bool,
     _background: Vec<Task>,
 }
 
@@ -155,7 +156,14 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         background.extend((0..compaction::LANES).map(|_| storage.host.spawn(compaction::run(tree.clone()))));
         let checks = (!is_standard::<(K, V)>()).then(|| (encoder_for_keys(), encoder_for_values()));
         let may_have_notes = !matches!(check_type::<(K, V)>(), Ok(Assurance::Full));
-        Archive { tree, scratch: Vec::new(), checks, may_have_notes, _background: background }
+        Archive {
+            tree,
+            scratch: Vec::new(),
+            checks,
+            may_have_notes,
+            needs_seals: needs_seals::<K, V>(),
+            _background: background,
+        }
     }
 
     /// The value of `key` at `slot`, as far as memory knows.
@@ -184,6 +192,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     #[inline]
     fn decode_value(&self, mut bytes: &[u8]) -> V {
         let check_rest = if self.may_have_notes { expect_end_or_note::<V> } else { expect_end::<V> };
+        let check_rest = |rest: &[u8]| if rest.len() == SEAL_BYTES { Ok(()) } else { check_rest(rest) };
         let value = decode_whole(&mut bytes).and_then(|value| check_rest(bytes).map(|()| value));
         value.unwrap_or_else(|error| panic!("{error}"))
     }
@@ -224,6 +233,9 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
             (Some(value), Some((_, encode_value))) => encode_value(value, &mut self.scratch),
             (Some(value), None) => encode_whole(value, &mut self.scratch),
             (None, _) => {}
+        }
+        if let Some(value) = value.filter(|_| self.needs_seals) {
+            seal_entry(key, value, &mut self.scratch);
         }
         let (key, value) = self.scratch.split_at(key_bytes);
         self.tree.put(Position::new(token, key, slot), value);

@@ -12,13 +12,13 @@ use super::merge::Merge;
 use super::position::Position;
 use super::run::Run;
 use super::schema::{ArchiveKind, Schema};
-use crate::encoding::{check_noted, decode, is_plain, try_decode};
+use crate::encoding::{check_noted, check_value, decode, is_plain, try_decode};
 use crate::{Holds, StateError, Storage};
 
 const ENTRIES_BETWEEN_YIELDS: usize = 8192;
 
 /// Gives `visit` the encoded key, the slot and the encoded value of all that `manifests` have in `range`. A key's
-/// highest slot comes first, and a value may end in a [note](crate::check_noted).
+/// highest slot comes first, and a value may end in a [note](crate::check_noted) or a [seal](crate::seal_entry).
 /// Values that have expired may be among them. This writes nothing, and keeps little in memory.
 pub async fn scan_archive<K: Key, E: From<StateError>>(
     storage: &Storage,
@@ -85,7 +85,7 @@ async fn check<K: Key, V: Serialize + DeserializeOwned>(
         if is_plain && try_decode::<V>(&mut rest).is_some() && rest.is_empty() {
             Ok(())
         } else {
-            check_noted::<V>(value)
+            check_value::<K, V>(position.key, value)
         }
     };
     scan::<K, _>(storage, range, manifests, check, async || ()).await

@@ -82,11 +82,17 @@ pub(super) fn lists_of<T: Serialize + DeserializeOwned + 'static>() -> Lists {
     known::<T>().lists
 }
 
+/// Whether its [`Shape`] leaves parts of `T` out.
+pub(crate) fn has_hidden_parts<T: Serialize + DeserializeOwned + 'static>() -> bool {
+    known::<T>().has_hidden_parts
+}
+
 /// What made-up values have shown of a type.
 #[derive(Clone, Copy)]
 struct Known {
     verdict: Result<Assurance, Unfit>,
     lists: Lists,
+    has_hidden_parts: bool,
 }
 
 #[inline(never)]
@@ -110,7 +116,7 @@ fn try_type<T: Serialize + DeserializeOwned>() -> Known {
         _ => Ok(Assurance::Full),
     };
     tracing::debug!(name = type_name::<T>(), assurance = ?verdict.ok(), "a type was tried on made-up values");
-    Known { verdict, lists }
+    Known { verdict, lists, has_hidden_parts: trial.has_hidden_parts }
 }
 
 /// Like [`encode`](super::encode), and reads the value back. Gives what it has read.

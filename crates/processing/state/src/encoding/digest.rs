@@ -28,6 +28,11 @@ pub(crate) fn digest<'a, T: Serialize + 'a>(
     items.into_iter().try_fold(before, |all, item| Ok(mix(all, fresh.of(item)?)))
 }
 
+/// One in which names and types count too. It is stored, so it must never change.
+pub(super) fn digest_with_names<T: Serialize>(value: &T) -> Done<u64> {
+    Digest::<true> { sum: 0, lists: Lists::InAnyOrder, stack: StackLimit::for_writing() }.of(value)
+}
+
 #[inline(always)]
 fn mix(sum: u64, word: u64) -> u64 {
     let product = u128::from(sum ^ word ^ 0x243f_6a88_85a3_08d3) * 0xd6e8_feb8_6659_fd93;

@@ -10,6 +10,7 @@ mod digest;
 mod drift;
 mod encoder;
 mod packing;
+mod seal;
 #[cfg(test)]
 mod tests;
 
@@ -19,12 +20,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::check::{Assurance, Unfit, check_type, encode_checked};
-pub(crate) use self::check::{encoder_for_keys, encoder_for_values, is_plain, is_standard};
+pub(crate) use self::check::{encoder_for_keys, encoder_for_values, has_hidden_parts, is_plain, is_standard};
 use self::decoder::Decoder;
 pub use self::drift::check_noted;
 pub(crate) use self::drift::{Drift, expect_end_or_note, fingerprint};
 use self::encoder::Encoder;
 pub use self::packing::{Given, Proofreader};
+pub(crate) use self::seal::{SEAL_BYTES, seal_of};
+pub use self::seal::{check_value, needs_seals, seal_entry};
 use crate::StateError;
 pub use weir_packed::Error as EncodingError;
 use weir_packed::{StackLimit, prefetch_growth};

@@ -4,9 +4,11 @@
 //! another: two fields change places, or an unsigned number becomes signed and so half as large. Only comparing the
 //! types themselves can tell. A [`Shape`] is found by letting a type deserialize itself from made-up values.
 
+mod hints;
 #[cfg(test)]
 mod tests;
 mod tracer;
+mod walks;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -15,7 +17,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Tokenizer;
 
-pub(crate) use self::tracer::try_out;
+use self::hints::Hints;
+pub(crate) use self::walks::try_out;
 
 /// A type's name and its parts, as serde sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,27 +33,39 @@ pub struct Shape {
 
 const ENUM: &str = "enum";
 const BYTES: &str = "bytes";
+/// Among echoes: the number of the hints' checksum, and the bit of the numbers that depend on those.
+const HINTS: u8 = 63;
+const HINTED: u8 = 64;
 
 impl Shape {
     /// The shape of `T`.
     pub fn of<T: DeserializeOwned>() -> Shape {
-        tracer::trace::<T>()
+        walks::trace::<T>().0.into_shape()
+    }
+
+    /// As much of it as Weir 0.2.0 saw, which looked behind no part that refused its first value.
+    pub fn at_first_sight<T: DeserializeOwned>() -> Shape {
+        walks::search::<T>(None, drop).0.into_shape()
     }
 
     /// A few made-up values that `T` accepts, the same in every build. Their parts differ, and some are large.
     pub fn samples<T: DeserializeOwned>() -> impl Iterator<Item = T> {
-        tracer::samples().flatten()
+        let hints = Some(walks::trace::<T>().1).filter(|hints| !hints.0.is_empty());
+        walks::samples(None).chain(hints.into_iter().flat_map(|hints| walks::samples(Some(hints)))).flatten()
     }
 
     /// Made-up values that have every field and variant of `T` between them.
     pub fn covering<T: DeserializeOwned>() -> Vec<T> {
-        tracer::cover().1
+        let mut values = Vec::new();
+        walks::search(Some(Hints::default()), |made| values.extend(made));
+        values
     }
 
     /// A checksum of what `T` saves for each made-up value that it has read, by that value's number. Types of one shape
     /// are given the same values, so this shows what their own code does to them.
     ///
-    /// A checksum overlooks order. So the numbers from 128 on say whether long lists keep theirs.
+    /// A checksum overlooks order. So the numbers from 128 on say whether long lists keep theirs. If there is more to `T`
+    /// than [at first sight](Shape::at_first_sight), both come again, 64 higher, for values that its parts accept.
     pub fn echoes<T: Serialize + DeserializeOwned>() -> BTreeMap<u8, u64> {
         let echo = |sample: T| {
             let mut bytes = Vec::new();
@@ -60,10 +75,29 @@ impl Shape {
             Tokenizer::new(0).bytes(&bytes).0
         };
         let echo = |sample| catch_unwind(AssertUnwindSafe(|| echo(sample))).ok();
-        let echoes = (0..).zip(tracer::samples()).filter_map(|(number, sample)| Some((number, echo(sample?)?)));
-        let orders =
-            (128..).zip(tracer::keeps_order::<T>()).filter_map(|(number, is_kept)| Some((number, is_kept?.into())));
-        echoes.chain(orders).collect()
+        let series = |first: u8, hints: Option<Hints>| {
+            let echoes = (first..).zip(walks::samples(hints.clone()).map(|sample| echo(sample?)));
+            let orders = (first + 128..).zip(walks::keeps_order::<T>(hints).map(|is_kept| is_kept.map(u64::from)));
+            BTreeMap::from_iter(echoes.chain(orders).filter_map(|(number, echo)| Some((number, echo?))))
+        };
+        let (mut echoes, (root, hints)) = (series(0, None), walks::trace::<T>());
+        if !hints.0.is_empty() || root.into_shape() != Shape::at_first_sight::<T>() {
+            echoes.insert(HINTS, hints.checksum());
+            echoes.extend(series(HINTED, Some(hints)));
+        }
+        echoes
+    }
+
+    /// Whether the shape that was recorded with `echoes` goes beyond [first sight](Shape::at_first_sight).
+    pub fn is_beyond_first_sight(echoes: &BTreeMap<u8, u64>) -> bool {
+        echoes.contains_key(&HINTS)
+    }
+
+    /// Whether two types of one shape save any value otherwise that both were given.
+    pub fn do_echoes_differ(before: &BTreeMap<u8, u64>, now: &BTreeMap<u8, u64>) -> bool {
+        let is_comparable =
+            |number: u8| number != HINTS && (number & HINTED == 0 || before.get(&HINTS) == now.get(&HINTS));
+        before.iter().any(|(number, echo)| is_comparable(*number) && now.get(number).is_some_and(|it| it != echo))
     }
 
     /// Whether any type of this shape reads saved bytes alike.

@@ -1,116 +1,35 @@
-//! A deserializer that makes values up, and notes what it is asked for.
-//!
-//! One pass sees one variant of each enum, so passes are repeated until nothing is left to see.
+//! A deserializer that makes a value up, and notes what it is asked for.
 
 use std::any::type_name;
-use std::marker::PhantomData;
+use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::Serialize;
-use serde::de::value::U32Deserializer;
-use serde::de::{self, DeserializeOwned, DeserializeSeed, Visitor};
+use serde::de::value::{U32Deserializer, U64Deserializer};
+use serde::de::{self, DeserializeSeed, IgnoredAny, Visitor};
 use weir_catalog::Tokenizer;
 
+use super::hints::{Hint, Hints, Path};
 use super::{BYTES, ENUM, Shape};
 use crate::{EncodingError, encode};
 
-const MOST_PASSES: usize = 4096;
 /// How far a type that contains itself is followed, in search of a value that ends.
 const DEEPEST_REPEAT: usize = 16;
+/// Once a value has so many parts that lie within their own types, it is brought to an end.
+const MOST_REPEATS: usize = 64;
 /// Ends a type that contains itself under no name. An export's JSON can hold a shape of this depth.
 const DEEPEST_PART: usize = 32;
-const SAMPLES: usize = 12;
 /// The first samples have small numbers, for types that refuse large ones.
-const SMALL_SAMPLES: usize = 4;
+pub(super) const SMALL_SAMPLES: usize = 4;
 /// So many that no hash set keeps their order by chance.
 const LONG_LIST: usize = 16;
-/// How many values a type is tried on beyond those that trace it, with choices and numbers left to chance.
-const RANDOM_TRIES: usize = 256;
 
-type Made<T> = Result<T, EncodingError>;
-
-pub(super) fn trace<T: DeserializeOwned>() -> Shape {
-    cover::<T>().0
-}
-
-/// The shape, and the values by which it was found.
-pub(super) fn cover<T: DeserializeOwned>() -> (Shape, Vec<T>) {
-    let (mut root, mut values) = (Node::default(), Vec::new());
-    for pass in 0..MOST_PASSES {
-        let Some(made) = make::<T>(&mut root, Walk { pass, ..Walk::default() }) else { break };
-        values.extend(made);
-        if root.is_seen() {
-            break;
-        }
-    }
-    (root.into_shape(), values)
-}
-
-/// `None` for each that the type refuses.
-pub(super) fn samples<T: DeserializeOwned>() -> impl Iterator<Item = Option<T>> {
-    let walks = (0..SAMPLES).map(|sample| Walk { pass: sample, sample, ..Walk::default() });
-    walks.map_while(|walk| make(&mut Node::default(), walk)).map(Result::ok)
-}
-
-/// Whether `T` saves the numbers and texts of a sample with long lists in the order in which it was given them.
-/// `None` for each sample that it refuses.
-pub(super) fn keeps_order<T: Serialize + DeserializeOwned>() -> impl Iterator<Item = Option<bool>> {
-    let try_sample = |sample| {
-        let (node, walk) = (&mut Node::default(), &mut Walk { pass: sample, sample, ..Walk::default() });
-        walk.given = Some(Vec::new());
-        let mut saved = Vec::new();
-        encode(&Tracer { node, walk, depth: 0 }.make(PhantomData::<T>).ok()?, &mut saved);
-        let mut saved = saved.into_iter();
-        Some(walk.given.take()?.into_iter().all(|given| saved.any(|byte| byte == given)))
-    };
-    (SMALL_SAMPLES..SAMPLES).map_while(move |sample| catch_unwind(AssertUnwindSafe(|| try_sample(sample))).ok())
-}
-
-/// What came of trying a type on made-up values.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Trial {
-    /// The type, or the test of a value, said [`EncodingError::Unsupported`].
-    pub is_unsupported: bool,
-    /// Some part of the type may have been in no value that passed, or may be left out of other values in silence.
-    pub has_gaps: bool,
-    pub has_enum: bool,
-}
-
-/// Gives `test` values that have every part of `T` between them, as far as `T` lets them be made.
-pub(crate) fn try_out<T: DeserializeOwned>(test: impl Fn(T) -> Made<()>) -> Trial {
-    let (mut trial, mut root) = (Trial::default(), Node::default());
-    let mut attempt = |node: &mut Node, walk| {
-        let made = make::<T>(node, walk)?;
-        let outcome = catch_unwind(AssertUnwindSafe(|| made.and_then(&test))).ok()?;
-        trial.is_unsupported |= outcome == Err(EncodingError::Unsupported);
-        Some(outcome.is_ok())
-    };
-    let mut has_gaps = false;
-    for pass in 0..MOST_PASSES {
-        let has_passed = attempt(&mut root, Walk { pass, ..Walk::default() });
-        has_gaps |= has_passed != Some(true);
-        if has_passed.is_none() || root.is_seen() {
-            break;
-        }
-    }
-    for pass in 0..RANDOM_TRIES {
-        let walk = Walk { pass, sample: SMALL_SAMPLES + pass, is_random: true, ..Walk::default() };
-        if attempt(&mut Node::default(), walk).is_none() {
-            break;
-        }
-    }
-    Trial { has_gaps: has_gaps || !root.is_seen() || root.has_unnamed_fields(), has_enum: root.has_enum(), ..trial }
-}
-
-/// `None` if it panics, as hand-written code may on values that its own `Serialize` would never write.
-fn make<T: DeserializeOwned>(node: &mut Node, mut walk: Walk) -> Option<Made<T>> {
-    catch_unwind(AssertUnwindSafe(|| Tracer { node, walk: &mut walk, depth: 0 }.make(PhantomData::<T>))).ok()
-}
+pub(super) type Made<T> = Result<T, EncodingError>;
 
 /// A [`Shape`] that is being found.
 #[derive(Default)]
-struct Node {
+pub(super) struct Node {
     kind: String,
     parts: Vec<(String, Node)>,
     visits: usize,
@@ -120,22 +39,34 @@ struct Node {
     wanted: Option<&'static str>,
     /// The Rust type that serde's derived code makes of the parts.
     composed: Option<&'static str>,
+    /// Whether it has refused its last value, and there are others to try.
+    is_refusing: bool,
+    /// Whether it only stands for an alias, which serde lists among the names.
+    is_spare: bool,
+    /// The part that has ended the last walk for good.
+    stuck_at: Option<usize>,
+    /// How often a walk has gone straight here, past such a part.
+    leaps: usize,
 }
 
 impl Node {
-    fn is_seen(&self) -> bool {
-        !self.kind.is_empty() && self.parts.iter().all(|(_, part)| part.is_seen())
+    pub fn has_hidden_parts(&self) -> bool {
+        self.kind.is_empty() && !self.is_spare || self.parts.iter().any(|(_, part)| part.has_hidden_parts())
     }
 
-    fn has_enum(&self) -> bool {
+    pub fn is_seen(&self) -> bool {
+        !self.kind.is_empty() && !self.is_refusing && self.parts.iter().all(|(_, part)| part.is_seen())
+    }
+
+    pub fn has_enum(&self) -> bool {
         self.kind.starts_with(ENUM) || self.parts.iter().any(|(_, part)| part.has_enum())
     }
 
-    fn has_unnamed_fields(&self) -> bool {
+    pub fn has_unnamed_fields(&self) -> bool {
         self.is_unnamed || self.parts.iter().any(|(_, part)| part.has_unnamed_fields())
     }
 
-    fn into_shape(self) -> Shape {
+    pub fn into_shape(self) -> Shape {
         let parts = self.parts.into_iter().map(|(name, it)| (name, it.into_shape())).collect();
         Shape { kind: self.kind, parts, is_converted: self.wanted.is_some() && self.wanted != self.composed }
     }
@@ -169,23 +100,58 @@ fn kind_of_list(name: &str) -> &'static str {
 }
 
 #[derive(Default)]
-struct Walk {
-    pass: usize,
+pub(super) struct Walk {
+    pub pass: usize,
     /// In sample 0 every number is 1. A shape is traced with that.
-    sample: usize,
+    pub sample: usize,
     /// Whether chance picks the variants and what is left empty. The numbers are then 0 or 1.
-    is_random: bool,
+    pub is_random: bool,
     /// How many numbers have been made up.
-    drawn: u64,
+    pub drawn: u64,
     /// The named types that are being deserialized, outermost first.
-    within: Vec<&'static str>,
-    /// How many of them lie within themselves.
-    repeats: usize,
+    pub within: Vec<&'static str>,
+    /// How many of them lie within themselves, and how many such there have been.
+    pub repeats: usize,
+    pub all_repeats: usize,
+    /// The first variant of each enum that has come to an end.
+    pub endings: BTreeMap<&'static str, usize>,
     /// The encoded numbers and texts so far, in a walk that makes long lists.
-    given: Option<Vec<u8>>,
+    pub given: Option<Vec<u8>>,
+    /// Without these, the walk is as Weir 0.2.0 made it.
+    pub hints: Option<Hints>,
+    /// The one that holds for the part in hand.
+    pub hint: Option<Hint>,
+    /// Whether a refusal leads to a new hint, or to a leap past the part.
+    pub is_searching: bool,
+    /// Whether the cause of the error that is on its way out has been dealt with.
+    pub is_explained: bool,
+    pub has_new_hint: bool,
 }
 
 impl Walk {
+    pub fn is_cut_short(&self) -> bool {
+        self.all_repeats > MOST_REPEATS
+    }
+
+    /// Ends the walk, through no fault of the type's.
+    fn give_up<T>(&mut self) -> Made<T> {
+        self.is_explained = true;
+        Err(EncodingError::Invalid)
+    }
+
+    /// Digits are the likeliest to be accepted, and only letters show whether case matters.
+    fn text(&self, number: u64) -> String {
+        match self.hint.and_then(Hint::text) {
+            Some(text) => text.to_owned(),
+            None if number <= u32::MAX.into() => number.to_string(),
+            None => format!("{number:X}-key"),
+        }
+    }
+
+    fn bytes(&self, number: u64) -> Vec<u8> {
+        self.hint.and_then(Hint::bytes).unwrap_or_else(|| number.to_le_bytes().repeat(2))
+    }
+
     fn give<T: Serialize>(&mut self, value: T) -> T {
         self.given.iter_mut().for_each(|given| encode(&value, given));
         value
@@ -193,6 +159,9 @@ impl Walk {
 
     fn draw(&mut self) -> u64 {
         let chance = self.chance();
+        if let Some(number) = self.hint.and_then(|hint| hint.number(self.drawn)) {
+            return number;
+        }
         match self.sample {
             _ if self.is_random => chance % 2,
             0 => 1,
@@ -207,13 +176,22 @@ impl Walk {
     }
 }
 
-struct Tracer<'a> {
+pub(super) struct Tracer<'a> {
     node: &'a mut Node,
     walk: &'a mut Walk,
     depth: usize,
+    path: Path,
 }
 
 impl<'a> Tracer<'a> {
+    pub fn new(node: &'a mut Node, walk: &'a mut Walk) -> Tracer<'a> {
+        Tracer { node, walk, depth: 0, path: Path::default() }
+    }
+
+    fn again(&mut self) -> Tracer<'_> {
+        Tracer { node: self.node, walk: self.walk, depth: self.depth, path: self.path }
+    }
+
     fn note(&mut self, kind: &str, names: impl IntoIterator<Item: ToString>) {
         if self.node.kind.is_empty() {
             self.node.kind = kind.to_owned();
@@ -222,9 +200,59 @@ impl<'a> Tracer<'a> {
         self.node.visits += 1;
     }
 
-    fn make<'de, S: DeserializeSeed<'de>>(self, seed: S) -> Made<S::Value> {
+    pub fn make<'de, S: DeserializeSeed<'de>>(self, seed: S) -> Made<S::Value> {
         self.node.wanted = custom_name(type_name::<S::Value>());
-        seed.deserialize(self)
+        self.attempt(|tracer| seed.deserialize(tracer))
+    }
+
+    /// Runs the code of this part's type, on what its hint says.
+    fn attempt<T>(mut self, make: impl FnOnce(Tracer<'_>) -> Made<T>) -> Made<T> {
+        let Some(hint) = self.walk.hints.as_ref().map(|hints| hints.0.get(&self.path).copied()) else {
+            return make(self);
+        };
+        self.node.is_refusing = false;
+        if hint == Some(Hint::Panics) && !self.node.kind.is_empty() {
+            return self.walk.give_up();
+        }
+        let (outer, repeats, within) = (self.walk.hint, self.walk.repeats, self.walk.within.len());
+        self.walk.hint = hint.filter(|hint| hint.candidate().is_some()).or(outer);
+        self.walk.is_explained = false;
+        let made = match self.walk.is_searching {
+            true => catch_unwind(AssertUnwindSafe(|| make(self.again()))).ok(),
+            false => Some(make(self.again())),
+        };
+        (self.walk.hint, self.walk.repeats) = (outer, repeats);
+        self.walk.within.truncate(within);
+        match made {
+            None => self.learn(hint, Hint::Panics),
+            Some(Err(EncodingError::Invalid)) if self.walk.is_searching && !self.walk.is_explained => {
+                let next = Hint::after(hint, &self.node.kind, !self.node.parts.is_empty());
+                self.learn(hint, next)
+            }
+            Some(made) => made,
+        }
+    }
+
+    fn learn<T>(self, before: Option<Hint>, hint: Hint) -> Made<T> {
+        self.node.is_refusing = hint.candidate().is_some();
+        self.walk.has_new_hint |= before != Some(hint);
+        self.walk.hints.get_or_insert_default().0.insert(self.path, hint);
+        self.walk.give_up()
+    }
+
+    /// Makes the fields of a struct in turn. If one has stood in the way, it shows a later one instead: derived code takes
+    /// them in any order from a map.
+    fn fields<'de, V: Visitor<'de>>(mut self, count: usize, visitor: V) -> Made<V::Value> {
+        let stuck_at = self.node.stuck_at.take().filter(|_| type_name::<V>().contains("::__Visitor"));
+        let later = self.node.parts.iter_mut().enumerate().filter(|(place, _)| stuck_at.is_some_and(|it| it < *place));
+        if let Some((place, (_, part))) = later.filter(|(_, (_, it))| !it.is_seen()).min_by_key(|(_, (_, it))| it.leaps)
+        {
+            part.leaps += 1;
+            return visitor.visit_map(Leap { place, tracer: self.part(place)? });
+        }
+        let value = visitor.visit_seq(self.again().elements(count))?;
+        self.node.parts.iter_mut().for_each(|(_, part)| part.is_spare = part.kind.is_empty());
+        Ok(value)
     }
 
     /// A visitor that somebody has written may make anything of the parts. So may a `Deserialize` that calls what
@@ -239,12 +267,16 @@ impl<'a> Tracer<'a> {
 
     fn part(&mut self, place: usize) -> Made<Tracer<'_>> {
         let part = self.node.parts.get_mut(place).filter(|_| self.depth < DEEPEST_PART);
-        Ok(Tracer { node: &mut part.ok_or(EncodingError::Invalid)?.1, walk: self.walk, depth: self.depth + 1 })
+        let Some((_, node)) = part else { return self.walk.give_up() };
+        Ok(Tracer { node, walk: self.walk, depth: self.depth + 1, path: self.path.part(place) })
     }
 
     /// Whether an option, a list or a map gets an element. Without one it is sure to be made, so that what follows it is
     /// reached even if the element refuses.
     fn is_filled(&mut self) -> bool {
+        if self.walk.hint.is_some() {
+            return self.walk.repeats == 0;
+        }
         if self.walk.is_random {
             return self.walk.repeats == 0 && !self.walk.chance().is_multiple_of(4);
         }
@@ -263,12 +295,13 @@ impl<'a> Tracer<'a> {
             self.note(&format!("another {name}"), NO_PARTS);
         }
         if self.walk.repeats > DEEPEST_REPEAT {
-            return Err(EncodingError::Invalid);
+            return self.walk.give_up();
         }
+        self.walk.all_repeats += usize::from(is_repeat);
         self.walk.within.push(type_name::<T>());
         self.walk.repeats += usize::from(is_repeat);
         let (node, depth) = if is_repeat { (&mut scratch, 0) } else { (self.node, self.depth) };
-        let made = make(Tracer { node, walk: self.walk, depth });
+        let made = make(Tracer { node, walk: self.walk, depth, path: Path::of::<T>() });
         self.walk.repeats -= usize::from(is_repeat);
         self.walk.within.pop();
         made
@@ -289,19 +322,16 @@ impl<'a> Tracer<'a> {
 const NO_PARTS: [&str; 0] = [];
 
 macro_rules! plain {
-    ($($method:ident => $kind:expr, $visit:ident(|$number:ident| $value:expr);)*) => {$(
+    ($($method:ident => $kind:expr, $visit:ident(|$number:ident $(, $walk:ident)?| $value:expr);)*) => {$(
         fn $method<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
             let is_non_zero = type_name::<V::Value>().starts_with("core::num::nonzero::");
             self.note(&[if is_non_zero { "non-zero " } else { "" }, $kind].concat(), NO_PARTS);
             let $number = self.walk.draw();
-            visitor.$visit(self.walk.give($value))
+            $(let $walk = &*self.walk;)?
+            let value = $value;
+            visitor.$visit(self.walk.give(value))
         }
     )*};
-}
-
-/// Digits are the likeliest to be accepted, and only letters show whether case matters.
-fn text(number: u64) -> String {
-    if number <= u32::MAX.into() { number.to_string() } else { format!("{number:X}-key") }
 }
 
 impl<'de> de::Deserializer<'de> for Tracer<'_> {
@@ -322,10 +352,10 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
         deserialize_f32 => "f32", visit_f32(|number| number as f32);
         deserialize_f64 => "f64", visit_f64(|number| number as f64);
         deserialize_char => "char", visit_char(|number| char::from(b'0' + (number % 64) as u8));
-        deserialize_str => "text", visit_string(|number| text(number));
-        deserialize_string => "text", visit_string(|number| text(number));
-        deserialize_bytes => BYTES, visit_byte_buf(|number| number.to_le_bytes().repeat(2));
-        deserialize_byte_buf => BYTES, visit_byte_buf(|number| number.to_le_bytes().repeat(2));
+        deserialize_str => "text", visit_string(|number, walk| walk.text(number));
+        deserialize_string => "text", visit_string(|number, walk| walk.text(number));
+        deserialize_bytes => BYTES, visit_byte_buf(|number, walk| walk.bytes(number));
+        deserialize_byte_buf => BYTES, visit_byte_buf(|number, walk| walk.bytes(number));
     }
 
     fn deserialize_unit<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
@@ -341,7 +371,7 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
         let part = self.part(0)?;
         let inner = type_name::<V::Value>().split_once('<').and_then(|(_, inner)| inner.strip_suffix('>'));
         part.node.wanted = inner.and_then(custom_name);
-        visitor.visit_some(part)
+        part.attempt(|part| visitor.visit_some(part))
     }
 
     fn deserialize_seq<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
@@ -400,7 +430,7 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
         self.compose::<V>();
         self.named(name, |mut tracer| {
             tracer.note(&format!("struct {name}"), fields);
-            visitor.visit_seq(tracer.elements(fields.len()))
+            tracer.fields(fields.len(), visitor)
         })
     }
 
@@ -413,8 +443,11 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
         self.compose::<V>();
         self.named(name, |mut tracer| {
             tracer.note(&format!("{ENUM} {name}"), variants);
-            let place = tracer.next_variant();
-            visitor.visit_enum(Variant { place, tracer: tracer.part(place)? })
+            let ending = tracer.walk.endings.get(type_name::<V::Value>()).filter(|_| tracer.walk.is_cut_short());
+            let place = ending.copied().filter(|_| tracer.walk.repeats > 0).unwrap_or_else(|| tracer.next_variant());
+            let value = visitor.visit_enum(Variant { place, tracer: tracer.part(place)? })?;
+            tracer.walk.endings.entry(type_name::<V::Value>()).or_insert(place);
+            Ok(value)
         })
     }
 
@@ -439,7 +472,12 @@ impl<'de> de::SeqAccess<'de> for Elements<'_> {
     type Error = EncodingError;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Made<Option<S::Value>> {
-        self.places.next().map(|place| self.tracer.part(place)?.make(seed)).transpose()
+        let Some(place) = self.places.next() else { return Ok(None) };
+        let made = self.tracer.part(place)?.make(seed);
+        if made.is_err() && self.tracer.walk.is_searching && !self.tracer.walk.has_new_hint {
+            self.tracer.node.stuck_at = Some(place);
+        }
+        made.map(Some)
     }
 }
 
@@ -453,6 +491,46 @@ impl<'de> de::MapAccess<'de> for Elements<'_> {
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Made<S::Value> {
         de::SeqAccess::next_element_seed(self, seed)?.ok_or(EncodingError::Invalid)
     }
+
+    /// A search sees the value even if the key refuses.
+    fn next_entry_seed<K, V>(&mut self, key: K, value: V) -> Made<Option<(K::Value, V::Value)>>
+    where
+        K: DeserializeSeed<'de>,
+        V: DeserializeSeed<'de>,
+    {
+        match self.next_key_seed(key) {
+            Err(error) if self.tracer.walk.is_searching => {
+                self.next_value_seed(value)?;
+                self.tracer.walk.is_explained = true;
+                Err(error)
+            }
+            key => key?.map(|key| Ok((key, self.next_value_seed(value)?))).transpose(),
+        }
+    }
+}
+
+/// Shows one field of a struct, and then ends the walk.
+struct Leap<'a> {
+    place: usize,
+    tracer: Tracer<'a>,
+}
+
+impl<'de> de::MapAccess<'de> for Leap<'_> {
+    type Error = EncodingError;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Made<Option<S::Value>> {
+        let field: Made<_> = seed.deserialize(U64Deserializer::new(self.place as u64));
+        self.tracer.node.is_spare = field.is_err();
+        field.map(Some).or_else(|_| self.tracer.walk.give_up())
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Made<S::Value> {
+        self.tracer.node.is_spare = type_name::<S::Value>() == type_name::<IgnoredAny>();
+        if !self.tracer.node.is_spare {
+            self.tracer.again().make(seed)?;
+        }
+        self.tracer.walk.give_up()
+    }
 }
 
 struct Variant<'a> {
@@ -465,11 +543,17 @@ impl<'de> de::EnumAccess<'de> for Variant<'_> {
     type Variant = Self;
 
     fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Made<(S::Value, Self)> {
-        let variant = seed.deserialize(U32Deserializer::new(self.place as u32))?;
+        let variant: Made<_> = seed.deserialize(U32Deserializer::new(self.place as u32));
         // Aliases leave names without a number of their own, which `serde(other)` would hide by taking any number.
-        let is_its_own = !type_name::<S::Value>().ends_with("::__Field")
-            || format!("{:?}", discriminant(&variant)).ends_with(&format!("({})", self.place));
-        is_its_own.then_some((variant, self)).ok_or(EncodingError::Invalid)
+        let is_its_own = |variant: &S::Value| {
+            !type_name::<S::Value>().ends_with("::__Field")
+                || format!("{:?}", discriminant(variant)).ends_with(&format!("({})", self.place))
+        };
+        let Some(variant) = variant.ok().filter(is_its_own) else {
+            self.tracer.node.is_spare = true;
+            return self.tracer.walk.give_up();
+        };
+        Ok((variant, self))
     }
 }
 
@@ -492,6 +576,6 @@ impl<'de> de::VariantAccess<'de> for Variant<'_> {
 
     fn struct_variant<V: Visitor<'de>>(mut self, fields: &[&str], visitor: V) -> Made<V::Value> {
         self.tracer.note("struct", fields);
-        visitor.visit_seq(self.tracer.elements(fields.len()))
+        self.tracer.fields(fields.len(), visitor)
     }
 }

@@ -12,7 +12,10 @@ use weir_packed::{Packer, Unpacker, pack, prefetch, put_varint, take_varint, unp
 use weir_runtime::faults::{planted, reached};
 
 use super::bitmap::Bitmap;
-use crate::encoding::{Assurance, Drift, Given, Proofreader, check_type, decode, expect_end, fingerprint};
+use crate::encoding::{
+    Assurance, Drift, Given, Proofreader, SEAL_BYTES, check_type, decode, expect_end, fingerprint, has_hidden_parts,
+    seal_of,
+};
 use crate::pages::{Blob, Blobs};
 use crate::{EncodingError, StateError};
 
@@ -34,6 +37,8 @@ const AS_COLUMNS: u8 = 0;
 const AS_ROWS: u8 = 1;
 /// Each batch of columns is followed by the [`fingerprint`] of its items.
 const AS_CHECKED_COLUMNS: u8 = 2;
+/// Each row is followed by its [seal](seal_of).
+const AS_SEALED_ROWS: u8 = 3;
 
 #[derive(Clone, Default)]
 pub(super) struct Column {
@@ -151,6 +156,7 @@ fn set_owner(owners: &mut Vec<u8>, len: usize, places: &Bitmap, id: u8) {
 /// Writes and reads the patches of one type.
 pub(super) struct Codec<T> {
     assurance: Assurance,
+    needs_seals: bool,
     /// Encodes an item as a row, and panics unless it comes back.
     encode_checked: fn(&T, &mut Vec<u8>),
     /// Whether an item has come back as it was, beyond being encoded alike.
@@ -171,6 +177,7 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
     pub fn new(encode_checked: fn(&T, &mut Vec<u8>), is_same: Option<fn(&T, &T) -> bool>) -> Codec<T> {
         Codec {
             assurance: check_type::<T>().unwrap_or(Assurance::Partial),
+            needs_seals: has_hidden_parts::<T>(),
             encode_checked,
             is_same,
             proofreader: Proofreader::default(),
@@ -190,12 +197,15 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
         put_varint(listed.len() as u64, bytes);
         pack(listed, bytes);
         let (start, item) = (bytes.len(), |&place: &i64| item(place as usize));
-        if self.write_columns(item).is_none() {
+        if self.needs_seals || self.write_columns(item).is_none() {
             let Buffers { packer, places, bytes, .. } = &mut self.buffers;
             *packer = Packer::default();
             bytes.truncate(start);
-            bytes[0] = AS_ROWS;
-            places.iter().for_each(|place| (self.encode_checked)(item(place), bytes));
+            bytes[0] = if self.needs_seals { AS_SEALED_ROWS } else { AS_ROWS };
+            for item in places.iter().map(item) {
+                (self.encode_checked)(item, bytes);
+                bytes.extend(self.needs_seals.then(|| seal_of(item)).into_iter().flatten());
+            }
         }
         let blob = blobs.put(&self.buffers.bytes);
         self.release_buffers(blob.len());
@@ -244,6 +254,9 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
             let saved = bytes;
             is_same = match encoding {
                 AS_ROWS => Drift::of::<T>(&mut bytes).is_ok_and(Drift::is_none),
+                AS_SEALED_ROWS => {
+                    decode::<T>(&mut bytes).is_ok_and(|item| bytes.split_off(..SEAL_BYTES) == Some(&seal_of(&item)))
+                }
                 AS_CHECKED_COLUMNS => weir_packed::unpack_values::<T>(&mut bytes).is_ok_and(|items| {
                     fingerprint(&items).is_some_and(|print| bytes.split_off(..print.len()) == Some(&print))
                 }),
@@ -284,8 +297,11 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
         let Buffers { unpacker, places, .. } = &mut self.buffers;
         items.reserve_exact(places.len());
         while items.len() < places.len() {
-            if encoding == AS_ROWS {
+            if let AS_ROWS | AS_SEALED_ROWS = encoding {
                 items.push(decode(&mut bytes)?);
+                if encoding == AS_SEALED_ROWS {
+                    _ = bytes.split_off(..SEAL_BYTES);
+                }
             } else {
                 let (mut batch, before) = (bytes, items.len());
                 let count = unpacker.load(&mut bytes).map_err(invalid::<T, _>)?;

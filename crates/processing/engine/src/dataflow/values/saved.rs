@@ -8,7 +8,8 @@ use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange};
 use weir_state::{
-    Pages, Residency, Table, TableManifest, Unfit, check_table, check_type, decode, encode_checked, scan_table,
+    Pages, Residency, Table, TableManifest, Unfit, check_table, check_type, decode, encode_checked, needs_seals,
+    scan_table, seal_entry,
 };
 
 use super::released::Released;
@@ -123,12 +124,15 @@ impl<K: Key, V: Data> Contents for Values<K, V> {
     }
 
     async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()> {
-        let mut bytes = Vec::new();
+        let (mut bytes, needs_seals) = (Vec::new(), needs_seals::<K, V>());
         let mut visit = |key: K, value: V| {
             bytes.clear();
             encode_checked(&key, &mut bytes);
             let key_bytes = bytes.len();
             encode_checked(&value, &mut bytes);
+            if needs_seals {
+                seal_entry(&key, &value, &mut bytes);
+            }
             let (key, value) = bytes.split_at(key_bytes);
             visit(Entry { key, slot: None, value })
         };

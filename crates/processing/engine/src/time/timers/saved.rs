@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange};
-use weir_state::{Pages, decode, encode};
+use weir_state::{Pages, decode, encode, needs_seals, seal_entry};
 
 use super::Times;
 use crate::dataflow::{Contents, Entry, Saved, Snapshot, Values, Visit, are_released};
@@ -85,13 +85,16 @@ impl<K: Key> Contents for SavedTimers<K> {
         if are_released(descriptions) {
             return self.pairs.scan(descriptions, range, visit).await;
         }
-        let mut nothing = Vec::new();
-        encode(&(), &mut nothing);
+        let needs_seals = needs_seals::<K, ()>();
         let mut visit_each = |mut entry: Entry<'_>| {
             let (key, Times { first, later }): (K, _) = (decode(&mut entry.key)?, decode(&mut entry.value)?);
             [first].into_iter().chain(later).try_for_each(|time| {
-                let mut pair = Vec::new();
+                let (mut pair, mut nothing) = (Vec::new(), Vec::new());
                 encode(&(&key, time), &mut pair);
+                encode(&(), &mut nothing);
+                if needs_seals {
+                    seal_entry(&(&key, time), &(), &mut nothing);
+                }
                 visit(Entry { key: &pair, slot: None, value: &nothing })
             })
         };
