@@ -33,7 +33,7 @@ pub use memory::{MemoryFiles, Traffic};
 pub use pages::{
     Budget, PageHold, PageId, PageUsage, Pages, PagingCost, Queues, RecordCodec, Residency, Spot, StateFailure, Sweep,
 };
-pub use shape::Shape;
+pub use shape::{Shape, may_have_spellings};
 pub use storage::{FileWriter, Files, Holds, StateError, Storage};
 pub use table::{Entry, Table, TableManifest, TableSnapshot, Turn, check_table, heap_bytes, scan_table};
 pub use weir_store::{Bucket, ObjectError, Objects, object_name};

@@ -3,16 +3,17 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
+use std::task::Poll;
 
 use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::LocalBoxFuture;
+use futures::future::{FutureExt, LocalBoxFuture, OptionFuture};
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange};
 use weir_state::{
     Archive, ArchiveKind, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, Name, Unfit, check_archive, check_maps,
-    check_type, decode, scan_archive, split_name,
+    check_type, decode, may_have_spellings, scan_archive, split_name,
 };
 
 use super::contents::{check_entry, locate, owns, show};
@@ -29,8 +30,28 @@ pub(crate) struct Cold<K, V> {
     pool: (Range<usize>, Rc<Cell<usize>>),
     names: Option<Names<K, V>>,
     on_import: OnceCell<Adapt<V>>,
-    frozen: Cell<Option<(LocalBoxFuture<'static, ArchiveSnapshot>, i64)>>,
+    /// Whether equal keys may be encoded otherwise, and an operator [settles](Cold::settle) it.
+    has_spellings: bool,
+    frozen: Cell<Option<Frozen>>,
 }
+
+struct Frozen {
+    entries: LocalBoxFuture<'static, ArchiveSnapshot>,
+    spellings: Option<LocalBoxFuture<'static, ArchiveSnapshot>>,
+    now: i64,
+}
+
+/// What the workers of a checkpoint have described.
+struct Described {
+    manifests: Vec<ArchiveManifest>,
+    /// The time up to which values had expired.
+    now: i64,
+    /// The lists of the keys' spellings, if all have one that this program has made.
+    spellings: Option<Vec<ArchiveManifest>>,
+}
+
+/// A description that has the entries, the time, a program's digest, and that program's list of spellings.
+type WithSpellings = (ArchiveManifest, i64, Option<String>, ArchiveManifest);
 
 /// What depends on the type of an ordered map's names.
 struct Names<K, V> {
@@ -54,6 +75,7 @@ impl<K: Key, V: Data> Cold<K, V> {
             pool: (0..1, Rc::new(1.into())),
             names: None,
             on_import: OnceCell::new(),
+            has_spellings: false,
             frozen: Cell::new(None),
         }
     }
@@ -75,18 +97,45 @@ impl<K: Key, V: Data> Cold<K, V> {
         Cold { pool, ..self }
     }
 
+    /// Makes equal keys one key. Whoever writes to it must then [settle](Cold::settle) it at the end of each epoch.
+    pub fn uniting_spellings(self) -> Cold<K, V> {
+        Cold { has_spellings: may_have_spellings::<K>(), ..self }
+    }
+
+    /// Waits, within an operator, until every put has found its place.
+    pub fn settle(&self) {
+        let (Some(settled), context) = (self.archive.borrow().settle(), self.context.clone()) else { return };
+        let mut task = self.context.environment.host.spawn(settled.map(move |()| context.waker.wake()));
+        self.context.wait_for(|| (&mut task).now_or_never().map_or(Poll::Pending, Poll::Ready));
+    }
+
     /// Has `adapt` change each value that comes from another cluster.
     pub fn on_import(&self, adapt: impl Fn(&mut V) + 'static) {
         self.on_import.get_or_init(|| Box::new(adapt));
     }
 
-    /// The manifests in a checkpoint, and the time up to which values had expired.
-    fn decode(&self, descriptions: &[Bytes]) -> Result<(Vec<ArchiveManifest>, i64)> {
-        let (manifests, times): (_, Vec<i64>) = match self.options.kind {
-            ArchiveKind::Expiring(_) => decode_all::<(ArchiveManifest, i64)>(descriptions)?.into_iter().unzip(),
-            ArchiveKind::Slots | ArchiveKind::Maps => (decode_all(descriptions)?, Vec::new()),
-        };
-        Ok((manifests, times.into_iter().max().unwrap_or(i64::MIN)))
+    fn decode(&self, descriptions: &[Bytes]) -> Result<Described> {
+        let mut all = Described { manifests: Vec::new(), now: i64::MIN, spellings: Some(Vec::new()) };
+        for one in descriptions.chunks(1) {
+            let (manifest, now, list) = match (decode_all::<WithSpellings>(one), self.options.kind) {
+                (Ok(mut described), _) => {
+                    let (manifest, now, program, list) = described.remove(0);
+                    (manifest, now, (program == self.context.environment.settings.program.digest).then_some(list))
+                }
+                (Err(_), ArchiveKind::Expiring(_)) => {
+                    let (manifest, now) = decode_all(one)?.remove(0);
+                    (manifest, now, None)
+                }
+                (Err(_), ArchiveKind::Slots | ArchiveKind::Maps) => (decode_all(one)?.remove(0), i64::MIN, None),
+            };
+            all.manifests.push(manifest);
+            all.now = all.now.max(now);
+            match list {
+                Some(list) => all.spellings.iter_mut().for_each(|lists| lists.push(list.clone())),
+                None => all.spellings = None,
+            }
+        }
+        Ok(all)
     }
 
     /// Starts again from what `manifests` describe.
@@ -102,29 +151,47 @@ impl<K: Key, V: Data> Saved for Cold<K, V> {
     }
 
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> Result<()> {
-        let (manifests, now) = self.decode(&descriptions)?;
+        let Described { manifests, now, spellings } = self.decode(&descriptions)?;
         manifests.iter().try_for_each(|manifest| manifest.check_tokens::<K>(&self.context.tokenizer))?;
         let memory = memory / self.pool.1.get() * self.pool.0.len();
         // Every record asks these filters, so they are worth more than anything else that the memory could hold.
         let more = if matches!(self.options.kind, ArchiveKind::Expiring(_)) { memory / 2 } else { 0 };
-        self.reopen(ArchiveOptions { memory_bytes: memory + more, ..self.options }, &manifests);
-        self.archive.borrow_mut().expire(now);
+        let memory_bytes = (memory + more) / if self.has_spellings { 2 } else { 1 };
+        let options = ArchiveOptions { memory_bytes, ..self.options };
+        let mut archive = Archive::open(&self.context.storage, self.context.tokens(), options, &manifests);
+        archive.expire(now);
+        if self.has_spellings {
+            archive.unite_spellings(&manifests, spellings.as_deref()).await?;
+        }
+        self.archive.replace(archive);
         Ok(())
     }
 
     fn freeze(&self) {
         let mut archive = self.archive.borrow_mut();
-        self.frozen.set(Some((Box::pin(archive.snapshot()), archive.now())));
+        let (spellings, entries) = (archive.snapshot_spellings(), Box::pin(archive.snapshot()));
+        self.frozen.set(Some(Frozen { entries, spellings, now: archive.now() }));
     }
 
     fn snapshot(&self, _bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
-        let (snapshot, now) = self.frozen.take().expect("the archive is frozen");
+        let Frozen { entries, spellings, now } = self.frozen.take().expect("the archive is frozen");
+        let program = self.context.environment.settings.program.digest.clone();
         let (tokens, expires) = (self.context.tokens(), matches!(self.options.kind, ArchiveKind::Expiring(_)));
         Some(Box::new(move |_| {
             Box::pin(async move {
-                let ArchiveSnapshot { manifest, holds } = snapshot.await;
-                let description = if expires { encode(&(&manifest, now)) } else { encode(&manifest) };
-                Durable { tokens, description, spans: manifest.spans(), holds }
+                let ArchiveSnapshot { manifest, mut holds } = entries.await;
+                let mut spans = manifest.spans();
+                let description = match OptionFuture::from(spellings).await {
+                    Some(list) => {
+                        spans.extend(list.manifest.spans());
+                        holds.add(&list.holds);
+                        let described: WithSpellings = (manifest, now, program, list.manifest);
+                        encode(&described)
+                    }
+                    None if expires => encode(&(&manifest, now)),
+                    None => encode(&manifest),
+                };
+                Durable { tokens, description, spans, holds }
             })
         }))
     }
@@ -165,7 +232,7 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
     }
 
     async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
-        let (storage, tokens, (manifests, _)) =
+        let (storage, tokens, Described { manifests, .. }) =
             (&self.context.storage, self.context.tokens(), self.decode(descriptions)?);
         match self.names {
             Some(_) => Ok(check_maps::<K, V>(storage, tokens, &manifests).await?),
@@ -187,7 +254,7 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
     }
 
     async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()> {
-        let (manifests, now) = self.decode(descriptions)?;
+        let Described { manifests, now, .. } = self.decode(descriptions)?;
         let visit = |key: &[u8], slot, value: &[u8]| match self.options.kind {
             ArchiveKind::Slots => visit(Entry { key, slot: Some(slot), value }),
             ArchiveKind::Expiring(deadline) if deadline(value) <= now => Ok(()),

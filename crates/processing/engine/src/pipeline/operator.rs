@@ -5,7 +5,7 @@ use weir_catalog::{Key, TokenRange};
 use weir_state::{ArchiveKind, Pages, Residency, Turn, heap_bytes};
 
 use super::{Archive, Broadcast, Data, Emitter, Pipeline, Replica, SideOutput, State};
-use crate::dataflow::{Alarm, Fetch, Kind, PageFetch, Prefetch, Restate, Values};
+use crate::dataflow::{Alarm, Cold, Fetch, Kind, PageFetch, Prefetch, Restate, Values};
 use crate::protocol::Stage;
 use crate::time::PendingTimers;
 
@@ -139,6 +139,7 @@ pub struct Setup<O: Operator> {
     pub(crate) fetches: Vec<Fetch>,
     pub(crate) page_fetches: Vec<PageFetch>,
     pub(crate) before_end: Vec<Box<dyn FnMut()>>,
+    pub(crate) after_end: Vec<Box<dyn Fn()>>,
     pub(crate) restatements: Vec<Restate<O>>,
     /// Each goes off only once those before it have nothing due.
     pub(crate) alarms: Vec<Box<dyn Alarm<O>>>,
@@ -158,6 +159,7 @@ impl<O: Operator> Setup<O> {
             fetches: Vec::new(),
             page_fetches: Vec::new(),
             before_end: Vec::new(),
+            after_end: Vec::new(),
             alarms: Vec::new(),
             restatements: Vec::new(),
             timers: None,
@@ -180,6 +182,14 @@ impl<O: Operator> Setup<O> {
         let table = values.table.clone();
         self.prefetches.push(Box::new(move |spots, turns| table.borrow_mut().look_ahead(spots, turns)));
         values
+    }
+
+    pub(super) fn cold<K: Key, V: Data>(&mut self, name: &str, cold: Cold<K, V>) -> Rc<Cold<K, V>> {
+        let cold = Rc::new(cold.uniting_spellings());
+        self.pipeline.add_state(&format!("{}/{name}", self.operator), cold.clone());
+        let unsettled = cold.clone();
+        self.after_end.push(Box::new(move || unsettled.settle()));
+        cold
     }
 
     /// Any number of values for each key, in numbered slots, which may be far more than fits in memory.

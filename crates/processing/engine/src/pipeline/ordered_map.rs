@@ -59,8 +59,7 @@ pub struct OrderedMap<K, N, V> {
 impl<O: Operator> Setup<O> {
     /// Any number of values for each key, in the order of their names, which may be far more than fits in memory.
     pub fn ordered_map<N: Name, V: Data>(&mut self, name: &str) -> OrderedMap<O::Key, N, V> {
-        let cold = Rc::new(Cold::of_maps::<N>(self.pipeline.context()));
-        self.pipeline.add_state(&format!("{}/{name}", self.operator), cold.clone());
+        let cold = self.cold(name, Cold::of_maps::<N>(self.pipeline.context()));
         let map = OrderedMap { cold: cold.clone(), misses: Rc::default(), names: PhantomData };
         let misses = map.misses.clone();
         self.fetches.push(Box::new(move || Some(cold.archive.borrow_mut().fetch_missed(misses.take()))));

@@ -162,8 +162,7 @@ pub struct Archive<K, V> {
 impl<K: Key, V: Data> Archive<K, V> {
     /// `K` is the operator's key, or a pair that begins with it.
     pub(crate) fn new(setup: &mut Setup<impl Operator>, name: &str, kind: ArchiveKind, retention: Option<u64>) -> Self {
-        let cold = Rc::new(Cold::new(setup.pipeline.context(), kind, retention));
-        setup.pipeline.add_state(&format!("{}/{name}", setup.operator), cold.clone());
+        let cold = setup.cold(name, Cold::new(setup.pipeline.context(), kind, retention));
         let archive = Archive { cold: cold.clone(), misses: Rc::default() };
         let misses = archive.misses.clone();
         setup.fetches.push(Box::new(move || {

@@ -51,6 +51,8 @@ pub struct Fetched {
     most_bytes: Option<usize>,
     /// Whether the caller keeps no value that it has read, and may come back for it.
     is_only_copy: bool,
+    /// Those that were fetched with it, if the archive unites them.
+    spellings: Option<Box<Fetched>>,
 }
 
 /// How much more a fetch may bring. Until it has an answer it may go beyond that, so no value is too large.
@@ -70,18 +72,28 @@ type Kept = BTreeMap<(Token, usize), Rc<dyn Any>>;
 
 impl Fetched {
     pub(super) fn new(tree: Rc<Tree>, most_bytes: Option<usize>, is_only_copy: bool) -> Fetched {
-        Fetched { tree, positions: Vec::new(), kept: BTreeMap::new(), blocks: Vec::new(), most_bytes, is_only_copy }
+        let (positions, kept, blocks, spellings) = Default::default();
+        Fetched { tree, positions, kept, blocks, most_bytes, is_only_copy, spellings }
+    }
+
+    pub(super) fn with_spellings(mut self, spellings: Fetched) -> Fetched {
+        self.spellings = Some(Box::new(spellings));
+        self
     }
 
     /// Keeps the ranges and large values of `key` in memory though this [shrinks](Fetched::shrink), if it is their only copy.
     pub fn keep_for<K: Key>(&self, key: &K) -> Option<Fetched> {
         self.is_only_copy.then_some(())?;
-        let mut bytes = Vec::new();
-        encode(key, &mut bytes);
+        // Its entries may lie under another spelling, but not under another token.
+        let (mut bytes, is_by_token) = (Vec::new(), self.spellings.is_some());
+        if !is_by_token {
+            encode(key, &mut bytes);
+        }
         let first = Position::new(key.token(&self.tree.storage.tokenizer), &bytes, u64::MAX);
         let later = self.positions[self.positions.partition_point(|it| it.get() < first)..].iter();
         let (mut kept, limit) = (Fetched::new(self.tree.clone(), None, true), self.small_value_limit());
-        for position in later.map(OwnedPosition::get).take_while(|position| position.has_key_of(first)) {
+        let is_its = |it: &Position<'_>| it.has_key_of(first) || is_by_token && it.token == first.token;
+        for position in later.map(OwnedPosition::get).take_while(is_its) {
             if matches!(self.tree.pins.borrow().get(position), Lookup::Found(value) if value.len() > limit) {
                 kept.add(position.into_owned());
             }
@@ -117,7 +129,7 @@ impl Fetched {
 
     /// Whether it keeps nothing in memory.
     pub fn is_empty(&self) -> bool {
-        self.positions.is_empty() && self.kept.is_empty()
+        self.positions.is_empty() && self.kept.is_empty() && self.spellings.as_ref().is_none_or(|it| it.is_empty())
     }
 
     fn small_value_limit(&self) -> usize {

@@ -11,8 +11,9 @@ use weir_catalog::Key;
 
 use super::position::{OwnedPosition, Position};
 use super::range::{self, SLOT, Wanted};
-use super::{Archive, Fetched, LARGEST_FETCH_BYTES, Lookup, Name, WORTH_A_FETCH_BYTES};
-use crate::encoding::{decode, encode, encode_whole};
+use super::spellings::Heading;
+use super::{Archive, Fetched, LARGEST_FETCH_BYTES, Lookup, Name, WORTH_A_FETCH_BYTES, spell};
+use crate::encoding::decode;
 use crate::{EncodingError, StateError};
 
 const BEFORE_NAME: u8 = 0;
@@ -23,16 +24,17 @@ pub struct Miss(Missed);
 enum Missed {
     Entry(OwnedPosition),
     Range(Wanted),
+    Spelling(Heading),
 }
 
 /// What is left of a range of one key's entries, which [`Archive::read_range`] takes from either end.
 #[derive(Clone)]
-pub struct NameRange(Wanted);
+pub struct NameRange(Result<Wanted, Heading>);
 
 impl NameRange {
     /// Asks for its first `entries`, or its last.
     pub fn miss(&self, is_backward: bool, entries: usize) -> Miss {
-        Miss(Missed::Range(Wanted { is_backward, entries, ..self.0.clone() }))
+        Miss(self.0.clone().map_or_else(Missed::Spelling, |all| Missed::Range(Wanted { is_backward, entries, ..all })))
     }
 }
 
@@ -40,8 +42,7 @@ impl NameRange {
 impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     /// The value of the entry `name` of `key`, if memory knows.
     pub fn get_named(&mut self, key: &K, name: &impl Name) -> Result<Option<V>, Miss> {
-        self.scratch.clear();
-        encode_whole(key, &mut self.scratch);
+        spell(&self.spellings, key, &mut self.scratch).map_err(|heading| Miss(Missed::Spelling(heading)))?;
         add_name(name, &mut self.scratch);
         let position = Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, SLOT);
         match self.tree.get(position, usize::MAX, |bytes| self.decode_value(bytes)) {
@@ -59,7 +60,9 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     /// The entries of `key` that have these `names`. It reads nothing yet.
     pub fn range<N: Name>(&self, key: &K, names: impl RangeBounds<N>) -> NameRange {
         let mut low = Vec::with_capacity(64);
-        encode(key, &mut low);
+        if let Err(heading) = spell(&self.spellings, key, &mut low) {
+            return NameRange(Err(heading));
+        }
         let (key_bytes, mut high) = (low.len(), Vec::with_capacity(64));
         high.extend_from_slice(&low);
         for (bound, out, is_high) in [(names.start_bound(), &mut low, false), (names.end_bound(), &mut high, true)] {
@@ -73,7 +76,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
             }
         }
         let token = key.token(&self.tree.storage.tokenizer);
-        NameRange(Wanted { token, key_bytes, bounds: [low, high], is_backward: false, entries: 0 })
+        NameRange(Ok(Wanted { token, key_bytes, bounds: [low, high], is_backward: false, entries: 0 }))
     }
 
     /// Takes up to so many `entries` from the front of `range`, or from its back, and gives them to `visit`, each with its
@@ -85,6 +88,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         entries: usize,
         mut visit: impl FnMut(N, V, usize),
     ) -> bool {
+        let Ok(wanted) = wanted else { return false };
         (wanted.is_backward, wanted.entries) = (is_backward, entries);
         let key_bytes = wanted.key_bytes;
         range::read(&self.tree, wanted, &mut (), |position, value| {
@@ -97,13 +101,15 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     pub fn fetch_missed(&mut self, misses: Vec<Miss>) -> LocalBoxFuture<'static, Fetched> {
         let most_bytes = (self.tree.options.memory_bytes / 16).clamp(WORTH_A_FETCH_BYTES, LARGEST_FETCH_BYTES);
         let (mut fetched, mut ranges) = (Fetched::new(self.tree.clone(), Some(most_bytes), true), Vec::new());
+        let mut headings = Vec::new();
         for Miss(missed) in misses {
             match missed {
                 Missed::Entry(position) => fetched.add(position),
                 Missed::Range(wanted) => ranges.push(wanted),
+                Missed::Spelling(heading) => headings.push(heading),
             }
         }
-        Box::pin(fetched.load(ranges))
+        self.load(fetched, ranges, &headings)
     }
 }
 

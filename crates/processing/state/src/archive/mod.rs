@@ -28,13 +28,15 @@ mod rows;
 mod run;
 mod scan;
 mod schema;
+mod spellings;
 mod summary;
 mod tree;
 mod writer;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
-use futures::future::LocalBoxFuture;
+use futures::future::{FutureExt, LocalBoxFuture, OptionFuture, join};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::{Key, TokenRange};
@@ -50,11 +52,12 @@ use self::position::Position;
 pub use self::scan::{check_archive, check_maps, scan_archive, scan_archive_in_steps};
 pub use self::schema::ArchiveKind;
 use self::schema::Schema;
+use self::spellings::{Heading, Put, Spellings};
 use self::tree::Tree;
 use crate::Storage;
 use crate::encoding::{
-    Assurance, SEAL_BYTES, check_type, decode_whole, encode, encode_whole, encoder_for_keys, encoder_for_values,
-    expect_end, expect_end_or_note, is_standard, needs_seals, seal_entry,
+    Assurance, SEAL_BYTES, check_type, decode_whole, encode_whole, encoder_for_keys, encoder_for_values, expect_end,
+    expect_end_or_note, is_standard, needs_seals, seal_entry,
 };
 
 /// What is fetched is decoded in one go, which must not hold the worker up for long.
@@ -65,6 +68,8 @@ const WORTH_A_FETCH_BYTES: usize = 128 << 10;
 /// A map from a key and a *slot*, which is usually a time, to a value. It may be far larger than memory.
 /// An archive of another [kind](ArchiveKind) has values that expire, or an ordered map for each key.
 ///
+/// Keys are told apart by their bytes, unless it [unites their spellings](Archive::unite_spellings).
+///
 /// Dropping it stops its background work.
 pub struct Archive<K, V> {
     tree: Rc<Tree>,
@@ -74,6 +79,7 @@ pub struct Archive<K, V> {
     checks: Option<(Encoder<K>, Encoder<V>)>,
     may_have_notes: bool,
     needs_seals: bool,
+    spellings: Option<Rc<RefCell<Spellings<K>>>>,
     _background: Vec<Task>,
 }
 
@@ -162,6 +168,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
             checks,
             may_have_notes,
             needs_seals: needs_seals::<K, V>(),
+            spellings: None,
             _background: background,
         }
     }
@@ -183,8 +190,9 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     }
 
     fn look_up(&mut self, key: &K, slot: u64, most_bytes: usize) -> Lookup<V> {
-        self.scratch.clear();
-        encode(key, &mut self.scratch);
+        if spell(&self.spellings, key, &mut self.scratch).is_err() {
+            return Lookup::NotInMemory;
+        }
         let position = Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, slot);
         self.tree.get(position, most_bytes, |bytes| self.decode_value(bytes))
     }
@@ -210,6 +218,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     /// Time never goes back. So save [`Archive::now`] with each snapshot, and call this with it after a restore.
     pub fn expire(&mut self, now: i64) {
         self.tree.now.update(|before| before.max(now));
+        self.spellings.iter().for_each(|spellings| spellings.borrow_mut().list.expire(now));
     }
 
     /// The latest time that [`Archive::expire`] was given.
@@ -227,6 +236,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
             Some((encode_key, _)) => encode_key(key, &mut self.scratch),
             None => encode_whole(key, &mut self.scratch),
         }
+        let name_start = self.scratch.len();
         add_name(&mut self.scratch);
         let key_bytes = self.scratch.len();
         match (value, self.checks) {
@@ -237,8 +247,12 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         if let Some(value) = value.filter(|_| self.needs_seals) {
             seal_entry(key, value, &mut self.scratch);
         }
-        let (key, value) = self.scratch.split_at(key_bytes);
-        self.tree.put(Position::new(token, key, slot), value);
+        let (whole_key, value) = self.scratch.split_at(key_bytes);
+        let Some(spellings) = &self.spellings else {
+            return self.tree.put(Position::new(token, whole_key, slot), value);
+        };
+        let (spelling, name) = whole_key.split_at(name_start);
+        spellings.borrow_mut().put(key, Put { key: spelling.into(), name: name.into(), slot, value: value.into() });
     }
 
     /// Brings slots into memory. From when the future ends until its result is dropped, `get` knows them all.
@@ -272,22 +286,43 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         is_only_copy: bool,
     ) -> LocalBoxFuture<'static, Fetched> {
         let mut fetched = Fetched::new(self.tree.clone(), most_bytes, is_only_copy);
+        let mut headings = Vec::new();
         for (key, slot) in slots {
-            self.scratch.clear();
-            encode(key, &mut self.scratch);
-            fetched.add(Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, slot).into_owned());
+            let token = key.token(&self.tree.storage.tokenizer);
+            match spell(&self.spellings, key, &mut self.scratch) {
+                Ok(()) => fetched.add(Position::new(token, &self.scratch, slot).into_owned()),
+                Err(heading) => headings.push(heading),
+            }
         }
-        Box::pin(fetched.load(Vec::new()))
+        self.load(fetched, Vec::new(), &headings)
+    }
+
+    fn load(
+        &self,
+        fetched: Fetched,
+        ranges: Vec<range::Wanted>,
+        headings: &[Heading],
+    ) -> LocalBoxFuture<'static, Fetched> {
+        let Some(spellings) = &self.spellings else { return Box::pin(fetched.load(ranges)) };
+        let both = join(fetched.load(ranges), spellings.borrow_mut().fetch_headings(headings));
+        Box::pin(both.map(|(fetched, spellings)| fetched.with_spellings(spellings)))
     }
 
     /// Whether puts are so far ahead of the store that the caller should wait for [`Archive::room`].
     pub fn is_full(&self) -> bool {
-        self.tree.is_full()
+        self.tree.is_full() || self.spellings.as_ref().is_some_and(|spellings| spellings.borrow().is_full())
     }
 
     /// Waits until the archive is not full.
     pub fn room(&self) -> impl Future<Output = ()> + use<K, V> {
-        flush::wait_for_room(self.tree.clone())
+        let list = self.spellings.as_ref().map(|spellings| spellings.borrow().list.tree.clone());
+        let (settled, trees) = (OptionFuture::from(self.settle()), list.into_iter().chain([self.tree.clone()]));
+        async move {
+            settled.await;
+            for tree in trees {
+                flush::wait_for_room(tree).await;
+            }
+        }
     }
 
     /// Takes a snapshot as of this call, in constant time. The future ends once the snapshot is durable.
@@ -299,11 +334,26 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
 
     /// [`ArchiveUsage::memory_bytes`], without the cost of the rest.
     pub fn memory_bytes(&self) -> usize {
-        self.tree.memory_bytes()
+        let spellings = self.spellings.as_ref().map(|spellings| spellings.borrow());
+        self.tree.memory_bytes() + spellings.map_or(0, |spellings| spellings.list.memory_bytes() + spellings.held_bytes)
     }
 
     /// Sizes and counters.
     pub fn usage(&self) -> ArchiveUsage {
-        self.tree.usage()
+        let (usage, list) =
+            (self.tree.usage(), self.spellings.as_ref().map(|spellings| spellings.borrow().list.usage()));
+        let stored_bytes = usage.stored_bytes + list.map_or(0, |list| list.stored_bytes);
+        ArchiveUsage { memory_bytes: self.memory_bytes(), stored_bytes, ..usage }
     }
+}
+
+/// Makes `out` the bytes under which the entries of `key` lie, or says what to fetch first.
+#[inline]
+fn spell<K: Key>(spellings: &Option<Rc<RefCell<Spellings<K>>>>, key: &K, out: &mut Vec<u8>) -> Result<(), Heading> {
+    out.clear();
+    match spellings {
+        Some(spellings) => spellings.borrow_mut().spell(key, out)?,
+        None => encode_whole(key, out),
+    }
+    Ok(())
 }

@@ -91,7 +91,7 @@ async fn check<K: Key, V: Serialize + DeserializeOwned>(
     scan::<K, _>(storage, range, manifests, check, async || ()).await
 }
 
-async fn scan<K: Key, E: From<StateError>>(
+pub(super) async fn scan<K: Key, E: From<StateError>>(
     storage: &Storage,
     range: TokenRange,
     manifests: &[ArchiveManifest],

@@ -5,6 +5,7 @@
 //! types themselves can tell. A [`Shape`] is found by letting a type deserialize itself from made-up values.
 
 mod hints;
+mod spelling;
 #[cfg(test)]
 mod tests;
 mod tracer;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::Tokenizer;
 
 use self::hints::Hints;
+pub use self::spelling::may_have_spellings;
 pub(crate) use self::walks::try_out;
 
 /// A type's name and its parts, as serde sees them.

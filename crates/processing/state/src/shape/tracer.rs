@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use serde::Serialize;
 use serde::de::value::{U32Deserializer, U64Deserializer};
 use serde::de::{self, DeserializeSeed, IgnoredAny, Visitor};
 use weir_catalog::Tokenizer;
 
 use super::hints::{Hint, Hints, Path};
+use super::spelling::{Leaf, LookAlike};
 use super::{BYTES, ENUM, Shape};
 use crate::{EncodingError, encode};
 
@@ -60,6 +60,12 @@ impl Node {
 
     pub fn has_enum(&self) -> bool {
         self.kind.starts_with(ENUM) || self.parts.iter().any(|(_, part)| part.has_enum())
+    }
+
+    /// So many passes of a sample take each variant of each enum in turn.
+    pub fn most_variants(&self) -> usize {
+        let own = if self.kind.starts_with(ENUM) { self.parts.len() } else { 1 };
+        self.parts.iter().map(|(_, part)| part.most_variants()).fold(own, usize::max)
     }
 
     pub fn has_unnamed_fields(&self) -> bool {
@@ -117,6 +123,10 @@ pub(super) struct Walk {
     pub endings: BTreeMap<&'static str, usize>,
     /// The encoded numbers and texts so far, in a walk that makes long lists.
     pub given: Option<Vec<u8>>,
+    /// Each of them as a hasher gets it, if that is wanted.
+    pub leaves: Option<Vec<Vec<u8>>>,
+    /// What is given in place of the number or text with this count.
+    pub odd: Option<(u64, LookAlike)>,
     /// Without these, the walk is as Weir 0.2.0 made it.
     pub hints: Option<Hints>,
     /// The one that holds for the part in hand.
@@ -141,7 +151,7 @@ impl Walk {
 
     /// Digits are the likeliest to be accepted, and only letters show whether case matters.
     fn text(&self, number: u64) -> String {
-        match self.hint.and_then(Hint::text) {
+        match self.odd().map(|odd| odd.text).or(self.hint.and_then(Hint::text)) {
             Some(text) => text.to_owned(),
             None if number <= u32::MAX.into() => number.to_string(),
             None => format!("{number:X}-key"),
@@ -149,17 +159,28 @@ impl Walk {
     }
 
     fn bytes(&self, number: u64) -> Vec<u8> {
-        self.hint.and_then(Hint::bytes).unwrap_or_else(|| number.to_le_bytes().repeat(2))
+        let chosen = self.odd().map(|odd| odd.text.into()).or(self.hint.and_then(Hint::bytes));
+        chosen.unwrap_or_else(|| number.to_le_bytes().repeat(2))
     }
 
-    fn give<T: Serialize>(&mut self, value: T) -> T {
+    fn odd(&self) -> Option<LookAlike> {
+        self.odd.filter(|(part, _)| *part == self.drawn).map(|(_, odd)| odd)
+    }
+
+    /// A zero that is odd has a sign.
+    fn float(&self, number: u64) -> f64 {
+        if number == 0 && self.odd().is_some() { -0.0 } else { number as f64 }
+    }
+
+    fn give<T: Leaf>(&mut self, value: T) -> T {
+        self.leaves.iter_mut().for_each(|leaves| leaves.push(value.hashed()));
         self.given.iter_mut().for_each(|given| encode(&value, given));
         value
     }
 
     fn draw(&mut self) -> u64 {
         let chance = self.chance();
-        if let Some(number) = self.hint.and_then(|hint| hint.number(self.drawn)) {
+        if let Some(number) = self.odd().map(|odd| odd.number).or(self.hint.and_then(|hint| hint.number(self.drawn))) {
             return number;
         }
         match self.sample {
@@ -349,8 +370,8 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
         deserialize_u32 => "u32", visit_u32(|number| number as u32);
         deserialize_u64 => "u64", visit_u64(|number| number);
         deserialize_u128 => "u128", visit_u128(|number| number.into());
-        deserialize_f32 => "f32", visit_f32(|number| number as f32);
-        deserialize_f64 => "f64", visit_f64(|number| number as f64);
+        deserialize_f32 => "f32", visit_f32(|number, walk| (number as f32).copysign(walk.float(number) as f32));
+        deserialize_f64 => "f64", visit_f64(|number, walk| walk.float(number));
         deserialize_char => "char", visit_char(|number| char::from(b'0' + (number % 64) as u8));
         deserialize_str => "text", visit_string(|number, walk| walk.text(number));
         deserialize_string => "text", visit_string(|number, walk| walk.text(number));

@@ -37,6 +37,7 @@ pub(super) struct Runner<O: Operator> {
     speed: Speed,
     alarms: Vec<Box<dyn Alarm<O>>>,
     before_end: Vec<Box<dyn FnMut()>>,
+    after_end: Vec<Box<dyn Fn()>>,
     restatements: Vec<Restate<O>>,
 }
 
@@ -80,6 +81,7 @@ impl<O: Operator> Runner<O> {
             speed: Speed::default(),
             alarms: setup.alarms,
             before_end: setup.before_end,
+            after_end: setup.after_end,
             restatements: setup.restatements,
             pages: setup.pages,
             context,
@@ -179,7 +181,9 @@ impl<O: Operator> Runner<O> {
         self.pages.set_current(None);
         self.speed = Speed { records: self.speed.records.div_ceil(2), took: self.speed.took / 2 };
         self.before_end.iter_mut().for_each(|prepare| prepare());
-        self.operator.end_epoch(&mut self.output).map(|()| 0)
+        self.operator.end_epoch(&mut self.output)?;
+        self.after_end.iter().for_each(|finish| finish());
+        Ok(0)
     }
 
     /// It pauses first, and goes on once the operators after it are done. So what reaches those has the last word.
