@@ -16,7 +16,7 @@ use weir_state::{
     check_type, decode, may_have_spellings, scan_archive, split_name,
 };
 
-use super::contents::{check_entry, locate, owns, show};
+use super::contents::{check_entry, has_key, locate, owns, show};
 use super::{Contents, Context, Durable, Entry, Saved, Snapshot, Visit, decode_all, encode};
 use crate::Data;
 use crate::layout::StateLayout;
@@ -251,6 +251,10 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
 
     fn locate(&self, key: &Value) -> Option<Token> {
         locate::<K>(key, &self.context.tokenizer)
+    }
+
+    fn has_key(&self, entry: Entry<'_>, key: &Value) -> bool {
+        has_key::<K>(entry, key)
     }
 
     async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()> {

@@ -44,6 +44,11 @@ pub(crate) trait Contents {
     /// Where the keys lie that are `key`, or begin with it. `None` if no key of this type can be.
     fn locate(&self, key: &Value) -> Option<Token>;
 
+    /// Whether the key of `entry` is equal to `key` or begins with it, however that is spelled.
+    fn has_key(&self, _entry: Entry<'_>, _key: &Value) -> bool {
+        false
+    }
+
     /// Visits what a checkpoint's workers have saved in `range`. The state itself is left alone.
     async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()>;
 
@@ -71,6 +76,11 @@ pub(super) fn locate<K: Key>(wanted: &Value, tokenizer: &Tokenizer) -> Option<To
     let mut tokens = Shape::samples::<K>().filter_map(|sample| Some(beginning_with(&sample, wanted)?.token(tokenizer)));
     let first = tokens.next()?;
     tokens.all(|token| token == first).then_some(first)
+}
+
+pub(super) fn has_key<K: Key>(mut entry: Entry<'_>, wanted: &Value) -> bool {
+    let is_wanted = |key: K| K::deserialize(wanted).ok().or_else(|| beginning_with(&key, wanted)) == Some(key);
+    decode(&mut entry.key).is_ok_and(is_wanted)
 }
 
 /// `sample`, with `wanted` as its first part.

@@ -103,7 +103,8 @@ async fn search_state(
     let mut bytes = 0;
     let mut collect = |entry: Entry<'_>| {
         let (key, value) = state.show(entry)?;
-        if !std::iter::successors(Some(&key), |key| key.get(0)).any(|first| *first == wanted) {
+        let is_shown_so = std::iter::successors(Some(&key), |key| key.get(0)).any(|first| *first == wanted);
+        if !is_shown_so && !state.has_key(entry, &wanted) {
             return Ok(());
         }
         if found.left_out == 0 {

@@ -15,7 +15,7 @@ use weir_state::{
 use super::released::Released;
 use super::{Kind, Values};
 use crate::Data;
-use crate::dataflow::contents::{check_entry, locate, show};
+use crate::dataflow::contents::{check_entry, has_key, locate, show};
 use crate::dataflow::{Contents, Durable, Entry, Saved, Snapshot, Visit, decode_all, encode};
 use crate::layout::StateLayout;
 
@@ -121,6 +121,10 @@ impl<K: Key, V: Data> Contents for Values<K, V> {
 
     fn locate(&self, key: &Value) -> Option<Token> {
         locate::<K>(key, &self.context.tokenizer)
+    }
+
+    fn has_key(&self, entry: Entry<'_>, key: &Value) -> bool {
+        has_key::<K>(entry, key)
     }
 
     async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()> {

@@ -81,6 +81,10 @@ impl<K: Key> Contents for SavedTimers<K> {
         self.pairs.locate(key)
     }
 
+    fn has_key(&self, entry: Entry<'_>, key: &Value) -> bool {
+        self.pairs.has_key(entry, key)
+    }
+
     async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()> {
         if are_released(descriptions) {
             return self.pairs.scan(descriptions, range, visit).await;
