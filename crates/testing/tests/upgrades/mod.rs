@@ -1,10 +1,13 @@
 //! Upgrades, savepoints and look-ups, racing with crashes.
 
 mod columns;
+mod everyday;
 mod export;
+mod hidden;
 mod job;
 mod keys;
 mod large_values;
+mod read_back;
 mod refusals;
 mod revisits;
 mod sinks;

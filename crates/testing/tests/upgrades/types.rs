@@ -123,15 +123,15 @@ impl<V: Data + Default> Operator for Archiving<V> {
     }
 }
 
-fn in_state<V: Data + Default>() -> impl Fn(&Pipeline) {
+pub fn in_state<V: Data + Default>() -> impl Fn(&Pipeline) {
     with(|_, counts| note::<V, _>(counts, "keep"))
 }
 
-fn in_archive<V: Data + Default>() -> impl Fn(&Pipeline) {
+pub fn in_archive<V: Data + Default>() -> impl Fn(&Pipeline) {
     with(|_, counts| counts.process("keep", |setup| Archiving::<V>(setup.archive("all", None))))
 }
 
-fn in_exchange<V: Data + Default>() -> impl Fn(&Pipeline) {
+pub fn in_exchange<V: Data + Default>() -> impl Fn(&Pipeline) {
     with(|_, counts| {
         let moved = counts.into_stream().key_by_unordered(|counted| (counted.0 + 1, (counted, V::default())));
         moved.into_stream().key_by_unordered(|(_, (counted, _))| counted)
@@ -150,7 +150,7 @@ async fn refuse(cluster: &TestCluster, job: impl Fn(&Pipeline) + 'static, name: 
     assert!(refusal.contains(name) && refusal.contains("does not come back"), "{refusal}");
 }
 
-async fn refuse_everywhere<V: Data + Default>(cluster: &TestCluster, name: &str) {
+pub async fn refuse_everywhere<V: Data + Default>(cluster: &TestCluster, name: &str) {
     refuse(cluster, in_state::<V>(), name).await;
     refuse(cluster, in_state::<Vec<Option<Result<u8, V>>>>(), name).await;
     refuse(cluster, in_archive::<V>(), name).await;
@@ -294,7 +294,7 @@ impl<const FACTOR: i64> From<Scaled<FACTOR>> for i64 {
     }
 }
 
-fn vouching<V: Data + Default>() -> impl Fn(&Pipeline) {
+pub fn vouching<V: Data + Default>() -> impl Fn(&Pipeline) {
     with(|pipeline, counts| {
         pipeline.declare_version("keep/notes", 0);
         note::<V, _>(counts, "keep")
@@ -379,31 +379,35 @@ impl<V: Data + Default> Operator for Archived<V> {
     }
 }
 
-fn archiving<V: Data + Default>() -> impl Fn(&Pipeline) {
+pub fn archiving<V: Data + Default>() -> impl Fn(&Pipeline) {
     with(|pipeline, counts| {
         pipeline.declare_version("keep/notes", 0);
         counts.process("keep", |setup| Archived::<V>(setup.archive("notes", None)))
     })
 }
 
+pub fn check_waits_for_the_old_program<Old: Fn(&Pipeline) + 'static>(
+    old: fn() -> Old,
+    new: impl Fn(&Pipeline) + 'static,
+) {
+    run(old(), async move |cluster| {
+        cluster.expect_failures();
+        send_round(cluster).await;
+        cluster.commit().await;
+        cluster.upgrade(new, &[]).await.unwrap();
+        settle(cluster).await;
+        let problem = cluster.report().await.unwrap().problem.unwrap_or_default();
+        assert!(problem.contains("has changed inside"), "saved values were misread unnoticed: {problem}");
+        cluster.upgrade(old(), &[]).await.unwrap();
+        send_round(cluster).await;
+        expect_rounds(cluster, 2).await;
+    });
+}
+
 #[test]
 fn one_that_only_real_values_show_stops_the_job_until_the_old_program_is_back() {
-    fn check<Old: Fn(&Pipeline) + 'static>(old: fn() -> Old, new: impl Fn(&Pipeline) + 'static) {
-        run(old(), async move |cluster| {
-            cluster.expect_failures();
-            send_round(cluster).await;
-            cluster.commit().await;
-            cluster.upgrade(new, &[]).await.unwrap();
-            settle(cluster).await;
-            let problem = cluster.report().await.unwrap().problem.unwrap_or_default();
-            assert!(problem.contains("has changed inside"), "saved values were misread unnoticed: {problem}");
-            cluster.upgrade(old(), &[]).await.unwrap();
-            send_round(cluster).await;
-            expect_rounds(cluster, 2).await;
-        });
-    }
-    check(vouching::<Serial<false>>, vouching::<Serial<true>>());
-    check(archiving::<Serial<false>>, archiving::<Serial<true>>());
+    check_waits_for_the_old_program(vouching::<Serial<false>>, vouching::<Serial<true>>());
+    check_waits_for_the_old_program(archiving::<Serial<false>>, archiving::<Serial<true>>());
 }
 
 /// The entries of `keep/notes` in the savepoint `kept`, as the program `digest` exports them.
@@ -433,32 +437,33 @@ fn nor_does_a_program_with_such_a_change_export_what_another_has_saved() {
     });
 }
 
+pub fn check_import_is_refused<Old: Fn(&Pipeline) + 'static>(old: fn() -> Old, new: impl Fn(&Pipeline) + 'static) {
+    let exported = Rc::new(RefCell::new(None));
+    let slot = exported.clone();
+    run(old(), async move |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        cluster.take_savepoint("kept").await.unwrap();
+        slot.replace(Some(export_notes(cluster, Job::new(old()), None).await.unwrap()));
+    });
+    run_with(Settings { awaits_import: true, ..Settings::default() }, old(), async move |cluster| {
+        let (mut tool, (origin, entries)) = (cluster.tool(), exported.take().unwrap());
+        tool.settings.program.digest = Some("new".into());
+        let fill = async |import: &Import| {
+            import.carry_on_from(&origin, consent(true)).await?;
+            entries.iter().try_for_each(|entry| import.load("keep/notes", postcard::from_bytes(entry)?))
+        };
+        let refusal = build_share(&tool, &Job::new(new), (0, 1), |_| (), fill).await.err();
+        let refusal = format!("{:#}", refusal.expect("saved values were changed on their way in"));
+        assert!(refusal.contains("has changed inside"), "{refusal}");
+        build_share(&tool, &Job::new(old()), (0, 1), |_| (), fill).await.unwrap();
+    });
+}
+
 #[test]
 fn nor_does_it_import_that() {
-    fn check<Old: Fn(&Pipeline) + 'static>(old: fn() -> Old, new: impl Fn(&Pipeline) + 'static) {
-        let exported = Rc::new(RefCell::new(None));
-        let slot = exported.clone();
-        run(old(), async move |cluster| {
-            send_round(cluster).await;
-            cluster.commit().await;
-            cluster.take_savepoint("kept").await.unwrap();
-            slot.replace(Some(export_notes(cluster, Job::new(old()), None).await.unwrap()));
-        });
-        run_with(Settings { awaits_import: true, ..Settings::default() }, old(), async move |cluster| {
-            let (mut tool, (origin, entries)) = (cluster.tool(), exported.take().unwrap());
-            tool.settings.program.digest = Some("new".into());
-            let fill = async |import: &Import| {
-                import.carry_on_from(&origin, consent(true)).await?;
-                entries.iter().try_for_each(|entry| import.load("keep/notes", postcard::from_bytes(entry)?))
-            };
-            let refusal = build_share(&tool, &Job::new(new), (0, 1), |_| (), fill).await.err();
-            let refusal = format!("{:#}", refusal.expect("saved values were changed on their way in"));
-            assert!(refusal.contains("has changed inside"), "{refusal}");
-            build_share(&tool, &Job::new(old()), (0, 1), |_| (), fill).await.unwrap();
-        });
-    }
-    check(vouching::<Serial<false>>, vouching::<Serial<true>>());
-    check(archiving::<Serial<false>>, archiving::<Serial<true>>());
+    check_import_is_refused(vouching::<Serial<false>>, vouching::<Serial<true>>());
+    check_import_is_refused(archiving::<Serial<false>>, archiving::<Serial<true>>());
 }
 
 /// A queue, which is read back to front if it `IS_TURNED`.
@@ -500,7 +505,7 @@ impl Default for Unordered {
     }
 }
 
-fn check_upgrade_goes_on(old: impl Fn(&Pipeline) + 'static, new: impl Fn(&Pipeline) + 'static) {
+pub fn check_upgrade_goes_on(old: impl Fn(&Pipeline) + 'static, new: impl Fn(&Pipeline) + 'static) {
     run(old, async move |cluster| {
         cluster.expect_failures();
         send_round(cluster).await;

@@ -58,6 +58,8 @@ use crate::program::{Image, OWN_IMAGE};
 
 /// More would mostly wait for the stores.
 const MOST_THREADS_BY_DEFAULT: usize = 8;
+/// As much as a worker has, so that any value which it has saved can be saved again.
+const STACK_BYTES: usize = 8 << 20;
 const JOINING_PATIENCE: Duration = Duration::from_secs(30);
 const LEAVING_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -102,7 +104,8 @@ pub fn run(
             let (_endings, ended): (Vec<_>, Vec<_>) = (0..shares).map(|_| oneshot::channel()).unzip();
             for (thread, (share, ended)) in shares_of(part, shares).zip(ended).enumerate() {
                 let results = results.clone();
-                scope.spawn(move || builder.build_and_hold(thread, share, &results, ended));
+                let build = move || builder.build_and_hold(thread, share, &results, ended);
+                std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, build)?;
             }
             let all = progress.show_during(&environment.host, gather(&mut built, shares)).await;
             match part {

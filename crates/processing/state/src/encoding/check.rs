@@ -148,10 +148,12 @@ pub(crate) fn is_plain<T: DeserializeOwned>() -> bool {
     Shape::of::<T>().is_plain()
 }
 
-/// Whether `T` is made of the standard library's types alone. Serde's own code for those gives every value back.
+/// Whether `T` is made of the standard library's types alone. Serde's own code for those gives every value back,
+/// but for a weak pointer's.
 pub(crate) fn is_standard<T>() -> bool {
     let mut names = type_name::<T>().split(|letter: char| !letter.is_alphanumeric() && !"_:".contains(letter));
     names.all(|name| name.split_once("::").is_none_or(|(root, _)| ["core", "alloc", "std"].contains(&root)))
+        && !type_name::<T>().contains("::Weak<")
 }
 
 /// Appends `value` to `out`, and gives what those bytes are read as, if serde shows that to be the same.

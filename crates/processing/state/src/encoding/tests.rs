@@ -44,6 +44,24 @@ fn every_shape_of_serde_comes_back() {
     check((shapes, BTreeMap::from([(1u8, true), (2, false)]), (), bytes::Bytes::from("abc")));
 }
 
+/// Reading it takes far more stack than a test's thread has.
+#[test]
+fn a_deep_value_that_could_be_written_is_read_from_rows_and_from_columns() {
+    #[derive(Default, Serialize, Deserialize)]
+    struct Contract([[u64; 32]; 8], Option<Box<Contract>>);
+
+    let contract = (0..1000).fold(Contract::default(), |earlier, _| Contract([[7; 32]; 8], Some(earlier.into())));
+    let (mut row, mut columns) = (Vec::new(), Vec::new());
+    encode(&contract, &mut row);
+    weir_packed::pack_values([&contract], &mut columns).unwrap();
+    let from_columns: Contract = weir_packed::unpack_values(&mut &columns[..]).unwrap().remove(0);
+    for read in [decode(&mut &row[..]).unwrap(), from_columns] {
+        let mut again = Vec::new();
+        encode(&read, &mut again);
+        assert!(again == row);
+    }
+}
+
 #[test]
 fn a_value_that_does_not_fit_its_type_is_an_error() {
     let mut bytes = Vec::new();

@@ -80,9 +80,55 @@ fn a_shape_knows_when_it_is_not_the_whole_story() {
         }
     }
 
-    assert!(!Shape::of::<(Even, u8)>().is_complete());
+    #[derive(Deserialize)]
+    #[serde(try_from = "u8")]
+    struct Never;
+
+    impl TryFrom<u8> for Never {
+        type Error = &'static str;
+
+        fn try_from(_: u8) -> Result<Never, &'static str> {
+            Err("it is no such number")
+        }
+    }
+
+    assert!(!Shape::of::<(Never, u8)>().is_complete() && !Shape::at_first_sight::<(Even, u8)>().is_complete());
+    assert!(Shape::of::<(Even, u8)>().is_complete() && Shape::of::<Bill<Never>>().is_complete());
     assert!(Shape::of::<(Option<Even>, u8)>().is_complete());
     assert!(!Shape::of::<Bill<bytes::Bytes>>().is_complete());
+}
+
+#[test]
+fn a_field_that_panics_hides_no_other() {
+    #[derive(Deserialize)]
+    #[serde(from = "String")]
+    struct Trusting;
+
+    impl From<String> for Trusting {
+        fn from(text: String) -> Trusting {
+            panic!("{text} is not what was saved")
+        }
+    }
+
+    assert!(Shape::of::<Bill<Bill<Trusting>>>().is_complete());
+}
+
+#[test]
+fn a_made_up_tree_stays_small_however_many_variants_hold_others() {
+    type Two = Box<(Formula, Formula)>;
+    #[rustfmt::skip]
+    #[derive(Serialize, Deserialize)]
+    enum Formula {
+        Usage, A(Two), B(Two), C(Two), D(Two), E(Two), F(Two), G(Two), H(Two), I(Two), J(Two), K(Two), L(Two), M(Two),
+        N(Two), O(Two), P(Two), Q(Two), R(Two), S(Two), T(Two),
+    }
+
+    for formula in Shape::covering::<Formula>().into_iter().chain(Shape::samples()) {
+        let mut bytes = Vec::new();
+        encode(&formula, &mut bytes);
+        assert!(bytes.len() < 200, "it has {} parts", bytes.len());
+    }
+    assert!(Shape::of::<(Formula, u8)>().is_complete() && crate::check_type::<Formula>().is_ok());
 }
 
 #[test]

@@ -227,7 +227,14 @@ impl<'a> Tracer<'a> {
     }
 
     /// Runs the code of this part's type, on what its hint says.
-    fn attempt<T>(mut self, make: impl FnOnce(Tracer<'_>) -> Made<T>) -> Made<T> {
+    fn attempt<T>(self, make: impl FnOnce(Tracer<'_>) -> Made<T>) -> Made<T> {
+        let (mut make, mut value) = (Some(make), None);
+        self.attempt_any(&mut |tracer| make.take().expect("it runs once")(tracer).map(|made| value = Some(made)))?;
+        value.ok_or(EncodingError::Invalid)
+    }
+
+    /// This is compiled once, and not for each part of each type.
+    fn attempt_any(mut self, make: &mut dyn FnMut(Tracer<'_>) -> Made<()>) -> Made<()> {
         let Some(hint) = self.walk.hints.as_ref().map(|hints| hints.0.get(&self.path).copied()) else {
             return make(self);
         };

@@ -352,6 +352,34 @@ mod tests {
     use super::*;
 
     #[test]
+    fn columns_that_were_saved_with_bytes_in_place_of_a_list_are_read() {
+        #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+        struct Account {
+            list: Vec<u8>,
+            #[serde(serialize_with = "in_one_piece")]
+            receipt: Vec<u8>,
+            last: Option<Box<Account>>,
+            #[serde(serialize_with = "in_one_piece")]
+            photo: Vec<u8>,
+        }
+        fn in_one_piece<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.serialize_bytes(bytes)
+        }
+        fn account(bits: usize) -> Account {
+            let bytes = |bit: usize| vec![bit as u8; (bits >> bit & 1) * (bit + 1)];
+            let last = (bits & 8 > 0).then(|| Box::new(account(bits >> 4)));
+            Account { list: bytes(0), receipt: bytes(1), last, photo: bytes(2) }
+        }
+        let mut codec = Codec::<Account>::new(crate::encode, None);
+        for bits in 0..1 << 14 {
+            let (accounts, mut patch) = ([account(bits % 128), account(bits / 128)], vec![AS_COLUMNS, 2]);
+            pack(&[0, 1], &mut patch);
+            weir_packed::pack_values(&accounts, &mut patch).unwrap();
+            assert_eq!(codec.read(2, &[patch.into()]).unwrap().0, accounts);
+        }
+    }
+
+    #[test]
     fn a_plain_type_has_not_changed_though_another_release_packed_its_cells_otherwise() {
         let (mut codec, mut patch) = (Codec::<u64>::new(crate::encode, None), vec![AS_COLUMNS, 1]);
         pack(&[0], &mut patch);

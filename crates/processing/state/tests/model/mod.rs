@@ -6,6 +6,7 @@ mod archive;
 mod archive_costs;
 mod maps;
 mod released;
+mod spellings;
 mod table;
 mod table_costs;
 

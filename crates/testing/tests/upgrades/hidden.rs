@@ -1,0 +1,132 @@
+//! Changes behind a part that refuses made-up values.
+
+use std::collections::BTreeMap;
+
+use chrono::{DateTime, NaiveDate, Utc};
+use serde::{Deserialize, Serialize};
+use weir::Data;
+use weir_testing::run;
+
+use crate::upgrades::job::{expect_rounds, send_round, with};
+use crate::upgrades::types::{
+    archiving, check_import_is_refused, check_upgrade_goes_on, check_waits_for_the_old_program, refuse_everywhere,
+    vouching,
+};
+
+#[derive(Default, Serialize, Deserialize)]
+enum Tariff {
+    #[default]
+    Night,
+    Standard,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(rename = "Tariff")]
+enum FreeFirst {
+    Free,
+    #[default]
+    Night,
+    Standard,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(rename = "Tariff")]
+enum FreeLast {
+    #[default]
+    Night,
+    Standard,
+    Free,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Contract<First, T> {
+    first: First,
+    tariff: T,
+}
+
+/// No made-up text is one.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+struct Iban(String);
+
+impl Default for Iban {
+    fn default() -> Iban {
+        Iban("DE89370400440532013000".into())
+    }
+}
+
+impl TryFrom<String> for Iban {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Iban, &'static str> {
+        if text.starts_with("DE89") { Ok(Iban(text)) } else { Err("it is no IBAN") }
+    }
+}
+
+/// An enum with numbers of its own, as `serde_repr` reads one.
+#[derive(Serialize, Deserialize)]
+#[serde(try_from = "u16")]
+struct Status(u16);
+
+impl Default for Status {
+    fn default() -> Status {
+        Status(200)
+    }
+}
+
+impl TryFrom<u16> for Status {
+    type Error = &'static str;
+
+    fn try_from(code: u16) -> Result<Status, &'static str> {
+        if [200, 404].contains(&code) { Ok(Status(code)) } else { Err("it is unknown") }
+    }
+}
+
+#[test]
+fn a_change_behind_a_date_is_refused() {
+    fn check<Old: Data + Default, Moved: Data + Default, Grown: Data + Default>() {
+        run(vouching::<Old>(), async |cluster| {
+            send_round(cluster).await;
+            cluster.commit().await;
+            let refusal = cluster.upgrade(vouching::<Moved>(), &[]).await.expect_err("the variants have moved");
+            assert!(format!("{refusal:#}").contains("now has (Free, Night, Standard)"), "{refusal:#}");
+            cluster.upgrade(vouching::<Grown>(), &[]).await.unwrap();
+            send_round(cluster).await;
+            expect_rounds(cluster, 2).await;
+        });
+    }
+    type Dated<T> = Contract<DateTime<Utc>, (NaiveDate, Status, T)>;
+    type Banked<T> = Contract<Iban, BTreeMap<Iban, Option<Contract<Iban, T>>>>;
+    check::<Dated<Tariff>, Dated<FreeFirst>, Dated<FreeLast>>();
+    check::<Banked<Tariff>, Banked<FreeFirst>, Banked<FreeLast>>();
+}
+
+#[test]
+fn so_is_an_attribute_there_that_needs_names() {
+    #[derive(Default, Serialize, Deserialize)]
+    struct Visit {
+        at: DateTime<Utc>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        note: Option<String>,
+    }
+    run(with(|_, counts| counts), async |cluster| {
+        cluster.commit().await;
+        refuse_everywhere::<Visit>(cluster, "Visit").await;
+    });
+}
+
+#[test]
+fn a_change_that_no_made_up_value_reaches_is_found_in_the_saved_ones() {
+    type Old = (Iban, Tariff);
+    check_waits_for_the_old_program(vouching::<Old>, vouching::<(Iban, FreeFirst)>());
+    check_waits_for_the_old_program(archiving::<Old>, archiving::<(Iban, FreeFirst)>());
+    check_import_is_refused(vouching::<Old>, vouching::<(Iban, FreeFirst)>());
+    check_import_is_refused(archiving::<Old>, archiving::<(Iban, FreeFirst)>());
+    check_upgrade_goes_on(vouching::<Old>(), vouching::<(Iban, FreeLast)>());
+    check_upgrade_goes_on(archiving::<Old>(), archiving::<(Iban, FreeLast)>());
+}
+
+#[test]
+fn eight_bytes_that_are_no_longer_read_do_not_pass_for_a_note() {
+    check_waits_for_the_old_program(archiving::<(Iban, f64)>, archiving::<(Iban, ())>());
+}

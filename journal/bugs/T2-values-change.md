@@ -1,0 +1,19 @@
+# T2: a value changed at each recovery
+
+**Found by** an independent test of the engine.
+
+**How it showed.** A name whose `serialize_with` escapes `&` gained an `amp;` with each crash, and was committed so. Records changed between workers in the same way.
+
+**Cause.** Real values were read back only if the type's `Deserialize` was not derived. Code that runs only on writing cannot be seen from there, and no made-up text has an `&`.
+
+**Options.** Richer made-up values would only move the gap. A `Serialize` by hand cannot be told from a derived one, since both make the same calls. So nothing of a job's own is trusted.
+
+**Fix.** Every value and key is read back as it goes into a table, an archive, a queue, an exchange or an export, unless its type is made of the standard library's alone.
+Rows are decoded from the bytes that were written. Columns are read from the packer's own cells just before they are bit-packed (`state/src/encoding/packing.rs`): no code of a job runs after that, and an exchange's packed keys can only be read with the receiver's dictionary.
+The two values are compared by [a digest](T3-fields-change-places.md). A key that is sent must also hash as before, which shows a skipped field.
+
+**Cost.** One decoding and two digests for each value of a job's own type that is sent or saved, billing's readings included.
+
+**Left.** A change that is stable, such as rounding or lowering case on writing, leaves no trace in what serde shows.
+
+**Tests.** `a_value_that_only_writing_changes_is_neither_saved_nor_sent` and `a_key_that_would_arrive_without_a_skipped_field_is_not_sent` in `testing/tests/upgrades/read_back.rs`. `everyday.rs` guards the types that must pass.
