@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
 use weir::log::Record;
-use weir::{Environment, Key, Partitions, Stream};
+use weir::{Environment, Key, Stream};
 use weir_engine::{BatchOperator, BatchOutput, Maps};
 use weir_runtime::Task;
 use weir_views::Position;
@@ -145,8 +145,7 @@ impl Sightings {
         let (topic, epoch) = (weir::log::locate(&self.environment, &self.topic, |_: Record<'_>| ()), self.epoch);
         // Its reader reports a topic that cannot be reached.
         self.environment.host.spawn(async move {
-            let known = BTreeMap::new();
-            let (beginnings, ends) = futures::try_join!(topic.earliest(), topic.ends(&known)).ok()?;
+            let (beginnings, ends) = futures::try_join!(topic.earliest(), topic.all_ends()).ok()?;
             Some(Sighting { epoch, beginnings, ends })
         })
     }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use datafusion::arrow::datatypes::DataType;
+
 use crate::changes::Changes;
 use crate::entries::{Entries, Names};
 use crate::failures::{Failure, Failures};
@@ -84,7 +86,10 @@ impl Runner {
                 counts.entry(name).or_insert((failure, 0)).1 += weight;
             }
             counts.retain(|_, (_, count)| *count != 0);
-            output.iter().for_each(|batch| assert_eq!(batch.types(), node.types));
+            let may_have_positions = matches!(node.role(), Role::Source(source) if !source.key.is_empty());
+            let placed = may_have_positions.then(|| [&node.types[..], &[DataType::Binary]].concat());
+            let others = output.iter().map(Changes::types).filter(|types| Some(types) != placed.as_ref());
+            others.for_each(|types| assert_eq!(types, node.types));
             outputs.push(output);
         }
         self.is_first_epoch = false;

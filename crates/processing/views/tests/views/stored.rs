@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use weir_views::Plan;
+use weir_views::{Changes, Plan, Position, Runner};
 
 use crate::records::Job;
 
@@ -124,5 +124,22 @@ fn statements_that_print_alike_are_not_taken_for_the_same() {
             assert_eq!(changed(&plan, &Plan::after(&plan, &job(new)).unwrap()), "v", "{old} to {new}");
             assert_eq!(changed(&plan, &Plan::after(&plan, &job(old)).unwrap()), "");
         }
+    }
+}
+
+#[test]
+fn records_with_positions_leave_the_same_stored_entry_in_any_order() {
+    let text = "CREATE SOURCE s (k INT PRIMARY KEY) WITH (topic = 's'); CREATE MATERIALIZED VIEW v AS SELECT k FROM s";
+    let plan = Plan::new(text).unwrap();
+    let at = |partition, ms| Position { partition, offset: 3, after: 4, before: 5, stamp: Some((1, ms)) };
+    let records = [(at(2, 6), 1), (at(0, 7), 1), (at(1, 8), -1)];
+    for order in [[0, 1, 2], [2, 1, 0], [1, 2, 0]] {
+        let mut runner = Runner::new(plan.clone());
+        for (position, weight) in order.map(|place| records[place]) {
+            let row = Changes::from_rows([(&[0x81, 9][..], weight)].into_iter(), &plan.nodes[0].types);
+            runner.run_epoch(&[("s".to_owned(), row.at([position].into_iter()))].into());
+        }
+        let entry: [&[u8]; 3] = [&[0x81, 9], &[], &[0xff, 1, 6, 8, 10, 1, 1, 16, 0x80]];
+        assert_eq!(Vec::from_iter(runner.state()), [(1, entry)]);
     }
 }
