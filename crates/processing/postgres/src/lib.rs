@@ -161,6 +161,17 @@ impl Sink for PostgresSink {
         self.server.call("weir:check", check).await
     }
 
+    async fn last_fence(&self) -> Result<Option<Generation>> {
+        let read = async |session: &Session| {
+            if !setup::is_claimed(session, &self.server.connection.schema).await? {
+                return Ok(None);
+            }
+            let row = session.run("SELECT fence FROM job").await?.pop();
+            Ok(row.map(|row| row[0].parse()).transpose()?.map(Generation))
+        };
+        self.server.call("weir:check", read).await
+    }
+
     async fn check_prepared(&self, transactions: &[Transaction]) -> Result<()> {
         let (PostgresSink { server, owner, .. }, Some(&first)) = (self, transactions.first()) else { return Ok(()) };
         self.scrub.get_or_init(|| server.host.spawn(scrub::scrub(server.clone())));

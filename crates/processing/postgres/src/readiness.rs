@@ -56,6 +56,15 @@ pub(crate) async fn check_holds(
         visible >= latest || visible.next() == latest && !transactions.is_empty() && transactions.iter().all(is_there),
         "the job is at {latest}, and this database only at {visible}, without the prepared transactions of the rest"
     );
+    // Only another incarnation's epochs can follow the job's latest after a jump.
+    let following = format!("SELECT epoch FROM epochs WHERE epoch > {} ORDER BY epoch LIMIT 1", latest.0);
+    if let Some(row) = session.run(&following).await?.pop() {
+        let next = Epoch(row[0].parse()?);
+        ensure!(
+            next == latest.next(),
+            "the job is at {latest}, and a copy of this cluster has gone on there at {next}"
+        );
+    }
     session.run("SELECT check_counts()").await.map(drop)
 }
 

@@ -25,7 +25,7 @@ const BLOCKING_POLL: Duration = Duration::from_secs(2);
 const NEWER: &str = "so it is newer than this cluster, which has old disks or is a copy. Nothing was changed in it. Put \
                      the right disks back, or restore the database to the same time";
 
-/// Refuses a database that a later state of the job has written to. Finishes the epoch that was under way in any other.
+/// Refuses a database that is ahead of the job, or behind it. Finishes the epoch that was under way in any other.
 ///
 /// The tables are read last: `VACUUM FULL` may wait for a prepared transaction, and every reader then waits behind it.
 pub(crate) async fn settle(session: &Session, schema: &str, owner: &Owner, recovery: Recovery<'_>) -> Result<()> {
@@ -59,6 +59,10 @@ pub(crate) async fn settle(session: &Session, schema: &str, owner: &Owner, recov
             "it is at {decided} and the job only at {epoch}, {NEWER}"
         );
         ensure!(offered <= last_opened, "it has an epoch that {offered} has written, {NEWER}");
+    }
+    // One that is behind may be the original's, which the fence would shut out.
+    if !transactions.is_empty() {
+        session.run(&format!("SELECT check_head(job, {}) FROM job WHERE owner = '{owner}'", epoch.0)).await?;
     }
     Ok(())
 }

@@ -84,8 +84,12 @@ impl Committer {
 
         for (name, sink) in &self.job.sinks {
             manifest.admit_sink(name, &**sink)?;
-            let fencing = self.fence(name, &**sink, generation, &manifest);
-            fencing.await.with_context(|| format!("cannot open the sink `{name}`"))?;
+            let settling = self.settle(name, &**sink, generation, &manifest);
+            settling.await.with_context(|| format!("cannot open the sink `{name}`"))?;
+        }
+        // Any of them may show that this cluster is only a copy, so none is taken over until all have been asked.
+        for (name, sink) in &self.job.sinks {
+            sink.fence(generation).await.with_context(|| format!("cannot open the sink `{name}`"))?;
         }
         faults::crash_point("coordinator-after-fence");
         if manifest.epoch > Epoch(0) && !faults::planted("recovery-aborts-decided-transactions") {
@@ -108,8 +112,8 @@ impl Committer {
         Ok(Event::Recovered(generation, Box::new(manifest)))
     }
 
-    /// Takes `sink` over, unless it shows that `manifest` is not the job's newest checkpoint.
-    async fn fence(
+    /// Fails if `sink` shows that `manifest` is not the job's newest checkpoint.
+    async fn settle(
         &self,
         name: &str,
         sink: &dyn Sink,
@@ -123,8 +127,7 @@ impl Committer {
         let workers = if planned == 0 { settings.workers } else { planned };
         let transactions = manifest.transactions.get(name).map_or(&[][..], Vec::as_slice);
         sink.settle(Recovery { generation, last_opened, epoch: manifest.epoch, transactions, workers, gaps: &gaps })
-            .await?;
-        sink.fence(generation).await
+            .await
     }
 
     /// Tells the sinks which epochs they will never get, and the catalog which sinks will be written to.
@@ -153,7 +156,8 @@ impl Committer {
         let Environment { host, meta, .. } = &self.environment;
         for (name, sink) in self.job.sinks.iter().filter(|(name, _)| names.contains(*name)) {
             let close = async {
-                self.fence(name, &**sink, generation, manifest).await?;
+                self.settle(name, &**sink, generation, manifest).await?;
+                sink.fence(generation).await?;
                 commit_to(name, &**sink, manifest).await?;
                 sink.abort_before(generation).await
             };

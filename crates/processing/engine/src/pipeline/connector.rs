@@ -242,6 +242,12 @@ pub trait Sink: 'static {
         Ok(())
     }
 
+    /// Asked at the same time: the generation of the store's last [fence](Sink::fence), if it knows that. One that the
+    /// job has not reached shows that the store is a copy's.
+    async fn last_fence(&self) -> anyhow::Result<Option<Generation>> {
+        Ok(None)
+    }
+
     /// On the coordinator, just before an epoch is decided: fails unless it could commit all of `transactions`, which
     /// the workers have pre-committed. This is for a store whose address may lead a worker somewhere else.
     async fn check_prepared(&self, _transactions: &[Transaction]) -> anyhow::Result<()> {

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_catalog::job::{Generation, ListSavepoints};
+use weir_catalog::job::{Generation, JobState, ListSavepoints};
 
 use super::{PATIENCE, Program, read, with_latest};
 use crate::checkpoint::Manifest;
@@ -60,7 +60,9 @@ pub async fn check_systems(environment: &Environment, job: &Job, systems: System
         manifest.check_source(name, identity.as_ref())?;
     }
     for (name, sink) in outline.sinks.iter().filter(|_| systems.sinks) {
-        check_sink(&mut manifest, name, &**sink).await.with_context(|| format!("cannot write to the sink `{name}`"))?;
+        let unfit = || format!("cannot write to the sink `{name}`");
+        check_sink(&mut manifest, name, &**sink).await.with_context(unfit)?;
+        check_fence(environment, &**sink).await.with_context(unfit)?;
     }
     if let Some(bucket) = environment.bucket.as_ref().filter(|_| systems.bucket) {
         let trial = [Bytes::from_static(b"a trial")];
@@ -68,6 +70,14 @@ pub async fn check_systems(environment: &Environment, job: &Job, systems: System
         written.with_context(|| bucket.problem().unwrap_or_else(|| "the bucket takes no object".to_owned()))?;
     }
     Ok(generation)
+}
+
+/// The catalog is asked second, since the job may be beginning a generation.
+async fn check_fence(environment: &Environment, sink: &dyn Sink) -> Result<()> {
+    let Some(fence) = sink.last_fence().await? else { return Ok(()) };
+    let own = environment.meta.query(JobState).await.generation;
+    ensure!(fence <= own, "a copy of this cluster has taken it over with {fence}, and the job is only at {own}");
+    Ok(())
 }
 
 /// A copy of the bucket may lack some objects, or their ends.
