@@ -27,13 +27,15 @@ def main() -> None:
     parser.add_argument("programs", type=Path, help="the folder with weir, weir-stock, weir-nexmark and examples/")
     parser.add_argument("cases", nargs="*", help=f"by default all that the release has of: {', '.join(CASES)}")
     parser.add_argument("--recoded", action="store_true", help="open `billing` of 0.1.0 only once its log is recoded")
+    parser.add_argument("--unasked", action="store_true", help="first start `bucket` as the copy that it is")
     options = parser.parse_args()
     names = [name for name in options.cases or CASES if CASES[name].is_in(options.release)]
     if options.command == "make":
         make_all(options.release, names, options.programs)
     else:
         for name in names:
-            open_stored(options.release, name, options.programs.resolve(), options.recoded and name == "billing")
+            is_recoded, is_unasked = options.recoded and name == "billing", options.unasked and name == "bucket"
+            open_stored(options.release, name, options.programs.resolve(), is_recoded, is_unasked)
 
 
 def archive_of(release: str, name: str) -> Path:
@@ -70,16 +72,31 @@ def make(release: str, name: str) -> None:
 
 
 def accept_copy(site: Site) -> None:
-    """Folders know that they are copies, but for those of the first release."""
-    if (site.folder / "cluster").exists() and not site.is_of_first_release:
+    """Folders that were unpacked cannot show that they are the originals."""
+    if (site.folder / "cluster").exists():
         site.weir("reincarnate --nothing-lost")
 
 
-def open_stored(release: str, name: str, programs: Path, is_recoded: bool) -> None:
+def start_unasked(site: Site) -> None:
+    """Without the operator's word the cluster must stay closed, through a restart too, and leave the bucket as it is."""
+    site.start_s3()
+    listing = "find s3/snapshots -type f | sort"
+    objects = site.run(listing)
+    for _ in range(2):
+        said = site.run("weir up --dir cluster 2>&1; sleep 3")
+        assert "--nothing-lost" in said, said
+        site.weir("down")
+    assert site.run(listing) == objects
+    site.stop_servers()
+
+
+def open_stored(release: str, name: str, programs: Path, is_recoded: bool, is_unasked: bool) -> None:
     case, archive = CASES[name], archive_of(release, name)
     with Site(case.ports, programs, release) as site:
         subprocess.run(["tar", "--xattrs", "--no-same-owner", "-xf", archive, "-C", site.folder], check=True)
         expected = json.loads((site.folder / "seen.json").read_text())
+        if is_unasked:
+            start_unasked(site)
         accept_copy(site)
         if is_recoded:
             recode_billing(site)

@@ -132,11 +132,16 @@ pub fn locate<Decode: Decoder>(environment: &Environment, topic: &str, decode: D
         Some(kafka) => {
             let (prefix, cluster) =
                 (kafka.group.as_deref().unwrap_or("weir"), environment.meta.cluster().fingerprint());
+            // What a copy of the cluster commits must not vouch for the log that the original has read.
+            let incarnation = match environment.meta.seen().incarnation {
+                0 => String::new(),
+                number => format!("-{number}"),
+            };
             Topic::outside(&environment.host, kafka, topic, ignore)
                 .sharing_brokers_with(
                     environment.outside_kafka.get_or_init(|| Client::outside(&environment.host, kafka)),
                 )
-                .witnessed_by(format!("{prefix}-witness-{cluster:016x}"))
+                .witnessed_by(format!("{prefix}-witness-{cluster:016x}{incarnation}"))
         }
         None => Topic::built_in(built_in_client(environment), topic, environment.settings.partitions, ignore)
             .timed_by(&environment.meta),

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use weir_runtime::Address;
 use weir_runtime::faults::planted;
+use weir_runtime::version::ClusterVersion;
 
 use crate::changes::{Change, Outcome, Registration};
 use crate::extents::{ExtentId, JoinAsStore, Layout, Ownership, Span};
@@ -46,6 +47,25 @@ pub struct Closing {
     pub place: u64,
     /// Where that is, for people.
     pub location: String,
+    /// Tells the place from its copies. It is new in cluster version 2.
+    #[serde(default)]
+    pub identity: Option<PlaceIdentity>,
+}
+
+/// What a backup's place keeps when it is renamed or mounted elsewhere, and no copy of it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlaceIdentity {
+    /// Made of times of birth, if the file system shows those.
+    pub birth: Option<u64>,
+    /// Made of inodes, or of a bucket's address.
+    pub address: u64,
+}
+
+impl PlaceIdentity {
+    /// Whether both are of one place. Some file systems number their inodes afresh at each mount.
+    pub fn matches(self, other: PlaceIdentity) -> bool {
+        self.birth.zip(other.birth).map_or(self.address == other.address, |(one, other)| one == other)
+    }
 }
 
 /// Why a cluster is closed.
@@ -60,8 +80,9 @@ pub enum Closure {
     Final(Closing),
     /// The original may have gone on, and then this would give out its offsets and epochs again.
     #[error(
-        "the cluster runs from a copy of its folders. Stop it, and run `weir reincarnate`. Add --nothing-lost only if \
-         the original has not run since it was copied, and never will"
+        "the cluster runs from a copy of its folders, or from folders of 0.1.0, which cannot be told from one. Stop it, \
+         and run `weir reincarnate`. Add --nothing-lost only if this is the original, or that has not run since it was \
+         copied, and never will"
     )]
     Copy,
 }
@@ -146,6 +167,9 @@ pub struct CloseCluster {
     pub place: u64,
     /// As in [`Closing`].
     pub location: String,
+    /// As in [`Closing`].
+    #[serde(default)]
+    pub identity: Option<PlaceIdentity>,
 }
 
 impl Command for CloseCluster {
@@ -153,12 +177,13 @@ impl Command for CloseCluster {
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         catalog.admit_backup(context)?;
-        let CloseCluster { place, location } = self;
+        let CloseCluster { place, location, identity } = self;
+        let identity = identity.filter(|_| catalog.plan.version >= ClusterVersion::SECOND);
         match catalog.closure() {
             Some(Closure::Final(closing)) if closing.place == place => Ok(()),
             Some(closure) => Err(Refusal::Closed(closure)),
             None => {
-                catalog.backups.closing = Some(Closing { number: context.index, place, location });
+                catalog.backups.closing = Some(Closing { number: context.index, place, location, identity });
                 // Its processes then let go of outside systems, and wait to claim the job.
                 catalog.restart_job("the cluster was closed for a final backup".to_owned());
                 Ok(())
@@ -200,6 +225,11 @@ pub(crate) fn handle_event(Catalog { backups, extents, .. }: &mut Catalog, event
 }
 
 impl Backups {
+    /// The final backup that has closed the cluster, or the one that this is a copy of.
+    pub fn closing(&self) -> Option<&Closing> {
+        self.closing.as_ref()
+    }
+
     pub(crate) fn reopen(&mut self) {
         self.closing = None;
     }

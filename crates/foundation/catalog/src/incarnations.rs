@@ -5,13 +5,17 @@
 //! one number, which is above all that it can have reached, says where epochs, offsets and objects go on.
 //!
 //! No catalog can know of its lost future. So the number exceeds every counter by `STRIDE`, and that needs no clock.
-//! Two incarnations that are made from one copy know nothing of each other either. The time of day puts those in order.
-//! If it is wrong they may be out of order, but are still far apart, so a reader of the one gets errors from the other.
+//! Nor can it know of other incarnations that were made from its copies. The operator's commands
+//! [keep a record](Reservation) of those. Where there is none, the time of day puts them in order.
 
+mod reservations;
+
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::reservations::Reservation;
 use crate::extents::Ownership;
 use crate::job::{Epoch, Generation};
 use crate::sessions::Role;
@@ -40,6 +44,9 @@ pub struct Incarnations {
     /// The voters run from copies of their folders, and no operator has said what has become of the originals.
     #[serde(default)]
     pub(crate) is_copy: bool,
+    /// The outside systems that forerunners had, and that restores have left to them. Only a restore reads or writes it.
+    #[serde(default)]
+    pub left_systems: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,11 +83,11 @@ pub struct Reincarnation {
 impl Catalog {
     /// The timeline has begun already, and gives the random number.
     pub(crate) fn begin_incarnation(&mut self, succession: Succession, folders: Folders, context: Context) {
+        let number = self.next_number(context.now_ms, self.history.timelines.latest().timeline);
         let incarnations = &mut self.incarnations;
         (incarnations.count, incarnations.folders, incarnations.is_copy) = (incarnations.count + 1, folders, false);
         let kept = self.decided_epoch();
         let ends = self.log.ends();
-        let number = self.next_number(kept, &ends, context.now_ms);
         self.incarnations.number = number;
         // Until its first generation a job can take an import, so that one jumps only when it is claimed.
         if self.job.generation > Generation(0) {
@@ -95,25 +102,31 @@ impl Catalog {
         self.plan.membership.version.incarnation = number;
         self.incarnations.losses.push(Loss { epochs: EpochGap { after: kept, next: Epoch(number) }, ends });
         self.log.jump_to(first_offset(Epoch(number)));
-        self.extents.inherit_objects(number / EPOCHS_PER_OBJECT, ownership);
+        self.extents.inherit_objects(number / EPOCHS_PER_OBJECT, ownership, self.plan.version);
         self.ledger.next_version();
         // A broker that has kept running would go on telling of the old ends.
         let brokers = Vec::from_iter(self.sessions.iter().filter(|it| it.node.role == Role::Log).map(|it| it.id));
         brokers.into_iter().for_each(|session| self.end(Context { session, ..context }));
     }
 
-    fn next_number(&self, kept: Epoch, ends: &[i64], now_ms: i64) -> u64 {
-        let by_offsets = ends.iter().max().map_or(0, |&end| end as u64 / OFFSETS_PER_EPOCH);
+    fn next_number(&self, now_ms: i64, random: u64) -> u64 {
+        let by_offsets = self.log.ends().into_iter().max().map_or(0, |end| end as u64 / OFFSETS_PER_EPOCH);
         let by_objects = self.extents.objects_named() * EPOCHS_PER_OBJECT;
-        let least =
-            kept.0.max(self.job.generation.0).max(self.incarnations.number).max(by_offsets).max(by_objects) + STRIDE;
-        let now_ms = u64::try_from(now_ms).ok().filter(|&now_ms| now_ms < LATEST_TIME_MS).unwrap_or(0);
-        let by_clock = now_ms + self.incarnations.count * STRIDE;
-        if now_ms > STRIDE && by_clock >= least {
-            by_clock
-        } else {
-            least + self.history.timelines.latest().timeline % STRIDE
-        }
+        let by_job = self.decided_epoch().0.max(self.job.generation.0);
+        let least = by_job.max(self.incarnations.number).max(by_offsets).max(by_objects) + STRIDE;
+        let by_clock = believed(now_ms) + self.incarnations.lead();
+        if believed(now_ms) > 0 && by_clock >= least { by_clock } else { least + random % STRIDE }
+    }
+
+    /// What to note so that the cluster is closed as a copy, if it has run without a record of its folders, as 0.1.0 did.
+    ///
+    /// No voter has this folder. An entry in the log, unlike a new rule, leaves the meaning of older entries as it was.
+    pub fn unknown_folders(&self) -> Option<Folders> {
+        // A new cluster is founded before its folders are noted, but does none of this.
+        let has_run =
+            self.job.generation > Generation(0) || self.extents.objects_named() > 0 || !self.log.ends().is_empty();
+        let is_unknown = has_run && self.incarnations.folders.0.iter().all(Option::is_none);
+        is_unknown.then(|| Folders(vec![Some(0)]))
     }
 
     /// The number of the next checkpoint.
@@ -139,6 +152,11 @@ impl Catalog {
     }
 }
 
+/// The time of day, or 0 if it cannot be right.
+fn believed(now_ms: i64) -> u64 {
+    u64::try_from(now_ms).ok().filter(|&now_ms| STRIDE < now_ms && now_ms < LATEST_TIME_MS).unwrap_or(0)
+}
+
 fn first_offset(first_epoch: Epoch) -> i64 {
     (first_epoch.0 * OFFSETS_PER_EPOCH) as i64
 }
@@ -147,6 +165,11 @@ impl Incarnations {
     /// The number of the present one. That of the first is 0.
     pub fn number(&self) -> u64 {
         self.number
+    }
+
+    /// How far the next one's number is ahead of the clock.
+    fn lead(&self) -> u64 {
+        (self.count + 1) * STRIDE
     }
 
     /// A sink's fence is a generation, so this is what shuts a former incarnation out of PostgreSQL.

@@ -13,7 +13,7 @@ use weir_runtime::{Format, UnknownFormat};
 
 use crate::gate::Memory;
 use crate::log::Log;
-use crate::{LogId, Snapshot};
+use crate::{Event, LogId, Snapshot};
 
 /// Whose journal it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +110,19 @@ pub fn is_founding(owner: Owner, journal: &[u8]) -> bool {
 /// The [tenure](crate::gate) of the voter that last wrote `journal`. It is 0 if that cannot be told.
 pub fn tenure_of(owner: Owner, journal: &[u8]) -> u32 {
     read(owner, journal).map_or(0, |(ballot, _)| ballot.gate.incarnations[owner.slot].tenure())
+}
+
+/// Whose `journal` is, and its snapshot and entries, committed or not. Nothing, if it is empty or has lost its beginning.
+pub fn journal_contents(journal: &[u8]) -> Result<Option<(Owner, Vec<Event>)>, ForeignJournal> {
+    let owner = match read(Owner { cluster: 0, voters: 1, slot: 0 }, journal) {
+        Err(ForeignJournal::Owner { found, .. }) => found,
+        outcome => return outcome.map(|_| None),
+    };
+    let (_, log) = read(owner, journal)?;
+    let snapshot = (log.snapshot_id.index > 0).then(|| Event::Restore(log.latest_snapshot()));
+    let entries =
+        log.after_snapshot().map(|it| Event::Apply(LogId { term: it.term, index: it.index }, it.data.clone()));
+    Ok(Some((owner, snapshot.into_iter().chain(entries).collect())))
 }
 
 /// What follows the first record, if that names a version which this build reads.

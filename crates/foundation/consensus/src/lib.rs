@@ -18,8 +18,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use journal::{
-    Condition, ForeignJournal, Owner, founding_journal, is_founding, journal_head, restored_journal, seal,
-    sound_length, tenure_of,
+    Condition, ForeignJournal, Owner, founding_journal, is_founding, journal_contents, journal_head, restored_journal,
+    seal, sound_length, tenure_of,
 };
 pub use outbox::Envelope;
 pub use replica::{Event, PIECE_BYTES, Replica, TICK};

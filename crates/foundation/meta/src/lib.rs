@@ -25,7 +25,7 @@ pub use prober::probe;
 pub use protocol::{Roster, Urgency, VoterStatus, show_formats};
 #[cfg(feature = "simulator")]
 pub use server::edit_journals;
-pub use server::{ServeError, Settings, file_of, format, format_restored, serve};
+pub use server::{ServeError, Settings, file_of, format, format_restored, serve, stored_catalog};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedVoters;
 pub use vitals::Vitals;

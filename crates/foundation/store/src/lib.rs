@@ -24,7 +24,7 @@ mod server;
 #[cfg(feature = "simulator")]
 mod simulated;
 
-pub use bucket::{Bucket, ObjectError, Objects, object_name};
+pub use bucket::{Bucket, ObjectError, Objects, flag_name, folder_of, id_in_name, object_name};
 pub use client::{Appender, AppenderOptions, Hold, PROBE, ReadError, Store, Tally, Written};
 pub use protocol::show_formats;
 pub use server::{Balancing, ServeError, Settings, copy_of_file, file_name, serve};

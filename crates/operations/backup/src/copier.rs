@@ -18,7 +18,6 @@ use weir_state::Objects;
 use crate::claims::REOPENED;
 use crate::listing::Claim;
 use crate::pass::Passes;
-use crate::point::final_closing;
 use crate::{Circumstances, Pass, Place, Refused};
 
 /// How often a pass begins, when following.
@@ -89,7 +88,8 @@ impl Copier {
     pub async fn close_and_copy(&self, mut tell: impl FnMut(&Pass)) -> Result<Pass> {
         self.in_session(async |passes| {
             let closure = passes.ask(passes.meta.query(ReadClosure)).await?;
-            if let Some(closure) = closure.filter(|it| final_closing(Some(it.clone()), &passes.listing).is_none()) {
+            let is_here = matches!(&closure, Some(Closure::Final(it)) if self.place.is_that_of(it, &passes.listing));
+            if let Some(closure) = closure.filter(|_| !is_here) {
                 bail!("nothing was changed: {closure}");
             }
             for _ in 0..MOST_OPEN_PASSES {
@@ -100,7 +100,9 @@ impl Copier {
                 }
             }
             let place = passes.listing.labels().next().expect("a pass labels its place").place;
-            passes.ask(passes.meta.execute(CloseCluster { place, location: self.place.location() })).await??;
+            let location = self.place.location();
+            let identity = self.place.identity(&location, &passes.listing);
+            passes.ask(passes.meta.execute(CloseCluster { place, location, identity })).await??;
             crash_point("backup-after-closing");
             passes.next().await.context("the cluster is closed, and its backup is not final yet: run this again")
         })
@@ -114,13 +116,13 @@ impl Copier {
             let location = self.place.location();
             let way_out = "Nothing was changed. If no cluster that was restored from it is in use, stop this one and \
                            run `weir reincarnate`: it then opens, and its offsets and epochs jump";
-            let Some(closing) = final_closing(Some(closure.clone()), &passes.listing) else {
-                match closure {
-                    Closure::Copy => bail!("nothing was changed: {closure}"),
-                    Closure::Final(it) => bail!("the final backup is in {}, not in {location}. {way_out}", it.location),
-                }
-            };
-            let claim = Claim { closing: closing.number, successor: REOPENED, part: self.host.random() };
+            let Closure::Final(closing) = closure else { bail!("nothing was changed: {closure}") };
+            ensure!(
+                self.place.is_that_of(&closing, &passes.listing),
+                "the final backup is in {}, and {location} holds another or a copy. {way_out}",
+                closing.location
+            );
+            let claim = Claim { closing: closing.number, successor: REOPENED, part: 0 };
             ensure!(claim.make(&self.place).await?, "the final backup in {location} has been restored. {way_out}");
             crash_point("backup-before-reopening");
             passes.ask(passes.meta.execute(ReopenCluster(closing.number))).await.map(|()| true)

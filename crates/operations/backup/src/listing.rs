@@ -5,12 +5,14 @@ use std::fmt;
 use std::ops::Range;
 
 use weir_catalog::extents::{ExtentId, Span};
+use weir_catalog::incarnations::Reservation;
 
 /// The name of a file of a backup.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Name {
     Label(Label),
     Claim(Claim),
+    Entry(Entry),
     /// The catalog as of this index.
     Point(u64),
     /// The program with this SHA-256.
@@ -38,6 +40,16 @@ pub(crate) struct Claim {
     pub part: u64,
 }
 
+/// An incarnation in a [`Register`](crate::Register).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Entry {
+    pub reservation: Reservation,
+    /// It has jumped, and is no rehearsal: the original's clients may follow it.
+    pub supersedes: bool,
+    /// The [mark](crate::Restore::mark) of a restore, and its first voter's slot. Both are 0 for any other command.
+    pub author: (u64, u64),
+}
+
 /// The blocks of an extent from `first` until `end`, with their checksums, as a store has them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Piece {
@@ -54,6 +66,11 @@ impl Name {
         let name = match (kind, &numbers.unwrap_or_default()[..]) {
             ("cluster", &[cluster, incarnation, place]) => Name::Label(Label { cluster, incarnation, place }),
             ("claim", &[closing, successor, part]) => Name::Claim(Claim { closing, successor, part }),
+            ("incarnation", &[number, at_ms, supersedes, mark, slot]) => Name::Entry(Entry {
+                reservation: Reservation { number, at_ms },
+                supersedes: supersedes > 0,
+                author: (mark, slot),
+            }),
             ("point", &[index]) => Name::Point(index),
             ("draft", &[number]) => Name::Draft(number),
             ("piece", &[extent, first, end]) if end.checked_sub(first).is_some_and(|count| count < 1 << 32) => {
@@ -76,6 +93,9 @@ impl fmt::Display for Name {
             }
             Name::Claim(Claim { closing, successor, part }) => {
                 write!(out, "claim-{closing:x}-{successor:016x}-{part:x}")
+            }
+            Name::Entry(Entry { reservation: Reservation { number, at_ms }, supersedes, author: (mark, slot) }) => {
+                write!(out, "incarnation-{number:x}-{at_ms:x}-{}-{mark:x}-{slot:x}", u8::from(*supersedes))
             }
             Name::Point(index) => write!(out, "point-{index:016x}"),
             Name::Program(digest) => write!(out, "program-{digest}"),
@@ -101,6 +121,10 @@ impl Listing {
     pub fn claims(&self, closing: u64) -> impl Iterator<Item = Claim> {
         let all = self.besides_pieces().filter_map(|name| if let Name::Claim(it) = name { Some(*it) } else { None });
         all.filter(move |claim| claim.closing == closing)
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        self.besides_pieces().filter_map(|name| if let Name::Entry(entry) = name { Some(*entry) } else { None })
     }
 
     pub fn newest_point(&self) -> Option<&Name> {

@@ -120,7 +120,7 @@ impl<'a> Passes<'a> {
             Name::Point(index) => *index < position.index,
             Name::Program(digest) => !point.programs.contains(digest),
             Name::Draft(_) => true,
-            Name::Label(_) | Name::Claim(_) | Name::Piece(_) => false,
+            Name::Label(_) | Name::Claim(_) | Name::Entry(_) | Name::Piece(_) => false,
         };
         let unneeded = Vec::from_iter(self.listing.names.iter().filter(is_replaced).cloned().chain(dead_pieces));
         place.delete(&unneeded).await?;
@@ -128,7 +128,7 @@ impl<'a> Passes<'a> {
         // The backup is whole even if the cluster has gone meanwhile.
         _ = host.timeout(RELEASE_PERIOD, self.meta.execute(NoteBackup(taken_at_ms))).await;
         let copied_bytes = std::mem::take(&mut self.copied_bytes);
-        Ok(Pass { summary: summarize(&catalog, &self.listing, taken_at_ms), copied_bytes, took })
+        Ok(Pass { summary: summarize(&catalog, place, &self.listing, taken_at_ms), copied_bytes, took })
     }
 
     /// Deletes the `dead` pieces that no point needs. Failed passes may have filled the place with them.

@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
+use weir_catalog::backups::{Closing, PlaceIdentity};
+use weir_catalog::extents::ExtentId;
+use weir_catalog::sessions::ClusterId;
 use weir_runtime::{Backoff, Disk, Host};
 use weir_state::{ObjectError, Objects};
 use weir_store::blocks;
@@ -34,7 +37,11 @@ pub struct Place {
     pub(crate) host: Host,
     objects: Rc<dyn Objects>,
     is_bucket: bool,
+    identify: Option<Identify>,
 }
+
+/// Gives the identity of the place at a location, if that has the label with this name.
+pub type Identify = Rc<dyn Fn(&str, &str) -> Option<PlaceIdentity>>;
 
 /// A file is not as it should be.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -48,12 +55,34 @@ pub(crate) enum Flaw {
 impl Place {
     /// The folder `disk`, which messages call `location`.
     pub fn folder(host: &Host, disk: Rc<dyn Disk>, location: String) -> Place {
-        Place { host: host.clone(), objects: Rc::new(Folder { host: host.clone(), disk, location }), is_bucket: false }
+        let objects = Rc::new(Folder { host: host.clone(), disk, location });
+        Place { host: host.clone(), objects, is_bucket: false, identify: None }
     }
 
     /// A prefix of a bucket.
     pub fn bucket(host: &Host, objects: Rc<dyn Objects>) -> Place {
-        Place { host: host.clone(), objects, is_bucket: true }
+        Place { host: host.clone(), objects, is_bucket: true, identify: None }
+    }
+
+    /// Lets it be told from its copies.
+    pub fn identified_by(self, identify: Identify) -> Place {
+        Place { identify: Some(identify), ..self }
+    }
+
+    /// That of the place at `location`, if it has the label of `listing`.
+    pub(crate) fn identity(&self, location: &str, listing: &Listing) -> Option<PlaceIdentity> {
+        self.identify.as_ref()?(location, &Name::Label(listing.labels().next()?).to_string())
+    }
+
+    /// Whether this is the very place of `closing`.
+    pub(crate) fn is_that_of(&self, closing: &Closing, listing: &Listing) -> bool {
+        listing.labels().any(|label| label.place == closing.place) && !self.is_copy(closing, listing)
+    }
+
+    /// Whether this is only a copy of the place of `closing`, and so would not show that somebody has gone on from that.
+    pub(crate) fn is_copy(&self, closing: &Closing, listing: &Listing) -> bool {
+        let original = closing.identity.or_else(|| self.identity(&closing.location, listing));
+        original.is_some_and(|it| !self.identity(&self.location(), listing).is_some_and(|own| own.matches(it)))
     }
 
     /// Where it is, for messages.
@@ -67,17 +96,29 @@ impl Place {
     }
 
     pub(crate) async fn list(&self) -> Result<Listing> {
-        let (mut listing, mut after, most) = (Listing::default(), None, if self.is_bucket { PAGE } else { usize::MAX });
+        let mut listing = Listing::default();
+        let note = |path: &str| match path.rsplit('/').next().and_then(Name::parse).filter(|it| self.path(it) == path) {
+            Some(name) => _ = listing.names.insert(name),
+            None => _ = listing.stray.get_or_insert_with(|| path.to_owned()),
+        };
+        self.each_path(FOLDER_IN_BUCKET, note).await?;
+        Ok(listing)
+    }
+
+    /// In a job's bucket, the ids of all objects and flags of `cluster` and its copies.
+    pub async fn objects_of(&self, cluster: ClusterId) -> Result<Vec<ExtentId>> {
+        let mut ids = Vec::new();
+        self.each_path(&weir_store::folder_of(cluster), |path| ids.extend(weir_store::id_in_name(path))).await?;
+        Ok(ids)
+    }
+
+    async fn each_path(&self, folder: &str, mut note: impl FnMut(&str)) -> Result<()> {
+        let (mut after, most) = (None, if self.is_bucket { PAGE } else { usize::MAX });
         loop {
-            let mut paths = self.insist("list", || self.objects.list(FOLDER_IN_BUCKET, after.as_deref(), most)).await?;
-            for path in &paths {
-                match path.rsplit('/').next().and_then(Name::parse).filter(|name| self.path(name) == *path) {
-                    Some(name) => _ = listing.names.insert(name),
-                    None => _ = listing.stray.get_or_insert_with(|| path.clone()),
-                }
-            }
+            let mut paths = self.insist("list", || self.objects.list(folder, after.as_deref(), most)).await?;
+            paths.iter().for_each(|path| note(path));
             if paths.len() < most {
-                return Ok(listing);
+                return Ok(());
             }
             after = paths.pop();
         }
@@ -85,6 +126,11 @@ impl Place {
 
     pub(crate) async fn add(&self, name: &Name, contents: Vec<Bytes>) -> Result<()> {
         self.put(&self.path(name), contents).await
+    }
+
+    /// Makes an empty file, with one try. Says whether it has.
+    pub(crate) async fn try_to_add(&self, name: &Name) -> bool {
+        matches!(self.host.timeout(PATIENCE, self.objects.put(&self.path(name), Vec::new())).await, Ok(Ok(())))
     }
 
     pub(crate) async fn put(&self, path: &str, contents: Vec<Bytes>) -> Result<()> {

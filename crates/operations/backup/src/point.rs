@@ -14,7 +14,7 @@ use weir_catalog::sessions::ClusterId;
 use weir_catalog::timelines::Position;
 use weir_catalog::{Catalog, Query};
 use weir_runtime::version::{ClusterVersion, Versions};
-use weir_runtime::{Format, Sampler, tagged};
+use weir_runtime::{Format, Host, Sampler, tagged};
 
 use crate::listing::{Listing, Name};
 use crate::place::Flaw;
@@ -127,6 +127,11 @@ impl Backup {
         Ok(Backup { place: place.clone(), listing, point, catalog })
     }
 
+    /// What it is read with.
+    pub fn host(&self) -> &Host {
+        &self.place.host
+    }
+
     /// The id of its cluster.
     pub fn cluster(&self) -> ClusterId {
         ClusterId(self.point.cluster)
@@ -144,7 +149,22 @@ impl Backup {
 
     /// What it has.
     pub fn summary(&self) -> Summary {
-        summarize(&self.catalog, &self.listing, self.point.taken_at_ms)
+        summarize(&self.catalog, &self.place, &self.listing, self.point.taken_at_ms)
+    }
+
+    /// Whether it is a copy of a final backup, which is not final itself.
+    pub fn is_copy_of_final(&self) -> bool {
+        self.closing().is_some_and(|closing| self.place.is_copy(&closing, &self.listing))
+    }
+
+    /// Whether this [attempt](crate::Heir::attempt) at a restore may have marked it as used by now.
+    pub async fn may_be_claimed_by(&self, attempt: u64) -> bool {
+        let Some(Closing { number, .. }) = self.closing() else { return false };
+        self.place.list().await.map_or(true, |listing| listing.claims(number).any(|claim| claim.is_of(attempt)))
+    }
+
+    pub(crate) fn closing(&self) -> Option<Closing> {
+        final_closing(ReadClosure.answer(&self.catalog), &self.listing)
     }
 
     /// The programs that it has: the job's, and those that took its savepoints.
@@ -180,14 +200,14 @@ pub(crate) fn final_closing(closure: Option<Closure>, listing: &Listing) -> Opti
     }
 }
 
-pub(crate) fn summarize(catalog: &Catalog, listing: &Listing, taken_at_ms: i64) -> Summary {
+pub(crate) fn summarize(catalog: &Catalog, place: &Place, listing: &Listing, taken_at_ms: i64) -> Summary {
     let (layout, bounds) = Survey.answer(catalog);
     let end_offsets = layout.topics.into_iter().map(|(name, topic)| {
         let partitions = (0..).map_while(|number| topic.partition(number));
         (name, partitions.map(|id| bounds[id.0 as usize].end).collect())
     });
     let blocks = catalog.contents().flat_map(|span| listing.cover(span).0).map(|(_, it)| it.end - it.start).sum();
-    let closing = final_closing(ReadClosure.answer(catalog), listing);
+    let closing = final_closing(ReadClosure.answer(catalog), listing).filter(|it| !place.is_copy(it, listing));
     Summary {
         taken_at_ms,
         epoch: catalog.decided_epoch().0,

@@ -3,60 +3,91 @@
 //! Every machine works out the same catalog, and so which copies are its own. So each reads only those, all at once, and
 //! the cluster starts whole.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_catalog::backups::ReadClosure;
-use weir_catalog::extents::{ExtentId, LastObject, ListCopies, Ownership, Span};
+use weir_catalog::extents::{ExtentId, ListCopies, Ownership, Span};
 use weir_catalog::incarnations::Succession;
 use weir_catalog::settings::Found;
 use weir_catalog::{Catalog, Query};
 use weir_runtime::{Address, Disk, Durability};
-use weir_state::Objects;
 
 use crate::listing::{Claim, Name};
 use crate::place::{Flaw, PARALLEL_FILES};
-use crate::point::{explain_flaw, final_closing};
-use crate::{Backup, Place};
+use crate::point::explain_flaw;
+use crate::{Backup, Place, Register};
 
 /// How many pieces of an extent are read while an earlier one is written.
 const READ_AHEAD: usize = 2;
+/// The id of the flag with which a restore begins to fill a folder of the job's bucket.
+const RESTORING: ExtentId = ExtentId(1);
+const FLAG: &[u8] = b"`weir restore` has begun to fill this folder. The restored cluster deletes this.\n";
+
+/// Who restores a backup, and what the operator has said.
+#[derive(Clone, Default)]
+pub struct Heir {
+    /// The original is gone for good, so no other cluster will use the bucket's folder again.
+    pub takes_over: bool,
+    /// The original's clients may follow the new cluster.
+    pub replaces: bool,
+    /// A final backup is taken as any other.
+    pub jumps: bool,
+    /// A copy of a final backup is taken for that itself.
+    pub trusts_copy: bool,
+    /// The same for all runs of an unfinished restore into one folder, and for no other. With 0, each run is another.
+    pub attempt: u64,
+    /// Where incarnations are recorded, besides the backup's place.
+    pub register: Register,
+}
+
+impl Heir {
+    /// Whether `backup` is final, and nobody else has gone on from it.
+    pub async fn is_first(&self, backup: &Backup) -> bool {
+        let closing = self.unsuperseded_closing(backup).await;
+        closing.is_some_and(|closing| backup.listing.claims(closing).all(|claim| claim.is_of(self.attempt)))
+    }
+
+    /// That for which the backup is the final one, unless the new cluster is to jump anyway.
+    fn closing(&self, backup: &Backup) -> Option<u64> {
+        let counts = !self.jumps && (self.trusts_copy || !backup.is_copy_of_final());
+        backup.closing().filter(|_| counts).map(|closing| closing.number)
+    }
+
+    async fn unsuperseded_closing(&self, backup: &Backup) -> Option<u64> {
+        let closing = self.closing(backup)?;
+        (!self.register.is_superseded(backup.point.taken_at_ms).await).then_some(closing)
+    }
+}
 
 /// A backup, and the cluster that is to be founded from it.
 pub struct Restore<'a> {
     backup: &'a Backup,
     catalog: Catalog,
-    /// That for which the backup is the final one, unless the new cluster is to jump anyway.
-    closing: Option<u64>,
-    takes_over: bool,
+    heir: Heir,
 }
 
 impl Restore<'_> {
     /// Fails if the backup lacks a file. `stores` says where the store of each machine that has one will listen.
     ///
-    /// The settings of `cluster` may differ from the backup's only in where the outside systems are. If it
-    /// `takes_over`, no other cluster will use its bucket's folder again.
+    /// The settings of `cluster` may differ from the backup's only in where the outside systems are. `left_systems`
+    /// names those of its forerunners that it does not use.
     pub fn new<'a>(
         backup: &'a Backup,
         cluster: Found,
         stores: &BTreeMap<String, Address>,
-        takes_over: bool,
+        left_systems: BTreeSet<String>,
+        heir: Heir,
     ) -> Result<Restore<'a>> {
         if let Some(flaw) = backup.missing().next() {
             return Err(explain_flaw(&backup.place, anyhow!(flaw)));
         }
         let mut catalog = backup.catalog.clone();
-        catalog.move_to(cluster, stores, if takes_over { Ownership::TakenOver } else { Ownership::Restored });
-        let closing = final_closing(ReadClosure.answer(&backup.catalog), &backup.listing);
-        Ok(Restore { backup, catalog, closing: closing.map(|closing| closing.number), takes_over })
-    }
-
-    /// Takes a final backup as any other, and so leaves it to another cluster to go on without a jump.
-    pub fn jump(&mut self) {
-        self.closing = None;
+        catalog.incarnations.left_systems = left_systems;
+        catalog.move_to(cluster, stores, if heir.takes_over { Ownership::TakenOver } else { Ownership::Restored });
+        Ok(Restore { backup, catalog, heir })
     }
 
     /// Names the backup's point and the new cluster's description. All of its machines must have the same.
@@ -64,11 +95,17 @@ impl Restore<'_> {
         self.catalog.history.timelines.latest().timeline
     }
 
+    /// Whether the original was closed for these machines, and no others. Each of them finds the same.
+    pub fn is_unrivalled(&self) -> bool {
+        let is_own = |claim: Claim| claim.successor == self.mark() || claim.is_of(self.heir.attempt);
+        self.heir.closing(self.backup).is_some_and(|closing| self.backup.listing.claims(closing).all(is_own))
+    }
+
     /// What [`Restore::claim`] would give now. If it would have to write to the backup's place, this tries that.
     pub async fn foresee(&self, slots: &[usize]) -> Result<Succession> {
         let Backup { place, listing, .. } = self.backup;
         let is_open = |closing| self.claims(closing, slots).all(|claim| claim.is_open(listing));
-        if !self.closing.is_some_and(is_open) {
+        if !self.heir.unsuperseded_closing(self.backup).await.is_some_and(is_open) {
             return Ok(Succession::AfterLoss);
         }
         if !slots.is_empty() {
@@ -84,7 +121,14 @@ impl Restore<'_> {
 
     /// Whether the voters in these `slots` go on without a jump. Only the first restore of a final backup does.
     pub async fn claim(&self, slots: &[usize]) -> Result<Succession> {
-        let Some(closing) = self.closing else { return Ok(Succession::AfterLoss) };
+        let Some(closing) = self.heir.unsuperseded_closing(self.backup).await else {
+            if let Some(closing) = self.backup.closing().filter(|_| self.heir.replaces)
+                && let Err(error) = Claim::bar(closing.number, &self.backup.place).await
+            {
+                tracing::error!("the backup still looks final, so restore it only with --jump from now on: {error:#}");
+            }
+            return Ok(Succession::AfterLoss);
+        };
         for claim in self.claims(closing, slots) {
             if !claim.make(&self.backup.place).await? {
                 return Ok(Succession::AfterLoss);
@@ -94,7 +138,15 @@ impl Restore<'_> {
     }
 
     fn claims(&self, closing: u64, slots: &[usize]) -> impl Iterator<Item = Claim> {
-        slots.iter().map(move |&slot| Claim { closing, successor: self.mark(), part: slot as u64 })
+        slots.iter().map(move |&slot| Claim::of_voter(closing, self.mark(), self.heir.attempt, slot))
+    }
+
+    /// Records the incarnation that [`Restore::claim`] has `given` the voter `slot`, and says what its number is at least.
+    pub async fn reserve(&self, given: Succession, slot: usize) -> u64 {
+        let (place, mut register) = (&self.backup.place, self.heir.register.clone());
+        register.0.push(place.clone());
+        let supersedes = self.heir.replaces && given == Succession::AfterLoss;
+        register.reserve_as((self.mark(), slot as u64), &place.host, &self.catalog, supersedes).await
     }
 
     /// Fills the empty folders of the stores of these machines. Each piece is read once for all of them.
@@ -130,19 +182,26 @@ impl Restore<'_> {
         Ok(())
     }
 
-    /// Puts the cluster's objects into its bucket, unless that has them still.
-    pub async fn fill_bucket(&self, objects: Rc<dyn Objects>) -> Result<()> {
-        let Backup { place, listing, .. } = self.backup;
-        let last = weir_state::object_name(self.backup.cluster(), LastObject.answer(&self.catalog));
-        let (folder, location) = (last.split('/').next().unwrap_or_default(), objects.location());
-        let newer = objects.list(folder, Some(&last), 1).await.with_context(|| format!("cannot list {location}"))?;
+    /// Fails unless the cluster's folder in `bucket` is shown to be no other cluster's, or the operator has said so.
+    pub async fn check_bucket(&self, bucket: &Place, succession: Succession) -> Result<()> {
+        let (listed, extents) = (bucket.objects_of(self.backup.cluster()).await?, &self.catalog.extents);
+        // An original that has stood still has the same objects as an interrupted restore, but not its flag.
+        let is_begun = listed.contains(&RESTORING) && listed.iter().all(|&id| id == RESTORING || extents.contains(id));
+        let is_inherited = succession == Succession::NothingLost && extents.sign_of_another(&listed).is_none();
         ensure!(
-            newer.is_empty() || self.takes_over,
-            "{location} has objects of a cluster that went on from this backup, and the restored one would take its bucket \
-             away. Nothing was changed. If that cluster is gone for good, add --take-over. Otherwise name another prefix \
-             with --connections"
+            listed.is_empty() || is_begun || is_inherited || self.heir.takes_over,
+            "{} has objects of a cluster that went on from this backup, or that it descends from, and the restored one \
+             would take its bucket away. Nothing was changed. If that cluster is gone for good, add --take-over. \
+             Otherwise name an unused prefix with --connections",
+            bucket.location()
         );
-        let bucket = Place::bucket(&place.host, objects);
+        Ok(())
+    }
+
+    /// Puts the cluster's objects into its `bucket`, unless that has them still.
+    pub async fn fill_bucket(&self, bucket: &Place) -> Result<()> {
+        let Backup { place, listing, .. } = self.backup;
+        bucket.put(&weir_store::flag_name(self.backup.cluster(), RESTORING), vec![FLAG.into()]).await?;
         let pieces = self.catalog.contents().filter(|span| span.extent.is_object()).flat_map(|it| listing.cover(it).0);
         self.run(pieces.map(async |(piece, blocks)| {
             let name = weir_state::object_name(self.backup.cluster(), piece.extent);
@@ -155,9 +214,15 @@ impl Restore<'_> {
         .await
     }
 
-    /// Fills the empty folder of a voter, with what [`Restore::claim`] has given.
-    pub async fn fill_voter(&self, disk: Rc<dyn Disk>, voter: &weir_meta::Settings, given: Succession) -> Result<()> {
-        Ok(weir_meta::format_restored(disk, voter, &self.catalog, given).await?)
+    /// Fills the empty folder of a voter, with what [`Restore::claim`] and [`Restore::reserve`] have given.
+    pub async fn fill_voter(
+        &self,
+        disk: Rc<dyn Disk>,
+        voter: &weir_meta::Settings,
+        given: Succession,
+        reserved: u64,
+    ) -> Result<()> {
+        Ok(weir_meta::format_restored(disk, voter, &self.catalog, given, reserved).await?)
     }
 
     async fn run(&self, copies: impl Iterator<Item = impl Future<Output = Result<()>>>) -> Result<()> {

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use clap::Args;
 use serde_json::json;
-use weir_cluster::backups::{Location, Pass, RestoreOptions, Restored, Summary};
+use weir_cluster::backups::{COPY_OF_FINAL, Location, Pass, RestoreOptions, Restored, Summary};
 use weir_cluster::machine::{self, Succession, own_command};
 use weir_cluster::{Config, LocalCluster, RestoredLayout};
 
@@ -110,12 +110,15 @@ pub struct Restore {
     /// Where the job's Kafka, PostgreSQL or S3 is now: a TOML file with a section for each that differs
     #[arg(long, value_name = "FILE")]
     connections: Option<PathBuf>,
-    /// The original is gone for good, so the new cluster may have its bucket and its database
+    /// The original is gone for good, so the new cluster may have its ports, bucket, database and Kafka group
     #[arg(long)]
     take_over: bool,
     /// Let offsets and epochs jump even though the backup is final, as a rehearsal should. It then stays final
     #[arg(long)]
     jump: bool,
+    /// This is a copy of a final backup, from which no cluster has gone on, and none will. Nothing jumps
+    #[arg(long, conflicts_with = "jump")]
+    nothing_lost: bool,
 }
 
 impl Restore {
@@ -130,7 +133,12 @@ impl Restore {
             return Ok(say!("Every byte of it is sound. Nothing was changed.")?);
         };
         let connections = self.connections.as_deref().map(Config::load_connections).transpose()?.unwrap_or_default();
-        let options = RestoreOptions { connections, takes_over: self.take_over, jumps: self.jump };
+        let options = RestoreOptions {
+            connections,
+            takes_over: self.take_over,
+            jumps: self.jump,
+            trusts_copy: self.nothing_lost,
+        };
         if let Some((config, name)) = self.config.zip(self.name) {
             let restored = machine::restore(&Config::load(&config)?, &name, &dir, &from, &options)?;
             tell_outcome(&restored)?;
@@ -148,7 +156,7 @@ impl Restore {
     }
 }
 
-fn tell_outcome(Restored { summary, succession, .. }: &Restored) -> Result<()> {
+fn tell_outcome(Restored { summary, succession, own_group, is_doubted, .. }: &Restored) -> Result<()> {
     describe(summary)?;
     match succession {
         Some(Succession::NothingLost) => say!("It is final, so nothing is lost, and no offset or epoch jumps.")?,
@@ -157,6 +165,15 @@ fn tell_outcome(Restored { summary, succession, .. }: &Restored) -> Result<()> {
              after those offsets."
         )?,
         None => {}
+    }
+    if *is_doubted {
+        say!("{COPY_OF_FINAL}.")?;
+    }
+    if let Some(group) = own_group {
+        say!(
+            "The original may still use its group in Kafka, so this cluster's is `{group}`. If the original is gone for \
+             good, change that with `weir set kafka.group`."
+        )?;
     }
     Ok(())
 }

@@ -28,6 +28,11 @@ fn an_old_log_shrinks_by_itself_and_keeps_its_records() {
     open("0.1.0", "billing --recoded");
 }
 
+#[test]
+fn a_copy_of_a_cluster_of_any_release_is_closed_and_leaves_its_bucket_alone() {
+    releases().iter().for_each(|release| open(release, "bucket --unasked"));
+}
+
 macro_rules! cases {
     ($($case:ident)*) => {
         $(#[test]

@@ -19,6 +19,7 @@
 pub mod backups;
 pub mod bucket;
 pub mod changes;
+mod computer;
 mod config;
 pub mod epochs;
 mod http;

@@ -2,19 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use weir::S3Objects;
+use weir_backup::Place;
+use weir_catalog::Catalog;
 use weir_catalog::intents::Intent;
 use weir_catalog::job::{Epoch, ImportProgress, ImportState};
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::settings;
 use weir_engine::stored;
 use weir_meta::Meta;
-use weir_store::Store;
+use weir_store::{Bucket, Store};
 
 pub use crate::config::show_setting;
 use crate::job::{check_systems, next_checkpoint, query};
@@ -105,8 +108,33 @@ async fn check_log(site: &Site, meta: &Meta, new: &settings::Settings) -> Result
     let old = stored::settings(meta).await;
     if folder(&old) != folder(new) {
         Store::new(site.host.clone(), meta.clone()).with_bucket(S3Objects::of_cluster).check_offloaded(new).await?;
+        check_unshared(site, meta, new).await?;
     }
     Ok(())
+}
+
+/// A restored or reincarnated copy has the original's id, and so the same folder under any one prefix.
+async fn check_unshared(site: &Site, meta: &Meta, new: &settings::Settings) -> Result<()> {
+    let Some(s3) = Settings::from_catalog(new).1.s3 else { return Ok(()) };
+    let objects = Rc::new(S3Objects::new(&s3));
+    // This fails at once if the bucket is out of reach.
+    Bucket::new(site.host.clone(), meta.clone(), Store::new(site.host.clone(), meta.clone()), objects.clone())
+        .check()
+        .await?;
+    let bucket = Place::bucket(&site.host, objects);
+    let listed = bucket.objects_of(meta.cluster()).await?;
+    if listed.is_empty() {
+        return Ok(());
+    }
+    let Some(sign) = Catalog::from_pieces(&meta.copy_catalog().await)?.extents.sign_of_another(&listed) else {
+        return Ok(());
+    };
+    bail!(
+        "{} has objects of another incarnation of this cluster, such as {:016x}. Nothing was changed. Name another \
+         prefix. If that incarnation is gone for good, delete its objects first",
+        bucket.location(),
+        sign.0
+    )
 }
 
 async fn current(site: &Site) -> Result<Config> {

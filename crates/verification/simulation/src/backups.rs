@@ -237,20 +237,26 @@ impl Vault {
         let stores =
             cluster.machines.iter().map(|it| (it.name().to_owned(), it.address(Cluster::STORE_PORT))).collect();
         let restore =
-            Restore::new(&backup, cluster.founding(settings), &stores, false).expect("the backup cannot be restored");
+            Restore::new(&backup, cluster.founding(settings), &stores, Default::default(), Default::default())
+                .expect("the backup cannot be restored");
         let slots = Vec::from_iter(0..cluster.shape.voters());
         let succession = restore.claim(&slots).await.expect("the place takes a claim");
         if only_claims {
             return succession;
         }
-        restore.fill_bucket(Rc::new(cluster.bucket.clone())).await.expect("the backup cannot be restored");
+        let bucket = Place::bucket(&host, Rc::new(cluster.bucket.clone()));
+        restore.check_bucket(&bucket, succession).await.expect("the bucket is taken for another cluster's");
+        restore.fill_bucket(&bucket).await.expect("the backup cannot be restored");
+        let reserved = restore.reserve(succession, 0).await;
         for (slot, machine) in cluster.machines.iter().enumerate() {
             self.fill(&machine.process("store"), async |it| restore.fill_stores(&[(machine.name(), it.disk())]).await)
                 .await;
             if slots.contains(&slot) {
                 let voter = weir_meta::Settings::new(backup.cluster(), cluster.tool().voters, slot);
-                self.fill(&machine.process("meta"), async |it| restore.fill_voter(it.disk(), &voter, succession).await)
-                    .await;
+                self.fill(&machine.process("meta"), async |it| {
+                    restore.fill_voter(it.disk(), &voter, succession, reserved).await
+                })
+                .await;
             }
         }
         succession

@@ -8,9 +8,11 @@
 //!
 //! A new [incarnation](crate::incarnations) *inherits* all objects that are older than its own. The former one may still
 //! need those, so none of them is deleted until an operator [says](TakeOverObjects) that it is gone.
+//! A restored one inherits only those that its backup had named. The later ones are foreign, in whichever folder they lie.
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
+use weir_runtime::version::ClusterVersion;
 
 use super::{Extent, ExtentId, Extents};
 use crate::{Catalog, Command, Context, Query};
@@ -42,6 +44,10 @@ pub(super) struct Inherited {
     shared_up_to: ExtentId,
     /// That of the next incarnation.
     ownership: Ownership,
+    /// The ids after the first of each pair, up to the second, are those of an original that went on from a backup.
+    /// It is new in cluster version 2.
+    #[serde(default)]
+    foreign: Vec<(ExtentId, ExtentId)>,
 }
 
 impl ExtentId {
@@ -66,16 +72,23 @@ impl Extents {
     }
 
     /// Counts on from `count`. A former incarnation then finds the bucket newer than itself, and deletes nothing more.
-    pub(crate) fn inherit_objects(&mut self, count: u64, ownership: Ownership) {
+    pub(crate) fn inherit_objects(&mut self, count: u64, ownership: Ownership, version: ClusterVersion) {
+        let kept = self.newest_object(RANDOM_PART);
         self.last_object = count;
         self.inherited.up_to = self.newest_object(RANDOM_PART);
         match ownership {
-            Ownership::Restored => {}
+            Ownership::Restored if version < ClusterVersion::SECOND => {}
+            Ownership::Restored => self.inherited.foreign.push((kept, self.inherited.up_to)),
             Ownership::Shared if !planted("incarnation-sweeps-the-former") => {
                 self.claim_inherited(self.inherited.up_to)
             }
-            _ => self.claim_inherited(ExtentId(0)),
+            _ => self.take_over_objects(),
         }
+    }
+
+    fn take_over_objects(&mut self) {
+        self.inherited.foreign.clear();
+        self.claim_inherited(ExtentId(0));
     }
 
     fn claim_inherited(&mut self, shared_up_to: ExtentId) {
@@ -95,7 +108,17 @@ impl Extents {
     }
 
     fn owns(&self, object: ExtentId) -> bool {
-        object <= self.claimed_objects || self.unclaimed_objects.contains(&object)
+        let is_foreign = self.inherited.foreign.iter().any(|&(after, last)| after < object && object <= last);
+        object <= self.claimed_objects && !is_foreign || self.unclaimed_objects.contains(&object)
+    }
+
+    /// One of the objects and flags that are `listed` in a folder, unless those show that the folder is this cluster's.
+    ///
+    /// Ids from before the present incarnation show nothing by themselves, since a former one has the same.
+    pub fn sign_of_another(&self, listed: &[ExtentId]) -> Option<ExtentId> {
+        let objects = || listed.iter().copied().filter(|id| id.is_object());
+        let has_own = objects().any(|id| id > self.inherited.up_to);
+        objects().find(|&id| !self.owns(id) || !has_own && !self.contains(id))
     }
 }
 
@@ -150,7 +173,7 @@ impl Command for TakeOverObjects {
     type Reply = ();
 
     fn apply(self, catalog: &mut Catalog, _: &Context) {
-        catalog.extents.claim_inherited(ExtentId(0));
+        catalog.extents.take_over_objects();
     }
 }
 
@@ -205,5 +228,45 @@ impl Query for DeletableObjects {
     fn answer(&self, catalog: &Catalog) -> Vec<ExtentId> {
         let unshared = self.0.iter().copied().filter(|&id| id > catalog.extents.inherited.shared_up_to);
         DeadObjects(unshared.collect()).answer(catalog)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use siphasher::sip::SipHasher13;
+
+    use super::*;
+    use crate::sessions::SessionId;
+
+    /// Each cluster is made from any earlier one, names objects, and sweeps a folder that has those of all.
+    #[test]
+    fn over_any_tree_of_copies_none_deletes_an_object_that_its_own_history_has_not_named() {
+        let context = Context { session: SessionId::default(), index: 0, now_ms: 0, running_ms: 0 };
+        for seed in 0..200 {
+            let mut draws = (0u64..).map(|draw| SipHasher13::new_with_keys(seed, 0).hash(&draw.to_le_bytes()));
+            let mut draw = || draws.next().unwrap();
+            let mut clusters = vec![(Catalog::default(), BTreeSet::new(), Vec::new())];
+            for jump in 1..12 {
+                let (mut catalog, mut named, _) = clusters[draw() as usize % clusters.len()].clone();
+                let ownership = [Ownership::Shared, Ownership::Restored][draw() as usize % 2];
+                catalog.extents.inherit_objects(jump * 1000, ownership, ClusterVersion::SECOND);
+                let own = Vec::from_iter((0..3).map(|_| AllocateObject(draw()).apply(&mut catalog, &context)));
+                ClaimObjects(own[1]).apply(&mut catalog, &context);
+                own.iter().for_each(|object| catalog.extents.release(*object));
+                named.extend(own.clone());
+                clusters.push((catalog, named, own));
+            }
+            let all = Vec::from_iter(clusters.iter().flat_map(|(.., own)| own.clone()));
+            for (catalog, named, own) in &clusters[1..] {
+                let deleted = DeletableObjects(all.clone()).answer(catalog);
+                assert!(deleted.iter().all(|object| named.contains(object)), "seed {seed}");
+                assert!(own.iter().all(|object| deleted.contains(object)), "seed {seed}");
+                for (.., folder) in &clusters[1..] {
+                    assert_eq!(catalog.extents.sign_of_another(folder).is_none(), folder == own, "seed {seed}");
+                }
+            }
+        }
     }
 }

@@ -1,9 +1,9 @@
 //! Changing the catalog of a stopped cluster, which only measurements do.
 
 use weir_catalog::Catalog;
-use weir_consensus::{Event, ForeignJournal, LogId, Owner, Replica, Snapshot, Write, journal_head};
+use weir_consensus::{ForeignJournal, LogId, Owner, Replica, Snapshot, Write, journal_head};
 
-use super::replay::{Entry, Replay, snapshot_of};
+use super::replay::{catalog_after, snapshot_of};
 
 /// The `journals` of all voters, after `edit` has changed the last catalog that each knew to be committed.
 ///
@@ -33,20 +33,6 @@ fn boot(journal: &[u8]) -> (Owner, Replica) {
 }
 
 fn replay(replica: &mut Replica) -> (LogId, Catalog) {
-    let (mut last, mut replay, mut catalog) = <(LogId, Replay, Catalog)>::default();
     replica.settle();
-    while let Some(event) = replica.take_event() {
-        match event {
-            Event::Restore(snapshot) => (last, (replay, catalog)) = (snapshot.id, Replay::restore(&snapshot.data)),
-            Event::Apply(id, entry) => {
-                last = id;
-                if let Some(Entry { stamp_ms, running_ms, change }) = replay.read(&mut catalog, id.index, &entry) {
-                    catalog.pass_time_to(running_ms);
-                    catalog.apply(id.index, stamp_ms, change);
-                }
-            }
-            Event::ReadConfirmed { .. } => {}
-        }
-    }
-    (last, catalog)
+    catalog_after(std::iter::from_fn(|| replica.take_event())).expect("this build has written it")
 }

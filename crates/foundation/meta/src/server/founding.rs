@@ -12,7 +12,7 @@ use std::time::Duration;
 use weir_catalog::Catalog;
 use weir_catalog::incarnations::Succession;
 use weir_consensus::{TICK, restored_journal};
-use weir_runtime::{Disk, Host};
+use weir_runtime::{Disk, Durability, Host};
 
 use super::journal::Journal;
 use super::{Settings, file_of, replay};
@@ -46,14 +46,15 @@ pub(super) async fn check_founding(host: &Host, settings: &Settings, journal: &J
     }
 }
 
-/// Makes an empty folder that of a voter which starts from `catalog`, and begins an incarnation.
+/// Makes an empty folder that of a voter which starts from `catalog`, and begins an incarnation at `reserved` or above.
 pub async fn format_restored(
     disk: Rc<dyn Disk>,
     settings: &Settings,
     catalog: &Catalog,
     succession: Succession,
+    reserved: u64,
 ) -> io::Result<()> {
-    disk.create(file_of(succession)).await?;
+    disk.create(file_of(succession)).await?.append(vec![reserved.to_string().into()], Durability::Synced).await?;
     disk.sync_names().await?;
     let (owner, index) = (settings.owner(), catalog.history.timelines.latest().index);
     Journal::new(disk, settings).found(restored_journal(owner, index, replay::snapshot_of(catalog))).await

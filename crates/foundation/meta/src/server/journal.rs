@@ -4,12 +4,13 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tokio::sync::Mutex;
+use weir_catalog::Catalog;
 use weir_catalog::incarnations::Succession;
-use weir_consensus::{Condition, LogId, Owner, Snapshot, Write, journal_head, seal};
+use weir_consensus::{Condition, LogId, Owner, Snapshot, Write, journal_contents, journal_head, seal};
 use weir_runtime::faults::{crash_point, planted};
 use weir_runtime::{Disk, Durability, File, Host};
 
-use super::{Settings, file_of};
+use super::{Settings, file_of, replay};
 
 const NAME: &str = "voter.journal";
 const DRAFT_NAME: &str = "voter.journal.new";
@@ -69,6 +70,13 @@ impl Journal {
     pub async fn succession(&self) -> io::Result<Option<Succession>> {
         let listing = self.disk.list().await?;
         Ok(SUCCESSIONS.into_iter().find(|&it| listing.iter().any(|(name, _)| name == file_of(it))))
+    }
+
+    /// The number that the operator's command has reserved, or 0.
+    pub async fn reserved(&self) -> io::Result<u64> {
+        let Some(succession) = self.succession().await? else { return Ok(0) };
+        let bytes = contents(&*self.disk.open(file_of(succession)).await?).await?;
+        Ok(String::from_utf8_lossy(&bytes).trim().parse().unwrap_or(0))
     }
 
     pub async fn forget_succession(&self) -> io::Result<()> {
@@ -195,6 +203,16 @@ impl Journal {
     async fn exists(&self, name: &str) -> io::Result<bool> {
         exists(&*self.disk, name).await
     }
+}
+
+/// The mark of the cluster whose stopped voter has the folder `disk`, and the catalog that it may go on from.
+pub async fn stored_catalog(disk: &dyn Disk) -> io::Result<Option<(u64, Catalog)>> {
+    if !exists(disk, NAME).await? {
+        return Ok(None);
+    }
+    let journal = contents(&*disk.open(NAME).await?).await?;
+    let Some((owner, events)) = journal_contents(&journal).map_err(io::Error::other)? else { return Ok(None) };
+    Ok(Some((owner.cluster, replay::catalog_after(events).map_err(io::Error::other)?.1)))
 }
 
 pub(super) async fn exists(disk: &dyn Disk, name: &str) -> io::Result<bool> {

@@ -127,23 +127,29 @@ impl Leadership {
         }
         let (runs, folders) = (state.runs(), state.folders.folders());
         if runs != self.runs {
-            let change = match succession {
-                Some(succession) => {
-                    Change::Reincarnate(Reincarnation { succession, runs: runs.clone(), folders: folders.clone() })
-                }
-                None => Change::BeginTimeline(runs.clone()),
+            let (change, stamp_ms) = match succession {
+                Some(succession) => (
+                    Change::Reincarnate(Reincarnation { succession, runs: runs.clone(), folders: folders.clone() }),
+                    state.catalog.stamp_for(state.folders.reserved(), self.now_ms),
+                ),
+                None => (Change::BeginTimeline(runs.clone()), self.now_ms),
             };
-            if state.propose(&encode(&change), self.now_ms).is_none() {
+            // The very first stamp is kept as the time of the founding.
+            let needs_date = stamp_ms != self.now_ms && state.position().index == 0;
+            if needs_date && state.propose(&encode(&Change::Tick), self.now_ms).is_none()
+                || state.propose(&encode(&change), stamp_ms).is_none()
+            {
                 return;
             }
             self.runs = runs;
         }
         // Any entry before a timeline begins would pass for the one that a lost history had in its place.
-        if folders != self.folders
-            && state.catalog.incarnations.is_news(&folders)
-            && state.propose(&encode(&Change::NoteFolders(folders.clone())), self.now_ms).is_some()
-        {
-            self.folders = folders;
+        if folders != self.folders && state.catalog.incarnations.is_news(&folders) {
+            let unknown = state.catalog.unknown_folders().filter(|_| succession.is_none());
+            let mut notes = unknown.into_iter().chain([folders.clone()]).map(Change::NoteFolders);
+            if notes.all(|note| state.propose(&encode(&note), self.now_ms).is_some()) {
+                self.folders = folders;
+            }
         }
     }
 

@@ -37,6 +37,7 @@ pub use self::editing::edit_journals;
 use self::founding::check_founding;
 pub use self::founding::format_restored;
 use self::journal::Journal;
+pub use self::journal::stored_catalog;
 pub(crate) use self::succession::FolderReport;
 pub use self::succession::file_of;
 use self::voter::{Call, Voter};
@@ -232,7 +233,7 @@ impl Server {
         let replica = Replica::boot_in_tenure(settings.owner(), used, host.random(), settings.tenure)
             .map_err(io::Error::other)?;
         journal.keep_if_damaged(bytes).await?;
-        let voter = Voter::new(replica, settings.clone(), succession);
+        let voter = Voter::new(replica, settings.clone(), succession, journal.reserved().await?);
         Ok(Server {
             host: host.clone(),
             roster: settings.roster,

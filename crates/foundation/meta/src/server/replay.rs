@@ -7,6 +7,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use weir_catalog::Catalog;
 use weir_catalog::changes::Change;
+use weir_consensus::{Event, LogId};
 use weir_released::ReleasedCatalog;
 use weir_runtime::faults::reached;
 use weir_runtime::tagged;
@@ -63,6 +64,30 @@ pub(super) fn snapshot_of(catalog: &Catalog) -> Bytes {
 pub(super) fn check_snapshot(snapshot: &[u8]) -> Result<(), WrongVersion> {
     let Some(mut rest) = snapshot.strip_prefix(SNAPSHOT_MARK) else { return Ok(()) };
     check_not_behind(ClusterVersion(rest.try_get_u16().expect(FOREIGN)))
+}
+
+/// The catalog that `events` add up to, and the last of them.
+pub(super) fn catalog_after(events: impl IntoIterator<Item = Event>) -> Result<(LogId, Catalog), WrongVersion> {
+    let (mut last, mut replay, mut catalog) = <(LogId, Replay, Catalog)>::default();
+    for event in events {
+        match event {
+            Event::Restore(snapshot) => {
+                check_snapshot(&snapshot.data)?;
+                (last, (replay, catalog)) = (snapshot.id, Replay::restore(&snapshot.data));
+            }
+            Event::Apply(id, entry) => {
+                last = id;
+                if let Some(Entry { stamp_ms, running_ms, change }) = replay.read(&mut catalog, id.index, &entry) {
+                    catalog.pass_time_to(running_ms);
+                    catalog.apply(id.index, stamp_ms, change);
+                    check_not_behind(catalog.plan.version)?;
+                }
+            }
+            Event::ReadConfirmed { .. } => {}
+        }
+    }
+    replay.refresh(&mut catalog);
+    Ok((last, catalog))
 }
 
 impl Replay {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::incarnations::{Folders, Succession};
 use weir_catalog::timelines::{Position, VoterRuns};
 
-/// The name of the empty file that says so. A store's folder takes the one for a loss too.
+/// The name of the file that says so, and may hold the number that was reserved. A store's folder takes the one for a loss too.
 pub const fn file_of(succession: Succession) -> &'static str {
     match succession {
         Succession::NothingLost => "take-over",
@@ -23,6 +23,9 @@ pub(crate) struct FolderReport {
     /// Where its log ended when this run began, if it then found a loss accepted.
     pub kept_up_to: Option<u64>,
     pub leads: bool,
+    /// The least number for the incarnation that it was told to begin.
+    #[serde(default)]
+    pub reserved: u64,
 }
 
 /// What each voter has said last.
@@ -61,6 +64,10 @@ impl FolderReports {
         self.reports.get(slot).is_some_and(|report| report.kept_up_to.is_none())
             && seen.index > kept_up_to
             && !has_gone_on
+    }
+
+    pub fn reserved(&self) -> u64 {
+        self.reports.iter().map(|report| report.reserved).fold(0, u64::max)
     }
 
     pub fn folders(&self) -> Folders {

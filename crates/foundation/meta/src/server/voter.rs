@@ -70,14 +70,14 @@ pub(super) fn respond(responder: Responder, position: Position, outcome: Outcome
 }
 
 impl Voter {
-    pub fn new(mut replica: Replica, settings: Settings, succession: Option<Succession>) -> Voter {
+    pub fn new(mut replica: Replica, settings: Settings, succession: Option<Succession>, reserved: u64) -> Voter {
         if succession == Some(Succession::AfterLoss) {
             tracing::warn!("the operator has accepted that the voters' disks may have gone back");
             replica.accept_loss();
         }
         replica.set_piece_bytes(settings.piece_bytes);
         let kept_up_to = (succession == Some(Succession::AfterLoss)).then(|| replica.last().index);
-        let own = FolderReport { id: settings.folder, succession, kept_up_to, leads: false };
+        let own = FolderReport { id: settings.folder, succession, kept_up_to, leads: false, reserved };
         let folders = FolderReports::new(settings.voters.len(), settings.slot, own);
         Voter {
             state: State { replica, catalog: Catalog::default(), applied: 0, running_ms: 0, folders, work: Vec::new() },

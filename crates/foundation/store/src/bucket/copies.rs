@@ -12,8 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use weir_catalog::extents::{ClaimObjects, ClaimedObjects, ExtentId, ForeignObjects};
+use weir_catalog::sessions::ClusterId;
 
-use super::{Bucket, ObjectError, PAGE, READS_IN_FLIGHT};
+use super::{Bucket, ObjectError, PAGE, READS_IN_FLIGHT, folder_of};
 
 /// How often a copy's objects are looked for while they are there. They are the bucket's problem for somewhat longer.
 const PAUSE: Duration = Duration::from_secs(5);
@@ -99,10 +100,7 @@ impl Bucket {
     }
 
     async fn flags(&self) -> Vec<ExtentId> {
-        let flag_called = |name: &String| {
-            let flag = ExtentId(u64::from_str_radix(name.rsplit('-').next()?, 16).ok()?);
-            (self.name_of_flag(flag) == *name).then_some(flag)
-        };
+        let flag_called = |name: &String| id_in_name(name).filter(|flag| self.name_of_flag(*flag) == *name);
         let (mut after, mut flags) = (self.name_of_flag(ExtentId(0)), Vec::new());
         loop {
             let mut names = self.insist("list", 0, || self.objects.list(&self.folder, Some(&after), PAGE)).await;
@@ -115,6 +113,16 @@ impl Bucket {
     }
 
     fn name_of_flag(&self, flag: ExtentId) -> String {
-        format!("{}/0-sweep-{:016x}", self.folder, flag.0)
+        flag_name(self.meta.cluster(), flag)
     }
+}
+
+/// The name of a flag of `cluster`. One whose id is no object's holds up nobody, and the next sweep replaces it.
+pub fn flag_name(cluster: ClusterId, flag: ExtentId) -> String {
+    format!("{}/0-sweep-{:016x}", folder_of(cluster), flag.0)
+}
+
+/// The id that the name of an object or a flag ends in.
+pub fn id_in_name(name: &str) -> Option<ExtentId> {
+    u64::from_str_radix(name.rsplit(['-', '/']).next()?, 16).ok().map(ExtentId)
 }

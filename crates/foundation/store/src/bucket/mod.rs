@@ -23,6 +23,7 @@ use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_runtime::faults::crash_point;
 
+pub use self::copies::{flag_name, id_in_name};
 use self::retry::{Straggler, Troubles};
 use crate::{Store, Written, blocks};
 
@@ -72,7 +73,8 @@ pub fn object_name(cluster: ClusterId, object: ExtentId) -> String {
     format!("{}/{:016x}", folder_of(cluster), object.0)
 }
 
-fn folder_of(cluster: ClusterId) -> String {
+/// The folder of the bucket that has the objects of `cluster`, and of all its copies.
+pub fn folder_of(cluster: ClusterId) -> String {
     format!("weir-{:016x}", cluster.fingerprint())
 }
 
@@ -177,7 +179,6 @@ impl Bucket {
     }
 
     fn object_called(&self, name: &str) -> Option<ExtentId> {
-        let object = ExtentId(u64::from_str_radix(name.rsplit('/').next()?, 16).ok()?);
-        (self.name_of(object) == name).then_some(object)
+        id_in_name(name).filter(|object| self.name_of(*object) == name)
     }
 }

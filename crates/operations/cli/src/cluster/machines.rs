@@ -99,6 +99,9 @@ pub struct Reincarnate {
     /// The cluster was stopped, copied, and has not run since. Nothing jumps, and the copy takes over its database and bucket
     #[arg(long)]
     nothing_lost: bool,
+    /// Open a closed cluster though its final backup is out of reach. That must never be restored again without --jump
+    #[arg(long, conflicts_with = "nothing_lost")]
+    without_backup: bool,
 }
 
 impl Reincarnate {
@@ -107,7 +110,7 @@ impl Reincarnate {
             true => (Succession::NothingLost, "takes over its database and its bucket, and no epoch or offset jumps"),
             false => (Succession::AfterLoss, "gives up all that came later, and its epochs and offsets jump"),
         };
-        for folder in machine::reincarnate(&self.dir, succession)? {
+        for folder in machine::reincarnate(&self.dir, succession, self.without_backup)? {
             say!("Marked {}.", folder.display())?;
         }
         say!("Once every machine is marked, start them. The cluster then {outcome}.")?;

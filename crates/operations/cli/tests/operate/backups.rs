@@ -16,11 +16,11 @@ use super::next_release::later_release;
 use super::upgrade::next_program;
 use crate::command::{WEIR, fail};
 
-const PILOT: &str = "--machines 1 --partitions 1 --interval 300ms";
-const IS_DENSE: &str = "SELECT count(*) = max(epoch) AND NOT EXISTS (SELECT 1 FROM log_gaps) FROM epochs";
+pub const PILOT: &str = "--machines 1 --partitions 1 --interval 300ms";
+pub const IS_DENSE: &str = "SELECT count(*) = max(epoch) AND NOT EXISTS (SELECT 1 FROM log_gaps) FROM epochs";
 
 impl Site {
-    fn json(&self, arguments: &str) -> Value {
+    pub fn json(&self, arguments: &str) -> Value {
         serde_json::from_str(self.weir(&format!("{arguments} --json")).lines().last().unwrap()).unwrap()
     }
 
@@ -33,7 +33,7 @@ impl Site {
         follower
     }
 
-    fn destroy(&self, dir: &str) {
+    pub fn destroy(&self, dir: &str) {
         self.weir(&format!("down --dir {dir}"));
         fs::remove_dir_all(self.path(dir)).unwrap();
     }

@@ -324,19 +324,20 @@ fn a_copy_takes_over_a_bucket_only_by_the_command() {
     take_over_only_by_command(&site, contents, "is newer than the catalog");
 }
 
+/// A database with prepared transactions can be neither copied nor dropped. Readers see none of their rows.
+pub fn commit_prepared(server: &Server) {
+    until("the job's sessions to end", || {
+        server.query("SELECT 1 FROM pg_stat_activity WHERE application_name ~ '^weir:'").is_empty()
+    });
+    for name in server.query("SELECT gid FROM pg_prepared_xacts").lines() {
+        server.query(&format!("COMMIT PREPARED '{name}'"));
+    }
+}
+
 #[test]
 fn a_restored_cluster_is_refused_by_a_newer_database_and_goes_on_with_one_of_its_own_time() {
     let (server, site) = with_database();
-    // A database with prepared transactions can be neither copied nor dropped. Readers see none of their rows.
-    let commit_prepared = || {
-        until("the job's sessions to end", || {
-            server.query("SELECT 1 FROM pg_stat_activity WHERE application_name ~ '^weir:'").is_empty()
-        });
-        for name in server.query("SELECT gid FROM pg_prepared_xacts").lines() {
-            server.query(&format!("COMMIT PREPARED '{name}'"));
-        }
-    };
-    commit_prepared();
+    commit_prepared(&server);
     server.query_in("postgres", "CREATE DATABASE backup TEMPLATE weir OWNER weir");
     site.copy("original", "backup");
     site.weir("up --dir original");
@@ -348,7 +349,7 @@ fn a_restored_cluster_is_refused_by_a_newer_database_and_goes_on_with_one_of_its
     site.start("backup");
     site.await_problem("backup", "is newer than this cluster");
     site.weir("down --dir backup");
-    commit_prepared();
+    commit_prepared(&server);
     server.query_in("postgres", "DROP DATABASE weir WITH (FORCE)");
     server.query_in("postgres", "ALTER DATABASE backup RENAME TO weir");
     site.weir("up --dir backup");

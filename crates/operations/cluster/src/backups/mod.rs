@@ -1,24 +1,30 @@
 //! Backups of real clusters: where they lie, and how they reach the job's bucket and its programs.
 
 mod restore;
+mod systems;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use bytes::Bytes;
+use siphasher::sip::SipHasher13;
 use weir::S3Objects;
 use weir::connections::S3;
 pub use weir_backup::{Backup, Copier, Pass, Summary};
 use weir_backup::{Circumstances, Origin, Place};
+use weir_catalog::backups::PlaceIdentity;
 use weir_catalog::job::Program;
 use weir_catalog::plan::Plan;
 use weir_engine::Objects;
 use weir_runtime::{Host, real};
 
 pub(crate) use self::restore::Filling;
-pub use self::restore::{RestoreOptions, Restored};
+pub use self::restore::{COPY_OF_FINAL, RestoreOptions, Restored};
+use crate::computer::birth;
+use crate::local::anchors;
 use crate::{Config, Peers, machine};
 
 /// Where a backup lies.
@@ -52,10 +58,17 @@ impl Location {
         Ok(Location::Bucket(s3))
     }
 
-    fn open(&self, host: &Host) -> Place {
+    pub(crate) fn open(&self, host: &Host) -> Place {
         match self {
-            Location::Folder(path) => Place::folder(host, real::folder(path), path.display().to_string()),
-            Location::Bucket(s3) => Place::bucket(host, Rc::new(S3Objects::new(s3))),
+            Location::Folder(path) => Place::folder(host, real::folder(path), path.display().to_string())
+                .identified_by(Rc::new(identify_folder)),
+            Location::Bucket(s3) => {
+                let endpoint = s3.endpoint.as_deref().unwrap_or_default().trim_end_matches('/').to_owned();
+                let place = Place::bucket(host, Rc::new(S3Objects::new(s3)));
+                let own = place.location();
+                let address = SipHasher13::new().hash(format!("{endpoint} {}/{}", s3.bucket, s3.prefix).as_bytes());
+                place.identified_by(Rc::new(move |at, _| (at == own).then_some(PlaceIdentity { birth: None, address })))
+            }
         }
     }
 
@@ -69,6 +82,7 @@ impl Location {
         let folder = dir.map(Path::canonicalize).transpose()?.and_then(|dir| dir.to_str().map(str::to_owned));
         let circumstances = Circumstances { is_secured: file.security.is_some(), folder };
         file.as_the_cluster_has_it()?;
+        dir.inspect(|dir| anchors::cast(file, dir));
         let mut made = None;
         if let Location::Folder(path) = self {
             made = (!path.exists()).then_some(path);
@@ -93,6 +107,13 @@ impl Location {
     pub fn check(&self) -> Result<Summary> {
         real::run(".".as_ref(), async |host| Ok(Backup::check(&self.open(&host)).await?.summary()))
     }
+}
+
+/// A copy that is made of hard links has the same label, and one that is put back into the folder has the same folder.
+fn identify_folder(folder: &str, label: &str) -> Option<PlaceIdentity> {
+    let (label, folder) = (Path::new(folder).join(label).metadata().ok()?, Path::new(folder).metadata().ok()?);
+    let birth = birth(&folder).zip(birth(&label)).map(|(folder, label)| folder.wrapping_add(label));
+    Some(PlaceIdentity { birth, address: folder.ino() ^ label.ino().rotate_left(32) })
 }
 
 struct RunningCluster {

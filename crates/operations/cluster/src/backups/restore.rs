@@ -6,23 +6,41 @@ use std::rc::Rc;
 use anyhow::{Context, Result, bail, ensure};
 use weir::program::OWN_IMAGE;
 use weir::{Connections, S3Objects};
-use weir_backup::{Backup, Restore, Summary};
+use weir_backup::{Backup, Heir, Place, Restore, Summary};
 use weir_catalog::settings::Found;
 use weir_runtime::{Durability, real};
 
+use super::systems::{Shared, Systems};
 use crate::config::remember_founding;
 use crate::machine::{Succession, copy_of, digest_of};
-use crate::{Config, Machine, Role, Settings};
+use crate::{Config, Machine, Role, Settings, computer};
+
+/// Why a backup that was final is not taken so.
+pub const COPY_OF_FINAL: &str = "This is a copy of a final backup, and cannot show that no cluster has gone on from \
+    that. If none has, and none will, restore it with --nothing-lost";
 
 /// What the operator says of a restore.
 #[derive(Clone, Debug, Default)]
 pub struct RestoreOptions {
     /// Where the outside systems are now. A section that is left out stays as in the backup.
     pub connections: Connections,
-    /// The cluster that was backed up is gone for good, so the new one may have its bucket and its database.
+    /// The cluster that was backed up is gone for good, so the new one may have its bucket, its database and its groups.
     pub takes_over: bool,
     /// Offsets and epochs jump even if the backup is a final one.
     pub jumps: bool,
+    /// Nobody has gone on from the final backup that this is a copy of, and nobody will.
+    pub trusts_copy: bool,
+}
+
+impl RestoreOptions {
+    /// `is_deleted` says whether this computer has shown that the original is.
+    pub(crate) fn heir(&self, backup: &Backup, attempt: u64, is_deleted: bool) -> Heir {
+        let RestoreOptions { takes_over, jumps, trusts_copy, .. } = *self;
+        let register = computer::register(backup.host(), backup.cluster().realm().mark());
+        // The original's clients are still waiting for the restore that this only rehearses.
+        let is_rehearsal = jumps && backup.summary().is_final || backup.is_copy_of_final() && !trusts_copy;
+        Heir { takes_over, replaces: takes_over || is_deleted && !is_rehearsal, jumps, trusts_copy, attempt, register }
+    }
 }
 
 /// What a restore has made.
@@ -34,6 +52,10 @@ pub struct Restored {
     pub succession: Option<Succession>,
     /// See [`Restore::mark`].
     pub mark: u64,
+    /// The group in Kafka that it has got in place of the original's.
+    pub own_group: Option<String>,
+    /// Whether [`COPY_OF_FINAL`] applies.
+    pub is_doubted: bool,
 }
 
 /// A restore of some of a cluster's machines that nothing speaks against.
@@ -43,9 +65,12 @@ pub(crate) struct Filling<'a> {
     founding: Found,
     machines: Vec<(&'a Machine, PathBuf)>,
     voters: Vec<(weir_meta::Settings, PathBuf)>,
-    connections: Connections,
-    /// What the new cluster would take from the original, unless the operator has allowed that.
-    shared: Option<&'static str>,
+    /// The job's, if these machines fill it.
+    bucket: Option<Place>,
+    /// What the new cluster would take from others, unless the operator has allowed that.
+    shared: Vec<Shared>,
+    own_group: Option<String>,
+    is_doubted: bool,
 }
 
 impl<'a> Filling<'a> {
@@ -54,7 +79,8 @@ impl<'a> Filling<'a> {
         backup: &'a Backup,
         config: &Config,
         machines: Vec<(&'a Machine, PathBuf)>,
-        options: &RestoreOptions,
+        given: &Connections,
+        heir: Heir,
     ) -> Result<Filling<'a>> {
         ensure!(
             config.id == backup.cluster(),
@@ -65,28 +91,44 @@ impl<'a> Filling<'a> {
             config.security.is_some() || !backup.circumstances().is_secured,
             "the cluster was secured, and this cluster.toml is not. Nothing was changed. Run `weir credentials create`"
         );
-        let mut shared_settings = backup.catalog().plan.settings.clone().context("the cluster was never founded")?;
-        let (settings, original) = Settings::from_catalog(&shared_settings);
-        let connections = replace_connections(&original, &options.connections)?;
-        if connections != original {
-            Config { connections: connections.clone(), ..config.clone() }.check()?;
-            shared_settings.job = settings.to_catalog(&connections).job;
-        }
         ensure!(
             config.workers() > 0 || backup.catalog().plan.wanted.workers() == 0,
             "the backup has a job, which needs at least one worker. Nothing was changed"
         );
-
+        let kept = backup.catalog().plan.settings.as_ref().context("the cluster was never founded")?;
+        let (settings, original) = Settings::from_catalog(kept);
+        let systems = Systems { original, catalog: backup.catalog() };
         let stores = config.machines_with(Role::Store).map(|it| (it.name.clone(), it.address(Role::Store))).collect();
-        let founding = Found { settings: shared_settings, ..config.founding()? };
-        let mut restore = Restore::new(backup, founding.clone(), &stores, options.takes_over)?;
-        if options.jumps {
-            restore.jump();
+        let found = |connections: &Connections| {
+            let mut founding = Found { settings: kept.clone(), ..config.founding()? };
+            if *connections != systems.original {
+                Config { connections: connections.clone(), ..config.clone() }.check()?;
+                founding.settings.job = settings.to_catalog(connections).job;
+            }
+            let restore = Restore::new(backup, founding.clone(), &stores, systems.left_by(connections), heir.clone())?;
+            anyhow::Ok((restore, founding))
+        };
+
+        let (mut connections, mut own_group) = (systems.replaced_by(given)?, None);
+        let (mut restore, mut founding) = found(&connections)?;
+        let keeps_group = match systems.shared_group(&connections) {
+            None => true,
+            Some(Shared::WithOriginal(_)) => heir.replaces || restore.is_unrivalled(),
+            Some(Shared::WithForerunner(_)) => heir.takes_over,
+        };
+        if !keeps_group {
+            connections = systems.with_own_group(connections, restore.mark());
+            own_group = connections.kafka.as_ref().and_then(|kafka| kafka.group.clone());
+            (restore, founding) = found(&connections)?;
         }
-        let voters = machines.iter().filter_map(|(it, dir)| Some((config.voter(it)?, dir.clone())));
-        let shared = shared_system(&original, &connections).filter(|_| !options.takes_over);
-        let filling = Filling { backup, restore, founding, voters: voters.collect(), machines, connections, shared };
-        filling.allow(filling.restore.foresee(&filling.slots()).await?)?;
+
+        let voters = Vec::from_iter(machines.iter().filter_map(|(it, dir)| Some((config.voter(it)?, dir.clone()))));
+        let s3 = connections.s3.as_ref().filter(|_| voters.iter().any(|(voter, _)| voter.slot == 0));
+        let bucket = s3.map(|s3| Place::bucket(backup.host(), Rc::new(S3Objects::new(s3))));
+        let shared = if heir.takes_over { Vec::new() } else { systems.shared(&connections) };
+        let is_doubted = backup.is_copy_of_final() && !heir.trusts_copy && !heir.jumps;
+        let filling = Filling { backup, restore, founding, voters, machines, bucket, shared, own_group, is_doubted };
+        filling.allow(filling.restore.foresee(&filling.slots()).await?).await?;
         Ok(filling)
     }
 
@@ -95,12 +137,21 @@ impl<'a> Filling<'a> {
     }
 
     /// Unless it was closed for this very restore, the original may still run, and a rehearsal must not harm it.
-    fn allow(&self, succession: Succession) -> Result<()> {
-        let Some(shared) = self.shared.filter(|_| succession == Succession::AfterLoss) else { return Ok(()) };
-        bail!(
-            "the restored job would take its {shared} away from any cluster that still uses it. Nothing was changed. If \
-             the original is gone for good, add --take-over. For a rehearsal, name another {shared} with --connections"
-        )
+    async fn allow(&self, succession: Succession) -> Result<()> {
+        let taken = self.shared.iter().find_map(|shared| match *shared {
+            Shared::WithOriginal(kind) => (succession == Succession::AfterLoss).then_some(kind),
+            Shared::WithForerunner(kind) => Some(kind),
+        });
+        if let Some(kind) = taken {
+            let doubt = if self.is_doubted { format!(". {COPY_OF_FINAL}") } else { String::new() };
+            bail!(
+                "the restored job would take its {kind} away from any cluster that still uses it. Nothing was changed. \
+                 If the original is gone for good, add --take-over. For a rehearsal, name another {kind} with \
+                 --connections{doubt}"
+            );
+        }
+        let Some(bucket) = &self.bucket else { return Ok(()) };
+        self.restore.check_bucket(bucket, succession).await
     }
 
     /// Fills the machines' folders, in which each process has an empty one of its own.
@@ -110,18 +161,23 @@ impl<'a> Filling<'a> {
         self.restore.fill_stores(&Vec::from_iter(stores)).await?;
         // The others fetch them from the first.
         self.write_programs(&self.machines[0].1).await?;
-        if let Some(s3) = self.connections.s3.as_ref().filter(|_| self.slots().contains(&0)) {
-            self.restore.fill_bucket(Rc::new(S3Objects::new(s3))).await?;
+        if let Some(bucket) = &self.bucket {
+            self.restore.fill_bucket(bucket).await?;
         }
         // This comes late, so that a restore which fails leaves a final backup to the next.
         let succession = self.restore.claim(&self.slots()).await?;
-        self.allow(succession)?;
+        self.allow(succession).await?;
+        let reserved = match self.slots().first() {
+            Some(&slot) => self.restore.reserve(succession, slot).await,
+            None => 0,
+        };
         for (voter, dir) in &self.voters {
-            self.restore.fill_voter(real::folder(&dir.join(Role::Meta.name())), voter, succession).await?;
+            self.restore.fill_voter(real::folder(&dir.join(Role::Meta.name())), voter, succession, reserved).await?;
             remember_founding(dir, &self.founding)?;
         }
         let succession = (!self.voters.is_empty()).then_some(succession);
-        Ok(Restored { summary: self.backup.summary(), succession, mark: self.restore.mark() })
+        let Filling { backup, restore, own_group, is_doubted, .. } = self;
+        Ok(Restored { summary: backup.summary(), succession, mark: restore.mark(), own_group, is_doubted })
     }
 
     async fn write_programs(&self, dir: &Path) -> Result<()> {
@@ -137,27 +193,4 @@ impl<'a> Filling<'a> {
         }
         Ok(())
     }
-}
-
-/// A checkpoint means something only to the systems that it was made with, so none can be added.
-fn replace_connections(original: &Connections, given: &Connections) -> Result<Connections> {
-    fn replace<T: Clone>(name: &str, original: &Option<T>, given: &Option<T>) -> Result<Option<T>> {
-        ensure!(original.is_some() || given.is_none(), "the job had no `{name}`, and a restore cannot give it one");
-        Ok(given.clone().or(original.clone()))
-    }
-    Ok(Connections {
-        kafka: replace("kafka", &original.kafka, &given.kafka)?,
-        postgres: replace("postgres", &original.postgres, &given.postgres)?,
-        s3: replace("s3", &original.s3, &given.s3)?,
-    })
-}
-
-/// One server may have several addresses, so those are not compared.
-fn shared_system(original: &Connections, new: &Connections) -> Option<&'static str> {
-    let [buckets, databases] = [
-        |it: &Connections| it.s3.as_ref().map(|s3| format!("{}/{}", s3.bucket, s3.prefix.trim_matches('/'))),
-        |it: &Connections| it.postgres.as_ref().map(|postgres| postgres.database.clone()),
-    ]
-    .map(|name| name(original).is_some() && name(original) == name(new));
-    buckets.then_some("bucket").or(databases.then_some("database"))
 }

@@ -1,5 +1,6 @@
 //! A cluster on this computer: one `weir machine` for each simulated machine, on loopback.
 
+pub(crate) mod anchors;
 mod copies;
 mod draft;
 mod levers;

@@ -8,7 +8,7 @@ use weir_backup::Backup;
 use weir_catalog::plan::Duty;
 use weir_security::Authority;
 
-use super::{HOST, Layout, LocalCluster, draft, ports};
+use super::{HOST, Layout, LocalCluster, anchors, draft, ports};
 use crate::backups::{Filling, Location, RestoreOptions, Restored};
 use crate::{Machine, Spread, machine};
 
@@ -38,16 +38,25 @@ impl LocalCluster {
         let restored = from.read(async |backup| {
             let (dir, _turn) = draft::take_folder(dir)?;
             let unfinished = dir.join(machine::UNFINISHED_FILE);
-            fs::File::create(&unfinished)?;
-            let outcome = make(backup, &dir, layout, options).await.inspect_err(|_| _ = draft::discard(&dir));
-            fs::remove_file(unfinished)?;
+            let attempt = machine::begin_attempt(&dir)?;
+            let outcome = make(backup, &dir, layout, options, attempt).await.inspect_err(|_| _ = draft::discard(&dir));
+            // The next run must know the claim of this one for its own.
+            if outcome.is_ok() || !backup.may_be_claimed_by(attempt).await {
+                fs::remove_file(unfinished)?;
+            }
             outcome.inspect_err(|_| _ = is_new.then(|| fs::remove_dir(&dir)))
         })?;
         Ok((LocalCluster::open_any(weir, dir)?, restored))
     }
 }
 
-async fn make(backup: &Backup, dir: &Path, wanted: &RestoredLayout, options: &RestoreOptions) -> Result<Restored> {
+async fn make(
+    backup: &Backup,
+    dir: &Path,
+    wanted: &RestoredLayout,
+    options: &RestoreOptions,
+    attempt: u64,
+) -> Result<Restored> {
     let shape = &backup.catalog().plan.wanted;
     let original = shape.machines.iter().filter(|machine| machine.duty != Duty::Removed);
     let original = Vec::from_iter(original.map(Machine::described_in));
@@ -60,12 +69,21 @@ async fn make(backup: &Backup, dir: &Path, wanted: &RestoredLayout, options: &Re
     let layout = Layout { machines, workers: wanted.workers.unwrap_or(workers), is_secure, ..Layout::default() };
     let mut config = draft::describe(dir, &layout, Spread::default(), &original)?;
     config.id = backup.cluster();
-    if let Some(former) = replaced_folder(backup, &original, options) {
+    // Clients are led to the new cluster only if the original will not take writes again. They must not write to a rehearsal.
+    let former = backup.circumstances().folder.as_ref().map(Path::new);
+    let is_deleted = former.is_some_and(|former| {
+        original.iter().all(|it| it.host == HOST && !machine::is_folder(&former.join(&it.name)))
+            && anchors::is_deleted(config.id, &Vec::from_iter(shape.machines.iter().map(Machine::described_in)))
+    });
+    let heir = options.heir(backup, attempt, is_deleted);
+    if let Some(former) = former
+        && (heir.replaces || heir.is_first(backup).await)
+    {
         ports::inherit(dir, &mut config.machines, former, &original)?;
     }
 
     let machines = config.machines.iter().map(|machine| (machine, dir.join(&machine.name))).collect();
-    let filling = Filling::plan(backup, &config, machines, options).await?;
+    let filling = Filling::plan(backup, &config, machines, &options.connections, heir).await?;
     draft::begin(&config, dir)?;
     if let Some(root) = config.security.as_ref().map(|security| dir.join(&security.credentials)) {
         let kept = wanted.credentials.as_ref().map(|original| Authority::open(original)?.copy_to(&root));
@@ -75,14 +93,7 @@ async fn make(backup: &Backup, dir: &Path, wanted: &RestoredLayout, options: &Re
         machine::make_folder(&config, machine, &dir.join(&machine.name))?;
     }
     let restored = filling.fill().await?;
+    anchors::cast(&config, dir);
     draft::finish(dir)?;
     Ok(restored)
-}
-
-/// The folder of the original, if that ran on this computer and will not take writes again. Its clients may then be led
-/// to the new cluster. Those of one that is only stopped must not write to a rehearsal.
-fn replaced_folder<'a>(backup: &'a Backup, original: &[Machine], options: &RestoreOptions) -> Option<&'a Path> {
-    let folder = Path::new(backup.circumstances().folder.as_ref()?);
-    let is_gone = original.iter().all(|it| it.host == HOST && !machine::is_folder(&folder.join(&it.name)));
-    (is_gone || options.takes_over || backup.summary().is_final && !options.jumps).then_some(folder)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use weir_runtime::real;
 
-use super::{CONFIG_FILE, LocalCluster, ports};
+use super::{CONFIG_FILE, LocalCluster, anchors, ports};
 use crate::config::{remember_plan, remembered_plan};
 use crate::process::LOCAL_VARIABLE;
 use crate::status::UNSOUND_PROGRAM;
@@ -32,6 +32,9 @@ impl LocalCluster {
         // Without them, machines that serve would seem to be down.
         self.config.operator_credentials()?;
         ports::renew(&self.dir, &self.config.machines)?;
+        anchors::renew(&self.file, &self.dir);
+        // A restore that was killed at its very end must not pass for unfinished once its cluster has run.
+        _ = std::fs::remove_file(self.dir.join(machine::UNFINISHED_FILE));
         let started = self.start_missing()?;
         self.wait_for_machines(&started, &mut check, |status| status.unready_stores == 0)?;
         if self.config.settings.job.is_none() {

@@ -2,24 +2,29 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
+use weir_catalog::backups::Closing;
 pub use weir_catalog::incarnations::Succession;
+use weir_runtime::{Host, real};
 
 use super::folder::lock_stopped;
 use super::is_folder;
 use super::ownership::holds_data;
 use crate::Role;
+use crate::backups::Location;
+use crate::computer::{self, birth_of};
 use crate::config::{forget_plan, remembered_plan};
 
 const BIRTH_NOTE: &str = "birth";
 
 /// Marks the folder of a stopped machine, or those of all machines in `dir`, so that the cluster's next start begins an
 /// incarnation. Returns them. It can be interrupted, and run again.
-pub fn reincarnate(dir: &Path, succession: Succession) -> Result<Vec<PathBuf>> {
+///
+/// A loss opens a cluster that is closed for a final backup. That is marked as used, unless it is to do `without_backup`.
+pub fn reincarnate(dir: &Path, succession: Succession, without_backup: bool) -> Result<Vec<PathBuf>> {
     let mut folders = if is_folder(dir) { vec![dir.to_owned()] } else { paths_in(dir)? };
     folders.retain(|folder| is_folder(folder));
     folders.sort();
@@ -36,23 +41,59 @@ pub fn reincarnate(dir: &Path, succession: Succession) -> Result<Vec<PathBuf>> {
          --nothing-lost: epochs and offsets then jump, which loses nothing by itself",
         dir.display()
     );
+    let reserved = real::run(dir, async |host| prepare(&host, &folders, succession, without_backup).await)?;
     // No store gives anything up before every voter here has been told.
     for folder in &folders {
         let home = folder.join(Role::Meta.name());
         // The journal that the operator has taken out may have been the only one with those moves.
-        if mark(&home, succession)? && !holds_data(&home)? && remembered_plan(folder).membership.has_moves() {
+        if mark(&home, succession, reserved)? && !holds_data(&home)? && remembered_plan(folder).membership.has_moves() {
             forget_plan(folder)?;
         }
     }
     for folder in folders.iter().filter(|_| succession == Succession::AfterLoss) {
         let store = folder.join(Role::Store.name());
-        if mark(&store, succession)? {
+        if mark(&store, succession, None)? {
             let is_bookmark = |path: &PathBuf| path.to_str().is_some_and(weir_meta::is_bookmark);
             paths_in(&store)?.into_iter().filter(is_bookmark).try_for_each(fs::remove_file)?;
             File::open(&store)?.sync_all()?;
         }
     }
     Ok(folders)
+}
+
+/// Tells those outside the `folders` who must know. Gives the least number for the incarnation, if a voter is among them.
+async fn prepare(
+    host: &Host,
+    folders: &[PathBuf],
+    succession: Succession,
+    without_backup: bool,
+) -> Result<Option<u64>> {
+    let (jumps, mut newest) = (succession == Succession::AfterLoss, None);
+    for home in folders.iter().map(|folder| folder.join(Role::Meta.name())).filter(|home| home.is_dir()) {
+        let stored = weir_meta::stored_catalog(&*real::folder(&home)).await;
+        let stored = stored.with_context(|| format!("cannot read {}", home.display()))?;
+        newest = newest.into_iter().chain(stored).max_by_key(|(_, catalog)| catalog.history.timelines.latest());
+    }
+    let Some((mark, catalog)) = newest else { return Ok(None) };
+    if let Some(closing) = catalog.backups.closing().filter(|_| jumps && !without_backup) {
+        retire_backup(host, closing).await?;
+    }
+    Ok(Some(computer::register(host, mark).reserve(host, &catalog, jumps).await))
+}
+
+/// The catalog does not say how to reach a bucket, so only a folder is tried.
+async fn retire_backup(host: &Host, closing: &Closing) -> Result<()> {
+    let location = &closing.location;
+    let refusal = format!(
+        "the cluster was closed for a final backup to {location}, which cannot be marked as used from here. A restore of \
+         it would give out offsets and epochs again. Nothing was changed. Put it back there, or open the cluster with \
+         `weir backup --reopen`. If it is deleted or has been restored, or you will restore it only with --jump, add \
+         --without-backup"
+    );
+    ensure!(Path::new(location).is_dir(), refusal);
+    let is_retired = weir_backup::retire(&Location::Folder(location.into()).open(host), closing).await;
+    ensure!(is_retired.context(refusal.clone())?, refusal);
+    Ok(())
 }
 
 fn has_loss(folder: &Path) -> bool {
@@ -65,13 +106,22 @@ pub(super) fn has_restored_voter(folder: &Path) -> bool {
 }
 
 /// Returns whether the machine has such a `home`.
-fn mark(home: &Path, succession: Succession) -> Result<bool> {
+fn mark(home: &Path, succession: Succession, reserved: Option<u64>) -> Result<bool> {
     let (exists, path) = (home.is_dir(), home.join(weir_meta::file_of(succession)));
     if exists {
-        File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        let mut file = create_in(home, &path).with_context(|| format!("cannot create {}", path.display()))?;
+        reserved.iter().try_for_each(|number| write!(file, "{number}"))?;
+        file.sync_all()?;
         crate::sync_parent(&path)?;
     }
     Ok(exists)
+}
+
+/// The file is given to the owner of `home`, who must read it even if root has run the command.
+fn create_in(home: &Path, path: &Path) -> Result<File> {
+    let (file, home) = (File::create(path)?, home.metadata()?);
+    _ = fchown(&file, Some(home.uid()), Some(home.gid()));
+    Ok(file)
 }
 
 fn paths_in(dir: &Path) -> Result<Vec<PathBuf>> {
@@ -100,14 +150,6 @@ pub fn id_of_folder(folder: &Path) -> Result<u64> {
         anyhow::Ok(birth_of(folder)? ^ salt)
     };
     renew().context("cannot use the voter's folder")
-}
-
-/// No program can set the time of a file's birth. Inodes are the second choice, since some file systems number them
-/// afresh at each mount, and a new disk gives out the same ones as the old.
-fn birth_of(path: &Path) -> Result<u64> {
-    let metadata = fs::metadata(path)?;
-    let birth = metadata.created().ok().and_then(|birth| birth.duration_since(UNIX_EPOCH).ok());
-    Ok(birth.filter(|birth| !birth.is_zero()).map_or(metadata.ino(), |birth| birth.as_nanos() as u64))
 }
 
 #[cfg(test)]

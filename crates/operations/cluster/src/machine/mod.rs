@@ -43,7 +43,7 @@ pub use programs::{PIECE_PATH, Piece, ProgramReport, check_versions, copy_of, di
 pub use requests::{Requests, Unanswered};
 pub use restart::own_command;
 pub use restore::restore;
-pub(crate) use restore::{UNFINISHED_FILE, refuse_unfinished};
+pub(crate) use restore::{UNFINISHED_FILE, begin_attempt, refuse_unfinished};
 pub use site::{
     DISK_PATH, FILE_PATH, KNOWN_PLAN_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, SOCKETS_PATH, Site, USAGE_PATH,
 };

@@ -31,17 +31,36 @@ pub fn restore(config: &Config, name: &str, dir: &Path, from: &Location, options
     };
     check_unused()?;
     from.read(async |backup| {
-        let filling = Filling::plan(backup, config, vec![(machine, dir.to_owned())], options).await?;
+        let plan = async |attempt| {
+            let heir = options.heir(backup, attempt, false);
+            Filling::plan(backup, config, vec![(machine, dir.to_owned())], &options.connections, heir).await
+        };
+        // A restore that is refused leaves no folder behind.
+        if !unfinished.exists() {
+            plan(0).await?;
+        }
         let _folder = Folder::take(dir, config, machine)?;
         check_unused()?;
-        File::create(&unfinished)?;
-        crate::sync_parent(&unfinished)?;
+        let filling = plan(begin_attempt(dir)?).await?;
         empty(dir)?;
         let restored = filling.fill().await.inspect_err(|_| _ = empty(dir))?;
         fs::remove_file(&unfinished)?;
         crate::sync_parent(&unfinished)?;
         Ok(restored)
     })
+}
+
+/// Marks `dir` as unfinished. Gives a number that stays the same until that ends, and that no copy of `dir` has.
+pub(crate) fn begin_attempt(dir: &Path) -> Result<u64> {
+    let path = dir.join(UNFINISHED_FILE);
+    let noted = fs::read_to_string(&path).ok().and_then(|text| text.parse::<u64>().ok());
+    let random = noted.unwrap_or_else(rand::random);
+    if noted.is_none() {
+        fs::write(&path, random.to_string())?;
+    }
+    File::open(&path)?.sync_all()?;
+    crate::sync_parent(&path)?;
+    Ok(random ^ crate::computer::birth_of(&path)?)
 }
 
 /// Deletes what a restore has written. The folders stay, since a disk may be mounted on one.

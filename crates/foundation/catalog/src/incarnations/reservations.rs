@@ -1,0 +1,109 @@
+//! Putting incarnations in order of which neither has the other in its catalog.
+//!
+//! The clock alone cannot. Each jump takes a cluster `STRIDE` further ahead of it, so one that was restored twice is
+//! above any that is restored once in the next days. So a command *reserves* the number before the cluster starts, above
+//! all reservations that it can find, and leaves its own outside the cluster's folders.
+
+use super::{STRIDE, believed};
+use crate::Catalog;
+
+/// The least and the most that an earlier reservation is left for its own use.
+const ROOM: (u64, u64) = (STRIDE / 1000, STRIDE * 100);
+/// Clocks that differ by more than this cannot both be right.
+const SKEW_MS: u64 = 60_000;
+
+/// Says that an incarnation begins with this number, or as much higher as it starts later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Reservation {
+    /// The number.
+    pub number: u64,
+    /// When it was made, in milliseconds since 1970. It is 0 if the clock could not be right.
+    pub at_ms: u64,
+}
+
+impl Reservation {
+    /// A number above all that its incarnation can have reached. A whole `STRIDE` for each would let drills use them up.
+    fn passed(self, now_ms: u64) -> u64 {
+        let is_clock_wrong = self.at_ms == 0 || now_ms + SKEW_MS < self.at_ms;
+        let room = if is_clock_wrong { STRIDE } else { now_ms.saturating_sub(self.at_ms).clamp(ROOM.0, ROOM.1) };
+        self.number.saturating_add(room)
+    }
+}
+
+impl Catalog {
+    /// That of an incarnation which goes on from this catalog, and follows the `known` ones.
+    pub fn reserve(&self, known: &[Reservation], now_ms: i64, random: u64) -> Reservation {
+        let at_ms = believed(now_ms);
+        let number = known.iter().map(|other| other.passed(at_ms)).fold(self.next_number(now_ms, random), u64::max);
+        Reservation { number, at_ms }
+    }
+
+    /// The time to stamp a [`Reincarnation`](super::Reincarnation) with, so that its number is at least `reserved`.
+    ///
+    /// Every release works out the number from the stamp, so this needs no new cluster version.
+    pub fn stamp_for(&self, reserved: u64, now_ms: i64) -> i64 {
+        let wanted_ms = reserved.saturating_sub(self.incarnations.lead());
+        if wanted_ms > believed(now_ms) { wanted_ms as i64 } else { now_ms }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use siphasher::sip::SipHasher13;
+
+    use super::*;
+    use crate::changes::Change;
+    use crate::incarnations::{Folders, Reincarnation, Succession};
+    use crate::timelines::VoterRuns;
+
+    const TODAY_MS: i64 = 1_800_000_000_000;
+    const DAY_MS: u64 = 86_400_000;
+
+    /// Grows a tree of incarnations, each from a copy of any earlier one. Epochs, offsets, objects and generations all go
+    /// on from an incarnation's number.
+    fn grow_tree(seed: u64, has_right_clocks: bool, has_record: bool) {
+        let mut draws = (0u64..).map(|draw| SipHasher13::new_with_keys(seed, 0).hash(&draw.to_le_bytes()));
+        let mut below = |limit: u64| draws.next().unwrap() % limit;
+        // Each copy, with the highest number that its incarnation or an ancestor went on to use.
+        let (mut copies, mut record, mut time_ms) = (vec![(Catalog::default(), 0)], Vec::new(), TODAY_MS);
+        for run in 0..30 {
+            let (mut catalog, used_by_ancestors) = copies[below(copies.len() as u64) as usize].clone();
+            let clocks = [time_ms, 0, TODAY_MS, time_ms - 30 * DAY_MS as i64, time_ms + 30 * DAY_MS as i64, i64::MAX];
+            let now_ms = if has_right_clocks { time_ms } else { clocks[below(6) as usize] };
+            let reservation = catalog.reserve(&record, now_ms, below(u64::MAX));
+            record.extend(has_record.then_some(reservation));
+
+            let waits_ms = if has_right_clocks { [0, 20 * DAY_MS as i64][below(2) as usize] } else { 0 };
+            let succession = if below(4) == 0 { Succession::NothingLost } else { Succession::AfterLoss };
+            let change = Reincarnation { succession, runs: VoterRuns(vec![seed, run]), folders: Folders::default() };
+            let stamp_ms = catalog.stamp_for(reservation.number, now_ms + waits_ms);
+            catalog.apply(catalog.history.timelines.latest().index + 1, stamp_ms, Change::Reincarnate(change));
+
+            let number = catalog.incarnations.first_generation().0;
+            let used = copies.iter().map(|(_, used)| *used).filter(|_| has_record).fold(used_by_ancestors, u64::max);
+            assert!(number > used, "seed {seed}: incarnation {run} begins at {number}, and {used} is in use");
+            assert!(succession == Succession::NothingLost || catalog.next_epoch().0 == number);
+
+            let lives_ms = 1 + [below(5000), below(10 * DAY_MS)][below(2) as usize];
+            // A clock that stands still cannot show how long another branch has run.
+            let uses = if has_record && !has_right_clocks { lives_ms.min(ROOM.0) } else { lives_ms };
+            time_ms += waits_ms + lives_ms as i64;
+            copies.push((catalog, number + uses - 1));
+        }
+    }
+
+    #[test]
+    fn numbers_only_grow_over_any_tree_of_incarnations() {
+        (0..300).for_each(|seed| grow_tree(seed, true, true));
+    }
+
+    #[test]
+    fn they_do_so_whatever_the_clocks_say() {
+        (0..300).for_each(|seed| grow_tree(seed, false, true));
+    }
+
+    #[test]
+    fn with_no_record_and_no_clock_each_is_still_above_its_ancestors() {
+        (0..300).for_each(|seed| grow_tree(seed, false, false));
+    }
+}

@@ -1,0 +1,52 @@
+//! The record of a cluster's incarnations that outlives its folders.
+//!
+//! Each is an empty file, whose name has its [`Reservation`](weir_catalog::incarnations::Reservation). A place that cannot
+//! be read or written is passed over, since a recovery must not wait for it.
+
+use weir_catalog::Catalog;
+use weir_runtime::Host;
+
+use crate::Place;
+use crate::listing::{Entry, Name};
+
+/// The places in which a command looks for the incarnations of one cluster, and records its own.
+#[derive(Clone, Default)]
+pub struct Register(pub Vec<Place>);
+
+impl Register {
+    /// Gives the least number for an incarnation that goes on from `catalog`.
+    ///
+    /// It `supersedes` final backups if it jumps, and the original's clients may follow it.
+    pub async fn reserve(&self, host: &Host, catalog: &Catalog, supersedes: bool) -> u64 {
+        self.reserve_as((0, 0), host, catalog, supersedes).await
+    }
+
+    /// The machines of one restore begin one incarnation, and so need no room between them.
+    pub(crate) async fn reserve_as(&self, author: (u64, u64), host: &Host, catalog: &Catalog, supersedes: bool) -> u64 {
+        let is_fellow = |entry: &Entry| entry.author.0 == author.0 && entry.author != author;
+        let (fellows, others): (Vec<_>, Vec<_>) = self.entries().await.into_iter().partition(is_fellow);
+        let known = Vec::from_iter(others.iter().map(|entry| entry.reservation));
+        let mut reservation = catalog.reserve(&known, host.wall_clock_ms(), host.random());
+        reservation.number = fellows.iter().map(|it| it.reservation.number).fold(reservation.number, u64::max);
+        let outdated = Vec::from_iter(others.into_iter().filter(|it| supersedes || !it.supersedes).map(Name::Entry));
+        for place in &self.0 {
+            if place.try_to_add(&Name::Entry(Entry { reservation, supersedes, author })).await {
+                _ = place.delete(&outdated).await;
+            }
+        }
+        reservation.number
+    }
+
+    /// Whether the cluster has gone on with a jump since that time.
+    pub(crate) async fn is_superseded(&self, since_ms: i64) -> bool {
+        self.entries().await.iter().any(|entry| entry.supersedes && entry.reservation.at_ms as i64 > since_ms)
+    }
+
+    async fn entries(&self) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        for place in &self.0 {
+            entries.extend(place.list().await.unwrap_or_default().entries());
+        }
+        entries
+    }
+}

@@ -1,0 +1,114 @@
+//! Offsets and epochs only grow, whichever backups and copies the operator goes on from.
+
+use std::fs;
+use std::process::Command;
+
+use super::backups::{IS_DENSE, PILOT};
+use super::incarnations::{Site, until};
+use crate::command::{WEIR, fail};
+
+impl Site {
+    /// Restores a cluster, and deletes it again.
+    fn restore_jumps(&self, arguments: &str) -> bool {
+        self.weir(&format!("restore --dir restored --from {arguments}"));
+        let is_dense = self.ask("restored", IS_DENSE).unwrap();
+        self.destroy("restored");
+        is_dense == "f"
+    }
+
+    fn closed() -> Site {
+        let site = Site::new();
+        site.weir(&format!("up --dir live {PILOT}"));
+        site.weir("backup --dir live --to older");
+        site.weir("backup --dir live --to backup --final");
+        site
+    }
+}
+
+#[test]
+fn an_older_backup_or_copy_goes_on_above_the_restores_of_later_ones() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {PILOT}"));
+    site.weir("down --dir live");
+    site.copy("live", "folders");
+    site.weir("up --dir live");
+    let mut used = Vec::new();
+    let mut note_numbers = || {
+        site.send("live", "next", 1);
+        let last = site.kcat("live", "-C -e -o -1 -f %o").output().unwrap().stdout;
+        let last = String::from_utf8(last).unwrap();
+        until("an epoch with that record", || site.ask("live", "SELECT max(log_offset) FROM rejects").unwrap() == last);
+        used.push((last.parse::<u64>().unwrap(), site.head("live")));
+        assert!(used.is_sorted_by(|earlier, later| earlier.0 < later.0 && earlier.1 < later.1), "{used:?}");
+    };
+    for (to, from) in [("a", "a"), ("b", "b"), ("c", "c"), ("d", "a"), ("e", "b")] {
+        site.weir(&format!("backup --dir live --to {to}"));
+        site.destroy("live");
+        site.weir(&format!("restore --dir live --from {from}"));
+        note_numbers();
+    }
+    site.destroy("live");
+    site.copy("folders", "live");
+    site.weir("reincarnate --dir live");
+    site.weir("up --dir live");
+    note_numbers();
+}
+
+#[test]
+fn a_closed_cluster_is_reincarnated_only_once_its_backup_is_no_longer_final() {
+    let site = Site::closed();
+    site.weir("down --dir live");
+    fs::rename(site.path("backup"), site.path("unplugged")).unwrap();
+    fail(&site.0, "reincarnate --dir live", "cannot be marked as used");
+    assert_eq!(site.json("restore --check --from unplugged")["is_final"], true);
+    fs::rename(site.path("unplugged"), site.path("backup")).unwrap();
+    site.weir("reincarnate --dir live");
+    assert_eq!(site.json("restore --check --from backup")["is_final"], false);
+    assert!(site.restore_jumps("backup"));
+}
+
+#[test]
+fn a_final_backup_jumps_after_a_cluster_that_has_jumped_in_the_originals_stead() {
+    let ways = [
+        "restore --dir new --from older --take-over",
+        "restore --dir new --from backup --jump --take-over",
+        "reincarnate --dir live --without-backup",
+    ];
+    for way in ways {
+        let site = Site::closed();
+        site.weir("down --dir live");
+        site.weir(way);
+        assert!(site.restore_jumps("backup"), "{way}");
+    }
+}
+
+#[test]
+fn a_copy_of_a_final_backup_is_final_only_on_the_operators_word() {
+    let site = Site::closed();
+    site.copy("backup", "copy");
+    site.copy("backup", "moved");
+    assert!(site.restore_jumps("copy"));
+    fail(&site.0, "backup --dir live --to copy --reopen", "holds another or a copy");
+    fail(&site.0, "backup --dir live --to copy --final", "closed for a final backup");
+    site.destroy("live");
+    // The operator has overlooked that, and tries again.
+    assert!(site.restore_jumps("moved"));
+    assert!(!site.restore_jumps("moved --nothing-lost"));
+    assert!(site.restore_jumps("moved --nothing-lost"));
+}
+
+#[test]
+fn a_restore_that_is_killed_after_its_claim_leaves_the_final_backup_to_its_next_run() {
+    let site = Site::closed();
+    let brokers = site.status("live")["kafka"].clone();
+    site.weir("down --dir live");
+    for machines in ["3", "1"] {
+        let mut killed = Command::new(WEIR);
+        killed.current_dir(&site.0).args("restore --dir new --from backup --machines".split(' ')).arg(machines);
+        assert!(!killed.env("WEIR_CRASH_AT", "meta-before-replace").output().unwrap().status.success());
+    }
+    site.copy("new", "restored");
+    assert!(site.restore_jumps("backup"));
+    site.weir("restore --dir new --from backup");
+    assert_eq!((site.ask("new", IS_DENSE).unwrap(), &site.status("new")["kafka"]), ("t".into(), &brokers));
+}
