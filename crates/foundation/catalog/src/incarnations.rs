@@ -23,7 +23,7 @@ use crate::timelines::VoterRuns;
 use crate::{Catalog, Context, Query};
 
 /// Epochs jump by at least this: 30 years of one a second.
-const STRIDE: u64 = 1_000_000_000;
+pub(crate) const STRIDE: u64 = 1_000_000_000;
 /// So offsets jump by at least 10^12, and yet stay below 2^53, which JavaScript's clients need.
 const OFFSETS_PER_EPOCH: u64 = 1000;
 /// The counter of objects has only 39 bits.

@@ -9,7 +9,9 @@ use std::hash::Hasher;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
+use crate::Catalog;
 use crate::changes::Rewound;
+use crate::incarnations::STRIDE;
 
 /// Names one change in one history. Of two in the same history, the later is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,11 +28,17 @@ pub struct Position {
 
 /// The number of a timeline that a restore has begun ends in so many zero bits.
 const RESTORE_BITS: u32 = 24;
+/// An incarnation that is further ahead than this has jumped there.
+const MOST_RESTORES: u64 = 1000;
 
 impl Position {
     /// Whether a restore has written it. The first leader begins another timeline before it answers anybody.
     fn is_as_restored(self) -> bool {
         self.incarnation > 0 && self.timeline.trailing_zeros() >= RESTORE_BITS
+    }
+
+    fn has_jumped_beyond(self, other: Position) -> bool {
+        self.incarnation.saturating_sub(other.incarnation) > MOST_RESTORES
     }
 }
 
@@ -113,6 +121,23 @@ impl Timelines {
     pub(crate) fn leave_behind(&mut self, incarnation: u64) {
         self.latest.incarnation = incarnation;
         self.starts.last_mut().into_iter().for_each(|start| *start = Position { index: start.index, ..self.latest });
+    }
+}
+
+impl Catalog {
+    /// Like [`Timelines::check`]. A higher incarnation proves a loss only if it can have followed the present one, which
+    /// takes a whole stride. Any other has branched off before, as a rehearsal of this restore has.
+    pub fn check_seen(&self, seen: Position) -> Result<(), Rewound> {
+        let timelines = &self.history.timelines;
+        let is_branch =
+            seen.has_jumped_beyond(timelines.latest) && seen.incarnation < self.incarnations.number() + STRIDE;
+        timelines.check(seen).map_err(|rewound| Rewound { is_given_up: rewound.is_given_up || is_branch, ..rewound })
+    }
+
+    /// Whether `seen` can be judged only once this restored catalog has begun its incarnation, and so has a number.
+    pub fn is_too_early_for(&self, seen: Position) -> bool {
+        let latest = self.history.timelines.latest;
+        latest.is_as_restored() && seen.has_jumped_beyond(latest)
     }
 }
 

@@ -277,7 +277,7 @@ impl Meta {
 
     /// What the cluster's messages are marked with.
     pub fn realm(&self) -> Realm {
-        self.cluster().realm()
+        self.identity().realm()
     }
 
     /// Places keys, the same way in every process of the cluster.

@@ -1,13 +1,16 @@
 use serde::{Deserialize, Serialize};
 use weir_catalog::plan::Membership;
 use weir_catalog::sessions::{ClusterId, NodeId, Role};
-use weir_runtime::Address;
+use weir_runtime::{Address, Deployment, Realm};
 
 /// All that a process needs in order to join its cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     /// The cluster.
     pub cluster: ClusterId,
+    /// Which of the clusters with that id.
+    #[serde(default)]
+    pub deployment: Deployment,
     /// Where its voters listen, in the order of their slots.
     pub voters: Vec<Address>,
     /// The moves of votes that those addresses take into account.
@@ -28,8 +31,13 @@ pub struct Identity {
 impl Identity {
     /// The identity of a command or a test, which listens nowhere.
     pub fn tool(cluster: ClusterId, voters: Vec<Address>) -> Identity {
-        let (membership, machine, zone) = Default::default();
-        Identity { cluster, voters, membership, machine, zone, role: Role::Tool, index: 0, address: None }
+        let (deployment, membership, machine, zone) = Default::default();
+        Identity { cluster, deployment, voters, membership, machine, zone, role: Role::Tool, index: 0, address: None }
+    }
+
+    /// What its cluster's processes know each other by.
+    pub fn realm(&self) -> Realm {
+        self.cluster.realm().deployed_as(self.deployment)
     }
 
     /// The process's name across its restarts.

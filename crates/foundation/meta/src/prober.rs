@@ -77,7 +77,7 @@ pub async fn probe(host: &Host, identity: Identity) -> io::Error {
     };
     tokio::select! {
         biased;
-        error = rpc::serve::<Echo, _, _>(host, identity.cluster.realm(), &address, echo) => error,
+        error = rpc::serve::<Echo, _, _>(host, identity.realm(), &address, echo) => error,
         never = keep_probing => never,
     }
 }

@@ -62,16 +62,22 @@ pub struct Voters {
 }
 
 impl Voters {
-    /// The voters of `cluster`, which listen on `addresses`. If some have moved, any of the others tells it so.
+    /// The voters of the first deployment of `cluster`, which listen on `addresses`.
     pub fn new(host: &Host, cluster: ClusterId, addresses: &[Address]) -> Voters {
+        Voters::of(host, &Identity::tool(cluster, addresses.into()))
+    }
+
+    /// The voters as `identity` knows them. If some have moved, any of the others tells it so.
+    pub fn of(host: &Host, identity: &Identity) -> Voters {
+        let (realm, addresses) = (identity.realm(), &identity.voters[..]);
         assert!(!addresses.is_empty(), "a cluster has at least one voter");
-        let client = |address: &Address| RefCell::new(Rc::new(Client::new(host, cluster.realm(), address.clone())));
+        let client = |address: &Address| RefCell::new(Rc::new(Client::new(host, realm, address.clone())));
         Voters {
             host: host.clone(),
-            realm: cluster.realm(),
+            realm,
             given: addresses.into(),
             clients: addresses.iter().map(client).collect(),
-            membership: RefCell::default(),
+            membership: RefCell::new(Arc::new(identity.membership.clone())),
             guess: Cell::new(0),
             leader: Cell::new(0),
             leader_moved: Notify::new(),
@@ -82,17 +88,6 @@ impl Voters {
             crowd: Cell::new(Crowd::NONE),
             held_up_at: Cell::new(None),
         }
-    }
-
-    /// The voters as `identity` knows them.
-    pub fn of(host: &Host, identity: &Identity) -> Voters {
-        Voters::new(host, identity.cluster, &identity.voters).knowing(&identity.membership)
-    }
-
-    /// Says that its addresses take `membership` into account, and are to be preferred to that one's.
-    pub(crate) fn knowing(self, membership: &Membership) -> Voters {
-        self.membership.replace(Arc::new(membership.clone()));
-        self
     }
 
     /// The newest membership that it has heard of.

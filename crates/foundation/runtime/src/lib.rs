@@ -25,7 +25,7 @@ pub use disk::{Disk, Durability, File};
 pub use format::{Format, UnknownFormat};
 pub use host::{Host, Platform, Task, ThreadMain};
 pub use network::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener, Standing};
-pub use realm::{Proof, Realm};
+pub use realm::{Deployment, Proof, Realm};
 pub use samples::Sampler;
 pub use time::{Backoff, Moment, TimedOut};
 pub use tls::{Tls, TlsFiles};

@@ -3,13 +3,23 @@
 use std::fmt;
 
 use ring::hmac;
+use serde::{Deserialize, Serialize};
 
 /// A cluster, as its processes know it: a mark that anybody may see, and a secret that never leaves a process.
 #[derive(Clone, Copy)]
 pub struct Realm {
     mark: u64,
     secret: u128,
+    deployment: Deployment,
 }
+
+/// Tells a cluster from those that were restored from it on other machines, which have the same id.
+///
+/// A host that one of them has retired may serve another, and still be in the first one's files and memories.
+/// The default is that of a cluster which was founded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Deployment(pub u64);
 
 /// Shows that somebody knows a [`Realm`]'s secret, without giving it away.
 pub type Proof = [u8; 32];
@@ -17,7 +27,22 @@ pub type Proof = [u8; 32];
 impl Realm {
     /// The `mark` must tell nothing of the `secret`.
     pub const fn new(mark: u64, secret: u128) -> Realm {
-        Realm { mark, secret }
+        Realm { mark, secret, deployment: Deployment(0) }
+    }
+
+    /// The same cluster, in `deployment`. Its mark and secret stay, since stored data has them.
+    pub fn deployed_as(self, deployment: Deployment) -> Realm {
+        Realm { deployment, ..self }
+    }
+
+    /// The deployment that its processes are of.
+    pub fn deployment(self) -> Deployment {
+        self.deployment
+    }
+
+    /// With a mark that only this deployment has.
+    pub(crate) fn narrowed(self) -> Realm {
+        Realm::new(self.mark ^ self.deployment.0, self.secret)
     }
 
     /// What every message carries, to keep it out of another cluster that has come to use the same port.
@@ -37,6 +62,34 @@ impl Realm {
 
     fn key(self) -> hmac::Key {
         hmac::Key::new(hmac::HMAC_SHA256, &self.secret.to_le_bytes())
+    }
+}
+
+impl Deployment {
+    /// Whether it is that of a cluster which was founded.
+    pub fn is_first(&self) -> bool {
+        *self == Deployment::default()
+    }
+}
+
+impl fmt::Display for Deployment {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:x}", self.0)
+    }
+}
+
+impl TryFrom<String> for Deployment {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Deployment, Self::Error> {
+        let parsed = u64::from_str_radix(&text, 16).map(Deployment);
+        parsed.map_err(|_| "this is not a deployment: write up to 16 hexadecimal digits")
+    }
+}
+
+impl From<Deployment> for String {
+    fn from(deployment: Deployment) -> String {
+        deployment.to_string()
     }
 }
 

@@ -58,7 +58,7 @@ async fn copy_epochs(target: &Target, recorder: &Recorder) -> Result<()> {
 
 /// Epochs go on committing, so at any moment something is in passing. Only what stays is left over.
 async fn leftovers(host: &Host, cluster: &LocalCluster) -> Result<Vec<String>> {
-    let voters = Voters::new(host, cluster.config().id, &cluster.config().addresses(Role::Meta));
+    let voters = Voters::of(host, &cluster.config().tool());
     let look = async || host.timeout(PATIENCE, untidiness(&voters, cluster)).await.context("no voter answers")?;
     let (began, mut lasting) = (Instant::now(), look().await?);
     while !lasting.is_empty() && began.elapsed() < RESUME_LIMIT {

@@ -270,6 +270,6 @@ fn job(cluster: &LocalCluster) -> Job {
 
 fn ask<Q: Query>(cluster: &LocalCluster, query: Q) -> Q::Reply {
     let identity = cluster.config().import_launch(None).identity;
-    let ask = async |host| Voters::new(&host, identity.cluster, &identity.voters).query(query).await.unwrap();
+    let ask = async |host| Voters::of(&host, &identity).query(query).await.unwrap();
     weir_runtime::real::run(cluster.dir(), ask)
 }

@@ -1,9 +1,9 @@
 //! Asking machines' consoles.
 
-use std::io;
 use std::net::Ipv6Addr;
+use std::{fmt, io};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use reqwest::header::HOST;
@@ -17,6 +17,8 @@ use weir_runtime::{Address, Credentials, Host, Realm};
 
 use crate::{Machine, Role};
 
+/// Names the deployment that a request is for, and in a refusal that of the machine.
+pub const DEPLOYMENT_HEADER: &str = "weir-deployment";
 const LARGEST_RESPONSE_BYTES: u64 = 16 << 20;
 
 /// Asks a cluster's machines for what only they know. It keeps no connection open.
@@ -47,16 +49,20 @@ impl Peers {
         Some(self.send(machine, self.request(machine, Method::POST, path).json(body)).await?.bytes().await.ok()?.into())
     }
 
-    /// Why `machine` and this computer reject each other's certificates, if they do. The caller limits the time.
+    /// Why `machine` and this computer reject each other, if they do. The caller limits the time.
     pub(crate) async fn rejection(&self, machine: &Machine) -> Option<String> {
         let failure =
             send_with_proof(self.request(machine, Method::GET, "/health"), self.realm, machine).await.err()?;
+        if failure.is::<OtherDeployment>() {
+            return Some(failure.to_string());
+        }
         // An I/O error does not give what it wraps as its source.
         let causes = std::iter::successors(failure.chain().next(), |&cause| match cause.downcast_ref::<io::Error>() {
             Some(wrapper) => wrapper.get_ref().map(|inner| inner as _),
             None => cause.source(),
         });
-        causes.filter_map(|cause| cause.downcast_ref::<rustls::Error>()).map(ToString::to_string).next()
+        let cause = causes.filter_map(|cause| cause.downcast_ref::<rustls::Error>()).next()?;
+        Some(format!("{} runs, but its credentials and those here do not fit ({cause})", machine.name))
     }
 
     fn request(&self, machine: &Machine, method: Method, path: &str) -> RequestBuilder {
@@ -81,6 +87,30 @@ impl Peers {
 /// Anybody can listen on the port of a machine that is down. So without TLS, each side first proves that it knows the secret
 /// of `realm`, as on the cluster's other ports. That proof is good for this connection alone.
 pub async fn send_with_proof(request: RequestBuilder, realm: Realm, machine: &Machine) -> Result<Response> {
+    let request = request.header(DEPLOYMENT_HEADER, realm.deployment().to_string());
+    let response = send_within(request, realm, machine).await?;
+    ensure!(!response.headers().contains_key(DEPLOYMENT_HEADER), OtherDeployment(machine.address(Role::Machine)));
+    Ok(response)
+}
+
+/// The machine on this address has turned a request away.
+#[derive(Debug)]
+struct OtherDeployment(Address);
+
+impl std::error::Error for OtherDeployment {}
+
+impl fmt::Display for OtherDeployment {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "the machine on {} has another `deployment` than this cluster.toml, so one of them is of a restored copy. \
+             To reach that cluster, use the cluster.toml that its machines have",
+            self.0
+        )
+    }
+}
+
+async fn send_within(request: RequestBuilder, realm: Realm, machine: &Machine) -> Result<Response> {
     let (client, request) = request.build_split();
     let request = request?;
     if request.url().scheme() == "https" {

@@ -41,7 +41,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 pub use config::{Config, Machine, Node, Ports, Role, Security, Settings, Spread};
-pub use http::{Peers, console_client, send_with_proof};
+pub use http::{DEPLOYMENT_HEADER, Peers, console_client, send_with_proof};
 pub use local::{Backup, Layout, LocalCluster, RestoredLayout};
 pub use monitor::{MachineUsage, Monitor, Observation};
 pub use overview::{Diagnosis, Level, MachineOverview, Overview};

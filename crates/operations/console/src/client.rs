@@ -219,7 +219,7 @@ impl Client {
 
     async fn exchange(&self, machine: &Machine, request: RequestBuilder, patience: Duration) -> Result<Reply> {
         let exchange = async {
-            let response = send_with_proof(request, self.config.id.realm(), machine).await?;
+            let response = send_with_proof(request, self.config.realm(), machine).await?;
             Ok((response.status(), response.bytes().await?.into()))
         };
         tokio::time::timeout(patience, exchange).await?
@@ -285,7 +285,7 @@ mod tests {
              roles = ['meta', 'store', 'log', 'ledger']\nports.console = {port}\n"
         );
         let config: Config = config.parse().unwrap();
-        let realm = config.id.realm();
+        let realm = config.realm();
         server.spawn(async move {
             while let Ok((mut stream, _)) = listener.accept().await {
                 weir_runtime::real::secret::answer(&mut stream, realm).await.unwrap();

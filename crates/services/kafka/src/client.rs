@@ -11,6 +11,7 @@ use kafka_protocol::protocol::StrBytes;
 use weir_runtime::{Address, Host, Realm};
 
 use crate::acquaintance::Acquaintance;
+use crate::deployment::{ask_for_deployment, deployment_in};
 use crate::leaders::Leaders;
 use crate::security::Security;
 use crate::{Connection, Error, ErrorCode, LeaderEpoch, OutsideKafka, TopicPartition, Versioned};
@@ -335,8 +336,11 @@ impl Client {
     }
 
     async fn check_cluster(&self, broker: &Address, mut connection: Connection) -> Result<Connection, Error> {
-        if let Some(wanted) = self.cluster_id()
-            && connection.call(&describing(&[])).await?.cluster_id.as_deref() != Some(wanted)
+        let Some(wanted) = self.cluster_id() else { return Ok(connection) };
+        let question = if self.realm.is_some() { ask_for_deployment(describing(&[])) } else { describing(&[]) };
+        let answer = connection.call(&question).await?;
+        if answer.cluster_id.as_deref() != Some(wanted)
+            || self.realm.is_some_and(|realm| realm.deployment() != deployment_in(&answer))
         {
             tracing::warn!("the broker at {broker} is of another cluster, so nothing is read from it");
             return Err(Error::unanswered("the broker is of another cluster"));

@@ -9,6 +9,7 @@ mod batch;
 mod client;
 mod connection;
 mod consumer;
+mod deployment;
 mod error;
 mod leaders;
 mod offsets;
@@ -28,6 +29,7 @@ pub use batch::{
 pub use client::{Client, Metadata, TopicId};
 pub use connection::{Connection, Versioned};
 pub use consumer::{Consumer, ConsumerSettings, Fetched, Fingerprint, Testimony};
+pub use deployment::tell_deployment;
 pub use error::Error;
 pub use kafka_protocol::ResponseError as ErrorCode;
 pub use leaders::LeaderEpoch;

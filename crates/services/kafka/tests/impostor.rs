@@ -6,7 +6,7 @@ use bytes::BytesMut;
 use kafka_protocol::messages::{MetadataRequest, MetadataResponse, ResponseHeader};
 use kafka_protocol::protocol::{Encodable, HeaderVersion};
 use weir_kafka::{Client, Versioned};
-use weir_runtime::{Address, Host, Listener, Realm, real};
+use weir_runtime::{Address, Deployment, Host, Listener, Realm, real};
 
 const OURS: Realm = Realm::new(1, 7);
 const SAME_MARK: Realm = Realm::new(1, 8);
@@ -27,19 +27,24 @@ async fn play_broker(mut listener: Box<dyn Listener>) {
     }
 }
 
-/// Whether a client of our cluster takes an answer within `seconds` from a broker that knows the secret of `realm`.
-async fn is_believed(host: &Host, realm: Realm, seconds: u64) -> bool {
+/// Whether a client of `own` takes an answer within `seconds` from a broker that knows the secret of `realm`.
+async fn is_believed(host: &Host, realm: Realm, own: Realm, seconds: u64) -> bool {
     let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
     let address = Address::new("127.0.0.1", port);
     let _broker = host.spawn(play_broker(host.listen_publicly(realm, &address, 1 << 20).await.unwrap()));
-    let client = Client::new(host, vec![address]).only_of_cluster(LOG_ID).signing_for(OURS);
+    let client = Client::new(host, vec![address]).only_of_cluster(LOG_ID).signing_for(own);
     client.at_most(Duration::from_secs(seconds), client.metadata(&[])).await.is_ok()
 }
 
 #[test]
 fn the_jobs_client_believes_only_a_broker_that_knows_the_clusters_secret() {
     real::run(".".as_ref(), async |host| {
-        assert!(is_believed(&host, OURS, 60).await);
-        assert!(!is_believed(&host, SAME_MARK, 1).await);
+        assert!(is_believed(&host, OURS, OURS, 60).await);
+        assert!(!is_believed(&host, SAME_MARK, OURS, 1).await);
     });
+}
+
+#[test]
+fn a_restored_job_does_not_believe_a_broker_that_names_no_deployment() {
+    real::run(".".as_ref(), async |host| assert!(!is_believed(&host, OURS, OURS.deployed_as(Deployment(5)), 2).await));
 }

@@ -24,7 +24,7 @@ const REMINDER: Duration = Duration::from_secs(10);
 
 /// Returns once the voter may take part. Fails if it has to start again, and has then deleted its journal.
 pub(super) async fn check_founding(host: &Host, settings: &Settings, journal: &Journal) -> io::Result<()> {
-    let voters = Voters::new(host, settings.cluster, &settings.voters);
+    let voters = Voters::of(host, &settings.tool());
     let mut reminded_at = host.now();
     loop {
         let statuses = voters.status(PATIENCE).await;

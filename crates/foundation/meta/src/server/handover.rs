@@ -17,7 +17,7 @@ use weir_runtime::{Address, Disk, Durability, Host, rpc, tagged};
 use super::journal::{Journal, contents, exists};
 use super::{ServeError, Server, Settings};
 use crate::protocol::{Answer, MetaService, Reply, Request, digest, encode};
-use crate::{Identity, Meta, Voters};
+use crate::{Meta, Voters};
 
 const NOTE: &str = "voter.moved";
 const DRAFT_NOTE: &str = "voter.moved.new";
@@ -102,7 +102,7 @@ async fn serve_journal(
             payload,
         ))
     };
-    let error = rpc::serve::<MetaService, _, _>(host, settings.cluster.realm(), address, || handler.clone()).await;
+    let error = rpc::serve::<MetaService, _, _>(host, settings.tool().realm(), address, || handler.clone()).await;
     Err(ServeError::Listen(address.clone(), error))
 }
 
@@ -150,11 +150,9 @@ impl Server {
 
     /// Has this voter's predecessor removed, once it has caught up.
     pub(super) async fn report_takeover(&self, settings: &Settings) -> Infallible {
-        let Settings { slot, tenure, cluster, .. } = *settings;
-        let identity =
-            Identity { membership: settings.membership.clone(), ..Identity::tool(cluster, settings.voters.clone()) };
+        let Settings { slot, tenure, .. } = *settings;
         let report = async || {
-            let meta = Meta::join(&self.host, identity.clone()).await;
+            let meta = Meta::join(&self.host, settings.tool()).await;
             meta.execute(TookOver { slot, tenure }).await;
             meta.leave().await;
         };

@@ -163,10 +163,10 @@ impl Leadership {
         if let Some(rewound) = state.catalog.history.halted() {
             return respond(responder, state.position(), Outcome::Halted(rewound));
         }
-        if self.is_halting {
+        if self.is_halting || state.catalog.is_too_early_for(caller.seen) {
             return;
         }
-        match state.catalog.history.timelines.check(caller.seen) {
+        match state.catalog.check_seen(caller.seen) {
             Err(rewound) if rewound.is_given_up => return respond(responder, caller.seen, Outcome::Halted(rewound)),
             Err(_) => return self.next_reads.push(Read::Doubt(caller.seen, responder)),
             Ok(()) => {}
@@ -382,7 +382,7 @@ impl Leadership {
                 }
                 // The caller asks again.
                 Read::Doubt(seen, _responder) => {
-                    if let Err(rewound) = state.catalog.history.timelines.check(seen) {
+                    if let Err(rewound) = state.catalog.check_seen(seen) {
                         self.halt(state, rewound);
                     }
                 }

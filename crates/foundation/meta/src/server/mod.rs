@@ -30,7 +30,7 @@ use weir_catalog::sessions::ClusterId;
 use weir_consensus::{Owner, PIECE_BYTES, Replica, TICK, founding_journal, is_founding, sound_length};
 use weir_health::ConnectionId;
 use weir_runtime::version::WrongVersion;
-use weir_runtime::{Address, Host, rpc};
+use weir_runtime::{Address, Deployment, Host, rpc};
 
 #[cfg(feature = "simulator")]
 pub use self::editing::edit_journals;
@@ -41,8 +41,8 @@ pub use self::journal::stored_catalog;
 pub(crate) use self::succession::FolderReport;
 pub use self::succession::file_of;
 use self::voter::{Call, Voter};
-use crate::Voters;
 use crate::protocol::{Answer, GATHERING, MetaService, Reply, Request, Roster};
+use crate::{Identity, Voters};
 
 /// How often a link that is in use is tried, and how long that may take besides the bytes that are ahead of it.
 const LINK_CHECK: Duration = Duration::from_secs(2);
@@ -58,6 +58,8 @@ const SCRUB_BYTES_PER_SECOND: u64 = 1 << 20;
 pub struct Settings {
     /// The cluster.
     pub cluster: ClusterId,
+    /// Which of the clusters with that id.
+    pub deployment: Deployment,
     /// Where all of its voters listen. Neither their number nor their order may ever change.
     pub voters: Vec<Address>,
     /// Who they are, which unlike their addresses is the same in every voter's settings.
@@ -86,6 +88,7 @@ impl Settings {
         let machine = voters[slot].host.clone();
         Settings {
             cluster,
+            deployment: Deployment::default(),
             voters,
             roster: Roster::default(),
             slot,
@@ -97,6 +100,12 @@ impl Settings {
             founding_stores: 0,
             folder: None,
         }
+    }
+
+    /// What it needs in order to reach the other voters.
+    fn tool(&self) -> Identity {
+        let (deployment, membership) = (self.deployment, self.membership.clone());
+        Identity { deployment, membership, ..Identity::tool(self.cluster, self.voters.clone()) }
     }
 
     fn owner(&self) -> Owner {
@@ -177,7 +186,7 @@ pub async fn serve(host: &Host, settings: Settings) -> ServeError {
     };
     let error = tokio::select! {
         biased;
-        error = rpc::serve::<MetaService, _, _>(host, settings.cluster.realm(), address, new_handler) => {
+        error = rpc::serve::<MetaService, _, _>(host, settings.tool().realm(), address, new_handler) => {
             ServeError::Listen(address.clone(), error)
         }
         error = taking_part => error,
@@ -225,7 +234,7 @@ struct Link {
 
 impl Server {
     async fn boot(host: &Host, settings: &Settings, journal: &Journal) -> Result<Server, ServeError> {
-        let voters = Voters::new(host, settings.cluster, &settings.voters).knowing(&settings.membership);
+        let voters = Voters::of(host, &settings.tool());
         let bytes = handover::starting_journal(host, settings, journal, &voters).await?;
         let is_founding = is_founding(settings.owner(), &bytes);
         let succession = journal.succession().await?;

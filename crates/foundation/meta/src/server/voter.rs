@@ -104,16 +104,17 @@ impl Voter {
 
     /// Whether `seen` is of a history that the operator has given up.
     pub fn has_given_up(&self, seen: Position) -> bool {
-        self.state.catalog.history.timelines.check(seen).is_err_and(|rewound| rewound.is_given_up)
+        self.state.catalog.check_seen(seen).is_err_and(|rewound| rewound.is_given_up)
     }
 
     /// Takes an envelope from a voter whose catalog is at `seen`.
     pub fn receive(&mut self, seen: Position, envelope: &[u8]) {
         // Both have committed a change at that index, and not the same. Raft would overwrite one history with the other.
         if seen.index <= self.position().index
-            && let Err(rewound) = self.state.catalog.history.timelines.check(seen)
+            && let Err(rewound) = self.state.catalog.check_seen(seen)
         {
-            return self.leadership.iter_mut().for_each(|leadership| leadership.halt(&mut self.state, rewound));
+            let judge = self.leadership.as_mut().filter(|_| !self.state.catalog.is_too_early_for(seen));
+            return judge.into_iter().for_each(|leadership| leadership.halt(&mut self.state, rewound));
         }
         if let Ok(envelope) = postcard::from_bytes(envelope) {
             self.state.replica.receive(envelope);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{NO_REPLY, Realm, SEND_QUEUE, Service, decode, drain, encode};
+use super::{NO_REPLY, Realm, SEND_QUEUE, Service, decode, drain, encode, realm_of};
 use crate::{Address, Frame, FrameReceiver, Host, Task};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -49,6 +49,7 @@ struct Calls<S: Service> {
 impl<S: Service> Client<S> {
     /// A client of the server at `address`.
     pub fn new(host: &Host, realm: Realm, address: Address) -> Client<S> {
+        let realm = realm_of::<S>(realm);
         Client { host: host.clone(), realm, address, next_call: Cell::new(0), link: RefCell::new(None) }
     }
 

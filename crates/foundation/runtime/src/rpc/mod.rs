@@ -27,6 +27,8 @@ pub trait Service: 'static {
     const TAG: [u8; 4];
     /// The largest message in either direction, in bytes.
     const LARGEST_MESSAGE: usize;
+    /// Whether it hears only its own [deployment](crate::Deployment).
+    const IS_PER_DEPLOYMENT: bool = true;
     /// The head of a request.
     type Request: Serialize + DeserializeOwned + 'static;
     /// The head of a reply.
@@ -41,6 +43,11 @@ const NO_REPLY: u64 = u64::MAX;
 
 /// The greeting, the call's number, and the length of the head.
 const PREFIX_BYTES: usize = GREETING_BYTES + 8 + 4;
+
+/// That with which the messages of `S` are marked.
+fn realm_of<S: Service>(cluster: Realm) -> Realm {
+    if S::IS_PER_DEPLOYMENT { cluster.narrowed() } else { cluster }
+}
 
 fn encode<S: Service>(realm: Realm, call: u64, head: &impl Serialize, payload: Vec<Bytes>) -> Frame {
     let head = tagged::encode(head);

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc};
 
-use super::{NO_REPLY, Origin, Realm, SEND_QUEUE, Service, decode, drain, encode, origin};
+use super::tag::knows_no_deployments;
+use super::{NO_REPLY, Origin, Realm, SEND_QUEUE, Service, decode, drain, encode, origin, realm_of};
 use crate::{Address, Connection, Host};
 
 /// A connection with this many requests under way is not read until one ends.
@@ -38,7 +39,7 @@ where
 
 async fn converse<S, Answer>(
     host: Host,
-    realm: Realm,
+    cluster: Realm,
     Connection { sender, mut receiver }: Connection,
     mut handler: impl FnMut(S::Request, Bytes) -> Answer,
 ) where
@@ -51,6 +52,7 @@ async fn converse<S, Answer>(
         loop {
             let permit = room.clone().acquire_owned().await.ok()?;
             let frame = receiver.receive().await.ok()?;
+            let realm = if knows_no_deployments(cluster, &frame) { cluster } else { realm_of::<S>(cluster) };
             if origin(S::TAG, realm, &mut &frame[..]) == Origin::OtherVersion {
                 // This tells the caller our version, and it then hangs up.
                 replies.send(encode::<S>(realm, NO_REPLY, &(), Vec::new())).await.ok()?;

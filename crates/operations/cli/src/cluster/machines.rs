@@ -41,7 +41,10 @@ impl Configure {
             Config::spread(&self.hosts, workers, self.options.spread(), self.options.settings(Settings::default())?)?;
         config.connections = self.options.connections()?.unwrap_or_default();
         if let Some(from) = &self.from {
-            config.id = Location::parse(from)?.read(async |backup| Ok(backup.cluster()))?;
+            Location::parse(from)?.read(async |backup| {
+                config.deploy_anew(backup);
+                Ok(())
+            })?;
         }
         let survival = config.check_survival()?;
         config.save(&self.config)?;

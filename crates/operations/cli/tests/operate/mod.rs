@@ -3,6 +3,7 @@
 mod backups;
 mod changes;
 mod console;
+mod deployments;
 mod doors;
 mod folders;
 mod health;

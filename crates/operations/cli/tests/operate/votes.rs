@@ -16,28 +16,28 @@ impl Site {
         self.weir(&format!("{command} --dir a --timeout 120s"))
     }
 
-    fn add_and_drain(&self, new: &str, old: &str) {
+    pub fn add_and_drain(&self, new: &str, old: &str) {
         self.change(&format!("add {new} --zone {old} --roles store,log,ledger,coordinator"));
         self.change(&format!("drain {old}"));
     }
 
-    fn await_voters(&self) {
+    pub fn await_voters(&self) {
         until("every voter to have caught up", || self.status("a")["catching_up"] == 0);
     }
 
     /// On a busy computer the successor may be in quarantine for a while, and the removal is then refused.
-    fn remove(&self, machine: &str) {
+    pub fn remove(&self, machine: &str) {
         until("the machine to be removed", || {
             self.command(&format!("remove {machine} --dir a --timeout 60s")).status().unwrap().success()
         });
     }
 
     /// Runs a machine as on a host of its own, where `weir up` does not help it to the newest plan.
-    fn machine(&self, name: &str, dir: &str) -> Background {
+    pub fn machine(&self, name: &str, dir: &str) -> Background {
         Background(self.command(&format!("machine --config cluster.toml --name {name} --dir {dir}")).spawn().unwrap())
     }
 
-    fn await_whole(&self) {
+    pub fn await_whole(&self) {
         until("the cluster to be whole", || {
             let output = self.command("status --config cluster.toml --json").stdout(Stdio::piped()).output().unwrap();
             let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
@@ -45,14 +45,14 @@ impl Site {
         });
     }
 
-    fn command(&self, arguments: &str) -> Command {
+    pub fn command(&self, arguments: &str) -> Command {
         let mut weir = Command::new(WEIR);
         weir.current_dir(&self.0).args(arguments.split(' ')).stdout(Stdio::null());
         weir
     }
 }
 
-fn three_machines(options: &str) -> (Site, LocalCluster) {
+pub fn three_machines(options: &str) -> (Site, LocalCluster) {
     let site = Site::new();
     site.weir(&format!("up --dir a --machines 3 --workers 2 --partitions 1 --interval 300ms {options}"));
     let cluster = LocalCluster::open(WEIR, &site.path("a")).unwrap();

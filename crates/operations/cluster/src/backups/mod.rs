@@ -137,7 +137,7 @@ impl Origin for RunningCluster {
     }
 
     async fn program(&self, plan: &Plan, program: &Program) -> Result<Bytes> {
-        let peers = Peers::new(&self.host, self.file.id.realm());
+        let peers = Peers::new(&self.host, self.file.realm());
         for machine in &self.file.following(plan).machines {
             if let Ok(file) = machine::download_program(&self.host, &peers, machine, program).await {
                 return Ok(file.into());

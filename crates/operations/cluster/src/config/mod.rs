@@ -21,12 +21,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+use weir_backup::Backup;
 use weir_catalog::job::ImportPart;
 use weir_catalog::plan::Membership;
 use weir_catalog::sessions::ClusterId;
 use weir_engine::Connections;
 use weir_meta::Identity;
-use weir_runtime::{Address, Format};
+use weir_runtime::{Address, Deployment, Format, Realm};
 
 pub use machine::{Machine, Ports};
 pub use names::show_setting;
@@ -56,6 +58,9 @@ pub struct Config {
     pub format: u32,
     /// 128 random bits that tell this cluster from all others. They also key its hashes, so they are a secret.
     pub id: ClusterId,
+    /// Tells a cluster that was restored on other machines from its original.
+    #[serde(default, skip_serializing_if = "Deployment::is_first")]
+    pub deployment: Deployment,
     /// How many voters the cluster is to be founded with. It shows if a copy of the file has lost some of its machines.
     pub voters: Option<usize>,
     /// What applies to all machines.
@@ -124,6 +129,18 @@ impl Config {
         let is_empty_section = |line| line == "[settings]" && self.settings == Settings::default();
         let lines = text.lines().filter(|&line| !is_empty_section(line) && !defaults.lines().any(|it| it == line));
         Ok(lines.map(|line| format!("{line}\n")).collect::<String>().replace("\n\n\n", "\n\n"))
+    }
+
+    /// Makes this the description of a cluster that is restored from `backup`. The same machines get the same one.
+    pub fn deploy_anew(&mut self, backup: &Backup) {
+        let consoles = Vec::from_iter(self.machines.iter().map(|machine| machine.address(Role::Machine)));
+        let origin = weir_runtime::tagged::encode(&(backup.catalog().history.timelines.latest(), consoles));
+        (self.id, self.deployment) = (backup.cluster(), Deployment(SipHasher13::new().hash(&origin)));
+    }
+
+    /// What its processes and commands know each other by.
+    pub fn realm(&self) -> Realm {
+        self.id.realm().deployed_as(self.deployment)
     }
 
     /// The machine called `name`.

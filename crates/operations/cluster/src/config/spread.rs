@@ -80,6 +80,7 @@ impl Config {
         Ok(Config {
             format: super::FORMAT.version,
             id: ClusterId(rand::random()),
+            deployment: Default::default(),
             voters: Some(voters),
             settings,
             security: None,

@@ -21,7 +21,8 @@ pub(super) fn is_first(membership: &Membership) -> bool {
 impl Config {
     /// What a command needs in order to reach the voters.
     pub fn tool(&self) -> Identity {
-        Identity { membership: self.membership.clone(), ..Identity::tool(self.id, self.addresses(Role::Meta)) }
+        let (deployment, membership) = (self.deployment, self.membership.clone());
+        Identity { deployment, membership, ..Identity::tool(self.id, self.addresses(Role::Meta)) }
     }
 
     /// The settings of `machine`'s voter, if it has a vote or is handing one over.
@@ -38,6 +39,7 @@ impl Config {
         let founding_stores =
             self.machines_with(Role::Meta).filter(|voter| voter.roles.contains(&Role::Store)).count().max(1);
         Some(weir_meta::Settings {
+            deployment: self.deployment,
             founding_stores,
             roster: self.roster(),
             tenure,
@@ -79,7 +81,7 @@ impl Config {
     ///
     /// Any voter tells where the others are. This is for a file that names none that is left, or while there is no quorum.
     pub(crate) async fn plan_after_moves(&self, host: &Host, asker: &str) -> Option<Plan> {
-        let peers = Peers::new(host, self.id.realm());
+        let peers = Peers::new(host, self.realm());
         let ask = async |machine| host.timeout(PATIENCE, peers.get::<Plan>(machine, KNOWN_PLAN_PATH)).await.ok()?;
         let (last, first) = self.machines.split_at(host.random() as usize % self.machines.len());
         let others = first.iter().chain(last).filter(|machine| machine.name != asker);

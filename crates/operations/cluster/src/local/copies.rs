@@ -43,7 +43,7 @@ impl LocalCluster {
             return None;
         }
         let signs = real::run_as(&self.dir, self.file.operator_credentials().ok()?, async |host| {
-            let peers = Peers::new(&host, self.file.id.realm());
+            let peers = Peers::new(&host, self.file.realm());
             let ask = async |machine: &Machine| {
                 match host.timeout(PATIENCE, peers.get::<Vec<Process>>(machine, PROCESSES_PATH)).await {
                     Ok(processes) => Some(format!("{} runs in {}", machine.name, processes?.first()?.dir.display())),

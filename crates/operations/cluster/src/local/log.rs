@@ -9,7 +9,6 @@ use weir_meta::Voters;
 use weir_runtime::Host;
 
 use super::LocalCluster;
-use crate::Role;
 
 const PATIENCE: Duration = Duration::from_secs(600);
 
@@ -18,7 +17,7 @@ impl LocalCluster {
     pub fn log_size(&self) -> Result<LogSize> {
         let config = self.current_config();
         weir_runtime::real::run_as(".".as_ref(), config.operator_credentials()?, async |host: Host| {
-            let voters = Voters::new(&host, config.id, &config.addresses(Role::Meta));
+            let voters = Voters::of(&host, &config.tool());
             Ok(host.timeout(PATIENCE, voters.query(MeasureLog)).await.context("the voters do not answer")??)
         })
     }

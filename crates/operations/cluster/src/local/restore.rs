@@ -68,7 +68,7 @@ async fn make(
     let is_secure = wanted.is_secure || wanted.credentials.is_some() || backup.circumstances().is_secured;
     let layout = Layout { machines, workers: wanted.workers.unwrap_or(workers), is_secure, ..Layout::default() };
     let mut config = draft::describe(dir, &layout, Spread::default(), &original)?;
-    config.id = backup.cluster();
+    config.deploy_anew(backup);
     // Clients are led to the new cluster only if the original will not take writes again. They must not write to a rehearsal.
     let former = backup.circumstances().folder.as_ref().map(Path::new);
     let is_deleted = former.is_some_and(|former| {

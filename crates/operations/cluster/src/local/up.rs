@@ -161,7 +161,7 @@ impl LocalCluster {
 
     fn create_topics(&self) -> Result<()> {
         real::run_as(&self.dir, self.config.operator_credentials()?, async |host| {
-            let client = weir_kafka::Client::new(&host, self.kafka()).signing_for(self.config.id.realm());
+            let client = weir_kafka::Client::new(&host, self.kafka()).signing_for(self.config.realm());
             for topic in BILLING_TOPICS {
                 let creating = client.create_topic(topic, self.config.settings.partitions as i32);
                 host.timeout(PATIENCE, creating)

@@ -29,7 +29,7 @@ pub(super) struct Folder {
 impl Folder {
     /// Takes the folder, which may be missing or empty, for `machine`.
     pub fn take(dir: &Path, config: &Config, machine: &Machine) -> Result<Folder> {
-        let owner = Owner::new(config.id, &machine.name);
+        let owner = Owner::new(config, &machine.name);
         owner.check(dir)?;
         private::adopt_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let path = dir.canonicalize()?;

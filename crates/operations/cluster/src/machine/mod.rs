@@ -82,7 +82,7 @@ pub fn run(
     file.security.iter_mut().for_each(|security| security.credentials = lasting(security.credentials.clone()));
     crate::private::warn_if_readable(config_path);
     // Another's folder holds another's plan.
-    Owner::new(file.id, name).check(dir)?;
+    Owner::new(&file, name).check(dir)?;
     refuse_unfinished(dir)?;
     let plan = first_plan(&file, name, dir)?;
     let config = file.following(&plan);
@@ -132,7 +132,7 @@ pub fn run(
 /// Fails if [`run`] would, or if the machine could not take part in its cluster, which is running. It changes nothing.
 pub fn check(config_path: &Path, name: &str, dir: &Path, is_insecure: bool) -> Result<()> {
     let file = Config::load(config_path)?;
-    Owner::new(file.id, name).check(dir)?;
+    Owner::new(&file, name).check(dir)?;
     let config = file.following(&first_plan(&file, name, dir)?);
     let machine = config.machine(name)?;
     if !is_insecure {
@@ -184,7 +184,7 @@ pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
     config.check_survival()?;
     let machine = config.machine(name)?;
     // What is wrong with a folder that has been used matters more, and a wrong file makes none.
-    Owner::new(config.id, name).check(dir)?;
+    Owner::new(config, name).check(dir)?;
     if !is_folder(dir) {
         config.check_founding_voters()?;
     }

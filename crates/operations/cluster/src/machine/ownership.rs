@@ -10,9 +10,11 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rustix::fs::XattrFlags;
 use weir_catalog::sessions::ClusterId;
-use weir_runtime::Format;
+use weir_runtime::{Deployment, Format};
 
-use crate::Role;
+use super::UNFINISHED_FILE;
+use crate::config::remembered_plan;
+use crate::{Config, Role};
 
 /// Which files and folders it has, and the form of those that have no version of their own.
 ///
@@ -21,6 +23,8 @@ const FORMAT: Format = Format { name: "the machine's folder", oldest: FIRST_RELE
 const FIRST_RELEASE_FORMAT: u32 = 7;
 const FORMAT_NOTE: &str = "format";
 const OWNER_NOTE: &str = "owner";
+/// A folder of the first deployment needs none.
+const DEPLOYMENT_NOTE: &str = "deployment";
 /// The store's folder may be a disk of its own, so it names its owner too. It holds only copies, any of which may be
 /// damaged, so the label is an extended attribute of the folder. A copy of the folder may lack that, but its files' names tell too.
 const LABEL: &str = "user.weir.owner";
@@ -29,11 +33,12 @@ const LABEL: &str = "user.weir.owner";
 pub(super) struct Owner {
     machine: String,
     cluster: ClusterId,
+    deployment: Deployment,
 }
 
 impl Owner {
-    pub fn new(cluster: ClusterId, machine: &str) -> Owner {
-        Owner { machine: machine.to_owned(), cluster }
+    pub fn new(config: &Config, machine: &str) -> Owner {
+        Owner { machine: machine.to_owned(), cluster: config.id, deployment: config.deployment }
     }
 
     /// Fails unless `dir` is this owner's, or holds no data. It changes nothing.
@@ -56,6 +61,19 @@ impl Owner {
             dir.display(),
             FORMAT.version
         );
+        self.check_deployment(dir)
+    }
+
+    /// Its history would pass for one that this cluster has lost. A folder that was emptied may serve any deployment.
+    fn check_deployment(&self, dir: &Path) -> Result<()> {
+        let (found, wanted) = (deployment_of(dir)?, self.deployment);
+        ensure!(
+            found == wanted.to_string() || !holds_machine(dir)? || dir.join(UNFINISHED_FILE).exists(),
+            "{} belongs to the deployment {found}, and cluster.toml describes {wanted}: one of them is a restored copy, \
+             such as a rehearsal. Nothing was changed. Check --dir and --config, or move the folder away: with an empty \
+             one, the machine catches up from the others",
+            dir.display()
+        );
         Ok(())
     }
 
@@ -68,6 +86,9 @@ impl Owner {
             if read_note(&path)?.as_ref() != Some(&note) {
                 write_durably(&path, &format!("{note}\n"))?;
             }
+        }
+        if deployment_of(dir)? != self.deployment.to_string() {
+            write_durably(&dir.join(DEPLOYMENT_NOTE), &format!("{}\n", self.deployment))?;
         }
         Ok(())
     }
@@ -114,6 +135,17 @@ pub(crate) fn is_folder(dir: &Path) -> bool {
 /// Whether `dir` was written by 0.1.0, and no later release has started on it.
 pub(crate) fn is_of_first_release(dir: &Path) -> bool {
     read_note(&dir.join(FORMAT_NOTE)).is_ok_and(|note| note == Some(FIRST_RELEASE_FORMAT.to_string()))
+}
+
+fn deployment_of(dir: &Path) -> Result<String> {
+    Ok(read_note(&dir.join(DEPLOYMENT_NOTE))?.unwrap_or_else(|| Deployment::default().to_string()))
+}
+
+/// Whether `dir` has anything of a cluster's history.
+pub(super) fn holds_machine(dir: &Path) -> Result<bool> {
+    Ok(holds_data(&dir.join(Role::Meta.name()))?
+        || holds_data(&dir.join(Role::Store.name()))?
+        || remembered_plan(dir).is_founded())
 }
 
 /// Whether `folder` has a voter's journal or a store's copies, of any version.

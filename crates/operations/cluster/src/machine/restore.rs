@@ -6,10 +6,9 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 
 use super::folder::Folder;
-use super::ownership::holds_data;
+use super::ownership::holds_machine;
 use super::programs;
 use crate::backups::{Filling, Location, RestoreOptions, Restored};
-use crate::config::remembered_plan;
 use crate::{Config, Role};
 
 /// Is there until the folder has all that it needs. No machine starts from it until then.
@@ -22,9 +21,7 @@ pub fn restore(config: &Config, name: &str, dir: &Path, from: &Location, options
     config.check_founding_voters()?;
     let (machine, unfinished) = (config.machine(name)?, dir.join(UNFINISHED_FILE));
     let check_unused = || {
-        let is_used = holds_data(&dir.join(Role::Meta.name()))?
-            || holds_data(&dir.join(Role::Store.name()))?
-            || remembered_plan(dir).is_founded();
+        let is_used = holds_machine(dir)?;
         let dir = dir.display();
         ensure!(!is_used || unfinished.exists(), "{dir} holds a machine. Nothing was changed. Choose an empty folder");
         Ok(())

@@ -99,7 +99,7 @@ impl Site {
             host: host.clone(),
             folder,
             voters: Voters::of(host, &config.tool()),
-            peers: Peers::new(host, config.id.realm()),
+            peers: Peers::new(host, config.realm()),
             weir: launcher.weir.clone(),
             is_temporary: launcher.is_temporary,
             programs: Programs::default(),
@@ -206,7 +206,7 @@ impl Site {
     pub async fn waiting(&self) -> Option<Waiting> {
         let config = self.config();
         if let Some(postgres) = &config.connections.postgres {
-            let survey = weir_postgres::survey_waiting(&self.host, config.id.realm(), postgres);
+            let survey = weir_postgres::survey_waiting(&self.host, config.realm(), postgres);
             let (transactions, longest) = self.host.timeout(QUORUM_PATIENCE, survey).await.ok()?.ok()?;
             return Some(Waiting { transactions, longest });
         }

@@ -65,7 +65,7 @@ impl<'a> Monitor<'a> {
             host: host.clone(),
             config,
             voters: Voters::of(host, &config.tool()),
-            peers: Peers::new(host, config.id.realm()),
+            peers: Peers::new(host, config.realm()),
             started: Instant::now(),
             accounts: config.machines.iter().map(|_| Account::default()).collect(),
         }

@@ -144,7 +144,7 @@ impl Status {
     /// Machines that have none of the `known` processes are asked for theirs.
     pub(crate) async fn gather(host: &Host, config: &Config, known: Vec<Process>) -> Status {
         let voters = Voters::of(host, &config.tool());
-        let peers = Peers::new(host, config.id.realm());
+        let peers = Peers::new(host, config.realm());
         let lists = join_all(config.machines.iter().map(|machine| processes_of(host, &peers, machine, &known)));
         let (lists, votes, job) = tokio::join!(lists, voters.status(PROBE_PATIENCE), ask_coordinators(host, config));
         let asked: BTreeMap<_, _> = config.machines.iter().map(|machine| machine.name.clone()).zip(lists).collect();
@@ -284,7 +284,7 @@ fn has_new_coordinator(config: &Config, asked: &BTreeMap<String, Vec<Process>>) 
 pub(crate) async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Option<(&'a Machine, JobReport)> {
     let ask = async |machine: &'a Machine| {
         let address = machine.address(Role::Coordinator);
-        Some((machine, inspect(host, config.id.realm(), address, PROBE_PATIENCE).await?))
+        Some((machine, inspect(host, config.realm(), address, PROBE_PATIENCE).await?))
     };
     let reports = join_all(config.machines_with(Role::Coordinator).map(ask)).await;
     reports.into_iter().flatten().max_by_key(|(_, report)| report.generation)

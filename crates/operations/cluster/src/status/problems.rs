@@ -121,17 +121,19 @@ pub(super) fn explain_waiting(import: &ImportProgress) -> String {
     }
 }
 
-/// Machines that refuse this computer's certificate, or whose own it refuses, are not down.
+/// Machines that refuse this computer's certificate or deployment, or whose own it refuses, are not down.
 pub(super) async fn explain_rejection(
     host: &Host,
     peers: &Peers,
     config: &Config,
     votes: &[Option<VoterStatus>],
 ) -> Option<String> {
-    host.credentials().filter(|_| votes.iter().all(Option::is_none))?;
+    if votes.iter().any(Option::is_some) {
+        return None;
+    }
     let ask = async |machine: &Machine| {
         let cause = host.timeout(PROBE_PATIENCE, peers.rejection(machine)).await.ok()??;
-        Some(format!("{UNASKED}{} runs, but its credentials and those here do not fit ({cause}).", machine.name))
+        Some(format!("{UNASKED}{cause}."))
     };
     join_all(config.machines_with(Role::Meta).map(ask)).await.into_iter().flatten().next()
 }

@@ -11,11 +11,12 @@ use std::time::Duration;
 use axum::Extension;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, Method, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::sync::Semaphore;
-use weir_runtime::Standing;
+use weir_cluster::DEPLOYMENT_HEADER;
+use weir_runtime::{Deployment, Standing};
 use weir_security::{Right, Users};
 
 use crate::connections::{Rank, Ticket};
@@ -35,6 +36,7 @@ const LOGGED_BYTES: usize = 1024;
 pub(crate) struct Guard {
     /// The machine's `host` in `cluster.toml`.
     host: String,
+    deployment: HeaderValue,
     /// Only a secured cluster has any. On an open one anybody may look, but a change may run a program, and so needs the
     /// cluster's secret.
     logins: Option<Logins>,
@@ -63,8 +65,9 @@ pub(crate) struct Admission {
 
 impl Guard {
     /// That of a machine on `host`. Only a secured cluster has `users`.
-    pub fn new(host: &str, users: Option<Users>) -> Guard {
-        Guard { host: host.to_owned(), logins: users.map(Logins::new) }
+    pub fn new(host: &str, deployment: Deployment, users: Option<Users>) -> Guard {
+        let deployment = deployment.to_string().try_into().expect("digits may stand in a header");
+        Guard { host: host.to_owned(), deployment, logins: users.map(Logins::new) }
     }
 
     /// What the log is to call a sender who has this `access`, and what it has proved.
@@ -94,10 +97,15 @@ impl Admission {
     }
 }
 
-/// Keeps other sites' pages out, on every path.
+/// Keeps other sites' pages and other deployments' commands out, on every path.
 pub(crate) async fn screen(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
     let verdict = browser::check_host(request.headers(), &guard.host).and_then(|()| browser::check_origin(&request));
+    let is_astray = request.headers().get(DEPLOYMENT_HEADER).is_some_and(|wanted| wanted != guard.deployment);
     let mut response = match verdict {
+        Ok(()) if is_astray => {
+            let failure = Failure::new(StatusCode::MISDIRECTED_REQUEST, "this machine is of another deployment");
+            ([(DEPLOYMENT_HEADER, guard.deployment.clone())], failure).into_response()
+        }
         Ok(()) => next.run(request).await,
         Err(failure) => failure.into_response(),
     };

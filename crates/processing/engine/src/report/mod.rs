@@ -246,6 +246,8 @@ pub(crate) enum Answer {
 impl rpc::Service for Inspection {
     const TAG: [u8; 4] = *b"WJR7";
     const LARGEST_MESSAGE: usize = 16 << 20;
+    // The program that serves it may be of a build that knows no deployments.
+    const IS_PER_DEPLOYMENT: bool = false;
     type Request = Inquiry;
     type Reply = Answer;
 }

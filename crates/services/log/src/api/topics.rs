@@ -11,7 +11,7 @@ use kafka_protocol::messages::{
     create_topics_response::CreatableTopicResult,
 };
 use weir_catalog::log::{AddPartitions, CreateTopic, TopicConfig, TopicRefusal, check_topic_name};
-use weir_kafka::ErrorCode;
+use weir_kafka::{ErrorCode, tell_deployment};
 
 use super::configs::{checked, current_options};
 use super::{Failure, check_commands, text};
@@ -34,6 +34,7 @@ pub(super) async fn describe(
     guest.allowance.take_turn().await;
     let view = broker.view.borrow();
     ensure!(view.is_up(), "the catalog takes this broker for down");
+    let response = tell_deployment(&request, broker.meta.realm().deployment());
     let names: BTreeSet<_> = match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
         Some(topics) => topics.into_iter().map(|topic| topic.name).collect(),
         None => view.layout.topics.keys().map(|name| Some(TopicName(text(name)))).collect(),
@@ -42,7 +43,7 @@ pub(super) async fn describe(
         let described = MetadataResponseBroker::default().with_node_id(BrokerId(up.id.0));
         described.with_host(text(&up.address.host)).with_port(up.address.port.into())
     });
-    Ok(MetadataResponse::default()
+    Ok(response
         .with_cluster_id(Some(text(broker.meta.cluster().log_id())))
         .with_controller_id(BrokerId(view.layout.serving().next().map_or(-1, |first| first.id.0)))
         .with_brokers(brokers.collect())
