@@ -36,6 +36,7 @@ impl Patience {
 
 /// For each want, neighbouring batches from the first that can satisfy it. None, if there is none or if its offset
 /// is below the partition's start, which the broker's view then shows. An offset in a gap gets what follows the gap.
+/// A search by time may get batches without any record that is late enough, and must then go on after them.
 ///
 /// The reading stops with the entry that passes `most_bytes`, so later wants may get fewer batches or none.
 ///
@@ -96,7 +97,12 @@ async fn read_once(
         selections.push(if want.offset < bounds.start { Vec::new() } else { entries });
     }
     while selections.iter().flatten().any(|entry| entry.level > 0) {
+        let ends = Vec::from_iter(selections.iter().map(|entries| Some(entries.last()?.next_offset)));
         descend(broker, wants, &mut selections).await?;
+        // A page that was cut keeps the highest timestamp of the part that went, so a search may find nothing in it.
+        for ((gap_end, end), _) in gap_ends.iter_mut().zip(ends).zip(&selections).filter(|(_, it)| it.is_empty()) {
+            *gap_end = end.or(*gap_end);
+        }
     }
     // However little is wanted, each entry is read whole, and can be as large as a batch.
     let mut bytes = 0;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
 
 use super::Log;
 use super::holds::HeldOffsets;
@@ -34,7 +35,7 @@ impl Marks {
 }
 
 impl Log {
-    pub(super) fn age_topics(&mut self, extents: &mut Extents, held: &HeldOffsets) {
+    pub(super) fn age_topics(&mut self, extents: &mut Extents, held: &HeldOffsets, version: ClusterVersion) {
         let Log { layout, aging, partitions, history, clock_ms, .. } = self;
         aging.retain(|name, _| layout.topics.get(name).is_some_and(|topic| !topic.config.0.is_empty()));
         for (name, topic) in layout.topics.iter().filter(|(_, topic)| !topic.config.0.is_empty()) {
@@ -54,7 +55,7 @@ impl Log {
             let ripe = older_than(&mut aging.for_compaction, config.compacts().then(|| config.compaction_lag_ms()));
             for (number, id) in topic.ids().enumerate() {
                 let partition = &mut partitions[id.0 as usize];
-                let by_size = config.partition_bytes().and_then(|bytes| partition.start_for_keeping(bytes));
+                let by_size = config.partition_bytes().and_then(|bytes| partition.start_for_keeping(bytes, version));
                 partition.trim(extents, held.limit(id, expired.get(number).copied().max(by_size).unwrap_or(0)));
                 partition.segments.ripe_end = ripe.get(number).copied().unwrap_or(0);
             }

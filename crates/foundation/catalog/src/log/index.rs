@@ -4,13 +4,16 @@
 //! page's worth of entries of one level, a broker stores them with its next flush, and one entry of the level above
 //! takes their place. So the catalog's share grows with the logarithm of the log's length.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
+use weir_runtime::version::ClusterVersion;
 
 use super::order::Eras;
 use super::recoding::Recoded;
 use super::segments::Segments;
-use super::{BrokerId, ClockErrors, PartitionId, Sequences, StagedPage};
+use super::{BrokerId, ClockErrors, PartitionId, Rewriting, Sequences, StagedPage, Unmoved};
 use crate::extents::{BLOCK_BYTES, Extents, Span};
 use crate::{Catalog, Query};
 
@@ -38,6 +41,9 @@ pub(super) struct Partition {
     pub is_output: bool,
     #[serde(default)]
     pub sequences: Sequences,
+    /// Where a rewrite may have [cut](Entry::starting_at) a page. The size of a page with such an offset is an estimate.
+    #[serde(default)]
+    cuts: BTreeSet<i64>,
 }
 
 /// The offsets that a partition holds. Both only grow.
@@ -60,9 +66,9 @@ pub struct Entry {
     pub base_offset: i64,
     /// The offset after the last.
     pub next_offset: i64,
-    /// The highest timestamp of any record.
+    /// No record has a higher timestamp. None need have this one.
     pub max_timestamp: i64,
-    /// The size of all the pieces, once those that are recoded have been decoded.
+    /// The size of all the pieces, once those that are recoded have been decoded. For a page that was cut, an estimate.
     pub bytes: u64,
 }
 
@@ -108,15 +114,33 @@ impl Partition {
         self.entries_from(from).map(|entry| entry.bytes_between(from, to)).sum()
     }
 
-    /// Where it can start, and still have `bytes`.
-    pub fn start_for_keeping(&self, bytes: u64) -> Option<i64> {
+    /// Where it can start, and surely still have `bytes`. A page whose size is an estimate counts for nothing.
+    pub fn start_for_keeping(&self, bytes: u64, version: ClusterVersion) -> Option<i64> {
         let mut kept = 0;
         let mut newest_first = self.entries_from(self.bounds.start).rev();
         let unneeded = newest_first.find(|entry| {
-            kept += entry.bytes;
-            kept - entry.bytes >= bytes
+            let has_enough = kept >= bytes;
+            if version < ClusterVersion::SECOND || !self.may_be_cut(entry) {
+                kept += entry.bytes;
+            }
+            has_enough
         });
         unneeded.map(|entry| entry.next_offset)
+    }
+
+    fn may_be_cut(&self, entry: &Entry) -> bool {
+        let offsets = entry.base_offset..entry.next_offset;
+        // Cluster version 1 noted no cuts. Its latest are where the rewrites have got to.
+        entry.level > 0
+            && self.cuts.iter().chain([&self.segments.end, &self.recoded.end]).any(|cut| offsets.contains(cut))
+    }
+
+    /// Notes that the records of `step` have a new page. Its size is exact, unless it has taken over a page unread.
+    pub fn note_cuts(&mut self, Rewriting { from, to, .. }: Rewriting, unmoved: &Unmoved, version: ClusterVersion) {
+        if version >= ClusterVersion::SECOND {
+            self.cuts.retain(|cut| *cut >= self.bounds.start && !(from..to).contains(cut));
+            self.cuts.extend([to].into_iter().chain(unmoved.has_page.then_some(to.saturating_sub(1))));
+        }
     }
 
     /// Adds a piece at the end, and gives its offset.

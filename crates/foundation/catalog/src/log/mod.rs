@@ -175,7 +175,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
             log.groups.expire(log.clock_ms, log.policy.group_idle_ms);
             log.gather_leaders_if_calm();
             let held = catalog.held_offsets();
-            catalog.log.age_topics(&mut catalog.extents, &held);
+            catalog.log.age_topics(&mut catalog.extents, &held, catalog.plan.version);
             catalog.log.apply_retention(&mut catalog.extents, context.index, &held);
         }
         Event::SessionStarted(id)

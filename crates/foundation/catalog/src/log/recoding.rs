@@ -123,7 +123,7 @@ impl Command for Recode {
 }
 
 impl RecodedRange {
-    fn apply(self, Catalog { log, extents, .. }: &mut Catalog, context: &Context) -> bool {
+    fn apply(self, Catalog { log, extents, plan, .. }: &mut Catalog, context: &Context) -> bool {
         let RecodedRange { step: Rewriting { partition: id, version, from, to, .. }, entry, .. } = self;
         let parts = self.dictionary.iter().flat_map(|it| &it.parts).rev();
         let parts = parts.take(if planted("log-frees-dictionary-early") { 1 } else { usize::MAX });
@@ -140,6 +140,7 @@ impl RecodedRange {
             return false;
         };
 
+        partition.note_cuts(self.step, &self.unmoved, plan.version);
         log.history.note_unmoved(&self.unmoved, context.index);
         for extent in spans.iter().map(|span| span.extent).chain(self.unmoved.extents) {
             log.history.note_settled(extents, extent);

@@ -210,6 +210,7 @@ impl Command for Rewrite {
         if let Some(segment) = self.segment.filter(|it| may_settle && it.bytes >= LEAST_SETTLED_BYTES) {
             extents.settle(segment.span.extent);
         }
+        partition.note_cuts(self.step, &self.unmoved, plan.version);
         cut_before(&mut partition.entries, to);
         cut_before(&mut partition.recoded.entries, to);
         let segments = &mut partition.segments;

@@ -4,7 +4,7 @@ use anyhow::Result;
 use kafka_protocol::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use weir_catalog::log::{PartitionId, Want};
-use weir_kafka::{Batch, ErrorCode, Progress};
+use weir_kafka::{Batch, BatchError, ErrorCode, Progress};
 use weir_runtime::faults::planted;
 
 use super::code_of;
@@ -78,7 +78,8 @@ async fn search(
             return Ok((NONE, NONE));
         }
         for batch in stretches[0].batches() {
-            if let Some(found) = search_batch(broker, guest, &batch, offset, timestamp).await {
+            let found = search_batch(broker, guest, &batch, offset, timestamp).await;
+            if let Some(found) = found.map_err(|_| ErrorCode::KafkaStorageError)? {
                 return Ok(found);
             }
             offset = batch.next_offset();
@@ -87,20 +88,26 @@ async fn search(
     }
 }
 
-async fn search_batch(broker: &Broker, guest: &Guest, batch: &Batch, from: i64, timestamp: i64) -> Option<(i64, i64)> {
-    if let Some(block) = batch.columns().ok()? {
+async fn search_batch(
+    broker: &Broker,
+    guest: &Guest,
+    batch: &Batch,
+    from: i64,
+    timestamp: i64,
+) -> Result<Option<(i64, i64)>, BatchError> {
+    if let Some(block) = batch.columns()? {
         guest.allowance.charge(batch.bytes().len() + size_of_val(block.timestamps()));
         let mut records = (batch.base_offset()..).zip(block.timestamps().iter().copied());
-        return records.find(|&(offset, at)| offset >= from && at >= timestamp);
+        return Ok(records.find(|&(offset, at)| offset >= from && at >= timestamp));
     }
     let (mut expansion, mut found) = (Expansion::new(broker, guest, batch), None);
-    expansion.reader().open(batch, from).ok()?;
+    expansion.reader().open(batch, from)?;
     let searching = expansion.run(|reader| {
         let progress = reader.step(|record| {
             found = found.or((record.timestamp >= timestamp).then_some((record.offset, record.timestamp)));
         })?;
         Ok(if found.is_some() { Progress::Finished } else { progress })
     });
-    searching.await.ok()?;
-    found
+    searching.await?;
+    Ok(found)
 }

@@ -4,6 +4,7 @@ mod bad_input;
 mod chaos;
 mod columns;
 mod crowd;
+mod cut_pages;
 mod failover;
 mod flushing;
 mod gathering;
