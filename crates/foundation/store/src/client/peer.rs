@@ -149,10 +149,20 @@ impl Peer {
         limit: Duration,
     ) -> Result<(Reply, Bytes), Failure> {
         let (client, began) = (self.use_client(), self.host.now());
+        let calling = async {
+            match client.call(&request, payload.clone(), limit).await {
+                // A connection from before the store's power cut breaks only when it is next used, however long the store
+                // has been back. So only a new one counts against it. A store takes a request twice as it takes it once.
+                Err(CallError::Disconnected(_)) => {
+                    client.call(&request, payload, (began + limit) - self.host.now()).await
+                }
+                outcome => outcome,
+            }
+        };
         let outcome = tokio::select! {
             biased;
             () = self.demotion(chosen_at, began) => return Err(Failure::Demoted(self.address())),
-            outcome = client.call(&request, payload, limit) => outcome,
+            outcome = calling => outcome,
         };
         let failure = match outcome {
             Ok((Reply::Refused(Refusal::Closed), _)) => return Err(Failure::Refused(self.address(), Refusal::Closed)),

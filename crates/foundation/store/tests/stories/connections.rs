@@ -1,4 +1,4 @@
-//! A client's connections must not grow with the number of stores.
+//! A client's connections must not grow with the number of stores, and one that has gone stale says nothing of its store.
 
 use weir_simulator::simulate;
 use weir_store::Settings;
@@ -39,4 +39,21 @@ fn connections_to_stores(stores: usize) -> usize {
         open
     })
     .value
+}
+
+#[test]
+fn a_connection_from_before_a_power_cut_costs_no_replica() {
+    weir_simulator::check_seeds(0..10, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 3).await;
+        let store = client_on(&cluster, &simulation.machine("writer")).await;
+        for machine in &cluster.machines {
+            let _before = write_alone(&store, pattern(0, 100)).await;
+            machine.cut_power();
+            simulation.sleep(SECOND / 10).await;
+            machine.start();
+            simulation.sleep(10 * SECOND).await;
+            let after = write_alone(&store, pattern(1, simulation.pick(&[100, 5 << 20]))).await;
+            assert_copies_alike(&simulation, &cluster, &after).await;
+        }
+    });
 }
