@@ -16,3 +16,4 @@ mod sinks;
 mod sorted_state;
 mod sources;
 mod upgrades;
+mod waiting;

@@ -129,8 +129,11 @@ impl Ledger {
     #[doc(hidden)]
     pub fn table_of<T>(&self, schema: TableSchema) -> Table<T> {
         let mut buffers = self.buffers.borrow_mut();
-        buffers.push(RowBuffer::new(schema));
-        Table { buffers: self.buffers.clone(), index: buffers.len() - 1, rows: std::marker::PhantomData }
+        let index = buffers.iter().position(|buffer| **buffer.schema() == schema).unwrap_or(buffers.len());
+        if index == buffers.len() {
+            buffers.push(RowBuffer::new(schema));
+        }
+        Table { buffers: self.buffers.clone(), index, rows: std::marker::PhantomData }
     }
 }
 

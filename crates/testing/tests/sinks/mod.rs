@@ -2,6 +2,7 @@
 
 mod flawed;
 mod ledger;
+mod order;
 mod out_of_reach;
 mod postgres;
 mod topics;

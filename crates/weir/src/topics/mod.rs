@@ -69,8 +69,11 @@ impl Topics {
         F: FnMut(&T) -> anyhow::Result<Message>,
     {
         let buffers = &mut self.0.open.borrow_mut().buffers;
-        buffers.push(Buffer::new(name));
-        Topic { output: self.0.clone(), index: buffers.len() - 1, encode }
+        let index = buffers.iter().position(|buffer| buffer.topic == name).unwrap_or(buffers.len());
+        if index == buffers.len() {
+            buffers.push(Buffer::new(name));
+        }
+        Topic { output: self.0.clone(), index, encode }
     }
 }
 

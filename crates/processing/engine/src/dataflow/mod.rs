@@ -1,6 +1,7 @@
 //! One worker's instance of a job: what the pipeline API builds, and what the worker drives.
 
 mod batched;
+mod batching;
 mod chart;
 mod checker;
 mod cold;
@@ -26,6 +27,7 @@ use weir_catalog::log::Hazard;
 use weir_runtime::version::ClusterVersion;
 
 pub(crate) use self::batched::BatchNode;
+pub(crate) use self::batching::{Batching, keep_order};
 pub(crate) use self::chart::{Chart, Outlet, Trace};
 pub(crate) use self::cold::Cold;
 pub(crate) use self::combiner::Combiner;
@@ -34,7 +36,7 @@ pub(crate) use self::contents::{Contents, Visit};
 pub(crate) use self::context::Context;
 pub(crate) use self::edge::{Edge, Shuffle};
 pub(crate) use self::input::{Input, SourceInput};
-pub(crate) use self::keyed::{Alarm, Fetch, KeyedNode, PageFetch, Prefetch, Restate};
+pub(crate) use self::keyed::{Alarm, Fetch, KeyedNode, PageFetch, Prefetch, Restate, check_read_bytes};
 pub(crate) use self::pipe::{Flush, Pipe};
 pub(crate) use self::saved::{Durable, Saved, SavedState, Snapshot, States, decode_all, encode, save};
 pub(crate) use self::values::{Kind, Values, are_released, bring_key};
@@ -56,6 +58,8 @@ pub(crate) struct Dataflow {
     /// How many states each operator restates, by its place in the chart.
     pub restated: BTreeMap<usize, usize>,
     pub outline: Outline,
+    /// The pipes that end in each destination.
+    pub ends: BTreeMap<String, Vec<Rc<Batching>>>,
     /// The columns of each destination that has any.
     pub tables: BTreeMap<String, String>,
     /// The destinations with a key, each with the nearest outlet on the way to it of an operator that restates.

@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use super::{Context, Trace};
+use super::{Batching, Context, Trace};
 
 type Consumer<T> = Box<dyn FnMut(&mut Vec<T>) -> anyhow::Result<()>>;
 
@@ -11,7 +11,7 @@ type Consumer<T> = Box<dyn FnMut(&mut Vec<T>) -> anyhow::Result<()>>;
 /// down a chain of operators, and no pipe ever holds more than a batch.
 pub(crate) struct Pipe<T> {
     context: Rc<Context>,
-    batch_records: usize,
+    pub batching: Rc<Batching>,
     batch: RefCell<Vec<T>>,
     consumer: RefCell<Option<(Rc<str>, Consumer<T>)>>,
     pub trace: Trace,
@@ -25,10 +25,9 @@ pub(crate) trait Flush {
 
 impl<T> Pipe<T> {
     pub fn new(context: &Rc<Context>) -> Rc<Pipe<T>> {
-        let batch_records = context.batch_records();
         Rc::new(Pipe {
             context: context.clone(),
-            batch_records,
+            batching: Batching::new(context.batch_records()),
             batch: RefCell::default(),
             consumer: RefCell::new(None),
             trace: Trace::default(),
@@ -37,6 +36,18 @@ impl<T> Pipe<T> {
 
     pub fn attach(&self, operator: Rc<str>, consumer: impl FnMut(&mut Vec<T>) -> anyhow::Result<()> + 'static) {
         self.consumer.replace(Some((operator, Box::new(consumer))));
+    }
+
+    /// Notes that the records of `feeder` come straight here too.
+    pub fn follow<U>(&self, feeder: &Pipe<U>) {
+        self.trace.follow(&feeder.trace);
+        self.batching.follow(&feeder.batching);
+    }
+
+    /// Notes that the operator at the place `operator` in the chart emits into this.
+    pub fn leave(&self, operator: usize) {
+        self.trace.leave(operator);
+        self.batching.is_emitted.set(true);
     }
 
     pub fn is_attached(&self) -> bool {
@@ -55,7 +66,7 @@ impl<T> Pipe<T> {
     pub fn extend(&self, records: impl IntoIterator<Item = T>) {
         let (records, mut batch) = (records.into_iter(), self.batch.borrow_mut());
         // As a rule they are made of one batch, and fit. One loop then moves them all, and checks nothing.
-        if records.size_hint().1.is_some_and(|most| most <= self.batch_records - batch.len()) {
+        if records.size_hint().1.is_some_and(|most| most <= self.batching.records() - batch.len()) {
             batch.extend(records);
             return self.hand_on_if_full(&mut batch);
         }
@@ -70,7 +81,7 @@ impl<T> Pipe<T> {
     pub fn fill<R>(&self, add: impl FnOnce(&mut Vec<T>, usize) -> Option<R>) -> Option<R> {
         let mut batch = self.batch.borrow_mut();
         let start = batch.len();
-        let outcome = add(&mut batch, self.batch_records - start);
+        let outcome = add(&mut batch, self.batching.records() - start);
         if outcome.is_none() {
             batch.truncate(start);
         }
@@ -85,7 +96,7 @@ impl<T> Pipe<T> {
 
     #[inline(always)]
     fn hand_on_if_full(&self, batch: &mut Vec<T>) {
-        if batch.len() >= self.batch_records {
+        if batch.len() >= self.batching.records() {
             self.hand_on(batch);
         }
     }

@@ -96,7 +96,7 @@ impl<T: 'static> Stream<T> {
         let (pipeline, name) = (self.pipeline.clone(), self.pipeline.claim(name));
         self.chart(&name, PartKind::Operator);
         let operator = build(&BatchSetup { pipeline: pipeline.clone(), stage: self.stage });
-        let next = Stream { origin: name.clone(), ..self.follower(self.stage) };
+        let next = Stream { origin: name.clone(), ..self.successor(self.stage) };
         let output = BatchOutput(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
         let node = BatchNode::new(pipeline.context(), operator, output);
         pipeline.add_node(name.clone(), next.stage, node.clone());

@@ -80,8 +80,8 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         let pipeline = input.pipeline.clone();
         let mut setup = Setup::new(&pipeline, name.clone(), input.stage, pipeline.context().tokens());
         let operator = build(&mut setup);
-        let next = Stream { origin: name.clone(), ..input.follower(setup.stage.get()) };
-        next.pipe.trace.leave(setup.part);
+        let next = Stream { origin: name.clone(), ..input.successor(setup.stage.get()) };
+        next.pipe.leave(setup.part);
         let output = Output(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
         pipeline.dataflow().restated.insert(setup.part, setup.restatements.len());
         let node = KeyedNode::new(setup, operator, output, codec);
@@ -198,7 +198,7 @@ impl<K: Key, V: Data> Keyed<K, V> {
 
     /// A new exchange that leads on from `from`'s stage, and what comes out of it.
     pub(super) fn shuffled<T: 'static>(from: &Stream<T>) -> (Rc<Shuffle<K, V>>, Keyed<K, V>) {
-        let stream = from.follower(from.stage.next());
+        let stream = from.successor(from.stage.next());
         let shuffle = Rc::new(Shuffle::new(from.pipeline.context(), stream.stage, stream.pipe.clone()));
         from.pipeline.dataflow().edges.push(shuffle.clone());
         stream.chart("an exchange", PartKind::Exchange);

@@ -202,7 +202,7 @@ impl<O: Operator> Setup<O> {
     /// Lets the operator emit into `side_output`.
     pub fn emitter<T: 'static>(&mut self, side_output: &SideOutput<T>) -> Emitter<T> {
         let emitter = side_output.emitter(self.stage.clone());
-        emitter.pipe.trace.leave(self.part);
+        emitter.pipe.leave(self.part);
         emitter
     }
 

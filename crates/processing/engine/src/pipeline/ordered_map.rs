@@ -8,12 +8,10 @@ use weir_catalog::Key;
 use weir_state::{Miss, Name, NameRange};
 
 use super::{Current, Data, Interrupt, Operator, Setup};
-use crate::dataflow::Cold;
+use crate::dataflow::{Cold, check_read_bytes};
 
 /// Entries are decoded a few at a time, and at most this many before they are asked for.
 const MOST_AHEAD: usize = 256;
-/// One record may read this much of a range, however small the budget is.
-const ALWAYS_READABLE_BYTES: usize = 16 << 20;
 /// What an entry takes in memory beside its bytes.
 const ENTRY_BYTES: usize = 24;
 
@@ -154,22 +152,11 @@ impl<K: Key, N: Name, V: Data> Entries<'_, K, N, V> {
             if !is_in_memory && self.ends[near].is_empty() {
                 // The record will start again. It asks for more each time, so no entry is read more than a few times over.
                 let miss = unread.miss(is_back, 2 * self.read[near] + 16);
-                return Err(self.interrupt(miss));
+                check_read_bytes(&self.map.cold.context, &*self.key, self.read_bytes)?;
+                return Err(self.map.wait_for(miss));
             }
             self.unread.take_if(|_| is_in_memory && self.ends[near].len() < wanted);
         }
         Ok(self.ends[near].pop_front().or_else(|| self.ends[1 - near].pop_back()))
-    }
-
-    fn interrupt(&self, miss: Miss) -> Interrupt {
-        let budget = self.map.cold.context.environment.settings.memory_budget as usize;
-        if self.read_bytes > budget.max(ALWAYS_READABLE_BYTES) {
-            return Interrupt::from(anyhow::anyhow!(
-                "one record reads more of the ordered map of the key {:?} than fits in `worker_memory_mib`. Raise that, \
-                 or have each record read a narrower range",
-                *self.key
-            ));
-        }
-        self.map.wait_for(miss)
     }
 }

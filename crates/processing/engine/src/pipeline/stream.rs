@@ -5,7 +5,7 @@ use weir_catalog::Key;
 use weir_runtime::faults;
 
 use super::{Data, Destination, Keyed, Pipeline};
-use crate::dataflow::{Combiner, Context, Node, Pipe, Shuffle};
+use crate::dataflow::{Combiner, Context, Node, Pipe, Shuffle, keep_order};
 use crate::protocol::Stage;
 use crate::report::{Counts, PartKind};
 
@@ -52,7 +52,7 @@ impl<T: 'static> Stream<T> {
         let origin = if is_one { self.origin.clone() } else { format!("{} and {}", self.origin, other.origin).into() };
         let merged = Stream { stage, origin, ..self.then("merge", |batch, output| output.pass(batch)) };
         let output = merged.pipe.clone();
-        output.trace.follow(&other.pipe.trace);
+        output.follow(&other.pipe);
         other.feed("merge", move |batch| output.pass(batch));
         merged
     }
@@ -65,8 +65,15 @@ impl<T: 'static> Stream<T> {
         let copy = self.follower(self.stage);
         let copies = copy.pipe.clone();
         let original = self.then("tee", move |batch, output| {
-            copies.extend(batch.iter().cloned());
-            output.extend(batch.drain(..));
+            if copies.batching.records() > 1 {
+                copies.extend(batch.iter().cloned());
+                return output.extend(batch.drain(..));
+            }
+            // The two may meet again.
+            for record in batch.drain(..) {
+                copies.push(record.clone());
+                output.push(record);
+            }
         });
         (original, copy)
     }
@@ -161,7 +168,8 @@ impl<T: 'static> Stream<T> {
         })
     }
 
-    /// Writes each record to `destination`, where readers see it once its epoch commits.
+    /// Writes each record to `destination`, where readers see it once its epoch commits. If several streams lead there, a
+    /// worker's records arrive in the order in which they were emitted.
     ///
     /// If that has a key, a savepoint starts another cluster only if an operator on the way here
     /// [restates](super::State::restate) its state, with a call for each of its outputs that such a table relies on.
@@ -184,12 +192,21 @@ impl<T: 'static> Stream<T> {
             assert!(is_alike, "the job has `{name}` twice, with different columns; rename one");
         }
         self.pipeline.dataflow().leeway.tables.extend(destination.can_add_columns().then(|| destination.name()));
+        self.pipeline.dataflow().ends.entry(destination.name()).or_default().push(self.pipe.batching.clone());
+        keep_order(&self.pipeline.dataflow().ends[&destination.name()]);
         self.chart(&destination.name(), PartKind::Sink);
         self.attach(destination.name().into(), move |batch| destination.write(batch));
     }
 
-    /// An empty stream that comes after this one.
+    /// An empty stream that gets records straight from this one.
     pub(crate) fn follower<U>(&self, stage: Stage) -> Stream<U> {
+        let next = self.successor(stage);
+        next.pipe.batching.follow(&self.pipe.batching);
+        next
+    }
+
+    /// An empty stream that comes after the operator or the exchange which this one leads to.
+    pub(crate) fn successor<U>(&self, stage: Stage) -> Stream<U> {
         let pipe = self.pipeline.pipe();
         pipe.trace.follow(&self.pipe.trace);
         Stream { pipeline: self.pipeline.clone(), pipe, stage, origin: self.origin.clone() }
@@ -251,7 +268,7 @@ impl<T: 'static, E: 'static> Stream<Result<T, E>> {
     /// ```
     pub fn divert_errors(self, errors: &SideOutput<E>) -> Stream<T> {
         let errors = errors.emitter(Rc::new(Cell::new(self.stage)));
-        errors.pipe.trace.follow(&self.pipe.trace);
+        errors.pipe.follow(&self.pipe);
         self.then("divert_errors", move |batch, output| {
             output.extend(batch.drain(..).filter_map(|record| record.map_err(|error| errors.emit(error)).ok()));
         })

@@ -92,8 +92,11 @@ impl Fetched {
         let first = Position::new(key.token(&self.tree.storage.tokenizer), &bytes, u64::MAX);
         let later = self.positions[self.positions.partition_point(|it| it.get() < first)..].iter();
         let (mut kept, limit) = (Fetched::new(self.tree.clone(), None, true), self.small_value_limit());
-        let is_its = |it: &Position<'_>| it.has_key_of(first) || is_by_token && it.token == first.token;
-        for position in later.map(OwnedPosition::get).take_while(is_its) {
+        // In a map, a name follows the key. No encoded key begins with another.
+        let is_its_own = |position: &Position<'_>| {
+            position.token == first.token && (is_by_token || position.key.starts_with(&bytes))
+        };
+        for position in later.map(OwnedPosition::get).take_while(is_its_own) {
             if matches!(self.tree.pins.borrow().get(position), Lookup::Found(value) if value.len() > limit) {
                 kept.add(position.into_owned());
             }

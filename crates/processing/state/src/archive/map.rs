@@ -8,6 +8,7 @@ use futures::future::LocalBoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::Key;
+use weir_runtime::faults::planted;
 
 use super::position::{OwnedPosition, Position};
 use super::range::{self, SLOT, Wanted};
@@ -102,7 +103,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         let most_bytes = (self.tree.options.memory_bytes / 16).clamp(WORTH_A_FETCH_BYTES, LARGEST_FETCH_BYTES);
         let (mut fetched, mut ranges) = (Fetched::new(self.tree.clone(), Some(most_bytes), true), Vec::new());
         let mut headings = Vec::new();
-        for Miss(missed) in misses {
+        for Miss(missed) in misses.into_iter().filter(|_| !planted("map-fetches-nothing")) {
             match missed {
                 Missed::Entry(position) => fetched.add(position),
                 Missed::Range(wanted) => ranges.push(wanted),

@@ -233,9 +233,21 @@ impl Walk<'_> {
         }
     }
 
+    /// Whether no name is left between `last` and `end`.
+    fn is_over(&self) -> bool {
+        let (last, end) = (self.last.get(), self.end.key);
+        match self.is_backward {
+            true => last.key <= end,
+            false => last.key >= end || last.slot() == SLOT && end.strip_prefix(last.key) == Some(&[0]),
+        }
+    }
+
     /// The layer's next entries, unless it has none before the end.
+    ///
+    /// What this needs in memory depends only on which names are left. So a fetch for those brings it.
     fn seek<'a>(&self, layer: Layer<'a>, listener: &mut impl Listener) -> Result<Option<Stretch<'a>>, Stop> {
         match layer {
+            Layer::Run(_) if self.is_over() => Ok(None),
             Layer::Buffer(buffer) => {
                 let listed = buffer.beyond(self.last.get(), self.is_backward);
                 let stretch =
@@ -286,10 +298,11 @@ impl Walk<'_> {
 
     /// Which of `count` parts or blocks, each of which begins at its `fence`, the walk has yet to pass, in turn.
     fn ahead<'a>(&self, count: usize, fence: impl Fn(usize) -> Position<'a>) -> impl Iterator<Item = usize> {
-        let (mut begun, mut most) = (0, count);
+        let (mut begun, mut most, last) = (0, count, self.last.get());
+        let last = if self.is_backward { Position::new(last.token, last.key, JUST_BEFORE) } else { last };
         while begun < most {
             let middle = begun.midpoint(most);
-            if fence(middle) <= self.last.get() { begun = middle + 1 } else { most = middle }
+            if fence(middle) <= last { begun = middle + 1 } else { most = middle }
         }
         let first = if self.is_backward { begun.checked_sub(1) } else { Some(begun.saturating_sub(1)) };
         let next = move |&now: &usize| match self.is_backward {

@@ -231,3 +231,37 @@ impl Job {
         (self.model, self.now) = (model.clone(), *now);
     }
 }
+
+/// A record begins its range again after each fetch, while the fetch begins where the range had got to.
+#[test]
+fn a_range_that_starts_again_gets_past_deletes() {
+    check_seeds(0..10, async |simulation| {
+        let world = World::new(&simulation, 1 << 16);
+        let memory_bytes = simulation.pick(&[2000, 1 << 20]);
+        let options = ArchiveOptions { kind: ArchiveKind::Maps, memory_bytes, ..ArchiveOptions::default() };
+        let mut archive = Archive::<u8, u16>::open(&world.storage, TokenRange::ALL, options, []);
+        let name = |number: u16| (number, u128::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15_d6e8_feb8).to_string());
+        let is_kept = |number: &u16| number % 700 < 3;
+        (0..2000).for_each(|number| archive.set_named(&0, &name(number), Some(&number)));
+        let _full = archive.snapshot().await;
+        (0..2000).filter(|it| !is_kept(it) && *it < 900).for_each(|number| archive.set_named(&0, &name(number), None));
+        let snapshot = archive.snapshot().await;
+
+        for (is_backward, span) in [(false, 5), (true, 5), (false, 40), (true, 40)] {
+            archive = Archive::open(&world.storage, TokenRange::ALL, options, [&snapshot.manifest]);
+            for low in (0..850).map(|step| if is_backward { 850 - step } else { step }) {
+                let (mut fetched, mut found) = (Vec::new(), None);
+                loop {
+                    let mut range = archive.range(&0, name(low)..=name(low + span));
+                    if archive.read_range(&mut range, is_backward, 1, |_: (u16, String), it, _| found = Some(it)) {
+                        break;
+                    }
+                    assert!(fetched.len() < 20, "the range from {low} waits for ever");
+                    fetched.push(archive.fetch_missed(vec![range.miss(is_backward, 16)]).await);
+                }
+                let mut kept = (low..=low + span).filter(is_kept);
+                assert_eq!(found, if is_backward { kept.next_back() } else { kept.next() });
+            }
+        }
+    });
+}

@@ -13,7 +13,7 @@ use std::rc::Rc;
 use anyhow::Result;
 use weir_state::{PageHold, Pages, RecordCodec, Spot};
 
-pub(crate) use self::parked::{Fetch, PageFetch};
+pub(crate) use self::parked::{Fetch, PageFetch, check_read_bytes};
 use self::runner::Runner;
 use super::coroutine::{Coroutine, Step};
 use super::{Context, Node};

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
+use anyhow::{Result, ensure};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join, join_all};
 use weir_catalog::Key;
@@ -19,6 +20,8 @@ const MOST_BATCHES_PARKED: usize = 16;
 /// Each takes memory for what it brings.
 const MOST_REQUESTS: usize = MOST_BATCHES_PARKED / BATCHES_WORTH_A_FETCH;
 const FILTER_SLOTS: usize = 1 << 15;
+/// One record may read this much, however small the budget is.
+const ALWAYS_READABLE_BYTES: usize = 16 << 20;
 
 /// Starts to read what an archive has lately been asked for in vain, or some of it. The other keys ask again.
 pub(crate) type Fetch = Box<dyn Fn() -> Option<LocalBoxFuture<'static, Fetched>>>;
@@ -60,6 +63,18 @@ pub(super) struct Waiting<V> {
     resident: Vec<Resident>,
     pages: Vec<Rc<Vec<PageHold>>>,
     kept_bytes: usize,
+    /// Whether the latest fetch for the first record brought nothing. A merge in between can explain that, but only once.
+    fetched_in_vain: bool,
+}
+
+/// Fails if one record of `key` has had to keep too many `bytes` of its state in memory.
+pub(crate) fn check_read_bytes(context: &Context, key: &impl Key, bytes: usize) -> Result<()> {
+    ensure!(
+        bytes <= ALWAYS_READABLE_BYTES.max(context.environment.settings.memory_budget as usize),
+        "one record reads more of the state of the key {key:?} than fits in `worker_memory_mib`. Raise that, or have \
+         each record read less"
+    );
+    Ok(())
 }
 
 impl<V> Waiting<V> {
@@ -77,7 +92,7 @@ impl<V> Waiting<V> {
     }
 
     fn let_go(&mut self) {
-        (self.resident, self.pages, self.kept_bytes) = Default::default();
+        (self.resident, self.pages, self.kept_bytes, self.fetched_in_vain) = Default::default();
     }
 }
 
@@ -126,7 +141,10 @@ impl<K: Key, V> Parked<K, V> {
         } else {
             let (records, (resident, pages, kept_bytes)) = (VecDeque::from([input]), Default::default());
             self.unrequested.push(key.clone());
-            self.park(key, Waiting { records, own_page: hold_page(), resident, pages, kept_bytes });
+            self.park(
+                key,
+                Waiting { records, own_page: hold_page(), resident, pages, kept_bytes, fetched_in_vain: false },
+            );
         }
     }
 
@@ -180,15 +198,22 @@ impl<K: Key, V> Parked<K, V> {
         Some((key, waiting))
     }
 
-    pub fn put_back(&mut self, key: K, mut waiting: Waiting<V>) {
+    pub fn put_back(&mut self, key: K, mut waiting: Waiting<V>) -> Result<()> {
         let Some(Arrival { resident, pages, .. }) = self.arrival.as_ref().filter(|_| !waiting.records.is_empty())
         else {
-            return;
+            return Ok(());
         };
+        let is_in_vain = pages.is_empty() && resident.borrow().iter().all(Fetched::is_empty);
+        ensure!(
+            !(std::mem::replace(&mut waiting.fetched_in_vain, is_in_vain) && is_in_vain),
+            "a record of the key {key:?} waits for state, but two reads in a row brought nothing. Nothing is lost. Unless \
+             the operator returns an `Interrupt` that it has kept from an earlier call, this is a bug in Weir"
+        );
         waiting.resident.retain(|earlier| !earlier.borrow().iter().all(Fetched::is_empty));
         waiting.resident.push(resident.clone());
         let its_own = Vec::from_iter(resident.borrow().iter().filter_map(|fetched| fetched.keep_for(&key)));
         waiting.kept_bytes += its_own.iter().map(Fetched::value_bytes).sum::<usize>();
+        check_read_bytes(&self.context, &key, waiting.kept_bytes)?;
         waiting.resident.extend((!its_own.is_empty()).then(|| Rc::new(RefCell::new(its_own))));
         // If all kept the pages that have come, none could leave. One is enough for all to get through in the end.
         if Rc::strong_count(pages) == 1 && !pages.is_empty() {
@@ -207,6 +232,7 @@ impl<K: Key, V> Parked<K, V> {
             self.unrequested.push(key.clone());
         }
         self.park(key, waiting);
+        Ok(())
     }
 
     fn park(&mut self, key: K, waiting: Waiting<V>) {

@@ -128,7 +128,7 @@ impl<O: Operator> Runner<O> {
             {
                 waiting.pop_first();
             }
-            self.parked.put_back(key, waiting);
+            self.parked.put_back(key, waiting)?;
             if context.effects() >= limits.effects {
                 return Ok(0);
             }
