@@ -26,7 +26,7 @@ mod simulated;
 
 pub use bucket::{Bucket, ObjectError, Objects, flag_name, folder_of, id_in_name, object_name};
 pub use client::{Appender, AppenderOptions, Hold, PROBE, ReadError, Store, Tally, Written};
-pub use protocol::show_formats;
+pub use protocol::{answers, show_formats};
 pub use server::{Balancing, ServeError, Settings, copy_of_file, file_name, serve};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedCluster;

@@ -1,12 +1,14 @@
 //! What is said to a store, and what it answers.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use weir_catalog::extents::{CopyId, ExtentId};
 use weir_catalog::sessions::{ClusterId, SessionId};
-use weir_runtime::rpc::Service;
+use weir_runtime::rpc::{Client, Realm, Service};
+use weir_runtime::{Address, Host};
 
 use crate::blocks::{PIECE_BLOCKS, STORED_BYTES};
 
@@ -91,6 +93,12 @@ impl From<std::io::Error> for Refusal {
             _ => Refusal::Disk(error.to_string()),
         }
     }
+}
+
+/// Whether a store answers at `address`. One listens only after it has told the catalog of its start.
+pub async fn answers(host: &Host, realm: Realm, address: Address, patience: Duration) -> bool {
+    let client = Client::<StoreService>::new(host, realm, address);
+    client.call(&Request::Read(Vec::new()), Vec::new(), patience).await.is_ok()
 }
 
 /// Names all that stores are sent, and answer.

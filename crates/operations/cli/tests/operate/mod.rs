@@ -28,6 +28,7 @@ mod transport;
 mod unheard;
 pub mod upgrade;
 mod votes;
+mod whole;
 
 use weir_cluster::LocalCluster;
 

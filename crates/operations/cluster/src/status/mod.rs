@@ -6,6 +6,7 @@ mod input;
 mod outlook;
 mod problems;
 mod show;
+mod stores;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -157,7 +158,7 @@ impl Status {
             ),
             false => (None, None),
         };
-        let (catalog, problem) = match answer {
+        let (mut catalog, problem) = match answer {
             Some(Ok(catalog)) => (Some(catalog), None),
             Some(Err(rewound)) => (None, Some(format!("{VOTERS_REFUSE}{rewound}."))),
             None => {
@@ -170,8 +171,8 @@ impl Status {
             }
         };
 
-        let plan = catalog.as_ref().map(|catalog| &catalog.plan).or(plan.as_ref());
-        let current = plan.map(|plan| config.following(plan));
+        let plan = catalog.as_ref().map(|catalog| catalog.plan.clone()).or(plan);
+        let current = plan.as_ref().map(|plan| config.following(plan));
         let config = current.as_ref().unwrap_or(config);
         // Only machines that were added since `config` was written have yet to be asked.
         let lists = join_all(config.machines.iter().map(async |machine| match asked.get(&machine.name) {
@@ -181,7 +182,13 @@ impl Status {
         .await;
         let is_awake = |list: &Vec<Process>| list.first().is_some_and(|process| !process.paused);
         let awake = Vec::from_iter(config.machines.iter().zip(&lists).filter(|(_, it)| is_awake(it)).map(|it| it.0));
-        let (files, disks, prospects) = tokio::join!(
+        let check_census = async {
+            if let Some(catalog) = &mut catalog {
+                catalog.stores = stores::checked_census(host, config, &voters, catalog, &awake).await;
+            }
+        };
+        let ((), files, disks, prospects) = tokio::join!(
+            check_census,
             ask_each(host, &peers, &awake, FILE_PATH),
             ask_each(host, &peers, &awake, DISK_PATH),
             ask_each::<Prospects>(host, &peers, &awake, PROSPECTS_PATH)
