@@ -291,6 +291,7 @@ queries! {
     log::ListGroups = 200,
     log::PartitionSizes = 201,
     log::DueRewrites = 202,
+    log::CountCompactions = 480 since 2,
     log::DueRecodings = 220,
     log::MeasureLog = 221,
     log::ReadLogPolicy = 203,

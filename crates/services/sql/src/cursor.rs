@@ -1,5 +1,6 @@
 //! A result, as the connection takes it row by row.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use tokio::sync::Mutex;
 use crate::backend::Running;
 use crate::cache::Answer;
 use crate::engine::{Event, Rows};
-use crate::error::{Result, SqlError};
+use crate::error::{Result, SqlError, SqlState};
 use crate::values::{Column, Format, reformat};
 use crate::variables::Assignment;
 
@@ -20,6 +21,11 @@ pub(crate) struct Cursor {
     rest: Rest,
     /// Those of the query, once it has ended. They are for the session to take.
     pub assignments: Vec<Assignment>,
+    /// Whether a `FETCH` or `MOVE` has taken rows from this, and has not succeeded. A client drops the rows of a
+    /// statement that fails, so no other may then read on.
+    is_in_doubt: Rc<Cell<bool>>,
+    /// That flag of the cursor which this has taken rows from, until they are [confirmed](Cursor::confirm).
+    doubt: Option<Rc<Cell<bool>>>,
 }
 
 /// A cursor that has a name, by which `FETCH` takes rows from it.
@@ -43,8 +49,12 @@ enum Rest {
 }
 
 impl Cursor {
+    fn new(columns: Arc<[Column]>, ready: Rows, rest: Rest) -> Self {
+        Self { columns, ready, rest, assignments: Vec::new(), is_in_doubt: Rc::default(), doubt: None }
+    }
+
     pub fn over(answer: Answer) -> Self {
-        Self { columns: answer.columns, ready: answer.rows, rest: Rest::Nothing, assignments: Vec::new() }
+        Self::new(answer.columns, answer.rows, Rest::Nothing)
     }
 
     /// Waits until the query is planned. `remember` gets the answer if it is repeatable and comes in one piece.
@@ -53,22 +63,33 @@ impl Cursor {
             unreachable!("a query is planned before it gives rows");
         };
         let remember = remember.filter(|_| repeatable).map(|remember| Box::new(remember) as Box<dyn FnOnce(Answer)>);
-        Ok(Self { columns, ready: Rows::default(), rest: Rest::Query { running, remember }, assignments: Vec::new() })
+        Ok(Self::new(columns, Rows::default(), Rest::Query { running, remember }))
     }
 
     /// The next `count` rows of `cursor`. If its rows are text, they can be had in other `formats`.
     pub async fn part_of(cursor: Shared, count: usize, formats: Option<Vec<Format>>) -> Self {
         let columns = cursor.lock().await.columns.clone();
-        Self {
-            columns,
-            ready: Rows::default(),
-            rest: Rest::Other { cursor, left: count, formats },
-            assignments: Vec::new(),
-        }
+        Self::new(columns, Rows::default(), Rest::Other { cursor, left: count, formats })
     }
 
     /// Some rows, but at most `limit`, or `None` at the end. Cancel-safe.
     pub async fn next(&mut self, limit: usize) -> Result<Option<Rows>> {
+        self.check_is_whole()?;
+        self.advance(limit).await
+    }
+
+    /// Notes that the statement has succeeded, so the client has all rows that were taken.
+    pub fn confirm(&mut self) {
+        self.doubt.take().inspect(|doubt| doubt.set(false));
+    }
+
+    fn check_is_whole(&self) -> Result<()> {
+        let message =
+            "the cursor cannot be run, since a statement that failed has taken rows from it; declare it again";
+        if self.is_in_doubt.get() { Err(SqlState::new("55000").error(message)) } else { Ok(()) }
+    }
+
+    async fn advance(&mut self, limit: usize) -> Result<Option<Rows>> {
         while self.ready.messages.is_empty() {
             if matches!(self.rest, Rest::Nothing) {
                 return Ok(None);
@@ -88,14 +109,18 @@ impl Cursor {
                 };
                 self.assignments.append(&mut rows.assignments);
                 self.ready = rows;
-                if let Some(remember) = remember.take().filter(|_| last) {
+                if let Some(remember) = remember.take().filter(|_| last && running.was_repeatable()) {
                     remember(Answer { columns: self.columns.clone(), rows: self.ready.clone() });
                 }
                 last
             }
             Rest::Other { cursor, left, formats } => {
                 let mut cursor = cursor.lock().await;
-                let rows = Box::pin(cursor.next(limit.min(*left))).await?;
+                if self.doubt.is_none() {
+                    cursor.check_is_whole()?;
+                }
+                let rows = Box::pin(cursor.advance(limit.min(*left))).await?;
+                self.doubt.insert(cursor.is_in_doubt.clone()).set(true);
                 self.assignments.append(&mut cursor.assignments);
                 *left = rows.as_ref().map_or(0, |rows| *left - rows.count);
                 self.ready = rows.unwrap_or_default();

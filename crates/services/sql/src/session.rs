@@ -12,7 +12,7 @@ use weir_ledger::Snapshot;
 
 use crate::error::{Result, SqlError, SqlState};
 use crate::objects::Objects;
-use crate::source::{EpochChoice, Source, View};
+use crate::source::{EpochChoice, LogSnapshot, Source, View};
 use crate::statement::Statement;
 use crate::variables::{EPOCH, Variables};
 
@@ -60,6 +60,7 @@ struct Block {
 
 struct Held {
     snapshot: Rc<Snapshot>,
+    log: Rc<LogSnapshot>,
     /// The setting by which it was chosen.
     epoch: Option<EpochChoice>,
 }
@@ -97,25 +98,28 @@ impl Session {
         }
     }
 
-    /// What the next query must read. After `BEGIN`, the first one picks the epoch for all.
+    /// What the next query must read. After `BEGIN`, the first one picks the epoch and the topics' bounds for all.
     pub async fn view(&mut self, source: &Source) -> Result<View> {
+        if let Some(Block { held: held @ None, .. }) = &mut self.block {
+            let epoch = self.scope.current.epoch();
+            // In this order, the topics have all that the epoch covers.
+            let snapshot = Rc::new(source.snapshot(epoch.clone()).await?);
+            *held = Some(Held { snapshot, log: Rc::new(source.log_snapshot().await?), epoch });
+        }
         let view = self.preview(source).await?;
         self.now = Some(view.now);
-        if let Some(block) = &mut self.block {
-            block.held = Some(Held { snapshot: view.snapshot.clone(), epoch: self.scope.current.epoch() });
-        }
         Ok(view)
     }
 
     /// What a query would read now. Views are made only here, so each agrees with the settings that `SHOW` gives.
     pub async fn preview(&self, source: &Source) -> Result<View> {
         let settings = &self.scope.current;
-        let snapshot = match self.held() {
-            Some(held) if held.epoch == settings.epoch() => held.snapshot.clone(),
+        let (snapshot, log) = match self.held() {
+            Some(held) if held.epoch == settings.epoch() => (held.snapshot.clone(), Some(held.log.clone())),
             Some(_) => return Err(epoch_is_held()),
-            None => Rc::new(source.snapshot(settings.epoch()).await?),
+            None => (Rc::new(source.snapshot(settings.epoch()).await?), None),
         };
-        source.view(snapshot, settings.skips_expired(), self.now.unwrap_or_else(SystemTime::now)).await
+        source.view(snapshot, log, settings.skips_expired(), self.now.unwrap_or_else(SystemTime::now)).await
     }
 
     pub fn holds_epoch(&self) -> bool {

@@ -54,7 +54,7 @@ pub use recoding::{DueRecodings, LogSize, MeasureLog, Recode, RecodedRange, Reco
 pub(crate) use retention::LastWrite;
 pub use retention::Retention;
 pub use rules::{CountRefusals, DeclareInputs, Hazard, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS};
-pub use segments::{Compaction, DueRewrites, FULL_SEGMENT_BYTES, Rewrite, Rewriting};
+pub use segments::{Compaction, CountCompactions, DueRewrites, FULL_SEGMENT_BYTES, Rewrite, Rewriting};
 pub use sequences::{
     DueMerges, MOST_INLINE_STREAMS, Merge, MergeSequences, MergedInto, ReadSequences, RecentBatch, Run, Sequences,
     Stream, StreamId,

@@ -46,6 +46,9 @@ pub(super) struct Segments {
     /// extents, which only the cluster's retention keeps.
     #[serde(default)]
     incomplete: BTreeMap<i64, u64>,
+    /// See [`CountCompactions`].
+    #[serde(default)]
+    compactions: u64,
 }
 
 impl Segments {
@@ -67,6 +70,22 @@ impl Segments {
         self.entries.drain(..count).for_each(|entry| extents.release(entry.span.extent));
         self.unmoved.extract_if(.., |_, end| *end <= start).for_each(|(extent, _)| extents.release(extent));
         self.incomplete.retain(|&end, _| end > start);
+    }
+}
+
+/// Asks how many steps of compaction one partition has had, or each. Those with none are left out.
+///
+/// While the count stands still, no record between the partition's bounds goes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CountCompactions(pub Option<PartitionId>);
+
+impl Query for CountCompactions {
+    type Reply = BTreeMap<PartitionId, u64>;
+
+    fn answer(&self, Catalog { log, .. }: &Catalog) -> Self::Reply {
+        let ids = self.0.map_or(0..log.partitions.len() as u32, |id| id.0..id.0.saturating_add(1));
+        let count = |id: u32| Some((PartitionId(id), log.partitions.get(id as usize)?.segments.compactions));
+        ids.filter_map(count).filter(|(_, count)| *count > 0).collect()
     }
 }
 
@@ -237,6 +256,7 @@ impl Command for Rewrite {
         cut_before(&mut later, to).into_iter().for_each(|entry| extents.release(entry.span.extent));
         segments.entries.extend(self.segment.into_iter().chain(later));
         (segments.version, segments.end) = (version + 1, segments.end.max(to));
+        segments.compactions += u64::from(compaction.is_some() && plan.version >= ClusterVersion::SECOND);
         // Retention may have passed it meanwhile.
         segments.trim(extents, partition.bounds.start);
 

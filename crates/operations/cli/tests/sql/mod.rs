@@ -18,4 +18,5 @@ mod sessions;
 mod statements;
 mod topics;
 mod transactions;
+mod whole_results;
 mod wire_values;

@@ -7,7 +7,7 @@ use super::fixture::{Fixture, START};
 /// A partition, a timestamp in milliseconds, a key and a value.
 type Record<'a> = (i32, i64, Option<&'a [u8]>, Option<&'a [u8]>);
 
-fn produce<'a>(fixture: &Fixture, topic: &str, records: impl IntoIterator<Item = Record<'a>>) {
+pub(super) fn produce<'a>(fixture: &Fixture, topic: &str, records: impl IntoIterator<Item = Record<'a>>) {
     let realm = fixture.cluster.config().id.realm();
     weir_runtime::real::run(fixture.cluster.dir(), async |host| {
         let kafka = Kafka::new(&host, fixture.cluster.kafka()).signing_for(realm);

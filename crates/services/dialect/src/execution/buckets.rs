@@ -1,6 +1,5 @@
 //! Deals rows into buckets by a hash of their keys, in memory while there is room, and then on disk.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{RecordBatch, UInt32Array};
@@ -13,7 +12,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::PhysicalExprRef;
 use futures::{StreamExt, stream};
 
-use super::room::{Room, TempFile};
+use super::room::{Room, Stored, TempFile};
 use super::{Batches, Plan, bytes_of, concatenate, partitions, side_by_side, take_bytes};
 
 /// So a bucket gets 16 kB at a time, and one round of dealing is enough for 2 GB.
@@ -28,7 +27,7 @@ pub(super) struct Bucket {
 
 enum Piece {
     Kept { rows: RecordBatch, _memory: Arc<MemoryReservation> },
-    Written(Arc<TempFile>, Range<u64>),
+    Written(Arc<TempFile>, Stored),
 }
 
 impl Bucket {

@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
+use crc_fast::crc32_iscsi;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::arrow::ipc::writer::StreamWriter;
@@ -131,6 +132,13 @@ pub(super) struct TempFile {
     length: AtomicU64,
 }
 
+/// Where a batch lies in a [`TempFile`]. Its checksum stays in memory, so a write that went astray is noticed too.
+#[derive(Clone)]
+pub(super) struct Stored {
+    bytes: Range<u64>,
+    checksum: u32,
+}
+
 impl TempFile {
     pub fn create(room: &Arc<Room>) -> Result<Arc<Self>> {
         let file = tempfile::tempfile_in(&room.limits.folder).map_err(disk_failure)?;
@@ -138,17 +146,20 @@ impl TempFile {
     }
 
     /// Says where each batch lies.
-    pub fn append(&self, batches: &[RecordBatch]) -> Result<Vec<Range<u64>>> {
+    pub fn append(&self, batches: &[RecordBatch]) -> Result<Vec<Stored>> {
         let (mut bytes, mut places) = (Vec::new(), Vec::new());
         for batch in batches {
             let start = bytes.len() as u64;
             let mut writer = StreamWriter::try_new(&mut bytes, batch.schema_ref())?;
             writer.write(batch)?;
             writer.finish()?;
-            places.push(start..bytes.len() as u64);
+            places.push((start..bytes.len() as u64, crc32_iscsi(&bytes[start as usize..])));
         }
         let start = self.write(&bytes)?;
-        Ok(places.into_iter().map(|place| start + place.start..start + place.end).collect())
+        Ok(places
+            .into_iter()
+            .map(|(it, checksum)| Stored { bytes: start + it.start..start + it.end, checksum })
+            .collect())
     }
 
     fn write(&self, bytes: &[u8]) -> Result<u64, SqlError> {
@@ -165,9 +176,12 @@ impl TempFile {
         Ok(start)
     }
 
-    pub fn read(&self, place: Range<u64>) -> Result<RecordBatch> {
+    pub fn read(&self, Stored { bytes: place, checksum }: Stored) -> Result<RecordBatch> {
         let mut bytes = vec![0; (place.end - place.start) as usize];
         self.file.read_exact_at(&mut bytes, place.start).map_err(disk_failure)?;
+        if crc32_iscsi(&bytes) != checksum {
+            return Err(disk_failure(io::Error::other("the disk has damaged it")).into());
+        }
         let batch = StreamReader::try_new(&bytes[..], None)?.next();
         Ok(batch.ok_or_else(|| disk_failure(io::ErrorKind::UnexpectedEof.into()))??)
     }

@@ -10,6 +10,7 @@ mod pool;
 mod process;
 mod watchdog;
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use futures::{StreamExt, TryStreamExt};
@@ -40,18 +41,29 @@ const FREE_REPORT_BYTES: usize = 32 << 10;
 /// A query under way. Dropping it stops the query.
 pub(crate) struct Running {
     events: mpsc::Receiver<Result<Event>>,
+    was_repeatable: Rc<Cell<bool>>,
     _task: Task,
 }
 
 impl Running {
     pub fn start(host: &Host, pool: Rc<Pool>, work: Work, view: View, quota: Rc<Quota>) -> Self {
         let (sender, events) = mpsc::channel(EVENTS_AHEAD);
+        let was_repeatable = Rc::new(Cell::new(false));
+        let verdict = was_repeatable.clone();
         let task = host.spawn(async move {
-            let outcome = Query { view, quota, events: &sender }.run(work, &pool).await;
+            let outcome = Query { view: &view, quota, events: &sender }.run(work, &pool).await;
+            verdict.set(view.is_repeatable());
+            // A slow client must not keep the epoch's files.
+            drop(view);
             // The receiver outlives this task.
             let _ = sender.send(outcome).await;
         });
-        Self { events, _task: task }
+        Self { events, was_repeatable, _task: task }
+    }
+
+    /// Whether it has ended without reading anything that can change within a version. A subquery may do so at any time.
+    pub fn was_repeatable(&self) -> bool {
+        self.was_repeatable.get()
     }
 
     /// Must not be called after the last event or an error.
@@ -61,7 +73,7 @@ impl Running {
 }
 
 struct Query<'a> {
-    view: View,
+    view: &'a View,
     quota: Rc<Quota>,
     events: &'a mpsc::Sender<Result<Event>>,
 }
@@ -130,10 +142,7 @@ impl Query<'_> {
             // Both receivers outlive this.
             match report {
                 Report::Errand(id, errand) => drop(errands.send((id, errand)).await),
-                Report::Event(mut event) => {
-                    if let Event::Planned { repeatable, .. } = &mut event {
-                        *repeatable &= self.view.is_repeatable();
-                    }
+                Report::Event(event) => {
                     let sending = self.events.send(Ok(charged(event, reservation)));
                     drop(if self.events.capacity() > 0 { sending.await } else { turn.give_way(sending).await });
                 }

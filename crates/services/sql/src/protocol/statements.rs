@@ -169,12 +169,14 @@ impl Connection {
                     _ => format!("SELECT {sent}"),
                 };
                 self.link.wire.send(CommandComplete::new(tag));
+                cursor.confirm();
                 return Ok(());
             };
             self.link.wire.send_encoded(&rows.messages).await?;
             sent += rows.count;
         }
         self.link.wire.send(PortalSuspended::new());
+        cursor.confirm();
         Ok(())
     }
 
@@ -195,6 +197,7 @@ impl Connection {
                 while let Some(rows) = self.link.wait(cursor.next(usize::MAX)).await? {
                     moved += rows.count;
                 }
+                cursor.confirm();
                 format!("MOVE {moved}")
             }
             Statement::Lock(tables) => {

@@ -27,6 +27,7 @@ use weir_ledger::{Epoch, Piece, ReadError, Reader, Relation, Scan, Snapshot};
 use weir_meta::Meta;
 use weir_runtime::{Host, Moment};
 
+pub(crate) use self::log::LogSnapshot;
 use self::log::{Log, Stretch};
 use self::patience::Patience;
 use self::shown::ViewRelation;
@@ -94,10 +95,21 @@ impl Source {
         }
     }
 
-    pub async fn view(&self, snapshot: Rc<Snapshot>, skips_expired: bool, now: SystemTime) -> Result<View> {
+    /// The topics as they are now.
+    pub async fn log_snapshot(&self) -> Result<LogSnapshot> {
+        self.host.timeout(HEAD_PATIENCE, LogSnapshot::take(&self.meta)).await.map_err(|_| unavailable("reach the log"))
+    }
+
+    pub async fn view(
+        &self,
+        snapshot: Rc<Snapshot>,
+        log: Option<Rc<LogSnapshot>>,
+        skips_expired: bool,
+        now: SystemTime,
+    ) -> Result<View> {
         let views = self.stored_views(&snapshot).await?;
         let (opened, patience) = (self.host.now(), RefCell::new(Patience::new()));
-        let log = Log::new(&self.host, &self.meta);
+        let log = Log::new(&self.host, &self.meta, log);
         Ok(View { host: self.host.clone(), snapshot, views, log, skips_expired, now, opened, patience })
     }
 

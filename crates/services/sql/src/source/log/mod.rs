@@ -3,22 +3,26 @@
 //! The node fetches record batches as any Kafka client would, and the backend takes them apart.
 
 mod rows;
+mod snapshot;
 mod table;
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::ledger::EPOCH_OFFSETS;
-use weir_catalog::log::Survey;
+use weir_catalog::log::{Glance, Survey};
 use weir_kafka::{Client, Consumer, ConsumerSettings, Error, Position, TopicPartition};
 use weir_ledger::{EpochFilter, Scan, Snapshot, Value};
 use weir_meta::Meta;
 use weir_runtime::Host;
 
+pub(crate) use self::snapshot::LogSnapshot;
+use self::snapshot::{PartitionState, count_compactions};
 pub(super) use self::table::Topic;
 use super::{read_failed, unavailable};
 use crate::error::{Result, SqlError, SqlState};
@@ -31,8 +35,6 @@ pub(crate) struct Stretch {
     topic: String,
     partition: i32,
     offsets: Range<i64>,
-    /// Until then, records that expire are left out. After that, they would leave a hole.
-    has_begun: bool,
 }
 
 /// One statement's way to the log.
@@ -40,11 +42,14 @@ pub(super) struct Log {
     host: Host,
     meta: Meta,
     client: OnceCell<Client>,
+    /// The transaction's. A statement by itself takes one when it first reads a topic.
+    snapshot: tokio::sync::OnceCell<Rc<LogSnapshot>>,
 }
 
 impl Log {
-    pub fn new(host: &Host, meta: &Meta) -> Self {
-        Self { host: host.clone(), meta: meta.clone(), client: OnceCell::new() }
+    pub fn new(host: &Host, meta: &Meta, snapshot: Option<Rc<LogSnapshot>>) -> Self {
+        let snapshot = tokio::sync::OnceCell::new_with(snapshot);
+        Self { host: host.clone(), meta: meta.clone(), client: OnceCell::new(), snapshot }
     }
 
     pub fn was_read(&self) -> bool {
@@ -56,35 +61,71 @@ impl Log {
     /// With `since_ms`, each stretch begins with the first record that has at least that timestamp.
     pub async fn locate(&self, snapshot: &Snapshot, topic: &str, since_ms: Option<i64>) -> Result<Vec<Stretch>> {
         let covered = covered(snapshot, topic).await?;
-        let (layout, bounds) = self.meta.query(Survey).await;
-        let brokers = Vec::from_iter(layout.serving().map(|broker| broker.address.clone()));
-        if brokers.is_empty() {
-            return Err(unavailable("reach the log"));
-        }
-        let connect = || Client::new(&self.host, brokers).only_of_cluster(&self.meta.cluster().log_id());
-        let client = self.client.get_or_init(|| connect().signing_for(self.meta.realm()));
-
-        let ids = (0..).map_while(|partition| Some((partition, layout.topics.get(topic)?.partition(partition)?)));
-        let stretch = |(partition, id): (i32, weir_catalog::log::PartitionId)| {
-            let held = bounds[id.0 as usize];
-            let end = if covered.is_empty() { held.end } else { covered.get(&partition.into()).copied().unwrap_or(0) };
-            Stretch { topic: topic.into(), partition, offsets: held.start..end.min(held.end), has_begun: false }
+        let (partitions, client) = (self.partitions(topic).await?, self.client().await?);
+        let stretch = |(partition, PartitionState { bounds, .. }): (i32, &PartitionState)| {
+            let end =
+                if covered.is_empty() { bounds.end } else { covered.get(&partition.into()).copied().unwrap_or(0) };
+            Stretch { topic: topic.into(), partition, offsets: bounds.start..end.min(bounds.end) }
         };
-        let mut stretches = Vec::from_iter(ids.map(stretch));
+        let mut stretches = Vec::from_iter((0..).zip(partitions).map(stretch));
         // Kafka's protocol has other meanings for times before 1970.
         if let Some(since_ms) = since_ms.filter(|&since_ms| since_ms > 0) {
-            let partitions = Vec::from_iter(stretches.iter().map(Stretch::place));
-            let firsts = client.list_offsets(&partitions, Position::Timestamp(since_ms)).await.map_err(failed)?;
-            for (stretch, first) in stretches.iter_mut().zip(firsts) {
-                stretch.offsets.start = if first < 0 { stretch.offsets.end } else { first };
+            let (layout, _) = self.meta.query(Survey).await;
+            layout.name_of(partitions[0].id).ok_or_else(|| deleted(topic))?;
+            let places = Vec::from_iter(stretches.iter().map(Stretch::place));
+            let firsts = client.list_offsets(&places, Position::Timestamp(since_ms)).await.map_err(failed)?;
+            let (_, bounds) = self.meta.query(Glance(partitions.iter().map(|it| it.id).collect())).await;
+            for ((stretch, first), (_, now)) in stretches.iter_mut().zip(firsts).zip(bounds) {
+                // The search says nothing of records that have gone since the snapshot.
+                if now.start <= stretch.offsets.start {
+                    stretch.offsets.start = if first < 0 { stretch.offsets.end } else { first };
+                }
             }
+            self.check_is_uncompacted(topic, partitions).await?;
         }
         Ok(stretches)
     }
 
+    async fn partitions(&self, topic: &str) -> Result<&[PartitionState]> {
+        let snapshot = self.snapshot.get_or_init(async || Rc::new(LogSnapshot::take(&self.meta).await)).await;
+        snapshot.partitions(topic).ok_or_else(|| deleted(topic))
+    }
+
+    async fn client(&self) -> Result<&Client> {
+        if let Some(client) = self.client.get() {
+            return Ok(client);
+        }
+        let brokers = Vec::from_iter(self.meta.query(Survey).await.0.serving().map(|broker| broker.address.clone()));
+        if brokers.is_empty() {
+            return Err(unavailable("reach the log"));
+        }
+        let connect = || Client::new(&self.host, brokers).only_of_cluster(&self.meta.cluster().log_id());
+        Ok(self.client.get_or_init(|| connect().signing_for(self.meta.realm())))
+    }
+
+    /// Fails unless the log still has all of `stretch`. A deleted topic's partitions start at their ends.
+    async fn check_is_held(&self, stretch: &Stretch) -> Result<()> {
+        let partition = self.partitions(&stretch.topic).await?[stretch.partition as usize];
+        let (_, bounds) = self.meta.query(Glance([partition.id].into())).await;
+        if bounds.first().is_none_or(|(_, now)| now.start > stretch.offsets.start) {
+            return Err(failed(Error::OffsetOutOfRange { partition: stretch.place(), offset: stretch.offsets.start }));
+        }
+        self.check_is_uncompacted(&stretch.topic, &[partition]).await
+    }
+
+    async fn check_is_uncompacted(&self, topic: &str, partitions: &[PartitionState]) -> Result<()> {
+        let counts = count_compactions(&self.meta, (partitions.len() == 1).then(|| partitions[0].id)).await;
+        if partitions.iter().any(|it| counts.get(&it.id).is_some_and(|&now| now > it.compactions)) {
+            return Err(
+                SqlState::EXPIRED.error(format!("log.{topic} was compacted while it was being read; begin again"))
+            );
+        }
+        Ok(())
+    }
+
     /// The first batches of `stretch`, and what is left of it. They may have records outside it.
     pub async fn fetch(&self, mut stretch: Stretch) -> Result<(Vec<Bytes>, Stretch)> {
-        let client = self.client.get().expect("a stretch is located before it is fetched");
+        let client = self.client().await?;
         let (max_wait, max_bytes) = (Duration::ZERO, FETCH_BYTES);
         let settings = ConsumerSettings {
             max_wait,
@@ -94,23 +135,15 @@ impl Log {
             ..Default::default()
         };
         let mut consumer = Consumer::new(client, settings, vec![(stretch.place(), stretch.offsets.start)]);
+        self.check_is_held(&stretch).await?;
         loop {
-            match consumer.next().await {
-                Ok(fetched) if fetched.next_offset > stretch.offsets.start => {
-                    (stretch.offsets.start, stretch.has_begun) = (fetched.next_offset, true);
-                    return Ok((fetched.batches.iter().map(|batch| batch.bytes().clone()).collect(), stretch));
-                }
-                Ok(_) => {}
-                Err(error @ Error::OffsetOutOfRange { .. }) if !stretch.has_begun => {
-                    let earliest =
-                        client.list_offsets(&[stretch.place()], Position::Earliest).await.map_err(failed)?[0];
-                    if earliest <= stretch.offsets.start {
-                        return Err(failed(error));
-                    }
-                    stretch.offsets.start = earliest;
-                    return Ok((Vec::new(), stretch));
-                }
-                Err(error) => return Err(failed(error)),
+            let fetched = consumer.next().await;
+            // A broker knows the topic only by its name, and may have given those of a later one.
+            self.check_is_held(&stretch).await?;
+            let fetched = fetched.map_err(failed)?;
+            if fetched.next_offset > stretch.offsets.start {
+                stretch.offsets.start = fetched.next_offset;
+                return Ok((fetched.batches.iter().map(|batch| batch.bytes().clone()).collect(), stretch));
             }
         }
     }
@@ -133,6 +166,10 @@ async fn covered(snapshot: &Snapshot, topic: &str) -> Result<BTreeMap<i64, i64>>
         _ => None,
     };
     Ok(rows.iter().filter_map(of_topic).collect())
+}
+
+fn deleted(topic: &str) -> SqlError {
+    SqlState::EXPIRED.error(format!("log.{topic} was deleted while it was being read"))
 }
 
 fn failed(error: Error) -> SqlError {

@@ -1,0 +1,127 @@
+//! A result has all of its rows, undamaged and of one moment, or it ends with an error.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use weir_catalog::log::{DeleteRecords, DeleteTopic, PartitionId, Survey};
+use weir_cluster::Role;
+use weir_meta::{Identity, Meta};
+
+use super::fixture::Fixture;
+use super::topics::produce;
+
+/// Adds so many records to each of the three partitions of `events`.
+fn add_events(fixture: &Fixture, count: i32) {
+    produce(fixture, "events", (0..3 * count).map(|it| (it % 3, 1000, Some(&b"key"[..]), Some(&b"on"[..]))));
+}
+
+/// Gives `change` the first partition of `events`.
+fn change_events(fixture: &Fixture, change: impl AsyncFnOnce(&Meta, PartitionId)) {
+    let config = fixture.cluster.config();
+    weir_runtime::real::run(fixture.cluster.dir(), async |host| {
+        let meta = Meta::join(&host, Identity::tool(config.id, config.addresses(Role::Meta))).await;
+        change(&meta, meta.query(Survey).await.0.topics["events"].partition(0).unwrap()).await;
+    });
+}
+
+/// PostgreSQL answers `55000` too.
+#[test]
+fn a_cursor_gives_only_errors_once_a_failed_statement_has_taken_rows_from_it() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    // The first rows come at once, and the search for more never ends.
+    let query = "SELECT value FROM range(1000000000000) WHERE value % 1000000000000 < 1000000";
+    for (verb, is_extended) in [("FETCH", false), ("FETCH", true), ("MOVE", false), ("MOVE", true)] {
+        for (begin, hold, recover) in [("", "WITH HOLD", ""), ("BEGIN;", "", "ROLLBACK TO page;")] {
+            client.row(&format!("{begin} DECLARE c CURSOR {hold} FOR {query}; FETCH 1 FROM c"));
+            client.rows(&format!("{} SET statement_timeout = '1s'", recover.replace("ROLLBACK TO", "SAVEPOINT")));
+            let take = format!("{verb} ALL FROM c");
+            assert_eq!(if is_extended { client.pipeline(&[&take]) } else { client.query(&take) }.state(), "57014");
+            for _ in 0..2 {
+                client.rows(&format!("{recover} SET statement_timeout = 0"));
+                client.fails("FETCH 1 FROM c", "55000");
+            }
+            client.rows("ROLLBACK; CLOSE ALL");
+        }
+    }
+}
+
+#[test]
+fn a_transaction_sees_one_state_of_a_topic_or_an_error() {
+    let fixture = Fixture::small();
+    let (mut client, count) = (fixture.client(), "SELECT count(value) FROM log.events");
+    add_events(&fixture, 10);
+    client.rows("BEGIN; SELECT 1; SAVEPOINT start");
+    add_events(&fixture, 10);
+    assert_eq!([client.row(count), fixture.client().row(count)], ["30", "60"]);
+
+    change_events(&fixture, async |meta, partition| {
+        _ = meta.execute(DeleteRecords { partition, before: 5 }).await.unwrap()
+    });
+    for condition in ["true", "timestamp >= '1970-01-01 00:00:01Z'"] {
+        client.fails(&format!("ROLLBACK TO start; {count} WHERE {condition}"), "72000");
+    }
+    assert_eq!(client.row(&format!("ROLLBACK TO start; {count} WHERE log_offset >= 5")), "15");
+
+    assert_eq!(client.row(&format!("ROLLBACK; BEGIN; {count}; SAVEPOINT start")), "55");
+    change_events(&fixture, async |meta, first| meta.execute(DeleteTopic { first }).await.unwrap());
+    client.fails(count, "72000");
+    add_events(&fixture, 30);
+    client.fails(&format!("ROLLBACK TO start; {count}"), "72000");
+    assert_eq!(client.row(&format!("ROLLBACK; {count}")), "90");
+}
+
+#[test]
+fn a_compaction_under_a_transaction_is_an_error() {
+    use weir_catalog::log::{Compaction, ConfigureTopic, Rewrite, Rewriting};
+
+    let fixture = Fixture::small();
+    let (mut client, count) = (fixture.client(), "SELECT count(value) FROM log.events");
+    add_events(&fixture, 10);
+    assert_eq!(client.row(&format!("BEGIN; {count}")), "30");
+    add_events(&fixture, 1);
+    change_events(&fixture, async |meta, partition| {
+        let changes = [("cleanup.policy".into(), Some("compact".into()))].into();
+        meta.execute(ConfigureTopic { name: "events".into(), changes, is_trial: false }).await.unwrap();
+        // What the partition's leader would do in a few minutes.
+        let compaction = Some(Compaction { clean_end: 0, end: 11, tombstones_end: 0 });
+        let step = Rewriting { partition, version: 0, from: 0, to: 10, compaction };
+        assert!(
+            meta.execute(Rewrite { step, segment: None, unmoved: Default::default(), leaves_tombstones: None }).await
+        );
+    });
+    client.fails(count, "72000");
+}
+
+#[test]
+fn an_answer_that_reads_a_topic_only_while_it_runs_is_not_remembered() {
+    let fixture = Fixture::small();
+    let latest = "SELECT it.log_offset FROM range(1) part, LATERAL (
+        SELECT log_offset FROM log.events WHERE log_partition = part.value ORDER BY log_offset DESC LIMIT 1) it";
+    for offset in ["0", "1"] {
+        add_events(&fixture, 1);
+        assert_eq!(fixture.client().row(latest), offset);
+    }
+}
+
+#[test]
+fn a_damaged_temporary_file_fails_the_query() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    let query = "SELECT value, -value, 2 * value, 3 * value FROM range(6000000) ORDER BY value * 7919 % 1000003";
+    client.row(&format!("BEGIN; DECLARE c CURSOR FOR {query}; FETCH 1 FROM c"));
+
+    let open = fixture.backends().into_iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")).unwrap());
+    let is_temporary = |target: std::path::PathBuf| target.to_string_lossy().ends_with("(deleted)");
+    let mut paths = Vec::from_iter(open.map(|entry| entry.unwrap().path()));
+    paths.retain(|path| fs::read_link(path).is_ok_and(is_temporary));
+    assert!(!paths.is_empty(), "the query did not spill");
+    for path in paths {
+        let (file, mut byte) = (fs::File::options().read(true).write(true).open(path).unwrap(), [0]);
+        let place = file.metadata().unwrap().len() - 1000;
+        file.read_exact_at(&mut byte, place).unwrap();
+        file.write_all_at(&[byte[0] ^ 1], place).unwrap();
+    }
+    let (_, message) = client.query("MOVE ALL FROM c").error.expect("the damage went unnoticed");
+    assert!(message.contains("damaged"), "{message}");
+}
