@@ -324,3 +324,37 @@ fn a_jobs_topic_grows_only_after_an_upgrade_that_tolerates_reordering() {
         assert_eq!(cluster.rows("lines").await, ["a 1 before", "a 2 after"]);
     });
 }
+
+/// The new cluster's log takes its stops and jumps off its append times, before the import and after it.
+#[test]
+fn an_import_restarts_the_horizon_by_the_time_of_the_new_log() {
+    for (is_tried_first, jump_ms) in [(true, YEAR_MS), (true, -YEAR_MS), (false, YEAR_MS)] {
+        let moved = std::rc::Rc::new(std::cell::Cell::new(None));
+        let slot = moved.clone();
+        run(within_keys, async move |cluster| {
+            send(cluster, &["a 1 old"]).await;
+            cluster.commit().await;
+            slot.set(Some(crate::moving::export(cluster, within_keys).await));
+        });
+        let settings = weir::Settings { awaits_import: true, ..crate::event_time::settings() };
+        weir_testing::run_with(settings, within_keys, async move |cluster| {
+            cluster.set_timestamp_ms(0);
+            let_hours_pass(cluster, 10).await;
+            if is_tried_first {
+                cluster.log().create_topic("trial", 1).await.unwrap();
+                let producer =
+                    weir_kafka::Producer::new(cluster.log(), Default::default(), &["trial"], |_| {}).await.unwrap();
+                producer.send(producer.topic("trial").unwrap(), 0, None, None, 0).await;
+                producer.flush().await.unwrap();
+                jump_clocks(cluster, jump_ms);
+            }
+            crate::moving::import(cluster, within_keys, &moved.take().unwrap()).await;
+            jump_clocks(cluster, jump_ms);
+            let_hours_pass(cluster, 20).await;
+            send(cluster, &["a 1 repeat"]).await;
+            let_hours_pass(cluster, 6).await;
+            send(cluster, &["a 1 new"]).await;
+            assert_eq!(cluster.rows("lines").await, ["a 1 new"], "{is_tried_first}, {jump_ms}");
+        });
+    }
+}

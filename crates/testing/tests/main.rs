@@ -10,6 +10,7 @@ mod failing;
 mod lag;
 mod moving;
 mod number;
+mod restating;
 mod retention;
 mod scale;
 mod sinks;

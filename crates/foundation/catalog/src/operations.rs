@@ -198,6 +198,7 @@ commands! {
     log::KeepOrder = 470 since 2,
     log::CountRefusals = 71,
     log::MergeSequences = 60,
+    log::TakeLogTime = 480 since 2,
 
     // The ledger.
     ledger::Declare = 20,

@@ -5,4 +5,4 @@ mod ledger;
 mod order;
 mod out_of_reach;
 mod postgres;
-mod topics;
+pub mod topics;

@@ -16,7 +16,7 @@ use weir_testing::TestCluster;
 use weir_testing::conformance::sink::{Store, check};
 
 /// The keys and values of `topic` as of one moment, partition by partition.
-pub(super) async fn read(client: &Client, topic: &str) -> Vec<(String, i64)> {
+pub async fn read(client: &Client, topic: &str) -> Vec<(String, i64)> {
     let count = client.partition_count(topic).await.unwrap();
     let partitions = Vec::from_iter((0..count).map(|number| TopicPartition::new(topic, number)));
     let (mut reader, mut records) = (BatchReader::default(), Vec::new());

@@ -127,11 +127,16 @@ const EXPORTED_KEYS: u64 = 2000;
 
 /// Runs `test` on a cluster of the job `new` that has imported a savepoint in which each key has the count 2.
 fn after_moving(new: fn(&Pipeline), test: impl AsyncFnOnce(&TestCluster) + 'static) {
-    after_copying(new, &[], test);
+    after_copying(new, &[], true, test);
 }
 
-/// The same, and the states in `copies` get those counts too.
-fn after_copying(new: fn(&Pipeline), copies: &'static [&str], test: impl AsyncFnOnce(&TestCluster) + 'static) {
+/// The same, and the states in `copies` get those counts too. Unless it `is_move`, they come as a job's own import does.
+fn after_copying(
+    new: fn(&Pipeline),
+    copies: &'static [&str],
+    is_move: bool,
+    test: impl AsyncFnOnce(&TestCluster) + 'static,
+) {
     const KEYS: u64 = EXPORTED_KEYS;
     let exported = Rc::new(RefCell::new(None));
     let slot = exported.clone();
@@ -161,7 +166,9 @@ fn after_copying(new: fn(&Pipeline), copies: &'static [&str], test: impl AsyncFn
     run_with(Settings { awaits_import: true, ..settings(2) }, new, async move |cluster| {
         let (tool, (origin, entries)) = (cluster.tool(), exported.take().unwrap());
         let fill = async |import: &Import| {
-            import.carry_on_from(&origin, consent(true)).await?;
+            if is_move {
+                import.carry_on_from(&origin, consent(true)).await?;
+            }
             entries.iter().try_for_each(|(state, entry)| import.load(state, postcard::from_bytes(entry)?))
         };
         let (mut shares, mut holds) = (Vec::new(), Vec::new());
@@ -216,7 +223,7 @@ fn restating(pipeline: &Pipeline) {
 #[test]
 fn the_first_epoch_after_an_import_restates_each_key_once_though_most_have_spilled() {
     for crash_point in ["worker-after-snapshot", "coordinator-after-decision"] {
-        after_moving(restating, async move |cluster| {
+        after_copying(restating, &[], false, async move |cluster| {
             cluster.simulation().crash_at(crash_point);
             let (now, _) = VALUES.get();
             VALUES.set((now, now));
@@ -295,7 +302,7 @@ fn each_stage_restates_before_it_hears_from_those_before_it_though_the_first_bar
         rows.map(|(next, count)| Counted(next - 1, count, [0; 2])).write_to(ledger.table());
         copies.map(|(next, count)| Padded(next - 1, count)).write_to(ledger.table());
     }
-    after_copying(job, &["again/counts"], async |cluster| {
+    after_copying(job, &["again/counts"], false, async |cluster| {
         send(cluster, 1).await;
         let rows = (0..EXPORTED_KEYS).flat_map(|number| [2, 3].map(|count| format!("{number} {count} 0 0")));
         let mut expected = Vec::from_iter(rows.chain(["1 4 0 0".to_owned()]));

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::index::Partition;
-use crate::{Catalog, Query};
+use crate::{Catalog, Command, Context, Query};
 
 /// A flush may take this long to be committed, so a smaller change is not noted.
 pub(super) const TOLERANCE_MS: u64 = 5000;
@@ -47,6 +47,20 @@ impl Query for ReadClockErrors {
         let ids = log.layout.topics.get(&self.0).into_iter().flat_map(|topic| topic.ids());
         let partitions = ids.filter_map(|id| log.partitions.get(id.0 as usize));
         partitions.map(|partition| (partition.bounds.end, partition.clock_errors.clone())).collect()
+    }
+}
+
+/// Replies with the append time, less its error, of a record that came now. Errors count from now, if none has come yet.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TakeLogTime;
+
+impl Command for TakeLogTime {
+    type Reply = i64;
+
+    fn apply(self, Catalog { log, .. }: &mut Catalog, &Context { now_ms, running_ms, .. }: &Context) -> i64 {
+        log.clock_origin_ms
+            .get_or_insert(now_ms.saturating_sub_unsigned(running_ms))
+            .saturating_add_unsigned(running_ms)
     }
 }
 

@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 use crate::sessions::{NodeId, Role};
 use crate::{Catalog, Context, Event};
 pub use append::{Append, Appended, StagedPage, StagedPiece, StagedRange};
-pub use clock_errors::{ClockErrors, ReadClockErrors};
+pub use clock_errors::{ClockErrors, ReadClockErrors, TakeLogTime};
 pub use config::{LEAST_COMPACTION_LAG_MS, TopicConfig};
 pub use groups::{
     CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, ListGroups,

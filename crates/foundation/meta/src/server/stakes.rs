@@ -34,6 +34,7 @@ impl Stake {
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) => Stake::Promise,
             SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) => Stake::Housekeeping,
             ReportRoom(_) | KeepOrder(_) => Stake::Housekeeping,
+            TakeLogTime(_) => Stake::Step,
             CloseCluster(_) | ReopenCluster(_) => Stake::Promise,
             FenceOutput(_) | PrepareOutput(_) | AbortOutput(_) => Stake::Housekeeping,
             NoteUpload(_) | FinishOffload(_) | PauseOffloads(_) | ReportObject(_) => Stake::Housekeeping,

@@ -33,6 +33,8 @@ pub(crate) struct Trace {
     pub origins: RefCell<BTreeSet<usize>>,
     /// All that lead here.
     pub outlets: RefCell<BTreeSet<Outlet>>,
+    /// Those of them after which no operator has state. Only they can restate what flows here.
+    pub nearest: RefCell<BTreeSet<Outlet>>,
     /// How many records the pipe has handed on.
     pub records: Rc<Cell<u64>>,
     /// The lists, for places upstream, of the parts that come after them.
@@ -89,6 +91,7 @@ impl Trace {
     pub fn follow(&self, other: &Trace) {
         self.origins.borrow_mut().extend(other.origins.borrow().iter());
         self.outlets.borrow_mut().extend(other.outlets.borrow().iter());
+        self.nearest.borrow_mut().extend(other.nearest.borrow().iter());
         other.successors.borrow().iter().for_each(|list| self.list_successors(list.clone()));
     }
 
@@ -96,6 +99,7 @@ impl Trace {
     pub fn leave(&self, operator: usize) {
         self.origins.borrow_mut().insert(operator);
         self.outlets.borrow_mut().insert(Outlet { operator, pipe: self });
+        self.nearest.borrow_mut().insert(Outlet { operator, pipe: self });
     }
 
     /// Has the name of every part that these records will lead to put in `list`.

@@ -1,4 +1,5 @@
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +36,8 @@ pub(crate) struct Context {
     pub clock: Clock,
     /// The append time of the records that are on their way from a source to their first exchange, if it is wanted.
     pub appended_ms: Cell<Option<i64>>,
+    /// During the import of a savepoint: what time it is for each source whose times are this cluster's own.
+    pub imported_at_ms: RefCell<BTreeMap<String, i64>>,
     /// Wakes the worker when something outside its loop has made work for it.
     pub waker: AtomicWaker,
     pub(super) coroutine: Running,
@@ -64,6 +67,7 @@ impl Context {
             first_epoch: Epoch(1).into(),
             clock: Clock::default(),
             appended_ms: Cell::new(None),
+            imported_at_ms: RefCell::default(),
             waker: AtomicWaker::new(),
             running: RefCell::new(None),
             watchdog: OnceCell::new(),

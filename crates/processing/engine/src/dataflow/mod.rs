@@ -14,6 +14,7 @@ mod input;
 mod keyed;
 mod outbox;
 mod pipe;
+mod restating;
 mod saved;
 mod values;
 
@@ -38,6 +39,7 @@ pub(crate) use self::edge::{Edge, Shuffle};
 pub(crate) use self::input::{Input, SourceInput};
 pub(crate) use self::keyed::{Alarm, Fetch, KeyedNode, PageFetch, Prefetch, Restate, check_read_bytes};
 pub(crate) use self::pipe::{Flush, Pipe};
+pub(crate) use self::restating::Imported;
 pub(crate) use self::saved::{Durable, Saved, SavedState, Snapshot, States, decode_all, encode, save};
 pub(crate) use self::values::{Kind, Values, are_released, bring_key};
 use crate::Environment;
@@ -62,7 +64,7 @@ pub(crate) struct Dataflow {
     pub ends: BTreeMap<String, Vec<Rc<Batching>>>,
     /// The columns of each destination that has any.
     pub tables: BTreeMap<String, String>,
-    /// The destinations with a key, each with the nearest outlet on the way to it of an operator that restates.
+    /// The destinations with a key, once for each of their [nearest outlets](Trace::nearest), or with none.
     pub keyed_tables: Vec<(String, Option<Outlet>)>,
     /// The declared versions of states.
     pub versions: BTreeMap<String, u32>,
@@ -198,22 +200,6 @@ impl Dataflow {
 
     pub fn layout_with_leeway(&self, environment: &Environment) -> Layout {
         Layout { leeway: self.leeway.clone(), ..self.layout(environment) }
-    }
-
-    /// How many states the operator that has `outlet` restates.
-    pub fn restated_states(&self, outlet: Outlet) -> usize {
-        self.restated.get(&outlet.operator).copied().unwrap_or(0)
-    }
-
-    /// The tables with a key that an import may leave empty.
-    ///
-    /// Nothing shows where a restatement emits. So an operator needs one for each outlet that such tables rely on.
-    pub fn unrestated_tables(&self) -> BTreeSet<&String> {
-        let outlets = BTreeSet::from_iter(self.keyed_tables.iter().filter_map(|(_, outlet)| *outlet));
-        let is_short = |outlet: Outlet| {
-            outlets.iter().filter(|it| it.operator == outlet.operator).count() > self.restated_states(outlet)
-        };
-        self.keyed_tables.iter().filter(|(_, outlet)| outlet.is_none_or(is_short)).map(|(name, _)| name).collect()
     }
 
     /// With event time there is one more, which is empty. Its barriers tell all workers whether any has timers left.

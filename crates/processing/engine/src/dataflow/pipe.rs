@@ -1,7 +1,8 @@
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use super::{Batching, Context, Trace};
+use super::{Batching, Context, Outlet, Trace};
 
 type Consumer<T> = Box<dyn FnMut(&mut Vec<T>) -> anyhow::Result<()>>;
 
@@ -14,6 +15,7 @@ pub(crate) struct Pipe<T> {
     pub batching: Rc<Batching>,
     batch: RefCell<Vec<T>>,
     consumer: RefCell<Option<(Rc<str>, Consumer<T>)>>,
+    is_shut: Cell<bool>,
     pub trace: Trace,
 }
 
@@ -21,6 +23,9 @@ pub(crate) struct Pipe<T> {
 pub(crate) trait Flush {
     /// Hands on what there is, though it is not a full batch.
     fn flush(&self);
+
+    /// Makes it drop its records, or hand them on again, by its consumer's name and the outlets that lead to it.
+    fn shut_if(&self, is_to_be_shut: &dyn Fn(&str, &BTreeSet<Outlet>) -> bool) -> bool;
 }
 
 impl<T> Pipe<T> {
@@ -30,6 +35,7 @@ impl<T> Pipe<T> {
             batching: Batching::new(context.batch_records()),
             batch: RefCell::default(),
             consumer: RefCell::new(None),
+            is_shut: Cell::new(false),
             trace: Trace::default(),
         })
     }
@@ -105,7 +111,9 @@ impl<T> Pipe<T> {
     #[inline(never)]
     fn hand_on(&self, batch: &mut Vec<T>) {
         self.trace.records.set(self.trace.records.get() + batch.len() as u64);
-        if let Some((operator, consumer)) = &mut *self.consumer.borrow_mut() {
+        if let Some((operator, consumer)) = &mut *self.consumer.borrow_mut()
+            && !self.is_shut.get()
+        {
             self.context.run_as(operator, || consumer(batch));
         }
         batch.clear();
@@ -113,6 +121,12 @@ impl<T> Pipe<T> {
 }
 
 impl<T> Flush for Pipe<T> {
+    fn shut_if(&self, is_to_be_shut: &dyn Fn(&str, &BTreeSet<Outlet>) -> bool) -> bool {
+        let consumer = self.consumer.borrow();
+        self.is_shut.set(consumer.as_ref().is_some_and(|(name, _)| is_to_be_shut(name, &self.trace.outlets.borrow())));
+        self.is_shut.get()
+    }
+
     fn flush(&self) {
         let mut batch = self.batch.borrow_mut();
         if !batch.is_empty() {

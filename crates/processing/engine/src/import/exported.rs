@@ -4,11 +4,15 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use weir_catalog::log::TakeLogTime;
+use weir_catalog::plan::ReadPlan;
+use weir_runtime::version::ClusterVersion;
 
 use super::Import;
+use crate::dataflow::Imported;
 use crate::resuming::excused_ends;
 use crate::stored::{Entry, Origin};
-use crate::time::Past;
+use crate::time::{Past, ReadingClock};
 
 /// What an operator has said of an import, which Weir cannot see for itself. By default, nothing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -70,9 +74,32 @@ impl Import {
         ensure!(
             emptied.is_empty() || consent.allows_empty_tables,
             "{emptied} could begin empty, and lack every key that does not change again. Have the job call `restate` on \
-             the state that stands for those rows, once for each output of an operator that leads to such a table, or \
+             the state that stands for those rows, in the last operator with state before each such table, once for each \
+             output that leads there, or \
              write them with `write_history_to` if no state does. To go on as it is, say so with --allow-empty-tables"
         );
+        self.imported.replace(Imported { is_move: true, states: self.dataflow.outline.states.clone() });
+        self.note_times().await
+    }
+
+    /// Finds out from when the horizons of imported ids run. Each source's records are compared by its own time.
+    async fn note_times(&self) -> Result<()> {
+        let meta = &self.context.environment.meta;
+        for (name, input) in self.dataflow.inputs.iter().filter(|(_, input)| input.gives_append_times()) {
+            let identity = self.dataflow.outline.sources[&**name].identity().await?;
+            let now_ms = if input.is_timed_by_reading() {
+                ReadingClock::ask(meta).await
+            } else if identity == Some(meta.cluster().log_id()) {
+                ensure!(
+                    meta.query(ReadPlan).await.version >= ClusterVersion::SECOND,
+                    "run `weir raise-version` first, or repeats could count twice"
+                );
+                meta.execute(TakeLogTime).await
+            } else {
+                continue;
+            };
+            self.context.imported_at_ms.borrow_mut().insert(name.to_string(), now_ms);
+        }
         Ok(())
     }
 

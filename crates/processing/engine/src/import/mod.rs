@@ -25,7 +25,7 @@ pub use self::exported::Consent;
 pub(crate) use self::publishing::await_import;
 pub use self::publishing::{announce, join_parts, publish, stage};
 use crate::checkpoint::Manifest;
-use crate::dataflow::{Cold, Context, Dataflow, SavedState, Values, save};
+use crate::dataflow::{Cold, Context, Dataflow, Imported, SavedState, Values, save};
 use crate::protocol::WorkerIndex;
 use crate::{Data, Environment, Job};
 
@@ -49,6 +49,7 @@ pub struct Import {
     start: RefCell<Manifest>,
     /// Whether it gets entries that another program has saved.
     is_foreign: Cell<bool>,
+    imported: RefCell<Imported>,
 }
 
 /// A share that is durable, for as long as the [`Holds`] that came with it are kept. It may be sent to another thread.
@@ -139,6 +140,7 @@ impl Import {
             let names: Vec<_> = self.dataflow.states.keys().map(|name| format!("`{name}`")).collect();
             format!("the job has no state called `{name}`, only {}", names.join(", "))
         })?;
+        self.imported.borrow_mut().states.insert(name.to_owned());
         let state: Rc<dyn Any> = state.clone();
         state.downcast().ok().with_context(|| format!("the job's `{name}` is not {kind} of {types}"))
     }
@@ -191,8 +193,19 @@ pub async fn build_share(
     let context = Context::new(environment, WorkerIndex(share), shares);
     let shares_of_a_worker = shares.div_ceil(environment.settings.workers.max(1));
     context.budget.limit_to(environment.settings.memory_budget as usize / shares_of_a_worker);
-    let (dataflow, (opened, backlogs, holds, start, is_foreign)) = (job.instantiate(&context)?, Default::default());
-    let import = Import { context, dataflow, progress: Box::new(progress), opened, backlogs, holds, start, is_foreign };
+    let (dataflow, (opened, backlogs, holds, start, is_foreign, imported)) =
+        (job.instantiate(&context)?, Default::default());
+    let import = Import {
+        context,
+        dataflow,
+        progress: Box::new(progress),
+        opened,
+        backlogs,
+        holds,
+        start,
+        is_foreign,
+        imported,
+    };
     fill(&import).await?;
 
     import.context.budget.balance()?;
@@ -203,6 +216,7 @@ pub async fn build_share(
     let SavedState { parts, mut holds, .. } = save(&import.context, &import.dataflow.states).await?;
     holds.add(&import.holds.borrow());
     (import.progress)(1.0);
+    import.imported.borrow().note_in(&mut import.start.borrow_mut());
     let manifest = Manifest { state: parts, layout: import.dataflow.layout(environment), ..import.start.take() };
     Ok((BuiltShare(manifest), holds))
 }

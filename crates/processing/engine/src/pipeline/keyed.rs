@@ -79,9 +79,14 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         let (codec, (name, input)) = (placed.codec.take(), Keyed(Route::Laid(placed)).lead_to(name));
         let pipeline = input.pipeline.clone();
         let mut setup = Setup::new(&pipeline, name.clone(), input.stage, pipeline.context().tokens());
+        let states_before = pipeline.dataflow().states.len();
         let operator = build(&mut setup);
         let next = Stream { origin: name.clone(), ..input.successor(setup.stage.get()) };
+        let earlier = next.pipe.trace.nearest.take();
         next.pipe.leave(setup.part);
+        if pipeline.dataflow().states.len() == states_before {
+            next.pipe.trace.nearest.replace(earlier);
+        }
         let output = Output(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
         pipeline.dataflow().restated.insert(setup.part, setup.restatements.len());
         let node = KeyedNode::new(setup, operator, output, codec);

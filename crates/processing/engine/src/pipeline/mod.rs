@@ -201,11 +201,16 @@ impl Pipeline {
         dataflow.upstream.insert(state, (operator.to_owned(), upstream));
     }
 
+    /// The names of the sources and operators that lead to the operator which was laid out last.
+    pub(crate) fn upstream_of_newest(&self) -> std::collections::BTreeSet<String> {
+        let chart = &self.dataflow().outline.chart;
+        chart.upstream(chart.newest())
+    }
+
     /// Has the sources that lead to the operator which was laid out last give their append times. Says whether any is
     /// [timed by reading](Source::is_timed_by_reading).
     pub(crate) fn want_append_times(&self) -> bool {
-        let mut dataflow = self.dataflow();
-        let upstream = dataflow.outline.chart.upstream(dataflow.outline.chart.newest());
+        let (upstream, mut dataflow) = (self.upstream_of_newest(), self.dataflow());
         let inputs = dataflow.inputs.iter_mut().filter(|(name, _)| upstream.contains(&**name));
         inputs.for_each(|(_, input)| input.give_append_times(self.context()));
         dataflow.inputs.iter().any(|(name, input)| upstream.contains(&**name) && input.is_timed_by_reading())

@@ -90,6 +90,9 @@ impl<K: Key, V: Data> State<K, V> {
     /// A new cluster's tables are empty. So an operator that keeps a row for each key needs this, or the rows of keys
     /// that never change again would be missing.
     ///
+    /// What it emits reaches no operator or broadcast table whose state was imported too. After a savepoint's import,
+    /// what is emitted for a table with a key reaches no topic, and no other table.
+    ///
     /// ```
     /// # use weir_engine::*;
     /// struct Sum(State<String, i64>);

@@ -171,14 +171,14 @@ impl<T: 'static> Stream<T> {
     /// Writes each record to `destination`, where readers see it once its epoch commits. If several streams lead there, a
     /// worker's records arrive in the order in which they were emitted.
     ///
-    /// If that has a key, a savepoint starts another cluster only if an operator on the way here
+    /// If that has a key, a savepoint starts another cluster only if the last operator with state on each way here
     /// [restates](super::State::restate) its state, with a call for each of its outputs that such a table relies on.
     /// Otherwise the rows of keys that do not change again would be missing.
     pub fn write_to(self, destination: impl Destination<T>) {
         if destination.has_key() {
-            let (mut dataflow, outlets) = (self.pipeline.dataflow(), self.pipe.trace.outlets.borrow());
-            let nearest = outlets.iter().copied().rfind(|&outlet| dataflow.restated_states(outlet) > 0);
-            dataflow.keyed_tables.push((destination.name(), nearest));
+            let nearest = self.pipe.trace.nearest.borrow();
+            let outlets = nearest.iter().copied().map(Some).chain(nearest.is_empty().then_some(None));
+            self.pipeline.dataflow().keyed_tables.extend(outlets.map(|outlet| (destination.name(), outlet)));
         }
         self.write_history_to(destination);
     }

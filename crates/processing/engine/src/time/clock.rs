@@ -177,6 +177,11 @@ impl Clock {
         is_behind
     }
 
+    /// Leaves the timers that are due behind, though none has fired.
+    pub fn fall_behind(&self, stage: Stage) {
+        self.hear(Reading { behind_at: Some(stage), ..Reading::default() });
+    }
+
     pub fn note_fired(&self) {
         self.has_fired.set(true);
     }

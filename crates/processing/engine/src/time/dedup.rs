@@ -19,6 +19,8 @@ use crate::report::Counts;
 use crate::{Archive, Current, Data, Emitter, Interrupt, Keyed, Operator, Output, SideOutput, Stream};
 
 const NEVER: i64 = i64::MAX;
+/// Among an id's times, stands for all before the last. The new log may have taken a repeat long before the import.
+const EVER_SINCE: i64 = i64::MIN;
 /// An id is kept for this much longer than its horizon. A batch gets its append time before it is stored, so it can
 /// appear after others that have later ones.
 const SLACK_MS: i64 = 600_000;
@@ -85,8 +87,16 @@ impl<K: Key, V: 'static> Keyed<K, (Option<i64>, V)> {
             let is_timed_by_reading = setup.pipeline.want_append_times();
             let kind = ArchiveKind::Expiring(|mut kept| try_decode(&mut kept).expect("`Kept` begins with `last`"));
             let (ids, horizon_ms) = (Archive::new(setup, "ids", kind, None), milliseconds(horizon));
-            let now_ms = ids.cold.context.environment.host.wall_clock_ms();
-            ids.cold.on_import(move |kept: &mut Kept| kept.renew(now_ms));
+            let (context, upstream) = (ids.cold.context.clone(), setup.pipeline.upstream_of_newest());
+            let wall_clock_ms = context.environment.host.wall_clock_ms();
+            ids.cold.on_import(move |kept: &mut Kept| {
+                let times = context.imported_at_ms.borrow();
+                match upstream.iter().filter_map(|source| times.get(source)).max() {
+                    // Another cluster's times mean nothing here.
+                    Some(&now_ms) => *kept = Kept { last: now_ms, all: vec![EVER_SINCE, now_ms] },
+                    None => kept.renew(wall_clock_ms),
+                }
+            });
             let repeats = setup.pipeline.dataflow().outline.chart.counter("repeats");
             let dropped = dropped.map(|dropped| setup.emitter(dropped));
             Dedup { ids, horizon_ms, is_timed_by_reading, repeats, origin, dropped }
@@ -164,8 +174,7 @@ struct Kept {
 }
 
 impl Kept {
-    /// Begins a new horizon as well. Each cluster's log takes its own jumps and stops off its append times, so those of
-    /// another cluster may seem older than they are.
+    /// Begins a new horizon as well, for a source that has times of its own.
     fn renew(&mut self, now_ms: i64) {
         if self.all.is_empty() {
             self.all.push(self.last);
@@ -184,7 +193,10 @@ impl<K: Key, I: Key, V> Dedup<K, I, V> {
             Err(_) if planted("dedup-trusts-a-hash") => return Ok(false),
             kept => kept?.map_or_else(Vec::new, |kept| if kept.all.is_empty() { vec![kept.last] } else { kept.all }),
         };
-        let is_near = |other: i64| time.max(other) == NEVER || time.abs_diff(other) <= self.horizon_ms as u64;
+        let is_near = |other: i64| match other {
+            EVER_SINCE => all.last().is_some_and(|&last| time <= last),
+            _ => time.max(other) == NEVER || time.abs_diff(other) <= self.horizon_ms as u64,
+        };
         if all.iter().any(|&other| self.is_timed_by_reading || is_near(other)) {
             return Ok(false);
         }

@@ -31,10 +31,15 @@ impl ReadingClock {
     pub fn start(Environment { host, meta, .. }: &Environment) -> ReadingClock {
         let (meta, timer) = (meta.clone(), host.clone());
         let asking = host.spawn(async move {
-            let now_ms = meta.query(FoundedAt).await + milliseconds(meta.query(RunningTime).await);
+            let now_ms = ReadingClock::ask(&meta).await;
             (timer.now(), now_ms)
         });
         ReadingClock { host: host.clone(), asking, origin: None, caught_up_ms: BTreeMap::new(), next_look_ms: i64::MIN }
+    }
+
+    /// The time as of the catalog's latest change.
+    pub async fn ask(meta: &weir_meta::Meta) -> i64 {
+        meta.query(FoundedAt).await + milliseconds(meta.query(RunningTime).await)
     }
 
     pub fn poll_now_ms(&mut self, task: &mut Context<'_>) -> Poll<i64> {

@@ -99,12 +99,16 @@ impl Share {
         self.epoch.set(epoch.next());
         self.closing.set(None);
         self.is_crowded.set(false);
+        if self.only_restating.take().is_some() {
+            dataflow.open_pipes();
+        }
     }
 
     /// Ends the epoch in the stage's nodes, in order. What one emits as it ends may leave the next waiting for cold
     /// state, and timers fire a helping at a time, so this goes on from where it last stopped.
     fn end_nodes(&self, dataflow: &Dataflow, closing: Closing, later_work: Option<Duration>) -> Ending {
         let (epoch, nodes) = (self.epoch.get(), dataflow.nodes.iter().enumerate());
+        let only_restating = self.only_restating.borrow();
         for (place, placed) in nodes.filter(|(_, it)| it.stage == closing.stage && it.ended.get() < epoch) {
             if !placed.node.is_settled() {
                 self.advance(dataflow, place);
@@ -115,7 +119,9 @@ impl Share {
                 }
             }
             if let Some(watermark) = self.context.clock.due().filter(|&watermark| placed.node.is_due(watermark)) {
-                if !self.context.clock.leaves_timers(closing.stage, closing.is_curtailed) {
+                if only_restating.is_some() {
+                    self.context.clock.fall_behind(closing.stage);
+                } else if !self.context.clock.leaves_timers(closing.stage, closing.is_curtailed) {
                     return self.serve_node(dataflow, place, later_work, |helping| {
                         self.context.clock.note_fired();
                         placed.node.fire(watermark, helping)
@@ -123,7 +129,9 @@ impl Share {
                 }
                 faults::reached("timers-wait-for-the-next-epoch");
             }
-            self.context.run_as(&placed.name, || placed.node.begin_to_end());
+            if !only_restating.as_ref().is_some_and(|imported| imported.has_filled(&placed.name)) {
+                self.context.run_as(&placed.name, || placed.node.begin_to_end());
+            }
             if !placed.node.is_settled() {
                 return Ending::Waiting;
             }

@@ -27,7 +27,7 @@ use super::pace::Pace;
 use super::peers::{Peers, Switchboard};
 use super::snapshot::{Snapshots, restore};
 use super::{Reporter, Watchdog};
-use crate::dataflow::{Context, Dataflow, Outline};
+use crate::dataflow::{Context, Dataflow, Imported, Outline};
 use crate::exchange::{Exchange, Parcel, QueueBound};
 use crate::pipeline::contain_panics;
 use crate::protocol::{Activity, Deployment, EdgeId, Failure, Progress, Queue, Stage};
@@ -67,6 +67,8 @@ pub(super) struct Share {
     forecast: Forecast,
     /// Tells that the loop has run. While it does not, the share sets no timers.
     stirred: Notify,
+    /// The import, while the open epoch does nothing but [restate](Dataflow::shut_out_restated) it.
+    only_restating: RefCell<Option<Imported>>,
 }
 
 impl Share {
@@ -108,6 +110,7 @@ impl Share {
             waits: Waits::default(),
             forecast: Forecast::default(),
             stirred: Notify::new(),
+            only_restating: RefCell::default(),
         }))
     }
 
@@ -141,6 +144,10 @@ impl Share {
         let restoring = self.waits.on_restore(&self.context.environment, restore(&self.context, &states, &deployment));
         let (peers, ()) = futures::try_join!(connecting, self.waits.on_storage(restoring))?;
         let peers = self.peers.get_or_init(|| peers);
+        let imported = Imported::of(&deployment);
+        if self.dataflow.borrow().shut_out_restated(&imported) {
+            self.only_restating.replace(Some(imported));
+        }
         drop(deployment);
         // Only an import leaves state in epoch 0. A generation that starts from it has yet to commit that state's rows.
         for placed in self.dataflow.borrow().nodes.iter().filter(|_| self.restored == Epoch(0)) {
@@ -310,7 +317,9 @@ impl Share {
         let closing = self.closing.get();
         // While a snapshot is packed, records could only join their pages' queues, and would delay its commit.
         let must_wait = || self.context.clock.is_behind() || self.context.budget.is_packing();
-        if closing.map_or_else(must_wait, |closing| !closing.waits_for_sources(dataflow)) {
+        if self.only_restating.borrow().is_some()
+            || closing.map_or_else(must_wait, |closing| !closing.waits_for_sources(dataflow))
+        {
             return None;
         }
         let mut served = None;
@@ -353,7 +362,9 @@ impl Share {
     /// Asks for the barrier, if there is a reason not to wait for it.
     fn report_needs(&self, dataflow: &Dataflow) {
         let is_behind = self.context.clock.is_behind();
-        if !self.has_caught_up.get() && (is_behind || backlog(dataflow) == Some(0)) {
+        if !self.has_caught_up.get()
+            && (is_behind || self.only_restating.borrow().is_some() || backlog(dataflow) == Some(0))
+        {
             self.has_caught_up.set(true);
             self.reporter.report(Progress::CaughtUp);
         }
