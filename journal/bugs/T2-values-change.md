@@ -13,6 +13,7 @@ Rows are decoded from the bytes that were written. Columns are read from the pac
 The two values are compared by [a digest](T3-fields-change-places.md). A key that is sent must also hash as before, which shows a skipped field.
 
 **Cost.** One decoding and two digests for each value of a job's own type that is sent or saved, billing's readings included.
+For a key and four integers, alone in a loop on a busy computer, packing went from 8.5 ns to 22, and a row from 10 ns to 48. Padding the row, so that its last integers are read with one load, gave 53 to 60, and was dropped.
 
 **Left.** A change that is stable, such as rounding or lowering case on writing, leaves no trace in what serde shows.
 

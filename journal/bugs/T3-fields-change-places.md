@@ -15,4 +15,6 @@ Any eight bytes after a value still pass for a note of 0.1.0 (K78), but that no 
 
 **Cost.** See [T2](T2-values-change.md). The stored checksums are as they were.
 
+**Left.** In a type whose lists count in any order, one that is merely turned round passes. And `weir up` still waits two minutes before it shows a refusal: the coordinator ends as it lays the job out, so only its log has the reason.
+
 **Tests.** `a_type_that_writes_its_fields_in_another_order_is_refused` in `testing/tests/upgrades/read_back.rs`, and `eight_bytes_that_are_no_longer_read_do_not_pass_for_a_note` in `hidden.rs`.

@@ -20,5 +20,6 @@ Taking its unknown parts to match anything was considered first. But an alias al
 **Cost.** A sealed value takes nine more bytes, and is saved as a row. A program that was built with 0.2.0 cannot carry on from a state whose shape now shows more, or that has seals.
 
 **Left, and no fix is possible.** What 0.2.0 did not see, it did not record. So the one upgrade that leaves such a checkpoint rests on the vouch. The changelog says to change no type in it.
+A value that 0.2.0 saved gets its seal only when it is saved again.
 
 **Tests.** `testing/tests/upgrades/hidden.rs`, which also covers a map's values and what follows an enum with numbers of its own.

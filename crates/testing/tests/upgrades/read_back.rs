@@ -187,9 +187,31 @@ impl Key for Tenant {
 
 #[test]
 fn a_key_that_would_arrive_without_a_skipped_field_is_not_sent() {
-    let job = with(|_, counts| {
+    let job = with(|pipeline, counts| {
+        pipeline.tolerate_skipped_fields("Tenant");
         let moved = counts.into_stream().key_by_unordered(|counted| (Tenant { id: 0, region: 1 }, counted));
         moved.into_stream().key_by_unordered(|(_, counted)| counted)
     });
     check_stops(job, ["Tenant", "does not come back"]);
+}
+
+#[test]
+fn a_skipped_field_is_refused_unless_the_job_can_do_without_it() {
+    #[derive(Default, Serialize, Deserialize)]
+    struct Tab {
+        cents: i64,
+        #[serde(skip)]
+        _visits: u32,
+    }
+    run(with(|_, counts| counts), async |cluster| {
+        cluster.commit().await;
+        refuse_everywhere::<Tab>(cluster, "tolerate_skipped_fields(\"Tab\")").await;
+        let tolerant = |pipeline: &Pipeline| {
+            in_state::<Tab>()(pipeline);
+            pipeline.tolerate_skipped_fields("Tab");
+        };
+        cluster.upgrade(tolerant, &[]).await.unwrap();
+        send_round(cluster).await;
+        expect_rounds(cluster, 1).await;
+    });
 }

@@ -106,6 +106,7 @@ impl Row for Gathered {
 
 /// One worker holds all numbers until the price 0 comes.
 fn release(pipeline: &Pipeline) -> Stream<((u64, u64), ())> {
+    pipeline.tolerate_skipped_fields("Text");
     let prices = weir::log::read(pipeline, "prices", number).key_by(|number| (number, ()));
     let prices = prices.spilling_broadcast("price list", |_: &mut Text, ()| {});
     let numbers = weir::log::read(pipeline, "numbers", number).key_by(|number| ((0, number), ()));

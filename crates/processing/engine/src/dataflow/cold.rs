@@ -13,10 +13,10 @@ use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange};
 use weir_state::{
     Archive, ArchiveKind, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, Name, Unfit, check_archive, check_maps,
-    check_type, decode, may_have_spellings, scan_archive, split_name,
+    decode, may_have_spellings, scan_archive, split_name,
 };
 
-use super::contents::{check_entry, has_key, locate, owns, show};
+use super::contents::{check_entry, check_types, has_key, locate, owns, show};
 use super::{Contents, Context, Durable, Entry, Saved, Snapshot, Visit, decode_all, encode};
 use crate::Data;
 use crate::layout::StateLayout;
@@ -227,8 +227,8 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
         self.names.as_ref().map_or_else(|| StateLayout::of::<K, V>("an archive"), |names| (names.layout)())
     }
 
-    fn check_types(&self) -> Result<(), Unfit> {
-        check_type::<K>().and(check_type::<V>()).map(drop)
+    fn check_types(&self) -> Result<Vec<&'static str>, Unfit> {
+        check_types::<K, V>()
     }
 
     async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {

@@ -5,7 +5,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange, Tokenizer};
-use weir_state::{Shape, Unfit, check_noted, check_value, decode};
+use weir_state::{Shape, Unfit, check_noted, check_type, check_value, decode, skipping_structs};
 
 use super::Context;
 use crate::Data;
@@ -26,9 +26,9 @@ pub(crate) type Visit<'a> = &'a mut dyn FnMut(Entry<'_>) -> Result<()>;
 pub(crate) trait Contents {
     fn layout(&self) -> StateLayout;
 
-    /// Refuses a job's own types, if they would not come back from a checkpoint.
-    fn check_types(&self) -> Result<(), Unfit> {
-        Ok(())
+    /// Refuses a job's own types, if they would not come back from a checkpoint. Names those that skip fields.
+    fn check_types(&self) -> Result<Vec<&'static str>, Unfit> {
+        Ok(Vec::new())
     }
 
     /// Fails if this worker would misread or overlook anything that another program has saved. It may read all of it.
@@ -57,6 +57,12 @@ pub(crate) trait Contents {
 
     /// Adds `entry`, if its key belongs here.
     fn load(&self, entry: Entry<'_>) -> Result<()>;
+}
+
+/// See [`Contents::check_types`].
+pub(crate) fn check_types<K: Key, V: Data>() -> Result<Vec<&'static str>, Unfit> {
+    check_type::<K>().and(check_type::<V>())?;
+    Ok([skipping_structs::<K>(), skipping_structs::<V>()].concat())
 }
 
 pub(super) fn check_entry<K: Key, V: Data>(entry: Entry<'_>) -> Result<()> {

@@ -33,7 +33,7 @@ pub(crate) use self::chart::{Chart, Outlet, Trace};
 pub(crate) use self::cold::Cold;
 pub(crate) use self::combiner::Combiner;
 pub use self::contents::Entry;
-pub(crate) use self::contents::{Contents, Visit};
+pub(crate) use self::contents::{Contents, Visit, check_types};
 pub(crate) use self::context::Context;
 pub(crate) use self::edge::{Edge, Shuffle};
 pub(crate) use self::input::{Input, SourceInput};
@@ -68,6 +68,8 @@ pub(crate) struct Dataflow {
     pub keyed_tables: Vec<(String, Option<Outlet>)>,
     /// The declared versions of states.
     pub versions: BTreeMap<String, u32>,
+    /// The structs whose skipped fields the job can do without.
+    pub may_skip_fields: Vec<String>,
     pub leeway: Leeway,
     /// See [`Layout::upstream`].
     pub upstream: BTreeMap<String, (String, BTreeSet<String>)>,

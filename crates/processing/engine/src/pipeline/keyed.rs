@@ -4,7 +4,7 @@ use weir_catalog::Key;
 use weir_state::RecordCodec;
 
 use super::{Broadcast, Data, Emitter, Operator, Output, Setup, Stream};
-use crate::dataflow::{Edge, KeyedNode, Shuffle, Values};
+use crate::dataflow::{Edge, KeyedNode, Shuffle, Values, check_types};
 use crate::protocol::Stage;
 use crate::report::PartKind;
 
@@ -205,6 +205,7 @@ impl<K: Key, V: Data> Keyed<K, V> {
     pub(super) fn shuffled<T: 'static>(from: &Stream<T>) -> (Rc<Shuffle<K, V>>, Keyed<K, V>) {
         let stream = from.successor(from.stage.next());
         let shuffle = Rc::new(Shuffle::new(from.pipeline.context(), stream.stage, stream.pipe.clone()));
+        from.pipeline.require_tolerance(check_types::<K, V>().expect("the exchange has checked them"));
         from.pipeline.dataflow().edges.push(shuffle.clone());
         stream.chart("an exchange", PartKind::Exchange);
         (

@@ -39,7 +39,7 @@ use crate::report::PartKind;
 ///
 /// It is encoded without names. A job is refused if such a type would not come back as it was: one with serde's `tag`,
 /// `untagged`, `flatten` or `skip_serializing_if`, with `skip` on a variant that others follow, or a `serde_json::Value`.
-/// A field with `skip` comes back as its default.
+/// A field with `skip` comes back as its default, which the job must [tolerate](Pipeline::tolerate_skipped_fields).
 pub trait Data: Serialize + DeserializeOwned + 'static {}
 
 impl<T: Serialize + DeserializeOwned + 'static> Data for T {}
@@ -138,6 +138,12 @@ impl Pipeline {
         self.require(complaint, move |dataflow| dataflow.states.contains_key(&name));
     }
 
+    /// Says that no result depends on the fields with `serde(skip)` of the struct `name`, which has no path or parameters.
+    /// Those may be back at their defaults at any record, so the job is refused otherwise.
+    pub fn tolerate_skipped_fields(&self, name: &str) {
+        self.dataflow().may_skip_fields.push(name.to_owned());
+    }
+
     /// Says that the job's results are right in spite of `hazard` in the topic that `source` reads. Weir's log refuses it
     /// otherwise.
     ///
@@ -233,9 +239,21 @@ impl Pipeline {
         self.require(complaint, |dataflow| !dataflow.timed_sources.is_empty());
     }
 
+    fn require_tolerance(&self, skipping_structs: Vec<&'static str>) {
+        for name in skipping_structs {
+            let complaint = format!(
+                "`{name}` has a field with `serde(skip)`, which does not come back after a crash or on another worker. \
+                 Save the field. Or, if no result depends on it, say so with \
+                 `pipeline.tolerate_skipped_fields({name:?})`"
+            );
+            self.require(complaint, move |dataflow| dataflow.may_skip_fields.iter().any(|it| it == name));
+        }
+    }
+
     pub(crate) fn add_state(&self, name: &str, state: Rc<dyn Saved>) {
         let name = self.claim(name).to_string();
-        state.contents().check_types().unwrap_or_else(|unfit| panic!("in the state `{name}`, {unfit}"));
+        let skipping = state.contents().check_types().unwrap_or_else(|unfit| panic!("in the state `{name}`, {unfit}"));
+        self.require_tolerance(skipping);
         let mut dataflow = self.dataflow();
         dataflow.outline.states.insert(name.clone());
         dataflow.states.insert(name, state);

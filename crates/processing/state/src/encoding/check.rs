@@ -87,12 +87,18 @@ pub(crate) fn has_hidden_parts<T: Serialize + DeserializeOwned + 'static>() -> b
     known::<T>().has_hidden_parts
 }
 
+/// The names of the structs in `T` that are seen to have a field with `serde(skip)`.
+pub fn skipping_structs<T: Serialize + DeserializeOwned + 'static>() -> &'static [&'static str] {
+    known::<T>().skipping_structs
+}
+
 /// What made-up values have shown of a type.
 #[derive(Clone, Copy)]
 struct Known {
     verdict: Result<Assurance, Unfit>,
     lists: Lists,
     has_hidden_parts: bool,
+    skipping_structs: &'static [&'static str],
 }
 
 #[inline(never)]
@@ -116,7 +122,7 @@ fn try_type<T: Serialize + DeserializeOwned>() -> Known {
         _ => Ok(Assurance::Full),
     };
     tracing::debug!(name = type_name::<T>(), assurance = ?verdict.ok(), "a type was tried on made-up values");
-    Known { verdict, lists, has_hidden_parts: trial.has_hidden_parts }
+    Known { verdict, lists, has_hidden_parts: trial.has_hidden_parts, skipping_structs: trial.skipping_structs.leak() }
 }
 
 /// Like [`encode`](super::encode), and reads the value back. Gives what it has read.

@@ -19,7 +19,7 @@ use std::any::Any;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::check::{Assurance, Unfit, check_type, encode_checked};
+pub use self::check::{Assurance, Unfit, check_type, encode_checked, skipping_structs};
 pub(crate) use self::check::{encoder_for_keys, encoder_for_values, has_hidden_parts, is_plain, is_standard};
 use self::decoder::Decoder;
 pub use self::drift::check_noted;

@@ -286,3 +286,35 @@ mod elsewhere {
 fn a_number_that_cannot_be_zero_is_another_type() {
     assert_eq!(difference::<Option<u32>, Option<std::num::NonZeroU32>>(), "`value` was u32 and is now non-zero u32");
 }
+
+#[derive(Serialize, Deserialize)]
+struct Tab<Skipped: Default> {
+    cents: u64,
+    items: u32,
+    #[serde(skip)]
+    _visits: Skipped,
+}
+
+#[test]
+fn a_skipped_field_shows_in_the_size_of_its_struct() {
+    #[derive(Serialize, Deserialize)]
+    #[repr(C)]
+    struct Padded(u8, u64, u8);
+
+    #[derive(Serialize, Deserialize)]
+    #[repr(align(64))]
+    struct Aligned {
+        #[serde(alias = "old", with = "postcard::fixint::le")]
+        new: u32,
+    }
+
+    assert_eq!(crate::skipping_structs::<Vec<Bill<Option<Tab<u64>>>>>(), ["Tab"]);
+    assert!(crate::skipping_structs::<(Tab<()>, Padded, Aligned, Tree<Swapped>)>().is_empty());
+}
+
+// Expected to fail: neither serde nor the struct's size shows this field.
+#[test]
+#[should_panic(expected = "a skipped field went unseen")]
+fn so_does_one_that_fits_in_its_padding() {
+    assert_eq!(crate::skipping_structs::<Tab<bool>>(), ["Tab"], "a skipped field went unseen");
+}

@@ -1,5 +1,6 @@
 //! A deserializer that makes a value up, and notes what it is asked for.
 
+use std::alloc::Layout;
 use std::any::type_name;
 use std::collections::BTreeMap;
 use std::mem::discriminant;
@@ -39,6 +40,9 @@ pub(super) struct Node {
     wanted: Option<&'static str>,
     /// The Rust type that serde's derived code makes of the parts.
     composed: Option<&'static str>,
+    /// The memory that each of those two takes.
+    wanted_memory: Option<Layout>,
+    composed_memory: Option<Layout>,
     /// Whether it has refused its last value, and there are others to try.
     is_refusing: bool,
     /// Whether it only stands for an alias, which serde lists among the names.
@@ -56,6 +60,24 @@ impl Node {
 
     pub fn is_seen(&self) -> bool {
         !self.kind.is_empty() && !self.is_refusing && self.parts.iter().all(|(_, part)| part.is_seen())
+    }
+
+    /// The names of the derived structs that have more fields than they read.
+    pub fn skipping_structs(&self) -> Vec<&'static str> {
+        let own = self.composed.filter(|_| self.has_unread_fields() == Some(true)).map(short_name);
+        own.into_iter().chain(self.parts.iter().flat_map(|(_, part)| part.skipping_structs())).collect()
+    }
+
+    /// Serde says nothing of a skipped field. But its struct is larger than Rust or C would make one of the others.
+    fn has_unread_fields(&self) -> Option<bool> {
+        let whole = self.composed_memory.filter(|_| self.kind.starts_with("struct"))?;
+        let (mut as_rust, mut as_c) = (0, 0usize);
+        for (_, part) in self.parts.iter().filter(|(_, part)| part.wanted_memory.is_some() || !part.is_spare) {
+            let field = part.wanted_memory?;
+            as_rust += field.size();
+            as_c = as_c.next_multiple_of(field.align().min(whole.align())) + field.size();
+        }
+        Some([as_rust, as_c].iter().all(|size| size.next_multiple_of(whole.align()) != whole.size()))
     }
 
     pub fn has_enum(&self) -> bool {
@@ -96,9 +118,13 @@ fn custom_name(mut name: &'static str) -> Option<&'static str> {
     }
 }
 
+fn short_name(name: &str) -> &str {
+    name.split('<').next().and_then(|path| path.rsplit("::").next()).unwrap_or(name)
+}
+
 /// They are all saved alike, but a set would lose a list's repeats, and a heap its order.
 fn kind_of_list(name: &str) -> &'static str {
-    match name.split('<').next().and_then(|path| path.rsplit("::").next()).unwrap_or(name) {
+    match short_name(name) {
         "BTreeSet" | "HashSet" => "set",
         "BinaryHeap" => "heap",
         _ => "list",
@@ -223,6 +249,7 @@ impl<'a> Tracer<'a> {
 
     pub fn make<'de, S: DeserializeSeed<'de>>(self, seed: S) -> Made<S::Value> {
         self.node.wanted = custom_name(type_name::<S::Value>());
+        self.node.wanted_memory = Some(Layout::new::<S::Value>());
         self.attempt(|tracer| seed.deserialize(tracer))
     }
 
@@ -291,6 +318,7 @@ impl<'a> Tracer<'a> {
         // If another `impl` is named first, that only surrounds the type.
         let is_derived = implemented.is_some_and(|it| it.contains("Deserialize") && !it.contains("<impl "));
         self.node.composed = is_derived.then(type_name::<V::Value>);
+        self.node.composed_memory = is_derived.then(Layout::new::<V::Value>);
     }
 
     fn part(&mut self, place: usize) -> Made<Tracer<'_>> {

@@ -69,7 +69,6 @@ pub(super) fn keeps_order<T: Serialize + DeserializeOwned>(hints: Option<Hints>)
 }
 
 /// What came of trying a type on made-up values.
-#[derive(Clone, Copy)]
 pub(crate) struct Trial {
     /// The type, or the test of a value, said [`EncodingError::Unsupported`].
     pub is_unsupported: bool,
@@ -78,6 +77,7 @@ pub(crate) struct Trial {
     /// Some part was never reached, so the shape says nothing of it.
     pub has_hidden_parts: bool,
     pub has_enum: bool,
+    pub skipping_structs: Vec<&'static str>,
 }
 
 /// Gives `test` values that have every part of `T` between them, as far as `T` lets them be made.
@@ -97,6 +97,7 @@ pub(crate) fn try_out<T: DeserializeOwned>(test: impl Fn(T) -> Made<()>) -> Tria
         has_gaps: has_gaps || !root.is_seen() || root.has_unnamed_fields(),
         has_hidden_parts: root.has_hidden_parts(),
         has_enum: root.has_enum(),
+        skipping_structs: root.skipping_structs(),
     }
 }
 

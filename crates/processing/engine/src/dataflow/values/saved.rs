@@ -8,14 +8,14 @@ use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange};
 use weir_state::{
-    Pages, Residency, Table, TableManifest, Unfit, check_table, check_type, decode, encode_checked, needs_seals,
-    scan_table, seal_entry,
+    Pages, Residency, Table, TableManifest, Unfit, check_table, decode, encode_checked, needs_seals, scan_table,
+    seal_entry,
 };
 
 use super::released::Released;
 use super::{Kind, Values};
 use crate::Data;
-use crate::dataflow::contents::{check_entry, has_key, locate, show};
+use crate::dataflow::contents::{check_entry, check_types, has_key, locate, show};
 use crate::dataflow::{Contents, Durable, Entry, Saved, Snapshot, Visit, decode_all, encode};
 use crate::layout::StateLayout;
 
@@ -103,8 +103,8 @@ impl<K: Key, V: Data> Contents for Values<K, V> {
         })
     }
 
-    fn check_types(&self) -> Result<(), Unfit> {
-        check_type::<K>().and(check_type::<V>()).map(drop)
+    fn check_types(&self) -> Result<Vec<&'static str>, Unfit> {
+        check_types::<K, V>()
     }
 
     async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
