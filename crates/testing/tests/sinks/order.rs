@@ -48,8 +48,10 @@ fn debts(keyed: Keyed<i64, i64>) -> Stream<Debt> {
     keyed.into_stream().map(|(account, owed)| Debt(account, owed))
 }
 
+type Fork = fn(&Pipeline, Keyed<i64, i64>) -> [Stream<Debt>; 2];
+
 /// Ways to part debts from settlements.
-const FORKS: [fn(&Pipeline, Keyed<i64, i64>) -> [Stream<Debt>; 2]; 3] = [
+const FORKS: [Fork; 3] = [
     |pipeline, keyed| {
         let settled = pipeline.side_output();
         [debts(keyed.process("settle", |setup| Settle(setup.emitter(&settled)))), settled.into_stream()]
