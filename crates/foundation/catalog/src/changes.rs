@@ -237,7 +237,7 @@ impl Catalog {
                 self.begin_timeline(previous, runs);
                 self.begin_incarnation(succession, folders, context);
             }
-            Change::NoteFolders(folders) => self.incarnations.note_folders(folders),
+            Change::NoteFolders(folders) => self.incarnations.note_folders(folders, self.plan.version),
             Change::Halt(rewound) => {
                 self.history.halted = Some(rewound);
                 return Outcome::Halted(rewound);

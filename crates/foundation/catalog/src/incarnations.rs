@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
 
 pub use self::reservations::Reservation;
 use crate::extents::Ownership;
@@ -181,16 +182,27 @@ impl Incarnations {
         self.folders = Folders::default();
     }
 
-    /// Whether `heard` names a folder that is not on record.
+    /// Whether `heard` names a folder that is not on record, or may show that the originals are back.
     pub fn is_news(&self, heard: &Folders) -> bool {
-        heard.0.iter().enumerate().any(|(slot, folder)| folder.is_some() && self.folders.0.get(slot) != Some(folder))
+        let is_new =
+            |(slot, folder): (usize, &Option<u64>)| folder.is_some() && self.folders.0.get(slot) != Some(folder);
+        self.is_copy || heard.0.iter().enumerate().any(is_new)
     }
 
-    /// One voter at a time may get another folder. If none has the one on record, all of them were copied.
-    pub(crate) fn note_folders(&mut self, Folders(mut heard): Folders) {
+    /// A minority of the voters may get other folders. If more do, those that have kept theirs may have been switched
+    /// off while the originals went on. The record then stays, so that the originals are known if they return.
+    pub(crate) fn note_folders(&mut self, Folders(mut heard): Folders, version: ClusterVersion) {
         let known = &self.folders.0;
-        let is_original = heard.iter().zip(known).any(|(heard, known)| heard.is_some() && heard == known);
-        self.is_copy |= !is_original && known.iter().any(Option::is_some);
+        let compared = Vec::from_iter(heard.iter().zip(known).filter_map(|(heard, known)| heard.zip(*known)));
+        let kept = compared.iter().filter(|(heard, known)| heard == known).count();
+        let changed = compared.len() - kept;
+        self.is_copy |= kept == 0 && known.iter().any(Option::is_some);
+        if version >= ClusterVersion::SECOND {
+            self.is_copy = 2 * kept <= heard.len() && (self.is_copy || changed >= kept.max(2));
+            if self.is_copy {
+                return;
+            }
+        }
         heard.iter_mut().zip(known).for_each(|(heard, known)| *heard = heard.or(*known));
         self.folders = Folders(heard);
     }
@@ -299,10 +311,30 @@ mod tests {
         let mut incarnations = Incarnations::default();
         let mut note = |folders: [u64; 3]| {
             let folders = Folders(folders.map(|folder| (folder > 0).then_some(folder)).into());
-            incarnations.note_folders(folders);
+            incarnations.note_folders(folders, ClusterVersion::FIRST);
             incarnations.is_copy
         };
         let seen = [[1, 2, 0], [1, 0, 3], [4, 2, 0], [0, 5, 3], [6, 7, 0], [6, 7, 8]].map(&mut note);
         assert_eq!(seen, [false, false, false, false, true, true]);
+    }
+
+    #[test]
+    fn copies_beside_voters_that_were_off_are_closed_until_the_originals_are_back() {
+        let mut incarnations = Incarnations::default();
+        let steps = [
+            ([1, 2, 3, 4, 5], false),
+            ([6, 7, 8, 9, 5], true),
+            ([1, 2, 0, 9, 0], true),
+            ([1, 2, 3, 4, 0], false),
+            ([6, 7, 0, 4, 5], true),
+            ([6, 7, 8, 4, 5], true),
+            ([6, 7, 3, 4, 5], false),
+            ([6, 7, 8, 9, 5], false),
+        ];
+        for (folders, is_copy) in steps {
+            let heard = Folders(folders.map(|folder| (folder > 0).then_some(folder)).into());
+            incarnations.note_folders(heard, ClusterVersion::SECOND);
+            assert_eq!(incarnations.is_copy, is_copy, "{folders:?}");
+        }
     }
 }

@@ -43,7 +43,7 @@ impl Process {
     }
 
     /// Whether all its threads have stopped. Each first ends the call to the kernel that it is in, such as a rename.
-    pub(crate) fn is_still(&self) -> bool {
+    pub fn is_still(&self) -> bool {
         let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
         threads.filter_map(|thread| Stat::read(thread.file_name().to_str()?.parse().ok()?)).all(|stat| stat.paused)
     }

@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::Command;
 
+use weir_cluster::{LocalCluster, Process};
+
 use super::backups::{IS_DENSE, PILOT};
 use super::incarnations::{Site, until};
 use crate::command::{WEIR, fail};
@@ -111,4 +113,60 @@ fn a_restore_that_is_killed_after_its_claim_leaves_the_final_backup_to_its_next_
     assert!(site.restore_jumps("backup"));
     site.weir("restore --dir new --from backup");
     assert_eq!((site.ask("new", IS_DENSE).unwrap(), &site.status("new")["kafka"]), ("t".into(), &brokers));
+}
+
+#[test]
+fn copies_are_closed_beside_a_machine_that_has_kept_its_folder_until_the_originals_are_back() {
+    let site = Site::new();
+    site.weir("up --dir live --machines 3 --partitions 1 --interval 300ms");
+    site.weir("down --dir live");
+    for name in ["m1", "m2"] {
+        fs::rename(site.path("live").join(name), site.path(name)).unwrap();
+        site.copy(name, &format!("live/{name}"));
+    }
+    fail(&site.0, "up --dir live", "runs from a copy of its folders");
+    site.weir("down --dir live");
+    for name in ["m1", "m2"] {
+        fs::remove_dir_all(site.path("live").join(name)).unwrap();
+        fs::rename(site.path(name), site.path("live").join(name)).unwrap();
+    }
+    site.weir("up --dir live");
+    site.send("live", "next", 1);
+}
+
+#[test]
+fn a_journal_that_was_copied_from_a_running_voter_is_noticed_when_it_is_put_back() {
+    for is_killed in [false, true] {
+        let site = Site::new();
+        site.weir(&format!("up --dir live {PILOT}"));
+        let cluster = LocalCluster::open(WEIR, &site.path("live")).unwrap();
+        cluster.pause("m1").unwrap();
+        until("the machine to stand still", || cluster.processes().iter().all(Process::is_still));
+        site.copy("live", "old");
+        cluster.resume("m1").unwrap();
+        site.send("live", "lost", 5);
+        if is_killed {
+            let note = |dir| fs::read(site.path(dir).join("m1/meta/birth")).unwrap();
+            until("the voter to renew its note", || note("live") != note("old"));
+            cluster.kill("m1").unwrap();
+        }
+        site.weir("down --dir live");
+        // As rsync does, it leaves the files alone that have not changed.
+        let put_back = r#"find . -type f ! -exec cmp -s {} ../old/{} \; -delete
+            cd ../old && find . -type f ! -exec test -e ../live/{} \; -exec cp -a --parents {} ../live \;"#;
+        assert!(Command::new("sh").args(["-c", put_back]).current_dir(site.path("live")).status().unwrap().success());
+        fail(&site.0, "up --dir live", "runs from a copy of its folders");
+    }
+}
+
+#[test]
+fn the_word_that_nothing_is_lost_is_not_copied_with_a_folder() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {PILOT}"));
+    site.weir("down --dir live");
+    site.weir("reincarnate --dir live --nothing-lost");
+    site.copy("live", "copy");
+    fail(&site.0, "up --dir copy", "runs from a copy of its folders");
+    site.weir("down --dir copy");
+    site.weir("up --dir live");
 }

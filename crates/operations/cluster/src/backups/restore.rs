@@ -12,7 +12,7 @@ use weir_runtime::{Durability, real};
 
 use super::systems::{Shared, Systems};
 use crate::config::remember_founding;
-use crate::machine::{Succession, copy_of, digest_of};
+use crate::machine::{Succession, copy_of, digest_of, id_of_folder};
 use crate::{Config, Machine, Role, Settings, computer};
 
 /// Why a backup that was final is not taken so.
@@ -172,6 +172,7 @@ impl<'a> Filling<'a> {
             None => 0,
         };
         for (voter, dir) in &self.voters {
+            id_of_folder(&dir.join(Role::Meta.name()))?;
             self.restore.fill_voter(real::folder(&dir.join(Role::Meta.name())), voter, succession, reserved).await?;
             remember_founding(dir, &self.founding)?;
         }

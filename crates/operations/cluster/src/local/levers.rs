@@ -33,7 +33,10 @@ impl LocalCluster {
                 processes.extend(table.machine_in(&unknown, &self.dir.join(&unknown.name)));
             }
         }
-        self.kill_families(processes)
+        let voters = Vec::from_iter(processes.iter().filter(|it| it.role == Role::Meta).map(|it| it.machine.clone()));
+        self.kill_families(processes)?;
+        voters.iter().for_each(|voter| crate::machine::outdate_copies(&self.dir.join(voter).join(Role::Meta.name())));
+        Ok(())
     }
 
     /// Kills all of a machine's processes, and waits until they are gone. It stays down until it is started.

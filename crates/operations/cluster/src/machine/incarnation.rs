@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use weir_catalog::backups::Closing;
@@ -19,6 +20,8 @@ use crate::computer::{self, birth_of};
 use crate::config::{forget_plan, remembered_plan};
 
 const BIRTH_NOTE: &str = "birth";
+/// A copy from this long before a voter was killed can still be put back unnoticed.
+const NOTE_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Marks the folder of a stopped machine, or those of all machines in `dir`, so that the cluster's next start begins an
 /// incarnation. Returns them. It can be interrupted, and run again.
@@ -45,6 +48,10 @@ pub fn reincarnate(dir: &Path, succession: Succession, without_backup: bool) -> 
     // No store gives anything up before every voter here has been told.
     for folder in &folders {
         let home = folder.join(Role::Meta.name());
+        // The word is for this very folder, and not for its copies.
+        if succession == Succession::NothingLost && home.is_dir() {
+            id_of_folder(&home)?;
+        }
         // The journal that the operator has taken out may have been the only one with those moves.
         if mark(&home, succession, reserved)? && !holds_data(&home)? && remembered_plan(folder).membership.has_moves() {
             forget_plan(folder)?;
@@ -131,17 +138,25 @@ fn paths_in(dir: &Path) -> Result<Vec<PathBuf>> {
 
 /// A number that a voter's `folder` keeps when it is renamed or mounted elsewhere, and that no copy of its files has.
 ///
-/// Old files may also be copied into the very same folder. So each start makes a new note, which has the time of its own
+/// Old files may also be copied into the very same folder. So each call makes a new note, which has the time of its own
 /// birth. One that was put back has another's, and the number then changes.
 pub fn id_of_folder(folder: &Path) -> Result<u64> {
     let renew = || {
+        let turn = File::open(folder)?;
+        turn.lock()?;
         let (note, draft) = (folder.join(BIRTH_NOTE), folder.join(BIRTH_NOTE).with_extension("new"));
+        let text = if note.try_exists()? { fs::read(&note)? } else { Vec::new() };
         _ = fs::remove_file(&draft);
-        let (mut file, birth) = (File::create(&draft)?, birth_of(&draft)?);
-        let salt = match fs::read_to_string(&note).unwrap_or_default().trim().split_once(' ') {
+        let (mut file, birth) = (create_in(folder, &draft)?, birth_of(&draft)?);
+        let salt = match String::from_utf8_lossy(&text).trim().split_once(' ') {
             None => 0,
             Some((noted, salt)) if noted.parse() == Ok(birth_of(&note)?) => salt.parse().unwrap_or(birth),
-            Some(_) => birth,
+            Some(_) => {
+                // That nothing is lost was said of another folder, which may have run since.
+                _ = fs::remove_file(folder.join(weir_meta::file_of(Succession::NothingLost)));
+                turn.sync_all()?;
+                birth
+            }
         };
         writeln!(file, "{birth} {salt}")?;
         file.sync_all()?;
@@ -150,6 +165,21 @@ pub fn id_of_folder(folder: &Path) -> Result<u64> {
         anyhow::Ok(birth_of(folder)? ^ salt)
     };
     renew().context("cannot use the voter's folder")
+}
+
+/// Has every copy that was made of a voter's `folder` so far change its [id](id_of_folder), if it is put back.
+pub(crate) fn outdate_copies(folder: &Path) {
+    if folder.join(BIRTH_NOTE).exists() {
+        _ = id_of_folder(folder);
+    }
+}
+
+/// Does that for as long as the voter runs, since its folder may be copied meanwhile.
+pub fn keep_outdating_copies(folder: &Path) -> ! {
+    loop {
+        std::thread::sleep(NOTE_LIFETIME);
+        outdate_copies(folder);
+    }
 }
 
 #[cfg(test)]
