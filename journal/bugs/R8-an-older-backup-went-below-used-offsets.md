@@ -26,3 +26,4 @@ The number goes into the file with the operator's word, and the leader takes the
 **Tests.** `an_older_backup_or_copy_goes_on_above_the_restores_of_later_ones`, in `cli/tests/operate/numbers.rs`. Three seeded properties in `reservations.rs` grow trees of 30 incarnations, with right and wrong clocks.
 
 **Left.** If A is restored on computers none of which saw B's restore, within 11.6 days for each incarnation between them, it is still lower. So it is after restores that 0.2.0 made.
+`with_no_record_an_older_backup_goes_on_above_the_restore_of_a_later_one` is expected to fail.

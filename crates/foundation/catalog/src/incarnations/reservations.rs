@@ -103,6 +103,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "is below a restore that it has no record of"]
+    fn with_no_record_an_older_backup_goes_on_above_the_restore_of_a_later_one() {
+        let (older, mut later) = <(Catalog, Catalog)>::default();
+        let (succession, runs, folders) = (Succession::AfterLoss, VoterRuns(vec![1]), Folders::default());
+        later.apply(1, TODAY_MS, Change::Reincarnate(Reincarnation { succession, runs, folders }));
+        let [first, second] =
+            [(later, 1), (older, 2)].map(|(it, day)| it.reserve(&[], TODAY_MS + day * DAY_MS as i64, 0));
+        assert!(second > first, "{second:?} is below a restore that it has no record of");
+    }
+
+    #[test]
     fn with_no_record_and_no_clock_each_is_still_above_its_ancestors() {
         (0..300).for_each(|seed| grow_tree(seed, false, false));
     }
