@@ -16,6 +16,8 @@
 
 **Wrong guess.** "Has run" was first "is founded". But a new cluster is founded while its stores still vouch, before any folder is noted, so every new cluster was closed. It now means a generation, a topic or an object.
 
+Its test once found `weir up` calling the cluster closed just before `--nothing-lost` took effect. That command now looks for two more seconds.
+
 **Cost.** The upgrade from 0.1.0 has one more step. That from 0.2.0 has none.
 
 **Test.** `a_copy_of_a_cluster_of_any_release_is_closed_and_leaves_its_bucket_alone`, in `cli/tests/released.rs`. The stored clusters of 0.1.0 are unpacked copies, so their tests now give the operator's word, as those of 0.2.0 did.

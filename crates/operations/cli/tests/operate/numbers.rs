@@ -116,7 +116,7 @@ fn a_restore_that_is_killed_after_its_claim_leaves_the_final_backup_to_its_next_
 }
 
 #[test]
-fn copies_are_closed_beside_a_machine_that_has_kept_its_folder_until_the_originals_are_back() {
+fn copies_are_closed_beside_a_machine_that_has_kept_its_folder() {
     let site = Site::new();
     site.weir("up --dir live --machines 3 --partitions 1 --interval 300ms");
     site.weir("down --dir live");
@@ -126,10 +126,7 @@ fn copies_are_closed_beside_a_machine_that_has_kept_its_folder_until_the_origina
     }
     fail(&site.0, "up --dir live", "runs from a copy of its folders");
     site.weir("down --dir live");
-    for name in ["m1", "m2"] {
-        fs::remove_dir_all(site.path("live").join(name)).unwrap();
-        fs::rename(site.path(name), site.path("live").join(name)).unwrap();
-    }
+    site.weir("reincarnate --dir live");
     site.weir("up --dir live");
     site.send("live", "next", 1);
 }

@@ -17,6 +17,7 @@ use crate::{Machine, Role, Status, machine};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const MARKING_PATIENCE: Duration = Duration::from_secs(5);
+const OPENING_PATIENCE: Duration = Duration::from_secs(2);
 const BILLING_TOPICS: [&str; 3] = ["readings", "contracts", "prices"];
 
 impl LocalCluster {
@@ -126,7 +127,9 @@ impl LocalCluster {
             if let Err(error) = check(&status) {
                 return Some(Err(error));
             }
-            if let Some(closure) = &status.closed {
+            // A new leader may answer just before the change that opens the cluster is committed.
+            let opens = || crate::wait_for(OPENING_PATIENCE, || self.status().closed.is_none().then_some(())).is_some();
+            if let Some(closure) = status.closed.as_ref().filter(|_| !opens()) {
                 return Some(Err(anyhow!("the machines are up, but {closure}")));
             }
             if let Some(refusal) = lasting_refusal(&status) {
