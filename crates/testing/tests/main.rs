@@ -1,6 +1,7 @@
 //! The tests of this crate, as one program, because each program takes long to compile and link.
 
 mod alignment;
+mod backlog;
 mod busy;
 mod counted;
 mod dedup;

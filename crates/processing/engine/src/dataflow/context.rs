@@ -12,6 +12,7 @@ use weir_state::{Budget, Storage};
 use weir_store::AppenderOptions;
 
 use super::coroutine::Running;
+use super::keyed::Occupation;
 use crate::Environment;
 use crate::protocol::{Failure, WorkerIndex};
 use crate::report::abridged;
@@ -41,6 +42,7 @@ pub(crate) struct Context {
     /// Wakes the worker when something outside its loop has made work for it.
     pub waker: AtomicWaker,
     pub(super) coroutine: Running,
+    pub(super) occupation: Occupation,
     /// The operator whose code is running. A panic leaves it set, and so names the culprit.
     running: RefCell<Option<Rc<str>>>,
     watchdog: OnceCell<Arc<Watchdog>>,
@@ -59,6 +61,7 @@ impl Context {
             budget: Budget::new(&storage, memory, move || Box::new(depot.appender(EXTENTS))),
             storage,
             coroutine: Running::default(),
+            occupation: Occupation::default(),
             environment: environment.clone(),
             tokenizer,
             here,

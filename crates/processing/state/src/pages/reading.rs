@@ -14,6 +14,8 @@ use super::{Addresses, Page, PageHold, PageId, Pages, PagingCost, Presence, Stat
 
 /// While all pages fit, so many reads are under way that unpacking seldom waits. More would queue, and be hedged.
 const ROUND_TRIPS_OF_A_RESTORE: usize = 4;
+/// No barrier passes an operator during an uninterrupted sweep, so its reads may take all of the slack.
+const ROUND_TRIPS_OF_A_SWEEP: usize = 3;
 
 /// The sizes of pages that have been asked for, and are not in memory yet.
 #[derive(Clone, Copy, Default)]
@@ -49,9 +51,15 @@ impl Page {
 pub struct Sweep {
     pages: Rc<Pages>,
     rest: VecDeque<Addresses>,
+    round_trips: usize,
 }
 
 impl Sweep {
+    /// Reads further ahead. The operator must serve no queues meanwhile, which would unpack those pages too early.
+    pub fn uninterrupted(self) -> Sweep {
+        Sweep { round_trips: ROUND_TRIPS_OF_A_SWEEP, ..self }
+    }
+
     /// Whether no page is left.
     pub fn is_done(&self) -> bool {
         self.rest.is_empty()
@@ -62,7 +70,7 @@ impl Sweep {
         let (pages, Some(&range)) = (&self.pages, self.rest.front()) else { return Poll::Ready(None) };
         let page = pages.spot(range.first).page;
         if !pages.is_in_memory(page) {
-            pages.read_ahead(|| self.rest.iter().map(|range| pages.spot(range.first).page));
+            pages.read_ahead(self.round_trips, || self.rest.iter().map(|range| pages.spot(range.first).page));
         }
         if !pages.bring(page) {
             return Poll::Pending;
@@ -81,7 +89,8 @@ impl Pages {
         let mut wanted = Vec::from_iter(self.directory.borrow().in_order().filter(|&page| is_wanted(page)));
         wanted.retain(|&page| self.is_in_memory(page) || !planted("sweep-skips-stored-pages"));
         wanted.sort_by_key(|&page| !self.is_in_memory(page));
-        Sweep { pages: self.clone(), rest: wanted.into_iter().map(|page| self.range(page)).collect() }
+        let rest = wanted.into_iter().map(|page| self.range(page)).collect();
+        Sweep { pages: self.clone(), rest, round_trips: 1 }
     }
 
     /// A page whose waiting records can go on now. Unless it `may_load` one, only those in memory count.
@@ -101,12 +110,12 @@ impl Pages {
 
     /// Starts to read the pages that records wait for, some at a time.
     pub fn read_awaited(self: &Rc<Self>) {
-        self.read_ahead(|| self.awaited());
+        self.read_ahead(1, || self.awaited());
     }
 
     /// Starts to read the pages with the longest queues for their size, until `bytes` of records wait for those.
     pub fn read_fullest(self: &Rc<Self>, mut bytes: usize) {
-        self.read_ahead(|| {
+        self.read_ahead(1, || {
             let (mut awaited, pages) = (self.awaited(), self.pages.borrow());
             awaited.sort_by(|left, right| pages[right.index()].fullness().total_cmp(&pages[left.index()].fullness()));
             let least = awaited.first().map_or(0.0, |page| pages[page.index()].fullness() / 2.0);
@@ -138,7 +147,7 @@ impl Pages {
             }
         }
         async move {
-            pages.read_ahead(|| holds.iter().map(|hold| hold.1));
+            pages.read_ahead(1, || holds.iter().map(|hold| hold.1));
             while !pages.is_borrowed() && !holds.iter().all(|hold| pages.bring(hold.1)) {
                 pages.budget.arrivals.notified().await;
             }
@@ -201,8 +210,8 @@ impl Pages {
     }
 
     /// Asks for the first few pages of `wanted`, unless enough have been asked for. At least two round trips can overlap.
-    fn read_ahead<I: IntoIterator<Item = PageId>>(self: &Rc<Self>, wanted: impl FnOnce() -> I) {
-        let round_trips = if self.budget.has_room_for_all() { ROUND_TRIPS_OF_A_RESTORE } else { 1 };
+    fn read_ahead<I: IntoIterator<Item = PageId>>(self: &Rc<Self>, round_trips: usize, wanted: impl FnOnce() -> I) {
+        let round_trips = if self.budget.has_room_for_all() { ROUND_TRIPS_OF_A_RESTORE } else { round_trips };
         let is_short = || self.incoming.get().packed_bytes < round_trips * self.round_trip_bytes();
         if is_short() && !self.is_borrowed() {
             let mut wanted = wanted().into_iter().peekable();

@@ -5,6 +5,7 @@
 
 mod parked;
 mod runner;
+mod speed;
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -15,6 +16,7 @@ use weir_state::{PageHold, Pages, RecordCodec, Spot};
 
 pub(crate) use self::parked::{Fetch, PageFetch, check_read_bytes};
 use self::runner::Runner;
+pub(crate) use self::speed::Occupation;
 use super::coroutine::{Coroutine, Step};
 use super::{Context, Node};
 use crate::pipeline::{Operator, Output, Setup};
@@ -107,7 +109,7 @@ impl<O: Operator> Node for KeyedNode<O> {
             _ => Step::Stuck,
         };
         if !self.is_busy() {
-            self.runner.borrow_mut().ask_for_state(is_closing);
+            self.runner.borrow_mut().ask_for_state(is_closing, has_room);
         }
         Ok(step != Step::Stuck)
     }

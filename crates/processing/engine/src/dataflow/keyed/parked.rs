@@ -116,12 +116,20 @@ impl<K: Key, V> Parked<K, V> {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.records
+    }
+
     pub fn is_empty(&self) -> bool {
         self.records == 0
     }
 
     pub fn is_idle(&self) -> bool {
-        self.is_empty() && self.requests.is_empty() && self.arrival.is_none()
+        self.is_empty() && !self.is_fetching()
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        !self.requests.is_empty() || self.arrival.is_some()
     }
 
     pub fn is_full(&self) -> bool {

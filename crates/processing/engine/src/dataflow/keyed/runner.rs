@@ -5,10 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
+use weir_runtime::Moment;
 use weir_runtime::faults::planted;
 use weir_state::{PageId, Pages, Queues, RecordCodec, Spot, Turn};
 
 use super::parked::Parked;
+use super::speed::{Speed, Throughput};
 use super::{Alarm, Batch, Prefetch, Restate};
 use crate::dataflow::Context;
 use crate::pipeline::{Current, Interrupt, Operator, Output, Setup};
@@ -20,6 +22,8 @@ const TIME_SLICE: Duration = Duration::from_millis(2);
 /// During a restore, records may wait that take this long, and this many for each that has been timed.
 const LOOK_AHEAD: Duration = Duration::from_millis(50);
 const LOOK_AHEAD_PER_RECORD: usize = 64;
+/// Records may wait that take this long with all of their waits, or an interval if that is longer.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(4);
 /// Prefetches overlap the work best in small bursts, but each burst costs a call. A table takes no more than 16.
 const RECORDS_PER_PREFETCH: usize = 16;
 
@@ -34,24 +38,13 @@ pub(super) struct Runner<O: Operator> {
     prefetches: Vec<Prefetch>,
     queues: Rc<RefCell<Queues<O::Key, O::Input>>>,
     parked: Parked<O::Key, O::Input>,
+    /// Of the operator's code, while it does not wait.
     speed: Speed,
+    throughput: Throughput,
     alarms: Vec<Box<dyn Alarm<O>>>,
     before_end: Vec<Box<dyn FnMut()>>,
     after_end: Vec<Box<dyn Fn()>>,
     restatements: Vec<Restate<O>>,
-}
-
-/// How long recent records took.
-#[derive(Default)]
-struct Speed {
-    records: usize,
-    took: Duration,
-}
-
-impl Speed {
-    fn records_in(&self, time: Duration) -> usize {
-        (time.div_duration_f64(self.took) * self.records.max(1) as f64).max(1.0) as usize
-    }
 }
 
 /// Where a pass through a batch stops, if it gets there.
@@ -79,6 +72,7 @@ impl<O: Operator> Runner<O> {
             queues: Queues::new(&setup.pages, codec),
             parked: Parked::new(&context, setup.fetches, setup.page_fetches),
             speed: Speed::default(),
+            throughput: Throughput::default(),
             alarms: setup.alarms,
             before_end: setup.before_end,
             after_end: setup.after_end,
@@ -121,19 +115,23 @@ impl<O: Operator> Runner<O> {
         if planted("whole-fetch-goes-on-at-once") {
             (limits.effects, limits.memory) = (u64::MAX, usize::MAX);
         }
-        while let Some((key, mut waiting)) = self.parked.take_arrived() {
+        self.note_work(true);
+        while context.effects() < limits.effects
+            && let Some((key, mut waiting)) = self.parked.take_arrived()
+        {
             self.pages.set_current(Some(waiting.page()));
             while let Some(input) = waiting.first()
                 && self.try_process(Current::new(&key), input)?
             {
                 waiting.pop_first();
+                self.throughput.speed.records += 1;
             }
             self.parked.put_back(key, waiting)?;
-            if context.effects() >= limits.effects {
-                return Ok(0);
-            }
         }
-        let until = context.environment.host.now() + TIME_SLICE;
+        let until = self.note_work(false) + TIME_SLICE;
+        if context.effects() >= limits.effects {
+            return Ok(0);
+        }
         while let Some(page) = self.pages.next_servable(self.may_load()) {
             self.serve(page, limits)?;
             let is_over = context.effects() >= limits.effects || context.budget.used() > limits.memory;
@@ -145,14 +143,16 @@ impl<O: Operator> Runner<O> {
     }
 
     /// Starts to read what records wait for, if there is reason to.
-    pub fn ask_for_state(&mut self, is_closing: bool) {
+    pub fn ask_for_state(&mut self, is_closing: bool, has_room: bool) {
         if !self.parked.is_empty() {
             // They hold their pages.
-            self.parked.request(is_closing, self.context.budget.is_exceeded() || self.pages.has_large_page());
+            let is_pressed = self.context.budget.is_exceeded() || self.pages.has_large_page();
+            self.parked.request(is_closing, is_pressed || self.has_long_backlog());
         }
         if self.has_long_queues() {
             self.pages.read_fullest(self.pages.usage().waiting_bytes.div_ceil(4).max(self.context.budget.slack() / 4));
         }
+        self.note_work(!has_room && self.pages.has_servable(true));
     }
 
     /// Records that can go on, or soon will, come before any more.
@@ -179,7 +179,8 @@ impl<O: Operator> Runner<O> {
 
     pub fn end_epoch(&mut self) -> Result<usize> {
         self.pages.set_current(None);
-        self.speed = Speed { records: self.speed.records.div_ceil(2), took: self.speed.took / 2 };
+        self.speed.age();
+        self.throughput.speed.age();
         self.before_end.iter_mut().for_each(|prepare| prepare());
         self.operator.end_epoch(&mut self.output)?;
         self.after_end.iter().for_each(|finish| finish());
@@ -208,6 +209,20 @@ impl<O: Operator> Runner<O> {
         (records > most || self.pages.usage().waiting_bytes > budget.slack() / 2) && budget.has_room_for_all()
     }
 
+    /// Notes whether records are being worked on from now, apart from those that are being fetched for. Gives the time.
+    fn note_work(&mut self, is_working: bool) -> Moment {
+        let now = self.context.environment.host.now();
+        self.throughput.set_occupied(&self.context.occupation, now, is_working || self.parked.is_fetching());
+        now
+    }
+
+    /// Whether more records wait than are known to get through before a barrier has waited for too long.
+    fn has_long_backlog(&self) -> bool {
+        let time = LONGEST_BACKLOG.max(self.context.environment.settings.interval);
+        self.queues.borrow().len() + self.parked.len() > self.throughput.backlog_for(time)
+            && !planted("backlog-ignores-waits")
+    }
+
     /// Whether the queues take too much memory, or would keep a barrier waiting for too long.
     fn has_long_queues(&self) -> bool {
         let (budget, records) = (&self.context.budget, self.queues.borrow().len());
@@ -218,6 +233,7 @@ impl<O: Operator> Runner<O> {
         // An operator with a small part of all that waits would read its pages for a few records each.
         let bytes = self.pages.usage().waiting_bytes;
         records > 0 && records > most()
+            || self.has_long_backlog()
             || bytes > budget.slack() / 2 && budget.is_exhausted() && bytes >= budget.usage().waiting_bytes / 3
     }
 
@@ -235,7 +251,8 @@ impl<O: Operator> Runner<O> {
     /// Deals with at least one record of the batch in hand, and gives those that it has not got to.
     fn process_batch(&mut self, has_waited: bool, limits: Limits) -> Result<Batch<O>> {
         let (context, pages, mut batch) = (self.context.clone(), self.pages.clone(), std::mem::take(&mut self.batch));
-        let (began, suspensions) = (context.environment.host.now(), context.suspensions());
+        let (began, suspensions) = (self.note_work(true), context.suspensions());
+        let parked = self.parked.len();
         // Records are worked on where they lie. Moving one out first costs as much as a look-up.
         let (mut records, mut turn, mut queued) = (batch.drain(..), 0, 0);
         while let Some((key, input)) = records.as_slice().first() {
@@ -263,9 +280,11 @@ impl<O: Operator> Runner<O> {
         }
         let rest = records.collect();
         self.batch = batch;
+        let ended = self.note_work(false);
+        self.throughput.speed.records += turn - queued - (self.parked.len() - parked);
         if 2 * queued < turn && context.suspensions() == suspensions {
             self.speed.records += turn - queued;
-            self.speed.took += context.environment.host.now() - began;
+            self.speed.took += ended - began;
         }
         Ok(rest)
     }

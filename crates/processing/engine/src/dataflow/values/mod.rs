@@ -115,7 +115,8 @@ impl<K: Key, V> Values<K, V> {
 
     /// Brings each page that `is_wanted` into memory in turn, to `visit` it.
     fn sweep(&self, is_wanted: fn(&Table<K, V>, PageId) -> bool, mut visit: impl FnMut(&mut Table<K, V>, PageId)) {
-        let (context, mut sweep) = (&self.context, self.pages.sweep(|page| is_wanted(&self.table.borrow(), page)));
+        let context = &self.context;
+        let mut sweep = self.pages.sweep(|page| is_wanted(&self.table.borrow(), page)).uninterrupted();
         let is_between_records = self.pages.current().is_none();
         let (may_wait, mut effects) = (!self.pages.is_borrowed(), context.effects());
         context.note_effect();
