@@ -15,12 +15,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 LIMIT_SECONDS = 120
-WRITTEN_IN_GO = {"pgx", "franz-go-group", "sarama-group"}
+WRITTEN_IN_GO = {"pgx", "franz-go-group", "sarama-group", "sarama-admin"}
 
 
 def load_cases() -> dict[str, Callable[[str], object]]:
     """The modules read the cluster's addresses from the environment as they are imported."""
-    for module in "kafka_cases", "ledger_cases", "more_cases", "more_kafka_cases":
+    for module in "admin_cases", "kafka_cases", "ledger_cases", "more_cases", "more_kafka_cases":
         importlib.import_module(module)
     return dict(importlib.import_module("common").CASES)
 

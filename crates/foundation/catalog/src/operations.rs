@@ -184,6 +184,7 @@ commands! {
     log::ConfigureTopic = 200,
     log::DeleteTopic = 201,
     log::DeleteRecords = 202,
+    log::ChangeTopic = 400 since 2,
     log::Rewrite = 203,
     log::Recode = 220,
     log::FenceOutput = 204,

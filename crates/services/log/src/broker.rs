@@ -44,6 +44,8 @@ pub(crate) struct Broker {
     pub users_memory: Rc<CommonPool>,
     /// Tells waiting fetches that the view or the tail has changed.
     pub news: Notify,
+    /// Tells that the layout may have changed.
+    pub surveyed: Notify,
     /// The consumer groups that this broker coordinates, by id.
     pub groups: RefCell<BTreeMap<String, Group>>,
     /// The groups whose members it forgot when another broker took over, and until when those may come back.
@@ -91,6 +93,7 @@ impl Broker {
             dictionaries: Default::default(),
             users_memory: CommonPool::new(settings.users_bytes),
             news: Notify::new(),
+            surveyed: Notify::new(),
             groups: RefCell::default(),
             displaced_groups: RefCell::default(),
             gaps: RefCell::default(),
@@ -124,6 +127,7 @@ impl Broker {
         let share = if view.leads_any() { self.settings.tail_bytes / view.layout.homes() } else { 0 };
         self.tail.borrow_mut().resize(share, self.host.now());
         self.news.notify_waiters();
+        self.surveyed.notify_waiters();
     }
 
     /// Like [`Broker::refresh_layout`], but any question that begins after this call will do, and a flush is one. It asks

@@ -56,6 +56,7 @@ pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, line: Line, 
         biased;
         () = broker.dismissal.notified() => None,
         () = guest.memory.eviction() => Some(Err(anyhow!("its user holds too much memory, and it holds the most"))),
+        () = guest.habits.outdating(&broker) => Some(Err(anyhow!("a topic that it has trimmed was made again"))),
         outcome = &mut writing => Some(outcome),
         outcome = read(&broker, &guest, &mut *link.receiver, &pace, &reading, &backlog, queue) => Some(outcome),
     };

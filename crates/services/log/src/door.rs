@@ -27,6 +27,7 @@ pub(crate) struct Guest {
     pub doubt: RefCell<Doubt>,
     /// By how many times the batches of its last fetch could grow, from columns to what it was sent.
     pub growth: Cell<usize>,
+    pub habits: api::Habits,
     _seat: OwnedSemaphorePermit,
 }
 
@@ -38,6 +39,7 @@ impl Guest {
             allowance,
             doubt: RefCell::default(),
             growth: Cell::new(1),
+            habits: Default::default(),
             _seat: seat,
         }
     }

@@ -1,8 +1,6 @@
 //! The offsets that groups of consumers have committed.
 //!
-//! A request can be held up anywhere, and arrive after its client has given up on it and sent later ones another way.
-//! Nothing in it says so. But it came by an older connection, so a connection may change only what no other has changed
-//! since it began. See [`Origin`].
+//! A request that was [held up](super::lateness) undoes no later one.
 //!
 //! While a group has members, only they may change it. The broker that coordinates the group knows who they are, and
 //! forgets them when it fails. So the catalog notes that there are some: see [`Presence`].
@@ -10,8 +8,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
 
-use super::{JOB_HOLD, PartitionId, Sharers, UserId};
+use super::lateness::{LastWrites, Late, Subject, Write};
+use super::{JOB_HOLD, Log, PartitionId, Sharers, UserId};
 use crate::sessions::SessionId;
 use crate::{Catalog, Command, Context, Query};
 
@@ -20,8 +20,6 @@ pub const HOLD_PREFIX: &str = "hold:";
 
 /// For a group without offsets. It only keeps its id for its members, who renew it sooner than this.
 const EMPTY_LIFETIME_MS: u64 = 3 * 3_600_000;
-/// Connections have random numbers, so none has this one.
-const NO_CONNECTION: u64 = u64::MAX;
 /// For the groups and offsets of one [`Payer`]. Any reader can commit them, and every voter keeps them in memory.
 const MOST_BYTES: usize = 16 << 20;
 /// The same among very many [`Sharers`].
@@ -38,6 +36,9 @@ pub(super) struct Groups {
     /// When a group may last have got another coordinator.
     #[serde(default)]
     brokers_changed_ms: u64,
+    /// Of groups, by id.
+    #[serde(default)]
+    deletions: LastWrites,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +52,9 @@ struct Group {
     /// The [`Context::index`] of the last command from a member.
     #[serde(default)]
     last_member_index: u64,
+    /// The last change to its offsets by a client that was no member. Members may have overwritten it since.
+    #[serde(default)]
+    last_outsider: Option<Write>,
 }
 
 /// Says that a group had members, and that no broker has since found it empty.
@@ -69,15 +73,7 @@ struct Offset {
     write: Write,
 }
 
-/// One change to a group.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Write {
-    connection: u64,
-    /// The [`Context::index`] of its command.
-    index: u64,
-}
-
-/// Where a request to change a group comes from.
+/// Where a request to change a group or a topic comes from.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Origin {
     /// Who sent it.
@@ -91,7 +87,7 @@ pub struct Origin {
     /// The request was sent after the command with this [`Context::index`] had been applied.
     pub sent_after: u64,
     /// Whether it came before any answer on its connection. That may then have been held up whole, and be far older than
-    /// `sent_after` says. So it sets no offset back: a client that is still there asks again.
+    /// `sent_after` says. So it undoes nothing: a client that is still there asks again.
     pub is_unanswered: bool,
     /// What its client is to the group.
     pub sender: Sender,
@@ -118,15 +114,6 @@ pub enum Sender {
 }
 
 impl Origin {
-    fn check_newer_than(&self, last: Option<&Write>) -> Result<(), GroupRefusal> {
-        let may_be_older = last.is_some_and(|last| last.connection != self.connection && last.index > self.sent_after);
-        if may_be_older { Err(GroupRefusal::Overtaken) } else { Ok(()) }
-    }
-
-    fn check_may_set_back(&self) -> Result<(), GroupRefusal> {
-        if self.is_unanswered { Err(GroupRefusal::MayBeLate) } else { Ok(()) }
-    }
-
     fn check_owns(&self, group: Option<&Group>) -> Result<(), GroupRefusal> {
         let is_anothers = group.is_some_and(|group| group.founder.user != self.user);
         if is_anothers && !self.is_administrator { Err(GroupRefusal::NotOwn) } else { Ok(()) }
@@ -161,17 +148,18 @@ impl Groups {
         self.brokers_changed_ms = clock_ms;
     }
 
-    /// Refuses another's group, and one whose members the sender is not among. Gives the origin to go on with.
-    fn admit(&self, origin: Origin, id: &str, broker: SessionId, clock_ms: u64) -> Result<Origin, GroupRefusal> {
+    /// Refuses another's group, and one whose members the sender is not among. Gives the index up to which the
+    /// group was changed by members who have gone since, or 0.
+    fn admit(&self, origin: Origin, id: &str, broker: SessionId, clock_ms: u64) -> Result<u64, GroupRefusal> {
         let group = self.by_id.get(id);
         origin.check_owns(group)?;
         // The job is no member of its hold, and a consumer that has strayed into it must not shut the job out.
         if id == JOB_HOLD {
-            return Ok(origin);
+            return Ok(0);
         }
         let (presence, last_member_index) = group.map_or((None, 0), |it| (it.presence, it.last_member_index));
         match (origin.sender, presence) {
-            (Sender::Member { .. }, _) => return Ok(origin),
+            (Sender::Member { .. }, _) => return Ok(0),
             (Sender::Intruder, _) => return Err(GroupRefusal::HasMembers),
             (_, None) => {}
             (Sender::Elsewhere, Some(_)) => return Err(GroupRefusal::NotCoordinator),
@@ -182,8 +170,7 @@ impl Groups {
                 }
             }
         }
-        // A tool may have been connected since before the members stopped. What they wrote is no later request of its own.
-        Ok(Origin { sent_after: origin.sent_after.max(last_member_index), ..origin })
+        Ok(last_member_index)
     }
 
     /// The offsets of all holds.
@@ -250,16 +237,17 @@ impl Groups {
             let last = group.and_then(|group| group.offsets.get(partition));
             origin.check_newer_than(last.map(|last| &last.write))?;
             if last.is_some_and(|last| new.offset < last.committed.offset) {
-                origin.check_may_set_back()?;
+                origin.check_may_undo(last.map(|last| &last.write))?;
             }
             is_any_absent |= last.is_none();
         }
         let founder = group.map_or(origin.user, |group| group.founder.user);
         match (is_any_absent, may_be_anybodys) {
-            (false, _) => Ok(()),
-            (true, false) => origin.check_newer_than(self.removals.get(&founder)),
-            (true, true) => self.removals.values().try_for_each(|removal| origin.check_newer_than(Some(removal))),
+            (false, _) => {}
+            (true, false) => origin.check_newer_than(self.removals.get(&founder))?,
+            (true, true) => self.removals.values().try_for_each(|removal| origin.check_newer_than(Some(removal)))?,
         }
+        Ok(())
     }
 
     fn commit(
@@ -269,7 +257,7 @@ impl Groups {
         CommitOffsets { origin, group, offsets }: CommitOffsets,
         coordinator: SessionId,
         clock_ms: u64,
-    ) {
+    ) -> &mut Group {
         let Groups { by_id, used_bytes, removals, .. } = self;
         let group = by_id.entry(group).or_insert_with(|| {
             *used_bytes.entry(payer).or_default() += GROUP_BYTES;
@@ -279,6 +267,7 @@ impl Groups {
                 offsets: BTreeMap::new(),
                 presence: None,
                 last_member_index: 0,
+                last_outsider: None,
             }
         });
         group.last_commit_ms = clock_ms;
@@ -299,6 +288,7 @@ impl Groups {
                 refund(used_bytes, offset.payer, offset.committed.bytes());
             }
         }
+        group
     }
 
     /// Says whether there was a group `id`.
@@ -310,10 +300,53 @@ impl Groups {
     }
 }
 
-/// The mark stands for earlier removals too. So one that may be later than its connection keeps that connection out.
+impl Log {
+    /// Refuses a client that may not change the group `id`. Gives the origin to go on with.
+    ///
+    /// A tool may have been connected since before the members stopped. What they wrote is no later request of its own,
+    /// so it passes for newer than that, unless it may have given up and tried again another way.
+    fn admit_to_group(
+        &self,
+        origin: Origin,
+        id: &str,
+        broker: SessionId,
+        version: ClusterVersion,
+    ) -> Result<Origin, GroupRefusal> {
+        let last_member_index = self.groups.admit(origin, id, broker, self.clock_ms)?;
+        let last_outsider = self.groups.by_id.get(id).and_then(|group| group.last_outsider.as_ref());
+        let only_try = (origin.check_newer_than(last_outsider))
+            .and(origin.check_newer_than(self.groups.deletions.get(Subject::Deletion(id))))
+            .and(self.check_broker_stayed(&origin, broker));
+        if only_try.is_err() && version >= ClusterVersion::SECOND {
+            return Ok(origin);
+        }
+        Ok(Origin { sent_after: origin.sent_after.max(last_member_index), ..origin })
+    }
+
+    /// Refuses offsets in a deleted topic, and those that may have been meant for a deleted one of the same name.
+    fn check_topics_of(&self, CommitOffsets { origin, group, offsets }: &CommitOffsets) -> Result<(), GroupRefusal> {
+        let is_led = |id: PartitionId| self.partitions.get(id.0 as usize).is_some_and(|it| it.leader.is_some());
+        if offsets.iter().any(|&(id, _)| !is_led(id) && self.layout.name_of(id).is_none()) {
+            return Err(GroupRefusal::TopicIsGone);
+        }
+        // An offset of 0 skips nothing in any topic. And a connection that has passed once need not search the topics again.
+        let has_passed = |id: &PartitionId| {
+            let last = self.groups.by_id.get(group).and_then(|group| group.offsets.get(id));
+            last.is_some_and(|last| last.write.connection == origin.connection && last.committed.offset > 0)
+        };
+        let doubtful = offsets.iter().filter(|(id, new)| new.offset > 0 && !has_passed(id));
+        let doubtful = BTreeSet::from_iter(doubtful.map(|&(id, _)| id));
+        if !doubtful.is_empty() {
+            for (name, _) in self.layout.topics.iter().filter(|(_, topic)| topic.has_any(&doubtful)) {
+                origin.check_may_undo(self.topic_writes.get(Subject::Deletion(name)))?;
+            }
+        }
+        Ok(())
+    }
+}
+
 fn note_removal(removals: &mut BTreeMap<UserId, Write>, founder: UserId, origin: Origin, index: u64) {
-    let has_seen_all = origin.check_newer_than(removals.get(&founder)).is_ok();
-    removals.insert(founder, Write { connection: if has_seen_all { origin.connection } else { NO_CONNECTION }, index });
+    removals.insert(founder, origin.write_after(removals.get(&founder), index));
 }
 
 fn refund(used_bytes: &mut BTreeMap<Payer, usize>, payer: Payer, bytes: usize) {
@@ -345,28 +378,48 @@ pub enum GroupRefusal {
     TooManyGroups,
     #[error("the group is another user's; choose another id")]
     NotOwn,
-    #[error("the request may be older than a change that was made since; send it again on a new connection")]
+    #[error("{}", Late::Overtaken)]
     Overtaken,
-    #[error("the request may have been held up along with its connection; send it again on that")]
+    #[error("{}", Late::Undated)]
     MayBeLate,
     #[error("the group has members; stop them first")]
     HasMembers,
     #[error("the group may have members, which only its coordinator knows; ask that")]
     NotCoordinator,
+    #[error("one of the topics has been deleted; look their names up again")]
+    TopicIsGone,
+}
+
+impl From<Late> for GroupRefusal {
+    fn from(late: Late) -> GroupRefusal {
+        match late {
+            Late::Overtaken => GroupRefusal::Overtaken,
+            Late::Undated => GroupRefusal::MayBeLate,
+        }
+    }
 }
 
 impl Command for CommitOffsets {
     type Reply = Result<(), GroupRefusal>;
 
-    fn apply(mut self, Catalog { log, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+    fn apply(mut self, Catalog { log, plan, .. }: &mut Catalog, context: &Context) -> Self::Reply {
         let payer = Payer { user: self.origin.user, for_holds: self.group.starts_with(HOLD_PREFIX) };
         if !log.groups.has_room_for(payer, &self) {
             return Err(GroupRefusal::TooManyGroups);
         }
-        self.origin = log.groups.admit(self.origin, &self.group, context.session, log.clock_ms)?;
+        let (origin, is_second) = (self.origin, plan.version >= ClusterVersion::SECOND);
+        let admitted = log.admit_to_group(origin, &self.group, context.session, plan.version)?;
+        if is_second {
+            log.check_topics_of(&self)?;
+        }
+        self.origin = admitted;
         log.groups.check_order(&self)?;
-        let write = Write { connection: self.origin.connection, index: context.index };
-        log.groups.commit(payer, write, self, context.session, log.clock_ms);
+        let write = Write { connection: origin.connection, index: context.index };
+        let is_outsiders = !matches!(origin.sender, Sender::Member { .. }) && !self.offsets.is_empty();
+        let group = log.groups.commit(payer, write, self, context.session, log.clock_ms);
+        if is_second && is_outsiders {
+            group.last_outsider = Some(origin.write_after(group.last_outsider.as_ref(), context.index));
+        }
         Ok(())
     }
 }
@@ -383,14 +436,17 @@ pub struct DeleteGroup {
 impl Command for DeleteGroup {
     type Reply = Result<bool, GroupRefusal>;
 
-    fn apply(self, Catalog { log, .. }: &mut Catalog, context: &Context) -> Self::Reply {
-        let DeleteGroup { origin, group: id } = self;
-        let origin = log.groups.admit(origin, &id, context.session, log.clock_ms)?;
+    fn apply(self, Catalog { log, plan, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+        let DeleteGroup { origin: sender, group: id } = self;
+        let origin = log.admit_to_group(sender, &id, context.session, plan.version)?;
         let group = log.groups.by_id.get(&id);
         let mut offsets = group.iter().flat_map(|group| group.offsets.values());
-        offsets.try_for_each(|offset| origin.check_newer_than(Some(&offset.write)).and(origin.check_may_set_back()))?;
+        offsets.try_for_each(|offset| origin.check_may_undo(Some(&offset.write)))?;
         let founder = group.map_or(origin.user, |group| group.founder.user);
         note_removal(&mut log.groups.removals, founder, origin, context.index);
+        if plan.version >= ClusterVersion::SECOND {
+            log.groups.deletions.note(Subject::Deletion(&id), &sender, None, context.index);
+        }
         if id == JOB_HOLD {
             log.promised_topics.clear();
         }

@@ -52,6 +52,9 @@ pub struct Broker {
     pub is_suspect: bool,
     /// Whether its machine is being drained, or is about to restart. It then leads only if no other can.
     pub stands_back: bool,
+    /// The [index](crate::Context::index) at which it was last marked up after being down, or 0.
+    #[serde(default)]
+    pub returned_at: u64,
 }
 
 /// A broker's number, as Kafka clients see it.
@@ -86,6 +89,17 @@ impl Topic {
     /// Those of its partitions, in order.
     pub fn ids(&self) -> impl Iterator<Item = PartitionId> {
         (0..self.partitions).map(|number| self.id(number))
+    }
+
+    /// That of its first partition, which tells it from every other topic that has had its name.
+    pub fn first(&self) -> PartitionId {
+        self.id(0)
+    }
+
+    pub(super) fn has_any(&self, ids: &BTreeSet<PartitionId>) -> bool {
+        let ends = self.runs.iter().skip(1).map(|&(start, _)| start).chain([self.partitions]);
+        let mut runs = self.runs.iter().zip(ends);
+        runs.any(|(&(start, first), end)| ids.range(first..PartitionId(first.0 + end - start)).next().is_some())
     }
 
     fn id(&self, number: u32) -> PartitionId {
@@ -154,16 +168,18 @@ impl Layout {
 }
 
 impl Log {
-    pub(super) fn update_broker(&mut self, session: &Session, event: Event) {
+    pub(super) fn update_broker(&mut self, session: &Session, event: Event, returns_at: Option<u64>) {
         let Some(address) = session.address.clone() else { return };
         let unused = BrokerId(self.broker_ids.len() as i32 + 1);
         let id = *self.broker_ids.entry(session.node.clone()).or_insert(unused);
-        let stands_back = self.layout.broker_of(session.id).is_some_and(|broker| broker.stands_back);
+        let before = self.layout.broker_of(session.id);
+        let stands_back = before.is_some_and(|broker| broker.stands_back);
+        let returned_at = returns_at.or(before.map(|broker| broker.returned_at)).unwrap_or(0);
         let brokers = &mut self.layout.brokers;
         brokers.retain(|broker| broker.id != id);
         if !matches!(event, Event::SessionEnded(_)) {
             let Session { is_up, is_suspect, .. } = *session;
-            brokers.push(Broker { id, session: session.id, address, is_up, is_suspect, stands_back });
+            brokers.push(Broker { id, session: session.id, address, is_up, is_suspect, stands_back, returned_at });
             brokers.sort_by_key(|broker| broker.id);
         }
         self.layout_changed();

@@ -13,6 +13,7 @@ mod groups;
 mod holds;
 mod index;
 mod job_hold;
+mod lateness;
 mod layout;
 mod order;
 mod output;
@@ -25,12 +26,14 @@ mod sequences;
 mod spread;
 #[cfg(test)]
 mod tests;
+mod topic_requests;
 mod topics;
 mod user;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
 
 use crate::sessions::{NodeId, Role};
 use crate::{Catalog, Context, Event};
@@ -43,6 +46,7 @@ pub use groups::{
 };
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};
+pub use lateness::Late;
 pub use layout::{Broker, BrokerId, Glance, Layout, LayoutVersion, PartitionId, Survey, Topic};
 pub use order::{Chronicle, KeepOrder, LatestStamp, ReadChronicles, Stamp};
 pub use output::{
@@ -60,6 +64,7 @@ pub use sequences::{
     Stream, StreamId,
 };
 pub use spread::SpreadLeaders;
+pub use topic_requests::{ChangeTopic, TopicChange};
 pub use topics::{
     AddPartitions, ConfigureTopic, CreateTopic, DeleteRecords, DeleteTopic, MOST_TOPIC_PARTITIONS, PartitionSizes,
     ReadLogPolicy, TopicRefusal, check_topic_name,
@@ -97,6 +102,9 @@ pub struct Log {
     aging: BTreeMap<String, aging::Aging>,
     #[serde(default)]
     output: output::Output,
+    /// What clients have last done to topics.
+    #[serde(default)]
+    topic_writes: lateness::LastWrites,
 }
 
 /// The settings by which the catalog keeps the log.
@@ -186,7 +194,8 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
             if let Some(session) = sessions.get(id).filter(|session| session.node.role == Role::Log) {
                 let serving = |log: &Log| Vec::from_iter(log.layout.serving().map(|broker| broker.session));
                 let before = serving(log);
-                log.update_broker(session, event);
+                let returns = matches!(event, Event::SessionUp(_)) && plan.version >= ClusterVersion::SECOND;
+                log.update_broker(session, event, returns.then_some(context.index));
                 if serving(log) != before {
                     log.groups.note_brokers_changed(log.clock_ms);
                 }

@@ -11,11 +11,12 @@ use kafka_protocol::messages::{
     IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, alter_configs_response,
     incremental_alter_configs_response,
 };
-use weir_catalog::log::{ConfigureTopic, ReadLogPolicy, TopicConfig, TopicRefusal};
+use weir_catalog::log::{ConfigureTopic, ReadLogPolicy, TopicChange, TopicConfig, TopicRefusal};
 use weir_kafka::ErrorCode;
 
 use super::options::{TopicOption, find, options};
-use super::{Failure, check_commands, text, told, topics::refuse};
+use super::topics::{refuse, submit};
+use super::{Failure, Line, check_commands, text, told};
 use crate::{broker::Broker, door::Guest};
 
 // Kafka's numbers for kinds of resources, for where a value comes from, and for ways to change one.
@@ -98,6 +99,7 @@ fn config_of(broker: &Broker, kind: i8, name: &str) -> Result<TopicConfig, Failu
 pub(super) async fn replace(
     broker: &Broker,
     guest: &Guest,
+    line: Line,
     request: AlterConfigsRequest,
 ) -> Result<AlterConfigsResponse> {
     check_commands(request.resources.len())?;
@@ -107,8 +109,8 @@ pub(super) async fn replace(
             let mut new = checked(&options, resource.configs.iter().map(|it| (&*it.name, it.value.as_deref())))?;
             Ok(options.iter().map(|option| (option.name.into(), new.0.remove(option.name))).collect())
         });
-        let outcome = configure(broker, guest, &resource.resource_name, changes, request.validate_only).await;
-        let (code, message) = told(&outcome);
+        let change = changes.map(|changes| configuring(&resource.resource_name, changes, request.validate_only));
+        let (code, message) = told(&submit(broker, guest, line, change).await?);
         let response = alter_configs_response::AlterConfigsResourceResponse::default();
         let response = response.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name);
         responses.push(response.with_error_code(code).with_error_message(message));
@@ -128,6 +130,7 @@ pub(super) fn checked<'a>(
 pub(super) async fn change(
     broker: &Broker,
     guest: &Guest,
+    line: Line,
     request: IncrementalAlterConfigsRequest,
 ) -> Result<IncrementalAlterConfigsResponse> {
     check_commands(request.resources.len())?;
@@ -135,8 +138,8 @@ pub(super) async fn change(
     for resource in request.resources {
         let changes = config_of(broker, resource.resource_type, &resource.resource_name)
             .and_then(|config| changes_to(config, &options, &resource.configs));
-        let outcome = configure(broker, guest, &resource.resource_name, changes, request.validate_only).await;
-        let (code, message) = told(&outcome);
+        let change = changes.map(|changes| configuring(&resource.resource_name, changes, request.validate_only));
+        let (code, message) = told(&submit(broker, guest, line, change).await?);
         let response = incremental_alter_configs_response::AlterConfigsResourceResponse::default();
         let response = response.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name);
         responses.push(response.with_error_code(code).with_error_message(message));
@@ -163,13 +166,6 @@ fn changes_to(mut config: TopicConfig, options: &[TopicOption], asked: &[Alterab
     Ok(changes)
 }
 
-async fn configure(
-    broker: &Broker,
-    guest: &Guest,
-    name: &str,
-    changes: Result<Changes, Failure>,
-    is_trial: bool,
-) -> Result<(), Failure> {
-    let command = ConfigureTopic { name: name.into(), changes: changes?, is_trial };
-    broker.execute_for(guest, command).await.map_err(|_| ErrorCode::RequestTimedOut)?.map_err(refuse)
+fn configuring(name: &str, changes: Changes, is_trial: bool) -> TopicChange {
+    TopicChange::Configure(ConfigureTopic { name: name.into(), changes, is_trial })
 }

@@ -19,7 +19,7 @@ use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest};
 
 /// Each member's protocols are compared with every other's. Clients know of about four.
 const MOST_PROTOCOLS: usize = 16;
-const LONGEST_NAME: usize = 255;
+pub(super) const LONGEST_NAME: usize = 255;
 const LARGEST_SUBSCRIPTIONS: usize = 256 << 10;
 const LONGEST_TIMEOUT_MS: i32 = 1_800_000;
 /// How often a member that waits for others looks whether their time is up.
@@ -74,7 +74,7 @@ async fn welcome(
     let applicant = Applicant {
         user: origin.user,
         is_administrator: origin.is_administrator,
-        client_id: client_id.chars().take(LONGEST_NAME).collect(),
+        client_id: client_id.to_owned(),
         instance: instance.map(str::to_owned),
         protocol_type: request.protocol_type.to_string(),
         partition_ids: broker.view.borrow().layout.partition_ids(),

@@ -4,6 +4,7 @@ mod configs;
 mod deleting;
 mod fetch;
 mod groups;
+mod line;
 mod list_offsets;
 mod listing;
 mod login;
@@ -22,13 +23,12 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::future::{FutureExt, LocalBoxFuture, ready};
 use kafka_protocol::messages::produce_response::BatchIndexAndErrorMessage;
 use kafka_protocol::messages::{
-    ApiKey, ApiVersionsRequest, ApiVersionsResponse, JoinGroupRequest, RequestHeader, ResponseHeader,
-    api_versions_response::ApiVersion,
+    ApiKey, ApiVersionsRequest, ApiVersionsResponse, RequestHeader, ResponseHeader, api_versions_response::ApiVersion,
 };
 use kafka_protocol::protocol::{Encodable, HeaderVersion, Request, StrBytes};
 use weir_kafka::ErrorCode;
 
-pub(crate) use self::{login::log_in, offsets::Line};
+pub(crate) use self::{line::Habits, line::Line, login::log_in};
 use self::{rationed::Rationed, rights::Guarded, rights::rights_of};
 use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace};
 
@@ -96,23 +96,22 @@ pub(crate) async fn begin<'a>(
 
 async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>) -> Result<Option<Bytes>> {
     let (guest, version) = (asked.guest, asked.call.version);
+    let client_id = asked.client_id()?;
+    let line = line.of_client(guest, &client_id);
     match key {
-        ApiKey::ApiVersions => asked.serve(async |_: ApiVersionsRequest| Ok(versions(VERSIONS))).await,
+        ApiKey::ApiVersions => asked.serve(async |it| Ok(greet(guest, it))).await,
         ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, guest, it).await).await,
         ApiKey::ListOffsets => asked.serve(async |it| list_offsets::list(broker, guest, it).await).await,
         ApiKey::Metadata => asked.serve(async |it| topics::describe(broker, guest, it, version).await).await,
-        ApiKey::CreateTopics => asked.serve(async |it| topics::create(broker, guest, it).await).await,
-        ApiKey::CreatePartitions => asked.serve(async |it| topics::grow(broker, guest, it).await).await,
+        ApiKey::CreateTopics => asked.serve(async |it| topics::create(broker, guest, line, it).await).await,
+        ApiKey::CreatePartitions => asked.serve(async |it| topics::grow(broker, guest, line, it).await).await,
         ApiKey::InitProducerId => asked.serve(async |it| Ok(produce::new_producer(broker, guest, it).await)).await,
         ApiKey::FindCoordinator => asked.serve(async |it| Ok(offsets::find_coordinator(broker, it, version))).await,
         ApiKey::OffsetCommit => asked.serve(async |it| offsets::commit(broker, guest, line, it).await).await,
         ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, guest, it).await).await,
         ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, guest, line, it).await).await,
         ApiKey::OffsetDelete => asked.serve(async |it| offsets::delete(broker, guest, line, it).await).await,
-        ApiKey::JoinGroup => {
-            let client_id = asked.client_id::<JoinGroupRequest>()?;
-            asked.serve(async |it| Ok(groups::join(broker, guest, line, &client_id, it).await)).await
-        }
+        ApiKey::JoinGroup => asked.serve(async |it| Ok(groups::join(broker, guest, line, &client_id, it).await)).await,
         ApiKey::SyncGroup => asked.serve(async |it| Ok(groups::sync(broker, guest, it).await)).await,
         ApiKey::Heartbeat => asked.serve(async |it| Ok(groups::heartbeat(broker, guest, line, it).await)).await,
         ApiKey::LeaveGroup => asked.serve(async |it| Ok(groups::leave(broker, guest, line, it, version).await)).await,
@@ -120,11 +119,11 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
         ApiKey::ListGroups => asked.serve(async |it| listing::groups(broker, guest, it).await).await,
         ApiKey::DescribeGroups => asked.serve(async |it| listing::members(broker, guest, it).await).await,
         ApiKey::DescribeLogDirs => asked.serve(async |it| listing::sizes(broker, guest, it).await).await,
-        ApiKey::DeleteTopics => asked.serve(async |it| deleting::topics(broker, guest, it).await).await,
-        ApiKey::DeleteRecords => asked.serve(async |it| deleting::records(broker, guest, it).await).await,
+        ApiKey::DeleteTopics => asked.serve(async |it| deleting::topics(broker, guest, line, it).await).await,
+        ApiKey::DeleteRecords => asked.serve(async |it| deleting::records(broker, guest, line, it).await).await,
         ApiKey::DescribeConfigs => asked.serve(async |it| configs::describe(broker, guest, it).await).await,
-        ApiKey::AlterConfigs => asked.serve(async |it| configs::replace(broker, guest, it).await).await,
-        ApiKey::IncrementalAlterConfigs => asked.serve(async |it| configs::change(broker, guest, it).await).await,
+        ApiKey::AlterConfigs => asked.serve(async |it| configs::replace(broker, guest, line, it).await).await,
+        ApiKey::IncrementalAlterConfigs => asked.serve(async |it| configs::change(broker, guest, line, it).await).await,
         _ => bail!("{key:?} is not supported"),
     }
 }
@@ -137,9 +136,10 @@ struct Asked<'a> {
 }
 
 impl Asked<'_> {
-    fn client_id<R: Request>(&self) -> Result<StrBytes> {
-        let header: RequestHeader = Rationed::new(self.frame.clone()).decode(R::header_version(self.call.version))?;
-        Ok(header.client_id.unwrap_or_default())
+    fn client_id(&self) -> Result<String> {
+        // Later versions of the header only add to its end.
+        let header: RequestHeader = Rationed::new(self.frame.clone()).decode(1)?;
+        Ok(header.client_id.unwrap_or_default().chars().take(groups::LONGEST_NAME).collect())
     }
 
     async fn serve<R: Guarded>(self, work: impl AsyncFnOnce(R) -> Result<R::Response>) -> Result<Option<Bytes>> {
@@ -205,6 +205,11 @@ impl Call {
         response.encode(&mut frame, self.version)?;
         Ok(Some(frame.freeze()))
     }
+}
+
+fn greet(guest: &Guest, request: ApiVersionsRequest) -> ApiVersionsResponse {
+    guest.habits.note_name(&request.client_software_name);
+    versions(VERSIONS)
 }
 
 fn versions(served: &[(ApiKey, i16, i16)]) -> ApiVersionsResponse {

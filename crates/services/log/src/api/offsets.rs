@@ -14,14 +14,13 @@ use kafka_protocol::messages::{
     offset_commit_request::OffsetCommitRequestPartition,
 };
 use weir_catalog::log::{
-    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, JOB_HOLD, Origin,
-    PartitionId, Sender, Sharers,
+    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, JOB_HOLD, PartitionId, Sender,
 };
 use weir_kafka::{ErrorCode, is_signed};
-use weir_security::Right;
+use weir_runtime::version::ClusterVersion;
 
 use super::groups::{member, outsider, with_group};
-use super::{check_commands, code_of, rights, text};
+use super::{Line, check_commands, code_of, rights, text};
 use crate::allowance::Work;
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
 
@@ -38,39 +37,6 @@ const ORDINARY_COMMIT_BYTES: usize = 8 << 10;
 /// The work for each further byte. Every voter syncs it, and all other commands wait behind it.
 const COMMIT_WORK: usize = 64;
 
-/// Names a connection, and says how far the catalog had got before any request came by it.
-#[derive(Clone, Copy)]
-pub(crate) struct Line {
-    number: u64,
-    opened_after: u64,
-    /// Until then the whole connection may have been held up, and its client may have given up long before.
-    was_answered: bool,
-}
-
-impl Line {
-    pub fn new(broker: &Broker, opened_after: u64) -> Line {
-        // On a secured cluster, every client has waited for the broker's part of a handshake.
-        Line { number: broker.host.random(), opened_after, was_answered: broker.host.credentials().is_some() }
-    }
-
-    pub fn answered(self) -> Line {
-        Line { was_answered: true, ..self }
-    }
-
-    pub(super) fn origin(self, guest: &Guest, sender: Sender) -> Origin {
-        let is_administrator = guest.caller.rights().is_some_and(|rights| rights.allow(Right::Administer));
-        Origin {
-            user: guest.allowance.user,
-            sharers: Sharers(guest.caller.peers_with(Right::Read)),
-            is_administrator,
-            connection: self.number,
-            sent_after: self.opened_after,
-            is_unanswered: !self.was_answered,
-            sender,
-        }
-    }
-}
-
 /// What a client is told of a refusal. A request that was overtaken closes its connection, by which more old ones may
 /// come. A client that still waits for it sends it again on a new one.
 fn tell<T>(outcome: Result<T, GroupRefusal>, if_it_has_members: ErrorCode) -> Result<Result<T, ErrorCode>> {
@@ -81,7 +47,7 @@ fn tell<T>(outcome: Result<T, GroupRefusal>, if_it_has_members: ErrorCode) -> Re
         Err(GroupRefusal::MayBeLate) => Ok(Err(ErrorCode::CoordinatorLoadInProgress)),
         Err(GroupRefusal::HasMembers) => Ok(Err(if_it_has_members)),
         Err(GroupRefusal::NotCoordinator) => Ok(Err(ErrorCode::NotCoordinator)),
-        Err(refusal @ GroupRefusal::Overtaken) => Err(refusal.into()),
+        Err(refusal @ (GroupRefusal::Overtaken | GroupRefusal::TopicIsGone)) => Err(refusal.into()),
     }
 }
 
@@ -116,6 +82,32 @@ pub(super) async fn commit(
     line: Line,
     request: OffsetCommitRequest,
 ) -> Result<OffsetCommitResponse> {
+    // Until then the catalog takes offsets in a deleted topic, whose name this broker may still have for it.
+    if broker.meta.version() < ClusterVersion::SECOND {
+        broker.refresh_layout().await?;
+    }
+    let mut codes = loop {
+        match try_commit(broker, guest, line, &request).await? {
+            Some(codes) => break codes.into_iter(),
+            None => broker.refresh_layout().await?,
+        }
+    };
+    let topics = request.topics.into_iter().map(|topic| {
+        let answers = topic.partitions.iter().zip(codes.by_ref()).map(|(asked, code)| {
+            OffsetCommitResponsePartition::default().with_partition_index(asked.partition_index).with_error_code(code)
+        });
+        OffsetCommitResponseTopic::default().with_partitions(answers.collect()).with_name(topic.name)
+    });
+    Ok(OffsetCommitResponse::default().with_topics(topics.collect()))
+}
+
+/// Gives the code for each partition, or nothing if the broker has yet to hear that one of the topics was deleted.
+async fn try_commit(
+    broker: &Broker,
+    guest: &Guest,
+    line: Line,
+    request: &OffsetCommitRequest,
+) -> Result<Option<Vec<i16>>> {
     let rights = rights::rights_of(guest)?;
     let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.name, asked)));
     if asked.clone().any(|(topic, asked)| broker.view.borrow().find(topic, asked.partition_index).is_err()) {
@@ -131,24 +123,19 @@ pub(super) async fn commit(
         guest.allowance.throttle(Work::Offsets, COMMIT_WORK * (bytes - ORDINARY_COMMIT_BYTES)).await;
     }
     rights::confirm(guest, rights)?;
-    let outcome = match check_committer(broker, &request) {
+    let outcome = match check_committer(broker, request) {
         Ok((sender, sent_after)) => {
             let mut origin = line.origin(guest, sender);
             origin.sent_after = sent_after.max(origin.sent_after);
-            let outcome = broker.execute_for(guest, CommitOffsets { origin, group, offsets }).await?;
-            tell(outcome, ErrorCode::UnknownMemberId)?
+            match broker.execute_for(guest, CommitOffsets { origin, group, offsets }).await? {
+                Err(GroupRefusal::TopicIsGone) => return Ok(None),
+                outcome => tell(outcome, ErrorCode::UnknownMemberId)?,
+            }
         }
         Err(code) => Err(code),
     };
 
-    let mut codes = checks.into_iter().map(|check| code_of(&check.and(outcome)));
-    let topics = request.topics.into_iter().map(|topic| {
-        let answers = topic.partitions.iter().zip(codes.by_ref()).map(|(asked, code)| {
-            OffsetCommitResponsePartition::default().with_partition_index(asked.partition_index).with_error_code(code)
-        });
-        OffsetCommitResponseTopic::default().with_partitions(answers.collect()).with_name(topic.name)
-    });
-    Ok(OffsetCommitResponse::default().with_topics(topics.collect()))
+    Ok(Some(checks.into_iter().map(|check| code_of(&check.and(outcome))).collect()))
 }
 
 pub(super) fn check_group_id(id: &str) -> Result<(), ErrorCode> {

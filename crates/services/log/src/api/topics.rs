@@ -10,11 +10,15 @@ use kafka_protocol::messages::{
     create_partitions_response::CreatePartitionsTopicResult, create_topics_request::CreatableTopic,
     create_topics_response::CreatableTopicResult,
 };
-use weir_catalog::log::{AddPartitions, CreateTopic, TopicConfig, TopicRefusal, check_topic_name};
+use weir_catalog::log::{
+    AddPartitions, ChangeTopic, CreateTopic, DeleteTopic, Late, Sender, TopicChange, TopicConfig, TopicRefusal,
+    check_topic_name,
+};
 use weir_kafka::{ErrorCode, tell_deployment};
+use weir_runtime::version::ClusterVersion;
 
 use super::configs::{checked, current_options};
-use super::{Failure, check_commands, text};
+use super::{Failure, Line, check_commands, text};
 use crate::{broker::Broker, door::Guest, view::View};
 
 const COPIES: i16 = 3;
@@ -72,22 +76,25 @@ fn describe_topic(view: &View, name: Option<TopicName>) -> MetadataResponseTopic
 pub(super) async fn create(
     broker: &Broker,
     guest: &Guest,
+    line: Line,
     request: CreateTopicsRequest,
 ) -> Result<CreateTopicsResponse> {
     check_commands(request.topics.len())?;
     let mut results = Vec::new();
     for topic in request.topics {
         let result = CreatableTopicResult::default().with_name(topic.name.clone());
-        results.push(match create_topic(broker, guest, topic, request.validate_only).await {
-            Ok(count) => result.with_error_message(None).with_num_partitions(count).with_replication_factor(COPIES),
+        let count = if topic.num_partitions == -1 { 1 } else { topic.num_partitions };
+        let change = creation(broker, topic, count, request.validate_only).await;
+        results.push(match submit(broker, guest, line, change).await? {
+            Ok(_) => result.with_error_message(None).with_num_partitions(count).with_replication_factor(COPIES),
             Err(failure) => result.with_error_code(failure.code.code()).with_error_message(failure.message),
         });
     }
     Ok(CreateTopicsResponse::default().with_topics(results))
 }
 
-/// Gives the number of partitions. The replication factor is ignored: everything has three copies.
-async fn create_topic(broker: &Broker, guest: &Guest, topic: CreatableTopic, is_trial: bool) -> Result<i32, Failure> {
+/// The replication factor is ignored: everything has three copies.
+async fn creation(broker: &Broker, topic: CreatableTopic, count: i32, is_trial: bool) -> Result<TopicChange, Failure> {
     check_topic_name(&topic.name).map_err(refuse)?;
     if !topic.assignments.is_empty() {
         return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, NO_ASSIGNMENTS));
@@ -97,42 +104,92 @@ async fn create_topic(broker: &Broker, guest: &Guest, topic: CreatableTopic, is_
         let options = current_options(broker).await.map_err(|_| ErrorCode::RequestTimedOut)?;
         config = checked(&options, topic.configs.iter().map(|it| (&*it.name, it.value.as_deref())))?;
     }
-    let count = if topic.num_partitions == -1 { 1 } else { topic.num_partitions };
-    let command = CreateTopic { name: topic.name.to_string(), partitions: count.max(0) as u32, is_trial, config };
-    let outcome = broker.execute_for(guest, command).await.map_err(|_| ErrorCode::RequestTimedOut)?;
-    outcome.map(|()| count).map_err(refuse)
+    Ok(TopicChange::Create(CreateTopic {
+        name: topic.name.to_string(),
+        partitions: count.max(0) as u32,
+        is_trial,
+        config,
+    }))
 }
 
 pub(super) async fn grow(
     broker: &Broker,
     guest: &Guest,
+    line: Line,
     request: CreatePartitionsRequest,
 ) -> Result<CreatePartitionsResponse> {
     check_commands(request.topics.len())?;
     let mut results = Vec::new();
     for topic in request.topics {
         let result = CreatePartitionsTopicResult::default().with_name(topic.name.clone());
-        results.push(match grow_topic(broker, guest, topic, request.validate_only).await {
-            Ok(()) => result,
+        results.push(match submit(broker, guest, line, growth(topic, request.validate_only)).await? {
+            Ok(_) => result,
             Err(failure) => result.with_error_code(failure.code.code()).with_error_message(failure.message),
         });
     }
     Ok(CreatePartitionsResponse::default().with_results(results))
 }
 
-async fn grow_topic(
-    broker: &Broker,
-    guest: &Guest,
-    topic: CreatePartitionsTopic,
-    is_trial: bool,
-) -> Result<(), Failure> {
+fn growth(topic: CreatePartitionsTopic, is_trial: bool) -> Result<TopicChange, Failure> {
     if topic.assignments.is_some_and(|assignments| !assignments.is_empty()) {
         return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, NO_ASSIGNMENTS));
     }
-    // The voters are not to be sent megabytes of a name.
-    check_topic_name(&topic.name).map_err(|_| refuse(TopicRefusal::Unknown))?;
-    let command = AddPartitions { name: topic.name.to_string(), partitions: topic.count.max(0) as u32, is_trial };
-    broker.execute_for(guest, command).await.map_err(|_| ErrorCode::RequestTimedOut)?.map_err(refuse)
+    Ok(TopicChange::Grow(AddPartitions {
+        name: possible_name(&topic.name)?,
+        partitions: topic.count.max(0) as u32,
+        is_trial,
+    }))
+}
+
+/// The voters are not to be sent megabytes of a name.
+pub(super) fn possible_name(name: &str) -> Result<String, Failure> {
+    check_topic_name(name).map(|()| name.to_owned()).map_err(|_| refuse(TopicRefusal::Unknown))
+}
+
+/// Has the catalog make a change that has passed its checks. If it deletes records, gives the partition's new start.
+///
+/// One that was overtaken closes its connection, by which more old ones may come. So does one whose outcome is unknown,
+/// since the catalog could not tell it from the connection's later ones.
+pub(super) async fn submit(
+    broker: &Broker,
+    guest: &Guest,
+    line: Line,
+    change: Result<TopicChange, Failure>,
+) -> Result<Result<Option<i64>, Failure>> {
+    let change = match change {
+        Ok(change) if broker.meta.version() >= ClusterVersion::SECOND => change,
+        Ok(change) => return Ok(submit_undated(broker, guest, change).await?.map_err(refuse)),
+        Err(failure) => return Ok(Err(failure)),
+    };
+    let is_for_leader = matches!(change, TopicChange::Trim(_) | TopicChange::Empty(_));
+    let ask_again = if is_for_leader { ErrorCode::NotLeaderOrFollower } else { ErrorCode::NotController };
+    let command = ChangeTopic { origin: line.origin(guest, Sender::default()), client: line.client, change };
+    match broker.execute_for(guest, command).await? {
+        Ok(outcome) => Ok(outcome.map_err(refuse)),
+        Err(late @ Late::Undated) => Ok(Err(Failure::new(ask_again, late))),
+        Err(late @ Late::Overtaken) => Err(late.into()),
+    }
+}
+
+/// For a cluster whose version has yet to be raised.
+async fn submit_undated(
+    broker: &Broker,
+    guest: &Guest,
+    change: TopicChange,
+) -> Result<Result<Option<i64>, TopicRefusal>> {
+    let outcome = match change {
+        TopicChange::Create(command) => broker.execute_for(guest, command).await?,
+        TopicChange::Grow(command) => broker.execute_for(guest, command).await?,
+        TopicChange::Configure(command) => broker.execute_for(guest, command).await?,
+        TopicChange::Delete(name) => {
+            let Ok(first) = broker.view.borrow().find(&name, 0) else { return Ok(Err(TopicRefusal::Unknown)) };
+            broker.execute_for(guest, DeleteTopic { first }).await?
+        }
+        TopicChange::Trim(command) | TopicChange::Empty(command) => {
+            return Ok(broker.execute_for(guest, command).await?.map(Some));
+        }
+    };
+    Ok(outcome.map(|()| None))
 }
 
 pub(super) fn refuse(refusal: TopicRefusal) -> Failure {

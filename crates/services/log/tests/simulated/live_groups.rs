@@ -7,11 +7,11 @@ use weir_simulator::{PlantedBug, Simulation, simulate};
 use crate::groups::{GROUP, commit, commit_as, committed, delete, join, join_request, sync};
 use crate::world::*;
 
-async fn answer(connection: &mut Connection, request: &OffsetCommitRequest) -> Option<ErrorCode> {
+pub async fn answer(connection: &mut Connection, request: &OffsetCommitRequest) -> Option<ErrorCode> {
     ErrorCode::try_from_code(connection.call(request).await.unwrap().topics[0].partitions[0].error_code)
 }
 
-async fn deletion(connection: &mut Connection) -> Option<ErrorCode> {
+pub async fn deletion(connection: &mut Connection) -> Option<ErrorCode> {
     ErrorCode::try_from_code(connection.call(&delete()).await.unwrap().results[0].error_code)
 }
 
@@ -24,14 +24,14 @@ async fn expect_refusals(world: &World, offset: Option<i64>) {
 }
 
 /// A member that has committed 50.
-async fn consume(world: &World) -> (Connection, JoinGroupResponse) {
+pub async fn consume(world: &World) -> (Connection, JoinGroupResponse) {
     let mut connection = world.connect_to_coordinator(GROUP).await;
     let member = join(&mut connection).await;
     assert_eq!(answer(&mut connection, &commit_as(&member, 50)).await, None);
     (connection, member)
 }
 
-async fn leave((mut connection, member): (Connection, JoinGroupResponse)) {
+pub async fn leave((mut connection, member): (Connection, JoinGroupResponse)) {
     let request = LeaveGroupRequest::default().with_group_id(GroupId(GROUP.into())).with_member_id(member.member_id);
     assert_eq!(connection.call(&request).await.unwrap().error_code, 0);
 }

@@ -11,6 +11,7 @@ mod gathering;
 mod groups;
 mod hanging_up;
 mod idle_producers;
+mod late;
 mod live_groups;
 mod many_producers;
 mod moves;

@@ -15,33 +15,45 @@ fn outcome(code: i16) -> Result<(), ErrorCode> {
     ErrorCode::try_from_code(code).map_or(Ok(()), Err)
 }
 
-pub async fn configure(world: &World, values: &[(&'static str, &str)]) -> Result<(), ErrorCode> {
+pub fn configuring(values: &[(&'static str, &str)]) -> IncrementalAlterConfigsRequest {
     let configs = values.iter().map(|&(name, value)| {
         AlterableConfig::default().with_name(name.into()).with_value(Some(value.to_owned().into()))
     });
     let resource = AlterConfigsResource::default().with_resource_type(2).with_resource_name(TOPIC.into());
-    let request =
-        IncrementalAlterConfigsRequest::default().with_resources(vec![resource.with_configs(configs.collect())]);
+    IncrementalAlterConfigsRequest::default().with_resources(vec![resource.with_configs(configs.collect())])
+}
+
+pub async fn configure(world: &World, values: &[(&'static str, &str)]) -> Result<(), ErrorCode> {
+    let request = configuring(values);
     // Some stories crash brokers.
     loop {
-        if let Ok(response) = world.connect().await.call(&request).await {
-            return outcome(response.responses[0].error_code);
+        let mut connection = world.connect().await;
+        while let Ok(response) = connection.call(&request).await {
+            match outcome(response.responses[0].error_code) {
+                // A connection's first request undoes nothing.
+                Err(ErrorCode::NotController) => {}
+                outcome => return outcome,
+            }
         }
         world.simulation.sleep(seconds(1)).await;
     }
 }
 
-async fn setting(world: &World, name: &'static str) -> String {
+pub async fn setting(world: &World, name: &'static str) -> String {
     let resource = DescribeConfigsResource::default().with_resource_type(2).with_resource_name(TOPIC.into());
     let resources = vec![resource.with_configuration_keys(Some(vec![name.into()]))];
     let response = world.connect().await.call(&DescribeConfigsRequest::default().with_resources(resources)).await;
     response.unwrap().results[0].configs[0].value.as_deref().unwrap().to_owned()
 }
 
-async fn delete_records(world: &World, before: i64) -> Result<i64, ErrorCode> {
+pub fn deleting_records(before: i64) -> DeleteRecordsRequest {
     let partitions = vec![DeleteRecordsPartition::default().with_offset(before)];
     let topic = DeleteRecordsTopic::default().with_name(topic_name(TOPIC)).with_partitions(partitions);
-    let response = world.connect().await.call(&DeleteRecordsRequest::default().with_topics(vec![topic])).await.unwrap();
+    DeleteRecordsRequest::default().with_topics(vec![topic])
+}
+
+async fn delete_records(world: &World, before: i64) -> Result<i64, ErrorCode> {
+    let response = world.connect().await.call(&deleting_records(before)).await.unwrap();
     let answer = &response.topics[0].partitions[0];
     outcome(answer.error_code).map(|()| answer.low_watermark)
 }
@@ -51,7 +63,7 @@ async fn delete_topic(world: &World) -> Result<(), ErrorCode> {
     outcome(world.connect_to(&world.cluster.machines[4]).await.call(&request).await.unwrap().responses[0].error_code)
 }
 
-async fn fill(world: &World, values: &[&str]) {
+pub async fn fill(world: &World, values: &[&str]) {
     let (mut connection, first) = (world.connect().await, world.new_producer().await);
     for (number, value) in (0..).zip(values) {
         write(&mut connection, produce(batch(value, 0, Some(first.after(number))))).await.unwrap();

@@ -68,6 +68,13 @@ impl World {
         self.connect_to(&self.leader().await).await
     }
 
+    /// A connection that has had an answer, as an ordinary client's has before it asks for any change.
+    pub async fn greet(&self, machine: &Machine) -> Result<Connection, Error> {
+        let mut connection = self.connect_to(machine).await;
+        connection.call(&FindCoordinatorRequest::default()).await?;
+        Ok(connection)
+    }
+
     /// A connection that the coordinator of `group` has taken up.
     pub async fn connect_to_coordinator(&self, group: &'static str) -> Connection {
         let request = FindCoordinatorRequest::default().with_key(group.into());
