@@ -1,5 +1,7 @@
 """Admin clients that stay open. What keeps a delayed request from undoing a later one must not get in their way."""
 
+# mypy: disable-error-code="untyped-decorator"
+
 import asyncio
 
 import aiokafka.admin

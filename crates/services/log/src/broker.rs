@@ -117,8 +117,10 @@ impl Broker {
     pub async fn survey(&self) {
         let (layout, bounds) = self.meta.query(Survey).await;
         let mut view = self.view.borrow_mut();
-        let was_serving = view.is_serving();
+        let (was_serving, returned_at) = (view.is_serving(), view.returned_at());
         view.update(layout, bounds);
+        // While it was down, others had all of its groups. It may never have seen a layout that said so.
+        self.forget_groups(|id| view.returned_at() != returned_at || !view.coordinates(id));
         if was_serving && !view.is_serving() {
             // Its clients' requests would otherwise have to cross its slow link, only to be refused.
             reached("log-hands-over");
@@ -128,6 +130,14 @@ impl Broker {
         self.tail.borrow_mut().resize(share, self.host.now());
         self.news.notify_waiters();
         self.surveyed.notify_waiters();
+    }
+
+    /// Members that were kept while another broker had their group would later pass for its present ones.
+    fn forget_groups(&self, has_moved: impl Fn(&str) -> bool) {
+        for (id, group) in self.groups.borrow_mut().extract_if(.., |id, _| has_moved(id)) {
+            let until = group.longest_session_timeout().map(|timeout| self.host.now() + timeout);
+            self.displaced_groups.borrow_mut().extend(until.map(|until| (id, until)));
+        }
     }
 
     /// Like [`Broker::refresh_layout`], but any question that begins after this call will do, and a flush is one. It asks

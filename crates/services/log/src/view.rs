@@ -64,6 +64,11 @@ impl View {
         partition.ok_or(ErrorCode::UnknownTopicOrPartition)
     }
 
+    /// Whether a deleted topic may have had the name of this partition's.
+    pub fn is_made_again(&self, partition: PartitionId) -> bool {
+        self.layout.name_of(partition).is_some_and(|(name, _)| self.layout.topics[name].is_made_again)
+    }
+
     /// Finds a partition that this broker leads.
     pub fn find_led(&self, topic: &str, number: i32) -> Result<PartitionId, ErrorCode> {
         let partition = self.find(topic, number)?;
@@ -97,6 +102,15 @@ impl View {
     /// Whether clients are told of this broker.
     pub fn is_serving(&self) -> bool {
         self.layout.serving().any(|broker| broker.session == self.session)
+    }
+
+    /// Changes whenever this broker has been down.
+    pub fn returned_at(&self) -> Option<u64> {
+        self.layout.broker_of(self.session).map(|broker| broker.returned_at)
+    }
+
+    pub fn coordinates(&self, group: &str) -> bool {
+        self.coordinator(group).is_some_and(|broker| broker.session == self.session)
     }
 
     /// The broker at which the members of `group` meet. A broker's failure moves only its own groups.

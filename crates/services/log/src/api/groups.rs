@@ -11,7 +11,7 @@ use kafka_protocol::messages::{
 };
 use weir_catalog::log::{CommitOffsets, GroupRefusal, Origin, Sender};
 use weir_kafka::ErrorCode;
-use weir_runtime::{Moment, faults::planted};
+use weir_runtime::{Moment, TimedOut, faults::planted};
 
 use super::{Line, code_of, text};
 use crate::group::{Applicant, Group, MOST_MEMBERS, Subscriber, Welcome, size};
@@ -31,11 +31,12 @@ pub(super) async fn join(
     line: Line,
     client_id: &str,
     request: JoinGroupRequest,
-) -> JoinGroupResponse {
+) -> anyhow::Result<JoinGroupResponse> {
+    refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let is_new = request.member_id.is_empty();
     let id = if is_new { format!("member-{:016x}", broker.host.random()) } else { request.member_id.to_string() };
     let response = JoinGroupResponse::default();
-    match welcome(broker, guest, line, client_id, &request, &id).await {
+    Ok(match welcome(broker, guest, line, client_id, &request, &id).await {
         Ok(Welcome { generation, protocol, leader, subscribers }) => {
             let members = subscribers.into_iter().map(|Subscriber { id, instance, subscription }| {
                 let member = JoinGroupResponseMember::default().with_member_id(text(id));
@@ -47,7 +48,7 @@ pub(super) async fn join(
                 .with_members(members.collect())
         }
         Err(code) => response.with_member_id(request.member_id).with_error_code(code.code()),
-    }
+    })
 }
 
 async fn welcome(
@@ -165,7 +166,12 @@ impl Drop for Newcomer<'_> {
     }
 }
 
-pub(super) async fn sync(broker: &Broker, guest: &Guest, request: SyncGroupRequest) -> SyncGroupResponse {
+pub(super) async fn sync(
+    broker: &Broker,
+    guest: &Guest,
+    request: SyncGroupRequest,
+) -> anyhow::Result<SyncGroupResponse> {
+    refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let assignments = request.assignments.iter().map(|one| (one.member_id.to_string(), copy(&one.assignment)));
     let assignments: Vec<_> = assignments.collect();
     let _held = guest.memory.hold(size(&assignments));
@@ -177,7 +183,7 @@ pub(super) async fn sync(broker: &Broker, guest: &Guest, request: SyncGroupReque
     if !assignments.is_empty() {
         make_room(broker, guest);
     }
-    SyncGroupResponse::default().with_error_code(code_of(&outcome)).with_assignment(outcome.unwrap_or_default())
+    Ok(SyncGroupResponse::default().with_error_code(code_of(&outcome)).with_assignment(outcome.unwrap_or_default()))
 }
 
 pub(super) async fn heartbeat(
@@ -185,7 +191,8 @@ pub(super) async fn heartbeat(
     guest: &Guest,
     line: Line,
     request: HeartbeatRequest,
-) -> HeartbeatResponse {
+) -> anyhow::Result<HeartbeatResponse> {
+    refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let (mut is_renewal_due, mut session_timeout) = (false, Duration::ZERO);
     let outcome = with_group(broker, &request.group_id, |group, now| {
         group.check_not_fenced(&request.member_id, request.group_instance_id.as_deref())?;
@@ -198,7 +205,7 @@ pub(super) async fn heartbeat(
     if is_renewal_due && renewal.await != Err(ErrorCode::CoordinatorNotAvailable) {
         let _ = with_group(broker, &request.group_id, |group, now| Ok(std::mem::replace(&mut group.renewed_at, now)));
     }
-    HeartbeatResponse::default().with_error_code(code_of(&outcome))
+    Ok(HeartbeatResponse::default().with_error_code(code_of(&outcome)))
 }
 
 pub(super) async fn leave(
@@ -257,13 +264,19 @@ pub(super) fn with_group<T>(
 }
 
 fn check_coordinator(broker: &Broker, id: &str) -> Result<(), ErrorCode> {
-    if broker.view.borrow().coordinator(id).is_none_or(|found| found.session != broker.meta.session()) {
-        if let Some(timeout) = broker.groups.borrow_mut().remove(id).and_then(|it| it.longest_session_timeout()) {
-            broker.displaced_groups.borrow_mut().insert(id.to_owned(), broker.host.now() + timeout);
-        }
-        return Err(ErrorCode::NotCoordinator);
-    }
-    Ok(())
+    if broker.view.borrow().coordinates(id) { Ok(()) } else { Err(ErrorCode::NotCoordinator) }
+}
+
+/// To be fenced stops a static member for good. So a broker that is about to do that first finds out whether the group
+/// has been elsewhere, and its members here are former ones. It fails if it cannot.
+pub(super) async fn refresh_before_fencing(
+    broker: &Broker,
+    group_id: &str,
+    id: &str,
+    instance: Option<&str>,
+) -> Result<(), TimedOut> {
+    let is_fenced = broker.groups.borrow().get(group_id).is_some_and(|it| it.check_not_fenced(id, instance).is_err());
+    if is_fenced && !id.is_empty() { broker.refresh_layout().await } else { Ok(()) }
 }
 
 async fn wait_for<T>(

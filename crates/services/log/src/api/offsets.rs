@@ -19,7 +19,7 @@ use weir_catalog::log::{
 use weir_kafka::{ErrorCode, is_signed};
 use weir_runtime::version::ClusterVersion;
 
-use super::groups::{member, outsider, with_group};
+use super::groups::{member, outsider, refresh_before_fencing, with_group};
 use super::{Line, check_commands, code_of, rights, text};
 use crate::allowance::Work;
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
@@ -86,6 +86,7 @@ pub(super) async fn commit(
     if broker.meta.version() < ClusterVersion::SECOND {
         broker.refresh_layout().await?;
     }
+    refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let mut codes = loop {
         match try_commit(broker, guest, line, &request).await? {
             Some(codes) => break codes.into_iter(),

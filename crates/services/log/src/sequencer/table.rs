@@ -7,6 +7,7 @@ use weir_catalog::extents::Span;
 use weir_catalog::log::{Merge, MergedInto, Producers, Provenance, Run, Sequences, StreamId};
 use weir_runtime::faults::planted;
 
+use super::carryover::Carryover;
 use super::run::{self, Directory};
 use super::{Claim, Fate, Placed, note, stream, stream::Stream};
 
@@ -27,6 +28,8 @@ pub(super) struct Table {
     runs_end: i64,
     /// With empty ones for the ids that were looked for in vain.
     streams: ByStream<Cached>,
+    /// Present if the partition's topic was made again.
+    pub carryover: Option<Carryover>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -72,7 +75,7 @@ impl Opening {
         let runs = runs.into_iter().zip(directories).map(|(run, bytes)| Directory::read(run, bytes)).collect();
         let streams = inline.into_iter().map(|(id, stream)| (id, Cached::new(stream.into()))).collect();
         let noted = notes.iter().filter(|_| !planted("log-skips-notes")).flat_map(|bytes| note::read(bytes)).collect();
-        Opening { table: Table { end, version, runs, runs_end, streams }, noted }
+        Opening { table: Table { end, version, runs, runs_end, streams, carryover: None }, noted }
     }
 
     /// The streams that the table must [learn](Table::learn) next.
@@ -141,8 +144,12 @@ impl Table {
             };
             if let Some(refusal) = offer.refusal {
                 return Some(stream::recognise(stream, claim).unwrap_or(refusal));
-            } else if let Err(fate) = stream::check(stream, claim, provenance) {
-                return Some(fate);
+            }
+            let carries_on = stream.recent.is_empty() && self.carryover.as_mut().is_some_and(|it| it.may_begin(claim));
+            match stream::check(stream, claim, provenance) {
+                Ok(()) => {}
+                Err(Fate::OutOfOrder) if carries_on => {}
+                Err(fate) => return Some(fate),
             }
             let mut stream = stream.clone();
             stream::advance(&mut stream, claim, offset);
@@ -216,8 +223,8 @@ mod fingerprints {
 
     impl Hash for Table {
         fn hash<H: Hasher>(&self, hasher: &mut H) {
-            let Table { end, version, runs, runs_end, streams } = self;
-            (end, version, runs, runs_end, BTreeMap::from_iter(streams)).hash(hasher);
+            let Table { end, version, runs, runs_end, streams, carryover } = self;
+            (end, version, runs, runs_end, BTreeMap::from_iter(streams), carryover).hash(hasher);
         }
     }
 

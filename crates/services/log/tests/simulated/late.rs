@@ -262,3 +262,23 @@ fn a_commit_just_after_a_topic_was_made_again_goes_to_the_new_one() {
         assert_eq!(committed(&world).await, Some(0));
     });
 }
+
+#[test]
+fn a_producer_carries_on_in_order_in_a_topic_that_was_made_again() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (old, new) = (world.new_producer().await, world.new_producer().await);
+        write(&mut world.connect().await, produce(batch("deleted", 0, Some(old)))).await.unwrap();
+        make_again(&mut tool(&world).await).await;
+        let mut connection = tool(&world).await;
+        let mut send = async |value, sequence| write(&mut connection, produce(batch(value, 0, Some(sequence)))).await;
+        assert_eq!(send("d", new.after(1)).await, Err(ErrorCode::NotEnoughReplicas), "its first batch is only late");
+        assert_eq!(send("b", old.after(2)).await, Err(ErrorCode::NotEnoughReplicas));
+        for _ in 0..4 {
+            let outcomes = [send("a", old.after(1)).await, send("b", old.after(2)).await];
+            assert!(outcomes.iter().all(|it| it.err().is_none_or(|code| code.is_retriable())), "{outcomes:?}");
+        }
+        assert_eq!([send("c", new).await, send("d", new.after(1)).await], [Ok(2), Ok(3)]);
+        assert_eq!(world.values().await, ["a", "b", "c", "d"]);
+    });
+}

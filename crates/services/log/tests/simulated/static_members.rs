@@ -85,3 +85,24 @@ fn a_restart_with_other_topics_or_more_partitions_shares_them_out_again() {
         assert!(join(&world, "one", subscription).await.generation_id > two.generation_id);
     });
 }
+
+#[test]
+fn a_coordinator_that_comes_back_knows_none_of_its_former_members() {
+    check_seeds(0..6, async |simulation| {
+        let (world, former, _) = start(&simulation).await;
+        let request = FindCoordinatorRequest::default().with_key(GROUP.into());
+        let coordinator = async || world.connect().await.call(&request).await.unwrap().host;
+        let first = coordinator().await;
+        simulation.machine(&first).process("log").pause();
+        simulation.sleep(seconds(6)).await;
+        let present = join(&world, "one", b"").await;
+        simulation.machine(&first).process("log").resume();
+        simulation.sleep(seconds(2)).await;
+        while coordinator().await != first {
+            simulation.sleep(seconds(1)).await;
+        }
+        assert_eq!(heartbeat(&world, "one", &present).await, Some(ErrorCode::UnknownMemberId));
+        let late = world.connect_to_coordinator(GROUP).await.call(&commit_as(&former, 5)).await.unwrap();
+        assert_eq!(late.topics[0].partitions[0].error_code, ErrorCode::UnknownMemberId.code());
+    });
+}
