@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use weir_cluster::machine::Site;
-use weir_runtime::real::secret;
+use weir_runtime::real::{Stall, secret, watch_peer};
 use weir_runtime::{Credentials, Realm, Standing};
 use weir_security::{USERS_FILE, Users};
 
@@ -76,6 +76,7 @@ async fn accept(listener: std::net::TcpListener, proof: Proof, router: Router) -
 
 async fn greet(mut stream: TcpStream, ticket: Arc<Ticket>, proof: Proof, router: Router) -> Result<()> {
     stream.set_nodelay(true)?;
+    watch_peer(&stream, Stall::Ends)?;
     match proof {
         Proof::Certificate(credentials) => {
             let handshake = TlsAcceptor::from(credentials.public_server()).accept(stream);

@@ -27,6 +27,7 @@ mod strangers;
 mod transport;
 mod unheard;
 pub mod upgrade;
+mod vanishing;
 mod votes;
 mod whole;
 

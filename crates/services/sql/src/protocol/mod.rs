@@ -19,6 +19,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use weir_runtime::real::{Stall, watch_peer};
 
 use self::connection::Connection;
 pub(crate) use self::login::read_greeting;
@@ -37,8 +38,7 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
-    // Accepted sockets inherit these.
-    socket.set_keepalive(true)?;
+    // Accepted sockets inherit this.
     socket.set_nodelay(true)?;
     socket.bind(address)?;
     socket.listen(1024)
@@ -63,6 +63,10 @@ pub(crate) async fn accept(listener: TcpListener, node: Rc<Node>) -> Infallible 
 
 async fn receive(socket: TcpStream, peer: SocketAddr, node: Rc<Node>, door: Rc<Door>) {
     let note = move |error: io::Error| tracing::debug!("the connection from {peer} ended: {error}");
+    // A client may pause in the middle of a result, for as long as the wire lets it.
+    if let Err(error) = watch_peer(&socket, Stall::IsAllowed) {
+        return note(error);
+    }
     let greeting = door.greet(Wire::new(socket, node.settings.hold_limit), node.host.random() as i32);
     match tokio::time::timeout(STARTUP_LIMIT, greeting).await.unwrap_or_else(|late| Err(late.into())) {
         Ok(Some((wire, client, variables))) => {

@@ -3,6 +3,7 @@
 mod complaints;
 mod encrypted;
 mod frames;
+pub mod keepalive;
 mod line;
 mod muffled;
 mod port;
@@ -17,6 +18,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 
 use encrypted::Socket;
+use keepalive::{Stall, watch_peer};
 pub(super) use port::Guard;
 use port::Port;
 
@@ -124,5 +126,7 @@ pub async fn frames_in(bytes: Vec<u8>, largest_frame: usize, realm: Option<Realm
 async fn dial(address: &Address) -> io::Result<TcpStream> {
     let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
     stream.set_nodelay(true)?;
+    // A server pushes back by not reading.
+    watch_peer(&stream, Stall::IsAllowed)?;
     Ok(stream)
 }

@@ -15,6 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use super::encrypted::{self, Socket};
+use super::keepalive::{Stall, watch_peer};
 use super::line::Line;
 use super::{complaints, frames, muffled, secret};
 use crate::{Connection, Credentials, Listener, Realm, Standing};
@@ -116,6 +117,7 @@ impl Port {
     fn answer(&mut self, (stream, caller): (TcpStream, SocketAddr), stamp: u64) -> io::Result<Option<Stamped>> {
         self.line.pass_over();
         stream.set_nodelay(true)?;
+        watch_peer(&stream, Stall::Ends)?;
         let handshake = match &self.guard {
             Some(Guard::Internal(None, _)) => secure(self.acceptor(), stream).boxed_local(),
             Some(Guard::Internal(Some(realm), _)) => sort(*realm, true, stream, caller).boxed_local(),
