@@ -29,6 +29,7 @@ mod tests;
 mod topic_requests;
 mod topics;
 mod user;
+mod vouched_time;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -70,6 +71,7 @@ pub use topics::{
     ReadLogPolicy, TopicRefusal, check_topic_name,
 };
 pub use user::{Sharers, UserId};
+pub use vouched_time::{ReadVouchedTime, VouchForTime, VouchedTime};
 
 /// Everything about the log but its records and the older pages of its index.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -90,6 +92,8 @@ pub struct Log {
     /// The time of day at which that was 0, as the first append had it. [`ClockErrors`] count from this.
     #[serde(default)]
     clock_origin_ms: Option<i64>,
+    #[serde(default)]
+    vouching: vouched_time::Vouching,
     #[serde(default)]
     latest_stamp: Stamp,
     /// Where a new partition's records begin. Readers may remember one of its name from before a loss.

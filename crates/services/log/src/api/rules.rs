@@ -38,6 +38,11 @@ impl<'a> Inspector<'a> {
         }
         if self.allowed_ms.is_none() {
             self.broker.clock.confirm_if_in_doubt().await;
+            if !self.broker.clock.is_set() {
+                let message =
+                    "most voters have yet to tell this broker the time; nothing was stored. See `weir status`";
+                return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
+            }
             self.allowed_ms = Some(self.broker.clock.now_ms().saturating_add(TIMESTAMP_AFTER_MAX_MS));
         }
         if batch.sequence().is_some() {
@@ -74,12 +79,17 @@ impl<'a> Inspector<'a> {
         }
         // The voters' clocks may have been set since this broker last asked.
         clock.confirm().await;
-        let latest = latest();
-        if max_timestamp <= latest || !self.is_refused(topic, Hazard::FutureTimestamps)? {
+        if max_timestamp <= latest() || !self.is_refused(topic, Hazard::FutureTimestamps)? {
             return Ok(());
         }
+        let now_ms = clock.latest_ms();
+        let latest = now_ms.saturating_add(TIMESTAMP_AFTER_MAX_MS);
+        if max_timestamp <= latest {
+            let message = "the voters' clocks disagree on whether a timestamp is over an hour ahead; nothing was stored. \
+                           Set their clocks, or start the voter that is down";
+            return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
+        }
         self.broker.refusals.count(topic, Hazard::FutureTimestamps);
-        let now_ms = latest - TIMESTAMP_AFTER_MAX_MS;
         let explain = |timestamp| {
             format!(
                 "the timestamp {timestamp} is over an hour ahead of the log's time, {now_ms}; nothing of its batch was \

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod chaos;
+mod clocks;
 mod columns;
 mod crowd;
 mod cut_pages;

@@ -38,8 +38,19 @@ impl World {
         log_limits: LogLimits,
         adjust: impl Fn(&mut Settings),
     ) -> World {
-        let cluster = SimulatedCluster::start(simulation, 5).await;
-        cluster.found(weir_catalog::settings::Settings { log, log_limits, ..Default::default() }).await;
+        let settings = weir_catalog::settings::Settings { log, log_limits, ..Default::default() };
+        World::start_on(simulation, 5, partitions, settings, adjust).await
+    }
+
+    pub async fn start_on(
+        simulation: &Simulation,
+        machines: usize,
+        partitions: i32,
+        settings: weir_catalog::settings::Settings,
+        adjust: impl Fn(&mut Settings),
+    ) -> World {
+        let cluster = SimulatedCluster::start(simulation, machines).await;
+        cluster.found(settings).await;
         let brokers = SimulatedBrokers::start(simulation, &cluster.voters, &cluster.machines, adjust);
         let client = Client::new(&simulation.host(), brokers.addresses()).signing_for(cluster.meta.realm());
         client.create_topic(TOPIC, partitions).await.unwrap();
