@@ -13,7 +13,7 @@ the topics during the storm, and under a short retention while all coordinators 
 
 **Cost.** None.
 
-**Left.** Other holds still cover just the offsets that they have committed, as promised. Their owners may mean to read only some partitions.
+**Left.** Other holds still cover just the offsets that they have committed, as promised. Their owners may mean to read only some partitions. [That lost records too](V8-hold-misses-a-partition.md).
 
 **Attack.** Only read: a growth before the first hold, during an upgrade, and beside the spare marks of D17. Nothing was found. The catalog's fixture now holds every partition, as the job does, and its assertions are unchanged.
 The simulator's reader takes an unlisted partition for uncovered, and still fails if an epoch drops one.

@@ -11,12 +11,15 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
 use super::lateness::{LastWrites, Late, Subject, Write};
-use super::{JOB_HOLD, Log, PartitionId, Sharers, UserId};
+use super::{JOB_HOLD, Log, PartitionId, Sharers, Topic, UserId};
 use crate::sessions::SessionId;
 use crate::{Catalog, Command, Context, Query};
 
 /// A group whose id starts with this never expires, and retention never passes its offsets.
 pub const HOLD_PREFIX: &str = "hold:";
+
+/// Stands for an offset that was deleted from a hold, which would otherwise need that whole partition. The job's has none.
+const RELEASED: Committed = Committed { offset: -1, note: String::new() };
 
 /// For a group without offsets. It only keeps its id for its members, who renew it sooner than this.
 const EMPTY_LIFETIME_MS: u64 = 3 * 3_600_000;
@@ -55,6 +58,12 @@ struct Group {
     /// The last change to its offsets by a client that was no member. Members may have overwritten it since.
     #[serde(default)]
     last_outsider: Option<Write>,
+}
+
+impl Group {
+    fn committed(&self) -> impl Iterator<Item = (&PartitionId, &Offset)> + Clone {
+        self.offsets.iter().filter(|(_, offset)| offset.committed != RELEASED)
+    }
 }
 
 /// Says that a group had members, and that no broker has since found it empty.
@@ -173,10 +182,24 @@ impl Groups {
         Ok(last_member_index)
     }
 
-    /// The offsets of all holds.
-    pub fn holds(&self) -> impl Iterator<Item = (PartitionId, i64)> {
-        let holds = self.by_id.range(HOLD_PREFIX.to_owned()..).take_while(|(id, _)| id.starts_with(HOLD_PREFIX));
-        holds.flat_map(|(_, group)| &group.offsets).map(|(&partition, held)| (partition, held.committed.offset))
+    /// The ids of all holds.
+    pub fn holds(&self) -> impl Iterator<Item = &str> {
+        let ids = self.by_id.range(HOLD_PREFIX.to_owned()..).map(|(id, _)| id.as_str());
+        ids.take_while(|id| id.starts_with(HOLD_PREFIX))
+    }
+
+    /// Those in which it has an offset, and those that it has [released](RELEASED).
+    pub fn partitions_known_to(&self, hold: &str) -> impl Iterator<Item = PartitionId> {
+        self.by_id.get(hold).into_iter().flat_map(|group| group.offsets.keys().copied())
+    }
+
+    /// Forgets what `hold` has [released](RELEASED) of a topic, once it has no offset left there.
+    fn leave_if_released(&mut self, hold: &str, topic: &Topic) {
+        let Some(Group { offsets, .. }) = self.by_id.get_mut(hold) else { return };
+        if topic.ids().all(|id| offsets.get(&id).is_none_or(|offset| offset.committed == RELEASED)) {
+            let released = topic.ids().filter_map(|id| offsets.remove(&id));
+            released.for_each(|offset| refund(&mut self.used_bytes, offset.payer, offset.committed.bytes()));
+        }
     }
 
     /// Forgets every group's offsets in the partitions that are gone.
@@ -186,7 +209,7 @@ impl Groups {
     }
 
     pub fn offsets_of(&self, group: &str) -> impl Iterator<Item = (PartitionId, i64)> {
-        let offsets = self.by_id.get(group).into_iter().flat_map(|group| &group.offsets);
+        let offsets = self.by_id.get(group).into_iter().flat_map(Group::committed);
         offsets.map(|(&partition, held)| (partition, held.committed.offset))
     }
 
@@ -257,6 +280,7 @@ impl Groups {
         CommitOffsets { origin, group, offsets }: CommitOffsets,
         coordinator: SessionId,
         clock_ms: u64,
+        notes_releases: bool,
     ) -> &mut Group {
         let Groups { by_id, used_bytes, removals, .. } = self;
         let group = by_id.entry(group).or_insert_with(|| {
@@ -277,12 +301,17 @@ impl Groups {
             group.last_member_index = write.index;
         }
         for (partition, committed) in offsets {
-            let replaced = if committed.offset < 0 {
+            let kept = if committed.offset < 0 {
                 note_removal(removals, group.founder.user, origin, write.index);
-                group.offsets.remove(&partition)
+                (notes_releases && group.offsets.contains_key(&partition)).then_some(RELEASED)
             } else {
+                Some(committed)
+            };
+            let replaced = if let Some(committed) = kept {
                 *used_bytes.entry(payer).or_default() += committed.bytes();
                 group.offsets.insert(partition, Offset { committed, payer, write })
+            } else {
+                group.offsets.remove(&partition)
             };
             if let Some(offset) = replaced {
                 refund(used_bytes, offset.payer, offset.committed.bytes());
@@ -416,9 +445,14 @@ impl Command for CommitOffsets {
         log.groups.check_order(&self)?;
         let write = Write { connection: origin.connection, index: context.index };
         let is_outsiders = !matches!(origin.sender, Sender::Member { .. }) && !self.offsets.is_empty();
-        let group = log.groups.commit(payer, write, self, context.session, log.clock_ms);
+        let removes = self.offsets.iter().any(|(_, committed)| committed.offset < 0);
+        let releasing = (is_second && removes && payer.for_holds && self.group != JOB_HOLD).then(|| self.group.clone());
+        let group = log.groups.commit(payer, write, self, context.session, log.clock_ms, releasing.is_some());
         if is_second && is_outsiders {
             group.last_outsider = Some(origin.write_after(group.last_outsider.as_ref(), context.index));
+        }
+        if let Some(hold) = releasing {
+            log.layout.topics.values().for_each(|topic| log.groups.leave_if_released(&hold, topic));
         }
         Ok(())
     }
@@ -474,7 +508,7 @@ impl Query for CommittedOffsets {
     type Reply = Result<BTreeMap<PartitionId, Committed>, GroupTooLarge>;
 
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
-        let offsets = catalog.log.groups.by_id.get(&self.group).into_iter().flat_map(|group| &group.offsets);
+        let offsets = catalog.log.groups.by_id.get(&self.group).into_iter().flat_map(Group::committed);
         let bytes = offsets.clone().map(|(_, offset)| offset.committed.bytes()).sum();
         if bytes > self.most_bytes {
             return Err(GroupTooLarge { bytes });

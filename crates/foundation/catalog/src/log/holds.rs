@@ -1,10 +1,11 @@
 //! What no retention, deletion or compaction may touch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_runtime::faults::planted;
+use weir_runtime::version::ClusterVersion;
 
-use super::PartitionId;
+use super::{JOB_HOLD, PartitionId};
 use crate::Catalog;
 
 /// The oldest offset that a hold needs in each partition.
@@ -32,12 +33,36 @@ impl HeldOffsets {
 
 impl Catalog {
     pub(super) fn held_offsets(&self) -> HeldOffsets {
-        let unknown = self.log.partitions_unknown_to_job();
+        let unknown = self.log.promised_partitions().chain(self.partitions_unknown_to_a_hold());
         let whole = unknown.map(|id| (id, self.log.partitions[id.0 as usize].bounds.start));
         let mut by_partition = BTreeMap::new();
-        for (partition, offset) in self.log.groups.holds().chain(whole) {
+        let offsets = self.log.groups.holds().flat_map(|hold| self.log.groups.offsets_of(hold));
+        for (partition, offset) in offsets.chain(whole) {
             by_partition.entry(partition).and_modify(|oldest| *oldest = offset.min(*oldest)).or_insert(offset);
         }
         HeldOffsets { by_partition, is_all_held: self.plan.wanted.workers() > 0 && !self.job.has_run() }
+    }
+
+    /// A hold covers topics. So it needs all of a partition that was added, or that it has yet to read a record of.
+    fn partitions_unknown_to_a_hold(&self) -> BTreeSet<PartitionId> {
+        let (topics, groups) = (Vec::from_iter(self.log.layout.topics.values()), &self.log.groups);
+        let mut topic_of = vec![None; self.log.partitions.len()];
+        for (index, topic) in topics.iter().enumerate() {
+            topic.ids().for_each(|id| topic_of[id.0 as usize] = Some(index));
+        }
+        // How many holds know of each.
+        let (mut by_topic, mut by_partition) = (vec![0; topics.len()], vec![0; topic_of.len()]);
+        for hold in groups.holds().filter(|&hold| hold == JOB_HOLD || self.plan.version >= ClusterVersion::SECOND) {
+            let mut read = BTreeSet::new();
+            for id in groups.partitions_known_to(hold) {
+                if let Some(&Some(topic)) = topic_of.get(id.0 as usize) {
+                    by_partition[id.0 as usize] += 1;
+                    by_topic[topic] += usize::from(read.insert(topic));
+                }
+            }
+        }
+        let all = topics.iter().zip(by_topic).flat_map(|(topic, holds)| topic.ids().map(move |id| (id, holds)));
+        let unknown = all.filter(|&(id, holds)| by_partition[id.0 as usize] < holds).map(|(id, _)| id);
+        unknown.filter(|_| !planted("log-leaves-added-partition-unheld")).collect()
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use weir_runtime::faults::planted;
 
 use super::{Log, PartitionId, Topic};
 use crate::job::Generation;
@@ -26,15 +25,9 @@ impl Log {
             || self.layout.topics.get(topic).is_some_and(is_held)
     }
 
-    /// The partitions that the job needs whole, because it has yet to learn of them.
-    ///
-    /// The job holds topics and not partitions. So one that is added is held from that very command on.
-    pub(super) fn partitions_unknown_to_job(&self) -> impl Iterator<Item = PartitionId> {
-        let has_offset = |partition| self.groups.has_offset(JOB_HOLD, partition);
-        let held = self.layout.topics.values().filter(move |topic| topic.ids().any(has_offset));
-        let added = held.flat_map(Topic::ids).filter(move |&partition| !has_offset(partition));
-        let added = added.filter(|_| !planted("log-leaves-added-partition-unheld"));
-        self.partitions_of(&self.promised_topics).chain(added)
+    /// The partitions that a program which has yet to run needs whole.
+    pub(super) fn promised_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.partitions_of(&self.promised_topics)
     }
 
     /// About how many bytes the records take that the job has yet to commit, counting one copy.

@@ -11,6 +11,7 @@ mod flushing;
 mod gathering;
 mod groups;
 mod hanging_up;
+mod holds;
 mod idle_producers;
 mod late;
 mod live_groups;

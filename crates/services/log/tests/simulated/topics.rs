@@ -58,7 +58,7 @@ async fn delete_records(world: &World, before: i64) -> Result<i64, ErrorCode> {
     outcome(answer.error_code).map(|()| answer.low_watermark)
 }
 
-async fn delete_topic(world: &World) -> Result<(), ErrorCode> {
+pub async fn delete_topic(world: &World) -> Result<(), ErrorCode> {
     let request = DeleteTopicsRequest::default().with_topic_names(vec![topic_name(TOPIC)]);
     outcome(world.connect_to(&world.cluster.machines[4]).await.call(&request).await.unwrap().responses[0].error_code)
 }

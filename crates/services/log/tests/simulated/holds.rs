@@ -1,0 +1,63 @@
+//! A hold covers every partition of the topics that it reads.
+
+use weir_kafka::{ErrorCode, Position, TopicPartition};
+use weir_simulator::simulate;
+
+use crate::topics::{commit, configure, delete_topic};
+use crate::world::*;
+
+const HOLD: &str = "hold:archive";
+
+/// Writes a record to partition 1, lets its retention pass, and gives the offset at which that partition then starts.
+async fn start_after_retention(world: &World) -> i64 {
+    let (second, mut request) = (TopicPartition::new(TOPIC, 1), produce(batch("a payment", 0, None)));
+    request.topic_data[0].partition_data[0].index = 1;
+    let metadata = world.client.metadata(&[TOPIC]).await.unwrap();
+    let leader = world.simulation.machine(&metadata.leader(&second).unwrap().host);
+    write(&mut world.connect_to(&leader).await, request).await.unwrap();
+    world.simulation.sleep(seconds(60)).await;
+    world.client.list_offsets(&[second], Position::Earliest).await.unwrap()[0]
+}
+
+#[test]
+fn a_partition_without_an_offset_is_held_whole_even_if_it_was_added_later() {
+    for at_first in [1, 2] {
+        simulate(0, async move |simulation| {
+            let world = World::start(&simulation, at_first, |_| {}).await;
+            configure(&world, &[("retention.ms", "10000")]).await.unwrap();
+            commit(&world, HOLD, 0).await;
+            if at_first == 1 {
+                world.client.grow_topic(TOPIC, 2).await.unwrap();
+                simulation.sleep(seconds(1)).await;
+            }
+            // That another hold has read it counts for nothing.
+            let read = [0, 1].map(|number| (TopicPartition::new(TOPIC, number), 2));
+            world.client.commit_offsets("hold:other", &read).await.unwrap();
+            assert_eq!(start_after_retention(&world).await, 0);
+            assert_eq!(delete_topic(&world).await, Err(ErrorCode::PolicyViolation));
+            commit(&world, HOLD, -1).await;
+            assert_eq!(start_after_retention(&world).await, 2);
+        });
+    }
+}
+
+#[test]
+fn deleting_an_offset_releases_its_partition_until_the_hold_begins_the_topic_anew() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        configure(&world, &[("retention.ms", "10000")]).await.unwrap();
+        let commit_second = async |offset| {
+            world.client.commit_offsets(HOLD, &[(world.partitions[1].clone(), offset)]).await.unwrap();
+        };
+        commit(&world, HOLD, 0).await;
+        commit_second(-1).await;
+        assert_eq!(start_after_retention(&world).await, 0, "a client may commit -1 where it has read nothing");
+        commit_second(0).await;
+        commit_second(-1).await;
+        assert_eq!(start_after_retention(&world).await, 2);
+        assert_eq!(world.client.fetch_offsets(HOLD, &world.partitions).await.unwrap(), [Some(0), None]);
+        commit(&world, HOLD, -1).await;
+        commit(&world, HOLD, 0).await;
+        assert_eq!(start_after_retention(&world).await, 2);
+    });
+}
