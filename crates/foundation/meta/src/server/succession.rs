@@ -33,17 +33,22 @@ pub(super) struct FolderReports {
     pub reports: Vec<FolderReport>,
     /// The incarnation that its catalog was in.
     incarnations: Vec<Option<u64>>,
+    /// Where its catalog was when it first said that it leads.
+    leading_from: Vec<Option<u64>>,
 }
 
 impl FolderReports {
     pub fn new(voters: usize, slot: usize, own: FolderReport) -> FolderReports {
         let mut reports = vec![FolderReport::default(); voters];
         reports[slot] = own;
-        FolderReports { reports, incarnations: vec![None; voters] }
+        FolderReports { reports, incarnations: vec![None; voters], leading_from: vec![None; voters] }
     }
 
     pub fn note(&mut self, slot: usize, report: FolderReport, seen: Position) {
-        if slot < self.reports.len() {
+        if let Some(from) = self.leading_from.get_mut(slot) {
+            // A leader takes a while to notice that it has lost its followers, but it commits nothing more.
+            *from = report.leads.then(|| from.unwrap_or(seen.index));
+            let report = FolderReport { leads: from.is_some_and(|from| from < seen.index), ..report };
             (self.reports[slot], self.incarnations[slot]) = (report, Some(seen.incarnation));
         }
     }
@@ -83,5 +88,22 @@ impl FolderReports {
         let succession =
             if told.contains(&Succession::AfterLoss) { Succession::AfterLoss } else { Succession::NothingLost };
         (2 * told.len() > self.reports.len()).then_some(succession)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_shows_that_the_cluster_has_gone_on_only_by_committing() {
+        let told = FolderReport { succession: Some(Succession::AfterLoss), kept_up_to: Some(10), ..Default::default() };
+        let mut reports = FolderReports::new(3, 0, told);
+        let is_left_out = [20, 20, 21].map(|index| {
+            let seen = Position { index, ..Position::default() };
+            reports.note(2, FolderReport { leads: true, ..FolderReport::default() }, seen);
+            reports.is_left_out(2, seen, 10)
+        });
+        assert_eq!(is_left_out, [true, true, false]);
     }
 }
