@@ -11,6 +11,9 @@
 **Fix.** An incarnation that follows this one has a number at least a stride above its own, and a final restore gets a number too. So one that has jumped to less than that has branched off earlier, and is turned away (`Catalog::check_seen`).
 Until the restored catalog has its number, the leader leaves such a caller unanswered, so it neither vouches nor halts.
 
-**Cost.** None. No format changes, and it works at version 1.
+A leftover *voter* could do more. If it had rehearsed the same final backup, the real restore was the start of its own history, so it could be elected. `--jump` now gives another mark.
+And its membership outranked the moved cluster's, which would block later moves of votes. From cluster version 2 on, every incarnation raises that to its number.
 
-**Test.** `operate::deployments::a_machine_that_is_left_from_the_rehearsal_of_a_move_is_turned_away`, with the machine starting before and after the others.
+**Cost.** All machines of a final restore must agree on `--jump`. No format changes.
+
+**Test.** `operate::deployments::a_machine_that_is_left_from_the_rehearsal_of_a_move_is_turned_away`, with the machine starting before and after the others, and `a_voter_that_is_left_…`.

@@ -16,7 +16,7 @@ use weir_runtime::version::ClusterVersion;
 use crate::changes::{Change, Outcome, Registration};
 use crate::extents::{ExtentId, JoinAsStore, Layout, Ownership, Span};
 use crate::job::Epoch;
-use crate::plan::Blueprint;
+use crate::plan::{Blueprint, Member};
 use crate::sessions::{NodeId, Role, SessionId};
 use crate::settings::Found;
 use crate::timelines::VoterRuns;
@@ -291,18 +291,29 @@ impl Catalog {
     /// Makes this the first catalog of the cluster that `founding` describes, whose stores listen on `stores`, and deals the extents to those.
     ///
     /// Each machine works it out for itself. It begins a timeline that is named after the outcome, so machines
-    /// that were given different backups or descriptions find that they do not share a history.
-    pub fn move_to(&mut self, founding: Found, stores: &BTreeMap<String, Address>, bucket: Ownership) {
+    /// that were given different backups or descriptions find that they do not share a history. Nor does
+    /// the restore of a final backup share one with that which `is_rehearsal`, whose voter could otherwise be elected.
+    pub fn move_to(
+        &mut self,
+        founding: Found,
+        stores: &BTreeMap<String, Address>,
+        bucket: Ownership,
+        is_rehearsal: bool,
+    ) {
         let latest = self.history.timelines.latest();
         self.end_sessions();
         (self.backups, self.health) = Default::default();
         self.incarnations.forget_folders();
         self.extents.forget_stores();
         self.extents.set_ownership(bucket);
+        let stays = founding.machines == self.plan.wanted.machines;
         self.plan.wanted = Blueprint { machines: founding.machines, resting: None };
         self.plan.settings = Some(founding.settings);
         (self.plan.in_force, self.plan.restart) = (self.plan.wanted.clone(), None);
-        self.plan.membership = Default::default();
+        let members = std::mem::take(&mut self.plan.membership).members;
+        if stays {
+            self.plan.membership.members = members.into_iter().map(|it| Member { predecessor: None, ..it }).collect();
+        }
         self.plan.membership.version.incarnation = latest.incarnation + 1;
         self.revise_plan();
 
@@ -322,6 +333,7 @@ impl Catalog {
         self.extents.deal_copies();
 
         let mut outcome = SipHasher13::new();
+        outcome.write_u8(is_rehearsal.into());
         self.pieces().for_each(|piece| outcome.write(&piece));
         self.apply(latest.index + 1, 0, Change::BeginTimeline(VoterRuns(vec![outcome.finish()])));
         // Even a closed cluster counts on. Its processes must be turned away, and not pass for proof of a loss.

@@ -96,6 +96,13 @@ impl Catalog {
         }
         let ownership = self.extents.set_ownership(Ownership::Shared);
         if succession == Succession::NothingLost {
+            // A rehearsal of this restore has jumped, and may have left a voter behind, or objects.
+            if self.plan.version >= ClusterVersion::SECOND {
+                self.plan.membership.version.incarnation = number;
+                if ownership == Ownership::TakenOver {
+                    self.extents.inherit_objects(number / EPOCHS_PER_OBJECT, ownership, self.plan.version);
+                }
+            }
             return;
         }
         self.backups.reopen();

@@ -95,6 +95,11 @@ impl Voters {
         self.membership.borrow().clone()
     }
 
+    /// Where it takes the voters to be by now, in the order of their slots.
+    pub fn addresses(&self) -> Vec<Address> {
+        self.clients.iter().map(|client| client.borrow().address().clone()).collect()
+    }
+
     /// Follows the votes that have moved, if `newer` is news.
     pub fn learn(&self, newer: &Membership) {
         if newer.version <= self.membership.borrow().version {

@@ -1,5 +1,6 @@
 //! The four things that `weir backup` does, each made of [passes](crate::pass).
 
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -34,6 +35,11 @@ pub trait Origin {
     /// That of a tool.
     fn identity(&self) -> Identity;
 
+    /// The same, from whatever may have learnt of new voters since.
+    async fn find_again(&self) -> Identity {
+        self.identity()
+    }
+
     /// How it runs.
     fn circumstances(&self) -> Circumstances;
 
@@ -49,12 +55,14 @@ pub struct Copier {
     pub(crate) host: Host,
     pub(crate) origin: Box<dyn Origin>,
     pub(crate) place: Place,
+    /// With the voters that the last session knew.
+    last_known: RefCell<Option<Identity>>,
 }
 
 impl Copier {
     /// Does nothing yet.
     pub fn new(origin: impl Origin + 'static, place: Place) -> Copier {
-        Copier { host: place.host.clone(), origin: Box::new(origin), place }
+        Copier { host: place.host.clone(), origin: Box::new(origin), place, last_known: RefCell::default() }
     }
 
     /// Copies what the place lacks.
@@ -130,10 +138,19 @@ impl Copier {
         .await
     }
 
+    /// Votes may have moved during the last session, and also while the cluster was out of reach.
+    async fn join(&self) -> Option<Meta> {
+        let join = async |identity| self.host.timeout(JOINING_PATIENCE, Meta::join(&self.host, identity)).await.ok();
+        let Some(last_known) = self.last_known.borrow().clone() else { return join(self.origin.identity()).await };
+        match join(last_known).await {
+            None => join(self.origin.find_again().await).await,
+            joined => joined,
+        }
+    }
+
     /// Does `work` as the cluster's one backup. The end of the session lets go of all that was spared.
     async fn in_session<T>(&self, work: impl AsyncFnOnce(&mut Passes) -> Result<T>) -> Result<T> {
-        let joining = self.host.timeout(JOINING_PATIENCE, Meta::join(&self.host, self.origin.identity()));
-        let meta = joining.await.ok().context("cannot reach the cluster: see `weir status`")?;
+        let meta = self.join().await.context("cannot reach the cluster: see `weir status`")?;
         let working = async {
             let mut passes = Passes::begin(self, meta.clone()).await?;
             let gives_up_at = self.host.now() + SHORT_WAIT;
@@ -154,6 +171,8 @@ impl Copier {
             },
             outcome = working => outcome,
         };
+        let (voters, membership) = (meta.voters().addresses(), (*meta.voters().membership()).clone());
+        self.last_known.replace(Some(Identity { voters, membership, ..meta.identity().clone() }));
         _ = self.host.timeout(SHORT_WAIT, meta.leave()).await;
         outcome
     }

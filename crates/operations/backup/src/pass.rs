@@ -80,7 +80,7 @@ impl<'a> Passes<'a> {
     }
 
     pub async fn next(&mut self) -> Result<Pass> {
-        let Copier { host, origin, place } = self.copier;
+        let Copier { host, origin, place, .. } = self.copier;
         // Before the catalog is copied. So a listed piece whose extent that lacks is not too new, but gone for ever.
         if host.now() >= self.list_again_at {
             self.survey().await?;
@@ -238,7 +238,7 @@ impl<'a> Passes<'a> {
 
     /// They go in the order of their ids, so the oldest log, which retention is about to delete, is let go first.
     async fn copy_extents(&mut self, catalog: &Catalog) -> Result<()> {
-        let Copier { host, origin, place } = self.copier;
+        let Copier { host, origin, place, .. } = self.copier;
         let objects = origin.bucket(&catalog.plan);
         let bucket = objects.clone().map(|objects| Place::bucket(host, objects));
         // An extent may move there before it has been copied.

@@ -14,7 +14,7 @@ use weir_catalog::sessions::ClusterId;
 use weir_catalog::timelines::Position;
 use weir_catalog::{Catalog, Query};
 use weir_runtime::version::{ClusterVersion, Versions};
-use weir_runtime::{Format, Host, Sampler, tagged};
+use weir_runtime::{Deployment, Format, Host, Sampler, tagged};
 
 use crate::listing::{Listing, Name};
 use crate::place::Flaw;
@@ -57,6 +57,9 @@ pub struct Circumstances {
     pub is_secured: bool,
     /// Its folder, if it ran on one computer.
     pub folder: Option<String>,
+    /// Tells its own `cluster.toml` from that of a cluster which is to be restored elsewhere.
+    #[serde(default)]
+    pub deployment: Deployment,
 }
 
 /// What a backup has.

@@ -9,10 +9,12 @@ use std::rc::Rc;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_catalog::extents::{ExtentId, ListCopies, Ownership, Span};
+use weir_catalog::extents::{ExtentId, ForeignObjects, ListCopies, Ownership, Span};
 use weir_catalog::incarnations::Succession;
+use weir_catalog::plan::Plan;
 use weir_catalog::settings::Found;
 use weir_catalog::{Catalog, Query};
+use weir_runtime::version::ClusterVersion;
 use weir_runtime::{Address, Disk, Durability};
 
 use crate::listing::{Claim, Name};
@@ -86,13 +88,19 @@ impl Restore<'_> {
         }
         let mut catalog = backup.catalog.clone();
         catalog.incarnations.left_systems = left_systems;
-        catalog.move_to(cluster, stores, if heir.takes_over { Ownership::TakenOver } else { Ownership::Restored });
+        let ownership = if heir.takes_over { Ownership::TakenOver } else { Ownership::Restored };
+        catalog.move_to(cluster, stores, ownership, heir.jumps && backup.closing().is_some());
         Ok(Restore { backup, catalog, heir })
     }
 
     /// Names the backup's point and the new cluster's description. All of its machines must have the same.
     pub fn mark(&self) -> u64 {
         self.catalog.history.timelines.latest().timeline
+    }
+
+    /// The new cluster's.
+    pub fn plan(&self) -> &Plan {
+        &self.catalog.plan
     }
 
     /// Whether the original was closed for these machines, and no others. Each of them finds the same.
@@ -188,6 +196,15 @@ impl Restore<'_> {
         // An original that has stood still has the same objects as an interrupted restore, but not its flag.
         let is_begun = listed.contains(&RESTORING) && listed.iter().all(|&id| id == RESTORING || extents.contains(id));
         let is_inherited = succession == Succession::NothingLost && extents.sign_of_another(&listed).is_none();
+        ensure!(
+            succession == Succession::AfterLoss
+                || self.catalog.plan.version >= ClusterVersion::SECOND
+                || ForeignObjects(listed.clone()).answer(&self.catalog).is_empty(),
+            "{} has objects of a cluster that went on from this one, and at cluster version 1 only a restore that jumps \
+             can take those over. Nothing was changed. Name an unused prefix with --connections. If that cluster is gone \
+             for good, you may instead delete its objects, or give both --take-over and --jump",
+            bucket.location()
+        );
         ensure!(
             listed.is_empty() || is_begun || is_inherited || self.heir.takes_over,
             "{} has objects of a cluster that went on from this backup, or that it descends from, and the restored one \

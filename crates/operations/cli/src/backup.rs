@@ -44,7 +44,12 @@ impl Backup {
             Some(dir) => LocalCluster::open(own_command()?, dir)?.config().clone(),
             None => Config::load_for_command(self.config.as_ref().context("give --dir or --config")?)?,
         };
-        Location::parse(&self.to)?.back_up(&config, self.dir.as_deref(), async |copier| {
+        let (dir, path) = (self.dir.clone(), self.config.clone().unwrap_or_default());
+        let reload = Box::new(move || match &dir {
+            Some(dir) => Ok(LocalCluster::open_any(own_command()?, dir)?.config().clone()),
+            None => Config::load(&path),
+        });
+        Location::parse(&self.to)?.back_up(&config, self.dir.as_deref(), reload, async |copier| {
             if self.reopen {
                 return Ok(match copier.reopen().await? {
                     true => say!("The cluster takes writes again, and its backup is no longer final."),

@@ -25,7 +25,7 @@ impl Site {
     }
 
     /// Waits for its first pass.
-    fn follow(&self, arguments: &str) -> Background {
+    pub fn follow(&self, arguments: &str) -> Background {
         let (mut weir, passes) = (Command::new(WEIR), self.path("passes"));
         weir.current_dir(&self.0).args(["backup", "--follow"]).args(arguments.split(' '));
         let follower = Background(weir.stdout(File::create(&passes).unwrap()).spawn().unwrap());

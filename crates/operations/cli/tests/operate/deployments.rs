@@ -30,8 +30,8 @@ impl Site {
         self.machine(name, dir)
     }
 
-    /// Waits until the cluster of `cluster.toml` has committed some more epochs.
-    fn await_epochs(&self) {
+    /// Waits until the cluster of `cluster.toml` has committed some more epochs, and gives the newest.
+    fn await_epochs(&self) -> u64 {
         let seen = std::cell::RefCell::new(std::collections::BTreeSet::new());
         until("new epochs", || {
             let output = self.command("status --config cluster.toml --json").stdout(Stdio::piped()).output().unwrap();
@@ -39,6 +39,7 @@ impl Site {
             seen.borrow_mut().extend(status["epoch"].as_u64());
             seen.borrow().len() > 3
         });
+        seen.take().pop_last().unwrap()
     }
 
     fn await_log(&self, path: &str, words: &str) {
@@ -109,23 +110,33 @@ fn no_command_or_folder_of_the_original_passes_for_one_of_a_rehearsal_on_its_hos
 
 #[test]
 fn a_machine_that_is_left_from_the_rehearsal_of_a_move_is_turned_away() {
-    for is_early in [false, true] {
-        let site = Site::new();
-        site.weir("up --dir a --machines 4 --workers 2 --partitions 1 --interval 300ms");
-        let original = Config::load(&site.path("a/cluster.toml")).unwrap();
-        site.weir("backup --dir a --to backup --final");
-        site.weir("down --dir a");
-        site.configure_on(&original.machines, &original);
-        let rehearsal = ["m1", "m2", "m3", "m4"].map(|it| site.restore_machine(it, &format!("old-{it}"), "--jump"));
-        site.await_whole();
-        site.await_epochs();
-        drop(rehearsal);
+    [false, true].into_iter().for_each(|is_early| move_beside_last_of(4, is_early));
+}
 
-        let early = is_early.then(|| site.machine("m4", "old-m4"));
-        let _moved = ["m1", "m2", "m3"].map(|name| site.restore_machine(name, &format!("new-{name}"), ""));
-        site.await_epochs();
-        let _left = early.unwrap_or_else(|| site.machine("m4", "old-m4"));
-        site.await_log("old-m4/logs/store.log", "The cluster goes on without it");
-        site.await_epochs();
-    }
+#[test]
+fn a_voter_that_is_left_from_the_rehearsal_of_a_move_is_turned_away() {
+    move_beside_last_of(5, true);
+}
+
+/// The last machine keeps its folder of the rehearsal. If it `is_early`, it starts before the others.
+fn move_beside_last_of(machines: usize, is_early: bool) {
+    let (site, names) = (Site::new(), Vec::from_iter((1..=machines).map(|number| format!("m{number}"))));
+    site.weir(&format!("up --dir a --machines {machines} --workers 2 --partitions 1 --interval 300ms"));
+    let original = Config::load(&site.path("a/cluster.toml")).unwrap();
+    site.weir("backup --dir a --to backup --final");
+    site.weir("down --dir a");
+    site.configure_on(&original.machines, &original);
+    let rehearsal = Vec::from_iter(names.iter().map(|it| site.restore_machine(it, &format!("old-{it}"), "--jump")));
+    site.await_whole();
+    site.await_epochs();
+    drop(rehearsal);
+
+    let (last, others) = names.split_last().unwrap();
+    let start_last = || site.machine(last, &format!("old-{last}"));
+    let early = is_early.then(start_last);
+    let _moved = Vec::from_iter(others.iter().map(|it| site.restore_machine(it, &format!("new-{it}"), "")));
+    site.await_epochs();
+    let _left = early.unwrap_or_else(start_last);
+    site.await_log(&format!("old-{last}/logs/store.log"), "The cluster goes on without it");
+    assert!(site.await_epochs() < 1_000_000, "the rehearsal's history has won");
 }

@@ -121,7 +121,7 @@ impl Drop for Site {
 pub struct Background(pub Child);
 
 impl Background {
-    fn signal(&self, signal: &str) {
+    pub fn signal(&self, signal: &str) {
         assert!(Command::new("kill").args([signal, &self.0.id().to_string()]).status().unwrap().success());
     }
 }

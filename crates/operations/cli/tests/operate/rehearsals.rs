@@ -178,3 +178,21 @@ fn a_rehearsal_commits_to_none_of_the_originals_groups_in_kafka() {
     site.weir("restore --dir successor --from backup --take-over");
     until("the successor to move the group", || committed("billing") == Some(3));
 }
+
+#[test]
+fn a_move_takes_over_the_bucket_of_its_rehearsal() {
+    let server = S3Server::start();
+    let site = with_connections(&server.section());
+    fs::write(site.path("new.toml"), server.section().replace("some/job", "new")).unwrap();
+    site.weir("up --dir original");
+    site.bill("original");
+    site.weir("backup --dir original --to backup --final");
+    let restore = "restore --dir new --from backup --machines 1 --connections new.toml";
+    site.weir(&format!("{restore} --jump"));
+    site.bill("new");
+    site.destroy("new");
+
+    fail(&site.0, restore, "add --take-over");
+    assert!(site.weir(&format!("{restore} --take-over")).contains("no offset or epoch jumps"));
+    site.bill("new");
+}

@@ -202,3 +202,69 @@ fn an_empty_machine_finds_successors_whose_addresses_have_changed_since() {
     until("m5 to hear from the leader", || site.path("empty/plan").exists());
     site.await_whole();
 }
+
+#[test]
+fn a_following_backup_finds_the_cluster_again_after_all_votes_have_moved() {
+    let (site, cluster) = three_machines("");
+    fs::copy(site.path("a/cluster.toml"), site.path("cluster.toml")).unwrap();
+    let follower = site.follow("--config cluster.toml --to backup");
+    let replace_all = |first: usize| {
+        for zone in 1..=3 {
+            let (new, old) = (first + zone - 1, first + zone - 4);
+            site.change(&format!("add m{new} --zone m{zone} --roles store,log,ledger,coordinator"));
+            site.change(&format!("drain m{old}"));
+            site.remove(&format!("m{old}"));
+        }
+    };
+    let await_record = |number: u64| {
+        site.send("a", "word", 1);
+        until("the record to be backed up", || {
+            let check = site.command("restore --check --json --from backup").stdout(Stdio::piped()).output().unwrap();
+            let summary: serde_json::Value = serde_json::from_slice(&check.stdout).unwrap_or_default();
+            summary["end_offsets"]["readings"][0] == number
+        });
+    };
+
+    // Its file names no machine that is left, so it has to remember the voters.
+    replace_all(4);
+    await_record(1);
+    fs::rename(site.path("backup"), site.path("away")).unwrap();
+    std::thread::sleep(Duration::from_secs(12));
+    fs::rename(site.path("away"), site.path("backup")).unwrap();
+    await_record(2);
+
+    // Now it misses the moves, so it has to read the file again.
+    follower.signal("-STOP");
+    replace_all(7);
+    let progress: Progress = Client::new(&cluster.current_config(), None).unwrap().get("/api/plan").unwrap();
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(site.path("cluster.toml"), file + &Machine::section_of(&progress.machines.last().unwrap().planned))
+        .unwrap();
+    follower.signal("-CONT");
+    await_record(3);
+}
+
+#[test]
+fn a_restore_with_the_old_file_has_the_machines_and_votes_of_the_backup() {
+    let (site, _cluster) = three_machines("");
+    site.add_and_drain("m4", "m1");
+    site.remove("m1");
+    site.bill("a");
+    site.weir("backup --dir a --to backup --final");
+    site.weir("down --dir a");
+    fs::copy(site.path("a/cluster.toml"), site.path("cluster.toml")).unwrap();
+
+    let restore = |name: &str| format!("restore --config cluster.toml --from backup --name {name} --dir new-{name}");
+    fail(&site.0, &restore("m1"), "Restore the machines that it had, m2, m3, m4");
+    let [_m2, m3, _m4] = ["m2", "m3", "m4"].map(|name| {
+        assert!(site.weir(&restore(name)).contains("no offset or epoch jumps"));
+        site.machine(name, &format!("new-{name}"))
+    });
+    site.await_whole();
+    drop(m3);
+    let _m3 = site.machine("m3", "empty");
+    until("m3 to hear from the leader", || site.path("empty/plan").exists());
+    site.await_whole();
+    assert!(site.weir("plan --config cluster.toml").contains("voters m2, m3, m4"));
+    assert!(site.weir("verify --config cluster.toml").starts_with("Every bill is right"));
+}

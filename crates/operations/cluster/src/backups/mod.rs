@@ -73,14 +73,17 @@ impl Location {
     }
 
     /// Does `work` with a copier from the cluster of `file` to here. `dir` is that cluster's folder, if it is a local one.
+    ///
+    /// `reload` reads its description again, for when none of the known voters answers.
     pub fn back_up<T>(
         &self,
         file: &Config,
         dir: Option<&Path>,
+        reload: Box<dyn Fn() -> Result<Config>>,
         work: impl AsyncFnOnce(Copier) -> Result<T>,
     ) -> Result<T> {
         let folder = dir.map(Path::canonicalize).transpose()?.and_then(|dir| dir.to_str().map(str::to_owned));
-        let circumstances = Circumstances { is_secured: file.security.is_some(), folder };
+        let circumstances = Circumstances { is_secured: file.security.is_some(), folder, deployment: file.deployment };
         file.as_the_cluster_has_it()?;
         dir.inspect(|dir| anchors::cast(file, dir));
         let mut made = None;
@@ -91,7 +94,7 @@ impl Location {
         }
         let outcome = real::run_as(".".as_ref(), file.operator_credentials()?, async |host| {
             let place = self.open(&host);
-            work(Copier::new(RunningCluster { host, file: file.clone(), circumstances }, place)).await
+            work(Copier::new(RunningCluster { host, file: file.clone(), reload, circumstances }, place)).await
         });
         // This fails unless it is still empty.
         _ = made.map(std::fs::remove_dir);
@@ -119,6 +122,7 @@ fn identify_folder(folder: &str, label: &str) -> Option<PlaceIdentity> {
 struct RunningCluster {
     host: Host,
     file: Config,
+    reload: Box<dyn Fn() -> Result<Config>>,
     circumstances: Circumstances,
 }
 
@@ -126,6 +130,13 @@ struct RunningCluster {
 impl Origin for RunningCluster {
     fn identity(&self) -> weir_meta::Identity {
         self.file.tool()
+    }
+
+    async fn find_again(&self) -> weir_meta::Identity {
+        let is_same = |file: &Config| (file.id, file.deployment) == (self.file.id, self.file.deployment);
+        let file = (self.reload)().ok().filter(is_same).unwrap_or_else(|| self.file.clone());
+        let plan = file.plan_after_moves(&self.host, "").await;
+        plan.map_or_else(|| file.tool(), |plan| file.following(&plan).tool())
     }
 
     fn circumstances(&self) -> Circumstances {

@@ -11,8 +11,8 @@ use weir_catalog::settings::Found;
 use weir_runtime::{Durability, real};
 
 use super::systems::{Shared, Systems};
-use crate::config::remember_founding;
 use crate::machine::{Succession, copy_of, digest_of, id_of_folder};
+use crate::config::{remember_founding, remember_plan};
 use crate::{Config, Machine, Role, Settings, computer};
 
 /// Why a backup that was final is not taken so.
@@ -71,16 +71,20 @@ pub(crate) struct Filling<'a> {
     shared: Vec<Shared>,
     own_group: Option<String>,
     is_doubted: bool,
+    keeps_machines: bool,
 }
 
 impl<'a> Filling<'a> {
     /// Changes nothing yet. `machines` are those of `config` that lie on this computer, with their folders.
+    ///
+    /// If it `keeps_machines`, `config` follows the plan in the backup, and so does the new cluster.
     pub async fn plan(
         backup: &'a Backup,
         config: &Config,
         machines: Vec<(&'a Machine, PathBuf)>,
         given: &Connections,
         heir: Heir,
+        keeps_machines: bool,
     ) -> Result<Filling<'a>> {
         ensure!(
             config.id == backup.cluster(),
@@ -101,6 +105,9 @@ impl<'a> Filling<'a> {
         let stores = config.machines_with(Role::Store).map(|it| (it.name.clone(), it.address(Role::Store))).collect();
         let found = |connections: &Connections| {
             let mut founding = Found { settings: kept.clone(), ..config.founding()? };
+            if keeps_machines {
+                founding.machines = backup.catalog().plan.wanted.machines.clone();
+            }
             if *connections != systems.original {
                 Config { connections: connections.clone(), ..config.clone() }.check()?;
                 founding.settings.job = settings.to_catalog(connections).job;
@@ -127,7 +134,18 @@ impl<'a> Filling<'a> {
         let bucket = s3.map(|s3| Place::bucket(backup.host(), Rc::new(S3Objects::new(s3))));
         let shared = if heir.takes_over { Vec::new() } else { systems.shared(&connections) };
         let is_doubted = backup.is_copy_of_final() && !heir.trusts_copy && !heir.jumps;
-        let filling = Filling { backup, restore, founding, voters, machines, bucket, shared, own_group, is_doubted };
+        let filling = Filling {
+            backup,
+            restore,
+            founding,
+            voters,
+            machines,
+            bucket,
+            shared,
+            own_group,
+            is_doubted,
+            keeps_machines,
+        };
         filling.allow(filling.restore.foresee(&filling.slots()).await?).await?;
         Ok(filling)
     }
@@ -175,6 +193,10 @@ impl<'a> Filling<'a> {
             id_of_folder(&dir.join(Role::Meta.name()))?;
             self.restore.fill_voter(real::folder(&dir.join(Role::Meta.name())), voter, succession, reserved).await?;
             remember_founding(dir, &self.founding)?;
+        }
+        // Only the plan says which machines there are, and where the votes have moved.
+        for (_, dir) in self.machines.iter().filter(|_| self.keeps_machines) {
+            remember_plan(dir, self.restore.plan())?;
         }
         let succession = (!self.voters.is_empty()).then_some(succession);
         let Filling { backup, restore, own_group, is_doubted, .. } = self;

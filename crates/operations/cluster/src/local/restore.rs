@@ -83,7 +83,7 @@ async fn make(
     }
 
     let machines = config.machines.iter().map(|machine| (machine, dir.join(&machine.name))).collect();
-    let filling = Filling::plan(backup, &config, machines, &options.connections, heir).await?;
+    let filling = Filling::plan(backup, &config, machines, &options.connections, heir, false).await?;
     draft::begin(&config, dir)?;
     if let Some(root) = config.security.as_ref().map(|security| dir.join(&security.credentials)) {
         let kept = wanted.credentials.as_ref().map(|original| Authority::open(original)?.copy_to(&root));

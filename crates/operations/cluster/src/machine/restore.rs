@@ -4,22 +4,23 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use weir_catalog::plan::Duty;
 
 use super::folder::Folder;
 use super::ownership::holds_machine;
 use super::programs;
-use crate::backups::{Filling, Location, RestoreOptions, Restored};
-use crate::{Config, Role};
+use crate::backups::{Backup, Filling, Location, RestoreOptions, Restored};
+use crate::config::{forget_plan, remembered_plan};
+use crate::{Config, Machine, Role};
 
 /// Is there until the folder has all that it needs. No machine starts from it until then.
 pub(crate) const UNFINISHED_FILE: &str = "restore.unfinished";
 
 /// Makes `dir` the folder of the machine `name`, in a cluster that is founded from a backup. It stands in for
 /// [`format`](super::format), on every machine.
-pub fn restore(config: &Config, name: &str, dir: &Path, from: &Location, options: &RestoreOptions) -> Result<Restored> {
-    config.check_survival()?;
-    config.check_founding_voters()?;
-    let (machine, unfinished) = (config.machine(name)?, dir.join(UNFINISHED_FILE));
+pub fn restore(file: &Config, name: &str, dir: &Path, from: &Location, options: &RestoreOptions) -> Result<Restored> {
+    file.check_founding_voters()?;
+    let unfinished = dir.join(UNFINISHED_FILE);
     let check_unused = || {
         let is_used = holds_machine(dir)?;
         let dir = dir.display();
@@ -28,9 +29,22 @@ pub fn restore(config: &Config, name: &str, dir: &Path, from: &Location, options
     };
     check_unused()?;
     from.read(async |backup| {
+        let kept = as_the_backup_has_it(file, backup);
+        if kept.is_none() {
+            file.check_survival()?;
+        }
+        let config = kept.as_ref().unwrap_or(file);
+        ensure!(
+            config.machine(name).is_ok() || file.machine(name).is_err(),
+            "{name} had been removed from the cluster when it was backed up. Nothing was changed. Restore the machines \
+             that it had, {}. To use others, describe them with `weir configure --from`",
+            Vec::from_iter(config.machines.iter().map(|it| it.name.as_str())).join(", ")
+        );
+        let machine = config.machine(name)?;
         let plan = async |attempt| {
             let heir = options.heir(backup, attempt, false);
-            Filling::plan(backup, config, vec![(machine, dir.to_owned())], &options.connections, heir).await
+            Filling::plan(backup, config, vec![(machine, dir.to_owned())], &options.connections, heir, kept.is_some())
+                .await
         };
         // A restore that is refused leaves no folder behind.
         if !unfinished.exists() {
@@ -45,6 +59,18 @@ pub fn restore(config: &Config, name: &str, dir: &Path, from: &Location, options
         crate::sync_parent(&unfinished)?;
         Ok(restored)
     })
+}
+
+/// The machines that the cluster had, if `file` is its own, and still lists one that was removed.
+fn as_the_backup_has_it(file: &Config, backup: &Backup) -> Option<Config> {
+    let plan = &backup.catalog().plan;
+    let listed = || file.machines.iter().filter_map(|it| Some((it, plan.wanted.machine(&it.name)?)));
+    // The operator may have mended the file, by giving the successor's host to the old name.
+    let lists_successor = listed().any(|(_, planned)| planned.is_added);
+    let is_stale = listed().any(|(machine, planned)| {
+        planned.duty == Duty::Removed && (lists_successor || machine.host == Machine::described_in(planned).host)
+    });
+    (is_stale && file.deployment == backup.circumstances().deployment).then(|| file.following(plan))
 }
 
 /// Marks `dir` as unfinished. Gives a number that stays the same until that ends, and that no copy of `dir` has.
@@ -69,6 +95,9 @@ fn empty(dir: &Path) -> Result<()> {
                 fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
             }
         }
+    }
+    if remembered_plan(dir).is_founded() {
+        forget_plan(dir)?;
     }
     let programs = dir.join(programs::FOLDER);
     if programs.exists() { Ok(fs::remove_dir_all(programs)?) } else { Ok(()) }

@@ -76,7 +76,7 @@ fn a_restore_deals_whole_sets_of_copies_evenly_and_two_that_differ_share_no_hist
         let machines = Vec::from_iter((0..machines).map(machine));
         let stores = machines.iter().map(|it| (it.name.clone(), weir_runtime::Address::new(&it.name, 1))).collect();
         let mut catalog = fixture.catalog.clone();
-        catalog.move_to(Found { machines, settings: Default::default() }, &stores, Default::default());
+        catalog.move_to(Found { machines, settings: Default::default() }, &stores, Default::default(), false);
         catalog
     };
     for (machines, zones) in [(1, 1), (2, 2), (4, 2), (5, 5), (6, 3), (10, 5)] {
