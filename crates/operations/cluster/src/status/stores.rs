@@ -20,7 +20,7 @@ pub(super) async fn checked_census(
     let is_believed = |it: &&Machine| it.nodes().any(|node| node.role == Role::Store && catalog.has_joined(it, node));
     let name_if_silent = async |machine: &Machine| {
         let answers = awake.iter().any(|it| it.name == machine.name)
-            && weir_store::answers(host, config.id.realm(), machine.address(Role::Store), PROBE_PATIENCE).await;
+            && weir_store::answers(host, config.realm(), machine.address(Role::Store), PROBE_PATIENCE).await;
         (!answers).then(|| machine.name.clone())
     };
     let silent = join_all(config.machines.iter().filter(is_believed).map(name_if_silent)).await;
