@@ -12,6 +12,7 @@
 Until the restored catalog has its number, the leader leaves such a caller unanswered, so it neither vouches nor halts.
 
 A leftover *voter* could do more. If it had rehearsed the same final backup, the real restore was the start of its own history, so it could be elected. `--jump` now gives another mark.
+That alone failed the test: at the boot gate its log showed the others to have gone back. So a voter of a final restore ignores one that has jumped, unless most have.
 And its membership outranked the moved cluster's, which would block later moves of votes. From cluster version 2 on, every incarnation raises that to its number.
 
 **Cost.** All machines of a final restore must agree on `--jump`. No format changes.

@@ -7,6 +7,7 @@
 **Cause.** A restored voter ignores a newer one, unless that leads, since the cluster has then gone on. But a leader that has just lost its followers says that it leads until it notices.
 
 **Fix.** The claim counts only once that voter has committed something since it first made it. Waiting out an election's timeout instead would rest on a clock.
+The test then failed further on, 2 times of 6: the same leader had answered a supervisor, whose console was turned away from then on. A supervisor now forgets a history that was given up.
 
 **Cost.** A lone voter that was told of a loss by mistake rejoins about a second later.
 

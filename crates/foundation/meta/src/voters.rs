@@ -225,6 +225,11 @@ impl Voters {
         self.ask(Some(session), Ask::Beat, Bytes::new()).await;
     }
 
+    /// Forgets the changes that it was told of, once the operator has given those up.
+    pub fn forget_history(&self) {
+        self.seen.take();
+    }
+
     /// The slot that last answered as the leader.
     pub fn leader(&self) -> usize {
         self.leader.get()

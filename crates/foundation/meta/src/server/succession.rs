@@ -71,6 +71,10 @@ impl FolderReports {
             && !has_gone_on
     }
 
+    pub fn are_most_in(&self, incarnation: u64) -> bool {
+        2 * self.incarnations.iter().filter(|it| **it == Some(incarnation)).count() > self.incarnations.len()
+    }
+
     pub fn reserved(&self) -> u64 {
         self.reports.iter().map(|report| report.reserved).fold(0, u64::max)
     }

@@ -98,6 +98,10 @@ impl Voter {
     /// Says whether to listen to that voter, whose catalog is at `seen`.
     pub fn note_folder(&mut self, slot: usize, report: FolderReport, seen: Position) -> bool {
         self.state.folders.note(slot, report, seen);
+        // Unless this restore has had to jump after all, that one is left from a rehearsal.
+        if self.folder().succession == Some(Succession::NothingLost) && self.state.catalog.is_too_early_for(seen) {
+            return self.state.folders.are_most_in(seen.incarnation);
+        }
         self.folder().succession != Some(Succession::AfterLoss)
             || !self.state.folders.is_left_out(slot, seen, self.state.replica.last().index)
     }

@@ -185,6 +185,8 @@ pub(super) async fn next_plan(host: &Host, voters: &Voters, known: Option<Revisi
         };
         match answer.await {
             Ok(plan) => return plan,
+            // A leader that a restore had overlooked has answered. Unlike a store, a supervisor keeps nothing of that.
+            Err(rewound) if rewound.is_given_up => voters.forget_history(),
             Err(_) => host.sleep(HALTED_PAUSE).await,
         }
     }
