@@ -11,8 +11,8 @@ use weir_catalog::settings::Found;
 use weir_runtime::{Durability, real};
 
 use super::systems::{Shared, Systems};
-use crate::machine::{Succession, copy_of, digest_of, id_of_folder};
 use crate::config::{remember_founding, remember_plan};
+use crate::machine::{Succession, copy_of, digest_of, id_of_folder};
 use crate::{Config, Machine, Role, Settings, computer};
 
 /// Why a backup that was final is not taken so.
