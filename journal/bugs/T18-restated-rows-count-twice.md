@@ -20,3 +20,6 @@ A job's own import still feeds the stages that it did not fill, as it always has
 **Cost.** Such a job's first input commits one epoch later. The import leaves a note among the checkpoint's identities, so no format changes.
 
 **Tests.** The three of `testing/tests/restating.rs`. Two older tests in `upgrades/spilling.rs` relied on restated rows flowing on after a savepoint. They now bring the same state as a job's own import, and assert what they did.
+
+**An independent test of the fix** showed that a topic still got its charges again if the first stage had no keyed table. The first fix had taken such a restatement to be meant for the topic. Now no topic gets any after a move.
+It also found that rows got through by the side output of an operator without state, which was not known to come after the one that restates.

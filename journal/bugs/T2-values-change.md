@@ -18,3 +18,10 @@ For a key and four integers, alone in a loop on a busy computer, packing went fr
 **Left.** A change that is stable, such as rounding or lowering case on writing, leaves no trace in what serde shows.
 
 **Tests.** `a_value_that_only_writing_changes_is_neither_saved_nor_sent` and `a_key_that_would_arrive_without_a_skipped_field_is_not_sent` in `testing/tests/upgrades/read_back.rs`. `everyday.rs` guards the types that must pass.
+
+**An independent test of the fix** found three faults. Their tests are in `state/src/encoding/tests.rs`.
+
+- A `HashMap` that is kept as JSON text stopped the job, since the text comes back in another order. Now a text may have the same bytes in another order, but only if reading it again and again gives different orders.
+  Allowing that always would pass a date whose day and month change places. A map with a fixed hasher inside a text can still be refused.
+- A type that refuses to write a made-up value was itself refused.
+- Any map in a type excused the order of all its lists. It no longer does. A set or a converted list still does.

@@ -17,3 +17,5 @@ Checking only that the print reads back is not enough: the stored hash may be of
 **Cost.** Each statement is parsed twice when a job is planned.
 
 **Test.** `statements_that_print_alike_are_not_taken_for_the_same` in `views/tests/views/stored.rs`.
+
+**An independent test of the fix** found that an unchanged view of 0.2.0 with a backslash or a doubled quote counted as changed, and so got [Q9](Q9-view-keyed-by-an-aggregate.md)'s new key. A view that is stored under its print is now the same if its plan is too: `a_view_that_is_stored_under_its_print_is_unchanged_if_it_computes_the_same`.

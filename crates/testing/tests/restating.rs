@@ -41,7 +41,7 @@ impl Operator for Sum {
 }
 
 /// An operator without state.
-struct Relay;
+struct Relay(weir::Emitter<(i64, i64)>);
 
 impl Operator for Relay {
     type Key = i64;
@@ -49,6 +49,7 @@ impl Operator for Relay {
     type Output = i64;
 
     fn process(&mut self, key: Current<i64>, cents: &i64, output: &mut Output<Self>) -> Result<(), Interrupt> {
+        self.0.emit((*key, *cents));
         output.emit(key, *cents);
         Ok(())
     }
@@ -69,16 +70,27 @@ impl<const TABLE: usize> Row for Cents<TABLE> {
 
 /// Charges a fee for each payment that leaves an account overdrawn.
 fn overdrafts<const RESTATES_FEES: bool>(pipeline: &Pipeline) {
+    overdrafts_with(pipeline, RESTATES_FEES, true);
+}
+
+fn overdrafts_with(pipeline: &Pipeline, restates_fees: bool, shows_balances: bool) {
     let (ledger, topics) = (Ledger::new(pipeline), Topics::new(pipeline));
+    let aside = pipeline.side_output();
     let payments = weir::log::read(pipeline, "payments", |it| postcard::from_bytes(it.value.unwrap()).unwrap());
-    let balances = payments.key_by(|pair: (i64, i64)| pair).process("accounts", sum(true)).process("relay", |_| Relay);
+    let balances = payments
+        .key_by(|pair: (i64, i64)| pair)
+        .process("accounts", sum(true))
+        .process("relay", |setup| Relay(setup.emitter(&aside)));
     let (balances, watched) = balances.into_stream().key_by_unordered(|pair| pair).into_stream().tee();
-    balances.map(Cents::<0>).write_to(ledger.table());
+    if shows_balances {
+        balances.map(Cents::<0>).write_to(ledger.table());
+    }
+    let watched = watched.filter(|it| it.0 == 1).merge(aside.into_stream().filter(|it| it.0 != 1));
     let (fees, charges) = watched.flat_map(|(account, cents)| (cents < 0).then_some((account, FEE))).tee();
     let (charges, notices) = charges.tee();
     charges.map(Cents::<2>).write_to(ledger.table());
     notices.write_to(topics.topic("charges", |it: &(i64, i64)| Message::json(it.0, &it.1)));
-    let fees = fees.key_by_unordered(|pair| pair).process("fees", sum(RESTATES_FEES));
+    let fees = fees.key_by_unordered(|pair| pair).process("fees", sum(restates_fees));
     fees.into_stream().map(Cents::<1>).write_to(ledger.table());
 }
 
@@ -93,19 +105,24 @@ fn awaiting_import() -> Settings {
 #[test]
 fn a_job_of_two_stages_that_is_moved_ends_as_one_that_never_was() {
     for crash_point in [None, Some("worker-after-snapshot"), Some("coordinator-after-decision")] {
+        let shows_balances = crash_point.is_some();
+        let job: fn(&Pipeline) =
+            if shows_balances { overdrafts::<true> } else { |it| overdrafts_with(it, true, false) };
         let moved = Rc::new(Cell::new(None));
         let slot = moved.clone();
-        run(overdrafts::<true>, async move |cluster| {
+        run(job, async move |cluster| {
             pay(cluster, 1, -100).await;
             pay(cluster, 2, -100).await;
             cluster.commit().await;
-            slot.set(Some(export(cluster, overdrafts::<true>).await));
+            slot.set(Some(export(cluster, job).await));
         });
-        run_with(awaiting_import(), overdrafts::<true>, async move |cluster| {
+        run_with(awaiting_import(), job, async move |cluster| {
             pay(cluster, 2, -1).await;
             crash_point.inspect(|point| cluster.simulation().crash_at(point));
-            import(cluster, overdrafts::<true>, &moved.take().unwrap()).await;
-            assert_eq!(cluster.rows("balances").await, ["1 -100", "2 -101"]);
+            import(cluster, job, &moved.take().unwrap()).await;
+            if shows_balances {
+                assert_eq!(cluster.rows("balances").await, ["1 -100", "2 -101"]);
+            }
             assert_eq!(cluster.rows("fees").await, ["1 500", "2 1000"]);
             assert_eq!(cluster.rows("charges").await, ["2 500"]);
             cluster.simulation().sleep(std::time::Duration::from_secs(30)).await;

@@ -46,15 +46,10 @@ impl Imported {
 impl Dataflow {
     /// Shuts the pipes by which restated records would count twice, and says whether there are any.
     pub fn shut_out_restated(&self, imported: &Imported) -> bool {
-        let for_tables = BTreeSet::from_iter(self.keyed_tables.iter().filter_map(|(_, outlet)| *outlet));
         let only_adds = |part: &str| self.ends.contains_key(part) && self.keyed_tables.iter().all(|it| it.0 != part);
         let would_count_twice = |part: &str, outlets: &BTreeSet<Outlet>| {
-            let mut restating = outlets.iter().filter(|&&outlet| self.restated_states(outlet) > 0);
-            match imported.has_filled(part) {
-                true => restating.next().is_some(),
-                // What is restated into an outlet that no such table relies on can only be meant for where that leads.
-                false => imported.is_move && only_adds(part) && restating.any(|outlet| for_tables.contains(outlet)),
-            }
+            (imported.has_filled(part) || imported.is_move && only_adds(part))
+                && outlets.iter().any(|&outlet| self.restated_states(outlet) > 0)
         };
         self.pipes.iter().filter(|pipe| pipe.shut_if(&would_count_twice)).count() > 0
     }

@@ -79,6 +79,7 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         let (codec, (name, input)) = (placed.codec.take(), Keyed(Route::Laid(placed)).lead_to(name));
         let pipeline = input.pipeline.clone();
         let mut setup = Setup::new(&pipeline, name.clone(), input.stage, pipeline.context().tokens());
+        setup.outlets = input.pipe.trace.outlets.borrow().clone();
         let states_before = pipeline.dataflow().states.len();
         let operator = build(&mut setup);
         let next = Stream { origin: name.clone(), ..input.successor(setup.stage.get()) };

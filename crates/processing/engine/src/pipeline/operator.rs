@@ -1,11 +1,12 @@
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use weir_catalog::{Key, TokenRange};
 use weir_state::{ArchiveKind, Pages, Residency, Turn, heap_bytes};
 
 use super::{Archive, Broadcast, Data, Emitter, Pipeline, Replica, SideOutput, State};
-use crate::dataflow::{Alarm, Cold, Fetch, Kind, PageFetch, Prefetch, Restate, Values};
+use crate::dataflow::{Alarm, Cold, Fetch, Kind, Outlet, PageFetch, Prefetch, Restate, Values};
 use crate::protocol::Stage;
 use crate::time::PendingTimers;
 
@@ -134,6 +135,8 @@ pub struct Setup<O: Operator> {
     pub(super) stage: Rc<Cell<Stage>>,
     /// Its place in the job's graph.
     pub(super) part: usize,
+    /// Those that lead to the operator.
+    pub(super) outlets: BTreeSet<Outlet>,
     pub(crate) pages: Rc<Pages>,
     pub(crate) prefetches: Vec<Prefetch>,
     pub(crate) fetches: Vec<Fetch>,
@@ -155,6 +158,7 @@ impl<O: Operator> Setup<O> {
             operator,
             stage,
             part: pipeline.dataflow().outline.chart.newest(),
+            outlets: BTreeSet::new(),
             prefetches: Vec::new(),
             fetches: Vec::new(),
             page_fetches: Vec::new(),
@@ -203,6 +207,7 @@ impl<O: Operator> Setup<O> {
     pub fn emitter<T: 'static>(&mut self, side_output: &SideOutput<T>) -> Emitter<T> {
         let emitter = side_output.emitter(self.stage.clone());
         emitter.pipe.leave(self.part);
+        emitter.pipe.trace.outlets.borrow_mut().extend(&self.outlets);
         emitter
     }
 

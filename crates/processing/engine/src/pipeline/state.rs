@@ -91,7 +91,7 @@ impl<K: Key, V: Data> State<K, V> {
     /// that never change again would be missing.
     ///
     /// What it emits reaches no operator or broadcast table whose state was imported too. After a savepoint's import,
-    /// what is emitted for a table with a key reaches no topic, and no other table.
+    /// it reaches no topic either, and no table without a key.
     ///
     /// ```
     /// # use weir_engine::*;

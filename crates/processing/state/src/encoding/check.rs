@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use weir_catalog::Key;
 use weir_packed::prefetch_growth;
 
-use super::digest::{Lists, digest};
+use super::digest::{Lists, digest, varies};
 use super::{EncodingError, encode_whole, take, try_encode};
 use crate::Shape;
 use crate::shape::try_out;
@@ -82,6 +82,11 @@ pub(super) fn lists_of<T: Serialize + DeserializeOwned + 'static>() -> Lists {
     known::<T>().lists
 }
 
+/// Whether it may come back with the bytes of a text in another order.
+pub(super) fn may_scramble<T: Serialize + DeserializeOwned + 'static>() -> bool {
+    known::<T>().may_scramble
+}
+
 /// Whether its [`Shape`] leaves parts of `T` out.
 pub(crate) fn has_hidden_parts<T: Serialize + DeserializeOwned + 'static>() -> bool {
     known::<T>().has_hidden_parts
@@ -97,6 +102,7 @@ pub fn skipping_structs<T: Serialize + DeserializeOwned + 'static>() -> &'static
 struct Known {
     verdict: Result<Assurance, Unfit>,
     lists: Lists,
+    may_scramble: bool,
     has_hidden_parts: bool,
     skipping_structs: &'static [&'static str],
 }
@@ -113,6 +119,8 @@ fn try_type<T: Serialize + DeserializeOwned>() -> Known {
     let shape = Shape::of::<T>();
     let lists = if shape.may_reorder() { Lists::InAnyOrder } else { Lists::InOrder };
     let trial = try_out(|value: T| {
+        // Its own code may well refuse a value that was made up.
+        try_encode(&value, &mut Vec::new())?;
         write_and_read(&value, &mut Vec::new(), || lists).map(drop).or(Err(EncodingError::Unsupported))
     });
     let verdict = match trial {
@@ -122,7 +130,13 @@ fn try_type<T: Serialize + DeserializeOwned>() -> Known {
         _ => Ok(Assurance::Full),
     };
     tracing::debug!(name = type_name::<T>(), assurance = ?verdict.ok(), "a type was tried on made-up values");
-    Known { verdict, lists, has_hidden_parts: trial.has_hidden_parts, skipping_structs: trial.skipping_structs.leak() }
+    Known {
+        verdict,
+        lists,
+        may_scramble: shape.may_scramble(),
+        has_hidden_parts: trial.has_hidden_parts,
+        skipping_structs: trial.skipping_structs.leak(),
+    }
 }
 
 /// Like [`encode`](super::encode), and reads the value back. Gives what it has read.
@@ -185,9 +199,16 @@ fn are_same<T: Serialize>(value: &T, read: &T, lists: Lists) -> Result<bool, Enc
     Ok(digest(0, [value], lists)? == digest(0, [read], lists)?)
 }
 
-/// Whether only a set has another order, or the `written` bytes are made by other calls.
+/// Whether only a set or a hash map has another order, or the `written` bytes are made by other calls.
 #[inline(never)]
-fn is_same_anyway<T: Serialize>(value: &T, read: &T, written: &[u8], lists: Lists) -> Result<bool, EncodingError> {
+fn is_same_anyway<T: Serialize + DeserializeOwned>(
+    value: &T,
+    read: &T,
+    written: &[u8],
+    lists: Lists,
+) -> Result<bool, EncodingError> {
     let mut again = Vec::new();
-    Ok(are_same(value, read, lists)? || try_encode(read, &mut again).is_ok() && again == written)
+    Ok(are_same(value, read, lists)?
+        || try_encode(read, &mut again).is_ok() && again == written
+        || are_same(value, read, Lists::Scrambled)? && varies(|| digest(0, [&take::<T>(&mut { written })?], lists))?)
 }

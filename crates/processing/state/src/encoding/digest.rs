@@ -15,6 +15,8 @@ type Name = &'static str;
 pub(crate) enum Lists {
     InOrder,
     InAnyOrder,
+    /// Nor does the order of a text's bytes.
+    Scrambled,
 }
 
 /// Adds `items`, in their order, to the digest of those `before` them.
@@ -26,6 +28,20 @@ pub(crate) fn digest<'a, T: Serialize + 'a>(
 ) -> Done<u64> {
     let fresh = Digest::<false> { sum: 0, lists, stack: StackLimit::for_writing() };
     items.into_iter().try_fold(before, |all, item| Ok(mix(all, fresh.of(item)?)))
+}
+
+/// Whether the same bytes, each time that they are read, give values with other digests. Only a hash map's order does.
+#[cold]
+pub(super) fn varies(mut digest_of_another_reading: impl FnMut() -> Done<u64>) -> Done<bool> {
+    // A map of two entries has the same order again about half of the time.
+    const READINGS: usize = 128;
+    let first = digest_of_another_reading()?;
+    for _ in 0..READINGS {
+        if digest_of_another_reading()? != first {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// One in which names and types count too. It is stored, so it must never change.
@@ -61,6 +77,9 @@ impl<const HAS_NAMES: bool> Digest<HAS_NAMES> {
 
     #[inline]
     fn bytes(&mut self, bytes: &[u8]) -> &mut Self {
+        if self.lists == Lists::Scrambled {
+            return self.word(bytes.iter().fold(0, |sum: u64, &byte| sum.wrapping_add(mix(0, mix(0, byte.into())))));
+        }
         // Four sums take no longer than one, which would wait for each product.
         let ((blocks, rest), mut sums) = (bytes.as_chunks::<32>(), [0; 4]);
         for block in blocks {
@@ -255,7 +274,7 @@ impl<const HAS_NAMES: bool> ser::SerializeSeq for Items<'_, HAS_NAMES> {
         self.sum = match self.lists {
             Lists::InOrder => mix(self.sum, item),
             // One round leaves the digests of small numbers close to their multiples, whose sums would agree.
-            Lists::InAnyOrder => self.sum.wrapping_add(mix(0, item)),
+            Lists::InAnyOrder | Lists::Scrambled => self.sum.wrapping_add(mix(0, item)),
         };
         Ok(())
     }

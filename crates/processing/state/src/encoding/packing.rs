@@ -4,8 +4,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_packed::{Packer, Unpacker};
 
-use super::check::{Unfit, is_standard, lists_of};
-use super::digest::{Lists, digest};
+use super::EncodingError;
+use super::check::{Unfit, is_standard, lists_of, may_scramble};
+use super::digest::{Lists, digest, varies};
 
 /// So many values are read back at a time, which stay in the processor's nearest cache.
 const VALUES_AT_A_TIME: usize = 128;
@@ -14,18 +15,23 @@ const VALUES_AT_A_TIME: usize = 128;
 pub struct Proofreader<T> {
     /// `None` if no code of a job's own has a part in writing or reading a `T`.
     lists: Option<Lists>,
+    may_scramble: bool,
     unpacker: Unpacker,
     read: Vec<T>,
 }
 
 /// A digest of the values that a [`Packer`] was given.
 #[derive(Default)]
-pub struct Given(u64);
+pub struct Given {
+    exact: u64,
+    scrambled: u64,
+}
 
 impl<T: Serialize + DeserializeOwned + 'static> Default for Proofreader<T> {
     fn default() -> Proofreader<T> {
         Proofreader {
             lists: (!is_standard::<T>()).then(lists_of::<T>),
+            may_scramble: !is_standard::<T>() && may_scramble::<T>(),
             unpacker: Unpacker::default(),
             read: Vec::new(),
         }
@@ -37,24 +43,46 @@ impl<T: Serialize + DeserializeOwned + 'static> Proofreader<T> {
     #[inline]
     pub fn note<'a>(&self, values: impl IntoIterator<Item = &'a T>, given: &mut Given) -> Result<(), Unfit> {
         if let Some(lists) = self.lists {
-            given.0 = digest(given.0, values, lists).map_err(Unfit::of::<T>)?;
+            for value in values {
+                given.exact = digest(given.exact, [value], lists).map_err(Unfit::of::<T>)?;
+                if self.may_scramble {
+                    given.scrambled = digest(given.scrambled, [value], Lists::Scrambled).map_err(Unfit::of::<T>)?;
+                }
+            }
         }
         Ok(())
     }
 
     /// Fails unless the columns in `packer` are read as the values that it was `given`. `inspect` sees what is read, a few
     /// values at a time. Says whether there was any need to read them.
-    pub fn check(&mut self, packer: &Packer, given: Given, mut inspect: impl FnMut(&[T])) -> Result<bool, Unfit> {
+    pub fn check(&mut self, packer: &Packer, given: Given, inspect: impl FnMut(&[T])) -> Result<bool, Unfit> {
         let Some(lists) = self.lists else { return Ok(false) };
+        let compare = || {
+            Ok(self.read_back(packer, lists, inspect)? == given.exact
+                || self.may_scramble
+                    && self.read_back(packer, Lists::Scrambled, ignore)? == given.scrambled
+                    && varies(|| self.read_back(packer, lists, ignore))?)
+        };
+        if compare().map_err(Unfit::of::<T>)? { Ok(true) } else { Err(Unfit::changed::<T>()) }
+    }
+
+    fn read_back(
+        &mut self,
+        packer: &Packer,
+        lists: Lists,
+        mut inspect: impl FnMut(&[T]),
+    ) -> Result<u64, EncodingError> {
         let mut read_back = 0;
         self.unpacker.load_unpacked(packer);
         while self.unpacker.remaining() > 0 {
             self.read.clear();
-            self.unpacker.take_into(&mut self.read, VALUES_AT_A_TIME).map_err(Unfit::of::<T>)?;
-            read_back = digest(read_back, &self.read, lists).map_err(Unfit::of::<T>)?;
+            self.unpacker.take_into(&mut self.read, VALUES_AT_A_TIME)?;
+            read_back = digest(read_back, &self.read, lists)?;
             inspect(&self.read);
         }
         self.read.clear();
-        if read_back == given.0 { Ok(true) } else { Err(Unfit::changed::<T>()) }
+        Ok(read_back)
     }
 }
+
+fn ignore<T>(_: &[T]) {}

@@ -81,3 +81,66 @@ fn a_field_that_is_sometimes_left_out_is_refused_rather_than_misread() {
     }
     encode(&Sparse { first: None }, &mut Vec::new());
 }
+
+#[derive(Default, Serialize, Deserialize)]
+struct Basket(#[serde(with = "json_text")] std::collections::HashMap<String, i64>);
+
+mod json_text {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    type Map = std::collections::HashMap<String, i64>;
+
+    pub fn serialize<S: Serializer>(map: &Map, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_str(&Vec::from_iter(map.iter().map(|(name, count)| format!("{name}:{count}"))).join(","))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Map, D::Error> {
+        let entry =
+            |text: &str| text.split_once(':').and_then(|(name, count)| Some((name.into(), count.parse().ok()?)));
+        Ok(String::deserialize(input)?.split(',').filter_map(entry).collect())
+    }
+}
+
+/// Whether `value` passes as a row, and in columns.
+fn passes<T: Serialize + DeserializeOwned + 'static>(value: T) -> [bool; 2] {
+    let (mut proofreader, mut packer, mut given) =
+        (Proofreader::<T>::default(), weir_packed::Packer::default(), Given::default());
+    packer.push(&value).unwrap();
+    proofreader.note([&value], &mut given).unwrap();
+    let as_row =
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| drop(encode_checked(&value, &mut Vec::new()))));
+    [as_row.is_ok(), proofreader.check(&packer, given, |_| ()).is_ok()]
+}
+
+#[test]
+fn a_text_may_come_back_in_another_order_only_if_it_is_made_from_a_hash_map() {
+    #[derive(Serialize, Deserialize)]
+    struct Mirrored(#[serde(serialize_with = "mirror", deserialize_with = "String::deserialize")] String);
+    fn mirror<S: serde::Serializer>(text: &str, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_str(&String::from_iter(text.chars().rev()))
+    }
+    for size in [2, 2, 2, 3, 20] {
+        assert_eq!(passes(Basket((0..size).map(|count| (count.to_string(), count)).collect())), [true; 2]);
+    }
+    assert_eq!(passes(Mirrored("12".into())), [false; 2]);
+}
+
+#[test]
+fn a_list_beside_a_map_must_keep_its_order() {
+    #[derive(Serialize, Deserialize)]
+    struct Meter(#[serde(serialize_with = "newest_first")] Vec<i64>, BTreeMap<u8, u8>);
+    fn newest_first<S: serde::Serializer>(readings: &[i64], out: S) -> Result<S::Ok, S::Error> {
+        out.collect_seq(readings.iter().rev())
+    }
+    assert_eq!(passes(Meter(vec![10, 20], BTreeMap::new())), [false; 2]);
+}
+
+#[test]
+fn a_type_may_refuse_to_write_a_value_that_was_made_up() {
+    #[derive(Serialize, Deserialize)]
+    struct Currency(#[serde(serialize_with = "only_euros")] String);
+    fn only_euros<S: serde::Serializer>(code: &str, out: S) -> Result<S::Ok, S::Error> {
+        if code == "EUR" { out.serialize_str(code) } else { Err(serde::ser::Error::custom("unknown currency")) }
+    }
+    assert_eq!(check_type::<Currency>().ok(), Some(Assurance::Partial));
+}

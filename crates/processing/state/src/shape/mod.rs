@@ -122,13 +122,18 @@ impl Shape {
 
     /// Whether a list in it may be a hash set, or be made from one.
     pub(crate) fn may_reorder(&self) -> bool {
-        ["", "set", "heap", "map"].contains(&self.kind.as_str())
-            || self.is_converted && self.has_list()
+        ["", "set", "heap"].contains(&self.kind.as_str())
+            || self.is_converted && self.has_any(&["list", "map"])
             || self.parts().any(Shape::may_reorder)
     }
 
-    fn has_list(&self) -> bool {
-        self.kind == "list" || self.parts().any(Shape::has_list)
+    /// Whether a text or some bytes in it may be made from a hash map, as JSON is.
+    pub(crate) fn may_scramble(&self) -> bool {
+        !self.is_complete() || self.is_converted && self.has_any(&["text"]) || self.parts().any(Shape::may_scramble)
+    }
+
+    fn has_any(&self, kinds: &[&str]) -> bool {
+        kinds.contains(&self.kind.as_str()) || self.parts().any(|part| part.has_any(kinds))
     }
 
     /// The first reason why `new` would misread what was saved as this, which is called `path`.

@@ -119,7 +119,7 @@ impl Planner<'_> {
         names.iter_mut().zip(&view.columns).for_each(|(name, column)| *name = folded(&column.name));
         let node = self.query(&plan)?;
         let kind = if view.materialized { RelationKind::MaterializedView } else { RelationKind::View };
-        self.declare(wording, &names, kind, node)
+        self.declare([wording, &view.to_string()], &names, kind, node)
     }
 
     fn bind(&self, query: &ast::Query) -> Result<Bound> {
@@ -143,16 +143,26 @@ impl Planner<'_> {
         }
     }
 
-    fn declare(&mut self, statement: &str, columns: &[String], kind: RelationKind, mut node: usize) -> Result<()> {
+    fn declare(
+        &mut self,
+        wording_and_print: [&str; 2],
+        columns: &[String],
+        kind: RelationKind,
+        mut node: usize,
+    ) -> Result<()> {
         if let Some((_, twice)) = columns.iter().enumerate().find(|(at, column)| columns[..*at].contains(column)) {
             let message = format!("column \"{twice}\" specified more than once. Give each a name of its own");
             return Err(SqlState::AMBIGUOUS_COLUMN.error(message));
         }
-        let (name, definition) = (self.graph.owner.clone(), fingerprint(&(statement, &self.read_relations)));
+        let [mut definition, printed] = wording_and_print.map(|text| fingerprint(&(text, &self.read_relations)));
+        let (name, id) = (self.graph.owner.clone(), self.graph.plan.nodes[node].id);
         let mut key = self.graph.facts[node].key();
         if let Some(earlier) = self.earlier
-            && let Some(same) = earlier.relation(&name).filter(|it| it.definition == definition)
+            && let Some(same) = earlier.relation(&name)
+            // 0.2.0 stored the hash of a print, which two statements can share. Their plans tell those apart.
+            && (same.definition == definition || same.definition == printed && earlier.nodes[same.node].id == id)
         {
+            definition = same.definition;
             (node, key) = (self.graph.import(earlier, same.node)?, same.key.clone());
         }
         let fields = columns.iter().zip(&self.graph.plan.nodes[node].types);
@@ -176,4 +186,26 @@ fn unknown_statement() -> SqlError {
         "a job cannot have this statement. It has only plain CREATE SOURCE, CREATE VIEW, CREATE MATERIALIZED VIEW and \
          CREATE SINK",
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_view_that_is_stored_under_its_print_is_unchanged_if_it_computes_the_same() {
+        let source = "CREATE SOURCE s (id INT PRIMARY KEY, customer INT, note TEXT) WITH (topic = 's')";
+        let view = |text: &str| {
+            format!("CREATE MATERIALIZED VIEW v AS SELECT max(id), customer FROM s WHERE note <> {text} GROUP BY 2")
+        };
+        let mut plan = Plan::new(&format!("{source}; {}", view("''''"))).unwrap();
+        // As 0.2.0 has stored it.
+        let printed = weir_dialect::parse(&view("''''")).unwrap()[0].to_string();
+        plan.relations[1].definition = fingerprint(&(printed, BTreeSet::from([plan.relations[0].definition])));
+        plan.relations[1].key = Some(vec![0]);
+        for (text, key) in [("''''", 0), ("''''''", 1)] {
+            let next = Plan::after(&plan, &format!("{source}; {}", view(text))).unwrap();
+            assert_eq!(next.relations[1].key, Some(vec![key]));
+        }
+    }
 }
