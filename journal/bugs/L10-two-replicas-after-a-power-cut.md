@@ -4,10 +4,12 @@
 
 **Cause.** A machine that loses power closes no connection. A writer's idle connection to its store broke only at the next write, 21 s after the store was back. The writer took that for a failure, and did without the store for a second.
 
-**Fix.** A call to a store whose connection breaks is made once more, on a new connection, within the same time limit. Stores already take a block twice as they take it once.
+**Fix.** A call to a store whose connection breaks within a second is made once more, on a new connection, within the same time limit. Stores already take a block twice as they take it once.
 One that has restarted refuses an extent of its earlier session, which is not held against it, so the next extent has it again.
 
 Forgiving a store's first failure was the other option. It needs a memory of failures, and a second power cut within that memory would still cost a replica.
+
+The first version also called again after three seconds of trying to connect. Behind a firewall that ran into the time limit, which doubles the next one, and two stories of `progress` failed.
 
 **Cost.** One more refused connection before a dead store is avoided.
 

@@ -153,7 +153,7 @@ impl Peer {
             match client.call(&request, payload.clone(), limit).await {
                 // A connection from before the store's power cut breaks only when it is next used, however long the store
                 // has been back. So only a new one counts against it. A store takes a request twice as it takes it once.
-                Err(CallError::Disconnected(_)) => {
+                Err(CallError::Disconnected(_)) if self.host.now() - began < PING => {
                     client.call(&request, payload, (began + limit) - self.host.now()).await
                 }
                 outcome => outcome,
