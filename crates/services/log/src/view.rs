@@ -64,11 +64,6 @@ impl View {
         partition.ok_or(ErrorCode::UnknownTopicOrPartition)
     }
 
-    /// Whether a deleted topic may have had the name of this partition's.
-    pub fn is_made_again(&self, partition: PartitionId) -> bool {
-        self.layout.name_of(partition).is_some_and(|(name, _)| self.layout.topics[name].is_made_again)
-    }
-
     /// Finds a partition that this broker leads.
     pub fn find_led(&self, topic: &str, number: i32) -> Result<PartitionId, ErrorCode> {
         let partition = self.find(topic, number)?;

@@ -78,9 +78,6 @@ pub struct Topic {
     /// Whether its records are a job's output. No producer can then add any.
     #[serde(default)]
     pub is_output: bool,
-    /// Whether a deleted topic may have had its name. Producers may then carry on with their sequence numbers from that.
-    #[serde(default)]
-    pub is_made_again: bool,
 }
 
 impl Topic {

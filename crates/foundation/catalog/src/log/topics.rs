@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::lateness::Subject;
 use super::{Hazard, JOB_HOLD, Log, LogPolicy, PartitionId, Ruling, Topic, TopicConfig};
 use crate::{Catalog, Command, Context, Query};
 
@@ -72,10 +71,7 @@ impl Command for CreateTopic {
         }
         if !self.is_trial {
             log.layout.rules.add_defaults(&self.name, &mut self.config);
-            let topic = log.layout.topics.entry(self.name.clone()).or_default();
-            topic.config = self.config;
-            // No deletion is noted before cluster version 2.
-            topic.is_made_again = log.topic_writes.get(Subject::Deletion(&self.name)).is_some();
+            log.layout.topics.entry(self.name.clone()).or_default().config = self.config;
             log.grow_topic(self.name, self.partitions);
         }
         Ok(())

@@ -9,7 +9,6 @@
 //! few seconds, and looks for any other stream in the runs when a batch of it comes. Only that stream waits meanwhile.
 //! `model.rs` checks every order in which a broker's steps and its rivals' can come.
 
-mod carryover;
 pub(crate) mod merger;
 #[cfg(test)]
 mod model;
@@ -199,7 +198,6 @@ async fn fill(
         let ids = &opening.ids() | &ids;
         let blocks = store.read_many(&opening.table.blocks_of(&ids)).await?;
         opening.table.learn(&ids, &blocks);
-        opening.table.carryover = broker.view.borrow().is_made_again(partition).then(Default::default);
         sequencer.tables.borrow_mut().insert(partition, opening.finish());
     } else if let Some(spans) = table(broker, partition).map(|table| table.blocks_of(&ids)) {
         if !spans.is_empty() {

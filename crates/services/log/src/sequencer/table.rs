@@ -7,7 +7,6 @@ use weir_catalog::extents::Span;
 use weir_catalog::log::{Merge, MergedInto, Producers, Provenance, Run, Sequences, StreamId};
 use weir_runtime::faults::planted;
 
-use super::carryover::Carryover;
 use super::run::{self, Directory};
 use super::{Claim, Fate, Placed, note, stream, stream::Stream};
 
@@ -28,8 +27,6 @@ pub(super) struct Table {
     runs_end: i64,
     /// With empty ones for the ids that were looked for in vain.
     streams: ByStream<Cached>,
-    /// Present if the partition's topic was made again.
-    pub carryover: Option<Carryover>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -75,7 +72,7 @@ impl Opening {
         let runs = runs.into_iter().zip(directories).map(|(run, bytes)| Directory::read(run, bytes)).collect();
         let streams = inline.into_iter().map(|(id, stream)| (id, Cached::new(stream.into()))).collect();
         let noted = notes.iter().filter(|_| !planted("log-skips-notes")).flat_map(|bytes| note::read(bytes)).collect();
-        Opening { table: Table { end, version, runs, runs_end, streams, carryover: None }, noted }
+        Opening { table: Table { end, version, runs, runs_end, streams }, noted }
     }
 
     /// The streams that the table must [learn](Table::learn) next.
@@ -144,12 +141,8 @@ impl Table {
             };
             if let Some(refusal) = offer.refusal {
                 return Some(stream::recognise(stream, claim).unwrap_or(refusal));
-            }
-            let carries_on = stream.recent.is_empty() && self.carryover.as_mut().is_some_and(|it| it.may_begin(claim));
-            match stream::check(stream, claim, provenance) {
-                Ok(()) => {}
-                Err(Fate::OutOfOrder) if carries_on => {}
-                Err(fate) => return Some(fate),
+            } else if let Err(fate) = stream::check(stream, claim, provenance) {
+                return Some(fate);
             }
             let mut stream = stream.clone();
             stream::advance(&mut stream, claim, offset);
@@ -223,8 +216,8 @@ mod fingerprints {
 
     impl Hash for Table {
         fn hash<H: Hasher>(&self, hasher: &mut H) {
-            let Table { end, version, runs, runs_end, streams, carryover } = self;
-            (end, version, runs, runs_end, BTreeMap::from_iter(streams), carryover).hash(hasher);
+            let Table { end, version, runs, runs_end, streams } = self;
+            (end, version, runs, runs_end, BTreeMap::from_iter(streams)).hash(hasher);
         }
     }
 
