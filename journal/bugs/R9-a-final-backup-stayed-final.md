@@ -23,4 +23,8 @@
 
 **Tests.** In `cli/tests/operate/numbers.rs`: `a_closed_cluster_is_reincarnated_only_once_its_backup_is_no_longer_final`, `a_final_backup_jumps_after_a_cluster_that_has_jumped_in_the_originals_stead` and `a_copy_of_a_final_backup_is_final_only_on_the_operators_word`.
 
+**It remained on real machines**, as an independent test of the fix found: only `--take-over` made a restore there count as the original's replacement.
+Now a broker at an address of the original's does too. Another network may have the same addresses, so that gives it none of the original's groups in Kafka, and at worst costs a needless jump.
+The test is `a_final_backup_is_no_longer_final_after_a_restore_at_the_originals_addresses`, in `deployments.rs`.
+
 **Left.** A snapshot of the place's whole disk, and a place from which only the claim was removed.

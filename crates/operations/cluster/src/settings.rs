@@ -10,15 +10,16 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use weir::S3Objects;
 use weir_backup::Place;
-use weir_catalog::Catalog;
+use weir_catalog::extents::{DeletableObjects, ExtentId, ForeignObjects};
 use weir_catalog::intents::Intent;
 use weir_catalog::job::{Epoch, ImportProgress, ImportState};
 use weir_catalog::plan::ReadPlan;
-use weir_catalog::settings;
+use weir_catalog::{Catalog, Query, settings};
 use weir_engine::stored;
 use weir_meta::Meta;
 use weir_store::{Bucket, Store};
 
+use crate::backups::systems::{Shared, Systems};
 pub use crate::config::show_setting;
 use crate::job::{check_systems, next_checkpoint, query};
 use crate::machine::Site;
@@ -108,13 +109,13 @@ async fn check_log(site: &Site, meta: &Meta, new: &settings::Settings) -> Result
     let old = stored::settings(meta).await;
     if folder(&old) != folder(new) {
         Store::new(site.host.clone(), meta.clone()).with_bucket(S3Objects::of_cluster).check_offloaded(new).await?;
-        check_unshared(site, meta, new).await?;
+        check_unshared(site, meta, &old, new).await?;
     }
     Ok(())
 }
 
 /// A restored or reincarnated copy has the original's id, and so the same folder under any one prefix.
-async fn check_unshared(site: &Site, meta: &Meta, new: &settings::Settings) -> Result<()> {
+async fn check_unshared(site: &Site, meta: &Meta, old: &settings::Settings, new: &settings::Settings) -> Result<()> {
     let Some(s3) = Settings::from_catalog(new).1.s3 else { return Ok(()) };
     let objects = Rc::new(S3Objects::new(&s3));
     // This fails at once if the bucket is out of reach.
@@ -126,15 +127,36 @@ async fn check_unshared(site: &Site, meta: &Meta, new: &settings::Settings) -> R
     if listed.is_empty() {
         return Ok(());
     }
-    let Some(sign) = Catalog::from_pieces(&meta.copy_catalog().await)?.extents.sign_of_another(&listed) else {
-        return Ok(());
+    let catalog = Catalog::from_pieces(&meta.copy_catalog().await)?;
+    let systems = Systems { original: Settings::from_catalog(old).1, catalog: &catalog };
+    let name = systems.shared_bucket(&Settings::from_catalog(new).1);
+    let sign = match name {
+        // Objects that were copied into a forerunner's folder do not vouch for the others there.
+        Some(Shared::WithForerunner(_)) => listed.iter().find_map(|&id| catalog.extents.sign_of_another(&[id])),
+        _ => catalog.extents.sign_of_another(&listed),
     };
+    let Some(sign) = sign else { return Ok(()) };
+    if is_inherited(&catalog, &listed, name) {
+        return Ok(());
+    }
     bail!(
         "{} has objects of another incarnation of this cluster, such as {:016x}. Nothing was changed. Name another \
          prefix. If that incarnation is gone for good, delete its objects first",
         bucket.location(),
         sign.0
     )
+}
+
+/// Whether `listed` is a copy of the folder that a reincarnation has left to this cluster. That has no sign of the present
+/// incarnation if it was copied, or lost, before this could write there.
+fn is_inherited(catalog: &Catalog, listed: &[ExtentId], name: Option<Shared>) -> bool {
+    let spares_others = match name {
+        Some(Shared::WithForerunner(_)) => false,
+        Some(Shared::WithOriginal(_)) => true,
+        None => DeletableObjects(listed.to_vec()).answer(catalog).is_empty(),
+    };
+    let is_needed = listed.iter().any(|&id| id.is_object() && catalog.extents.contains(id));
+    spares_others && is_needed && ForeignObjects(listed.to_vec()).answer(catalog).is_empty()
 }
 
 async fn current(site: &Site) -> Result<Config> {

@@ -87,6 +87,26 @@ fn the_originals_job_does_not_read_the_log_of_a_rehearsal_on_a_retired_host() {
     assert!(is_believed_by(&rehearsal, 60) && !is_believed_by(cluster.config(), 3));
 }
 
+#[test]
+fn a_final_backup_is_no_longer_final_after_a_restore_at_the_originals_addresses() {
+    let site = Site::new();
+    site.weir("up --dir a --machines 1 --workers 1 --partitions 1 --interval 300ms");
+    let pilot = Config::load(&site.path("a/cluster.toml")).unwrap();
+    site.weir("backup --dir a --to backup");
+    site.weir("down --dir a");
+    site.configure_on(&pilot.machines, &pilot);
+    let original = site.restore_machine("m1", "original", "");
+    site.await_epochs();
+    site.weir("backup --config cluster.toml --to older");
+    site.weir("backup --config cluster.toml --to final --final");
+    drop(original);
+
+    let restore = |from| site.weir(&format!("restore --config cluster.toml --from {from} --name m1 --dir of-{from}"));
+    for said in ["older", "final"].map(restore) {
+        assert!(said.contains("offsets and epochs jump"), "{said}");
+    }
+}
+
 /// Its certificates are the original's too, so only the description tells the two apart.
 #[test]
 fn no_command_or_folder_of_the_original_passes_for_one_of_a_rehearsal_on_its_hosts() {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::process::Command;
 
 use weir_kafka::{Client, OutsideKafka, TopicPartition};
 use weir_servers::kafka::Broker;
@@ -9,7 +10,7 @@ use weir_servers::postgres::Server;
 use weir_servers::s3::S3Server;
 
 use super::backups::PILOT;
-use super::incarnations::{Site, commit_prepared, until, with_connections, with_database};
+use super::incarnations::{Background, Site, commit_prepared, until, with_connections, with_database};
 use crate::command::{WEIR, fail};
 
 #[test]
@@ -67,6 +68,46 @@ fn a_copy_is_not_led_to_the_originals_bucket_by_a_setting() {
     }
     site.weir("up --dir original");
     site.bill("original");
+}
+
+#[test]
+fn a_reincarnated_cluster_is_led_to_a_copy_of_its_lost_bucket() {
+    let (mut lost, spare) = (S3Server::start(), S3Server::start());
+    let site = with_connections(&lost.section());
+    site.copy("original", "copy");
+    site.copy(lost.bucket_folder().to_str().unwrap(), spare.bucket_folder().to_str().unwrap());
+    lost.kill();
+    site.weir("reincarnate --dir copy");
+    // It waits for the job, which has no bucket yet.
+    let _up = Background(Command::new(WEIR).args(["up", "--dir"]).arg(site.path("copy")).spawn().unwrap());
+    let settings = || Command::new(WEIR).args(["settings", "--dir"]).arg(site.path("copy")).output().unwrap();
+    until("the copy to answer", || settings().status.success());
+    let fields = spare.section().replace(' ', "");
+    let bucket = Vec::from_iter(fields.lines().filter(|line| line.contains('='))).join(",");
+    site.weir(&format!("set s3 {{{bucket}}} --dir copy"));
+    site.bill("copy");
+}
+
+#[test]
+fn a_copys_own_objects_do_not_vouch_for_the_originals_folder() {
+    let server = S3Server::start();
+    let site = with_connections(&server.section());
+    fs::write(site.path("drill.toml"), server.section().replace("some/job", "drill")).unwrap();
+    site.weir("up --dir original");
+    site.weir("backup --dir original --to backup");
+    site.bill("original");
+    site.weir("down --dir original");
+    site.weir("restore --dir drill --from backup --machines 1 --connections drill.toml");
+    // It now knows of no foreign ids, like a copy from a backup of 0.2.0.
+    site.weir("take-over --dir drill");
+    site.bill("drill");
+    site.weir("set interval 1h --dir drill");
+    // Lets the last checkpoint end, so that the copy lacks no object.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let mut copy = Command::new("cp");
+    copy.args(["-a", "drill/.", "some/job"]).current_dir(server.bucket_folder());
+    assert!((0..10).any(|_| copy.status().unwrap().success()));
+    fail(&site.0, "set s3.prefix some/job --timeout 1s --dir drill", "objects of another incarnation");
 }
 
 /// Leaves the original running, and `drill` stopped after it has written to the database of that name.

@@ -1,7 +1,7 @@
 //! Backups of real clusters: where they lie, and how they reach the job's bucket and its programs.
 
 mod restore;
-mod systems;
+pub(crate) mod systems;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};

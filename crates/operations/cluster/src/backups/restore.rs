@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use weir::program::OWN_IMAGE;
 use weir::{Connections, S3Objects};
 use weir_backup::{Backup, Heir, Place, Restore, Summary};
+use weir_catalog::plan::Duty;
 use weir_catalog::settings::Found;
 use weir_runtime::{Durability, real};
 
@@ -41,6 +42,14 @@ impl RestoreOptions {
         let is_rehearsal = jumps && backup.summary().is_final || backup.is_copy_of_final() && !trusts_copy;
         Heir { takes_over, replaces: takes_over || is_deleted && !is_rehearsal, jumps, trusts_copy, attempt, register }
     }
+}
+
+/// Whether one of the real machines of `config` listens where the original did, so that its clients will find it.
+fn is_in_place(backup: &Backup, config: &Config) -> bool {
+    let original = backup.catalog().plan.wanted.machines.iter().filter(|it| it.duty != Duty::Removed);
+    let mut brokers = original.map(Machine::described_in).filter(|it| it.roles.contains(&Role::Log));
+    let own = config.addresses(Role::Log);
+    backup.circumstances().folder.is_none() && brokers.any(|it| own.contains(&it.address(Role::Log)))
 }
 
 /// What a restore has made.
@@ -112,7 +121,9 @@ impl<'a> Filling<'a> {
                 Config { connections: connections.clone(), ..config.clone() }.check()?;
                 founding.settings.job = settings.to_catalog(connections).job;
             }
-            let restore = Restore::new(backup, founding.clone(), &stores, systems.left_by(connections), heir.clone())?;
+            // Another network may have the same addresses, so they are reason to jump later, but not to take a group.
+            let heir = Heir { replaces: heir.replaces || is_in_place(backup, config), ..heir.clone() };
+            let restore = Restore::new(backup, founding.clone(), &stores, systems.left_by(connections), heir)?;
             anyhow::Ok((restore, founding))
         };
 

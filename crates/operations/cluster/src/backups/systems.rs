@@ -7,19 +7,20 @@ use weir::Connections;
 use weir_catalog::Catalog;
 use weir_runtime::version::ClusterVersion;
 
+const BUCKET: &str = "bucket";
 const GROUP: &str = "group";
 /// Comes between the name of the original's group in Kafka, and what tells one restored cluster from another.
 const RESTORED: &str = "-restored-";
 
 /// Those of a backup's cluster, and those that it has left to its own forerunners.
-pub(super) struct Systems<'a> {
+pub(crate) struct Systems<'a> {
     pub original: Connections,
     pub catalog: &'a Catalog,
 }
 
 /// The kind of a system that a restored cluster would take.
 #[derive(Clone, Copy)]
-pub(super) enum Shared {
+pub(crate) enum Shared {
     /// From the cluster that was backed up.
     WithOriginal(&'static str),
     /// From one that this was restored from, and that no final backup of it has closed.
@@ -50,6 +51,11 @@ impl Systems<'_> {
         self.sharing(names(new).find(|(kind, _)| *kind == GROUP)?)
     }
 
+    /// With whom `new` would share the name of its bucket and its prefix.
+    pub fn shared_bucket(&self, new: &Connections) -> Option<Shared> {
+        self.sharing(names(new).find(|(kind, _)| *kind == BUCKET)?)
+    }
+
     fn sharing(&self, (kind, name): (&'static str, String)) -> Option<Shared> {
         if self.catalog.incarnations.left_systems.contains(&name) {
             return Some(Shared::WithForerunner(kind));
@@ -78,7 +84,7 @@ impl Systems<'_> {
 /// The kind and the name of each. One server may have several addresses, so those are no part of it.
 fn names(Connections { kafka, postgres, s3 }: &Connections) -> impl Iterator<Item = (&'static str, String)> {
     let all = [
-        s3.as_ref().map(|s3| ("bucket", format!("{}/{}", s3.bucket, s3.prefix.trim_matches('/')))),
+        s3.as_ref().map(|s3| (BUCKET, format!("{}/{}", s3.bucket, s3.prefix.trim_matches('/')))),
         postgres.as_ref().map(|postgres| ("database", postgres.database.clone())),
         kafka.as_ref().map(|kafka| (GROUP, kafka.group.clone().unwrap_or_default())),
     ];
