@@ -608,6 +608,12 @@ fn a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes() {
         let trial = start_as(&simulation, shape, 5, SECOND).await;
         let (cluster, victim) = (&trial.cluster, &trial.cluster.machines[1]);
         simulation.sleep(SECOND * 10).await;
+        // A coordinator beside it could get stuck first. That one gives way, and its successor waits for the worker anew.
+        while coordinator(&simulation, cluster).await.name() == victim.name() {
+            victim.process("coordinator").stop();
+            simulation.sleep(SECOND * 5).await;
+            victim.process("coordinator").start();
+        }
         Hindrance::Firewall(Port::Store).impose(&simulation, cluster, victim);
         // The victim may have no output for a while. An epoch that commits meanwhile was not stuck when it began.
         let (imposed_at, mut epoch) = (simulation.elapsed(), cluster.query(LatestCheckpoint).await);

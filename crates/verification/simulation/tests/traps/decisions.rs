@@ -257,16 +257,30 @@ fn a_manifest_whose_extent_is_sealed_before_the_decision_is_written_again() {
 async fn decide_after_a_pre_commit_is_lost(simulation: Simulation) {
     let trial = running(&simulation, Shape::usual(1)).await;
     let of_roles = |roles: &[&str]| Vec::from_iter(roles.iter().flat_map(|role| processes(&trial, role)));
-    let worker = strike(&simulation, "ledger-before-prepare", Process::pause).await;
-    // Their commands would be witnessed, and the pre-commit with them.
-    of_roles(&["log", "ledger"]).iter().for_each(Process::stop);
-    simulation.sleep(SECOND / 5).await;
-    let images = Vec::from_iter(of_roles(&["meta"]).into_iter().map(|voter| (voter.disk().image(), voter)));
+    let bookmarks = || {
+        let disks = of_roles(&["store"]).into_iter().map(|store| store.disk());
+        let files = disks.flat_map(|disk| disk.files().into_iter().map(move |(name, _)| (disk.contents(&name), name)));
+        Vec::from_iter(files.filter(|(_, name)| weir_meta::is_bookmark(name)))
+    };
     let others = of_roles(&["meta", "store", "worker", "prober", "log", "ledger"]);
-    let (frozen, coordinators) = (others.clone(), of_roles(&["coordinator"]));
-    worker.resume();
-    let freeze = move |_: &Process| frozen.iter().chain(&coordinators).for_each(Process::pause);
-    let coordinator = strike(&simulation, "coordinator-before-decision", freeze).await;
+    let (images, coordinator) = loop {
+        let worker = strike(&simulation, "ledger-before-prepare", Process::pause).await;
+        // Their commands would be witnessed, and the pre-commit with them.
+        of_roles(&["log", "ledger"]).iter().for_each(Process::stop);
+        simulation.sleep(SECOND / 5).await;
+        let images = Vec::from_iter(of_roles(&["meta"]).into_iter().map(|voter| (voter.disk().image(), voter)));
+        let (frozen, coordinators, before) = (others.clone(), of_roles(&["coordinator"]), bookmarks());
+        worker.resume();
+        let freeze = move |_: &Process| frozen.iter().chain(&coordinators).for_each(Process::pause);
+        let coordinator = strike(&simulation, "coordinator-before-decision", freeze).await;
+        if bookmarks() == before {
+            break (images, coordinator);
+        }
+        // Some other change was witnessed, so the stores would rightly halt the cluster. It takes a later epoch.
+        others.iter().chain(&of_roles(&["coordinator"])).for_each(Process::resume);
+        of_roles(&["log", "ledger"]).iter().for_each(Process::start);
+        simulation.sleep(5 * SECOND).await;
+    };
     let is_standby = |it: &Process| it.machine().name() != coordinator.machine().name();
     let others = Vec::from_iter(others.into_iter().chain(of_roles(&["coordinator"]).into_iter().filter(is_standby)));
     others.iter().for_each(Process::stop);
