@@ -1,5 +1,7 @@
 //! Deciding a checkpoint, committing it, and recovering, with coordinators that die, freeze or cannot be heard.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use weir_catalog::job::{CurrentCoordinator, JobState};
 use weir_catalog::ledger::Head;
 use weir_ledger::Epoch;
@@ -254,40 +256,33 @@ fn a_manifest_whose_extent_is_sealed_before_the_decision_is_written_again() {
 }
 
 /// The voters lose their last moment, in which a worker pre-committed. Only the coordinator lives on, and decides.
-async fn decide_after_a_pre_commit_is_lost(simulation: Simulation) {
+///
+/// Says whether it came to that. If the coordinator had heard from the voters in that moment, they rightly halt instead.
+async fn decide_after_a_pre_commit_is_lost(simulation: Simulation) -> bool {
     let trial = running(&simulation, Shape::usual(1)).await;
     let of_roles = |roles: &[&str]| Vec::from_iter(roles.iter().flat_map(|role| processes(&trial, role)));
-    let bookmarks = || {
-        let disks = of_roles(&["store"]).into_iter().map(|store| store.disk());
-        let files = disks.flat_map(|disk| disk.files().into_iter().map(move |(name, _)| (disk.contents(&name), name)));
-        Vec::from_iter(files.filter(|(_, name)| weir_meta::is_bookmark(name)))
-    };
+    let worker = strike(&simulation, "ledger-before-prepare", Process::pause).await;
+    // Their commands would be witnessed, and the pre-commit with them.
+    of_roles(&["log", "ledger"]).iter().for_each(Process::stop);
+    simulation.sleep(SECOND / 5).await;
+    let images = Vec::from_iter(of_roles(&["meta"]).into_iter().map(|voter| (voter.disk().image(), voter)));
     let others = of_roles(&["meta", "store", "worker", "prober", "log", "ledger"]);
-    let (images, coordinator) = loop {
-        let worker = strike(&simulation, "ledger-before-prepare", Process::pause).await;
-        // Their commands would be witnessed, and the pre-commit with them.
-        of_roles(&["log", "ledger"]).iter().for_each(Process::stop);
-        simulation.sleep(SECOND / 5).await;
-        let images = Vec::from_iter(of_roles(&["meta"]).into_iter().map(|voter| (voter.disk().image(), voter)));
-        let (frozen, coordinators, before) = (others.clone(), of_roles(&["coordinator"]), bookmarks());
-        worker.resume();
-        let freeze = move |_: &Process| frozen.iter().chain(&coordinators).for_each(Process::pause);
-        let coordinator = strike(&simulation, "coordinator-before-decision", freeze).await;
-        if bookmarks() == before {
-            break (images, coordinator);
-        }
-        // Some other change was witnessed, so the stores would rightly halt the cluster. It takes a later epoch.
-        others.iter().chain(&of_roles(&["coordinator"])).for_each(Process::resume);
-        of_roles(&["log", "ledger"]).iter().for_each(Process::start);
-        simulation.sleep(5 * SECOND).await;
-    };
+    let (frozen, coordinators) = (others.clone(), of_roles(&["coordinator"]));
+    worker.resume();
+    let freeze = move |_: &Process| frozen.iter().chain(&coordinators).for_each(Process::pause);
+    let coordinator = strike(&simulation, "coordinator-before-decision", freeze).await;
     let is_standby = |it: &Process| it.machine().name() != coordinator.machine().name();
     let others = Vec::from_iter(others.into_iter().chain(of_roles(&["coordinator"]).into_iter().filter(is_standby)));
     others.iter().for_each(Process::stop);
     images.iter().for_each(|(image, voter)| voter.disk().restore(image));
     of_roles(&["meta", "store"]).iter().for_each(Process::start);
     coordinator.resume();
-    simulation.sleep(10 * SECOND).await;
+    for _ in 0..10_000 {
+        if simulation.times_reached("meta-finds-itself-rewound") > 0 {
+            return false;
+        }
+        simulation.sleep(SECOND / 1000).await;
+    }
     others.iter().for_each(Process::start);
 
     let epoch = decided(&trial).await;
@@ -295,15 +290,20 @@ async fn decide_after_a_pre_commit_is_lost(simulation: Simulation) {
     assert!(trial.cluster.query(Head).await >= epoch, "{epoch} was decided, and cannot be committed");
     assert!(simulation.times_reached("decision-rests-on-lost-changes") > 0);
     conclude(trial).await;
+    true
 }
 
 #[test]
 fn no_checkpoint_is_decided_whose_pre_commit_old_disks_have_lost() {
-    check_seeds(0..4, decide_after_a_pre_commit_is_lost);
+    static WENT_ON: AtomicU32 = AtomicU32::new(0);
+    check_seeds(0..8, async |simulation| {
+        WENT_ON.fetch_add(decide_after_a_pre_commit_is_lost(simulation).await.into(), Relaxed);
+    });
+    assert!(WENT_ON.load(Relaxed) >= 6, "too many seeds have halted");
 }
 
 #[test]
 fn a_decision_that_trusts_old_disks_is_caught() {
     PlantedBug::new("decision-trusts-lost-changes", "cannot be committed")
-        .assert_caught(0..4, decide_after_a_pre_commit_is_lost);
+        .assert_caught(0..4, async |simulation| _ = decide_after_a_pre_commit_is_lost(simulation).await);
 }
