@@ -81,6 +81,7 @@ ones to quote.
 | [pages](pages.md) | five ways to keep values beyond memory, and the aims that were missed |
 | [sorted-files](sorted-files.md) | packed blocks, tiered merges, ordered maps, and expiry |
 | [time-in-pages](time-in-pages.md) | windows, timers and expiry on tables that leave memory |
+| [order-of-keys](order-of-keys.md) | which of a primary key's records is the later, across partitions and with no clock |
 | [short-lag](short-lag.md) | overlapping checkpoints, and the time between barriers |
 | **Is it right?** | |
 | [verifier](verifier.md) | a second checker, which shares no code with the job |
@@ -97,6 +98,7 @@ ones to quote.
 | [final-check](final-check.md) | the same for the finished system: every promise, at up to the full load, with changes and logins |
 | [promises-at-3655775](promises-at-3655775.md) | 88 promises, judged from what clients recorded under real faults |
 | [bugs](bugs/README.md) | every bug that independent checks then found, and what became of it |
+| [checks-after-0-2-0](checks-after-0-2-0.md) | seven independent tests of 0.2.0 and of its fixes, and what those cost |
 | [promises-after-first-fixes](promises-after-first-fixes.md) | the same 88, once most of those bugs were fixed |
 | [promises-after-second-fixes](promises-after-second-fixes.md) | once more, now with Apache Kafka, PostgreSQL, S3 and event time |
 | [promises-after-third-fixes](promises-after-third-fixes.md) | once more, now with faults that leave a machine or a zone half working |

@@ -9,7 +9,7 @@ One that has restarted refuses an extent of its earlier session, which is not he
 
 Forgiving a store's first failure was the other option. It needs a memory of failures, and a second power cut within that memory would still cost a replica.
 
-The first version also called again after three seconds of trying to connect. Behind a firewall that ran into the time limit, which doubles the next one, and two stories of `progress` failed.
+The first version also called again after three seconds of trying to connect. Behind a firewall that ran into the time limit, which doubles the next one. That was seen by reading, after stories of `progress` had failed, and was not shown to be their cause.
 
 **Cost.** One more refused connection before a dead store is avoided.
 

@@ -255,3 +255,73 @@ Independent attempts to break those fixes:
 - [Slowing made a producer send its records again](slowing-made-a-producer-send-again.md)
 - [A snapshot of all disks gives out offsets and epochs again](snapshots-give-out-numbers-again.md)
 - [Four faults of sinks and large rows in SQL](sql-sinks-and-large-rows.md)
+
+## The bugs of 0.2.0
+
+L is the log, T state, U upgrades, R copies, Q answers and S stalls. V are [later finds](../checks-after-0-2-0.md). L7, U5 and S11 are open, and several files say what is left of their kind.
+
+- [L1: A deletion that had timed out destroyed the topic that was made later](L1-late-deletion.md)
+- [L2: A broker that was cut off brought an old retention back](L2-late-command-from-a-broker.md)
+- [L3: A late deletion or reset of a group undid a confirmed commit](L3-late-deletion-of-a-group.md)
+- [L4: Retention and searches believed a page of the index that had been cut](L4-cut-page-of-the-index.md)
+- [L5: A late commit made a consumer skip the start of a topic that was made again](L5-late-commit-into-a-new-topic.md)
+- [L6: A confirmed commit went to the deleted topic](L6-commit-to-a-deleted-topic.md)
+- [L7: An idempotent producer dies when one of its topics was made again](L7-producer-outlives-its-topic.md)
+- [L10: A write got two replicas although three stores were up](L10-two-replicas-after-a-power-cut.md)
+- [L13: A coordinator that came back fenced a group's live static members](L13-coordinator-returns-with-old-members.md)
+- [T1: Checkpoints completed that no program could read](T1-unreadable-checkpoints.md)
+- [T2: A value changed at each recovery](T2-values-change.md)
+- [T3: Payer and payee changed places between workers](T3-fields-change-places.md)
+- [T4: A skipped field was lost in a recovery](T4-skipped-fields.md)
+- [T5: An upgrade changed every tariff that lay behind a date](T5-hidden-parts.md)
+- [T6: An expression tree kept a job from starting](T6-recursive-enum.md)
+- [T7: Equal keys were two keys in archives, ordered maps and `dedup_by`](T7-equal-keys.md)
+- [T8: `weir lookup` denied a key that it had](T8-lookup-denies-a-key.md)
+- [T9: Two outputs to one table or topic lost their order](T9-two-outputs-lose-their-order.md)
+- [T10: Two streams into one table of PostgreSQL stopped the job](T10-two-streams-into-postgres.md)
+- [T11: A range over deleted entries stopped all commits, in silence](T11-range-waits-for-ever.md)
+- [T12: A record that got several large values of an ordered map never finished](T12-get-waits-for-ever.md)
+- [T15: Repeats counted twice after an import](T15-repeats-after-an-import.md)
+- [T18: A move by savepoint made a second stage charge twice, or left its table empty](T18-restated-rows-count-twice.md)
+- [U1: A source that returned to a new topic of its name skipped records](U1-topic-made-anew.md)
+- [U2: A changed view read a compacted topic again, and its totals fell](U2-view-rereads-compacted-topic.md)
+- [U3: A returning source skipped what had been compacted](U3-returning-source-skips-compacted.md)
+- [U4: An upgrade that never committed lifted a topic's guards](U4-failed-upgrade-lifts-guards.md)
+- [U5: Apache Kafka's retention passes a changed view that is catching up (open)](U5-retention-during-a-replay.md)
+- [U6: Apache Kafka lost a whole partition, and the job went on](U6-lost-partition.md)
+- [U7: Deleted rows stayed, if a primary key lay in two partitions](U7-key-in-two-partitions.md)
+- [U8: Old and deleted rows came back, once a topic of Apache Kafka had grown](U8-replay-after-growth.md)
+- [U9: A loss in Apache Kafka went unnoticed while a view caught up](U9-loss-during-a-replay.md)
+- [U10: After a dropped fingerprint, a crash made a new view count twice](U10-dropped-fingerprint-restarts-replay.md)
+- [U11: After an upgrade from SQL to Rust, the workers panicked at every start](U11-from-sql-to-rust.md)
+- [U12: A view of a new source appeared from part of its backlog](U12-view-of-a-new-source.md)
+- [U13: A reader of `_changes` missed what an upgrade did to the view](U13-follower-of-a-changed-view.md)
+- [U15: An upgrade kept the old query, since two statements printed alike](U15-statements-that-print-alike.md)
+- [U16: A dropped view hid a Rust job's table of its name](U16-dropped-view-hides-a-table.md)
+- [R1: A restore of a copy's backup took the original's bucket or database](R1-a-copys-backup-took-the-originals-systems.md)
+- [R2: A copy of a cluster of 0.1.0 passed for the original](R2-a-copy-of-0-1-0-passed-for-the-original.md)
+- [R3: A rehearsal took the ports of a cluster whose folder was renamed](R3-a-rehearsal-took-a-renamed-clusters-ports.md)
+- [R4: A rehearsal shared the original's groups in Apache Kafka](R4-a-rehearsal-shared-the-originals-kafka-groups.md)
+- [R5: `weir set` accepted another incarnation's bucket or database](R5-set-accepted-another-incarnations-system.md)
+- [R6: Copied folders passed for the original](R6-copied-folders-passed-for-the-original.md)
+- [R8: A restore of an older backup went below offsets in use](R8-an-older-backup-went-below-used-offsets.md)
+- [R9: A final backup stayed final after its cluster was opened again](R9-a-final-backup-stayed-final.md)
+- [R12: The status said "whole" beside a machine that it had just found down](R12-whole-too-soon.md)
+- [R14: A restore that was killed used up the final backup](R14-a-killed-restore-used-up-a-final-backup.md)
+- [Q1: A cursor went on after a `FETCH` that had timed out](Q1-cursor-skips-rows.md)
+- [Q2: A query of a topic ended well without the records that had expired under it](Q2-topic-is-cut-short.md)
+- [Q3: A damaged temporary file gave wrong bills](Q3-damaged-temporary-file.md)
+- [Q4: One statement saw two ends of a topic](Q4-two-ends-of-a-topic.md)
+- [Q5: A `LATERAL` over a topic kept giving its first answer](Q5-stale-subquery.md)
+- [Q9: A view was keyed by an aggregate](Q9-view-keyed-by-an-aggregate.md)
+- [S11: A job beyond its memory put a minute's work in front of a barrier](S11-a-minute-in-front-of-a-barrier.md)
+- [V1: Commands reached a rehearsal on a retired host](V1-commands-reached-a-rehearsal.md)
+- [V2: A rehearsal on a retired host stopped the original](V2-a-rehearsal-stopped-the-original.md)
+- [V3: A machine that was left from a rehearsal halted the moved cluster](V3-a-rehearsals-machine-halted-the-move.md)
+- [V4: A following backup lost a cluster whose votes had moved](V4-a-following-backup-lost-the-cluster.md)
+- [V5: A restore with the old file waited for a removed voter](V5-a-restore-waited-for-a-removed-voter.md)
+- [V6: A final restore ignored `--take-over`](V6-a-final-restore-ignored-take-over.md)
+- [V8: A hold lost the records of a partition in which it had no offset](V8-hold-misses-a-partition.md)
+- [V9: V9 and K84: one wrong clock decided the log's time](V9-one-wrong-clock-of-two.md)
+- [V10: Clients that had vanished shut a broker for ever](V10-vanished-clients.md)
+- [A deposed leader passed a given-up move on to a restored cluster](a-deposed-leader-passed-on-a-move.md)

@@ -1,0 +1,26 @@
+# Independent tests of 0.2.0, and of its first fixes
+
+Three tests looked at 0.2.0 for about an hour each, and four then read the fixes and tried to break them, for 15 to 25 minutes each. All ran real processes on one busy computer, so none judged lag under load.
+
+| test | finds | of those, caused by a fix | still open |
+| --- | --- | --- | --- |
+| a record of clients under 450 faults. It judged 93 of 242 promises, 29 of them in part | 2 | | 0 |
+| clients and connectors | 3 | | 2 |
+| the operator's tools | 7 | | 1 |
+| the fixes of state | 7 | 2 | 2 |
+| the fixes of upgrades | 4 | 3 | 3 |
+| the fixes of copies and answers | 7 | 4 | 3 |
+| the fixes of the log | 5 | 4 | 4 |
+
+The scripts of the open ones are in [checks/known](../checks/known/README.md), each with its cause.
+
+**What it taught.** Thirteen of 23 finds in the second group were made by the fixes themselves. One was a new loss, and [its fix was undone](bugs/L7-producer-outlives-its-topic.md).
+Two came from pairs of fixes that were each right alone. Most of the rest were refusals of plain use: a check that is added for safety needs its own test of what it must let through.
+
+**Stories that rest on their seeds.** The fixes moved the simulator's schedules, and so other stories failed.
+
+| story | what it showed |
+| --- | --- |
+| `an_operator_may_wait_with_a_broadcast_value_borrowed` | [a real stall](bugs/S11-a-minute-in-front-of-a-barrier.md), which is mended |
+| `a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes` | the coordinator beside the worker got stuck first, and gave way. That [takes about 10 s longer](one-quarantine.md) than the story's 20 s. Blaming its machine at once would break `no_machine_is_left_out_for_a_sink_that_answers_all_slowly`. The story now moves the coordinator away first |
+| `no_checkpoint_is_decided_whose_pre_commit_old_disks_have_lost` | a process that lived on knew of the lost moment, so the voters rightly halted. The first guess was a store's bookmark, and wrong. The story now runs eight seeds, and six must meet its case, where four had to |
