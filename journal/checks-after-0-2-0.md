@@ -22,5 +22,8 @@ Two came from pairs of fixes that were each right alone. Most of the rest were r
 | story | what it showed |
 | --- | --- |
 | `an_operator_may_wait_with_a_broadcast_value_borrowed` | [a real stall](bugs/S11-a-minute-in-front-of-a-barrier.md), which is mended |
-| `a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes` | the coordinator beside the worker got stuck first, and gave way. That [takes about 10 s longer](one-quarantine.md) than the story's 20 s. Blaming its machine at once would break `no_machine_is_left_out_for_a_sink_that_answers_all_slowly`. The story now moves the coordinator away first |
+| `a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes` | the coordinator beside the worker got stuck first, and gave way. That [takes about 10 s longer](one-quarantine.md) than the story's 20 s. Blaming its machine at once would break `no_machine_is_left_out_for_a_sink_that_answers_all_slowly`. The story now moves the coordinator away first, and a second story gives that placement 30 s |
 | `no_checkpoint_is_decided_whose_pre_commit_old_disks_have_lost` | a process that lived on knew of the lost moment, so the voters rightly halted. The first guess was a store's bookmark, and wrong. The story now runs eight seeds, and six must meet its case, where four had to |
+
+An independent review found both old stories wrong in these cases. It asked for that second story, and for a check that no decision is accepted in a seed that halts.
+It also asked to check that the halt is for a change that was really lost, which is not done.

@@ -615,19 +615,44 @@ fn a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes() {
             victim.process("coordinator").start();
         }
         Hindrance::Firewall(Port::Store).impose(&simulation, cluster, victim);
-        // The victim may have no output for a while. An epoch that commits meanwhile was not stuck when it began.
-        let (imposed_at, mut epoch) = (simulation.elapsed(), cluster.query(LatestCheckpoint).await);
-        let mut stuck_since = imposed_at;
-        while suspects(cluster).await != [victim.name()] {
-            let (now, latest) = (simulation.elapsed(), cluster.query(LatestCheckpoint).await);
-            if std::mem::replace(&mut epoch, latest) != epoch {
-                stuck_since = imposed_at.max(now - SECOND);
-            }
-            assert!(now < stuck_since + SECOND * 20, "it has held the job up for 20 s");
-            assert!(now < imposed_at + SECOND * 60, "it was never left out");
-            simulation.sleep(SECOND / 10).await;
+        expect_left_out(&simulation, &trial, victim, SECOND * 20).await;
+    });
+}
+
+async fn expect_left_out(simulation: &Simulation, trial: &Trial, victim: &Machine, limit: Duration) {
+    let cluster = &trial.cluster;
+    // The victim may have no output for a while. An epoch that commits meanwhile was not stuck when it began.
+    let (imposed_at, mut epoch) = (simulation.elapsed(), cluster.query(LatestCheckpoint).await);
+    let mut stuck_since = imposed_at;
+    while suspects(cluster).await != [victim.name()] {
+        let (now, latest) = (simulation.elapsed(), cluster.query(LatestCheckpoint).await);
+        if std::mem::replace(&mut epoch, latest) != epoch {
+            stuck_since = imposed_at.max(now - SECOND);
         }
-        trial.expect_progress().await;
+        assert!(now < stuck_since + limit, "it has held the job up for {limit:?}");
+        assert!(now < imposed_at + SECOND * 60, "it was never left out");
+        simulation.sleep(SECOND / 10).await;
+    }
+    trial.expect_progress().await;
+}
+
+/// If the coordinator is stuck first, it gives way, and its successor needs another ten seconds.
+#[test]
+fn a_worker_that_is_stuck_beside_the_coordinator_is_left_out_too() {
+    check_seeds(0..8, async |simulation| {
+        let mut shape = Shape { has_bucket: true, ..Shape::usual(2) };
+        (shape.job.memory_budget, shape.job.batch_records) = (4 << 10, 3);
+        let trial = start_as(&simulation, shape, 5, SECOND).await;
+        let (cluster, victim) = (&trial.cluster, &trial.cluster.machines[1]);
+        simulation.sleep(SECOND * 10).await;
+        while coordinator(&simulation, cluster).await.name() != victim.name() {
+            let others = || cluster.machines.iter().filter(|it| it.name() != victim.name());
+            others().for_each(|machine| machine.process("coordinator").stop());
+            simulation.sleep(SECOND * 5).await;
+            others().for_each(|machine| machine.process("coordinator").start());
+        }
+        Hindrance::Firewall(Port::Store).impose(&simulation, cluster, victim);
+        expect_left_out(&simulation, &trial, victim, SECOND * 30).await;
     });
 }
 

@@ -257,7 +257,7 @@ fn a_manifest_whose_extent_is_sealed_before_the_decision_is_written_again() {
 
 /// The voters lose their last moment, in which a worker pre-committed. Only the coordinator lives on, and decides.
 ///
-/// Says whether it came to that. If the coordinator had heard from the voters in that moment, they rightly halt instead.
+/// Says whether the cluster went on. If a process that lives on knows of that moment, the voters rightly halt.
 async fn decide_after_a_pre_commit_is_lost(simulation: Simulation) -> bool {
     let trial = running(&simulation, Shape::usual(1)).await;
     let of_roles = |roles: &[&str]| Vec::from_iter(roles.iter().flat_map(|role| processes(&trial, role)));
@@ -276,9 +276,11 @@ async fn decide_after_a_pre_commit_is_lost(simulation: Simulation) -> bool {
     others.iter().for_each(Process::stop);
     images.iter().for_each(|(image, voter)| voter.disk().restore(image));
     of_roles(&["meta", "store"]).iter().for_each(Process::start);
+    let decisions = simulation.times_reached("coordinator-after-decision");
     coordinator.resume();
     for _ in 0..10_000 {
         if simulation.times_reached("meta-finds-itself-rewound") > 0 {
+            assert_eq!(simulation.times_reached("coordinator-after-decision"), decisions, "a decision was accepted");
             return false;
         }
         simulation.sleep(SECOND / 1000).await;
@@ -296,10 +298,10 @@ async fn decide_after_a_pre_commit_is_lost(simulation: Simulation) -> bool {
 #[test]
 fn no_checkpoint_is_decided_whose_pre_commit_old_disks_have_lost() {
     static WENT_ON: AtomicU32 = AtomicU32::new(0);
-    check_seeds(0..8, async |simulation| {
+    let summary = check_seeds(0..8, async |simulation| {
         WENT_ON.fetch_add(decide_after_a_pre_commit_is_lost(simulation).await.into(), Relaxed);
     });
-    assert!(WENT_ON.load(Relaxed) >= 6, "too many seeds have halted");
+    assert!(summary.passed == 1 || WENT_ON.load(Relaxed) >= 6, "too many seeds have halted");
 }
 
 #[test]
