@@ -27,3 +27,14 @@ Two came from pairs of fixes that were each right alone. Most of the rest were r
 
 An independent review found both old stories wrong in these cases. It asked for that second story, and for a check that no decision is accepted in a seed that halts.
 It also asked to check that the halt is for a change that was really lost, which is not done.
+
+## What the fixes cost
+
+`weir bench --jitter --seed 7411 --seconds 90 --warmup 30`, on 32 cores, with the two builds in turn. Every bill was right.
+
+| build | readings a CPU-second | median | workers, ns a reading | worst lag, s |
+| --- | --- | --- | --- | --- |
+| `55a3911d` | 616,386; 663,118; 570,266 | 616,386 | 859; 771; 859 | 10.9 |
+| `ff96ad79` | 568,700; 675,019; 651,293 | 651,293 | 936; 778; 816 | 10.9 |
+
+The ratio of 1.06 is within the runs' own spread of 15%, so no cost shows, and one of a few percent would not. Jobs in SQL and recoveries were not timed.
