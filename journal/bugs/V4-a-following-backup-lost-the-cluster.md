@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Test.** `operate::votes::a_following_backup_finds_the_cluster_again_after_all_votes_have_moved`.
+Its first version allowed 60 s in all for the last step, though a pass alone waits that long for its voters. It passed only by luck, probably when a new machine got an old one's ports.

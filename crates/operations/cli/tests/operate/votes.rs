@@ -241,6 +241,8 @@ fn a_following_backup_finds_the_cluster_again_after_all_votes_have_moved() {
     fs::write(site.path("cluster.toml"), file + &Machine::section_of(&progress.machines.last().unwrap().planned))
         .unwrap();
     follower.signal("-CONT");
+    // A pass waits so long for the voters that it knows, before anything looks for others.
+    std::thread::sleep(Duration::from_secs(60));
     await_record(3);
 }
 
