@@ -34,3 +34,5 @@ if it is sarama or has not trimmed the topic by that connection before. A change
 A late `Produce` may still appear, also in a topic that was made again, as docs/log.md says of any write without an outcome.
 
 **Test.** `log/tests/simulated/late.rs`, above all `nothing_that_was_meant_for_a_deleted_topic_reaches_the_next_of_its_name`.
+
+**Still open.** The case `confluent-python-empties-a-topic-that-it-made-again` failed once in eight runs: the client is still refused for its own deletion. It came with this fix, and stays in checks/clients, but is not required until that is mended.
