@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use tokio::sync::Notify;
-use weir_catalog::log::UserId;
+use weir_catalog::log::{Layout, PartitionId, UserId};
 use weir_kafka::ErrorCode;
 use weir_runtime::Moment;
+
+use crate::consumer_protocol::{self, Subscription};
 
 /// How long a new group waits for more members, as in Apache Kafka.
 const FIRST_WAIT: Duration = Duration::from_secs(3);
@@ -69,6 +71,8 @@ struct Member {
     assignment: Bytes,
     /// The size of all members' assignments, if this one made them.
     assigned_bytes: usize,
+    /// The topics in which it may have positions, each with the first partition that it had when it was assigned.
+    positions_in: BTreeMap<String, PartitionId>,
 }
 
 /// The end of a round of joining, for one member.
@@ -185,6 +189,9 @@ impl Group {
             return Err(ErrorCode::GroupMaxSizeReached);
         }
         let wait = if self.is_empty() { FIRST_WAIT } else { Duration::ZERO };
+        let mut positions_in = self.members.get(id).map(|it| it.positions_in.clone()).unwrap_or_default();
+        let kept = BTreeSet::from_iter(applicant.subscriptions().flat_map(|it| it.kept));
+        positions_in.retain(|topic, _| kept.contains(topic.as_str()));
         let mut member = Member {
             applicant,
             last_heard: now,
@@ -192,6 +199,7 @@ impl Group {
             welcome: None,
             assignment: Bytes::new(),
             assigned_bytes: 0,
+            positions_in,
         };
         let former = self.members.remove_entry(&former).filter(|(former, _)| former != id && !self.has_member(id));
         let may_skip_round = self.phase == Phase::Stable && !self.is_empty();
@@ -203,6 +211,7 @@ impl Group {
         // A static member has restarted. It gets its partitions back, and the others notice nothing.
         (member.is_joining, member.assignment, member.assigned_bytes) =
             (false, former.assignment, former.assigned_bytes);
+        member.positions_in = former.positions_in;
         self.members.insert(id.to_owned(), member);
         if self.leader == former_id {
             id.clone_into(&mut self.leader);
@@ -214,7 +223,8 @@ impl Group {
     /// Whether a member that has restarted can have no other partitions to read than before.
     fn wants_same(&self, former: &Member, new: &Member) -> bool {
         let [former, new] = [former, new].map(|Member { applicant, .. }| {
-            let topics = applicant.subscription(&self.protocol).map(|it| subscribed_topics(it).ok_or(it));
+            let topics = applicant.subscription(&self.protocol);
+            let topics = topics.map(|bytes| consumer_protocol::subscription(bytes).map(|it| it.topics).ok_or(bytes));
             (topics, applicant.partition_ids)
         });
         former == new
@@ -234,17 +244,25 @@ impl Group {
         id: &str,
         generation: i32,
         assignments: &[(String, Bytes)],
+        layout: &Layout,
         now: Moment,
     ) -> Result<Option<Bytes>, ErrorCode> {
         self.heartbeat(id, generation, now)?;
         if self.phase == Phase::Assigning && self.leader == id {
             self.phase = Phase::Stable;
             for (id, assignment) in assignments {
-                self.members.get_mut(id).into_iter().for_each(|member| member.assignment = assignment.clone());
+                self.members.get_mut(id).into_iter().for_each(|member| member.assign(assignment, layout));
             }
             self.members.get_mut(id).expect("it was heard from").assigned_bytes = size(assignments);
         }
         Ok((self.phase == Phase::Stable).then(|| self.members[id].assignment.clone()))
+    }
+
+    /// The topics that were deleted and made again while member `id` had them. Its positions are those of the former ones.
+    pub fn outlived_topics(&self, id: &str, layout: &Layout) -> BTreeSet<String> {
+        let topics = self.members.get(id).into_iter().flat_map(|member| &member.positions_in);
+        let outlived = topics.filter(|&(name, &first)| layout.topics.get(name).is_some_and(|it| it.first() != first));
+        outlived.map(|(name, _)| name.clone()).collect()
     }
 
     pub fn heartbeat(&mut self, id: &str, generation: i32, now: Moment) -> Result<(), ErrorCode> {
@@ -309,27 +327,32 @@ impl Group {
 }
 
 impl Member {
+    fn assign(&mut self, assignment: &Bytes, layout: &Layout) {
+        self.assignment = assignment.clone();
+        for (name, _) in consumer_protocol::assignment(assignment).unwrap_or_default() {
+            if let Some(topic) = layout.topics.get(name) {
+                self.positions_in.entry(name.to_owned()).or_insert(topic.first());
+            }
+        }
+    }
+
     fn bytes(&self) -> usize {
         let subscribers = self.welcome.iter().flat_map(|welcome| &welcome.subscribers);
         let welcome_bytes: usize = subscribers.map(|it| size_of::<Subscriber>() + it.subscription.len()).sum();
-        MEMBER_BYTES + size(&self.applicant.protocols) + welcome_bytes + self.assigned_bytes
+        let topic_bytes: usize = self.positions_in.keys().map(|it| size_of::<(String, PartitionId)>() + it.len()).sum();
+        MEMBER_BYTES + size(&self.applicant.protocols) + welcome_bytes + self.assigned_bytes + topic_bytes
     }
 }
 
 impl Applicant {
+    /// One for each of its protocols, if it is a consumer.
+    pub fn subscriptions(&self) -> impl Iterator<Item = Subscription<'_>> {
+        self.protocols.iter().filter_map(|(_, bytes)| consumer_protocol::subscription(bytes))
+    }
+
     fn subscription(&self, protocol: &str) -> Option<&Bytes> {
         self.protocols.iter().find(|(name, _)| name == protocol).map(|(_, bytes)| bytes)
     }
-}
-
-/// A consumer's subscription begins with a version and these. The rest says what it had before, which a restart changes.
-fn subscribed_topics(mut subscription: &[u8]) -> Option<BTreeSet<&[u8]>> {
-    let (_version, count) = (subscription.try_get_i16().ok()?, subscription.try_get_i32().ok()?);
-    let topics = (0..count).map(|_| {
-        let length = subscription.try_get_u16().ok()?;
-        subscription.split_off(..usize::from(length))
-    });
-    topics.collect()
 }
 
 pub(crate) fn size(entries: &[(String, Bytes)]) -> usize {

@@ -18,6 +18,7 @@ mod cadence;
 mod chunk;
 mod clock;
 mod connection;
+mod consumer_protocol;
 mod cores;
 mod door;
 mod doubt;

@@ -24,6 +24,8 @@ const LARGEST_SUBSCRIPTIONS: usize = 256 << 10;
 const LONGEST_TIMEOUT_MS: i32 = 1_800_000;
 /// How often a member that waits for others looks whether their time is up.
 const RECHECK: Duration = Duration::from_millis(500);
+/// Makes a member drop its positions, join again, and go on from what is committed.
+pub(super) const START_OVER: ErrorCode = ErrorCode::IllegalGeneration;
 
 pub(super) async fn join(
     broker: &Broker,
@@ -175,9 +177,13 @@ pub(super) async fn sync(
     let assignments = request.assignments.iter().map(|one| (one.member_id.to_string(), copy(&one.assignment)));
     let assignments: Vec<_> = assignments.collect();
     let _held = guest.memory.hold(size(&assignments));
+    if !assignments.is_empty() {
+        // Otherwise the members would seem to have outlived a topic that was made again just before.
+        broker.confirm_layout().await?;
+    }
     let sync = |group: &mut Group, now| {
         group.check_not_fenced(&request.member_id, request.group_instance_id.as_deref())?;
-        group.sync(&request.member_id, request.generation_id, &assignments, now)
+        group.sync(&request.member_id, request.generation_id, &assignments, &broker.view.borrow().layout, now)
     };
     let outcome = wait_for(broker, &request.group_id, sync).await;
     if !assignments.is_empty() {
@@ -197,6 +203,9 @@ pub(super) async fn heartbeat(
     let outcome = with_group(broker, &request.group_id, |group, now| {
         group.check_not_fenced(&request.member_id, request.group_instance_id.as_deref())?;
         group.heartbeat(&request.member_id, request.generation_id, now)?;
+        if !group.outlived_topics(&request.member_id, &broker.view.borrow().layout).is_empty() {
+            return Err(START_OVER);
+        }
         session_timeout = group.session_timeout_of(&request.member_id);
         is_renewal_due = now - group.renewed_at >= broker.settings.group_renewal;
         Ok(())

@@ -17,12 +17,10 @@ use weir_catalog::log::{ListGroups, PartitionSizes};
 use weir_kafka::ErrorCode;
 
 use super::{check_commands, groups::with_group, offsets::check_group_id, text};
-use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, group::Group};
+use crate::{allowance::LOOKUP_WORK, broker::Broker, consumer_protocol::CONSUMER, door::Guest, group::Group};
 
 /// So many ids do not hold a voter up.
 const GROUPS_A_QUERY: usize = 1000;
-/// The catalog does not know what kind a group without members was. Only consumers commit offsets.
-const CONSUMER: &str = "consumer";
 const CLASSIC: &str = "classic";
 
 /// Tools ask every broker, so each names only the groups that it coordinates.
@@ -43,6 +41,7 @@ pub(super) async fn groups(broker: &Broker, guest: &Guest, request: ListGroupsRe
     let passes = |filter: &BTreeSet<_>, value: &str| filter.is_empty() || filter.contains(&value.to_ascii_lowercase());
     let listed = ids.into_iter().filter(is_own).filter_map(|id| {
         let known = with_group(broker, &id, |group, _| Ok((group.state(), group.protocol_type().map(text))));
+        // The catalog does not know what kind a group without members was. Only consumers commit offsets.
         let (state, kind) = known.unwrap_or((Group::EMPTY, None));
         let listed = ListedGroup::default().with_group_id(GroupId(text(id))).with_group_type(CLASSIC.into());
         (passes(&states, state) && passes(&types, CLASSIC))

@@ -19,7 +19,7 @@ use weir_catalog::log::{
 use weir_kafka::{ErrorCode, is_signed};
 use weir_runtime::version::ClusterVersion;
 
-use super::groups::{member, outsider, refresh_before_fencing, with_group};
+use super::groups::{START_OVER, member, outsider, refresh_before_fencing, with_group};
 use super::{Line, check_commands, code_of, rights, text};
 use crate::allowance::Work;
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
@@ -115,7 +115,14 @@ async fn try_commit(
         broker.refresh_layout().await?;
     }
     let mut offsets = Vec::new();
-    let checks = Vec::from_iter(asked.map(|(topic, asked)| check(broker, topic, asked).map(|it| offsets.push(it))));
+    let outlived = with_group(broker, &request.group_id, |group, _| {
+        Ok(group.outlived_topics(&request.member_id, &broker.view.borrow().layout))
+    });
+    let outlived = outlived.unwrap_or_default();
+    let checks = Vec::from_iter(asked.map(|(topic, asked)| match outlived.contains(topic.as_str()) {
+        true => Err(START_OVER),
+        false => check(broker, topic, asked).map(|it| offsets.push(it)),
+    }));
     let group = request.group_id.to_string();
     let bytes: usize = offsets.iter().map(|(_, committed)| OFFSET_BYTES + committed.note.len()).sum();
     let _held = guest.memory.hold(bytes + group.len());

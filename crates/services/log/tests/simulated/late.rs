@@ -33,7 +33,7 @@ fn retaining(ms: &str) -> IncrementalAlterConfigsRequest {
 }
 
 /// A new connection to the leader, which has heard of all changes so far.
-async fn tool(world: &World) -> Connection {
+pub async fn tool(world: &World) -> Connection {
     world.simulation.sleep(seconds(1)).await;
     world.greet(&world.leader().await).await.unwrap()
 }
@@ -42,7 +42,7 @@ async fn retain(connection: &mut Connection, ms: &str) {
     assert_eq!(connection.call(&retaining(ms)).await.unwrap().responses[0].error_code, 0);
 }
 
-async fn make_again(connection: &mut Connection) {
+pub async fn make_again(connection: &mut Connection) {
     assert_eq!(connection.call(&deleting()).await.unwrap().responses[0].error_code, 0);
     assert_eq!(connection.call(&creating(TOPIC)).await.unwrap().topics[0].error_code, 0);
 }

@@ -16,6 +16,7 @@ mod idle_producers;
 mod late;
 mod live_groups;
 mod many_producers;
+mod members;
 mod moves;
 mod new_epochs;
 mod prices;

@@ -26,17 +26,19 @@ pub fn configuring(values: &[(&'static str, &str)]) -> IncrementalAlterConfigsRe
 pub async fn configure(world: &World, values: &[(&'static str, &str)]) -> Result<(), ErrorCode> {
     let request = configuring(values);
     // Some stories crash brokers.
-    loop {
+    for _ in 0..60 {
         let mut connection = world.connect().await;
-        while let Ok(response) = connection.call(&request).await {
+        // A connection's first request undoes nothing.
+        for is_first in [true, false] {
+            let Ok(response) = connection.call(&request).await else { break };
             match outcome(response.responses[0].error_code) {
-                // A connection's first request undoes nothing.
-                Err(ErrorCode::NotController) => {}
+                Err(ErrorCode::NotController) if is_first => {}
                 outcome => return outcome,
             }
         }
         world.simulation.sleep(seconds(1)).await;
     }
+    panic!("60 connections were closed on a change of settings");
 }
 
 pub async fn setting(world: &World, name: &'static str) -> String {

@@ -1,0 +1,67 @@
+//! Members that subscribe to topics and are assigned partitions, in the formats of Kafka's consumers.
+
+use bytes::{BufMut, Bytes, BytesMut};
+use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::Encodable;
+use weir_kafka::{Connection, ErrorCode};
+use weir_simulator::simulate;
+
+use crate::groups::{GROUP, commit_as, committed, join_request};
+use crate::late::{make_again, tool};
+use crate::live_groups::answer;
+use crate::world::*;
+
+fn versioned(message: impl Encodable) -> Bytes {
+    let mut bytes = BytesMut::new();
+    bytes.put_i16(1);
+    message.encode(&mut bytes, 1).unwrap();
+    bytes.freeze()
+}
+
+/// For a consumer of [`TOPIC`] that keeps its positions in the partitions `owned`.
+pub fn subscribing(owned: &[i32]) -> JoinGroupRequest {
+    let topic = consumer_protocol_subscription::TopicPartition::default().with_topic(topic_name(TOPIC));
+    let subscription = ConsumerProtocolSubscription::default().with_topics(vec![TOPIC.into()]);
+    let mut request = join_request().with_protocol_type("consumer".into());
+    request.protocols[0].metadata =
+        versioned(subscription.with_owned_partitions(vec![topic.with_partitions(owned.to_vec())]));
+    request
+}
+
+pub fn assignment(numbers: &[i32]) -> Bytes {
+    let topic = consumer_protocol_assignment::TopicPartition::default().with_topic(topic_name(TOPIC));
+    let assigned = vec![topic.with_partitions(numbers.to_vec())];
+    versioned(ConsumerProtocolAssignment::default().with_assigned_partitions(assigned))
+}
+
+/// Joins as the only member, and takes partition 0.
+async fn join_alone(connection: &mut Connection, request: JoinGroupRequest) -> JoinGroupResponse {
+    let member = connection.call(&request).await.unwrap();
+    let own = SyncGroupRequestAssignment::default().with_member_id(member.member_id.clone());
+    let request = SyncGroupRequest::default().with_group_id(request.group_id);
+    let request = request.with_member_id(member.member_id.clone()).with_generation_id(member.generation_id);
+    let request = request.with_assignments(vec![own.with_assignment(assignment(&[0]))]);
+    assert_eq!(connection.call(&request).await.unwrap().error_code, 0);
+    member
+}
+
+#[test]
+fn a_member_commits_nothing_in_a_topic_that_was_made_again_until_it_has_dropped_its_positions() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let mut member = join_alone(&mut world.connect_to_coordinator(GROUP).await, subscribing(&[])).await;
+        make_again(&mut tool(&world).await).await;
+        simulation.sleep(seconds(1)).await;
+        let mut connection = world.connect_to_coordinator(GROUP).await;
+        for owned in [&[0][..], &[]] {
+            assert_eq!(answer(&mut connection, &commit_as(&member, 60)).await, Some(ErrorCode::IllegalGeneration));
+            assert_eq!(committed(&world).await, None);
+            let beat = HeartbeatRequest::default().with_group_id(GroupId(GROUP.into()));
+            let beat = beat.with_member_id(member.member_id.clone()).with_generation_id(member.generation_id);
+            assert_eq!(connection.call(&beat).await.unwrap().error_code, ErrorCode::IllegalGeneration.code());
+            member = join_alone(&mut connection, subscribing(owned).with_member_id(member.member_id)).await;
+        }
+        assert_eq!(answer(&mut connection, &commit_as(&member, 1)).await, None);
+    });
+}
