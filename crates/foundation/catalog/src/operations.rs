@@ -192,6 +192,7 @@ commands! {
     log::CommitOutput = 206,
     log::AbortOutput = 207,
     log::DeleteGroup = 16,
+    log::SubscribeHold = 550 since 2,
     log::NarrowJobHold = 17,
     log::NewProducer = 18,
     log::VouchForTime = 530 since 2,

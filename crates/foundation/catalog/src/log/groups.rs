@@ -29,6 +29,8 @@ const MOST_BYTES: usize = 16 << 20;
 const SURE_BYTES: usize = 256 << 10;
 /// About what a group takes in memory, with the longest id and no offsets.
 const GROUP_BYTES: usize = 1024;
+/// The same for a topic that a hold has subscribed to.
+const SUBSCRIPTION_BYTES: usize = 320;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Groups {
@@ -58,11 +60,20 @@ struct Group {
     /// The last change to its offsets by a client that was no member. Members may have overwritten it since.
     #[serde(default)]
     last_outsider: Option<Write>,
+    /// If it is a hold: the topics that its members have subscribed to. They need not exist, and take the founder's room.
+    #[serde(default)]
+    subscribed: BTreeSet<String>,
 }
 
 impl Group {
     fn committed(&self) -> impl Iterator<Item = (&PartitionId, &Offset)> + Clone {
         self.offsets.iter().filter(|(_, offset)| offset.committed != RELEASED)
+    }
+
+    fn unsubscribe(&mut self, topic: &str, used_bytes: &mut BTreeMap<Payer, usize>) {
+        if self.subscribed.remove(topic) {
+            refund(used_bytes, self.founder, SUBSCRIPTION_BYTES);
+        }
     }
 }
 
@@ -193,17 +204,24 @@ impl Groups {
         self.by_id.get(hold).into_iter().flat_map(|group| group.offsets.keys().copied())
     }
 
-    /// Forgets what `hold` has [released](RELEASED) of a topic, once it has no offset left there.
-    fn leave_if_released(&mut self, hold: &str, topic: &Topic) {
-        let Some(Group { offsets, .. }) = self.by_id.get_mut(hold) else { return };
+    pub fn topics_subscribed_by(&self, hold: &str) -> impl Iterator<Item = &String> {
+        self.by_id.get(hold).into_iter().flat_map(|group| &group.subscribed)
+    }
+
+    /// Has `hold` let go of a topic, once it has no offset left there.
+    fn leave_if_released(&mut self, hold: &str, name: &str, topic: &Topic) {
+        let Some(group) = self.by_id.get_mut(hold) else { return };
+        let offsets = &mut group.offsets;
         if topic.ids().all(|id| offsets.get(&id).is_none_or(|offset| offset.committed == RELEASED)) {
             let released = topic.ids().filter_map(|id| offsets.remove(&id));
             released.for_each(|offset| refund(&mut self.used_bytes, offset.payer, offset.committed.bytes()));
+            group.unsubscribe(name, &mut self.used_bytes);
         }
     }
 
-    /// Forgets every group's offsets in the partitions that are gone.
-    pub fn forget(&mut self, is_gone: impl Fn(PartitionId) -> bool) {
+    /// Forgets all that groups have of a deleted `topic`, whose partitions are gone.
+    pub fn forget(&mut self, topic: &str, is_gone: impl Fn(PartitionId) -> bool) {
+        self.by_id.values_mut().for_each(|group| group.unsubscribe(topic, &mut self.used_bytes));
         let gone = self.by_id.values_mut().flat_map(|group| group.offsets.extract_if(.., |&id, _| is_gone(id)));
         gone.for_each(|(_, offset)| refund(&mut self.used_bytes, offset.payer, offset.committed.bytes()));
     }
@@ -226,7 +244,7 @@ impl Groups {
     }
 
     pub fn expire(&mut self, clock_ms: u64, idle_ms: u64) {
-        let is_idle = |group: &Group| match group.offsets.is_empty() {
+        let is_idle = |group: &Group| match group.offsets.is_empty() && group.subscribed.is_empty() {
             true => clock_ms - group.last_commit_ms >= EMPTY_LIFETIME_MS,
             false => !group.founder.for_holds && clock_ms - group.last_commit_ms >= idle_ms,
         };
@@ -292,6 +310,7 @@ impl Groups {
                 presence: None,
                 last_member_index: 0,
                 last_outsider: None,
+                subscribed: BTreeSet::new(),
             }
         });
         group.last_commit_ms = clock_ms;
@@ -323,7 +342,7 @@ impl Groups {
     /// Says whether there was a group `id`.
     fn remove(&mut self, id: &str) -> bool {
         let Some(group) = self.by_id.remove(id) else { return false };
-        refund(&mut self.used_bytes, group.founder, GROUP_BYTES);
+        refund(&mut self.used_bytes, group.founder, GROUP_BYTES + SUBSCRIPTION_BYTES * group.subscribed.len());
         group.offsets.values().for_each(|it| refund(&mut self.used_bytes, it.payer, it.committed.bytes()));
         true
     }
@@ -445,15 +464,50 @@ impl Command for CommitOffsets {
         log.groups.check_order(&self)?;
         let write = Write { connection: origin.connection, index: context.index };
         let is_outsiders = !matches!(origin.sender, Sender::Member { .. }) && !self.offsets.is_empty();
-        let removes = self.offsets.iter().any(|(_, committed)| committed.offset < 0);
+        // A client may commit -1 where it has read nothing. From a member, that is not to end its subscription.
+        let is_removed = |id| is_outsiders || log.groups.has_offset(&self.group, id);
+        let removed = self.offsets.iter().filter(|(id, committed)| committed.offset < 0 && is_removed(*id));
+        let removed = BTreeSet::from_iter(removed.map(|&(id, _)| id));
+        let removes = !removed.is_empty();
         let releasing = (is_second && removes && payer.for_holds && self.group != JOB_HOLD).then(|| self.group.clone());
         let group = log.groups.commit(payer, write, self, context.session, log.clock_ms, releasing.is_some());
         if is_second && is_outsiders {
             group.last_outsider = Some(origin.write_after(group.last_outsider.as_ref(), context.index));
         }
         if let Some(hold) = releasing {
-            log.layout.topics.values().for_each(|topic| log.groups.leave_if_released(&hold, topic));
+            let topics = log.layout.topics.iter().filter(|(_, topic)| topic.has_any(&removed));
+            topics.for_each(|(name, topic)| log.groups.leave_if_released(&hold, name, topic));
         }
+        Ok(())
+    }
+}
+
+/// Has a hold cover the topics that a member subscribes to. Clients commit nothing in a topic until they have read some.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SubscribeHold {
+    /// The member.
+    pub origin: Origin,
+    /// The hold's id.
+    pub group: String,
+    /// They are added to those that it has.
+    pub topics: BTreeSet<String>,
+}
+
+impl Command for SubscribeHold {
+    type Reply = Result<(), GroupRefusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let SubscribeHold { origin, group: id, topics } = self;
+        CommitOffsets { origin, group: id.clone(), offsets: Vec::new() }.apply(catalog, context)?;
+        let Groups { by_id, used_bytes, .. } = &mut catalog.log.groups;
+        let Some(hold) = by_id.get_mut(&id).filter(|it| it.founder.for_holds) else { return Ok(()) };
+        let used = used_bytes.entry(hold.founder).or_default();
+        let growth = SUBSCRIPTION_BYTES * topics.difference(&hold.subscribed).count();
+        if growth > 0 && *used + growth > MOST_BYTES {
+            return Err(GroupRefusal::TooManyGroups);
+        }
+        *used += growth;
+        hold.subscribed.extend(topics);
         Ok(())
     }
 }

@@ -54,6 +54,10 @@ impl Catalog {
         let (mut by_topic, mut by_partition) = (vec![0; topics.len()], vec![0; topic_of.len()]);
         for hold in groups.holds().filter(|&hold| hold == JOB_HOLD || self.plan.version >= ClusterVersion::SECOND) {
             let mut read = BTreeSet::new();
+            let subscribed = groups.topics_subscribed_by(hold).filter_map(|name| self.log.layout.topics.get(name));
+            for topic in subscribed.filter_map(|topic| topic_of[topic.first().0 as usize]) {
+                by_topic[topic] += usize::from(read.insert(topic));
+            }
             for id in groups.partitions_known_to(hold) {
                 if let Some(&Some(topic)) = topic_of.get(id.0 as usize) {
                     by_partition[id.0 as usize] += 1;

@@ -43,7 +43,7 @@ pub use clock_errors::{ClockErrors, ReadClockErrors, TakeLogTime};
 pub use config::{LEAST_COMPACTION_LAG_MS, TopicConfig};
 pub use groups::{
     CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, ListGroups,
-    Origin, Sender,
+    Origin, Sender, SubscribeHold,
 };
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};

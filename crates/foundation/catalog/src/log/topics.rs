@@ -185,7 +185,7 @@ impl Command for DeleteTopic {
 
         let Catalog { log, extents, .. } = catalog;
         ids.iter().for_each(|id| log.partitions[id.0 as usize].clear(extents));
-        log.groups.forget(|partition| ids.binary_search(&partition).is_ok());
+        log.groups.forget(&name, |partition| ids.binary_search(&partition).is_ok());
         log.refusals.retain(|(topic, _), _| *topic != name);
         log.aging.remove(&name);
         log.layout.topics.remove(&name);

@@ -47,6 +47,7 @@ impl Stake {
             | CommitOffsets(_)
             | CreateTopic(_)
             | DeleteGroup(_)
+            | SubscribeHold(_)
             | NewProducer(_)
             | Commit(_)
             | CommitMore(_)

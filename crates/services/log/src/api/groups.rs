@@ -1,6 +1,6 @@
 //! The requests by which consumers form groups.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use kafka_protocol::messages::{
@@ -9,7 +9,9 @@ use kafka_protocol::messages::{
     join_group_response::JoinGroupResponseMember, leave_group_request::MemberIdentity,
     leave_group_response::MemberResponse,
 };
-use weir_catalog::log::{CommitOffsets, GroupRefusal, Origin, Sender};
+use weir_catalog::log::{
+    CommitOffsets, GroupRefusal, HOLD_PREFIX, JOB_HOLD, Origin, Sender, SubscribeHold, check_topic_name,
+};
 use weir_kafka::ErrorCode;
 use weir_runtime::{Moment, TimedOut, faults::planted};
 
@@ -94,6 +96,9 @@ async fn welcome(
         claim(broker, guest, origin, group_id).await?;
         expel_former_owners(broker, guest, origin, group_id).await?;
     }
+    if group_id.starts_with(HOLD_PREFIX) && group_id != JOB_HOLD {
+        hold_subscribed_topics(broker, guest, origin, group_id, &applicant).await?;
+    }
     found_unless_it_has_members(broker, group_id);
     let joined = with_group(broker, group_id, |group, now| match is_new || group.has_member(id) {
         true => group.join(id, applicant, now),
@@ -135,6 +140,23 @@ async fn claim(broker: &Broker, guest: &Guest, origin: Origin, group_id: &str) -
         // A user who has no room for a new group can still read.
         Ok(_) => Ok(()),
         Err(_) => Err(ErrorCode::CoordinatorNotAvailable),
+    }
+}
+
+/// No member is welcomed to a hold before its topics are safe.
+async fn hold_subscribed_topics(
+    broker: &Broker,
+    guest: &Guest,
+    origin: Origin,
+    hold: &str,
+    applicant: &Applicant,
+) -> Result<(), ErrorCode> {
+    let topics = applicant.subscriptions().take(1).flat_map(|it| it.topics).filter(|it| check_topic_name(it).is_ok());
+    let topics = BTreeSet::from_iter(topics.map(str::to_owned));
+    match broker.execute_for(guest, SubscribeHold { origin, group: hold.to_owned(), topics }).await {
+        Ok(Ok(())) => Ok(()),
+        Ok(Err(GroupRefusal::TooManyGroups)) => Err(ErrorCode::InvalidCommitOffsetSize),
+        Ok(Err(_)) | Err(_) => Err(ErrorCode::CoordinatorNotAvailable),
     }
 }
 

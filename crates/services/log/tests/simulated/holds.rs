@@ -1,8 +1,10 @@
 //! A hold covers every partition of the topics that it reads.
 
+use kafka_protocol::messages::GroupId;
 use weir_kafka::{ErrorCode, Position, TopicPartition};
 use weir_simulator::simulate;
 
+use crate::members::subscribing;
 use crate::topics::{commit, configure, delete_topic};
 use crate::world::*;
 
@@ -60,4 +62,25 @@ fn deleting_an_offset_releases_its_partition_until_the_hold_begins_the_topic_ane
         commit(&world, HOLD, 0).await;
         assert_eq!(start_after_retention(&world).await, 2);
     });
+}
+
+#[test]
+fn a_topic_that_a_member_subscribed_to_is_held_without_any_commit_until_it_is_released() {
+    for is_made_later in [false, true] {
+        simulate(0, async move |simulation| {
+            let world = World::start(&simulation, 2, |_| {}).await;
+            if is_made_later {
+                delete_topic(&world).await.unwrap();
+            }
+            let request = subscribing(&[]).with_group_id(GroupId(HOLD.into()));
+            assert_eq!(world.connect_to_coordinator(HOLD).await.call(&request).await.unwrap().error_code, 0);
+            if is_made_later {
+                world.client.create_topic(TOPIC, 2).await.unwrap();
+            }
+            configure(&world, &[("retention.ms", "10000")]).await.unwrap();
+            assert_eq!(start_after_retention(&world).await, 0);
+            commit(&world, HOLD, -1).await;
+            assert_eq!(start_after_retention(&world).await, 2);
+        });
+    }
 }
