@@ -41,6 +41,9 @@ pub(super) struct Groups {
     /// When a group may last have got another coordinator.
     #[serde(default)]
     brokers_changed_ms: u64,
+    /// The [version](super::Layout::version) of the layout then.
+    #[serde(default)]
+    brokers_changed_in: u64,
     /// Of groups, by id.
     #[serde(default)]
     deletions: LastWrites,
@@ -120,6 +123,9 @@ pub enum Sender {
     Member {
         /// For how long it may be silent.
         session_timeout_ms: u32,
+        /// The [version](super::Layout::version) of the layout by which the broker coordinates the group.
+        #[serde(default)]
+        layout_version: u64,
     },
     /// No member, of a group that has some.
     Intruder,
@@ -164,8 +170,9 @@ impl Committed {
 }
 
 impl Groups {
-    pub fn note_brokers_changed(&mut self, clock_ms: u64) {
+    pub fn note_brokers_changed(&mut self, clock_ms: u64, layout_version: Option<u64>) {
         self.brokers_changed_ms = clock_ms;
+        self.brokers_changed_in = layout_version.unwrap_or(0);
     }
 
     /// Refuses another's group, and one whose members the sender is not among. Gives the index up to which the
@@ -179,6 +186,10 @@ impl Groups {
         }
         let (presence, last_member_index) = group.map_or((None, 0), |it| (it.presence, it.last_member_index));
         match (origin.sender, presence) {
+            // The group may have moved since, and have other members.
+            (Sender::Member { layout_version, .. }, _) if layout_version < self.brokers_changed_in => {
+                return Err(GroupRefusal::OldLayout);
+            }
             (Sender::Member { .. }, _) => return Ok(0),
             (Sender::Intruder, _) => return Err(GroupRefusal::HasMembers),
             (_, None) => {}
@@ -315,7 +326,7 @@ impl Groups {
         });
         group.last_commit_ms = clock_ms;
         let longest = group.presence.take().map_or(0, |presence| presence.timeout_ms);
-        if let Sender::Member { session_timeout_ms } = origin.sender {
+        if let Sender::Member { session_timeout_ms, .. } = origin.sender {
             group.presence = Some(Presence { coordinator, timeout_ms: session_timeout_ms.max(longest) });
             group.last_member_index = write.index;
         }
@@ -375,7 +386,7 @@ impl Log {
     fn check_topics_of(&self, CommitOffsets { origin, group, offsets }: &CommitOffsets) -> Result<(), GroupRefusal> {
         let is_led = |id: PartitionId| self.partitions.get(id.0 as usize).is_some_and(|it| it.leader.is_some());
         if offsets.iter().any(|&(id, _)| !is_led(id) && self.layout.name_of(id).is_none()) {
-            return Err(GroupRefusal::TopicIsGone);
+            return Err(GroupRefusal::OldLayout);
         }
         // An offset of 0 skips nothing in any topic. And a connection that has passed once need not search the topics again.
         let has_passed = |id: &PartitionId| {
@@ -434,8 +445,8 @@ pub enum GroupRefusal {
     HasMembers,
     #[error("the group may have members, which only its coordinator knows; ask that")]
     NotCoordinator,
-    #[error("one of the topics has been deleted; look their names up again")]
-    TopicIsGone,
+    #[error("one of the topics has been deleted, or the brokers have changed; look at the layout again")]
+    OldLayout,
 }
 
 impl From<Late> for GroupRefusal {

@@ -201,7 +201,8 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
                 let returns = matches!(event, Event::SessionUp(_)) && plan.version >= ClusterVersion::SECOND;
                 log.update_broker(session, event, returns.then_some(context.index));
                 if serving(log) != before {
-                    log.groups.note_brokers_changed(log.clock_ms);
+                    let layout_version = (plan.version >= ClusterVersion::SECOND).then_some(log.layout.version);
+                    log.groups.note_brokers_changed(log.clock_ms, layout_version);
                 }
             }
         }

@@ -75,7 +75,7 @@ async fn welcome(
         return Err(ErrorCode::InvalidRequest);
     }
     let session_timeout = Duration::from_millis(request.session_timeout_ms as u64);
-    let origin = line.origin(guest, member(session_timeout));
+    let origin = line.origin(guest, member(broker, session_timeout));
     let applicant = Applicant {
         user: origin.user,
         is_administrator: origin.is_administrator,
@@ -116,8 +116,9 @@ async fn welcome(
     welcome
 }
 
-pub(super) fn member(session_timeout: Duration) -> Sender {
-    Sender::Member { session_timeout_ms: session_timeout.as_millis() as u32 }
+pub(super) fn member(broker: &Broker, session_timeout: Duration) -> Sender {
+    let layout_version = broker.view.borrow().layout.version;
+    Sender::Member { session_timeout_ms: session_timeout.as_millis() as u32, layout_version }
 }
 
 /// What a client that is no member is to the group `id`.
@@ -137,9 +138,9 @@ async fn claim(broker: &Broker, guest: &Guest, origin: Origin, group_id: &str) -
     let command = CommitOffsets { origin, group: group_id.to_owned(), offsets: Vec::new() };
     match broker.execute_for(guest, command).await {
         Ok(Err(GroupRefusal::NotOwn)) => Err(ErrorCode::GroupAuthorizationFailed),
+        Ok(Err(GroupRefusal::OldLayout)) | Err(_) => Err(ErrorCode::CoordinatorNotAvailable),
         // A user who has no room for a new group can still read.
         Ok(_) => Ok(()),
-        Err(_) => Err(ErrorCode::CoordinatorNotAvailable),
     }
 }
 
@@ -232,7 +233,7 @@ pub(super) async fn heartbeat(
         is_renewal_due = now - group.renewed_at >= broker.settings.group_renewal;
         Ok(())
     });
-    let renewal = claim(broker, guest, line.origin(guest, member(session_timeout)), &request.group_id);
+    let renewal = claim(broker, guest, line.origin(guest, member(broker, session_timeout)), &request.group_id);
     if is_renewal_due && renewal.await != Err(ErrorCode::CoordinatorNotAvailable) {
         let _ = with_group(broker, &request.group_id, |group, now| Ok(std::mem::replace(&mut group.renewed_at, now)));
     }

@@ -47,7 +47,7 @@ fn tell<T>(outcome: Result<T, GroupRefusal>, if_it_has_members: ErrorCode) -> Re
         Err(GroupRefusal::MayBeLate) => Ok(Err(ErrorCode::CoordinatorLoadInProgress)),
         Err(GroupRefusal::HasMembers) => Ok(Err(if_it_has_members)),
         Err(GroupRefusal::NotCoordinator) => Ok(Err(ErrorCode::NotCoordinator)),
-        Err(refusal @ (GroupRefusal::Overtaken | GroupRefusal::TopicIsGone)) => Err(refusal.into()),
+        Err(refusal @ (GroupRefusal::Overtaken | GroupRefusal::OldLayout)) => Err(refusal.into()),
     }
 }
 
@@ -102,7 +102,7 @@ pub(super) async fn commit(
     Ok(OffsetCommitResponse::default().with_topics(topics.collect()))
 }
 
-/// Gives the code for each partition, or nothing if the broker has yet to hear that one of the topics was deleted.
+/// Gives the code for each partition, or nothing if the broker has yet to hear of a change to its topics or the brokers.
 async fn try_commit(
     broker: &Broker,
     guest: &Guest,
@@ -136,7 +136,7 @@ async fn try_commit(
             let mut origin = line.origin(guest, sender);
             origin.sent_after = sent_after.max(origin.sent_after);
             match broker.execute_for(guest, CommitOffsets { origin, group, offsets }).await? {
-                Err(GroupRefusal::TopicIsGone) => return Ok(None),
+                Err(GroupRefusal::OldLayout) => return Ok(None),
                 outcome => tell(outcome, ErrorCode::UnknownMemberId)?,
             }
         }
@@ -175,7 +175,7 @@ fn check_committer(broker: &Broker, request: &OffsetCommitRequest) -> Result<(Se
         if group.is_assigning() {
             return Err(ErrorCode::RebalanceInProgress);
         }
-        Ok((member(group.session_timeout_of(id)), group.welcomed_after))
+        Ok((member(broker, group.session_timeout_of(id)), group.welcomed_after))
     })
 }
 

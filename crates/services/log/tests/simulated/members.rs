@@ -5,11 +5,11 @@ use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::Encodable;
 use weir_kafka::{Connection, ErrorCode};
-use weir_simulator::simulate;
+use weir_simulator::{check_seeds, simulate};
 
-use crate::groups::{GROUP, commit_as, committed, join_request};
+use crate::groups::{GROUP, commit_as, committed, join, join_request};
 use crate::late::{make_again, tool};
-use crate::live_groups::answer;
+use crate::live_groups::{answer, consume};
 use crate::world::*;
 
 fn versioned(message: impl Encodable) -> Bytes {
@@ -63,5 +63,22 @@ fn a_member_commits_nothing_in_a_topic_that_was_made_again_until_it_has_dropped_
             member = join_alone(&mut connection, subscribing(owned).with_member_id(member.member_id)).await;
         }
         assert_eq!(answer(&mut connection, &commit_as(&member, 1)).await, None);
+    });
+}
+
+#[test]
+fn a_coordinator_that_comes_back_takes_no_commit_that_a_former_member_left_with_it() {
+    check_seeds(0..6, async |simulation| {
+        let world = World::start(&simulation, 1, |settings| settings.isolation_limit = seconds(20)).await;
+        let (mut given_up, former) = consume(&world).await;
+        let found = given_up.call(&FindCoordinatorRequest::default().with_key(GROUP.into())).await.unwrap();
+        let coordinator = simulation.machine(&found.host).process("log");
+        coordinator.pause();
+        given_up.send(&commit_as(&former, 60)).await.unwrap();
+        simulation.sleep(seconds(6)).await;
+        join(&mut world.connect_to_coordinator(GROUP).await).await;
+        coordinator.resume();
+        simulation.sleep(seconds(5)).await;
+        assert_eq!(committed(&world).await, Some(50));
     });
 }
