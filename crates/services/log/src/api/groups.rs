@@ -10,12 +10,13 @@ use kafka_protocol::messages::{
     leave_group_response::MemberResponse,
 };
 use weir_catalog::log::{
-    CommitOffsets, GroupRefusal, HOLD_PREFIX, JOB_HOLD, Origin, Sender, SubscribeHold, check_topic_name,
+    CommitOffsets, GroupRefusal, HOLD_PREFIX, JOB_HOLD, Origin, Sender, SubscribeHold, UserId, check_topic_name,
 };
 use weir_kafka::ErrorCode;
 use weir_runtime::{Moment, TimedOut, faults::planted};
+use weir_security::Right;
 
-use super::{Line, code_of, text};
+use super::{Line, code_of, rights::rights_of, text};
 use crate::group::{Applicant, Group, MOST_MEMBERS, Subscriber, Welcome, size};
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest};
 
@@ -144,6 +145,25 @@ async fn claim(broker: &Broker, guest: &Guest, origin: Origin, group_id: &str) -
     }
 }
 
+/// Whether the group `id` has members here, and the guest's user may not touch them. The catalog guards all else of a group.
+pub(super) async fn is_anothers(broker: &Broker, guest: &Guest, id: &str) -> anyhow::Result<bool> {
+    let user = guest.allowance.user;
+    // A user with a member has passed the catalog's check, and a new owner would have expelled it.
+    let is_outside =
+        with_group(broker, id, |group, _| Ok(!group.is_empty() && group.members_of(user).next().is_none()));
+    if is_outside != Ok(true) || rights_of(guest)?.allow(Right::Administer) {
+        return Ok(false);
+    }
+    shuts_out(broker, guest, id, user).await
+}
+
+/// Asks the catalog whether the group `id` has an owner other than `user`. An intruder's commit changes nothing.
+async fn shuts_out(broker: &Broker, guest: &Guest, id: &str, user: UserId) -> anyhow::Result<bool> {
+    let origin = Origin { user, sender: Sender::Intruder, ..Origin::default() };
+    let command = CommitOffsets { origin, group: id.to_owned(), offsets: Vec::new() };
+    Ok(broker.execute_for(guest, command).await? == Err(GroupRefusal::NotOwn))
+}
+
 /// No member is welcomed to a hold before its topics are safe.
 async fn hold_subscribed_topics(
     broker: &Broker,
@@ -165,14 +185,11 @@ async fn hold_subscribed_topics(
 async fn expel_former_owners(broker: &Broker, guest: &Guest, origin: Origin, group_id: &str) -> Result<(), ErrorCode> {
     let users = with_group(broker, group_id, |group, _| Ok(group.ordinary_users())).unwrap_or_default();
     for user in users.into_iter().filter(|&user| user != origin.user) {
-        match claim(broker, guest, Origin { user, is_administrator: false, ..origin }, group_id).await {
-            Err(ErrorCode::GroupAuthorizationFailed) => {
-                _ = with_group(broker, group_id, |group, now| {
-                    group.expel(user, now);
-                    Ok(())
-                })
-            }
-            outcome => outcome?,
+        if shuts_out(broker, guest, group_id, user).await.map_err(|_| ErrorCode::CoordinatorNotAvailable)? {
+            _ = with_group(broker, group_id, |group, now| {
+                group.expel(user, now);
+                Ok(())
+            });
         }
     }
     Ok(())

@@ -27,6 +27,7 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::{Encodable, HeaderVersion, Request, StrBytes};
 use weir_kafka::ErrorCode;
+use weir_security::Rights;
 
 pub(crate) use self::{line::Habits, line::Line, login::log_in};
 use self::{rationed::Rationed, rights::Guarded, rights::rights_of};
@@ -91,7 +92,7 @@ pub(crate) async fn begin<'a>(
     }
     ensure!(frame.len() <= LARGEST_OTHER_REQUEST, "a request of {} bytes is too large", frame.len());
     // The work's state takes kilobytes, which the many requests that wait for their turn should not.
-    Ok(async move { Box::pin(respond(broker, key, line, Asked { guest, call, frame })).await }.boxed_local())
+    Ok(async move { Box::pin(respond(broker, key, line, Asked { broker, guest, call, frame })).await }.boxed_local())
 }
 
 async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>) -> Result<Option<Bytes>> {
@@ -130,6 +131,7 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
 
 /// A request that waits for its turn. Its client decides how long that takes, by not reading earlier answers.
 struct Asked<'a> {
+    broker: &'a Broker,
     guest: &'a Guest,
     call: Call,
     frame: Bytes,
@@ -146,7 +148,13 @@ impl Asked<'_> {
         self.guest.allowance.take_turn().await;
         let (request, _held) = self.call.decode_for::<R>(self.guest, self.frame)?;
         let rights = rights_of(self.guest)?;
-        let response = match request.refusal(rights) {
+        let mut refusal = request.refusal(rights);
+        if let (None, Some(group)) = (&refusal, request.group())
+            && groups::is_anothers(self.broker, self.guest, group).await?
+        {
+            refusal = request.refusal(Rights::from(Vec::new()));
+        }
+        let response = match refusal {
             Some(refusal) => refusal,
             None => work(request).await?,
         };

@@ -24,6 +24,11 @@ use crate::door::Guest;
 pub(super) trait Guarded: Request {
     /// The answer for one who has only `rights`, or `None` if those are enough.
     fn refusal(&self, rights: Rights) -> Option<Self::Response>;
+
+    /// The group whose members it acts on. Another user's request is refused as if that user had no rights.
+    fn group(&self) -> Option<&str> {
+        None
+    }
 }
 
 /// The rights that `guest` has at this moment.
@@ -88,6 +93,10 @@ macro_rules! for_members {
             fn refusal(&self, rights: Rights) -> Option<Self::Response> {
                 (!may_change(&self.group_id, rights)).then(|| Self::Response::default().with_error_code(for_group()))
             }
+
+            fn group(&self) -> Option<&str> {
+                Some(&self.group_id)
+            }
         }
     )*};
 }
@@ -131,6 +140,10 @@ impl Guarded for OffsetCommitRequest {
             OffsetCommitResponseTopic::default().with_name(topic.name.clone()).with_partitions(answers.collect())
         });
         (!may_change(&self.group_id, rights)).then(|| OffsetCommitResponse::default().with_topics(topics.collect()))
+    }
+
+    fn group(&self) -> Option<&str> {
+        Some(&self.group_id)
     }
 }
 

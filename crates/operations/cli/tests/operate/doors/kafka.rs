@@ -127,6 +127,38 @@ fn only_its_own_user_or_an_administrator_can_change_a_group() {
     });
 }
 
+#[test]
+fn only_its_own_user_or_an_administrator_can_speak_for_a_groups_members() {
+    let cluster = Secured::start(0);
+    let password = succeed(cluster.0.dir(), "user add other --rights read");
+    block_on(async |_| {
+        let (mut owner, mut other) = (Wire::user(&cluster, "reader").await, Wire::stranger(&cluster).await);
+        other.log_in("other", password.trim()).await.unwrap();
+        let group = || GroupId("invoices".into());
+        let join = JoinGroupRequest::default().with_group_id(group());
+        let join = join.with_session_timeout_ms(600_000).with_protocols(vec![Default::default()]);
+        let member = owner.call(4, &join).await.unwrap();
+        let (id, generation) = (|| member.member_id.clone(), member.generation_id);
+        let sync =
+            SyncGroupRequest::default().with_group_id(group()).with_member_id(id()).with_generation_id(generation);
+        let beat =
+            HeartbeatRequest::default().with_group_id(group()).with_member_id(id()).with_generation_id(generation);
+        let commit = commit("invoices", 5).with_member_id(id()).with_generation_id_or_member_epoch(generation);
+        let leave = LeaveGroupRequest::default().with_group_id(group()).with_member_id(id());
+        let codes = [
+            other.call(7, &commit).await.unwrap().topics[0].partitions[0].error_code,
+            other.call(2, &sync).await.unwrap().error_code,
+            other.call(2, &beat).await.unwrap().error_code,
+            other.call(4, &join.with_member_id(id())).await.unwrap().error_code,
+            other.call(2, &leave).await.unwrap().error_code,
+        ];
+        assert_eq!(codes, [ErrorCode::GroupAuthorizationFailed.code(); 5]);
+        assert_eq!(owner.call(2, &sync).await.unwrap().error_code, 0);
+        assert_eq!(Wire::user(&cluster, "admin").await.call(2, &leave).await.unwrap().error_code, 0);
+        assert_eq!(owner.call(2, &beat).await.unwrap().error_code, ErrorCode::UnknownMemberId.code());
+    });
+}
+
 /// 64 users may read, so each has an eighth of 16 MiB, whatever the others have taken.
 #[test]
 fn the_room_for_groups_is_divided_among_the_readers() {
