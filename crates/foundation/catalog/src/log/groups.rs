@@ -66,11 +66,19 @@ struct Group {
     /// If it is a hold: the topics that its members have subscribed to. They need not exist, and take the founder's room.
     #[serde(default)]
     subscribed: BTreeSet<String>,
+    /// Whether the holder of a certificate has used it. As a founder, that has the same id as all clients of an open cluster.
+    #[serde(default)]
+    is_certified: bool,
 }
 
 impl Group {
     fn committed(&self) -> impl Iterator<Item = (&PartitionId, &Offset)> + Clone {
         self.offsets.iter().filter(|(_, offset)| offset.committed != RELEASED)
+    }
+
+    /// Whether it dates from when the cluster was open, and no user has taken it since.
+    fn is_ownerless(&self) -> bool {
+        self.founder == Payer { user: UserId::TRUSTED, for_holds: false } && !self.is_certified
     }
 
     fn unsubscribe(&mut self, topic: &str, used_bytes: &mut BTreeMap<Payer, usize>) {
@@ -105,6 +113,9 @@ pub struct Origin {
     pub sharers: Sharers,
     /// Whether that user may change the groups of others.
     pub is_administrator: bool,
+    /// Whether it has shown one of a secured cluster's certificates.
+    #[serde(default)]
+    pub is_certified: bool,
     /// Tells the client's connection from all others.
     pub connection: u64,
     /// The request was sent after the command with this [`Context::index`] had been applied.
@@ -140,7 +151,8 @@ pub enum Sender {
 }
 
 impl Origin {
-    fn check_owns(&self, group: Option<&Group>) -> Result<(), GroupRefusal> {
+    fn check_owns(&self, group: Option<&Group>, version: ClusterVersion) -> Result<(), GroupRefusal> {
+        let group = group.filter(|group| version < ClusterVersion::SECOND || !group.is_ownerless());
         let is_anothers = group.is_some_and(|group| group.founder.user != self.user);
         if is_anothers && !self.is_administrator { Err(GroupRefusal::NotOwn) } else { Ok(()) }
     }
@@ -175,11 +187,10 @@ impl Groups {
         self.brokers_changed_in = layout_version.unwrap_or(0);
     }
 
-    /// Refuses another's group, and one whose members the sender is not among. Gives the index up to which the
+    /// Refuses a group whose members the sender is not among. Gives the index up to which the
     /// group was changed by members who have gone since, or 0.
     fn admit(&self, origin: Origin, id: &str, broker: SessionId, clock_ms: u64) -> Result<u64, GroupRefusal> {
         let group = self.by_id.get(id);
-        origin.check_owns(group)?;
         // The job is no member of its hold, and a consumer that has strayed into it must not shut the job out.
         if id == JOB_HOLD {
             return Ok(0);
@@ -322,6 +333,7 @@ impl Groups {
                 last_member_index: 0,
                 last_outsider: None,
                 subscribed: BTreeSet::new(),
+                is_certified: false,
             }
         });
         group.last_commit_ms = clock_ms;
@@ -350,6 +362,15 @@ impl Groups {
         group
     }
 
+    /// Gives a group that has no owner to the first user who uses it. An administrator who only moves its offsets does not.
+    fn adopt(&mut self, id: &str, origin: &Origin, payer: Payer) {
+        let uses_it = !origin.is_administrator || matches!(origin.sender, Sender::Member { .. });
+        if let Some(group) = self.by_id.get_mut(id).filter(|group| uses_it && group.is_ownerless()) {
+            refund(&mut self.used_bytes, std::mem::replace(&mut group.founder, payer), GROUP_BYTES);
+            *self.used_bytes.entry(payer).or_default() += GROUP_BYTES;
+        }
+    }
+
     /// Says whether there was a group `id`.
     fn remove(&mut self, id: &str) -> bool {
         let Some(group) = self.by_id.remove(id) else { return false };
@@ -371,6 +392,7 @@ impl Log {
         broker: SessionId,
         version: ClusterVersion,
     ) -> Result<Origin, GroupRefusal> {
+        origin.check_owns(self.groups.by_id.get(id), version)?;
         let last_member_index = self.groups.admit(origin, id, broker, self.clock_ms)?;
         let last_outsider = self.groups.by_id.get(id).and_then(|group| group.last_outsider.as_ref());
         let only_try = (origin.check_newer_than(last_outsider))
@@ -474,14 +496,20 @@ impl Command for CommitOffsets {
         self.origin = admitted;
         log.groups.check_order(&self)?;
         let write = Write { connection: origin.connection, index: context.index };
-        let is_outsiders = !matches!(origin.sender, Sender::Member { .. }) && !self.offsets.is_empty();
+        let is_members = matches!(origin.sender, Sender::Member { .. });
+        let is_outsiders = !is_members && !self.offsets.is_empty();
         // A client may commit -1 where it has read nothing. From a member, that is not to end its subscription.
         let is_removed = |id| is_outsiders || log.groups.has_offset(&self.group, id);
         let removed = self.offsets.iter().filter(|(id, committed)| committed.offset < 0 && is_removed(*id));
         let removed = BTreeSet::from_iter(removed.map(|&(id, _)| id));
         let removes = !removed.is_empty();
         let releasing = (is_second && removes && payer.for_holds && self.group != JOB_HOLD).then(|| self.group.clone());
+        if is_second {
+            log.groups.adopt(&self.group, &origin, payer);
+        }
+        let is_new = !log.groups.by_id.contains_key(&self.group);
         let group = log.groups.commit(payer, write, self, context.session, log.clock_ms, releasing.is_some());
+        group.is_certified |= is_second && origin.is_certified && (is_new || is_members);
         if is_second && is_outsiders {
             group.last_outsider = Some(origin.write_after(group.last_outsider.as_ref(), context.index));
         }

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use weir_catalog::Tokenizer;
-use weir_catalog::log::{Origin, PartitionId, Sender, Sharers};
+use weir_catalog::log::{Origin, PartitionId, Sender, Sharers, UserId};
 use weir_security::Right;
 
 use super::MOST_COMMANDS;
@@ -60,6 +60,7 @@ impl Habits {
 pub(crate) struct Line {
     number: u64,
     opened_after: u64,
+    is_secured: bool,
     /// Until then the whole connection may have been held up, and its client may have given up long before.
     was_answered: bool,
     /// See [`weir_catalog::log::ChangeTopic::client`].
@@ -68,13 +69,9 @@ pub(crate) struct Line {
 
 impl Line {
     pub fn new(broker: &Broker, opened_after: u64) -> Line {
+        let is_secured = broker.host.credentials().is_some();
         // On a secured cluster, every client has waited for the broker's part of a handshake.
-        Line {
-            number: broker.host.random(),
-            opened_after,
-            was_answered: broker.host.credentials().is_some(),
-            client: None,
-        }
+        Line { number: broker.host.random(), opened_after, is_secured, was_answered: is_secured, client: None }
     }
 
     pub fn answered(self) -> Line {
@@ -92,6 +89,7 @@ impl Line {
             user: guest.allowance.user,
             sharers: Sharers(guest.caller.peers_with(Right::Read)),
             is_administrator,
+            is_certified: self.is_secured && guest.allowance.user == UserId::TRUSTED,
             connection: self.number,
             sent_after: self.opened_after,
             is_unanswered: !self.was_answered,

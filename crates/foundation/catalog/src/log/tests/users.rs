@@ -114,3 +114,18 @@ fn a_late_deletion_of_one_group_lets_no_late_commit_into_another() {
         assert_eq!(log.apply(request), Err(GroupRefusal::Overtaken));
     }
 }
+
+#[test]
+fn a_group_of_an_open_cluster_goes_to_the_first_user_who_uses_it() {
+    let mut log = Fixture::new(16);
+    log.catalog.plan.version = ClusterVersion::SECOND;
+    let anybody = Origin { is_administrator: true, ..Origin::default() };
+    let (operator, admin) =
+        (Origin { is_certified: true, ..anybody }, Origin { user: UserId::named("root"), ..anybody });
+    for (origin, group) in [(anybody, "open"), (operator, "open"), (admin, "open"), (operator, "operator's")] {
+        log.apply(CommitOffsets { origin, ..commit("", group, 0) }).unwrap();
+    }
+    let tries = [("ada", "operator's"), ("ada", "open"), ("bob", "open"), ("ada", "open")];
+    let (taken, refused) = (Ok(()), Err(GroupRefusal::NotOwn));
+    assert_eq!(tries.map(|(user, group)| log.apply(commit(user, group, 0))), [refused, taken, refused, taken]);
+}
