@@ -293,6 +293,7 @@ queries! {
     // The log.
     log::CommittedOffsets = 12,
     log::ListGroups = 200,
+    log::CheckTopicChanges = 550 since 2,
     log::PartitionSizes = 201,
     log::DueRewrites = 202,
     log::CountCompactions = 480 since 2,

@@ -28,17 +28,18 @@ const REQUEST_OVERHEAD: usize = 2 << 10;
 type Room<'a> = (SemaphorePermit<'a>, Option<SemaphorePermit<'a>>, Held<'a>);
 
 /// What a connection's next request will be known by.
-struct Reading {
+struct Reading<'a> {
+    guest: &'a Guest,
     line: Cell<Line>,
     /// Whether all requests that have come so far have been read.
     has_caught_up: Cell<bool>,
 }
 
-impl Reading {
+impl Reading<'_> {
     /// Requests that still wait in the socket were sent before this answer, and must not pass for later ones.
     fn note_answer(&self) {
         if self.has_caught_up.get() {
-            self.line.update(Line::answered);
+            self.line.update(|line| line.answered().opened_after(self.guest.greeted_after.get().unwrap_or(0)));
         }
     }
 }
@@ -50,16 +51,17 @@ pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, line: Line, 
     let pace = RefCell::new(Pace::new());
     let backlog = Semaphore::new(broker.settings.max_batch_bytes);
     let (queue, answers) = mpsc::channel(MOST_UNANSWERED);
-    let reading = Reading { line: Cell::new(line), has_caught_up: Cell::new(false) };
-    let mut writing = pin!(write(&mut *link.sender, &guest, &reading, answers));
+    let reading = Reading { guest: &guest, line: Cell::new(line), has_caught_up: Cell::new(false) };
+    let mut writing = pin!(write(&broker, &mut *link.sender, &guest, &reading, answers));
     let outcome = tokio::select! {
         biased;
         () = broker.dismissal.notified() => None,
         () = guest.memory.eviction() => Some(Err(anyhow!("its user holds too much memory, and it holds the most"))),
-        () = guest.habits.outdating(&broker) => Some(Err(anyhow!("a topic that it has trimmed was made again"))),
+        () = guest.habits.outdating(&broker, &reading.line) => Some(Err(anyhow!("it is idle and outdated"))),
         outcome = &mut writing => Some(outcome),
         outcome = read(&broker, &guest, &mut *link.receiver, &pace, &reading, &backlog, queue) => Some(outcome),
     };
+    broker.onlookers.remove(line, &guest.habits);
     if outcome.is_none() {
         let _ = broker.host.timeout(FAREWELL, writing).await;
     }
@@ -71,7 +73,7 @@ async fn read<'a>(
     guest: &'a Guest,
     receiver: &mut dyn FrameReceiver,
     pace: &'a RefCell<Pace>,
-    reading: &Reading,
+    reading: &Reading<'_>,
     backlog: &'a Semaphore,
     queue: mpsc::Sender<(Answer<'a>, Room<'a>)>,
 ) -> Result<()> {
@@ -145,9 +147,10 @@ async fn receive<'a>(
 }
 
 async fn write(
+    broker: &Broker,
     sender: &mut dyn FrameSender,
     guest: &Guest,
-    reading: &Reading,
+    reading: &Reading<'_>,
     mut answers: mpsc::Receiver<(Answer<'_>, Room<'_>)>,
 ) -> Result<()> {
     // Answers that are ready together, as after a flush, leave in one write.
@@ -171,6 +174,9 @@ async fn write(
         if answers.is_empty() || unsent.bytes > SMALL_ANSWERS {
             std::mem::take(&mut unsent).send(sender, reading).await?;
         }
+        if answers.is_empty() && reading.has_caught_up.get() {
+            guest.habits.note_all_answered(&broker.host);
+        }
     }
     Ok(())
 }
@@ -183,7 +189,7 @@ struct Unsent<'a> {
 }
 
 impl Unsent<'_> {
-    async fn send(self, sender: &mut dyn FrameSender, reading: &Reading) -> Result<()> {
+    async fn send(self, sender: &mut dyn FrameSender, reading: &Reading<'_>) -> Result<()> {
         if !self.frames.is_empty() {
             reading.note_answer();
             sender.send(self.frames).await?;

@@ -27,7 +27,9 @@ pub(crate) struct Guest {
     pub doubt: RefCell<Doubt>,
     /// By how many times the batches of its last fetch could grow, from columns to what it was sent.
     pub growth: Cell<usize>,
-    pub habits: api::Habits,
+    pub habits: Rc<crate::habits::Habits>,
+    /// How far the catalog had got when its greeting was answered.
+    pub greeted_after: Cell<Option<u64>>,
     _seat: OwnedSemaphorePermit,
 }
 
@@ -40,6 +42,7 @@ impl Guest {
             doubt: RefCell::default(),
             growth: Cell::new(1),
             habits: Default::default(),
+            greeted_after: Cell::new(None),
             _seat: seat,
         }
     }
@@ -86,18 +89,24 @@ impl Reception {
 
     async fn receive(self: Rc<Self>, mut link: Connection, line: Line) {
         match self.admit(&mut link).await {
-            Ok(guest) => self.broker.host.spawn(connection::serve(self.broker.clone(), link, line, guest)).detach(),
+            Ok((guest, date)) => self
+                .broker
+                .host
+                .spawn(connection::serve(self.broker.clone(), link, line.opened_after(date), guest))
+                .detach(),
             Err(reason) => tracing::debug!(%reason, "turned a stranger away"),
         }
     }
 
-    async fn admit(&self, link: &mut Connection) -> Result<Guest> {
+    /// Also gives how far the catalog had got during the login.
+    async fn admit(&self, link: &mut Connection) -> Result<(Guest, u64)> {
         link.receiver.limit_frames(LARGEST_LOGIN_FRAME);
+        let date = Line::present_date(&self.broker).await;
         let login = self.broker.host.timeout(LOGIN_PATIENCE, api::log_in(link, &self.users)).await??;
         link.receiver.limit_frames(self.broker.settings.max_batch_bytes);
         let allowance = self.allowance(&login)?;
         let seat = self.seats.clone().try_acquire_owned().context("the users have too many connections")?;
-        Ok(Guest::new(Caller::User(self.users.clone(), login), allowance, seat))
+        Ok((Guest::new(Caller::User(self.users.clone(), login), allowance, seat), date))
     }
 
     /// One user may take half of the users' seats.

@@ -26,6 +26,7 @@ mod errand;
 mod expansion;
 mod flusher;
 mod group;
+mod habits;
 mod history;
 mod intake;
 mod load;

@@ -29,16 +29,24 @@ pub enum Late {
 }
 
 /// One change by a client.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Write {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// The [one](Origin::connection) by which it came.
     pub connection: u64,
     /// The [index](crate::Context::index) of its command.
     pub index: u64,
 }
 
+impl Write {
+    /// Whether it may be later than a request that has this [`Origin::connection`] and [`Origin::sent_after`].
+    pub fn overtakes(self, connection: u64, sent_after: u64) -> bool {
+        self.connection != connection && self.index > sent_after
+    }
+}
+
 impl Origin {
     pub(super) fn check_newer_than(&self, last: Option<&Write>) -> Result<(), Late> {
-        let may_be_older = last.is_some_and(|last| last.connection != self.connection && last.index > self.sent_after);
+        let may_be_older = last.is_some_and(|last| last.overtakes(self.connection, self.sent_after));
         if may_be_older { Err(Late::Overtaken) } else { Ok(()) }
     }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 
 use super::index::Partition;
-use super::{Bounds, Log, LogLimits, Rules, TopicConfig};
+use super::{Bounds, Log, LogLimits, Rules, TopicConfig, Write};
 use crate::plan::Blueprint;
 use crate::sessions::{Session, SessionId, Sessions};
 use crate::{Catalog, Event, Query};
@@ -35,6 +35,9 @@ pub struct Layout {
     /// How many ids belong to no partition any more.
     #[serde(default)]
     pub deleted_partitions: u32,
+    /// The latest deletion of a topic that has since been made again. Other connections from before it cannot change that.
+    #[serde(default)]
+    pub last_remaking: Option<Write>,
 }
 
 /// One run of a broker.

@@ -47,7 +47,7 @@ pub use groups::{
 };
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};
-pub use lateness::Late;
+pub use lateness::{Late, Write};
 pub use layout::{Broker, BrokerId, Glance, Layout, LayoutVersion, PartitionId, Survey, Topic};
 pub use order::{Chronicle, KeepOrder, LatestStamp, ReadChronicles, Stamp};
 pub use output::{
@@ -65,7 +65,7 @@ pub use sequences::{
     Stream, StreamId,
 };
 pub use spread::SpreadLeaders;
-pub use topic_requests::{ChangeTopic, TopicChange};
+pub use topic_requests::{ChangeTopic, CheckTopicChanges, TopicChange};
 pub use topics::{
     AddPartitions, ConfigureTopic, CreateTopic, DeleteRecords, DeleteTopic, MOST_TOPIC_PARTITIONS, PartitionSizes,
     ReadLogPolicy, TopicRefusal, check_topic_name,

@@ -6,8 +6,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::lateness::{Late, Subject};
-use super::{AddPartitions, ConfigureTopic, CreateTopic, DeleteRecords, DeleteTopic, Log, Origin, TopicRefusal};
-use crate::{Catalog, Command, Context};
+use super::{
+    AddPartitions, ConfigureTopic, CreateTopic, DeleteRecords, DeleteTopic, Layout, Log, Origin, TopicRefusal,
+};
+use crate::{Catalog, Command, Context, Query};
 
 /// What a client wants done to a topic.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,13 +81,14 @@ impl TopicChange {
         Bearing { undoes: if has_effect { undoes } else { Vec::new() }, settles }
     }
 
-    fn topic_name<'a>(&'a self, log: &'a Log) -> Option<&'a str> {
+    /// That of the topic which it is for.
+    pub fn topic_name<'a>(&'a self, layout: &'a Layout) -> Option<&'a str> {
         match self {
             TopicChange::Create(CreateTopic { name, .. })
             | TopicChange::Grow(AddPartitions { name, .. })
             | TopicChange::Configure(ConfigureTopic { name, .. })
             | TopicChange::Delete(name) => Some(name),
-            TopicChange::Trim(records) | TopicChange::Empty(records) => Some(log.layout.name_of(records.partition)?.0),
+            TopicChange::Trim(records) | TopicChange::Empty(records) => Some(layout.name_of(records.partition)?.0),
         }
     }
 
@@ -106,15 +109,13 @@ impl TopicChange {
     }
 }
 
-impl Command for ChangeTopic {
-    type Reply = Result<Result<Option<i64>, TopicRefusal>, Late>;
-
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        let (ChangeTopic { origin, client, change }, log) = (self, &catalog.log);
-        log.check_broker_stayed(&origin, context.session)?;
-        let Some(name) = change.topic_name(log).map(str::to_owned) else { return Ok(Err(TopicRefusal::Unknown)) };
-        let Bearing { mut undoes, settles } = change.bearing(log, &name);
-        if let (TopicChange::Configure(_), Some(client)) = (&change, client) {
+impl ChangeTopic {
+    /// Gives the topic's name, if there is one.
+    fn check<'a>(&'a self, log: &'a Log) -> Result<Option<&'a str>, Late> {
+        let ChangeTopic { origin, client, change } = self;
+        let Some(name) = change.topic_name(&log.layout) else { return Ok(None) };
+        let mut undoes = change.bearing(log, name).undoes;
+        if let (TopicChange::Configure(_), Some(client)) = (change, *client) {
             undoes.retain(|&subject| !log.topic_writes.is_by(subject, client));
         }
         // Jobs ask for topics and partitions on a new connection each time. That destroys nothing, so it needs no date.
@@ -122,13 +123,40 @@ impl Command for ChangeTopic {
         for last in undoes.into_iter().map(|subject| log.topic_writes.get(subject)) {
             if only_adds { origin.check_newer_than(last) } else { origin.check_may_undo(last) }?;
         }
+        Ok(Some(name))
+    }
+}
+
+impl Command for ChangeTopic {
+    type Reply = Result<Result<Option<i64>, TopicRefusal>, Late>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        catalog.log.check_broker_stayed(&self.origin, context.session)?;
+        let Some(name) = self.check(&catalog.log)?.map(str::to_owned) else { return Ok(Err(TopicRefusal::Unknown)) };
+        let ChangeTopic { origin, client, change } = self;
+        let settles = change.bearing(&catalog.log, &name).settles;
         let outcome = change.clone().apply(catalog, context);
+        let Log { topic_writes, layout, .. } = &mut catalog.log;
         // To hear that there is no such topic is as good as to have deleted it.
         if matches!(outcome, Ok(_) | Err(TopicRefusal::Unknown)) {
-            settles
-                .into_iter()
-                .for_each(|subject| catalog.log.topic_writes.note(subject, &origin, client, context.index));
+            settles.into_iter().for_each(|subject| topic_writes.note(subject, &origin, client, context.index));
+        }
+        if let (TopicChange::Create(CreateTopic { is_trial: false, .. }), Ok(_)) = (&change, outcome) {
+            let deletions = layout.last_remaking.into_iter().chain(topic_writes.get(Subject::Deletion(&name)).copied());
+            layout.last_remaking = deletions.max_by_key(|deletion| deletion.index);
         }
         Ok(outcome)
+    }
+}
+
+/// Asks whether any of these would now be refused as held up, so that a request need not be left half done.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckTopicChanges(pub Vec<ChangeTopic>);
+
+impl Query for CheckTopicChanges {
+    type Reply = Result<(), Late>;
+
+    fn answer(&self, catalog: &Catalog) -> Self::Reply {
+        self.0.iter().try_for_each(|change| change.check(&catalog.log).map(drop))
     }
 }

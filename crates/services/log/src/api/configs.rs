@@ -15,8 +15,8 @@ use weir_catalog::log::{ConfigureTopic, ReadLogPolicy, TopicChange, TopicConfig,
 use weir_kafka::ErrorCode;
 
 use super::options::{TopicOption, find, options};
-use super::topics::{refuse, submit};
 use super::{Failure, Line, check_commands, text, told};
+use super::{changes::submit, topics::refuse};
 use crate::{broker::Broker, door::Guest};
 
 // Kafka's numbers for kinds of resources, for where a value comes from, and for ways to change one.
@@ -104,13 +104,16 @@ pub(super) async fn replace(
 ) -> Result<AlterConfigsResponse> {
     check_commands(request.resources.len())?;
     let (options, mut responses) = (current_options(broker).await?, Vec::new());
-    for resource in request.resources {
+    let changes = request.resources.iter().map(|resource| {
         let changes = config_of(broker, resource.resource_type, &resource.resource_name).and_then(|_| {
             let mut new = checked(&options, resource.configs.iter().map(|it| (&*it.name, it.value.as_deref())))?;
             Ok(options.iter().map(|option| (option.name.into(), new.0.remove(option.name))).collect())
         });
-        let change = changes.map(|changes| configuring(&resource.resource_name, changes, request.validate_only));
-        let (code, message) = told(&submit(broker, guest, line, change).await?);
+        changes.map(|changes| configuring(&resource.resource_name, changes, request.validate_only))
+    });
+    let outcomes = submit(broker, guest, line, changes.collect()).await?;
+    for (resource, outcome) in request.resources.into_iter().zip(outcomes) {
+        let (code, message) = told(&outcome);
         let response = alter_configs_response::AlterConfigsResourceResponse::default();
         let response = response.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name);
         responses.push(response.with_error_code(code).with_error_message(message));
@@ -135,11 +138,14 @@ pub(super) async fn change(
 ) -> Result<IncrementalAlterConfigsResponse> {
     check_commands(request.resources.len())?;
     let (options, mut responses) = (current_options(broker).await?, Vec::new());
-    for resource in request.resources {
+    let changes = request.resources.iter().map(|resource| {
         let changes = config_of(broker, resource.resource_type, &resource.resource_name)
             .and_then(|config| changes_to(config, &options, &resource.configs));
-        let change = changes.map(|changes| configuring(&resource.resource_name, changes, request.validate_only));
-        let (code, message) = told(&submit(broker, guest, line, change).await?);
+        changes.map(|changes| configuring(&resource.resource_name, changes, request.validate_only))
+    });
+    let outcomes = submit(broker, guest, line, changes.collect()).await?;
+    for (resource, outcome) in request.resources.into_iter().zip(outcomes) {
+        let (code, message) = told(&outcome);
         let response = incremental_alter_configs_response::AlterConfigsResourceResponse::default();
         let response = response.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name);
         responses.push(response.with_error_code(code).with_error_message(message));

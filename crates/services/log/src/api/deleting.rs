@@ -8,8 +8,8 @@ use kafka_protocol::messages::{
 };
 use weir_catalog::log::{DeleteRecords, TopicChange};
 
-use super::topics::{possible_name, submit};
 use super::{Failure, Line, check_commands, told};
+use super::{changes::submit, topics::possible_name};
 use crate::{broker::Broker, door::Guest};
 
 /// In place of an offset, the partition's end.
@@ -22,11 +22,11 @@ pub(super) async fn topics(
     request: DeleteTopicsRequest,
 ) -> Result<DeleteTopicsResponse> {
     check_commands(request.topic_names.len())?;
-    guest.habits.note_deleting();
     broker.refresh_layout().await?;
     let mut results = Vec::new();
-    for name in request.topic_names {
-        let (code, message) = told(&submit(broker, guest, line, possible_name(&name).map(TopicChange::Delete)).await?);
+    let changes = request.topic_names.iter().map(|name| possible_name(name).map(TopicChange::Delete)).collect();
+    for (name, outcome) in request.topic_names.into_iter().zip(submit(broker, guest, line, changes).await?) {
+        let (code, message) = told(&outcome);
         let result = DeletableTopicResult::default().with_name(Some(name));
         results.push(result.with_error_code(code).with_error_message(message));
     }
@@ -43,15 +43,13 @@ pub(super) async fn records(
     let named = Vec::from_iter(named);
     check_commands(named.len())?;
     broker.refresh(&named).await?;
+    let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.name, asked)));
+    let changes = asked.map(|(topic, asked)| records_before(broker, topic, asked.partition_index, asked.offset));
+    let mut outcomes = submit(broker, guest, line, changes.collect()).await?.into_iter();
     let mut topics = Vec::new();
     for topic in &request.topics {
-        if let Ok(first) = broker.view.borrow().find(&topic.name, 0) {
-            guest.habits.note_trimming(&topic.name, first);
-        }
         let mut results = Vec::new();
-        for asked in &topic.partitions {
-            let change = records_before(broker, &topic.name, asked.partition_index, asked.offset);
-            let outcome = submit(broker, guest, line, change).await?;
+        for (asked, outcome) in topic.partitions.iter().zip(outcomes.by_ref()) {
             let result = DeleteRecordsPartitionResult::default().with_partition_index(asked.partition_index);
             let result = result.with_error_code(told(&outcome).0);
             results.push(result.with_low_watermark(outcome.ok().flatten().unwrap_or(-1)));

@@ -1,5 +1,6 @@
 //! Kafka's requests. An `Err` from here closes the connection, which is the protocol's only answer to some things.
 
+mod changes;
 mod configs;
 mod deleting;
 mod fetch;
@@ -29,7 +30,7 @@ use kafka_protocol::protocol::{Encodable, HeaderVersion, Request, StrBytes};
 use weir_kafka::ErrorCode;
 use weir_security::Rights;
 
-pub(crate) use self::{line::Habits, line::Line, login::log_in};
+pub(crate) use self::{line::Line, login::log_in};
 use self::{rationed::Rationed, rights::Guarded, rights::rights_of};
 use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace};
 
@@ -83,6 +84,7 @@ pub(crate) async fn begin<'a>(
 ) -> Result<Answer<'a>> {
     let rights = rights_of(guest)?;
     let (key, call) = Call::read(&frame)?;
+    guest.habits.note_request(key);
     if !call.is_served(key) {
         ensure!(key == ApiKey::ApiVersions, "version {} of {key:?} is not supported", call.version);
         return Ok(ready(call.offer_older(versions(VERSIONS))).boxed_local());
@@ -100,7 +102,7 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
     let client_id = asked.client_id()?;
     let line = line.of_client(guest, &client_id);
     match key {
-        ApiKey::ApiVersions => asked.serve(async |it| Ok(greet(guest, it))).await,
+        ApiKey::ApiVersions => asked.serve(async |it| Ok(greet(broker, guest, it).await)).await,
         ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, guest, it).await).await,
         ApiKey::ListOffsets => asked.serve(async |it| list_offsets::list(broker, guest, it).await).await,
         ApiKey::Metadata => asked.serve(async |it| topics::describe(broker, guest, it, version).await).await,
@@ -109,7 +111,7 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
         ApiKey::InitProducerId => asked.serve(async |it| Ok(produce::new_producer(broker, guest, it).await)).await,
         ApiKey::FindCoordinator => asked.serve(async |it| Ok(offsets::find_coordinator(broker, it, version))).await,
         ApiKey::OffsetCommit => asked.serve(async |it| offsets::commit(broker, guest, line, it).await).await,
-        ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, guest, it).await).await,
+        ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, guest, line, it).await).await,
         ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, guest, line, it).await).await,
         ApiKey::OffsetDelete => asked.serve(async |it| offsets::delete(broker, guest, line, it).await).await,
         ApiKey::JoinGroup => asked.serve(async |it| groups::join(broker, guest, line, &client_id, it).await).await,
@@ -118,7 +120,7 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
         ApiKey::LeaveGroup => asked.serve(async |it| Ok(groups::leave(broker, guest, line, it, version).await)).await,
         ApiKey::ConsumerGroupHeartbeat => asked.serve(async |it| Ok(groups::refuse_new_protocol(it))).await,
         ApiKey::ListGroups => asked.serve(async |it| listing::groups(broker, guest, it).await).await,
-        ApiKey::DescribeGroups => asked.serve(async |it| listing::members(broker, guest, it).await).await,
+        ApiKey::DescribeGroups => asked.serve(async |it| listing::members(broker, guest, line, it).await).await,
         ApiKey::DescribeLogDirs => asked.serve(async |it| listing::sizes(broker, guest, it).await).await,
         ApiKey::DeleteTopics => asked.serve(async |it| deleting::topics(broker, guest, line, it).await).await,
         ApiKey::DeleteRecords => asked.serve(async |it| deleting::records(broker, guest, line, it).await).await,
@@ -215,8 +217,12 @@ impl Call {
     }
 }
 
-fn greet(guest: &Guest, request: ApiVersionsRequest) -> ApiVersionsResponse {
+async fn greet(broker: &Broker, guest: &Guest, request: ApiVersionsRequest) -> ApiVersionsResponse {
     guest.habits.note_name(&request.client_software_name);
+    // A client waits for this answer, so all else that it sends is later.
+    if guest.habits.has_only_greeted() && guest.greeted_after.get().is_none() {
+        guest.greeted_after.set(Some(Line::present_date(broker).await));
+    }
     versions(VERSIONS)
 }
 

@@ -22,7 +22,7 @@ use weir_runtime::version::ClusterVersion;
 use super::groups::{START_OVER, member, outsider, refresh_before_fencing, with_group};
 use super::{Line, check_commands, code_of, rights, text};
 use crate::allowance::Work;
-use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
+use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, habits::Interest, memory::Held};
 
 const LONGEST_GROUP_ID: usize = 255;
 const LONGEST_NOTE: usize = 4096;
@@ -135,7 +135,11 @@ async fn try_commit(
         Ok((sender, sent_after)) => {
             let mut origin = line.origin(guest, sender);
             origin.sent_after = sent_after.max(origin.sent_after);
-            match broker.execute_for(guest, CommitOffsets { origin, group, offsets }).await? {
+            let outcome = broker.execute_for(guest, CommitOffsets { origin, group, offsets }).await?;
+            if outcome.is_ok() && !matches!(sender, Sender::Member { .. }) {
+                outdate_onlookers(broker, guest, line, &request.group_id).await;
+            }
+            match outcome {
                 Err(GroupRefusal::OldLayout) => return Ok(None),
                 outcome => tell(outcome, ErrorCode::UnknownMemberId)?,
             }
@@ -144,6 +148,14 @@ async fn try_commit(
     };
 
     Ok(Some(checks.into_iter().map(|check| code_of(&check.and(outcome))).collect()))
+}
+
+/// For after a change to `group` by a client that is no member, which overtakes the tools that have looked at it.
+async fn outdate_onlookers(broker: &Broker, guest: &Guest, line: Line, group: &str) {
+    // The job waits for nobody.
+    if group != JOB_HOLD {
+        broker.onlookers.outdate(&broker.host, [Interest::in_group(group)], line, &guest.habits).await;
+    }
 }
 
 pub(super) fn check_group_id(id: &str) -> Result<(), ErrorCode> {
@@ -195,8 +207,10 @@ fn check(
 pub(super) async fn fetch(
     broker: &Rc<Broker>,
     guest: &Guest,
+    line: Line,
     request: OffsetFetchRequest,
 ) -> Result<OffsetFetchResponse> {
+    broker.onlookers.add(Interest::in_group(&request.group_id), line, &guest.habits);
     let (committed, _held) = committed_offsets(broker, guest, &request.group_id).await?;
     // A view that lacked a topic would pass its offsets off as never committed.
     broker.refresh_layout().await?;
@@ -285,6 +299,9 @@ pub(super) async fn delete(
         }
         refusal => refusal,
     };
+    if outcome.is_ok() {
+        outdate_onlookers(broker, guest, line, &group).await;
+    }
     let topics = if outcome.is_ok() { topics } else { Vec::new() };
     Ok(OffsetDeleteResponse::default().with_error_code(code_of(&outcome)).with_topics(topics))
 }
@@ -300,7 +317,7 @@ pub(super) async fn delete_groups(
     request: DeleteGroupsRequest,
 ) -> Result<DeleteGroupsResponse> {
     check_commands(request.groups_names.len())?;
-    let mut results = Vec::new();
+    let (mut results, mut has_deleted) = (Vec::new(), false);
     let rights = rights::rights_of(guest)?;
     for group in request.groups_names {
         rights::confirm(guest, rights)?;
@@ -309,7 +326,15 @@ pub(super) async fn delete_groups(
         } else {
             let command =
                 DeleteGroup { origin: line.origin(guest, outsider(broker, &group)), group: group.to_string() };
-            let outcome = tell(broker.execute_for(guest, command).await?, ErrorCode::NonEmptyGroup)?;
+            let outcome = match broker.execute_for(guest, command).await? {
+                // Closing would lose the answers so far. The client asks again for this group alone.
+                Err(GroupRefusal::Overtaken) if has_deleted => Err(ErrorCode::CoordinatorLoadInProgress),
+                outcome => tell(outcome, ErrorCode::NonEmptyGroup)?,
+            };
+            if outcome == Ok(true) {
+                has_deleted = true;
+                outdate_onlookers(broker, guest, line, &group).await;
+            }
             code_of(&outcome.and_then(|was_there| was_there.then_some(()).ok_or(ErrorCode::GroupIdNotFound)))
         };
         results.push(DeletableGroupResult::default().with_group_id(group).with_error_code(code));

@@ -10,15 +10,11 @@ use kafka_protocol::messages::{
     create_partitions_response::CreatePartitionsTopicResult, create_topics_request::CreatableTopic,
     create_topics_response::CreatableTopicResult,
 };
-use weir_catalog::log::{
-    AddPartitions, ChangeTopic, CreateTopic, DeleteTopic, Late, Sender, TopicChange, TopicConfig, TopicRefusal,
-    check_topic_name,
-};
+use weir_catalog::log::{AddPartitions, CreateTopic, TopicChange, TopicConfig, TopicRefusal, check_topic_name};
 use weir_kafka::{ErrorCode, tell_deployment};
-use weir_runtime::version::ClusterVersion;
 
 use super::configs::{checked, current_options};
-use super::{Failure, Line, check_commands, text};
+use super::{Failure, Line, changes::submit, check_commands, text};
 use crate::{broker::Broker, door::Guest, view::View};
 
 const COPIES: i16 = 3;
@@ -80,21 +76,23 @@ pub(super) async fn create(
     request: CreateTopicsRequest,
 ) -> Result<CreateTopicsResponse> {
     check_commands(request.topics.len())?;
-    let mut results = Vec::new();
-    for topic in request.topics {
-        let result = CreatableTopicResult::default().with_name(topic.name.clone());
-        let count = if topic.num_partitions == -1 { 1 } else { topic.num_partitions };
-        let change = creation(broker, topic, count, request.validate_only).await;
-        results.push(match submit(broker, guest, line, change).await? {
-            Ok(_) => result.with_error_message(None).with_num_partitions(count).with_replication_factor(COPIES),
-            Err(failure) => result.with_error_code(failure.code.code()).with_error_message(failure.message),
-        });
+    let count = |topic: &CreatableTopic| if topic.num_partitions == -1 { 1 } else { topic.num_partitions };
+    let mut changes = Vec::new();
+    for topic in &request.topics {
+        changes.push(creation(broker, topic, count(topic), request.validate_only).await);
     }
-    Ok(CreateTopicsResponse::default().with_topics(results))
+    let results = request.topics.iter().zip(submit(broker, guest, line, changes).await?).map(|(topic, outcome)| {
+        let result = CreatableTopicResult::default().with_name(topic.name.clone());
+        match outcome {
+            Ok(_) => result.with_error_message(None).with_num_partitions(count(topic)).with_replication_factor(COPIES),
+            Err(failure) => result.with_error_code(failure.code.code()).with_error_message(failure.message),
+        }
+    });
+    Ok(CreateTopicsResponse::default().with_topics(results.collect()))
 }
 
 /// The replication factor is ignored: everything has three copies.
-async fn creation(broker: &Broker, topic: CreatableTopic, count: i32, is_trial: bool) -> Result<TopicChange, Failure> {
+async fn creation(broker: &Broker, topic: &CreatableTopic, count: i32, is_trial: bool) -> Result<TopicChange, Failure> {
     check_topic_name(&topic.name).map_err(refuse)?;
     if !topic.assignments.is_empty() {
         return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, NO_ASSIGNMENTS));
@@ -119,19 +117,19 @@ pub(super) async fn grow(
     request: CreatePartitionsRequest,
 ) -> Result<CreatePartitionsResponse> {
     check_commands(request.topics.len())?;
-    let mut results = Vec::new();
-    for topic in request.topics {
+    let changes = request.topics.iter().map(|topic| growth(topic, request.validate_only)).collect();
+    let results = request.topics.iter().zip(submit(broker, guest, line, changes).await?).map(|(topic, outcome)| {
         let result = CreatePartitionsTopicResult::default().with_name(topic.name.clone());
-        results.push(match submit(broker, guest, line, growth(topic, request.validate_only)).await? {
+        match outcome {
             Ok(_) => result,
             Err(failure) => result.with_error_code(failure.code.code()).with_error_message(failure.message),
-        });
-    }
-    Ok(CreatePartitionsResponse::default().with_results(results))
+        }
+    });
+    Ok(CreatePartitionsResponse::default().with_results(results.collect()))
 }
 
-fn growth(topic: CreatePartitionsTopic, is_trial: bool) -> Result<TopicChange, Failure> {
-    if topic.assignments.is_some_and(|assignments| !assignments.is_empty()) {
+fn growth(topic: &CreatePartitionsTopic, is_trial: bool) -> Result<TopicChange, Failure> {
+    if topic.assignments.as_ref().is_some_and(|assignments| !assignments.is_empty()) {
         return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, NO_ASSIGNMENTS));
     }
     Ok(TopicChange::Grow(AddPartitions {
@@ -144,52 +142,6 @@ fn growth(topic: CreatePartitionsTopic, is_trial: bool) -> Result<TopicChange, F
 /// The voters are not to be sent megabytes of a name.
 pub(super) fn possible_name(name: &str) -> Result<String, Failure> {
     check_topic_name(name).map(|()| name.to_owned()).map_err(|_| refuse(TopicRefusal::Unknown))
-}
-
-/// Has the catalog make a change that has passed its checks. If it deletes records, gives the partition's new start.
-///
-/// One that was overtaken closes its connection, by which more old ones may come. So does one whose outcome is unknown,
-/// since the catalog could not tell it from the connection's later ones.
-pub(super) async fn submit(
-    broker: &Broker,
-    guest: &Guest,
-    line: Line,
-    change: Result<TopicChange, Failure>,
-) -> Result<Result<Option<i64>, Failure>> {
-    let change = match change {
-        Ok(change) if broker.meta.version() >= ClusterVersion::SECOND => change,
-        Ok(change) => return Ok(submit_undated(broker, guest, change).await?.map_err(refuse)),
-        Err(failure) => return Ok(Err(failure)),
-    };
-    let is_for_leader = matches!(change, TopicChange::Trim(_) | TopicChange::Empty(_));
-    let ask_again = if is_for_leader { ErrorCode::NotLeaderOrFollower } else { ErrorCode::NotController };
-    let command = ChangeTopic { origin: line.origin(guest, Sender::default()), client: line.client, change };
-    match broker.execute_for(guest, command).await? {
-        Ok(outcome) => Ok(outcome.map_err(refuse)),
-        Err(late @ Late::Undated) => Ok(Err(Failure::new(ask_again, late))),
-        Err(late @ Late::Overtaken) => Err(late.into()),
-    }
-}
-
-/// For a cluster whose version has yet to be raised.
-async fn submit_undated(
-    broker: &Broker,
-    guest: &Guest,
-    change: TopicChange,
-) -> Result<Result<Option<i64>, TopicRefusal>> {
-    let outcome = match change {
-        TopicChange::Create(command) => broker.execute_for(guest, command).await?,
-        TopicChange::Grow(command) => broker.execute_for(guest, command).await?,
-        TopicChange::Configure(command) => broker.execute_for(guest, command).await?,
-        TopicChange::Delete(name) => {
-            let Ok(first) = broker.view.borrow().find(&name, 0) else { return Ok(Err(TopicRefusal::Unknown)) };
-            broker.execute_for(guest, DeleteTopic { first }).await?
-        }
-        TopicChange::Trim(command) | TopicChange::Empty(command) => {
-            return Ok(broker.execute_for(guest, command).await?.map(Some));
-        }
-    };
-    Ok(outcome.map(|()| None))
 }
 
 pub(super) fn refuse(refusal: TopicRefusal) -> Failure {

@@ -14,11 +14,11 @@ use crate::live_groups::{answer, consume, deletion, leave};
 use crate::topics::{configuring, deleting_records, fill, setting};
 use crate::world::*;
 
-fn deleting() -> DeleteTopicsRequest {
+pub fn deleting() -> DeleteTopicsRequest {
     DeleteTopicsRequest::default().with_topic_names(vec![topic_name(TOPIC)])
 }
 
-fn creating(name: &'static str) -> CreateTopicsRequest {
+pub fn creating(name: &'static str) -> CreateTopicsRequest {
     let topic = CreatableTopic::default().with_name(topic_name(name)).with_num_partitions(1);
     CreateTopicsRequest::default().with_topics(vec![topic])
 }
@@ -28,7 +28,7 @@ fn growing(count: i32) -> CreatePartitionsRequest {
     CreatePartitionsRequest::default().with_topics(vec![topic])
 }
 
-fn retaining(ms: &str) -> IncrementalAlterConfigsRequest {
+pub fn retaining(ms: &str) -> IncrementalAlterConfigsRequest {
     configuring(&[("retention.ms", ms)])
 }
 
@@ -38,7 +38,7 @@ pub async fn tool(world: &World) -> Connection {
     world.greet(&world.leader().await).await.unwrap()
 }
 
-async fn retain(connection: &mut Connection, ms: &str) {
+pub async fn retain(connection: &mut Connection, ms: &str) {
     assert_eq!(connection.call(&retaining(ms)).await.unwrap().responses[0].error_code, 0);
 }
 

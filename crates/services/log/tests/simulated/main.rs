@@ -20,6 +20,7 @@ mod members;
 mod moves;
 mod new_epochs;
 mod prices;
+mod punctual;
 mod reading;
 mod recoding;
 mod recompression;
