@@ -177,7 +177,7 @@ impl Group {
     }
 
     /// Starts a round of joining, unless one is under way. [`Group::take_welcome`] gives the outcome.
-    pub fn join(&mut self, id: &str, applicant: Applicant, now: Moment) -> Result<(), ErrorCode> {
+    pub fn join(&mut self, id: &str, applicant: Applicant, layout: &Layout, now: Moment) -> Result<(), ErrorCode> {
         let former = applicant.instance.as_deref().and_then(|instance| self.id_of(instance)).unwrap_or(id).to_owned();
         let others = || {
             let others = self.members.iter().filter(|(other, _)| ![id, &former].contains(&other.as_str()));
@@ -203,7 +203,9 @@ impl Group {
         };
         let former = self.members.remove_entry(&former).filter(|(former, _)| former != id && !self.has_member(id));
         let may_skip_round = self.phase == Phase::Stable && !self.is_empty();
-        let Some((former_id, former)) = former.filter(|(_, it)| may_skip_round && self.wants_same(it, &member)) else {
+        let changes_nothing =
+            |former: &Member| self.wants_same(former, &member) && self.covers_all_with(former, layout);
+        let Some((former_id, former)) = former.filter(|(_, it)| may_skip_round && changes_nothing(it)) else {
             self.members.insert(id.to_owned(), member);
             self.start_joining(now + wait);
             return Ok(());
@@ -228,6 +230,22 @@ impl Group {
             (topics, applicant.partition_ids)
         });
         former == new
+    }
+
+    /// Whether the members and `former` have all partitions of their topics between them.
+    ///
+    /// If not, `former` may have been about to start a round: to hand over what it had given up, or as the leader who had yet
+    /// to hear of new partitions. Its successor knows of neither.
+    fn covers_all_with(&self, former: &Member, layout: &Layout) -> bool {
+        let wanted = former.applicant.subscriptions().flat_map(|it| it.topics);
+        let mut assigned = BTreeMap::from_iter(wanted.map(|topic| (topic, 0)));
+        let assignments = self.members.values().chain([former]).map(|it| consumer_protocol::assignment(&it.assignment));
+        for (topic, numbers) in assignments.flatten().flatten() {
+            *assigned.entry(topic).or_default() += numbers.len();
+        }
+        assigned
+            .into_iter()
+            .all(|(name, count)| layout.topics.get(name).is_none_or(|it| count >= it.partitions as usize))
     }
 
     /// `known_index` says how far the catalog has got.

@@ -39,6 +39,10 @@ pub(super) async fn join(
 ) -> anyhow::Result<JoinGroupResponse> {
     refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let is_new = request.member_id.is_empty();
+    if is_new && request.group_instance_id.is_some() {
+        // Its client may know of partitions that this broker has yet to hear of, and would start no round for them.
+        broker.confirm_layout().await?;
+    }
     let id = if is_new { format!("member-{:016x}", broker.host.random()) } else { request.member_id.to_string() };
     let response = JoinGroupResponse::default();
     Ok(match welcome(broker, guest, line, client_id, &request, &id).await {
@@ -102,7 +106,7 @@ async fn welcome(
     }
     found_unless_it_has_members(broker, group_id);
     let joined = with_group(broker, group_id, |group, now| match is_new || group.has_member(id) {
-        true => group.join(id, applicant, now),
+        true => group.join(id, applicant, &broker.view.borrow().layout, now),
         false => group.check_not_fenced(id, instance).and(Err(ErrorCode::UnknownMemberId)),
     });
     make_room(broker, guest);

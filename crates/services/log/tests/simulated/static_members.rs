@@ -8,6 +8,7 @@ use weir_kafka::ErrorCode;
 use weir_simulator::{Simulation, check_seeds};
 
 use crate::groups::{GROUP, commit_as, join_request};
+use crate::members::{assignment, subscribing};
 use crate::world::*;
 
 /// `subscription` is as a consumer writes it: a version, its topics, and what it had before.
@@ -105,4 +106,28 @@ fn a_coordinator_that_comes_back_knows_none_of_its_former_members() {
         let late = world.connect_to_coordinator(GROUP).await.call(&commit_as(&former, 5)).await.unwrap();
         assert_eq!(late.topics[0].partitions[0].error_code, ErrorCode::UnknownMemberId.code());
     });
+}
+
+/// As after the first round of a cooperative rebalance, or one whose leader did not know of all partitions.
+#[test]
+fn a_restart_starts_a_round_if_a_partition_is_nobodys() {
+    for partitions in [2, 3] {
+        check_seeds(0..3, async move |simulation| {
+            let world = World::start(&simulation, partitions, |_| {}).await;
+            let join = async |instance: &'static str| {
+                let request = subscribing(&[]).with_group_instance_id(Some(instance.into()));
+                world.connect_to_coordinator(GROUP).await.call(&request).await.unwrap()
+            };
+            let (one, two) = futures::join!(join("one"), join("two"));
+            let shares = [&one, &two].into_iter().zip(0..).map(|(member, number)| {
+                let share = SyncGroupRequestAssignment::default().with_member_id(member.member_id.clone());
+                share.with_assignment(assignment(&[number]))
+            });
+            let request = SyncGroupRequest::default().with_group_id(GroupId(GROUP.into()));
+            let request = request.with_member_id(one.leader.clone()).with_generation_id(one.generation_id);
+            let request = request.with_assignments(shares.collect());
+            assert_eq!(world.connect_to_coordinator(GROUP).await.call(&request).await.unwrap().error_code, 0);
+            assert_eq!(join("one").await.generation_id > one.generation_id, partitions == 3);
+        });
+    }
 }
