@@ -66,7 +66,7 @@ impl Rules {
     }
 
     /// Adds what a job has asked for to the `config` of `topic`, unless that says otherwise.
-    pub(super) fn add_defaults(&self, topic: &str, config: &mut TopicConfig) {
+    pub fn add_defaults(&self, topic: &str, config: &mut TopicConfig) {
         if self.by_topic.get(topic).is_some_and(|rules| rules.is_lasting) {
             config.0.entry("retention.ms".to_owned()).or_insert_with(|| "-1".to_owned());
         }

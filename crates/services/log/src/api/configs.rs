@@ -95,7 +95,7 @@ fn config_of(broker: &Broker, kind: i8, name: &str) -> Result<TopicConfig, Failu
     broker.view.borrow().layout.topics.get(name).map(|it| it.config.clone()).ok_or(refuse(TopicRefusal::Unknown))
 }
 
-/// What the request leaves out returns to its default.
+/// What the request leaves out returns to its default, or to what the job has set: its client never chose to drop that.
 pub(super) async fn replace(
     broker: &Broker,
     guest: &Guest,
@@ -105,8 +105,13 @@ pub(super) async fn replace(
     check_commands(request.resources.len())?;
     let (options, mut responses) = (current_options(broker).await?, Vec::new());
     let changes = request.resources.iter().map(|resource| {
-        let changes = config_of(broker, resource.resource_type, &resource.resource_name).and_then(|_| {
+        let changes = config_of(broker, resource.resource_type, &resource.resource_name).and_then(|old| {
             let mut new = checked(&options, resource.configs.iter().map(|it| (&*it.name, it.value.as_deref())))?;
+            let mut jobs = TopicConfig::default();
+            broker.view.borrow().layout.rules.add_defaults(&resource.resource_name, &mut jobs);
+            for (name, value) in jobs.0.into_iter().filter(|(name, _)| old.0.contains_key(name)) {
+                new.0.entry(name).or_insert(value);
+            }
             Ok(options.iter().map(|option| (option.name.into(), new.0.remove(option.name))).collect())
         });
         changes.map(|changes| configuring(&resource.resource_name, changes, request.validate_only))

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use kafka_protocol::messages::produce_response::PartitionProduceResponse;
+use kafka_protocol::messages::{AlterConfigsRequest, alter_configs_request};
 use weir_catalog::log::{ConfigureTopic, DeclareInputs, Hazard, ListRefusals, Survey};
 use weir_kafka::{Batch, BatchBuilder, Compression, Error, ErrorCode, Sequence};
 use weir_simulator::{check_seeds, simulate};
 
+use crate::topics::setting;
 use crate::world::*;
 
 const HOUR_MS: i64 = 3_600_000;
@@ -159,5 +161,23 @@ fn a_job_has_a_topic_kept_for_ever_until_an_administrator_says_otherwise() {
         let changes = [("retention.ms".to_owned(), None)].into();
         world.cluster.meta.execute(ConfigureTopic { name: TOPIC.to_owned(), changes, is_trial: false }).await.unwrap();
         assert_eq!(age_after_a_start().await, None);
+    });
+}
+
+#[test]
+fn replacing_all_settings_keeps_a_topic_for_ever_if_the_job_wants_that_and_the_request_does_not_say() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let lasting = [TOPIC.to_owned()].into();
+        world.cluster.meta.execute(DeclareInputs { release: Default::default(), topics: [].into(), lasting }).await;
+        let mut tool = world.greet(&world.leader().await).await.unwrap();
+        for (name, retention) in [("max.message.bytes", "-1"), ("retention.ms", "100000")] {
+            let config = alter_configs_request::AlterableConfig::default().with_name(name.into());
+            let resource = alter_configs_request::AlterConfigsResource::default().with_resource_type(2);
+            let resource =
+                resource.with_resource_name(TOPIC.into()).with_configs(vec![config.with_value(Some("100000".into()))]);
+            tool.call_in(1, &AlterConfigsRequest::default().with_resources(vec![resource])).await.unwrap();
+            assert_eq!([setting(&world, name).await, setting(&world, "retention.ms").await], ["100000", retention]);
+        }
     });
 }
