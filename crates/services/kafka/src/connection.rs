@@ -124,7 +124,7 @@ fn encode<R: Request>(request: &R, version: i16, correlation_id: i32) -> anyhow:
         .with_request_api_key(R::KEY)
         .with_request_api_version(version)
         .with_correlation_id(correlation_id)
-        .with_client_id(Some(StrBytes::from_static_str("weir")));
+        .with_client_id(Some(StrBytes::from_static_str(crate::CLIENT_ID)));
     let header_version = R::header_version(version);
     let mut frame = BytesMut::with_capacity(header.compute_size(header_version)? + request.compute_size(version)?);
     header.encode(&mut frame, header_version)?;

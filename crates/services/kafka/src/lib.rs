@@ -60,3 +60,6 @@ impl fmt::Display for TopicPartition {
         write!(formatter, "{}-{}", self.topic, self.partition)
     }
 }
+
+/// What this client calls itself in each request.
+pub const CLIENT_ID: &str = "weir";

@@ -94,6 +94,7 @@ impl Interest {
 #[derive(Default)]
 pub(crate) struct Habits {
     software: Cell<Option<Software>>,
+    is_foreign: Cell<bool>,
     purpose: Cell<Purpose>,
     /// The same since it was last idle.
     latest_purpose: Cell<Purpose>,
@@ -109,6 +110,7 @@ pub(crate) struct Habits {
 impl Habits {
     /// `name` is that of the client's software, or its id.
     pub fn note_name(&self, name: &str) {
+        self.is_foreign.update(|known| known || !["", weir_kafka::CLIENT_ID].contains(&name));
         self.software.update(|known| known.or_else(|| Some(CLIENTS.iter().find(|(it, _)| name.starts_with(it))?.1)));
     }
 
@@ -126,6 +128,11 @@ impl Habits {
             self.idle_since.set(Some(host.now()));
             self.news.notify_one();
         }
+    }
+
+    /// Whether it is another client than Weir's own.
+    pub fn is_foreign(&self) -> bool {
+        self.is_foreign.get()
     }
 
     /// Whether it has asked for nothing but the broker's versions.

@@ -150,11 +150,11 @@ impl Batch {
         }
     }
 
-    /// Batches of the log as a consumer gets them: one after another, and with no leader's epoch.
-    pub fn join_for_consumer(batches: &[Batch]) -> Bytes {
+    /// Batches of the log as a consumer gets them: one after another, and with this leader's `epoch` or none.
+    pub fn join_for_consumer(batches: &[Batch], epoch: Option<crate::LeaderEpoch>) -> Bytes {
         let mut bytes = Vec::with_capacity(batches.iter().map(|batch| batch.0.len()).sum());
         for Batch(batch) in batches {
-            for piece in [&batch[..LEADER_EPOCH], &(-1i32).to_be_bytes(), &batch[MAGIC..]] {
+            for piece in [&batch[..LEADER_EPOCH], &epoch.unwrap_or(-1).to_be_bytes(), &batch[MAGIC..]] {
                 bytes.extend_from_slice(piece);
             }
         }
@@ -202,7 +202,7 @@ impl Batch {
         next_offset(&self.0)
     }
 
-    /// The epoch of the leader that appended it. Weir's log gives none.
+    /// The epoch of the leader that appended it. Weir's log gives this client none.
     pub fn leader_epoch(&self) -> Option<crate::LeaderEpoch> {
         Some(i32::from_be_bytes(field(&self.0, LEADER_EPOCH))).filter(|&epoch| epoch >= 0)
     }

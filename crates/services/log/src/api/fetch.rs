@@ -14,6 +14,7 @@ use weir_health::timeouts::BEAT;
 use weir_kafka::{Batch, COLUMNS_TAG, ErrorCode, MOST_FOOTPRINT};
 use weir_runtime::faults::{planted, reached};
 
+use super::epochs::epoch_of;
 use crate::allowance::{Allowance, LOOKUP_WORK};
 use crate::{broker::Broker, door::Guest, history, restoring::restore, stretch::Stretch};
 
@@ -97,7 +98,7 @@ async fn fetch_as_stored(broker: &Rc<Broker>, guest: &Guest, request: FetchReque
 /// This must not wait: nobody pays for the handles that it takes, nor for what they keep in memory.
 fn respond(
     broker: &Broker,
-    Guest { allowance, growth, .. }: &Guest,
+    guest @ Guest { growth, .. }: &Guest,
     request: FetchRequest,
     cursors: Cursors,
     mut stretches: BTreeMap<PartitionId, Result<Stretch, ErrorCode>>,
@@ -107,7 +108,7 @@ fn respond(
     let mut answers = cursors.into_iter().map(|cursor| {
         let answered = cursor.and_then(|cursor| {
             let stretch = stretches.remove(&cursor.partition).transpose()?;
-            answer(broker, allowance, &cursor, stretch, &mut room)
+            answer(broker, guest, &cursor, stretch, &mut room)
         });
         answered.unwrap_or_else(|code| PartitionData::default().with_error_code(code.code()).with_high_watermark(-1))
     });
@@ -255,7 +256,7 @@ impl Room {
 /// Answers from `stretch` if the stores were read for this cursor, or else from the tail or from an earlier read.
 fn answer(
     broker: &Broker,
-    allowance: &Allowance,
+    Guest { allowance, habits, .. }: &Guest,
     cursor @ &Cursor { partition, offset, .. }: &Cursor,
     stretch: Option<Stretch>,
     room: &mut Room,
@@ -279,9 +280,11 @@ fn answer(
         }
     };
     allowance.charge(LOOKUP_WORK * batches.len());
+    // Weir's own client would take an epoch for one of Apache Kafka's. It knows its topics in another way.
+    let epoch = habits.is_foreign().then(|| epoch_of(partition));
     Ok(PartitionData::default()
         .with_high_watermark(bounds.end)
         .with_last_stable_offset(bounds.end)
         .with_log_start_offset(bounds.start)
-        .with_records(Some(Batch::join_for_consumer(&batches))))
+        .with_records(Some(Batch::join_for_consumer(&batches, epoch))))
 }

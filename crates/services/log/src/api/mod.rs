@@ -3,6 +3,7 @@
 mod changes;
 mod configs;
 mod deleting;
+mod epochs;
 mod fetch;
 mod groups;
 mod line;

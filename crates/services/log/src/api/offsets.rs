@@ -19,6 +19,7 @@ use weir_catalog::log::{
 use weir_kafka::{ErrorCode, is_signed};
 use weir_runtime::version::ClusterVersion;
 
+use super::epochs::is_of_former_topic;
 use super::groups::{START_OVER, member, outsider, refresh_before_fencing, with_group};
 use super::{Line, check_commands, code_of, rights, text};
 use crate::allowance::Work;
@@ -197,6 +198,9 @@ fn check(
     asked: &OffsetCommitRequestPartition,
 ) -> Result<(PartitionId, Committed), ErrorCode> {
     let partition = broker.view.borrow().find(topic, asked.partition_index)?;
+    if is_of_former_topic(asked.committed_leader_epoch, partition) {
+        return Err(START_OVER);
+    }
     let note = asked.committed_metadata.as_deref().unwrap_or_default();
     if note.len() > LONGEST_NOTE {
         return Err(ErrorCode::OffsetMetadataTooLarge);

@@ -12,7 +12,7 @@ use crate::world::*;
 
 const LIBRDKAFKA: &str = "confluent-kafka-python";
 
-async fn open_as(world: &World, machine: &Machine, software: &'static str) -> Connection {
+pub async fn open_as(world: &World, machine: &Machine, software: &'static str) -> Connection {
     let mut connection = world.connect_to(machine).await;
     connection.call_in(3, &ApiVersionsRequest::default().with_client_software_name(software.into())).await.unwrap();
     connection
