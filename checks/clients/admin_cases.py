@@ -45,6 +45,47 @@ def confluent_python_empties_a_topic_that_it_made_again(t: str) -> None:
         admin.delete_topics([t])[t].result(20)
 
 
+def make_again(admin: AdminClient, topic: str) -> None:
+    """With the 100 records of `LINES`."""
+    admin.delete_topics([topic])[topic].exception(20)
+    admin.create_topics([NewTopic(topic, 1)])[topic].result(20)
+    sh("kcat", "-b", KAFKA, "-P", "-t", topic, stdin=LINES)
+
+
+def offset_of(admin: AdminClient, group: str, topic: str) -> int:
+    asked = ck.ConsumerGroupTopicPartitions(group, [ck.TopicPartition(topic, 0)])
+    return int(admin.list_consumer_group_offsets([asked])[group].result(20).topic_partitions[0].offset)
+
+
+@case
+def confluent_python_resets_a_group_that_it_looked_at(t: str) -> None:
+    admin = AdminClient(BASE)
+    make_again(admin, t)
+    for offset in range(1, 4):
+        offset_of(admin, t, t)
+        reader = ck.Consumer({**BASE, "group.id": t})
+        reader.commit(offsets=[ck.TopicPartition(t, 0, 50)], asynchronous=False)
+        reader.close()
+        reset = ck.ConsumerGroupTopicPartitions(t, [ck.TopicPartition(t, 0, offset)])
+        admin.alter_consumer_group_offsets([reset])[t].result(20)
+        same(offset_of(admin, t, t), offset)
+
+
+@case
+def confluent_python_consumers_outlive_their_topic(t: str) -> None:
+    admin = AdminClient(BASE)
+    make_again(admin, t)
+    groups = [f"{t}-member", f"{t}-alone"]
+    readers = [ck.Consumer({**BASE, "group.id": group, "auto.offset.reset": "earliest"}) for group in groups]
+    readers[0].subscribe([t])
+    readers[1].assign([ck.TopicPartition(t, 0)])
+    same([len(reader.consume(60, 30)) for reader in readers], [60, 60])
+    make_again(admin, t)
+    for reader in readers:
+        reader.close()
+    same([offset_of(admin, group, t) for group in groups], [ck.OFFSET_INVALID] * 2)
+
+
 @case
 def kafka_python_admin(t: str) -> None:
     admin = kafka.admin.KafkaAdminClient(bootstrap_servers=KAFKA, client_id="tool")
