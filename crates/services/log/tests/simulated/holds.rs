@@ -69,11 +69,12 @@ fn a_topic_that_a_member_subscribed_to_is_held_without_any_commit_until_it_is_re
     for is_made_later in [false, true] {
         simulate(0, async move |simulation| {
             let world = World::start(&simulation, 2, |_| {}).await;
+            let mut member = world.connect_to_coordinator(HOLD).await;
             if is_made_later {
                 delete_topic(&world).await.unwrap();
             }
             let request = subscribing(&[]).with_group_id(GroupId(HOLD.into()));
-            assert_eq!(world.connect_to_coordinator(HOLD).await.call(&request).await.unwrap().error_code, 0);
+            assert_eq!(member.call(&request).await.unwrap().error_code, 0);
             if is_made_later {
                 world.client.create_topic(TOPIC, 2).await.unwrap();
             }
