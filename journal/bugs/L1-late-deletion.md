@@ -35,4 +35,4 @@ A late `Produce` may still appear, also in a topic that was made again, as docs/
 
 **Test.** `log/tests/simulated/late.rs`, above all `nothing_that_was_meant_for_a_deleted_topic_reaches_the_next_of_its_name`.
 
-**Still open.** The case `confluent-python-empties-a-topic-that-it-made-again` failed once in eight runs: the client is still refused for its own deletion. It came with this fix, and stays in checks/clients, but is not required until that is mended.
+**Later.** This fix refused several plain uses. [Their fix](L1-plain-use-was-taken-for-late.md) replaces the closing of connections above, and tries again at what is left.

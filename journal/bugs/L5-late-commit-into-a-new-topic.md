@@ -11,6 +11,6 @@ Marking the users whose offsets were removed would have missed a group's first c
 
 **Cost.** It needs cluster version 2. A consumer that outlives its topic has its connection closed once. A connection's first commit of a partition goes through the topics once, on each voter.
 
-**Left.** A consumer that keeps running sends its old position again on a new connection. docs/topics.md says to restart it.
+**Left.** A consumer that keeps running sends its old position again on a new connection. That was [fixed later](L5-consumer-outlives-its-topic.md).
 
 **Test.** In `log/tests/simulated/late.rs`: `a_members_late_commit_does_not_reach_the_next_topic_of_the_name`, and the last kind in `nothing_that_was_meant_for_a_deleted_topic_reaches_the_next_of_its_name`.

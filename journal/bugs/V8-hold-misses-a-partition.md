@@ -20,6 +20,6 @@ A commit of -1 where there was no offset releases nothing, since a client may se
 **Cost.** A hold that reads only some partitions keeps the rest until they are released. That costs disk, where the other mistake cost records.
 Retention is applied by every voter, so the fix waits for cluster version 2.
 
-**Left.** A hold does not cover a topic in which it has never committed, such as one that was wholly empty. The catalog does not know what groups subscribe to.
+**Left.** A hold does not cover a topic in which it has never committed, such as one that was wholly empty. That was [fixed later](V8-hold-misses-a-topic.md).
 
 **Tests.** `log/tests/simulated/holds.rs`.
