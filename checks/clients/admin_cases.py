@@ -58,20 +58,6 @@ def offset_of(admin: AdminClient, group: str, topic: str) -> int:
 
 
 @case
-def confluent_python_resets_a_group_that_it_looked_at(t: str) -> None:
-    admin = AdminClient(BASE)
-    make_again(admin, t)
-    for offset in range(1, 4):
-        offset_of(admin, t, t)
-        reader = ck.Consumer({**BASE, "group.id": t})
-        reader.commit(offsets=[ck.TopicPartition(t, 0, 50)], asynchronous=False)
-        reader.close()
-        reset = ck.ConsumerGroupTopicPartitions(t, [ck.TopicPartition(t, 0, offset)])
-        admin.alter_consumer_group_offsets([reset])[t].result(20)
-        same(offset_of(admin, t, t), offset)
-
-
-@case
 def confluent_python_consumers_outlive_their_topic(t: str) -> None:
     admin = AdminClient(BASE)
     make_again(admin, t)

@@ -1,15 +1,14 @@
-# L1's fix, and L16: plain requests were refused as late
+# After L1's fix, plain requests were refused as late
 
-**Found by** an independent test of [L1's fix](L1-late-deletion.md), and by a case of checks/clients that failed one time in eight. L16 is older: it came with [A8](A8-offset-goes-back.md).
+**Found by** an independent test of [L1's fix](L1-late-deletion.md), and by a case of checks/clients that failed one time in eight.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
 | A client that was made after another's change had been confirmed lost its connection | A connection was dated by what its broker knew, which lags | The broker asks the voters before it answers the first `ApiVersions`, or a login. Only requests that come after that answer get the later date |
 | Java's client was told that topics exist which its own call had made | The connection was closed at the first late topic, with the earlier ones done | All changes are checked first, by one query. If another client comes between even so, that topic gets an error, and the others their answers. `DeleteGroups` had the same mistake |
 | One librdkafka client made a topic again, and could then neither trim it nor set offsets in it | Its deletion went by one connection, and overtook its others | The broker closes those beforehand: see below |
-| L16: one that had looked at a group could not reset it after a consumer's commit | A consumer that picks its own partitions counts as another tool | The same |
 
-**The last two cannot be let through.** The broker gets the very bytes that it would if the client had given up on that request and gone on.
+**The last cannot be let through.** The broker gets the very bytes that it would if the client had given up on that request and gone on.
 
 | option | judgement |
 | --- | --- |
@@ -17,17 +16,18 @@
 | answer with a retriable error | librdkafka repeats no admin request |
 | close the connections that have trimmed the topic, when their broker hears of it | the first fix. It missed all others, and raced with the client's next request: that was the one time in eight |
 | close every tool's connection at each deletion | it would fail other clients' requests that are under way |
-| **close only idle ones, and answer the change after that** | chosen (`log/src/habits.rs`) |
+| **close only idle ones, and answer the creation after that** | chosen (`log/src/habits.rs`) |
 
 A client that waits for the answer uses none of its connections meanwhile, so all of them are closed. One that is busy is somebody else's, and stays. This rests on time, but only a refusal depends on it.
 A connection that has carried records or a member's requests is never closed. Nor is sarama's, which would not notice, or Java's, which has no need.
+Nor is any at the controller: [a client must keep one](L16-reset-after-a-lone-consumer.md).
 
-**Cost.** For librdkafka, aiokafka, kafka-python and sarama, making a topic *again* takes 0.7 s longer. A change that outdates an onlooker takes up to 0.3 s longer. A new connection waits for one question to the voters, for at most a second, and shares it with others.
+**Cost.** For librdkafka, aiokafka, kafka-python and sarama, making a topic *again* takes 0.7 s longer. A new connection waits for one question to the voters, for at most a second, and shares it with others.
 An idle client that sends just as its connection is closed loses that request.
 
-**Left.** librdkafka's call still fails once if it comes by a connection that was busy throughout, or that had never named the group or the topic which another tool has changed.
+**Left.** librdkafka's call still fails once if it comes by a connection that was busy throughout, or by its connection to the controller after *another* client's change, as docs/log.md lists.
 
-**Tests.** `log/tests/simulated/punctual.rs`. In checks/clients: `confluent-python-empties-a-topic-that-it-made-again` and `confluent-python-resets-a-group-that-it-looked-at`.
+**Tests.** `log/tests/simulated/punctual.rs`. In checks/clients: `confluent-python-empties-a-topic-that-it-made-again`.
 
 ## A second attempt at what L1 left
 

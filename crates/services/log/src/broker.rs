@@ -50,7 +50,6 @@ pub(crate) struct Broker {
     pub groups: RefCell<BTreeMap<String, Group>>,
     /// The groups whose members it forgot when another broker took over, and until when those may come back.
     pub displaced_groups: RefCell<BTreeMap<String, Moment>>,
-    pub onlookers: crate::habits::Onlookers,
     /// Each user has room of their own, which outlasts their connections.
     pub gaps: RefCell<BTreeMap<UserId, Gaps>>,
     /// Closes every connection.
@@ -97,7 +96,6 @@ impl Broker {
             surveyed: Notify::new(),
             groups: RefCell::default(),
             displaced_groups: RefCell::default(),
-            onlookers: Default::default(),
             gaps: RefCell::default(),
             dismissal: Notify::new(),
             is_sequencing: Cell::new(false),

@@ -61,7 +61,6 @@ pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, line: Line, 
         outcome = &mut writing => Some(outcome),
         outcome = read(&broker, &guest, &mut *link.receiver, &pace, &reading, &backlog, queue) => Some(outcome),
     };
-    broker.onlookers.remove(line, &guest.habits);
     if outcome.is_none() {
         let _ = broker.host.timeout(FAREWELL, writing).await;
     }

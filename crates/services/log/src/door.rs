@@ -27,7 +27,7 @@ pub(crate) struct Guest {
     pub doubt: RefCell<Doubt>,
     /// By how many times the batches of its last fetch could grow, from columns to what it was sent.
     pub growth: Cell<usize>,
-    pub habits: Rc<crate::habits::Habits>,
+    pub habits: crate::habits::Habits,
     /// How far the catalog had got when its greeting was answered.
     pub greeted_after: Cell<Option<u64>>,
     _seat: OwnedSemaphorePermit,

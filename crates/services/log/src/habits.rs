@@ -1,20 +1,17 @@
 //! Spares clients the refusal of requests that only look [held up](weir_catalog::log::Late). No safety rests on this.
 //!
-//! A client has a connection to each broker, and the catalog cannot tell that they are one client's. So what it does by
-//! one makes the others *outdated*, as does a change that it has waited for. Java's client then asks again on a new
+//! A client has a connection to each broker, and the catalog cannot tell that they are one client's. So when it deletes
+//! a topic at the controller and makes it again, its others are *outdated*. Java's client then asks again on a new
 //! connection, but librdkafka reports a failure. It does replace, without a word, a connection that is closed while idle.
 //!
-//! So the broker closes an outdated connection once it has been [`QUIET`], and the change is answered only after that.
+//! So the broker closes an outdated connection once it has been [`QUIET`], and the creation is answered only after that.
 //! A connection that is used meanwhile stays: its client is not waiting for that answer, and closing could hit a request.
 
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
-use std::{rc::Rc, time::Duration};
+use std::{cell::Cell, time::Duration};
 
 use futures::future::OptionFuture;
 use kafka_protocol::messages::ApiKey;
 use tokio::sync::Notify;
-use weir_catalog::Tokenizer;
 use weir_runtime::{Host, Moment};
 
 use crate::{api::Line, broker::Broker};
@@ -23,13 +20,6 @@ use crate::{api::Line, broker::Broker};
 const QUIET: Duration = Duration::from_millis(270);
 /// By then the other brokers have heard that a topic was made again, and have closed what that outdates.
 pub(crate) const CLOSED_EVERYWHERE: Duration = Duration::from_millis(700);
-/// By then a client has noticed that its connection was closed.
-const NOTICED: Duration = Duration::from_millis(30);
-/// One connection waits for onlookers so many times, and then only once a period. A tool that polls would slow a consumer down.
-const FREE_WAITS: u32 = 32;
-const WAIT_PERIOD: Duration = Duration::from_secs(10);
-/// For one connection.
-const MOST_INTERESTS: usize = 64;
 
 /// Clients that send no change a second time, by how their software's name or their default id begins.
 const CLIENTS: [(&str, Software); 6] = [
@@ -76,20 +66,6 @@ impl Purpose {
     }
 }
 
-/// A group or a topic that a connection has named, and so may want to change.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Interest(u64);
-
-impl Interest {
-    pub fn in_group(id: &str) -> Interest {
-        Interest(Tokenizer::new(0).bytes(id.as_bytes()).0)
-    }
-
-    pub fn in_topic(name: &str) -> Interest {
-        Interest(Tokenizer::new(1).bytes(name.as_bytes()).0)
-    }
-}
-
 /// What the broker knows of the client of one connection.
 #[derive(Default)]
 pub(crate) struct Habits {
@@ -99,12 +75,9 @@ pub(crate) struct Habits {
     /// The same since it was last idle.
     latest_purpose: Cell<Purpose>,
     idle_since: Cell<Option<Moment>>,
-    interests: RefCell<BTreeSet<Interest>>,
     is_outdated: Cell<bool>,
     /// Tells that it may have become both outdated and idle.
     news: Notify,
-    /// When it has all its [`FREE_WAITS`] again.
-    rested_at: Cell<Moment>,
 }
 
 impl Habits {
@@ -168,7 +141,8 @@ impl Habits {
             let remaking = broker.view.borrow().layout.last_remaking;
             if std::mem::replace(&mut known, remaking) != remaking && remaking.is_some_and(|it| line.get().precedes(it))
             {
-                self.is_outdated.set(true);
+                // One connection has to stay. librdkafka starts over if it loses them all, and its next call may hang.
+                self.is_outdated.set(!broker.view.borrow().is_controller());
             }
             let due = self.closes_at();
             if due.is_some_and(|due| due <= broker.host.now()) {
@@ -186,40 +160,5 @@ impl Habits {
 
     fn closes_at(&self) -> Option<Moment> {
         self.idle_since.get().filter(|_| self.is_outdated.get()).map(|since| since + QUIET)
-    }
-}
-
-/// Those of a broker's connections that may be closed, by their interests and their numbers.
-#[derive(Default)]
-pub(crate) struct Onlookers(RefCell<BTreeMap<(Interest, u64), Rc<Habits>>>);
-
-impl Onlookers {
-    pub fn add(&self, interest: Interest, line: Line, habits: &Rc<Habits>) {
-        let mut interests = habits.interests.borrow_mut();
-        if habits.may_be_closed() && interests.len() < MOST_INTERESTS && interests.insert(interest) {
-            self.0.borrow_mut().insert((interest, line.number), habits.clone());
-        }
-    }
-
-    pub fn remove(&self, line: Line, habits: &Habits) {
-        habits.interests.take().into_iter().for_each(|it| _ = self.0.borrow_mut().remove(&(it, line.number)));
-    }
-
-    /// Outdates the other connections that have an interest in what this one has `changed`, and waits until they are closed.
-    pub async fn outdate(&self, host: &Host, changed: impl IntoIterator<Item = Interest>, line: Line, habits: &Habits) {
-        let (now, mut last) = (host.now(), None);
-        for interest in changed {
-            for (&(_, number), other) in self.0.borrow().range((interest, 0)..=(interest, u64::MAX)) {
-                if number != line.number && !other.is_outdated.replace(true) {
-                    other.news.notify_one();
-                    last = last.max(other.closes_at());
-                }
-            }
-        }
-        let rested_at = habits.rested_at.get().max(now) + WAIT_PERIOD;
-        if let Some(last) = last.filter(|_| rested_at <= now + WAIT_PERIOD * FREE_WAITS) {
-            habits.rested_at.set(rested_at);
-            host.sleep_until(last.max(now) + NOTICED).await;
-        }
     }
 }

@@ -99,6 +99,11 @@ impl View {
         self.layout.serving().any(|broker| broker.session == self.session)
     }
 
+    /// Whether clients are told to send their changes of topics to this broker.
+    pub fn is_controller(&self) -> bool {
+        self.layout.serving().next().is_some_and(|broker| broker.session == self.session)
+    }
+
     /// Changes whenever this broker has been down.
     pub fn returned_at(&self) -> Option<u64> {
         self.layout.broker_of(self.session).map(|broker| broker.returned_at)

@@ -81,8 +81,7 @@ impl TopicChange {
         Bearing { undoes: if has_effect { undoes } else { Vec::new() }, settles }
     }
 
-    /// That of the topic which it is for.
-    pub fn topic_name<'a>(&'a self, layout: &'a Layout) -> Option<&'a str> {
+    fn topic_name<'a>(&'a self, layout: &'a Layout) -> Option<&'a str> {
         match self {
             TopicChange::Create(CreateTopic { name, .. })
             | TopicChange::Grow(AddPartitions { name, .. })

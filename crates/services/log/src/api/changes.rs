@@ -8,8 +8,7 @@ use weir_kafka::ErrorCode;
 use weir_runtime::version::ClusterVersion;
 
 use super::{Failure, Line, topics::refuse};
-use crate::habits::{CLOSED_EVERYWHERE, Interest};
-use crate::{broker::Broker, door::Guest};
+use crate::{broker::Broker, door::Guest, habits::CLOSED_EVERYWHERE};
 
 /// The end of a connection arrives within this time of a request that was held up in front of it, unless it is lost.
 const HANGING_UP: Duration = Duration::from_secs(1);
@@ -49,7 +48,6 @@ pub(super) async fn submit(
         made.extend(change.iter().filter(|_| outcome.is_ok()));
         outcomes.push(outcome);
     }
-    outdate_onlookers(broker, guest, line, &made).await;
     if guest.habits.asks_only_once() && made.iter().any(|it| matches!(it, TopicChange::Create(_))) {
         _ = broker.refresh_layout().await;
         if broker.view.borrow().layout.last_remaking != remaking {
@@ -92,17 +90,6 @@ fn tell(late: Late, change: &TopicChange, is_partly_done: bool) -> Result<Failur
         (Late::Overtaken, _) => return Err(late),
     };
     Ok(Failure::new(code, late))
-}
-
-/// Most clients send these changes to the controller, so two tools that take turns with a topic meet at one broker.
-async fn outdate_onlookers(broker: &Broker, guest: &Guest, line: Line, made: &[&TopicChange]) {
-    let mut changed = Vec::new();
-    for change in made {
-        let Some(interest) = change.topic_name(&broker.view.borrow().layout).map(Interest::in_topic) else { continue };
-        broker.onlookers.add(interest, line, &guest.habits);
-        changed.extend((!matches!(change, TopicChange::Create(_) | TopicChange::Grow(_))).then_some(interest));
-    }
-    broker.onlookers.outdate(&broker.host, changed, line, &guest.habits).await;
 }
 
 /// For a cluster whose version has yet to be raised.

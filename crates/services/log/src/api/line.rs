@@ -14,7 +14,7 @@ const DATING_PATIENCE: Duration = Duration::from_secs(1);
 /// Names a connection, and says how far the catalog had got before any request came by it.
 #[derive(Clone, Copy)]
 pub(crate) struct Line {
-    pub number: u64,
+    number: u64,
     opened_after: u64,
     is_secured: bool,
     /// Until then the whole connection may have been held up, and its client may have given up long before.

@@ -16,10 +16,8 @@ use kafka_protocol::protocol::StrBytes;
 use weir_catalog::log::{ListGroups, PartitionSizes};
 use weir_kafka::ErrorCode;
 
-use super::{Line, check_commands, groups::with_group, offsets::check_group_id, text};
-use crate::{
-    allowance::LOOKUP_WORK, broker::Broker, consumer_protocol::CONSUMER, door::Guest, group::Group, habits::Interest,
-};
+use super::{check_commands, groups::with_group, offsets::check_group_id, text};
+use crate::{allowance::LOOKUP_WORK, broker::Broker, consumer_protocol::CONSUMER, door::Guest, group::Group};
 
 /// So many ids do not hold a voter up.
 const GROUPS_A_QUERY: usize = 1000;
@@ -63,14 +61,12 @@ async fn stored_groups(broker: &Broker, Guest { allowance, .. }: &Guest, query: 
 pub(super) async fn members(
     broker: &Broker,
     guest: &Guest,
-    line: Line,
     request: DescribeGroupsRequest,
 ) -> Result<DescribeGroupsResponse> {
     check_commands(request.groups.len())?;
     let mut groups = Vec::new();
     // Repeats would let a small request ask for a huge response.
     for id in BTreeSet::from_iter(request.groups) {
-        broker.onlookers.add(Interest::in_group(&id), line, &guest.habits);
         let known = check_group_id(&id).and_then(|()| with_group(broker, &id, |group, _| Ok(describe(group))));
         let described = match known {
             Ok(described) if !described.members.is_empty() => described,

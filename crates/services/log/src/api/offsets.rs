@@ -23,7 +23,7 @@ use super::epochs::is_of_former_topic;
 use super::groups::{START_OVER, member, outsider, refresh_before_fencing, with_group};
 use super::{Line, check_commands, code_of, rights, text};
 use crate::allowance::Work;
-use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, habits::Interest, memory::Held};
+use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
 
 const LONGEST_GROUP_ID: usize = 255;
 const LONGEST_NOTE: usize = 4096;
@@ -136,11 +136,7 @@ async fn try_commit(
         Ok((sender, sent_after)) => {
             let mut origin = line.origin(guest, sender);
             origin.sent_after = sent_after.max(origin.sent_after);
-            let outcome = broker.execute_for(guest, CommitOffsets { origin, group, offsets }).await?;
-            if outcome.is_ok() && !matches!(sender, Sender::Member { .. }) {
-                outdate_onlookers(broker, guest, line, &request.group_id).await;
-            }
-            match outcome {
+            match broker.execute_for(guest, CommitOffsets { origin, group, offsets }).await? {
                 Err(GroupRefusal::OldLayout) => return Ok(None),
                 outcome => tell(outcome, ErrorCode::UnknownMemberId)?,
             }
@@ -149,14 +145,6 @@ async fn try_commit(
     };
 
     Ok(Some(checks.into_iter().map(|check| code_of(&check.and(outcome))).collect()))
-}
-
-/// For after a change to `group` by a client that is no member, which overtakes the tools that have looked at it.
-async fn outdate_onlookers(broker: &Broker, guest: &Guest, line: Line, group: &str) {
-    // The job waits for nobody.
-    if group != JOB_HOLD {
-        broker.onlookers.outdate(&broker.host, [Interest::in_group(group)], line, &guest.habits).await;
-    }
 }
 
 pub(super) fn check_group_id(id: &str) -> Result<(), ErrorCode> {
@@ -211,10 +199,8 @@ fn check(
 pub(super) async fn fetch(
     broker: &Rc<Broker>,
     guest: &Guest,
-    line: Line,
     request: OffsetFetchRequest,
 ) -> Result<OffsetFetchResponse> {
-    broker.onlookers.add(Interest::in_group(&request.group_id), line, &guest.habits);
     let (committed, _held) = committed_offsets(broker, guest, &request.group_id).await?;
     // A view that lacked a topic would pass its offsets off as never committed.
     broker.refresh_layout().await?;
@@ -303,9 +289,6 @@ pub(super) async fn delete(
         }
         refusal => refusal,
     };
-    if outcome.is_ok() {
-        outdate_onlookers(broker, guest, line, &group).await;
-    }
     let topics = if outcome.is_ok() { topics } else { Vec::new() };
     Ok(OffsetDeleteResponse::default().with_error_code(code_of(&outcome)).with_topics(topics))
 }
@@ -335,10 +318,7 @@ pub(super) async fn delete_groups(
                 Err(GroupRefusal::Overtaken) if has_deleted => Err(ErrorCode::CoordinatorLoadInProgress),
                 outcome => tell(outcome, ErrorCode::NonEmptyGroup)?,
             };
-            if outcome == Ok(true) {
-                has_deleted = true;
-                outdate_onlookers(broker, guest, line, &group).await;
-            }
+            has_deleted |= outcome == Ok(true);
             code_of(&outcome.and_then(|was_there| was_there.then_some(()).ok_or(ErrorCode::GroupIdNotFound)))
         };
         results.push(DeletableGroupResult::default().with_group_id(group).with_error_code(code));

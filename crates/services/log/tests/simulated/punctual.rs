@@ -36,37 +36,33 @@ fn a_connection_is_newer_than_all_that_any_broker_had_confirmed_when_it_opened()
 fn a_client_that_asks_only_once_has_no_outdated_connection_left_when_it_has_made_a_topic_again() {
     check_seeds(0..10, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
-        let mut idle = Vec::new();
-        for machine in &world.cluster.machines {
+        let brokers = world.connect().await.call(&MetadataRequest::default()).await.unwrap().brokers;
+        let machines = Vec::from_iter(brokers.iter().map(|broker| simulation.machine(&broker.host)));
+        let controller = async || open_as(&world, &machines[0], LIBRDKAFKA).await;
+        let (mut idle, mut spared) = (Vec::new(), vec![controller().await, controller().await]);
+        for machine in &machines[1..] {
             idle.push(open_as(&world, machine, LIBRDKAFKA).await);
         }
-        let leader = world.leader().await;
-        let mut spared = vec![idle.remove(0)];
         for software in [LIBRDKAFKA, "sarama", "apache-kafka-java"] {
-            spared.push(open_as(&world, &leader, software).await);
+            spared.push(open_as(&world, &machines[1], software).await);
         }
-        spared[1].call(&fetch(0)).await.unwrap();
+        spared[2].call(&fetch(0)).await.unwrap();
         make_again(&mut spared[0]).await;
         assert_eq!(futures::future::join_all(idle.iter_mut().map(is_open)).await, [false; 4]);
         simulation.sleep(seconds(5)).await;
-        assert_eq!(futures::future::join_all(spared.iter_mut().map(is_open)).await, [true; 4]);
+        assert_eq!(futures::future::join_all(spared.iter_mut().map(is_open)).await, [true; 5]);
     });
 }
 
+// Expected to fail: a known issue in README.md. The broker gets just what it would if the reset had been held up.
 #[test]
-fn nor_once_a_consumer_that_is_no_member_has_committed_to_a_group_that_it_looked_at() {
+#[should_panic(expected = "the tool is refused")]
+fn a_tool_resets_a_group_although_a_consumer_that_is_no_member_has_committed_since_it_connected() {
     simulate(0, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
-        let mut consumer = world.connect_to_coordinator(GROUP).await;
-        let found = consumer.call(&FindCoordinatorRequest::default().with_key(GROUP.into())).await.unwrap();
-        let mut tools = Vec::new();
-        for group in [GROUP, "another"] {
-            let mut tool = open_as(&world, &simulation.machine(&found.host), LIBRDKAFKA).await;
-            tool.call(&OffsetFetchRequest::default().with_group_id(GroupId(group.into()))).await.unwrap();
-            tools.push(tool);
-        }
-        assert_eq!(answer(&mut consumer, &commit(5)).await, None);
-        assert_eq!(futures::future::join_all(tools.iter_mut().map(is_open)).await, [false, true]);
+        let mut tool = world.connect_to_coordinator(GROUP).await;
+        assert_eq!(answer(&mut world.connect_to_coordinator(GROUP).await, &commit(5)).await, None);
+        assert!(tool.call(&commit(0)).await.is_ok(), "the tool is refused");
     });
 }
 
