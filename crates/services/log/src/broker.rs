@@ -260,9 +260,12 @@ impl Broker {
         self.meta.held_up_at().is_some_and(|at| self.host.now() - at < self.settings.isolation_limit)
     }
 
-    /// Since when writes have waited for the stores: for a flush, or else for sequence numbers to be read.
+    /// Since when writes have waited: for the voters to tell the time, for a flush, or for sequence numbers to be read.
     pub fn waiting_since(&self) -> Option<Moment> {
-        self.staging.flushing_since.get().or_else(|| self.sequencer.loading_since())
+        (!self.clock.is_set())
+            .then(Moment::default)
+            .or(self.staging.flushing_since.get())
+            .or_else(|| self.sequencer.loading_since())
     }
 
     /// Waits until the broker is isolated.

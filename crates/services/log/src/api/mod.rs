@@ -33,7 +33,7 @@ use weir_security::Rights;
 
 pub(crate) use self::{line::Line, login::log_in};
 use self::{rationed::Rationed, rights::Guarded, rights::rights_of};
-use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace};
+use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace, stall};
 
 /// Only records need much room.
 const LARGEST_OTHER_REQUEST: usize = 4 << 20;
@@ -224,7 +224,7 @@ async fn greet(broker: &Broker, guest: &Guest, request: ApiVersionsRequest) -> A
     if guest.habits.has_only_greeted() && guest.greeted_after.get().is_none() {
         guest.greeted_after.set(Some(Line::present_date(broker).await));
     }
-    versions(VERSIONS)
+    stall::try_write_if_asked(broker, guest, &request, versions(VERSIONS)).await
 }
 
 fn versions(served: &[(ApiKey, i16, i16)]) -> ApiVersionsResponse {

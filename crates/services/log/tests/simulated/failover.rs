@@ -363,3 +363,40 @@ fn a_broker_that_wakes_from_a_pause_names_no_brokers_until_it_is_among_them() {
         }
     });
 }
+
+#[test]
+fn a_broker_that_reaches_no_other_store_loses_its_partitions_though_no_job_runs() {
+    check_seeds(0..6, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let producer = Producer::new(&world.client, ProducerSettings::default(), &[TOPIC], |_| {}).await.unwrap();
+        let victim = world.leader().await;
+        for other in world.cluster.machines.iter().filter(|it| it.name() != victim.name()) {
+            simulation.block_port(&victim, other, weir_store::SimulatedCluster::PORT);
+        }
+        producer.send(producer.topic(TOPIC).unwrap(), 0, None, Some(b"1"), 0).await;
+        simulation.within(seconds(30), "another broker to take the record", producer.flush()).await.unwrap();
+        assert_eq!(world.values().await, ["1"]);
+    });
+}
+
+#[test]
+fn so_does_one_that_too_few_voters_tell_the_time() {
+    check_seeds(0..6, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let metadata = world.client.metadata(&[TOPIC]).await.unwrap();
+        let chair = &world.cluster.machines[world.cluster.voters.whole().await];
+        let leader_of = |number: usize| simulation.machine(&metadata.leader(&world.partitions[number]).unwrap().host);
+        let number = usize::from(leader_of(0).name() == chair.name());
+        let victim = leader_of(number);
+        for address in &world.cluster.meta.identity().voters {
+            if ![victim.name(), chair.name()].contains(&address.host.as_str()) {
+                simulation.block_port(&victim, &simulation.machine(&address.host), address.port);
+            }
+        }
+        victim.process("log").crash();
+        simulation.sleep(seconds(10)).await;
+        let producer = Producer::new(&world.client, ProducerSettings::default(), &[TOPIC], |_| {}).await.unwrap();
+        producer.send_to(producer.topic(TOPIC).unwrap(), number as i32, 0, None, Some(b"1"), 0).await;
+        simulation.within(seconds(40), "another broker to take the record", producer.flush()).await.unwrap();
+    });
+}
