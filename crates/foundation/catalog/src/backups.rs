@@ -278,7 +278,7 @@ impl Catalog {
         while self.extents.release_spared() {}
     }
 
-    /// The confirmed bytes of each extent on the stores, and each object, in order. The length of an object is not known.
+    /// The confirmed bytes of each extent on the stores, and each object, in order. Only the log's objects have a length.
     pub fn contents(&self) -> impl Iterator<Item = Span> {
         self.extents.contents()
     }

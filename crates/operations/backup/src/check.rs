@@ -7,6 +7,7 @@ use futures::{StreamExt, stream};
 use weir_catalog::extents::Span;
 
 use crate::listing::Name;
+use crate::objects::is_lacking;
 use crate::place::{Flaw, PARALLEL_FILES};
 use crate::point::explain_flaw;
 use crate::{Backup, Place};
@@ -33,6 +34,7 @@ impl Backup {
     /// The files that it needs, and that are not even listed.
     pub(crate) fn missing(&self) -> impl Iterator<Item = Flaw> {
         let lacking = self.catalog.contents().filter(|span| !self.listing.cover(*span).1);
+        let lacking = lacking.filter(|span| !is_lacking(&self.catalog, &self.listing, *span));
         let pieces = lacking.map(|Span { extent, .. }| format!("a file piece-{:016x}-*", extent.0));
         let programs = self.point.programs.iter().cloned().map(Name::Program);
         let programs = programs.filter(|name| !self.listing.names.contains(name)).map(|name| self.place.path(&name));

@@ -140,8 +140,9 @@ impl Listing {
     /// An object is one piece. The pieces of any other extent may overlap, if two passes have written them at once.
     pub fn cover(&self, span: Span) -> (Vec<(Piece, Range<u64>)>, bool) {
         if span.extent.is_object() {
-            let whole = self.pieces_of(span.extent).find(|piece| piece.first == 0).map(|piece| (piece, 0..piece.end));
-            return (Vec::from_iter(whole.clone()), whole.is_some());
+            let longest = self.pieces_of(span.extent).filter(|piece| piece.first == 0).last();
+            let is_whole = longest.is_some_and(|piece| piece.end >= span.blocks().end);
+            return (Vec::from_iter(longest.map(|piece| (piece, 0..piece.end))), is_whole);
         }
         let (mut cover, mut reached, end) = (Vec::new(), 0, span.blocks().end);
         for piece in self.pieces_of(span.extent) {

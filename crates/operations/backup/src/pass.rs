@@ -17,6 +17,7 @@ use weir_runtime::version::Versions;
 use weir_store::{Store, blocks};
 
 use crate::listing::{Label, Listing, Name, Piece};
+use crate::objects::{ObjectSource, is_lacking};
 use crate::place::{Flaw, MOST_BLOCKS, PAGE, PARALLEL_FILES};
 use crate::point::{Point, explain_flaw, programs_of, summarize};
 use crate::{Backup, Copier, Place, Refused, Summary, sha256};
@@ -122,6 +123,13 @@ impl<'a> Passes<'a> {
             Name::Draft(_) => true,
             Name::Label(_) | Name::Claim(_) | Name::Entry(_) | Name::Piece(_) => false,
         };
+        // What is left of an extent whose object is lost may be all there is of its records.
+        let is_last = |name: &Name| {
+            let Name::Piece(Piece { extent, .. }) = *name else { return false };
+            let object = |object| Span { extent: object, offset: 0, length: catalog.extents.confirmed_bytes(extent) };
+            catalog.extents.object_of(extent).is_some_and(|it| is_lacking(&catalog, &self.listing, object(it)))
+        };
+        let dead_pieces = dead_pieces.into_iter().filter(|name| !is_last(name));
         let unneeded = Vec::from_iter(self.listing.names.iter().filter(is_replaced).cloned().chain(dead_pieces));
         place.delete(&unneeded).await?;
         unneeded.iter().for_each(|name| _ = self.listing.names.remove(name));
@@ -243,17 +251,21 @@ impl<'a> Passes<'a> {
         let bucket = objects.clone().map(|objects| Place::bucket(host, objects));
         // An extent may move there before it has been copied.
         self.store = self.store.clone().with_bucket(move |_| objects.clone());
-        let copy = async |piece: Piece| {
-            let (piece, stored) = match piece.extent.is_object() {
-                true => self.read_object(bucket.as_ref(), piece.extent).await?,
-                false => (piece, self.read_blocks(piece).await?),
+        let (cluster, listing) = (self.meta.cluster(), &self.listing);
+        let objects = ObjectSource { cluster, catalog, bucket: bucket.as_ref(), place, listing };
+        let copy = async |piece @ Piece { extent, end, .. }: Piece| {
+            let read = match extent.is_object() {
+                true => objects.read(Span { extent, offset: 0, length: end * BLOCK_BYTES }).await?,
+                false => Some((piece, self.read_blocks(piece).await?)),
             };
-            place.add(&Name::Piece(piece), stored).await.map(|()| piece)
+            let Some((piece, stored)) = read else { return Ok(None) };
+            place.add(&Name::Piece(piece), stored).await.map(|()| Some(piece))
         };
         let lacking = catalog.contents().flat_map(|span| lacking_pieces(&self.listing, span));
         let mut copies = stream::iter(lacking).map(copy).buffered(PARALLEL_FILES);
         let (mut copied, mut released_at) = (Vec::new(), host.now());
         while let Some(piece) = copies.try_next().await? {
+            let Some(piece) = piece else { continue };
             crash_point("backup-after-piece");
             copied.push(piece);
             if host.now() - released_at >= RELEASE_PERIOD {
@@ -277,22 +289,13 @@ impl<'a> Passes<'a> {
         };
         stream::iter(blocks::pieces(first..end)).map(read).buffered(READ_AHEAD).try_collect().await
     }
-
-    async fn read_object(&self, bucket: Option<&Place>, extent: ExtentId) -> Result<(Piece, Vec<Bytes>)> {
-        let bucket = bucket.context("the cluster has data in a bucket, but its settings name none")?;
-        let count = |stored: &[u8]| stored.len() as u64 / blocks::stored_bytes(1);
-        let is_sound = |stored: &[u8]| blocks::are_sound(extent, 0..count(stored), stored);
-        let stored = bucket.read(&weir_state::object_name(self.meta.cluster(), extent), is_sound).await;
-        let stored = stored.with_context(|| format!("cannot copy from {}", bucket.location()))?;
-        Ok((Piece { extent, first: 0, end: count(&stored) }, vec![stored]))
-    }
 }
 
-/// The pieces to write for `span`. The end of an object is not known until it has been read.
+/// The pieces to write for `span`. The end of one of the job's objects is not known until it has been read.
 fn lacking_pieces(listing: &Listing, span: Span) -> Vec<Piece> {
     let extent = span.extent;
     if extent.is_object() {
-        return Vec::from_iter((!listing.cover(span).1).then_some(Piece { extent, first: 0, end: 0 }));
+        return Vec::from_iter((!listing.cover(span).1).then_some(Piece { extent, first: 0, end: span.blocks().end }));
     }
     let cut = |gap: std::ops::Range<u64>| {
         let end = gap.end;

@@ -17,6 +17,7 @@ use weir_runtime::version::{ClusterVersion, Versions};
 use weir_runtime::{Deployment, Format, Host, Sampler, tagged};
 
 use crate::listing::{Listing, Name};
+use crate::objects::is_lacking;
 use crate::place::Flaw;
 use crate::{Place, Refused, sha256};
 
@@ -75,6 +76,20 @@ pub struct Summary {
     pub bytes: u64,
     /// Whether the cluster was closed for it, and nobody has gone on from it yet.
     pub is_final: bool,
+    /// The objects of the log that the cluster's bucket had lost or cut, and that it therefore lacks too.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lost_objects: Vec<String>,
+}
+
+impl Summary {
+    /// Fails if it lacks any records.
+    pub fn check_whole(&self) -> Result<()> {
+        let (count, Some(first)) = (self.lost_objects.len(), self.lost_objects.first()) else { return Ok(()) };
+        bail!(
+            "the backup lacks {count} of the log's objects, such as {first}, because the cluster's bucket has lost or cut \
+             them. All else can be restored. Put them back into the bucket, and run `weir backup` again"
+        )
+    }
 }
 
 impl Point {
@@ -211,12 +226,14 @@ pub(crate) fn summarize(catalog: &Catalog, place: &Place, listing: &Listing, tak
     });
     let blocks = catalog.contents().flat_map(|span| listing.cover(span).0).map(|(_, it)| it.end - it.start).sum();
     let closing = final_closing(ReadClosure.answer(catalog), listing).filter(|it| !place.is_copy(it, listing));
+    let lost = catalog.contents().filter(|span| is_lacking(catalog, listing, *span));
     Summary {
         taken_at_ms,
         epoch: catalog.decided_epoch().0,
         end_offsets: end_offsets.collect(),
         bytes: weir_store::blocks::stored_bytes(blocks),
         is_final: closing.is_some_and(|closing| listing.claims(closing.number).next().is_none()),
+        lost_objects: lost.map(|span| format!("{:016x}", span.extent.0)).collect(),
     }
 }
 

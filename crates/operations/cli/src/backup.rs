@@ -57,14 +57,20 @@ impl Backup {
                 }?);
             }
             // The backup goes on even if nobody reads this.
-            let tell = |pass: &Pass| _ = self.tell(pass);
+            let tell = |pass: &Pass| {
+                _ = self.tell(pass);
+                warn_unless_whole(&pass.summary);
+            };
             let pass = match (self.follow, self.is_final) {
                 (true, _) => return Err(copier.follow(|pass| tell(&pass)).await),
                 (_, true) => copier.close_and_copy(tell).await?,
                 _ => copier.once().await?,
             };
             self.tell(&pass)?;
-            if self.json { Ok(()) } else { describe(&pass.summary).and_then(|()| tell_if_final(&pass.summary)) }
+            if !self.json {
+                describe(&pass.summary).and_then(|()| tell_if_final(&pass.summary))?;
+            }
+            pass.summary.check_whole()
         })
     }
 
@@ -132,9 +138,11 @@ impl Restore {
         let Some(dir) = self.dir.filter(|_| !self.check) else {
             let summary = from.check()?;
             if self.json {
-                return Ok(say!("{}", json!(summary))?);
+                say!("{}", json!(summary))?;
+                return summary.check_whole();
             }
             describe(&summary).and_then(|()| tell_if_final(&summary))?;
+            summary.check_whole()?;
             return Ok(say!("Every byte of it is sound. Nothing was changed.")?);
         };
         let connections = self.connections.as_deref().map(Config::load_connections).transpose()?.unwrap_or_default();
@@ -163,6 +171,7 @@ impl Restore {
 
 fn tell_outcome(Restored { summary, succession, own_group, is_doubted, .. }: &Restored) -> Result<()> {
     describe(summary)?;
+    warn_unless_whole(summary);
     match succession {
         Some(Succession::NothingLost) => say!("It is final, so nothing is lost, and no offset or epoch jumps.")?,
         Some(Succession::AfterLoss) => say!(
@@ -193,6 +202,12 @@ fn describe(summary: &Summary) -> Result<()> {
         say!("  {topic}  {}", Vec::from_iter(ends.iter().map(i64::to_string)).join(" "))?;
     }
     Ok(())
+}
+
+fn warn_unless_whole(summary: &Summary) {
+    if let Err(error) = summary.check_whole() {
+        eprintln!("warning: {error}");
+    }
 }
 
 fn tell_if_final(summary: &Summary) -> Result<()> {

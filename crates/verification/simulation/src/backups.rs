@@ -46,6 +46,11 @@ pub async fn story_with_offloaded_backups(simulation: Simulation) {
     story_of(simulation, shape).await;
 }
 
+/// What `weir backup` would use.
+pub fn copier_of(cluster: &Rc<Cluster>, place: Place) -> Copier {
+    Copier::new(Simulated(cluster.clone()), place)
+}
+
 async fn story_of(simulation: Simulation, shape: Shape) {
     let trial = Trial::start(&simulation, shape).await;
     let vault = Rc::new(Vault::new(&simulation, &trial.cluster));
@@ -108,7 +113,7 @@ impl Vault {
     }
 
     fn copier(&self, host: &Host) -> Copier {
-        Copier::new(Simulated(self.cluster.clone()), self.place(host))
+        copier_of(&self.cluster, self.place(host))
     }
 
     fn note(&self, Pass { summary, .. }: Pass) {

@@ -37,6 +37,8 @@ pub struct SimulatedBucket {
     refuses_deletes: Rc<Cell<bool>>,
     denies_objects: Rc<Cell<bool>>,
     hidden: Rc<Cell<Option<ExtentId>>>,
+    /// What reads of that one get.
+    disguise: Rc<RefCell<Option<Bytes>>>,
     loses_state: Rc<Cell<bool>>,
     listing_time: Rc<Cell<Duration>>,
     gets: Rc<Cell<u64>>,
@@ -87,6 +89,7 @@ impl SimulatedBucket {
             refuses_deletes: Rc::default(),
             denies_objects,
             hidden: Rc::default(),
+            disguise: Rc::default(),
             loses_state,
             listing_time,
             gets,
@@ -120,7 +123,13 @@ impl SimulatedBucket {
 
     /// The same, for one object.
     pub fn hide(&self, object: Option<ExtentId>) {
+        self.disguise(object, None);
+    }
+
+    /// Has reads of one object get other `bytes`, or stops that.
+    pub fn disguise(&self, object: Option<ExtentId>, bytes: Option<Bytes>) {
         self.hidden.set(object);
+        self.disguise.replace(bytes);
     }
 
     /// Has another server take every new object, as if its writer knew an old address, or stops that.
@@ -224,7 +233,8 @@ impl Objects for SimulatedBucket {
         let is_hidden = self.hidden.get().is_some_and(|object| name.ends_with(&format!("{:016x}", object.0)));
         let name = name.to_owned();
         let object = self.serve(move |contents| contents.get(&name).cloned()).await?;
-        let Some(object) = object.filter(|_| !self.denies_objects.get() && !is_hidden) else { return Ok(None) };
+        let object = if is_hidden { self.disguise.borrow().clone() } else { object };
+        let Some(object) = object.filter(|_| !self.denies_objects.get()) else { return Ok(None) };
         let within = |offset: u64| object.len().min(offset as usize);
         let mut bytes = object[within(range.start)..within(range.end)].to_vec();
         if !bytes.is_empty() && self.has_mishap() {

@@ -1,9 +1,9 @@
 //! Putting off the deletion of extents that a backup has yet to copy, and placing those of a restored cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use weir_runtime::faults::reached;
+use weir_runtime::faults::{planted, reached};
 
 use super::{CopyState, ExtentId, Extents, Span};
 use crate::backups::SpareExtents;
@@ -84,7 +84,19 @@ impl Extents {
     }
 
     pub(crate) fn contents(&self) -> impl Iterator<Item = Span> {
-        let spans = self.extents.iter().map(|(id, it)| Span { extent: *id, offset: 0, length: it.confirmed_bytes });
+        let of_log = BTreeMap::from_iter(
+            self.offloads
+                .objects
+                .iter()
+                .filter(|_| !planted("backup-takes-cut-objects"))
+                .map(|(extent, object)| (*object, *extent)),
+        );
+        let length = move |id, own| of_log.get(&id).map_or(own, |&extent| self.confirmed_bytes(extent));
+        let spans = self.extents.iter().map(move |(&id, it)| Span {
+            extent: id,
+            offset: 0,
+            length: length(id, it.confirmed_bytes),
+        });
         spans.filter(|span| self.needs_copies(span.extent) || span.extent.is_object())
     }
 

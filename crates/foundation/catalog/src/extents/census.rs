@@ -31,9 +31,12 @@ pub struct Health {
     /// How many more would move there, if the cluster has one.
     #[serde(default)]
     pub settled_extents: u64,
-    /// The names, within the cluster's folder, of the log's objects that a reader has found missing or damaged.
+    /// The names, within the cluster's folder, of the objects that have been found missing or damaged.
     #[serde(default)]
     pub lost_objects: Vec<String>,
+    /// If retention waits for a copy of some topics that the disks have no room for, how large that is. Otherwise 0.
+    #[serde(default)]
+    pub stuck_copy_bytes: u64,
     /// How many stores are up and have checked their disks.
     pub ready_stores: usize,
     /// How many stores take no new copies, for lack of space.
@@ -50,7 +53,7 @@ pub(super) struct Redundancy {
 impl Query for Census {
     type Reply = Health;
 
-    fn answer(&self, Catalog { extents, .. }: &Catalog) -> Health {
+    fn answer(&self, catalog @ Catalog { extents, .. }: &Catalog) -> Health {
         let mut absent_by_zone = BTreeMap::<&str, u64>::new();
         for (_, store) in extents.each_store().filter(|(id, _)| !extents.is_ready(*id)) {
             *absent_by_zone.entry(&store.zone).or_default() += store.copies.len() as u64;
@@ -73,6 +76,7 @@ impl Query for Census {
             offloaded_bytes: extents.offloads.bytes,
             settled_extents: extents.offloads.settled.len() as u64,
             lost_objects: extents.losses.keys().map(|object| format!("{:016x}", object.0)).collect(),
+            stuck_copy_bytes: catalog.bytes_of_stuck_copy(),
             ready_stores: extents.each_store().filter(|(id, _)| extents.is_ready(*id)).count(),
             full_stores: extents.stores.iter().filter(|store| store.is_full).count(),
         }

@@ -1,4 +1,4 @@
-//! Objects of [offloaded](super::offload) extents that the bucket lacks, or has damaged.
+//! Objects that the bucket lacks, or has damaged.
 //!
 //! Whoever finds one says so, and the status then shows it. Brokers read it again until it is back. It counts as lost
 //! only once a second machine agrees, since the bucket's name may lead the first to the wrong server.

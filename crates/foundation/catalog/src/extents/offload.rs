@@ -69,6 +69,16 @@ impl Extents {
         self.offloads.objects.contains_key(&extent)
     }
 
+    /// The object that `extent` has moved to.
+    pub fn object_of(&self, extent: ExtentId) -> Option<ExtentId> {
+        self.offloads.objects.get(&extent).copied()
+    }
+
+    /// The extent that has moved to `object`. This searches them all.
+    pub fn extent_in(&self, object: ExtentId) -> Option<ExtentId> {
+        self.offloads.objects.iter().find(|(_, it)| **it == object).map(|(extent, _)| *extent)
+    }
+
     /// The settings may name another bucket now, which has none of the uploads.
     pub(crate) fn note_new_settings(&mut self) {
         self.drop_uploads(|_| !planted("offload-ignores-settings"));
@@ -130,6 +140,9 @@ pub struct OffloadWork {
     /// Whether it is to upload a flag, which stops the sweeps of a former incarnation.
     #[serde(default)]
     pub flags: bool,
+    /// Whether it is the one that reads all objects now and then.
+    #[serde(default)]
+    pub scrubs: bool,
     /// Bytes of objects that seem lost, and are to be read again.
     #[serde(default)]
     pub losses: Vec<Span>,
@@ -144,7 +157,8 @@ impl Query for DueOffloads {
         let has_job = catalog.serving_machines(Role::Coordinator) > 0 || job.latest.is_some();
         let is_first = brokers.first().is_some_and(|first| first.id == self.broker);
         let (sweeps, flags) = (is_first && !has_job, is_first && extents.lacks_flag());
-        let (mut work, offloads) = (OffloadWork { sweeps, flags, ..OffloadWork::default() }, &extents.offloads);
+        let (mut work, offloads) =
+            (OffloadWork { sweeps, flags, scrubs: is_first, ..OffloadWork::default() }, &extents.offloads);
         let now_ms = history.running_ms();
         let has_turn = |id: ExtentId, able: &[&&Session]| {
             let turn = id.0.wrapping_add(now_ms / TURN_MS).checked_rem(able.len() as u64);

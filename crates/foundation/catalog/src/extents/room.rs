@@ -102,6 +102,13 @@ impl Extents {
         self.room.input_bytes.unwrap_or(u64::MAX)
     }
 
+    /// How much may be copied in order to free the shared extents of the log. The other half of the room is for producers.
+    ///
+    /// With no room left, retention must still be able to make some. It then borrows a quarter of the job's tenth at most.
+    pub(crate) fn room_for_copies(&self) -> u64 {
+        (self.room_for_input() / 2).max(self.bytes.wrapping_sub(self.offloads.bytes) / 40)
+    }
+
     /// How many bytes fit the stores' room for input, if the copies of each must lie apart.
     fn placeable_bytes(&self) -> Option<u64> {
         // A store that is being drained still takes copies if too few others can.

@@ -102,6 +102,11 @@ impl Partition {
         self.bounds.start.max(self.segments.end)
     }
 
+    /// Whether some of those have been recoded there.
+    pub fn has_recoded_records(&self) -> bool {
+        self.recoded.end > self.start_of_shared()
+    }
+
     /// The entries that may have records from `offset` on.
     fn entries_from(&self, offset: i64) -> impl DoubleEndedIterator<Item = &Entry> {
         let segments = &self.segments.entries;

@@ -15,6 +15,7 @@ mod index;
 mod job_hold;
 mod lateness;
 mod layout;
+mod leeway;
 mod order;
 mod output;
 mod producers;
@@ -188,7 +189,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
             log.gather_leaders_if_calm();
             let held = catalog.held_offsets();
             catalog.log.age_topics(&mut catalog.extents, &held, catalog.plan.version);
-            catalog.log.apply_retention(&mut catalog.extents, context.index, &held);
+            catalog.log.apply_retention(&mut catalog.extents, context.index, &held, catalog.plan.version);
         }
         Event::SessionStarted(id)
         | Event::SessionDown(id)

@@ -8,7 +8,7 @@
 //!
 //! Recoded records share extents as flushed ones do, expire by the same marks, and have the same kind of index. So the
 //! catalog's share grows only with the number of large extents. Topics that need [segments](super::segments) reach the
-//! goal by copying to those.
+//! goal by copying to those, unless they have older records to copy first, which may take long or wait for room.
 
 use std::collections::BTreeSet;
 
@@ -63,23 +63,26 @@ impl Query for DueRecodings {
     type Reply = Vec<Recoding>;
 
     fn answer(&self, Catalog { log, .. }: &Catalog) -> Vec<Recoding> {
-        let topics = log.layout.topics.values().filter(|topic| !log.needs_segments(&topic.config));
-        let due = topics.flat_map(|topic| topic.ids()).filter_map(|id| {
-            let partition = Some(&log.partitions[id.0 as usize]).filter(|it| it.leader == Some(self.0))?;
-            let from = partition.start_of_flushes();
-            let to = log.history.goal_of(id).filter(|&to| from < to && !log.history.awaits_room)?;
-            // So the keys of deleted records go too, in the end.
-            let is_young = |it: &StoredDictionary| {
-                partition.start_of_shared() <= it.first_offset && log.clock_ms - it.began_ms < DICTIONARY_MS
-            };
-            let new = StoredDictionary { first_offset: from, began_ms: log.clock_ms, parts: Vec::new() };
-            Some(Recoding {
-                work: Rewriting { partition: id, version: partition.segments.version, from, to, compaction: None },
-                bytes: partition.bytes_between(from, to),
-                dictionary: partition.recoded.dictionary.clone().filter(is_young).unwrap_or(new),
-                pages: full_pages(id, &partition.recoded.entries, log.policy.page_entries).collect(),
-            })
-        });
+        let topics = log.layout.topics.values().map(|topic| (topic, log.needs_segments(&topic.config)));
+        let due =
+            topics.flat_map(|(topic, copies)| topic.ids().map(move |id| (id, copies))).filter_map(|(id, copies)| {
+                let partition = Some(&log.partitions[id.0 as usize]).filter(|it| it.leader == Some(self.0));
+                let partition = partition
+                    .filter(|it| !copies || it.has_recoded_records() && !planted("log-waits-for-old-copies"))?;
+                let from = partition.start_of_flushes();
+                let to = log.history.goal_of(id).filter(|&to| from < to && !log.history.awaits_room)?;
+                // So the keys of deleted records go too, in the end.
+                let is_young = |it: &StoredDictionary| {
+                    partition.start_of_shared() <= it.first_offset && log.clock_ms - it.began_ms < DICTIONARY_MS
+                };
+                let new = StoredDictionary { first_offset: from, began_ms: log.clock_ms, parts: Vec::new() };
+                Some(Recoding {
+                    work: Rewriting { partition: id, version: partition.segments.version, from, to, compaction: None },
+                    bytes: partition.bytes_between(from, to),
+                    dictionary: partition.recoded.dictionary.clone().filter(is_young).unwrap_or(new),
+                    pages: full_pages(id, &partition.recoded.entries, log.policy.page_entries).collect(),
+                })
+            });
         due.collect()
     }
 }

@@ -12,10 +12,11 @@
 //!
 //! A mark also serves as the goal of [recoding](super::recoding).
 
-use std::collections::VecDeque;
+use std::collections::{VecDeque, vec_deque};
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::version::ClusterVersion;
 
 use super::{Log, PartitionId, Topic, Unmoved, holds::HeldOffsets, index::Partition};
 use crate::extents::{ExtentId, Extents, Span};
@@ -85,7 +86,7 @@ pub(crate) struct LastWrite {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Mark {
+pub(super) struct Mark {
     command_index: u64,
     clock_ms: u64,
     bytes_written: u64,
@@ -94,7 +95,7 @@ struct Mark {
 }
 
 impl Mark {
-    fn end_of(&self, partition: PartitionId) -> i64 {
+    pub fn end_of(&self, partition: PartitionId) -> i64 {
         self.ends.get(partition.0 as usize).copied().unwrap_or(0)
     }
 }
@@ -211,19 +212,51 @@ impl Log {
         self.history.last_writes.keys().copied().chain(of_segments)
     }
 
-    pub(super) fn apply_retention(&mut self, extents: &mut Extents, command_index: u64, held: &HeldOffsets) {
+    pub(super) fn apply_retention(
+        &mut self,
+        extents: &mut Extents,
+        command_index: u64,
+        held: &HeldOffsets,
+        version: ClusterVersion,
+    ) {
         self.mark_if_due(command_index, held);
         while !held.is_all_held
             && let Some(mark) = self.take_expired_mark(held)
         {
             reached("log-trims");
-            for id in Vec::from_iter(self.partitions_with_own_retention(false)) {
-                self.partitions[id.0 as usize].trim(extents, mark.end_of(id));
-            }
+            self.trim_to(extents, &mark);
             self.history.releasing = Some((mark.command_index, ExtentId::default()));
+        }
+        // Their extents wait for another topic's copy, which may take long. The records need not.
+        if let Some(mark) = self.due_marks(held).next_back().filter(|_| version >= ClusterVersion::SECOND).cloned() {
+            self.trim_to(extents, &mark);
         }
         self.advance_goal(command_index, extents.room_for_input());
         self.history.release_batch(extents);
+    }
+
+    fn trim_to(&mut self, extents: &mut Extents, mark: &Mark) {
+        for id in Vec::from_iter(self.partitions_with_own_retention(false)) {
+            self.partitions[id.0 as usize].trim(extents, mark.end_of(id));
+        }
+    }
+
+    /// Those that wait for nothing but a copy.
+    fn due_marks(&self, held: &HeldOffsets) -> vec_deque::Iter<'_, Mark> {
+        let is_due = |mark: &Mark| !held.is_all_held && self.is_old(mark) && !self.is_unread(mark, held);
+        self.history.marks.range(..self.history.marks.partition_point(is_due))
+    }
+
+    /// The first of those with which an extent goes, and the size of the extents that recoded records before it lie in.
+    pub(super) fn next_mark_to_free_room(&self, extents: &Extents, held: &HeldOffsets) -> Option<(&Mark, u64)> {
+        self.due_marks(held).next()?;
+        let oldest = || self.history.last_writes.iter().take(SEARCHED_EXTENTS);
+        let first = oldest().map(|(_, last)| last.command_index).min()?;
+        let mark = self.due_marks(held).find(|mark| mark.command_index >= first)?;
+        let recoded = || oldest().filter(|(_, last)| last.outlasts_recoding).map(|(id, it)| (*id, it.command_index));
+        let across = recoded().map(|(_, index)| index).filter(|&index| index >= mark.command_index).min();
+        let before = recoded().filter(|&(_, index)| across.is_none_or(|across| index <= across));
+        Some((mark, before.map(|(extent, _)| extents.confirmed_bytes(extent)).sum()))
     }
 
     fn mark_if_due(&mut self, command_index: u64, held: &HeldOffsets) {
@@ -264,10 +297,13 @@ impl Log {
 
     /// Whether a hold is behind `mark`, or a topic that keeps its records for longer has yet to copy them.
     fn is_held(&self, mark: &Mark, held: &HeldOffsets) -> bool {
-        let is_unread = |id| held.named(id).is_some_and(|held| held < mark.end_of(id));
         let is_uncopied = |id: PartitionId| self.partitions[id.0 as usize].start_of_shared() < mark.end_of(id);
-        self.partitions_with_own_retention(false).any(is_unread)
+        self.is_unread(mark, held)
             || (self.partitions_with_own_retention(true).any(is_uncopied) && !planted("log-frees-before-copying"))
+    }
+
+    fn is_unread(&self, mark: &Mark, held: &HeldOffsets) -> bool {
+        self.partitions_with_own_retention(false).any(|id| held.named(id).is_some_and(|held| held < mark.end_of(id)))
     }
 
     fn is_old(&self, mark: &Mark) -> bool {

@@ -124,13 +124,13 @@ impl Query for DueRewrites {
 
     fn answer(&self, catalog: &Catalog) -> Vec<Rewriting> {
         let (log, held) = (&catalog.log, catalog.held_offsets());
-        let topics = log.layout.topics.iter().filter(|(_, topic)| !topic.config.0.is_empty());
-        let partitions = topics.flat_map(|(name, topic)| topic.ids().map(move |id| (name, &topic.config, id)));
-        let due = partitions.filter_map(|(name, config, id)| {
+        let leeway = log.leeway(&catalog.extents, &held);
+        let due = log.configured_partitions().filter_map(|(name, config, id)| {
             let partition = Some(&log.partitions[id.0 as usize]).filter(|it| it.leader == Some(self.0))?;
             let may_compact = log.may_compact(name) && held.allow(id, partition.segments.compaction_end());
-            let compacting = may_compact.then(|| partition.due_compaction(id, config, log.clock_ms)).flatten();
-            let copying = || partition.due_copy(&catalog.extents, id, log.end_to_copy(id, config)?);
+            let limit = log.copy_limit(id, leeway);
+            let compacting = may_compact.then(|| partition.due_compaction(id, config, log.clock_ms, limit)).flatten();
+            let copying = || partition.due_copy(&catalog.extents, id, log.end_to_copy(id, config)?.min(limit));
             compacting.or_else(copying).or_else(|| partition.due_retry(id, log))
         });
         due.collect()
@@ -138,19 +138,25 @@ impl Query for DueRewrites {
 }
 
 impl Log {
+    /// Those of the topics that have settings of their own.
+    pub(super) fn configured_partitions(&self) -> impl Iterator<Item = (&String, &TopicConfig, PartitionId)> {
+        let topics = self.layout.topics.iter().filter(|(_, topic)| !topic.config.0.is_empty());
+        topics.flat_map(|(name, topic)| topic.ids().map(move |id| (name, &topic.config, id)))
+    }
+
     /// Whether a topic's records are sure to need segments. They then go there early: once the disks are full, they could not.
     pub(super) fn needs_segments(&self, config: &TopicConfig) -> bool {
         config.compacts() || config.age_ms().is_some_and(|age_ms| age_ms > self.policy.retention.age_ms)
     }
 
     /// Up to where a partition should copy its records out of the shared extents.
-    fn end_to_copy(&self, id: PartitionId, config: &TopicConfig) -> Option<i64> {
+    pub(super) fn end_to_copy(&self, id: PartitionId, config: &TopicConfig) -> Option<i64> {
         let early = self.history.goal_of(id).max(Some(self.partitions[id.0 as usize].recoded.end));
         early.filter(|_| self.needs_segments(config)).max(config.age_ms().and(self.end_of_old(id)))
     }
 
     /// A job counts every record, and may go back to a savepoint to do so again.
-    fn may_compact(&self, topic: &str) -> bool {
+    pub(super) fn may_compact(&self, topic: &str) -> bool {
         self.layout.topics.get(topic).is_some_and(|topic| topic.config.compacts()) && !self.feeds_job(topic)
     }
 }
@@ -162,7 +168,7 @@ impl Partition {
         let mut bytes = self.bytes_between(from, to);
         for last in self.segments.entries.iter().rev() {
             if last.bytes > 2 * bytes
-                || last.bytes + bytes > FULL_SEGMENT_BYTES
+                || last.bytes + bytes > FULL_SEGMENT_BYTES.min(extents.room_for_copies())
                 || extents.is_offloaded(last.span.extent)
             {
                 break;
@@ -181,9 +187,15 @@ impl Partition {
         is_due.then_some(Rewriting { partition, version: *version, from, to, compaction: None })
     }
 
-    fn due_compaction(&self, partition: PartitionId, config: &TopicConfig, clock_ms: u64) -> Option<Rewriting> {
+    fn due_compaction(
+        &self,
+        partition: PartitionId,
+        config: &TopicConfig,
+        clock_ms: u64,
+        limit: i64,
+    ) -> Option<Rewriting> {
         let (segments, from) = (&self.segments, self.bounds.start);
-        let (clean_end, end) = (segments.clean_end.max(from), segments.compaction_end());
+        let (clean_end, end) = (segments.clean_end.max(from), segments.compaction_end().min(limit));
         let expired = segments.tombstones.filter(|&(_, since_ms)| clock_ms - since_ms >= config.tombstone_ms());
         let (dirty, all) = (self.bytes_between(clean_end, end) as f64, self.bytes_between(from, end) as f64);
         let is_due = expired.is_some() || (clean_end < end && dirty >= all * config.dirty_ratio());

@@ -8,6 +8,7 @@ mod copies;
 mod offload;
 mod reading;
 mod retry;
+mod scrub;
 mod sweep;
 
 use std::cell::Cell;

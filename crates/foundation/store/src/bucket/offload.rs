@@ -10,6 +10,7 @@ use weir_catalog::extents::{
     Span,
 };
 use weir_catalog::settings::{ReadSettings, Settings, SettingsVersion};
+use weir_meta::Meta;
 use weir_runtime::faults::{crash_point, planted};
 
 use super::{Bucket, ObjectError, PAGE, READS_IN_FLIGHT};
@@ -20,6 +21,7 @@ const PART_BYTES: u64 = 1024 * BLOCK_BYTES;
 /// A read waits for ever for stores that are away, but other extents can move meanwhile.
 const LONGEST_READ: Duration = Duration::from_secs(60);
 const ROUNDS_BETWEEN_SWEEPS: u32 = 6;
+const ROUNDS_BETWEEN_SCRUBS: u32 = 6;
 
 impl Store {
     /// Looks every `period` for settled extents, and helps to move them to the cluster's bucket.
@@ -37,12 +39,7 @@ impl Store {
     /// That stays true for as long as this session lasts, since no more are offloaded until then.
     pub async fn check_offloaded(&self, settings: &Settings) -> Result<(), ObjectError> {
         self.meta.execute(PauseOffloads).await;
-        let (mut needed, mut rest) = (Vec::new(), Some(ExtentId(0)));
-        while let Some(from) = rest {
-            let (some, next) = self.meta.query(ListOffloaded(from)).await;
-            needed.extend(some);
-            rest = next;
-        }
+        let mut needed = list_offloaded(&self.meta).await;
         if needed.is_empty() {
             return Ok(());
         }
@@ -58,11 +55,13 @@ impl Store {
 
 impl Bucket {
     async fn offload(self, settings_version: u64, period: Duration) -> Infallible {
-        let (mut from, mut sweeping) = (ExtentId(0), None);
+        let (mut from, mut sweeping, mut scrubbing) = (ExtentId(0), None, None);
         loop {
             let work = self.meta.query(DueOffloads { broker: self.meta.session(), from }).await;
             let sweep = || self.host.spawn(self.clone().keep_sweeping(period * ROUNDS_BETWEEN_SWEEPS));
             sweeping = work.sweeps.then(|| sweeping.unwrap_or_else(sweep));
+            let scrub = || self.host.spawn(self.clone().keep_scrubbing(period * ROUNDS_BETWEEN_SCRUBS));
+            scrubbing = work.scrubs.then(|| scrubbing.unwrap_or_else(scrub));
             if work.flags && self.check().await.is_ok() {
                 self.claim().await;
             }
@@ -150,7 +149,17 @@ impl Bucket {
     }
 }
 
-fn parts_of(span: Span) -> impl Iterator<Item = Span> {
+pub(super) async fn list_offloaded(meta: &Meta) -> Vec<Span> {
+    let (mut objects, mut rest) = (Vec::new(), Some(ExtentId(0)));
+    while let Some(from) = rest {
+        let (some, next) = meta.query(ListOffloaded(from)).await;
+        objects.extend(some);
+        rest = next;
+    }
+    objects
+}
+
+pub(super) fn parts_of(span: Span) -> impl Iterator<Item = Span> {
     (0..span.length)
         .step_by(PART_BYTES as usize)
         .map(move |start| span.slice(start..span.length.min(start + PART_BYTES)))

@@ -87,10 +87,17 @@ impl Status {
         ];
         self.problems
             .extend(counts.iter().filter(|(count, _)| *count > 0).map(|(count, text)| format!("{count} {text}")));
+        if health.stuck_copy_bytes > 0 {
+            self.problems.push(format!(
+                "Retention frees no room, because {} MiB of the topics that keep their records longer must be copied first. \
+                 Make twice as much room, or shorten their `retention.ms`.",
+                health.stuck_copy_bytes.div_ceil(1 << 20)
+            ));
+        }
         let lost = &health.lost_objects;
         if !lost.is_empty() {
             self.problems.push(format!(
-                "The bucket has lost or damaged {} of the log's objects, so their records cannot be read. Put back {}.",
+                "The bucket has lost or damaged {} objects, whose records or state cannot be read. Put back {}.",
                 lost.len(),
                 lost[..lost.len().min(MOST_NAMED_OBJECTS)].join(", ")
             ));

@@ -1,4 +1,7 @@
 //! Which records compaction keeps.
+//!
+//! A tombstone goes only in a pass that has itself seen that no record with its key is left before it. An earlier pass may
+//! have been unable to read either of them.
 
 use std::collections::BTreeMap;
 
@@ -12,17 +15,23 @@ const KEY_OVERHEAD_BYTES: usize = 64;
 /// The last offset of each key. Keys are compared whole, so no record goes because of a hash.
 #[derive(Default)]
 pub(super) struct Latest {
-    offsets: BTreeMap<Box<[u8]>, i64>,
+    /// Each with whether it has replaced a record in this pass.
+    offsets: BTreeMap<Box<[u8]>, (i64, bool)>,
     pub bytes: usize,
-    pub has_kept_tombstone: bool,
+    has_kept_tombstone: bool,
+    has_dropped_tombstone: bool,
+    /// Whether one that is due to go was not noted.
+    has_put_off_tombstone: bool,
     /// Records that could not be read may yet come back, so the tombstones after them stay.
     pub has_passed_loss: bool,
 }
 
 impl Latest {
+    /// Of the records that have been compacted before, only the tombstones that are due to go count.
     pub fn note(&mut self, record: &Record<'_>, compaction: Compaction) {
-        if let Some(key) = record.key.filter(|_| record.offset < compaction.end)
-            && self.offsets.insert(key.into(), record.offset).is_none()
+        let counts = record.offset >= compaction.clean_end || is_stale(record, compaction);
+        if let Some(key) = record.key.filter(|_| counts && record.offset < compaction.end)
+            && self.offsets.insert(key.into(), (record.offset, false)).is_none()
         {
             self.bytes += key.len() + KEY_OVERHEAD_BYTES;
         }
@@ -31,10 +40,31 @@ impl Latest {
     /// Nothing can replace a record without a key, so it stays.
     pub fn keeps(&mut self, record: &Record<'_>, compaction: Compaction) -> bool {
         let Some(key) = record.key.filter(|_| record.offset < compaction.end) else { return true };
-        let is_replaced = self.offsets.get(key).is_some_and(|&last| last > record.offset);
-        let is_stale = record.offset < compaction.tombstones_end || planted("log-drops-tombstones-early");
-        let is_kept = !is_replaced && (record.value.is_some() || !is_stale || self.has_passed_loss);
-        self.has_kept_tombstone |= is_kept && record.value.is_none();
-        is_kept
+        let is_due = is_stale(record, compaction) && !self.has_passed_loss;
+        match self.offsets.get_mut(key) {
+            Some((last, has_replaced)) if *last > record.offset => {
+                *has_replaced = true;
+                return false;
+            }
+            _ if record.value.is_some() => return true,
+            _ if planted("log-drops-tombstones-early") => return false,
+            Some(&mut (last, false)) if last == record.offset && is_due => {
+                self.has_dropped_tombstone = true;
+                return false;
+            }
+            noted => self.has_put_off_tombstone |= is_due && noted.is_none(),
+        }
+        self.has_kept_tombstone = true;
+        true
     }
+
+    /// Whether the pass may have left any tombstone. Nothing if too many were due for one pass, so that another is to follow.
+    pub fn leaves_tombstones(&self) -> Option<bool> {
+        (!self.has_put_off_tombstone || !self.has_dropped_tombstone)
+            .then_some(self.has_kept_tombstone || self.has_passed_loss)
+    }
+}
+
+fn is_stale(record: &Record<'_>, compaction: Compaction) -> bool {
+    record.value.is_none() && record.offset < compaction.tombstones_end
 }

@@ -10,39 +10,55 @@ mod recoding;
 mod segments;
 mod source;
 
-use std::rc::Rc;
+use std::{collections::BTreeMap, rc::Rc};
 
 use weir_catalog::Command;
-use weir_catalog::log::{DueRecodings, DueRewrites};
-use weir_runtime::faults::crash_point;
+use weir_catalog::log::{DueRecodings, DueRewrites, PartitionId, Rewriting};
+use weir_runtime::{Moment, faults::crash_point};
 
 use self::draft::{Draft, Encoded, Keys};
 use crate::broker::Broker;
+
+/// One partition's turn lasts so many of the rewriter's intervals.
+const TURN_INTERVALS: u32 = 3;
 
 pub(crate) async fn run(broker: Rc<Broker>) {
     futures::join!(pages::keep_storing(&broker), keep_rewriting(&broker));
 }
 
 async fn keep_rewriting(broker: &Broker) {
-    let mut has_recoded = false;
+    let (mut has_more, mut slow) = (false, BTreeMap::new());
     loop {
         // In a backlog, the next goal follows at once.
-        let pause = broker.settings.rewrite_interval / if std::mem::take(&mut has_recoded) { 5 } else { 1 };
+        let pause = broker.settings.rewrite_interval / if std::mem::take(&mut has_more) { 5 } else { 1 };
         broker.host.sleep(pause).await;
         broker.dictionaries.evict(broker.host.now());
         let Some(leader) = broker.view.borrow().id_if_leader() else { continue };
         let due = broker.meta.query(DueRecodings(leader)).await;
-        has_recoded = !due.is_empty();
+        has_more = !due.is_empty();
         recoding::recode(broker, due).await;
-        if broker.view.borrow().layout.topics.values().all(|topic| topic.config.0.is_empty()) {
-            continue;
-        }
-        for work in broker.meta.query(DueRewrites(leader)).await {
-            if let Err(error) = segments::rewrite(broker, work).await {
-                tracing::warn!("the records of {:?} stay as they are for now: {error}", work.partition);
-            }
+        if broker.view.borrow().layout.topics.values().any(|topic| !topic.config.0.is_empty()) {
+            has_more |= rewrite_some(broker, broker.meta.query(DueRewrites(leader)).await, &mut slow).await;
         }
     }
+}
+
+/// Stops after a partition that has taken long, and says so. Such ones come last, in turn, by when they were `slow`.
+/// So neither a long copy nor one that waits for the bucket holds up the others, or recoding.
+async fn rewrite_some(broker: &Broker, mut due: Vec<Rewriting>, slow: &mut BTreeMap<PartitionId, Moment>) -> bool {
+    slow.retain(|partition, _| due.iter().any(|work| work.partition == *partition));
+    due.sort_by_key(|work| slow.get(&work.partition));
+    for work in due {
+        let break_at = broker.host.now() + broker.settings.rewrite_interval * TURN_INTERVALS;
+        if let Err(error) = segments::rewrite(broker, work, break_at).await {
+            tracing::warn!("the records of {:?} stay as they are for now: {error}", work.partition);
+        }
+        if broker.host.now() >= break_at {
+            slow.insert(work.partition, break_at);
+            return true;
+        }
+    }
+    false
 }
 
 async fn encode(broker: &Broker, draft: Draft, mut keys: Keys) -> anyhow::Result<(Encoded, Keys)> {

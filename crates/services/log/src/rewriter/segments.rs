@@ -6,7 +6,7 @@ use anyhow::Result;
 use weir_catalog::log::{Compaction, Rewrite, Rewriting};
 use weir_columns::recoded::LARGEST_DICTIONARY;
 use weir_kafka::{Batch, BatchError, BatchReader, Progress, Sieve};
-use weir_runtime::faults::reached;
+use weir_runtime::{Moment, faults::reached};
 use weir_store::AppenderOptions;
 
 use super::draft::{Draft, Keys};
@@ -14,10 +14,12 @@ use super::output::{self, Output};
 use super::{latest::Latest, source::Source};
 use crate::broker::Broker;
 
-pub(super) async fn rewrite(broker: &Broker, mut work: Rewriting) -> Result<()> {
+/// A plain copy loses nothing by a break, so it ends with the first step after `break_at`.
+pub(super) async fn rewrite(broker: &Broker, mut work: Rewriting, break_at: Moment) -> Result<()> {
     let mut walker = Walker { broker, source: Source::new(broker), reader: BatchReader::default() };
     let mut latest = Latest::default();
     if let Some(compaction) = work.compaction {
+        walker.find_stale_tombstones(work, compaction, &mut latest).await?;
         work.compaction = Some(walker.find_latest(&mut work, compaction, &mut latest).await?);
     }
     let (mut draft, mut sieve, mut offset) = (Draft::default(), Sieve::default(), work.from);
@@ -55,9 +57,12 @@ pub(super) async fn rewrite(broker: &Broker, mut work: Rewriting) -> Result<()> 
         if offset == work.to || draft.bytes >= broker.settings.segment_bytes {
             sieve.finish();
             draft.extend(sieve.done.drain(..));
-            let leaves_tombstones = (offset == work.to).then_some(latest.has_kept_tombstone);
+            let leaves_tombstones = latest.leaves_tombstones().filter(|_| offset == work.to);
             commit(broker, Rewriting { to: offset, ..work }, std::mem::take(&mut draft), leaves_tombstones).await?;
             (work.from, work.version) = (offset, work.version + 1);
+            if work.compaction.is_none() && broker.host.now() >= break_at {
+                break;
+            }
         }
     }
     Ok(())
@@ -89,6 +94,28 @@ struct Walker<'a> {
 }
 
 impl Walker<'_> {
+    /// Notes the tombstones that are due to go, as far as half of the memory allows.
+    async fn find_stale_tombstones(
+        &mut self,
+        mut work: Rewriting,
+        compaction: Compaction,
+        latest: &mut Latest,
+    ) -> Result<()> {
+        let (mut offset, stale) =
+            (work.from, Compaction { end: compaction.tombstones_end.min(compaction.clean_end), ..compaction });
+        while offset < stale.end {
+            let (pieces, next) = self.source.read(&mut work, offset, stale.end).await?;
+            for batch in pieces.iter().flat_map(|(_, piece)| piece).flat_map(|piece| piece.batches()) {
+                if latest.bytes >= self.broker.settings.compaction_bytes / 2 {
+                    return Ok(());
+                }
+                self.walk(&batch, |reader| reader.step(|record| latest.note(&record, stale))).await?;
+            }
+            offset = next;
+        }
+        Ok(())
+    }
+
     /// Notes the last offset of each key among the new records. If they have too many keys, the work ends sooner.
     async fn find_latest(
         &mut self,
@@ -96,14 +123,14 @@ impl Walker<'_> {
         compaction: Compaction,
         latest: &mut Latest,
     ) -> Result<Compaction> {
-        let mut offset = compaction.clean_end;
+        let (mut offset, bytes_before) = (compaction.clean_end, latest.bytes);
         while offset < compaction.end {
             let (pieces, next) = self.source.read(work, offset, compaction.end).await?;
             let batches = pieces.iter().flat_map(|(_, piece)| piece).flat_map(|piece| piece.batches());
             for batch in batches.filter(|it| it.next_offset() > compaction.clean_end) {
                 if batch.base_offset() >= compaction.end {
                     return Ok(compaction);
-                } else if latest.bytes >= self.broker.settings.compaction_bytes {
+                } else if latest.bytes >= self.broker.settings.compaction_bytes.max(bytes_before + 1) {
                     reached("log-compacts-in-parts");
                     work.to = next;
                     return Ok(Compaction { end: batch.base_offset(), ..compaction });

@@ -231,20 +231,11 @@ async fn loss(simulation: Simulation) {
     let is_kept = simulation.seed().is_multiple_of(2);
     let world = start(&simulation, 100_000, 1 << 20).await;
     configure(&world, &[("retention.ms", if is_kept { "-1" } else { "100000" })]).await.unwrap();
-    let replace = |from: &[u8], to: &[u8]| {
-        for disk in world.cluster.machines.iter().map(|machine| machine.process("store").disk()) {
-            for (name, _) in disk.files() {
-                if let Some(place) = disk.contents(&name).unwrap().windows(from.len()).position(|it| it == from) {
-                    disk.damage(&name, |bytes| bytes[place..][..to.len()].copy_from_slice(to));
-                }
-            }
-        }
-    };
     let (doomed, mut sent) = (simulation.number(1..=6) as usize, Vec::new());
     for number in 0..20 {
         sent.push((0, None, Some(if number == doomed { b"doomed".into() } else { b"spared".into() })));
         write(&mut world.connect().await, request(&sent[number..], Compression::None, None)).await.unwrap();
-        replace(b"doomed", b"DOOMED");
+        world.replace_on_disks(b"doomed", b"DOOMED");
     }
     settle(&world).await;
     assert!(simulation.times_reached("log-passes-loss") > 0);
@@ -258,7 +249,7 @@ async fn loss(simulation: Simulation) {
         pass(&world, 120).await;
         assert!(simulation.times_reached("log-trims") > 0, "retention waits for what is lost");
     }
-    replace(b"DOOMED", b"doomed");
+    world.replace_on_disks(b"DOOMED", b"doomed");
     let from = if is_kept { doomed } else { 0 };
     let values = simulation.within(seconds(60), "the mended records", world.read(0, from as i64, Default::default()));
     assert_eq!(values.await.unwrap()[doomed - from], "doomed");

@@ -153,6 +153,34 @@ fn compaction_leaves_the_last_record_of_each_key_at_its_offset() {
     check_seeds(0..12, compacting);
 }
 
+#[test]
+fn a_deleted_key_stays_deleted_though_its_value_or_its_tombstone_was_unreadable_for_a_while() {
+    check_seeds(0..4, async |simulation| {
+        let policy = LogPolicy { recode_ms: 3_600_000, ..LogPolicy::default() };
+        let world = World::start_with(&simulation, 1, policy, LogLimits::default(), |it| it.tail_bytes = 0).await;
+        configure(&world, &[("cleanup.policy", "compact"), ("min.cleanable.dirty.ratio", "0")]).await.unwrap();
+        let (doomed, mut sent) = (simulation.seed() as usize % 2, Vec::<Sent>::new());
+        for (place, value) in [Some(&b"17"[..]), None].into_iter().enumerate() {
+            let mut builder = BatchBuilder::default();
+            let beside: &[u8] = if place == doomed { b"doomed" } else { b"spared" };
+            for (key, value) in [(Some(&b"account"[..]), value), (None, Some(beside))] {
+                builder.push(0, key, value);
+                sent.push((0, key.map(Vec::from), value.map(Vec::from)));
+            }
+            let request = produce(builder.finish(Compression::None, None).bytes().clone());
+            write(&mut world.connect().await, request).await.unwrap();
+        }
+        world.replace_on_disks(b"doomed", b"DOOMED");
+        pass(&world, 360).await;
+        assert!(simulation.times_reached("log-passes-loss") > 0 && simulation.times_reached("log-compacts") > 0);
+
+        world.replace_on_disks(b"DOOMED", b"doomed");
+        configure(&world, &[("delete.retention.ms", "1000")]).await.unwrap();
+        pass(&world, 60).await;
+        assert_eq!(read(&world, &sent).await, survivors(&sent, false), "the deleted key is back");
+    });
+}
+
 /// Whether the one batch that a fetch from `offset` gets has a record.
 async fn finds_record(world: &World, offset: i64) -> bool {
     let mut response = world.connect().await.call(&fetch(offset).with_max_bytes(1)).await.unwrap();

@@ -6,17 +6,25 @@ use bytes::Bytes;
 use kafka_protocol::messages::ProduceRequest;
 use weir_catalog::extents::{Census, ReadRoom};
 use weir_catalog::log::{JOB_HOLD, MeasureLog, PartitionSizes};
-use weir_kafka::{ErrorCode, Position, Producer, ProducerSettings};
+use weir_catalog::settings::{ChangeSettings, ReadSettings};
+use weir_kafka::{ErrorCode, Position, Producer, ProducerSettings, TopicPartition};
+use weir_log::{LogLimits, LogPolicy, Retention, Settings};
 use weir_simulator::{DiskFaults, PlantedBug, Simulation, check_seeds};
 use weir_store::AppenderOptions;
 
+use crate::topics::configure;
 use crate::world::*;
 
 const CAPACITY: u64 = 12 << 20;
 
-/// A store goes by the most room that it has seen, so it must start afresh on a smaller disk.
 async fn world_with_small_disks(simulation: &Simulation) -> World {
-    let world = World::start(simulation, 1, |settings| settings.extents.roll_bytes = CAPACITY / 64).await;
+    small_disks_with(simulation, LogPolicy::default()).await
+}
+
+/// A store goes by the most room that it has seen, so it must start afresh on a smaller disk.
+async fn small_disks_with(simulation: &Simulation, policy: LogPolicy) -> World {
+    let adjust = |settings: &mut Settings| settings.extents.roll_bytes = CAPACITY / 64;
+    let world = World::start_with(simulation, 1, policy, LogLimits::default(), adjust).await;
     set_capacity(&world, Some(CAPACITY));
     for store in world.cluster.machines.iter().map(|machine| machine.process("store")) {
         store.stop();
@@ -132,6 +140,65 @@ fn records_that_fall_due_while_room_is_short_are_recoded_once_there_is_a_little(
     check_seeds(0..3, recode_after_a_shortage);
     PlantedBug::new("log-catches-up-at-once", "it was not recoded").assert_caught(0..3, recode_after_a_shortage);
     PlantedBug::new("log-keeps-waiting-flushes", "move to a bucket").assert_caught(0..3, recode_after_a_shortage);
+}
+
+/// A job commits as the disks fill with two topics, over `minutes`. The one in `world` has a retention of its own.
+async fn shorten_retention_on_full_disks(simulation: &Simulation, minutes: u64) -> (World, Vec<String>) {
+    let retention = Retention { age_ms: 3_600_000, bytes: u64::MAX };
+    let policy = LogPolicy { retention, recode_ms: u64::MAX, ..LogPolicy::default() };
+    let world = small_disks_with(simulation, policy).await;
+    configure(&world, &[("retention.ms", "3600000")]).await.unwrap();
+    world.client.create_topic("other", 1).await.unwrap();
+    let producer = Producer::new(&world.client, ProducerSettings::default(), &[TOPIC, "other"], |_| {}).await.unwrap();
+    let (mut kept, mut count) = (Vec::new(), 0);
+    while world.cluster.query(ReadRoom).await.unwrap().bytes > CAPACITY / 64 {
+        let (value, topic) = (noise(simulation), if count % 4 == 0 { "other" } else { TOPIC });
+        producer.send(producer.topic(topic).unwrap(), 0, None, Some(value.as_bytes()), 0).await;
+        producer.flush().await.unwrap();
+        kept.extend((topic == TOPIC).then_some(value));
+        count += 1;
+        simulation.sleep(Duration::from_millis(minutes * 60)).await;
+    }
+    set_retention(&world, 10_000).await;
+    for _ in 0..900 {
+        simulation.sleep(seconds(1)).await;
+        assert_eq!(world.cluster.query(Census).await.full_stores, 0, "the copy has filled the disks");
+    }
+    let other = [TopicPartition::new("other", 0)];
+    let offset = async |position| world.client.list_offsets(&other, position).await.unwrap();
+    assert_eq!(offset(Position::Earliest).await, offset(Position::Latest).await, "the other topic has not expired");
+    (world, kept)
+}
+
+async fn set_retention(world: &World, age_ms: u64) {
+    let from = world.cluster.query(ReadSettings).await.unwrap();
+    let mut to = from.clone();
+    to.log.retention.age_ms = age_ms;
+    world.cluster.meta.execute(ChangeSettings { from, to, fits: None, copied: None }).await.unwrap();
+}
+
+#[test]
+fn a_topic_that_does_not_fit_twice_is_copied_in_stages_that_each_free_room() {
+    let story = async |simulation: Simulation| {
+        let (world, kept) = shorten_retention_on_full_disks(&simulation, 25).await;
+        assert!(world.cluster.query(ReadRoom).await.unwrap().bytes > CAPACITY / 8, "retention has freed no room");
+        assert_eq!(world.cluster.query(Census).await.stuck_copy_bytes, 0);
+        assert!(world.values().await == kept);
+    };
+    check_seeds(0..2, story);
+    PlantedBug::new("log-copies-without-room", "has filled the disks").assert_caught(0..2, story);
+}
+
+#[test]
+fn if_not_even_a_stage_fits_the_status_says_so_and_the_copy_waits_for_room() {
+    check_seeds(0..2, async |simulation| {
+        let (world, kept) = shorten_retention_on_full_disks(&simulation, 0).await;
+        assert!(world.cluster.query(Census).await.stuck_copy_bytes > 0);
+        set_capacity(&world, None);
+        simulation.sleep(seconds(120)).await;
+        assert_eq!(world.cluster.query(Census).await.stuck_copy_bytes, 0);
+        assert!(simulation.times_reached("log-trims") > 0 && world.values().await == kept);
+    });
 }
 
 async fn read_history_again(simulation: Simulation) {

@@ -71,6 +71,17 @@ impl World {
         }
     }
 
+    /// Changes the first such bytes in every file of every store.
+    pub fn replace_on_disks(&self, from: &[u8], to: &[u8]) {
+        for disk in self.cluster.machines.iter().map(|machine| machine.process("store").disk()) {
+            for (name, _) in disk.files() {
+                if let Some(place) = disk.contents(&name).unwrap().windows(from.len()).position(|it| it == from) {
+                    disk.damage(&name, |bytes| bytes[place..][..to.len()].copy_from_slice(to));
+                }
+            }
+        }
+    }
+
     pub async fn connect_to(&self, machine: &Machine) -> Connection {
         Connection::open(&self.simulation.host(), &machine.address(SimulatedBrokers::PORT)).await.unwrap()
     }

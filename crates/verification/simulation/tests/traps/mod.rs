@@ -6,6 +6,7 @@ mod bucket;
 mod bucket_copies;
 mod bucket_incarnations;
 mod decisions;
+mod lost_objects;
 mod offload;
 mod overlap;
 mod snapshots;

@@ -128,6 +128,7 @@ fn a_missing_object_is_reported_and_holds_up_no_recoding_and_can_come_back() {
         trial.input.stop();
         simulation.sleep(MINUTE * 2).await;
         assert!(cluster.query(MeasureLog).await.is_settled, "recoding waits for what is lost");
+        assert!(simulation.times_reached("log-passes-loss") > 0, "the copy waits for what is lost");
         assert_eq!(cluster.query(Census).await.lost_objects, [format!("{:016x}", object.0)]);
 
         bucket.hide(None);
@@ -136,7 +137,24 @@ fn a_missing_object_is_reported_and_holds_up_no_recoding_and_can_come_back() {
         trial.finish().await;
     };
     check_seeds(0..6, story);
-    PlantedBug::new("log-stops-at-loss", "recoding waits for what is lost").assert_caught(0..3, story);
+    PlantedBug::new("log-stops-at-loss", "the copy waits for what is lost").assert_caught(0..3, story);
+}
+
+#[test]
+fn a_copy_that_waits_for_the_bucket_holds_up_no_recoding() {
+    let story = async |simulation: Simulation| {
+        let trial = offloading(&simulation).await;
+        trial.cluster.bucket.set_away(true);
+        keep_for_ever(&simulation, &trial).await;
+        simulation.sleep(MINUTE).await;
+        trial.input.stop();
+        simulation.sleep(MINUTE * 10).await;
+        assert!(trial.cluster.query(MeasureLog).await.is_settled, "recoding waits for the bucket");
+        trial.cluster.bucket.set_away(false);
+        trial.finish().await;
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("log-waits-for-old-copies", "recoding waits for the bucket").assert_caught(0..3, story);
 }
 
 /// Retention would then free the pieces of a page that only seemed lost.
@@ -261,7 +279,7 @@ fn shape() -> Shape {
 }
 
 /// A cluster that has some of its log in the bucket, and nothing else.
-async fn offloading(simulation: &Simulation) -> Trial {
+pub(super) async fn offloading(simulation: &Simulation) -> Trial {
     let trial = running(simulation, shape()).await;
     trial.input.quicken();
     simulation.sleep(SECOND * 30).await;
@@ -270,7 +288,7 @@ async fn offloading(simulation: &Simulation) -> Trial {
 }
 
 /// Has the brokers copy all topics to segments.
-async fn keep_for_ever(simulation: &Simulation, trial: &Trial) {
+pub(super) async fn keep_for_ever(simulation: &Simulation, trial: &Trial) {
     let meta = Meta::join(&simulation.host(), trial.cluster.tool()).await;
     for name in trial.cluster.query(Survey).await.0.topics.into_keys() {
         let changes = [("retention.ms".to_owned(), Some("-1".to_owned()))].into();
@@ -278,7 +296,7 @@ async fn keep_for_ever(simulation: &Simulation, trial: &Trial) {
     }
 }
 
-async fn until_more_has_moved(simulation: &Simulation, trial: &Trial) {
+pub(super) async fn until_more_has_moved(simulation: &Simulation, trial: &Trial) {
     let before = trial.cluster.query(Census).await.offloaded_bytes;
     let moving = async {
         while trial.cluster.query(Census).await.offloaded_bytes <= before {
@@ -288,7 +306,7 @@ async fn until_more_has_moved(simulation: &Simulation, trial: &Trial) {
     simulation.within(MINUTE * 10, "more of the log to move", moving).await;
 }
 
-async fn until_all_has_moved(simulation: &Simulation, trial: &Trial) {
+pub(super) async fn until_all_has_moved(simulation: &Simulation, trial: &Trial) {
     trial.input.stop();
     simulation.sleep(MINUTE).await;
     // They may have read ahead.

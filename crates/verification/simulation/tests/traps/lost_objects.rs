@@ -1,0 +1,94 @@
+//! Objects that the bucket loses, cuts or damages while nobody reads them.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use weir_backup::{Backup, Place};
+use weir_catalog::extents::{BLOCK_BYTES, Census, ExtentId, ListOffloaded, Span};
+use weir_simulation::{SimulatedBucket, Trial, copier_of};
+use weir_simulator::{PlantedBug, Simulation, check_seeds};
+use weir_store::blocks::stored_bytes;
+
+use super::offload::{offloading, until_all_has_moved};
+use super::{MINUTE, SECOND};
+
+async fn objects(trial: &Trial) -> Vec<Span> {
+    trial.cluster.query(ListOffloaded(ExtentId(0))).await.0
+}
+
+/// Takes the last block off `object`, changes its last byte, or hides it. Gives what it was.
+fn spoil(trial: &Trial, object: Span, way: u64) -> Bytes {
+    let name = weir_store::object_name(trial.cluster.tool().cluster, object.extent);
+    let sound = trial.cluster.bucket.with_contents(|contents| contents[&name].clone());
+    let (last, rest) = sound.split_last().unwrap();
+    let spoiled = match way % 3 {
+        0 => Some(sound.slice(..sound.len() - stored_bytes(1) as usize)),
+        1 => Some([rest, &[!last]].concat().into()),
+        _ => None,
+    };
+    trial.cluster.bucket.disguise(Some(object.extent), spoiled);
+    sound
+}
+
+async fn until_reported(simulation: &Simulation, trial: &Trial, objects: &[String]) {
+    let reporting = async {
+        while trial.cluster.query(Census).await.lost_objects != objects {
+            simulation.sleep(SECOND).await;
+        }
+    };
+    simulation.within(MINUTE * 20, "the status to be true", reporting).await;
+}
+
+#[test]
+fn they_are_reported_and_a_backup_goes_on_and_says_what_it_lacks() {
+    let story = async |simulation: Simulation| {
+        let trial = offloading(&simulation).await;
+        until_all_has_moved(&simulation, &trial).await;
+        let place = Place::bucket(&simulation.host(), Rc::new(SimulatedBucket::new(&simulation)));
+        let back_up = async || copier_of(&trial.cluster, place.clone()).once().await.map(|it| it.summary.lost_objects);
+        let object = objects(&trial).await.into_iter().find(|it| it.length > BLOCK_BYTES).unwrap();
+        spoil(&trial, object, simulation.seed());
+        let lost = [format!("{:016x}", object.extent.0)];
+        assert!(!back_up().await.is_ok_and(|it| it.is_empty()), "the backup passes for whole");
+
+        until_reported(&simulation, &trial, &lost).await;
+        simulation.sleep(SECOND * 20).await;
+        assert_eq!(back_up().await.unwrap(), lost);
+        assert_eq!(Backup::check(&place).await.unwrap().summary().lost_objects, lost);
+
+        trial.cluster.bucket.hide(None);
+        until_reported(&simulation, &trial, &[]).await;
+        assert!(back_up().await.unwrap().is_empty());
+        trial.finish().await;
+    };
+    check_seeds(0..6, story);
+    PlantedBug::new("backup-takes-cut-objects", "passes for whole").assert_caught(0..3, story);
+    PlantedBug::new("bucket-is-not-scrubbed", "the status to be true").assert_caught(0..3, story);
+}
+
+#[test]
+fn a_backup_that_had_copied_their_records_from_the_stores_has_them_to_put_back() {
+    check_seeds(0..3, async |simulation| {
+        let trial = offloading(&simulation).await;
+        trial.cluster.bucket.set_away(true);
+        simulation.sleep(SECOND * 20).await;
+        until_all_has_moved(&simulation, &trial).await;
+        let (vault, before) = (SimulatedBucket::new(&simulation), objects(&trial).await);
+        let copier = copier_of(&trial.cluster, Place::bucket(&simulation.host(), Rc::new(vault.clone())));
+        let pause = weir_meta::Meta::join(&simulation.host(), trial.cluster.tool()).await;
+        pause.execute(weir_catalog::extents::PauseOffloads).await;
+        trial.cluster.bucket.set_away(false);
+        copier.once().await.unwrap();
+        pause.leave().await;
+        simulation.sleep(MINUTE * 3).await;
+
+        let object = objects(&trial).await.into_iter().find(|it| !before.contains(it)).unwrap();
+        let sound = spoil(&trial, object, simulation.seed());
+        assert!(copier.once().await.unwrap().summary.lost_objects.is_empty());
+        let piece = format!("piece-{:016x}-", object.extent.0);
+        let kept = vault.with_contents(|it| it.iter().find(|(name, _)| name.contains(&piece)).unwrap().1.clone());
+        assert!(kept == sound);
+        trial.cluster.bucket.hide(None);
+        trial.finish().await;
+    });
+}
