@@ -4,6 +4,9 @@ use std::io;
 
 pub(crate) use weir_dialect::{Result, SqlError, SqlState};
 
+/// PostgreSQL's words for a prepared statement whose columns are no longer as described.
+pub(crate) const CHANGED_RESULT: &str = "cached plan must not change result type";
+
 pub(crate) fn read_only() -> SqlError {
     SqlState::READ_ONLY.error("the ledger is read-only: only its job writes to it")
 }

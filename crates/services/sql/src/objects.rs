@@ -62,6 +62,8 @@ pub(crate) enum Definition {
         query: Bytes,
         /// The names in it for which a temporary relation stands, or could.
         reads: Vec<String>,
+        /// The ledger's tables that it reads, each with the names that its columns had.
+        shapes: Vec<(String, Vec<String>)>,
         /// [`Variables::meaning`] when it was made.
         meaning: String,
     },

@@ -315,7 +315,7 @@ pub(crate) fn spelling(name: &str) -> &str {
     known(name).map_or(name, |(name, _)| name)
 }
 
-fn shortened(value: &str) -> String {
+pub(crate) fn shortened(value: &str) -> String {
     value[..value.floor_char_boundary(MOST_NAME_BYTES)].into()
 }
 

@@ -160,10 +160,11 @@ fn commit(catalog: &mut Catalog, epoch: Epoch, transactions: &[TransactionId], c
     for id in transactions {
         ledger.transactions.entry(*id).and_modify(|transaction| transaction.committed = true);
     }
-    while let Some(description) = ledger.take_ready_epoch() {
-        ledger.show(description, context, &mut catalog.extents);
+    while let Some(description) = catalog.ledger.take_ready_epoch() {
+        catalog.note_topics_read(&description);
+        catalog.ledger.show(description, context, &mut catalog.extents);
     }
-    let progress = if ledger.head() >= epoch { Progress::Visible } else { Progress::Pending };
+    let progress = if catalog.ledger.head() >= epoch { Progress::Visible } else { Progress::Pending };
     release_retired(catalog);
     progress
 }

@@ -81,6 +81,8 @@ pub struct Topic {
     /// Whether its records are a job's output. No producer can then add any.
     #[serde(default)]
     pub is_output: bool,
+    #[serde(default)]
+    pub(super) epochs: super::coverage::Epochs,
 }
 
 impl Topic {

@@ -8,6 +8,7 @@ mod aging;
 mod append;
 mod clock_errors;
 mod config;
+mod coverage;
 mod gaps;
 mod groups;
 mod holds;
@@ -42,6 +43,7 @@ use crate::{Catalog, Context, Event};
 pub use append::{Append, Appended, StagedPage, StagedPiece, StagedRange};
 pub use clock_errors::{ClockErrors, ReadClockErrors, TakeLogTime};
 pub use config::{LEAST_COMPACTION_LAG_MS, TopicConfig};
+pub use coverage::Coverage;
 pub use groups::{
     CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, ListGroups,
     Origin, Sender, SubscribeHold,

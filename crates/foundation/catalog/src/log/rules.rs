@@ -65,6 +65,15 @@ impl Rules {
         self.by_topic.get(topic).is_some_and(|rules| rules.job_tolerates.is_some())
     }
 
+    pub(super) fn knows_inputs(&self) -> bool {
+        self.knows_inputs
+    }
+
+    /// Whether the job reads any topic of this log.
+    pub(super) fn has_inputs(&self) -> bool {
+        self.by_topic.values().any(|rules| rules.job_tolerates.is_some())
+    }
+
     /// Adds what a job has asked for to the `config` of `topic`, unless that says otherwise.
     pub fn add_defaults(&self, topic: &str, config: &mut TopicConfig) {
         if self.by_topic.get(topic).is_some_and(|rules| rules.is_lasting) {

@@ -64,7 +64,8 @@ pub enum TopicRefusal {
 impl Command for CreateTopic {
     type Reply = Result<(), TopicRefusal>;
 
-    fn apply(mut self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+    fn apply(mut self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
+        let log = &mut catalog.log;
         log.check_new_topic(&self.name, self.partitions)?;
         if self.config.compacts() && log.feeds_job(&self.name) {
             return Err(TopicRefusal::JobNeedsIt);
@@ -72,7 +73,8 @@ impl Command for CreateTopic {
         if !self.is_trial {
             log.layout.rules.add_defaults(&self.name, &mut self.config);
             log.layout.topics.entry(self.name.clone()).or_default().config = self.config;
-            log.grow_topic(self.name, self.partitions);
+            log.grow_topic(self.name.clone(), self.partitions);
+            catalog.date_topic(&self.name);
         }
         Ok(())
     }

@@ -18,5 +18,6 @@ mod sessions;
 mod statements;
 mod topics;
 mod transactions;
+mod upgrades;
 mod whole_results;
 mod wire_values;

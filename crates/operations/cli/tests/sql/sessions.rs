@@ -344,3 +344,25 @@ fn a_negative_number_beside_an_oid_wraps() {
         );
     }
 }
+
+#[test]
+fn a_setting_that_a_query_makes_in_passing_is_made_or_refused() {
+    let pair = Pair::start();
+    let mut clients = pair.connect("TimeZone\0UTC");
+    assert_alike(&mut clients, "WITH s AS (SELECT set_config('my.own', 'a', false)) SELECT 1 FROM s; SHOW my.own");
+    let named =
+        "WITH s AS (SELECT set_config('weir.epoch', '1', false)) SELECT count(*) FROM s LEFT JOIN epochs ON true";
+    clients[0].fails(named, "0A000");
+    assert_alike(&mut clients, "SELECT set_config('TimeZone', lower('Asia/Tokyo'), false); SHOW TimeZone");
+    let day =
+        format!("WITH s AS (SELECT set_config('TimeZone', 'Europe/Berlin', false)) SELECT t::date FROM s, {MOMENTS}");
+    assert_refused(&mut clients, &day, "a statement of its own");
+}
+
+#[test]
+fn an_array_of_times_is_the_same_in_a_temporary_table_whatever_the_zone() {
+    let pair = Pair::start();
+    let mut clients = pair.connect("TimeZone\0Europe/Berlin");
+    assert_alike(&mut clients, &format!("CREATE TEMP TABLE peaks AS SELECT t, ARRAY[t, NULL] AS times FROM {MOMENTS}"));
+    assert_alike(&mut clients, "SELECT times, times @> ARRAY[t], array_position(times, t) FROM peaks ORDER BY t");
+}

@@ -1,6 +1,9 @@
 //! The log's topics, as tables.
 
+use weir_catalog::log::{DeclareInputs, DeleteTopic, Survey};
+use weir_cluster::Role;
 use weir_kafka::{Client as Kafka, Producer};
+use weir_meta::{Identity, Meta};
 
 use super::fixture::{Fixture, START};
 
@@ -32,6 +35,64 @@ fn a_topic_that_the_job_reads_ends_where_the_epoch_does() {
     fixture.commit();
     assert_eq!(client.row(count), "500|249|1");
     client.fails("SELECT * FROM log.nothing", "42P01");
+}
+
+fn with_voters(fixture: &Fixture, work: impl AsyncFnOnce(Meta)) {
+    let config = fixture.cluster.config();
+    weir_runtime::real::run(fixture.cluster.dir(), async |host| {
+        work(Meta::join(&host, Identity::tool(config.id, config.addresses(Role::Meta))).await).await;
+    });
+}
+
+#[test]
+fn an_epoch_does_not_pass_a_later_topic_off_as_its_input() {
+    let mut fixture = Fixture::small();
+    produce(&fixture, "readings", [(0, 0, None, None)]);
+    fixture.commit();
+    with_voters(&fixture, async |meta| {
+        let first = meta.query(Survey).await.0.topics["readings"].first();
+        meta.execute(DeleteTopic { first }).await.unwrap();
+    });
+    produce(&fixture, "readings", [(0, 0, None, None); 2]);
+    fixture.commit();
+    assert_eq!(fixture.client().row("SELECT count(*) FROM log.readings"), "2");
+    fixture.client().fails("SET weir.epoch = 3; SELECT count(*) FROM log.readings", "72000");
+}
+
+/// The fixture's epochs list `readings`, which is here a source in another system.
+#[test]
+fn only_the_topics_that_the_job_reads_end_with_the_epoch_whatever_their_names() {
+    let mut fixture = Fixture::small();
+    for topic in ["readings", "refunds"] {
+        produce(&fixture, topic, (0..750).map(|it| (it % 3, 0, None, None)));
+    }
+    with_voters(&fixture, async |meta| {
+        let topics = [("refunds".into(), Default::default())].into();
+        meta.execute(DeclareInputs {
+            release: meta.query(weir_catalog::job::JobRelease).await.id,
+            topics,
+            lasting: Default::default(),
+        })
+        .await;
+    });
+    fixture.commit();
+    let counts = "SELECT (SELECT count(*) FROM log.readings), (SELECT count(*) FROM log.refunds)";
+    assert_eq!(fixture.client().row(counts), "750|0");
+}
+
+#[test]
+fn topics_whose_names_begin_with_the_same_63_characters_are_told_apart() {
+    let (fixture, stem) = (Fixture::small(), "x".repeat(63));
+    let (mut client, endings) = (fixture.client(), ["", "-changelog", "-repartition"]);
+    for ending in endings {
+        produce(&fixture, &format!("{stem}{ending}"), [(0, 0, None, Some(ending.as_bytes()))]);
+        assert_eq!(client.row(&format!("SELECT value FROM log.\"{stem}{ending}\"")), ending);
+    }
+    client.fails(&format!("SELECT value FROM log.{stem}y"), "42P01");
+    let listed = client.rows("SELECT oid::regclass FROM pg_class WHERE relname LIKE 'xx%' AND length(relname) = 63");
+    let mut values = Vec::from_iter(listed.iter().map(|table| client.row(&format!("SELECT value FROM {table}"))));
+    values.sort();
+    assert_eq!(values, endings);
 }
 
 #[test]

@@ -72,6 +72,22 @@ fn a_transaction_sees_one_state_of_a_topic_or_an_error() {
 }
 
 #[test]
+fn a_transaction_reads_recent_records_though_older_ones_have_expired_since_it_began() {
+    let fixture = Fixture::small();
+    produce(&fixture, "events", (0..30).map(|it| (0, 1000 * it, None, Some(&b"on"[..]))));
+    let mut client = fixture.client();
+    let since = |second| format!("SELECT count(value) FROM log.events WHERE timestamp >= '1970-01-01 00:00:{second}Z'");
+    client.rows("BEGIN; SELECT 1");
+    for before in [5, 15] {
+        change_events(&fixture, async |meta, partition| {
+            _ = meta.execute(DeleteRecords { partition, before }).await.unwrap()
+        });
+        assert_eq!(client.row(&since(20)), "10");
+    }
+    client.fails(&since(10), "72000");
+}
+
+#[test]
 fn a_compaction_under_a_transaction_is_an_error() {
     use weir_catalog::log::{Compaction, ConfigureTopic, Rewrite, Rewriting};
 

@@ -200,7 +200,12 @@ impl Binder<'_> {
         if let Some(table) = common {
             return Ok((self.finish(table.relation.clone()?)?, None));
         }
-        let parts = parts.0.iter().filter_map(|part| part.as_ident()).map(identifier).collect::<Result<Vec<_>>>()?;
+        let parts = parts
+            .0
+            .iter()
+            .filter_map(|part| part.as_ident())
+            .map(super::names::whole_identifier)
+            .collect::<Result<Vec<_>>>()?;
         let found = match (&self.context.catalog, &parts[..]) {
             (Some(catalog), [name]) => catalog.relation(None, name)?,
             (Some(catalog), [schema, name]) => catalog.relation(Some(schema), name)?,

@@ -90,7 +90,14 @@ impl Binder<'_> {
 }
 
 pub(super) fn identifier(name: &Ident) -> Result<String> {
-    let text = &name.value[..name.value.floor_char_boundary(MAX_NAME_BYTES)];
+    let mut text = whole_identifier(name)?;
+    text.truncate(text.floor_char_boundary(MAX_NAME_BYTES));
+    Ok(text)
+}
+
+/// The same, however long it is.
+pub(super) fn whole_identifier(name: &Ident) -> Result<String> {
+    let text = name.value.as_str();
     match name.quote_style {
         Some('"') => Ok(text.into()),
         // The parser would take this operator for an alias.

@@ -49,7 +49,10 @@ fn pruned(plan: LogicalPlan, wanted: &Columns) -> Result<LogicalPlan> {
     // A node's own expressions make its last columns.
     let used = |expressions: Vec<Expr>| -> Vec<Expr> {
         let outputs = &columns[columns.len() - expressions.len()..];
-        expressions.into_iter().zip(outputs).filter(|(_, output)| wanted.contains(output)).map(|(it, _)| it).collect()
+        // A call such as `set_config` has its effect though nothing reads its value.
+        let used =
+            expressions.into_iter().zip(outputs).filter(|(it, output)| wanted.contains(output) || it.is_volatile());
+        used.map(|(it, _)| it).collect()
     };
     let plan = match plan {
         LogicalPlan::Projection(node) => {

@@ -86,6 +86,11 @@ impl Snapshot {
         self.epoch
     }
 
+    /// Whether that was the newest when it was taken.
+    pub fn is_newest(&self) -> bool {
+        self.epoch == self.view.head
+    }
+
     /// Two snapshots with the same version and epoch give the same answers.
     pub fn version(&self) -> u64 {
         self.view.version.0

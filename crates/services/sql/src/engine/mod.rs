@@ -74,6 +74,8 @@ pub(crate) struct Description {
     pub columns: Vec<Column>,
     /// The relations that it names without a schema, and the temporary ones.
     pub reads: Vec<String>,
+    /// The ledger's tables that it reads, each with the names of its columns.
+    pub shapes: Vec<(String, Vec<String>)>,
 }
 
 /// Rows, as whole `DataRow` or `CopyData` messages.

@@ -27,7 +27,10 @@ pub(super) struct Parsed<'a> {
 impl<'a> Parsed<'a> {
     pub fn new(request: &'a Request, tables: Tables) -> Result<Self> {
         let catalog = Arc::new(Catalog::new(tables, request.profile.clone()));
-        Ok(Self { request, statement: syntax::parse(&request.text)?, catalog })
+        let statement = syntax::parse(&request.text)?;
+        catalog.effects().only_sets = syntax::only_handles_settings(&statement);
+        catalog.effects().only_gives_settings = syntax::only_gives_settings(&statement);
+        Ok(Self { request, statement, catalog })
     }
 
     pub fn describe(&self) -> Result<Description> {
@@ -36,7 +39,12 @@ impl<'a> Parsed<'a> {
         let mut reads = std::mem::take(&mut self.catalog.effects().reads);
         reads.sort();
         reads.dedup();
-        Ok(Description { parameters: types.iter().map(Type::oid).collect(), columns: columns(&bound)?, reads })
+        Ok(Description {
+            parameters: types.iter().map(Type::oid).collect(),
+            columns: columns(&bound)?,
+            reads,
+            shapes: self.catalog.shapes(),
+        })
     }
 
     /// The plan, its columns, and whether it would always give the same answer from the same tables.

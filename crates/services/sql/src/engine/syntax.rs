@@ -90,6 +90,38 @@ pub(super) fn parameter_count(statement: &Statement) -> usize {
     count
 }
 
+/// Whether its expressions do nothing but pass values to `set_config` and `current_setting`.
+pub(super) fn only_handles_settings(statement: &Statement) -> bool {
+    let is_about_settings = |expression: &Expr| match expression {
+        Expr::Value(_) | Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Nested(_) => true,
+        Expr::Cast { data_type, .. } => {
+            matches!(
+                data_type,
+                ast::DataType::Text | ast::DataType::Varchar(_) | ast::DataType::Bool | ast::DataType::Boolean
+            )
+        }
+        other => is_call_of(other, "set_config") || is_call_of(other, "current_setting"),
+    };
+    let visit = |it: &Expr| if is_about_settings(it) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) };
+    visit_expressions(statement, visit).is_continue()
+}
+
+/// Whether each column of its result is a call of `set_config`. All else then comes before those.
+pub(super) fn only_gives_settings(statement: &Statement) -> bool {
+    let Statement::Query(query) = statement else { return false };
+    query.body.as_select().is_some_and(|select| {
+        select.projection.iter().all(|item| match item {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => is_call_of(expr, "set_config"),
+            _ => false,
+        })
+    })
+}
+
+fn is_call_of(expression: &Expr, function: &str) -> bool {
+    let Expr::Function(call) = expression else { return false };
+    call.name.0.last().and_then(|part| part.as_ident()).is_some_and(|name| name.value.eq_ignore_ascii_case(function))
+}
+
 fn parameter_number(expression: &Expr) -> Option<usize> {
     let Expr::Value(ast::ValueWithSpan { value: Value::Placeholder(name), .. }) = expression else { return None };
     name.strip_prefix('$')?.parse().ok().filter(|number| (1..=MAX_PARAMETERS).contains(number))

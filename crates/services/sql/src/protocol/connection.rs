@@ -8,7 +8,7 @@ use pgwire::messages::startup::ParameterStatus;
 use tokio::time::Instant;
 
 use super::cancel::Client;
-use super::login::check_rights;
+use super::login::{check_rights, rights_lost};
 use super::message::Incoming;
 use super::named::Named;
 use super::wire::{Wire, passed};
@@ -83,7 +83,11 @@ impl Connection {
         self.note_if_released();
         let wire = &mut self.link.wire;
         let was_idle = wire.is_drained();
-        let message = wire.receive().await?;
+        let message = tokio::select! {
+            biased;
+            message = wire.receive() => message?,
+            refusal = rights_lost(&self.link.client.caller) => return Err(wire.close(refusal).await),
+        };
         self.link.check_rights().await?;
         if was_idle {
             self.link.client.forget_cancellation();
@@ -181,7 +185,16 @@ impl Link {
         }
     }
 
-    /// Waits for `work`, unless the client cancels it, hangs up, or a time limit passes.
+    /// Sends rows, unless the user loses its rights while it does not read them. No message can then say why.
+    pub async fn send_encoded(&mut self, messages: &[u8]) -> io::Result<()> {
+        tokio::select! {
+            biased;
+            outcome = self.wire.send_encoded(messages) => outcome,
+            refusal = rights_lost(&self.client.caller) => Err(io::Error::other(refusal)),
+        }
+    }
+
+    /// Waits for `work`, unless the client cancels it, hangs up or loses its rights, or a time limit passes.
     pub async fn wait<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T, Failure> {
         let cancelled = |cause| Err(SqlState::CANCELLED.error(format!("canceling statement due to {cause}")).into());
         tokio::select! {
@@ -189,7 +202,9 @@ impl Link {
             () = self.client.cancelled() => cancelled("user request"),
             () = passed(self.deadline) => cancelled("statement timeout"),
             () = passed(self.wire.held_until) => Err(self.wire.close_as_late().await.into()),
-            outcome = work => Ok(outcome?),
+            // It may have read what was written after the user was removed.
+            outcome = work => Ok(self.check_rights().await.map(|()| outcome)??),
+            refusal = rights_lost(&self.client.caller) => Err(self.wire.close(refusal).await.into()),
             () = self.wire.hung_up() => Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
         }
     }

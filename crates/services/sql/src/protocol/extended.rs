@@ -10,7 +10,7 @@ use pgwire::messages::response::EmptyQueryResponse;
 
 use super::connection::Connection;
 use super::message::{Bind, Incoming, Parse, Target};
-use super::named::{Lifetime, Prepared};
+use super::named::{Lifetime, Prepared, shape_of};
 use crate::engine::Request;
 use crate::error::{Failure, Result, SqlState};
 use crate::statement::Statement;
@@ -50,8 +50,8 @@ impl Connection {
         {
             (types, columns) = self.describe(statement, types).await?;
         }
-        let width = columns.map(|columns| columns.len()).into();
-        self.named.add_statement(name, Prepared { statement, types, text_bytes, width }, &self.quota)?;
+        let shape = columns.as_deref().map(shape_of);
+        self.named.add_statement(name, Prepared { statement, types, text_bytes, shape }, &self.quota)?;
         self.link.wire.send(ParseComplete::new());
         Ok(())
     }
@@ -62,7 +62,13 @@ impl Connection {
             Some(statement) => self.describe(statement, prepared.types.clone()).await?,
             None => (prepared.types.clone(), None),
         };
-        prepared.width.update(|width| width.or(columns.as_ref().map(Vec::len)));
+        prepared.check_shape(columns.as_deref().unwrap_or_default())?;
+        if let Some(columns) = columns.as_ref().filter(|_| prepared.shape.is_none()) {
+            // The client will now send and read values by these types.
+            let (statement, types, shape) = (prepared.statement.clone(), types.clone(), Some(shape_of(columns)));
+            self.named.close(Target::Statement, name);
+            self.named.add_statement(name.into(), Prepared { statement, types, shape, ..*prepared }, &self.quota)?;
+        }
         self.link.wire.send(ParameterDescription::new(types));
         match columns {
             Some(columns) => self.link.wire.send_columns(&columns, &[]),

@@ -1,6 +1,7 @@
 //! A stranger's one try at SCRAM.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use pgwire::messages::startup::Authentication;
@@ -8,7 +9,10 @@ use weir_security::scram::{Greeting, MECHANISM, Refusal};
 use weir_security::{Caller, Right, Users};
 
 use super::wire::Wire;
-use crate::error::{Result, SqlState};
+use crate::error::{Result, SqlError, SqlState};
+
+/// How often a connection that waits looks at its user's rights.
+const RIGHTS_PERIOD: Duration = Duration::from_millis(500);
 
 /// Has the client prove that it is `user`. If it cannot, it is told so.
 pub(super) async fn log_in(wire: &mut Wire, users: &Users, user: &str) -> io::Result<Caller> {
@@ -28,6 +32,17 @@ pub(super) fn check_rights(caller: &Caller) -> Result<()> {
         Some(_) => Err(SqlState::NOT_ALLOWED.error("this user lacks the right to read; see `weir user list`")),
         None => Err(SqlState::UNKNOWN_USER.error("this user was removed, or has a new password; log in again")),
     }
+}
+
+/// Waits until `caller` may no longer use it, and says why.
+pub(super) async fn rights_lost(caller: &Caller) -> SqlError {
+    while let Caller::User(..) = caller {
+        tokio::time::sleep(RIGHTS_PERIOD).await;
+        if let Err(refusal) = check_rights(caller) {
+            return refusal;
+        }
+    }
+    std::future::pending().await
 }
 
 async fn ask(wire: &mut Wire, question: Authentication) -> io::Result<Bytes> {

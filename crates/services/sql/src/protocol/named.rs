@@ -1,16 +1,18 @@
 //! A connection's prepared statements and portals. `PREPARE` and `DECLARE` make the same ones as the protocol does.
 
 use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
 use super::message::Target;
 use crate::cursor::Shared;
 use crate::engine::Request;
-use crate::error::{Result, SqlError, SqlState};
+use crate::error::{CHANGED_RESULT, Result, SqlError, SqlState};
 use crate::objects::COLUMN_BYTES;
 use crate::quota::{Quota, Reservation};
 use crate::session::Mark;
 use crate::statement::Statement;
+use crate::values::Column;
 
 const MAX_PREPARED_BYTES: usize = 8 << 20;
 /// What a prepared statement is taken to cost, beside its name, text and types.
@@ -32,8 +34,26 @@ pub(super) struct Prepared {
     /// Zero where the client left a parameter's type open.
     pub types: Vec<u32>,
     pub text_bytes: usize,
-    /// How many columns it gave when it was first described. An upgrade may add to what a `*` stands for.
-    pub width: std::cell::Cell<Option<usize>>,
+    /// The [shape](shape_of) of its result, if the client has been told of that. An upgrade may change it.
+    pub shape: Option<u64>,
+}
+
+impl Prepared {
+    /// Fails unless a client that reads by the first description would read these `columns` rightly.
+    pub fn check_shape(&self, columns: &[Column]) -> Result<()> {
+        let is_query = matches!(self.statement, Some(Statement::Query(_) | Statement::Execute { .. }));
+        match is_query && self.shape.is_some_and(|shape| shape != shape_of(columns)) {
+            true => Err(SqlState::NOT_SUPPORTED.error(CHANGED_RESULT)),
+            false => Ok(()),
+        }
+    }
+}
+
+/// A digest of the names and types of `columns`, in their order.
+pub(super) fn shape_of(columns: &[Column]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    columns.iter().for_each(|column| (&column.name, column.kind.oid()).hash(&mut hasher));
+    hasher.finish()
 }
 
 pub(super) struct Portal {

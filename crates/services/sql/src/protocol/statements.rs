@@ -172,7 +172,7 @@ impl Connection {
                 cursor.confirm();
                 return Ok(());
             };
-            self.link.wire.send_encoded(&rows.messages).await?;
+            self.link.send_encoded(&rows.messages).await?;
             sent += rows.count;
         }
         self.link.wire.send(PortalSuspended::new());
@@ -225,12 +225,8 @@ impl Connection {
             declared.extend(nulls.columns.iter().map(|column| column.kind.oid()));
         }
         let types = self.describe_query(query, declared).await?.parameters;
-        let prepared = Prepared {
-            statement: Some(Statement::Query(query.clone())),
-            types,
-            text_bytes: query.len(),
-            width: None.into(),
-        };
+        let prepared =
+            Prepared { statement: Some(Statement::Query(query.clone())), types, text_bytes: query.len(), shape: None };
         Ok(self.named.add_statement(name.into(), prepared, &self.quota)?)
     }
 
@@ -242,7 +238,7 @@ impl Connection {
             statement: Some(Statement::Query(query.clone())),
             types: Vec::new(),
             text_bytes: 0,
-            width: None.into(),
+            shape: None,
         };
         let lifetime = if held { Lifetime::HeldIfCommitted } else { Lifetime::Transaction };
         self.open_portal(name.into(), Rc::new(prepared), request, lifetime).await
@@ -260,12 +256,9 @@ impl Connection {
             Some(statement) => self.open(statement, &mut request).await?,
             None => None,
         };
-        let columns = cursor.as_ref().map_or(0, |cursor| cursor.columns.len());
-        let is_query = matches!(prepared.statement, Some(Statement::Query(_) | Statement::Execute { .. }));
-        if is_query && prepared.width.get().is_some_and(|width| width != columns) {
-            return Err(SqlState::NOT_SUPPORTED.error("cached plan must not change result type").into());
-        }
-        let _size = Portal::reserve(&self.quota, &name, &prepared, &request, columns)?;
+        let columns = cursor.as_ref().map_or(&[][..], |cursor| &cursor.columns);
+        prepared.check_shape(columns)?;
+        let _size = Portal::reserve(&self.quota, &name, &prepared, &request, columns.len())?;
         let (cursor, opened) = (cursor.map(|cursor| Rc::new(cursor.into())), self.session.mark());
         self.named.put_portal(name, Portal { prepared, request, cursor, opened, lifetime, has_run: false, _size });
         Ok(())

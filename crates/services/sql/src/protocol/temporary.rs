@@ -23,14 +23,14 @@ impl Connection {
             }
         }
         let (columns, definition, tag) = if *is_view {
-            let Description { parameters, columns, reads } = self.describe_query(query, Vec::new()).await?;
+            let Description { parameters, columns, reads, shapes } = self.describe_query(query, Vec::new()).await?;
             if !parameters.is_empty() {
                 return Err(SqlState::UNKNOWN_PARAMETER.error("a view cannot have parameters").into());
             }
             let reservation = self.quota.reserve(query.len() + columns.len() * COLUMN_BYTES)?;
             let (query, meaning) =
                 (charged(query.as_bytes().to_vec().into(), reservation), self.session.variables().meaning());
-            (columns, Definition::View { query, reads, meaning }, "CREATE VIEW".into())
+            (columns, Definition::View { query, reads, shapes, meaning }, "CREATE VIEW".into())
         } else {
             let mut cursor = self.query(query, Request { formats: Vec::new(), ..request }).await?;
             if cursor

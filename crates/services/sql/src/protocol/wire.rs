@@ -14,7 +14,7 @@ use tokio_rustls::TlsAcceptor;
 use weir_runtime::{Credentials, Standing};
 
 use super::message::{Incoming, Opening};
-use crate::error::{SqlError, SqlState};
+use crate::error::{CHANGED_RESULT, SqlError, SqlState};
 use crate::values::{Column, Format};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -136,7 +136,9 @@ impl Wire {
         let message = error.message.chars().filter(|character| *character != '\0').collect();
         let fields =
             [(b'S', severity), (b'V', severity), (b'C', error.state.code())].map(|(code, text)| (code, text.into()));
-        self.send(ErrorResponse::new(fields.into_iter().chain([(b'M', message)]).collect()));
+        // Drivers go by the name of PostgreSQL's routine, and then prepare the statement again.
+        let routine = (error.message == CHANGED_RESULT).then(|| (b'R', "RevalidateCachedQuery".into()));
+        self.send(ErrorResponse::new(fields.into_iter().chain([(b'M', message)]).chain(routine).collect()));
     }
 
     pub fn send_columns(&mut self, columns: &[Column], formats: &[Format]) {

@@ -31,7 +31,7 @@ pub(crate) use self::log::LogSnapshot;
 use self::log::{Log, Stretch};
 use self::patience::Patience;
 use self::shown::ViewRelation;
-pub(crate) use self::table::LedgerTables;
+pub(crate) use self::table::{LedgerTables, table_of_topic};
 use crate::error::{Result, SqlError, SqlState};
 use crate::quota::Quota;
 use crate::variables::EXPIRED_CHANGES;

@@ -10,6 +10,7 @@ use datafusion::datasource::TableType;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, lit};
 use datafusion::physical_plan::ExecutionPlan;
+use siphasher::sip::SipHasher13;
 use weir_catalog::incarnations::EpochGap;
 use weir_ledger::{Epoch, EpochFilter, Relation, Scan};
 
@@ -23,6 +24,15 @@ use crate::variables::EXPIRED_CHANGES;
 /// A table with this before its name is in the schema `log`.
 const TOPIC_PREFIX: &str = "log.";
 
+/// What the catalog calls a topic. PostgreSQL's clients cut names to 63 bytes, so a longer one gets a short form.
+pub(crate) fn table_of_topic(topic: &str) -> String {
+    if topic.len() <= 63 {
+        return topic.to_owned();
+    }
+    // No topic's own name has a tilde.
+    format!("{}~{:016x}", &topic[..topic.floor_char_boundary(46)], SipHasher13::new().hash(topic.as_bytes()))
+}
+
 #[derive(Debug)]
 pub(crate) struct LedgerTables {
     contents: Arc<Contents>,
@@ -34,8 +44,9 @@ impl LedgerTables {
         Self { contents: Arc::new(contents), loan: Loan(lender) }
     }
 
-    fn topic<'a>(&self, table: &'a str) -> Option<&'a str> {
-        table.strip_prefix(TOPIC_PREFIX).filter(|topic| self.contents.topics.iter().any(|it| it == topic))
+    fn topic(&self, table: &str) -> Option<&str> {
+        let table = table.strip_prefix(TOPIC_PREFIX)?;
+        self.contents.topics.iter().map(String::as_str).find(|topic| table_of_topic(topic) == table)
     }
 
     fn relation(&self, name: &str) -> Option<&Relation> {
@@ -50,7 +61,7 @@ impl LedgerTables {
 #[async_trait]
 impl SchemaProvider for LedgerTables {
     fn table_names(&self) -> Vec<String> {
-        let topics = self.contents.topics.iter().map(|topic| format!("{TOPIC_PREFIX}{topic}"));
+        let topics = self.contents.topics.iter().map(|topic| format!("{TOPIC_PREFIX}{}", table_of_topic(topic)));
         let tables = self.contents.tables().map(|it| it.name.clone()).filter(|name| self.view(name).is_none());
         tables.chain(self.contents.views("").map(|view| view.name)).chain(topics).collect()
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Buf;
-use datafusion::arrow::array::{ArrayRef, RecordBatch, StringArray};
-use weir_dialect::from_text;
+use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
+use weir_dialect::{Items, Type, from_text, to_text};
 
 use super::{Column, Format, RowEncoder};
 use crate::error::Result;
@@ -24,10 +24,20 @@ pub(crate) fn texts(mut messages: &[u8]) -> Vec<Vec<Option<&[u8]>>> {
 pub(crate) fn batch(columns: &[Column], messages: &[u8]) -> Result<RecordBatch> {
     let rows = texts(messages);
     let arrays = columns.iter().enumerate().map(|(at, column)| {
-        let texts: StringArray = rows.iter().map(|row| row[at].map(String::from_utf8_lossy)).collect();
+        let mut texts: StringArray = rows.iter().map(|row| row[at].map(String::from_utf8_lossy)).collect();
+        if column.type_name().kind == Type::Array(&Type::TimestampTz) {
+            texts = texts.iter().map(|text| text.map(with_times_in_utc).transpose()).collect::<Result<_>>()?;
+        }
         Ok((&column.name, from_text(&(Arc::new(texts) as ArrayRef), column.type_name().kind)?, true))
     });
     Ok(RecordBatch::try_from_iter_with_nullable(arrays.collect::<Result<Vec<_>>>()?)?)
+}
+
+/// The dialect compares the elements of arrays by their texts, and these were written in the session's zone.
+fn with_times_in_utc(array: &str) -> Result<String> {
+    let Items { first, values } = Items::parse(array)?;
+    let times = to_text(&from_text(&(Arc::new(StringArray::from(values)) as ArrayRef), Type::TimestampTz)?)?;
+    Ok(Items { first, ..times.as_string::<i32>().iter().collect() }.to_string())
 }
 
 /// The same rows in `formats`.

@@ -114,6 +114,32 @@ fn a_removed_user_runs_no_statement_that_it_had_queued() {
 }
 
 #[test]
+fn a_removed_user_loses_the_statement_that_it_is_running() {
+    let cluster = Secured::start(0);
+    block_on(async |_| {
+        let reader = format!("user=reader password={}", cluster.password("reader"));
+        let (busy, idle) = (connect(&cluster, &reader).await.unwrap(), connect(&cluster, &reader).await.unwrap());
+        let sql = "SELECT repeat('x', 100000) FROM generate_series(1, 1000)";
+        let (mut answers, mut rows) = (std::pin::pin!(busy.simple_query_raw(sql).await.unwrap()), 0);
+        answers.next().await.unwrap().unwrap();
+        succeed(cluster.0.dir(), "user remove reader");
+        while connect(&cluster, &reader).await.is_ok() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        let closing = async {
+            while !idle.is_closed() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(PATIENCE, closing).await.expect("its idle connection stays open");
+        while let Some(Ok(_)) = answers.next().await {
+            rows += 1;
+        }
+        assert!(rows < 500, "it got {rows} rows, more than any socket holds");
+    });
+}
+
+#[test]
 fn no_crowd_shuts_the_ledgers_port_to_the_cluster() {
     let cluster = Secured::start(0);
     block_on(async |_| {

@@ -157,7 +157,16 @@ fn set_config(catalog: &Catalog, arguments: &[&str]) -> Result<Option<String>> {
     let mut effects = catalog.effects();
     let variables = effects.variables.as_mut().expect("they were copied when it was bound");
     variables.set(name, value)?;
-    let shown = variables.get(name).unwrap_or(value).to_owned();
+    let (shown, planned) = (variables.get(name).unwrap_or(value).to_owned(), &catalog.profile.variables);
+    let changes_zone = variables.zone() != planned.zone();
+    let changes_rows = variables.epoch() != planned.epoch() || variables.skips_expired() != planned.skips_expired();
+    let reads_tables = !effects.tables.is_empty() || !effects.reads.is_empty();
+    if !effects.only_gives_settings
+        && ((changes_zone || changes_rows) && reads_tables || changes_zone && !effects.only_sets)
+    {
+        let message = format!("a query cannot change {name} for itself; call set_config in a statement of its own");
+        return Err(SqlState::NOT_SUPPORTED.error(message));
+    }
     effects.assignments.retain(|it| !it.name.eq_ignore_ascii_case(name) || local && !it.local);
     effects.assignments.push(Assignment { name: name.into(), value: value.into(), local });
     give(shown)

@@ -11,19 +11,22 @@ mod relations;
 mod rows;
 mod types;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::datasource::MemTable;
 use datafusion::sql::sqlparser::ast::Statement;
+use futures::FutureExt;
 use weir_dialect::{CatalogFunction, Found, Reg, Type, TypeName};
 
 use self::relations::Relation;
 use super::Tables;
 use crate::error::{Result, SqlState};
 use crate::objects::{Definition, Profile, Temporary};
+use crate::source::table_of_topic;
 use crate::values::{Column, batch};
-use crate::variables::{Assignment, USER, Variables};
+use crate::variables::{Assignment, USER, Variables, shortened};
 
 /// PostgreSQL's number for its first user, who owns everything.
 const OWNER: u32 = 10;
@@ -47,6 +50,12 @@ pub(super) struct Effects {
     variables: Option<Variables>,
     /// The relations that it names without a schema, and the temporary ones.
     pub reads: Vec<String>,
+    /// The ledger's tables that it reads.
+    tables: BTreeSet<String>,
+    /// Whether it computes nothing that a time zone could change.
+    pub only_sets: bool,
+    /// Whether all that it gives are the values of `set_config`.
+    pub only_gives_settings: bool,
 }
 
 impl Catalog {
@@ -67,7 +76,12 @@ impl Catalog {
     }
 
     fn find_in(&self, schema: &str, name: &str) -> Result<Option<Found>> {
-        let in_ledger = |name: String| self.tables.schema.table_exist(&name).then_some(Found::Table(name));
+        let in_ledger = |name: String| {
+            let name = Some(name).filter(|name| self.tables.schema.table_exist(name));
+            self.effects().tables.extend(name.clone());
+            name.map(Found::Table)
+        };
+        let name = &if schema == "log" { table_of_topic(name) } else { shortened(name) };
         match schema {
             "public" => Ok(in_ledger(name.into())),
             "pg_catalog" | "information_schema" => {
@@ -78,6 +92,28 @@ impl Catalog {
         }
     }
 
+    /// The ledger's tables that the statement reads, each with the names of its columns.
+    pub fn shapes(&self) -> Vec<(String, Vec<String>)> {
+        self.effects().tables.iter().map(|table| (table.clone(), self.column_names(table))).collect()
+    }
+
+    fn column_names(&self, table: &str) -> Vec<String> {
+        let table = self.tables.schema.table(table).now_or_never().expect("looking up a table does not wait");
+        let schema = table.ok().flatten().map(|table| table.schema());
+        schema.iter().flat_map(|it| it.fields()).map(|field| field.name().clone()).collect()
+    }
+
+    /// Whether a `*` of `table` may no longer stand for the columns that it had `before`. Added ones change their number.
+    fn has_moved_columns(&self, (table, before): &(String, Vec<String>)) -> bool {
+        let mut now = self.column_names(table);
+        // An upgrade adds its columns before these.
+        let own = before.iter().rev().take_while(|name| ["epoch", "deleted"].contains(&name.as_str())).count();
+        if now.len() > before.len() {
+            now.drain(before.len() - own..now.len() - own);
+        }
+        !now.is_empty() && now != *before
+    }
+
     fn temporary(&self, Temporary { name, columns, definition }: &Temporary) -> Result<Found> {
         self.effects().reads.push(name.clone());
         match definition {
@@ -85,6 +121,10 @@ impl Catalog {
             // PostgreSQL has resolved its names and read its constants once and for all.
             Definition::View { meaning, .. } if *meaning != self.profile.variables.meaning() => {
                 let message = format!("the view {name} was made with another search_path or time zone; make it again");
+                Err(SqlState::NOT_SUPPORTED.error(message))
+            }
+            Definition::View { shapes, .. } if shapes.iter().any(|it| self.has_moved_columns(it)) => {
+                let message = format!("an upgrade has changed the columns that the view {name} reads; make it again");
                 Err(SqlState::NOT_SUPPORTED.error(message))
             }
             Definition::View { query, .. } => match super::syntax::parse(&String::from_utf8_lossy(query))? {

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::ledger::EPOCH_OFFSETS;
-use weir_catalog::log::{Glance, Survey};
+use weir_catalog::log::{Coverage, Glance, Survey};
 use weir_kafka::{Client, Consumer, ConsumerSettings, Error, Position, TopicPartition};
 use weir_ledger::{EpochFilter, Scan, Snapshot, Value};
 use weir_meta::Meta;
@@ -56,39 +56,56 @@ impl Log {
         self.client.get().is_some()
     }
 
-    /// The records of each partition that the snapshot's epoch covers, or all if it has not read the topic.
+    /// The records of each partition that the snapshot's epoch covers, or all if the topic is no input of the job.
     ///
     /// With `since_ms`, each stretch begins with the first record that has at least that timestamp.
     pub async fn locate(&self, snapshot: &Snapshot, topic: &str, since_ms: Option<i64>) -> Result<Vec<Stretch>> {
-        let covered = covered(snapshot, topic).await?;
         let (partitions, client) = (self.partitions(topic).await?, self.client().await?);
-        let stretch = |(partition, PartitionState { bounds, .. }): (i32, &PartitionState)| {
-            let end =
-                if covered.is_empty() { bounds.end } else { covered.get(&partition.into()).copied().unwrap_or(0) };
-            Stretch { topic: topic.into(), partition, offsets: bounds.start..end.min(bounds.end) }
+        let ends = self.ends(snapshot, topic).await?;
+        let stretch = |(partition, state): (i32, &PartitionState)| {
+            let end = ends.as_ref().map_or(i64::MAX, |ends| ends.get(&partition.into()).copied().unwrap_or(0));
+            Stretch { topic: topic.into(), partition, offsets: 0..end.min(state.bounds.end) }
         };
         let mut stretches = Vec::from_iter((0..).zip(partitions).map(stretch));
         // Kafka's protocol has other meanings for times before 1970.
-        if let Some(since_ms) = since_ms.filter(|&since_ms| since_ms > 0) {
-            let (layout, _) = self.meta.query(Survey).await;
-            layout.name_of(partitions[0].id).ok_or_else(|| deleted(topic))?;
-            let places = Vec::from_iter(stretches.iter().map(Stretch::place));
-            let firsts = client.list_offsets(&places, Position::Timestamp(since_ms)).await.map_err(failed)?;
-            let (_, bounds) = self.meta.query(Glance(partitions.iter().map(|it| it.id).collect())).await;
-            for ((stretch, first), (_, now)) in stretches.iter_mut().zip(firsts).zip(bounds) {
-                // The search says nothing of records that have gone since the snapshot.
-                if now.start <= stretch.offsets.start {
-                    stretch.offsets.start = if first < 0 { stretch.offsets.end } else { first };
-                }
-            }
-            self.check_is_uncompacted(topic, partitions).await?;
+        let Some(since_ms) = since_ms.filter(|&since_ms| since_ms > 0) else {
+            stretches.iter_mut().zip(partitions).for_each(|(stretch, state)| stretch.offsets.start = state.start());
+            return Ok(stretches);
+        };
+        self.meta.query(Survey).await.0.name_of(partitions[0].id).ok_or_else(|| deleted(topic))?;
+        let places = Vec::from_iter(stretches.iter().map(Stretch::place));
+        let firsts = client.list_offsets(&places, Position::Timestamp(since_ms)).await.map_err(failed)?;
+        let (layout, bounds) = self.meta.query(Survey).await;
+        layout.name_of(partitions[0].id).ok_or_else(|| deleted(topic))?;
+        self.check_is_uncompacted(topic, partitions).await?;
+        for ((stretch, state), first) in stretches.iter_mut().zip(partitions).zip(firsts) {
+            let first = if first < 0 { state.bounds.end } else { first.min(state.bounds.end) };
+            stretch.offsets.start = state.start_since(since_ms, first, bounds[state.id.0 as usize].start);
         }
         Ok(stretches)
     }
 
+    /// By partition, the first offset that the snapshot's epoch does not cover, if the topic is an input of the job.
+    async fn ends(&self, snapshot: &Snapshot, topic: &str) -> Result<Option<BTreeMap<i64, i64>>> {
+        let (listed, epoch, layout) =
+            (covered(snapshot, topic).await?, snapshot.epoch(), &self.snapshot().await.layout);
+        match layout.coverage(topic, epoch, !listed.is_empty(), snapshot.is_newest()).ok_or_else(|| deleted(topic))? {
+            Coverage::Listed => Ok(Some(listed)),
+            Coverage::Nothing => Ok(Some(BTreeMap::new())),
+            Coverage::Everything => Ok(None),
+            Coverage::Namesake => Err(SqlState::EXPIRED.error(format!(
+                "log.{topic} may not be the topic that epoch {} has read, but a later one of its name; read it at a later epoch",
+                epoch.0
+            ))),
+        }
+    }
+
+    async fn snapshot(&self) -> &LogSnapshot {
+        self.snapshot.get_or_init(async || Rc::new(LogSnapshot::take(&self.meta).await)).await
+    }
+
     async fn partitions(&self, topic: &str) -> Result<&[PartitionState]> {
-        let snapshot = self.snapshot.get_or_init(async || Rc::new(LogSnapshot::take(&self.meta).await)).await;
-        snapshot.partitions(topic).ok_or_else(|| deleted(topic))
+        self.snapshot().await.partitions(topic).ok_or_else(|| deleted(topic))
     }
 
     async fn client(&self) -> Result<&Client> {
@@ -105,12 +122,12 @@ impl Log {
 
     /// Fails unless the log still has all of `stretch`. A deleted topic's partitions start at their ends.
     async fn check_is_held(&self, stretch: &Stretch) -> Result<()> {
-        let partition = self.partitions(&stretch.topic).await?[stretch.partition as usize];
+        let partition = &self.partitions(&stretch.topic).await?[stretch.partition as usize];
         let (_, bounds) = self.meta.query(Glance([partition.id].into())).await;
         if bounds.first().is_none_or(|(_, now)| now.start > stretch.offsets.start) {
             return Err(failed(Error::OffsetOutOfRange { partition: stretch.place(), offset: stretch.offsets.start }));
         }
-        self.check_is_uncompacted(&stretch.topic, &[partition]).await
+        self.check_is_uncompacted(&stretch.topic, std::slice::from_ref(partition)).await
     }
 
     async fn check_is_uncompacted(&self, topic: &str, partitions: &[PartitionState]) -> Result<()> {

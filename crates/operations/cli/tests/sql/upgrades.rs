@@ -1,0 +1,45 @@
+//! Connections that stay open while an upgrade changes the views that they read.
+
+use super::client::Client;
+use crate::command::succeed;
+use crate::sql_jobs::HELPERS;
+use crate::tutorial::shell::Shell;
+
+#[test]
+fn what_was_prepared_before_reads_no_column_as_another() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut shell = Shell::start(dir.path(), dir.path(), &dir.path().join("data"));
+    let write_job = |usage: &str, charge: &str| {
+        let job = format!(
+            "CREATE SOURCE r (wh BIGINT, cents BIGINT) WITH (topic = 'r');
+            CREATE MATERIALIZED VIEW usage AS SELECT {usage} FROM r;
+            CREATE MATERIALIZED VIEW charges AS SELECT {charge} AS cents FROM r;"
+        );
+        std::fs::write(dir.path().join("job.sql"), job).unwrap();
+    };
+    write_job("wh, cents", "cents");
+    succeed(&dir, "up --dir data --job job.sql --machines 1 --interval 500ms");
+    let setup = format!(r#"{HELPERS}connect; echo '5|{{"wh": 120, "cents": 36}}' | send r; wait_for 1; echo $LEDGER"#);
+    let url = shell.run(&format!("{setup}\n"));
+    let mut client = Client::connect(url.split(['@', '/']).nth(3).unwrap());
+    for (name, sql) in
+        [("moved", "SELECT * FROM usage"), ("retyped", "SELECT cents FROM charges"), ("same", "SELECT wh FROM usage")]
+    {
+        client.send('P', format!("{name}\0{sql}\0\0\0").as_bytes());
+    }
+    assert_eq!(client.pipeline(&["CREATE TEMP VIEW mine AS SELECT * FROM usage"]).error, None);
+
+    write_job("cents, wh", "cents::float8 / 8");
+    succeed(&dir, "upgrade --dir data --job job.sql");
+    shell.run(
+        "for try in {1..900}; do [[ $(ask 'SELECT * FROM usage, charges') == 36*4.5* ]] && break; sleep 0.2; done\n",
+    );
+    let mut run = |name: &str| {
+        client.send('B', format!("\0{name}\0\0\0\0\0\0\0").as_bytes());
+        client.send('E', &[0; 5]);
+        client.pipeline(&[])
+    };
+    assert_eq!([run("moved").state(), run("retyped").state()], ["0A000"; 2]);
+    assert_eq!(run("same").rows, ["120"]);
+    client.fails("SELECT wh FROM mine", "0A000");
+}
