@@ -13,7 +13,7 @@ use weir_catalog::log::{
     CommitOffsets, GroupRefusal, HOLD_PREFIX, JOB_HOLD, Origin, Sender, SubscribeHold, UserId, check_topic_name,
 };
 use weir_kafka::ErrorCode;
-use weir_runtime::{Moment, TimedOut, faults::planted};
+use weir_runtime::{Moment, TimedOut, faults::planted, version::ClusterVersion};
 use weir_security::Right;
 
 use super::{Line, code_of, rights::rights_of, text};
@@ -101,7 +101,7 @@ async fn welcome(
         claim(broker, guest, origin, group_id).await?;
         expel_former_owners(broker, guest, origin, group_id).await?;
     }
-    if group_id.starts_with(HOLD_PREFIX) && group_id != JOB_HOLD {
+    if group_id.starts_with(HOLD_PREFIX) && group_id != JOB_HOLD && broker.meta.version() >= ClusterVersion::SECOND {
         hold_subscribed_topics(broker, guest, origin, group_id, &applicant).await?;
     }
     found_unless_it_has_members(broker, group_id);

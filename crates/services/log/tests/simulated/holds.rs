@@ -85,3 +85,12 @@ fn a_topic_that_a_member_subscribed_to_is_held_without_any_commit_until_it_is_re
         });
     }
 }
+
+#[test]
+fn a_hold_takes_members_before_the_clusters_version_is_raised() {
+    simulate(0, async |simulation| {
+        let world = World::start_at_first_version(&simulation).await;
+        let request = subscribing(&[]).with_group_id(GroupId(HOLD.into()));
+        assert_eq!(world.connect_to_coordinator(HOLD).await.call(&request).await.unwrap().error_code, 0);
+    });
+}

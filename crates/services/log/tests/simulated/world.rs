@@ -51,6 +51,20 @@ impl World {
     ) -> World {
         let cluster = SimulatedCluster::start(simulation, machines).await;
         cluster.found(settings).await;
+        World::add_brokers(simulation, cluster, partitions, adjust).await
+    }
+
+    /// A cluster that was never founded is at version 1, as is one whose version has yet to be raised.
+    pub async fn start_at_first_version(simulation: &Simulation) -> World {
+        World::add_brokers(simulation, SimulatedCluster::start(simulation, 5).await, 1, |_| {}).await
+    }
+
+    async fn add_brokers(
+        simulation: &Simulation,
+        cluster: SimulatedCluster,
+        partitions: i32,
+        adjust: impl Fn(&mut Settings),
+    ) -> World {
         let brokers = SimulatedBrokers::start(simulation, &cluster.voters, &cluster.machines, adjust);
         let client = Client::new(&simulation.host(), brokers.addresses()).signing_for(cluster.meta.realm());
         client.create_topic(TOPIC, partitions).await.unwrap();
