@@ -19,7 +19,7 @@
 | **close only idle ones, and answer the creation after that** | chosen (`log/src/habits.rs`) |
 
 A client that waits for the answer uses none of its connections meanwhile, so all of them are closed. One that is busy is somebody else's, and stays. This rests on time, but only a refusal depends on it.
-A connection that has carried records or a member's requests is never closed. Nor is sarama's, which would not notice, or Java's, which has no need.
+A connection that has carried records or a member's requests is never closed. Nor is sarama's, which would not notice. Those of other clients than librdkafka and aiokafka are closed only if they have deleted records.
 Nor is any at the controller: [a client must keep one](L16-reset-after-a-lone-consumer.md).
 
 **Cost.** For librdkafka, aiokafka, kafka-python and sarama, making a topic *again* takes 0.7 s longer. A new connection waits for one question to the voters, for at most a second, and shares it with others.

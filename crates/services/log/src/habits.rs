@@ -125,9 +125,10 @@ impl Habits {
 
     fn may_be_closed(&self) -> bool {
         match (self.software.get(), self.purpose.get()) {
-            // sarama does not notice, so its next request would fail, whatever that is. Nor may kafka-python.
-            (None | Some(Software::Sarama), _) | (_, Purpose::Working) => false,
-            (Some(Software::KafkaPython), purpose) => purpose == Purpose::Trimming,
+            // sarama does not notice, so its next request would fail, whatever that is.
+            (Some(Software::Sarama), _) | (_, Purpose::Working) => false,
+            // These may not notice either, but their next try to delete records would be refused anyway.
+            (None | Some(Software::KafkaPython), purpose) => purpose == Purpose::Trimming,
             // It may be a producer that has yet to send, and kcat ends once it has lost a connection to each broker.
             (Some(Software::Librdkafka), purpose) => purpose > Purpose::FindingBrokers,
             (Some(Software::Confluent | Software::Aiokafka), _) => true,
