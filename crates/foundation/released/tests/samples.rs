@@ -97,6 +97,7 @@ fn no_format_changes_without_its_version() {
     weir_engine::show_formats(&mut samples);
     weir_backup::show_formats(&mut samples);
     samples.packed::<weir_sqljob::SqlJob>("job in SQL 1");
+    samples.packed::<weir_sqljob::Inheritance>("inheritance of a job in SQL 2");
     assert!(samples.problems.is_empty(), "{}", samples.problems.join("\n"));
 
     let (version, lines) = (ClusterVersion::NEWEST.0, samples.lines);

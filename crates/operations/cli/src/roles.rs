@@ -55,9 +55,12 @@ fn job() -> Result<impl Fn(&weir::Pipeline) + Clone + Sync + 'static> {
     })
 }
 
-fn plan(PlanRequest { statements, previous, release, drops }: PlanRequest) -> Result<Planned> {
+fn plan(PlanRequest { statements, previous, release, drops, version, parts }: PlanRequest) -> Result<Planned> {
     let previous = previous.as_deref().map(SqlJob::load).transpose()?;
-    let job = SqlJob::plan(&statements, previous.as_ref(), release)?.dropping(&drops)?;
+    let mut job = SqlJob::plan(&statements, previous.as_ref(), release)?.dropping(&drops)?;
+    if let Some(previous) = previous.as_ref().filter(|_| version >= weir_runtime::version::ClusterVersion::SECOND) {
+        job = job.inheriting(previous, parts.as_deref(), &drops)?;
+    }
     let before = previous.map(|previous| previous.views().clone()).unwrap_or_default();
     Ok(Planned { plan: job.store(), views: Changes { added: job.views() - &before, dropped: &before - job.views() } })
 }

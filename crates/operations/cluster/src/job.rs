@@ -90,7 +90,9 @@ pub async fn upgrade(
     let here = site.machine().name;
     let (program, views) = match statements {
         Some(statements) => {
-            let planned = sql::plan(path, statements, release(site).await?, drops).await;
+            let release = release(site).await?;
+            let running = (query(site, ReadPlan).await?.version, parts_of(site, &release).await);
+            let planned = sql::plan(path, statements, release, drops, running).await;
             planned.map(|(program, views)| (program, Some(views))).context("nothing was changed")?
         }
         None => {
@@ -118,6 +120,14 @@ pub async fn upgrade(
     let first_epoch = site.host.timeout(PATIENCE, first_checkpoint(site, release, &program)).await;
     upgraded.first_epoch = first_epoch.ok().transpose()?;
     Ok(upgraded)
+}
+
+/// Lets a plan leave out what the job has retired. A plan that is made without this is as right, but larger.
+async fn parts_of(site: &Site, release: &Release) -> Option<String> {
+    release.program.as_ref()?.plan.as_ref().filter(|_| release.next.is_none())?;
+    let found =
+        look_up(site, Lookup { name: sql::PARTS.into(), key: "0".into(), savepoint: None, most: 1 }).await.ok()?;
+    Some(found.states.first()?.entries.first()?.value.get().to_owned())
 }
 
 async fn prepare_and_ask(

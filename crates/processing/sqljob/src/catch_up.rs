@@ -4,6 +4,9 @@
 //! a new part are new. Those are *behind* until they have had each kept input's *history*: all of its rows as of the upgrade.
 //! A node with state gives that from its state, in the first epoch. A source reads its topic again, over any number of
 //! epochs. A node without state passes history on.
+//!
+//! A *former* part is one of the [reserve](crate::reserve). It runs only if the checkpoint knows it as whole. Once it has
+//! been *retired*, none does, so it can come back only as a new part.
 
 use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,9 +17,10 @@ use serde::{Deserialize, Serialize};
 use weir::log::Record;
 use weir::{Environment, Partitions, Pipeline};
 use weir_engine::{Common, compacted_part};
-use weir_views::{Changes, Plan, Role};
+use weir_views::{Changes, Node, Role};
 
 use crate::job::Output;
+use crate::reserve::Parts;
 
 /// Followed by a topic, it is what an upgrade drops in order to read only what is left of that.
 pub(crate) const EXPIRED_RECORDS_OF: &str = "expired records of ";
@@ -39,6 +43,9 @@ pub(crate) struct Part {
     pub may_lack_compacted: bool,
     /// It is a sink of this part, which has no answer while a row fails here.
     pub view: Option<usize>,
+    pub is_former: bool,
+    /// It has taken the place of a former part, which stays until this has an answer.
+    pub is_successor: bool,
     kind: Kind,
 }
 
@@ -47,7 +54,7 @@ enum Kind {
     Source { topic: String },
     Stateless,
     Stateful,
-    Output { label: String },
+    Output { label: String, table: String },
 }
 
 /// What each checkpoint says of the parts.
@@ -55,7 +62,7 @@ enum Kind {
 struct Known {
     /// Counts the upgrades that have added parts.
     round: u64,
-    /// The round in which each part was added.
+    /// The round in which each part was added. An output is here under the name of its table too.
     added: BTreeMap<String, u64>,
     behind: BTreeSet<String>,
     /// All that a source has ever read.
@@ -70,7 +77,7 @@ struct Duties {
 }
 
 /// Where one part stands as a generation begins.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Duty {
     /// The round in which it was added.
     pub added: u64,
@@ -81,6 +88,9 @@ pub(crate) struct Duty {
     pub gives_history: bool,
     /// It is a source that has to read its topic from the beginning.
     pub replays: bool,
+    /// It is an output that is kept, but has a new table to fill.
+    pub refills: bool,
+    is_retired: bool,
 }
 
 pub(crate) struct CatchUp {
@@ -90,16 +100,31 @@ pub(crate) struct CatchUp {
     /// For each source, whether at the latest barrier this worker had yet to read some of the topic's past.
     pub is_replaying: Vec<Cell<bool>>,
     is_over: Cell<bool>,
+    needs_reserve: Cell<bool>,
+}
+
+/// The name of the part that `node` is.
+pub(crate) fn name_of(node: &Node) -> String {
+    format!("node {:032x}", node.id)
+}
+
+/// The parts that have all of their past, given what a checkpoint knows as JSON.
+pub(crate) fn whole_parts(known: &str) -> Result<BTreeSet<String>> {
+    let Known { added, behind, .. } = serde_json::from_str(known)?;
+    Ok(added.into_keys().filter(|name| !behind.contains(name)).collect())
 }
 
 impl CatchUp {
-    pub fn new(pipeline: &Pipeline, plan: &Plan, outputs: &[Output], partial_topics: &BTreeSet<String>) -> Rc<CatchUp> {
-        let nodes = plan.nodes.iter().map(|node| Part {
-            name: format!("node {:032x}", node.id),
+    pub fn new(pipeline: &Pipeline, parts: &Parts, partial_topics: &BTreeSet<String>) -> Rc<CatchUp> {
+        let Parts { plan, own_nodes, outputs, changed } = parts;
+        let nodes = plan.nodes.iter().enumerate().map(|(place, node)| Part {
+            name: name_of(node),
             inputs: node.inputs.clone(),
             may_lack_expired: matches!(node.role(), Role::Source(source) if partial_topics.contains(&source.topic)),
             may_lack_compacted: matches!(node.role(), Role::Source(it) if partial_topics.contains(&compacted_part(&it.topic))),
             view: None,
+            is_former: place >= *own_nodes,
+            is_successor: plan.relations.iter().any(|it| it.node == place && changed.contains(&it.name)),
             kind: match node.role() {
                 Role::Source(source) => Kind::Source { topic: source.topic.clone() },
                 Role::Stateless => Kind::Stateless,
@@ -109,19 +134,24 @@ impl CatchUp {
         // A view comes before its sinks.
         let view_of = |sink: &Output| outputs.iter().position(|it| it.view.name == sink.view.name);
         let outputs = outputs.iter().map(|output| Part {
-            name: output.view.table.clone(),
+            name: output.state.clone(),
             inputs: vec![output.node],
             may_lack_expired: false,
             may_lack_compacted: false,
-            view: output.topic.as_ref().and(view_of(output)).map(|view| plan.nodes.len() + view),
-            kind: Kind::Output { label: output.label() },
+            view: view_of(output)
+                .filter(|_| output.topic.is_some() && !output.is_former)
+                .map(|it| plan.nodes.len() + it),
+            is_former: output.is_former,
+            is_successor: !output.is_former && changed.contains(&output.view.name),
+            kind: Kind::Output { label: output.label(), table: output.view.table.clone() },
         });
         let parts: Rc<[Part]> = nodes.chain(outputs).collect();
         let (environment, checked) = (pipeline.environment().clone(), parts.clone());
         let known = pipeline
             .common("the job's parts", async move |known, read| check(&environment, &checked, known, read).await);
         let is_replaying = vec![Cell::new(false); parts.len()];
-        Rc::new(CatchUp { parts, known, duties: OnceCell::new(), is_replaying, is_over: Cell::new(false) })
+        let (is_over, needs_reserve) = (Cell::new(false), Cell::new(true));
+        Rc::new(CatchUp { parts, known, duties: OnceCell::new(), is_replaying, is_over, needs_reserve })
     }
 
     /// This and what follows may be called only once the state has been restored.
@@ -133,9 +163,28 @@ impl CatchUp {
         self.duties().round
     }
 
+    /// Tells `part` from one of the same name that has been dropped before.
+    pub fn key_of(&self, part: usize) -> String {
+        format!("{} of round {}", self.parts[part].name, self.duty(part).added)
+    }
+
+    pub fn needs_reserve(&self) -> bool {
+        self.needs_reserve.get()
+    }
+
+    pub fn has_reserve(&self) -> bool {
+        (0..self.parts.len()).any(|part| self.parts[part].is_former && !self.is_retired(part))
+    }
+
+    /// Whether `part` takes no more input, and has no use for its state.
+    pub fn is_retired(&self, part: usize) -> bool {
+        self.parts[part].is_former && (!self.needs_reserve() || self.duty(part).is_retired)
+    }
+
     /// The changes in `batches` that are news to `part`.
     pub fn news(&self, part: usize, batches: Vec<Batch>) -> impl Iterator<Item = Changes> + use<> {
         let takes_history = self.duty(part).is_behind || weir_runtime::faults::planted("kept-part-takes-history");
+        let batches = if self.is_retired(part) { Vec::new() } else { batches };
         batches.into_iter().filter(move |batch| takes_history || !batch.is_history).map(|batch| batch.changes)
     }
 
@@ -144,15 +193,19 @@ impl CatchUp {
         self.is_over.get()
     }
 
-    /// Notes at the end of an epoch whether any worker `is_replaying`.
-    pub fn end_epoch(&self, is_replaying: bool) {
+    /// Notes at the end of an epoch whether any worker `is_replaying`, and for each part whether it `has_answer`.
+    pub fn end_epoch(&self, is_replaying: bool, has_answer: impl Fn(usize) -> bool) {
         self.is_over.set(!is_replaying);
+        if self.parts.iter().enumerate().all(|(place, part)| !part.is_successor || has_answer(place)) {
+            self.needs_reserve.set(false);
+        }
         let Duties { round, parts, topics } = self.duties();
-        let parts = || self.parts.iter().map(|part| part.name.clone()).zip(parts);
+        let parts = || (0..parts.len()).filter(|&it| !self.is_retired(it)).map(|it| (&self.parts[it], parts[it]));
+        let behind = parts().filter(|(_, duty)| duty.is_behind && is_replaying);
         let known = Known {
             round: *round,
-            added: parts().map(|(name, duty)| (name, duty.added)).collect(),
-            behind: parts().filter(|(_, duty)| duty.is_behind && is_replaying).map(|(name, _)| name).collect(),
+            added: parts().flat_map(|(part, duty)| part.names().map(move |name| (name.clone(), duty.added))).collect(),
+            behind: behind.map(|(part, _)| part.name.clone()).collect(),
             topics: topics.clone(),
         };
         if known != self.known.get() {
@@ -165,11 +218,18 @@ impl CatchUp {
     }
 }
 
+impl Part {
+    fn names(&self) -> impl Iterator<Item = &String> {
+        [&self.name].into_iter().chain(if let Kind::Output { table, .. } = &self.kind { Some(table) } else { None })
+    }
+}
+
 impl Duties {
     fn new(parts: &[Part], known: Known) -> Result<Duties> {
-        let has_new = parts.iter().any(|part| !known.added.contains_key(&part.name));
+        let own = || parts.iter().filter(|part| !part.is_former);
+        let has_new = own().any(|part| !known.added.contains_key(&part.name));
         ensure!(
-            !has_new || !parts.iter().any(|part| known.behind.contains(&part.name)),
+            !has_new || !own().any(|part| known.behind.contains(&part.name)),
             "the views of the last upgrade are still catching up. Wait until they can be read, or leave them out"
         );
         let (round, mut topics) = (known.round + u64::from(has_new), known.topics.clone());
@@ -177,6 +237,10 @@ impl Duties {
         for (place, part) in parts.iter().enumerate().rev() {
             let added = known.added.get(&part.name).copied();
             let is_behind = added.is_none() || known.behind.contains(&part.name);
+            if part.is_former {
+                duties.push(Duty { added: added.unwrap_or(round), is_retired: is_behind, ..Duty::default() });
+                continue;
+            }
             // State gives all of its history before the round's first checkpoint.
             let gives_history = !is_behind && is_wanted[place] && (has_new || part.kind != Kind::Stateful);
             if is_behind || gives_history && part.kind == Kind::Stateless {
@@ -190,6 +254,8 @@ impl Duties {
                 is_behind,
                 gives_history,
                 replays,
+                refills: added.is_some() && part.names().any(|name| !known.added.contains_key(name)),
+                is_retired: false,
             });
         }
         duties.reverse();
@@ -239,6 +305,6 @@ fn needing<'a>(parts: &'a [Part], duties: &[Duty], source: usize) -> Option<&'a 
     parts.iter().zip(duties).enumerate().find_map(|(place, (part, duty))| {
         let takes_history = duty.is_behind || duty.gives_history && part.kind == Kind::Stateless;
         (takes_history && part.inputs.iter().any(|input| reached.contains(input))).then(|| reached.insert(place))?;
-        if let Kind::Output { label } = &part.kind { Some(label) } else { None }
+        if let Kind::Output { label, .. } = &part.kind { Some(label) } else { None }
     })
 }

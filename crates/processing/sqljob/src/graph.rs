@@ -1,19 +1,21 @@
 //! Lays a plan out as a pipeline.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use weir::ledger::Ledger;
 use weir::topics::Topics;
-use weir::{Pipeline, SideOutput, Stream};
+use weir::{Key, Pipeline, SideOutput, Stream};
+use weir_engine::{BatchSetup, Maps};
 use weir_views::{Plan, Role};
 
-use crate::catch_up::CatchUp;
+use crate::catch_up::{CatchUp, Part};
 use crate::health::{self, Failed};
 use crate::job::Output;
 use crate::lineage::Lineage;
 use crate::order::Order;
-use crate::{publish, sink, source, steps, table};
+use crate::reserve::Parts;
+use crate::{publish, rejects, sink, source, steps, table};
 
 /// More would keep a barrier waiting.
 const MOST_BUFFERED_BYTES: usize = 8 << 20;
@@ -29,19 +31,14 @@ pub(crate) struct Graph<'a> {
     pub order: Order,
 }
 
-pub(crate) fn lay_out(
-    pipeline: &Pipeline,
-    plan: &Rc<Plan>,
-    outputs: &[Output],
-    partial_topics: &BTreeSet<String>,
-    order: Order,
-) {
+pub(crate) fn lay_out(pipeline: &Pipeline, parts: Parts, partial_topics: &BTreeSet<String>, order: Order) {
     let (ledger, rejects) = (Ledger::new(pipeline), pipeline.side_output());
+    let catch_up = CatchUp::new(pipeline, &parts, partial_topics);
+    let (plan, outputs) = (Rc::new(parts.plan), parts.outputs);
     let buffers = outputs.len() + plan.nodes.iter().filter(|node| matches!(node.role(), Role::Keyed)).count();
     // A view's changes all wait for the barrier anyway, and the ledger's share of the memory is free until then.
     let memory = pipeline.environment().settings.memory_budget as usize;
     let (buffer_bytes, output_bytes) = ((memory / 8 / buffers).min(MOST_BUFFERED_BYTES), memory / 8 / outputs.len());
-    let catch_up = CatchUp::new(pipeline, plan, outputs, partial_topics);
     // An upgrade may give any topic a primary key.
     if order == Order::Stamps {
         pipeline.keep_order_of_log();
@@ -55,22 +52,28 @@ pub(crate) fn lay_out(
         order,
     };
 
-    let mut streams = Vec::new();
+    let (mut streams, mut sources) = (Vec::new(), BTreeMap::new());
     for (part, node) in plan.nodes.iter().enumerate() {
         let inputs = Vec::from_iter(node.inputs.iter().map(|&input| branch(&mut streams[input])));
         streams.push(Some(match node.role() {
-            Role::Source(source) => source::read(&graph, part, source, &rejects),
+            Role::Source(source) => {
+                if !catch_up.parts[part].is_former {
+                    sources.extend(source::read(&graph, &source.topic, &rejects));
+                }
+                sources.remove(&part).expect("a former source comes after its topic's own")
+            }
             Role::Constant(rows) => steps::constant(&graph, part, rows),
             Role::Stateless => steps::stateless(&graph, part, inputs),
             Role::Keyed => steps::keyed(&graph, part, inputs),
         }));
     }
-    rejects.into_stream().count_by(source::REJECTS, |_| "malformed").write_to(ledger.table());
+    rejects::listed(&graph, rejects.into_stream()).count_by(rejects::REJECTS, |_| "malformed").write_to(ledger.table());
 
-    let outputs = || (plan.nodes.len()..).zip(outputs);
+    let outputs = || (plan.nodes.len()..).zip(&outputs);
     let sent =
         Vec::from_iter(outputs().map(|(part, it)| publish::send(&graph, part, it, branch(&mut streams[it.node]))));
-    let views = outputs().filter(|(_, it)| it.topic.is_none()).map(|(part, it)| (part, it.view.clone())).collect();
+    let views = outputs().filter(|(_, it)| it.topic.is_none() && !it.is_former);
+    let views = views.map(|(part, it)| (part, it.view.clone())).collect();
     // Workers of cluster version 1 have no such state.
     let lineage = (order != Order::Arrival).then(|| Lineage::new(pipeline));
     let (health, judged) = health::judge(pipeline, &catch_up, graph.failures.into_stream(), views, lineage);
@@ -80,8 +83,10 @@ pub(crate) fn lay_out(
     for ((part, output), sent) in outputs().zip(sent) {
         // This puts the view in the stage in which its health is known.
         let sent = sent.merge(branch(&mut judged).flat_map(|_| None));
-        let edits = publish::show(sent, output, &plan.nodes[output.node].types, health.of(part), output_bytes);
+        let edits =
+            publish::show(&catch_up, part, sent, output, &plan.nodes[output.node].types, health.of(part), output_bytes);
         match topics.as_ref().zip(output.topic.as_ref()) {
+            _ if output.is_former => {}
             Some((topics, topic)) => sink::write(pipeline, edits, &output.view, health.of(part), topics, topic),
             None => edits.write_to(table::ViewTable::new(&ledger, &output.view)),
         }
@@ -89,7 +94,7 @@ pub(crate) fn lay_out(
 }
 
 /// One more stream with all records of `stream`.
-fn branch<T: Clone + 'static>(stream: &mut Option<Stream<T>>) -> Stream<T> {
+pub(crate) fn branch<T: Clone + 'static>(stream: &mut Option<Stream<T>>) -> Stream<T> {
     let (kept, copy) = stream.take().expect("it is always put back").tee();
     *stream = Some(kept);
     copy
@@ -103,13 +108,23 @@ impl Graph<'_> {
 
     /// What the console calls the node `part`. Its state has another name, which does not depend on the other statements.
     pub fn label(&self, part: usize) -> String {
-        format!("{}, step {part}", self.plan.nodes[part].owner)
+        let former = if self.catch_up.parts[part].is_former { "former " } else { "" };
+        format!("{former}{}, step {part}", self.plan.nodes[part].owner)
+    }
+}
+
+impl Part {
+    /// Its state. A former part gets little memory, since it keeps that share when it is retired.
+    pub fn maps<K: Key>(&self, setup: &BatchSetup) -> Maps<K> {
+        if self.is_former { setup.minor_maps(&self.name) } else { setup.maps(&self.name) }
     }
 }
 
 impl Output {
     /// What the console calls it.
     pub fn label(&self) -> String {
-        self.topic.as_ref().map_or_else(|| format!("view {}", self.view.name), |topic| format!("sink to {topic}"))
+        let label =
+            self.topic.as_ref().map_or_else(|| format!("view {}", self.view.name), |it| format!("sink to {it}"));
+        if self.is_former { format!("former {label}, {}", self.state) } else { label }
     }
 }

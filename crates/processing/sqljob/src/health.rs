@@ -86,7 +86,8 @@ pub(crate) fn judge(
     lineage: Option<Lineage>,
 ) -> (Health, Stream<Directory>) {
     let ((here, workers), health, keying) = (pipeline.share(), Health::default(), catch_up.clone());
-    let failures = deliver(failures.map(move |failed| (key_of(&keying, failed.0), failed)));
+    // A part that is dropped and added again begins with no failures.
+    let failures = deliver(failures.map(move |failed| (keying.key_of(failed.0), failed)));
     let reports = failures.process_batches("failing rows", |setup| Counting {
         counts: setup.minor_maps("counts of failing rows"),
         first: BTreeMap::new(),
@@ -104,11 +105,6 @@ pub(crate) fn judge(
         written: None,
     });
     (health, directory)
-}
-
-/// A part that is dropped and added again begins with no failures.
-fn key_of(catch_up: &CatchUp, part: usize) -> String {
-    format!("{} of round {}", catch_up.parts[part].name, catch_up.duty(part).added)
 }
 
 /// Adds to an entry that is a count, and gives the count before. A count of 0 takes no room.
@@ -150,7 +146,7 @@ impl BatchOperator for Counting {
     }
 
     fn end_epoch(&mut self, output: &BatchOutput<Self::Output>) -> Result<()> {
-        let changed = std::mem::take(&mut self.changed).into_iter().map(|part| (part, key_of(&self.catch_up, part)));
+        let changed = std::mem::take(&mut self.changed).into_iter().map(|part| (part, self.catch_up.key_of(part)));
         let changed = Vec::from_iter(changed.filter(|(_, key)| self.counts.owns(key)));
         changed.iter().for_each(|(_, key)| self.counts.will_get(key, TOTAL));
         for (part, key) in changed {
@@ -205,7 +201,7 @@ impl BatchOperator for Judging {
                 }
             });
         }
-        self.catch_up.end_epoch(is_replaying);
+        self.catch_up.end_epoch(is_replaying, |part| problems[part].is_none());
         let views = &mut self.views;
         if let Some(lineage) = self.lineage.take() {
             lineage.trace(views.iter_mut().map(|(_, view)| view));

@@ -1,7 +1,6 @@
 //! A job's plan, and the names of what it stores.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -13,12 +12,15 @@ use weir_engine::compacted_part;
 use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
 use weir_views::{Plan, Relation, RelationKind, Role};
 
-use crate::catch_up::EXPIRED_RECORDS_OF;
+use crate::catch_up::{EXPIRED_RECORDS_OF, whole_parts};
 use crate::order::Order;
-use crate::source::REJECTS;
+use crate::rejects::REJECTS;
+use crate::reserve::{Reserve, WAY_BACK};
 
 /// Begins a stored job. The plan inside has a version of its own.
 const HEADING: &str = "weir-sql-1:";
+/// Begins one that is followed by its [`Inheritance`], which takes cluster version 2.
+const HEIRS_HEADING: &str = "weir-sql-2:";
 /// A process is given the job in one variable of its environment, and Linux allows 128 KiB for each.
 const MOST_STORED_BYTES: usize = 120 << 10;
 /// The engine numbers a job's stages with one byte.
@@ -42,6 +44,15 @@ pub struct SqlJob {
     sinks: BTreeSet<String>,
     /// Those whose sinks have been removed, so that nobody knows any longer which rows they hold.
     former_sinks: BTreeSet<String>,
+    #[serde(skip)]
+    inheritance: Inheritance,
+}
+
+/// What a job keeps of earlier ones, in case an upgrade brings them back.
+#[doc(hidden)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inheritance {
+    reserve: Reserve,
 }
 
 /// A materialized view, or a sink.
@@ -49,9 +60,22 @@ pub struct SqlJob {
 pub(crate) struct Output {
     /// The node that gives its changes.
     pub node: usize,
-    /// The name of its table is that of its state too. A sink has such a name, but no table.
+    /// A sink has the name of a table too, but no table.
     pub view: StoredView,
     pub topic: Option<String>,
+    /// All that decides its rows.
+    pub signature: String,
+    /// The name of its state, which is that of the first table that had this state.
+    pub state: String,
+    /// It is in reserve, and writes nothing.
+    pub is_former: bool,
+}
+
+impl Output {
+    /// Whether its state has all of its rows. One with a key gets them from the state of some node.
+    pub fn holds_its_rows(&self) -> bool {
+        self.view.key.is_none()
+    }
 }
 
 impl SqlJob {
@@ -66,17 +90,18 @@ impl SqlJob {
         let (mut names, mut names_made) = (BTreeMap::new(), previous.map_or(0, |it| it.names_made));
         let outputs = outputs(&plan, |view, signature| {
             let previous = previous.filter(|_| !earlier.iter().any(|earlier| moves_a_name(view, earlier)));
-            let name = previous.and_then(|it| it.names.get(&signature).cloned()).unwrap_or_else(|| {
+            let name = previous.and_then(|it| it.names.get(signature).cloned()).unwrap_or_else(|| {
                 names_made += 1;
                 format!("{HIDDEN}{release}_{names_made}")
             });
-            Some(names.entry(signature).or_insert(name).clone())
+            Some(names.entry(signature.to_owned()).or_insert(name).clone())
         })?;
         ensure!(!outputs.is_empty(), "the job would show nothing: add a CREATE MATERIALIZED VIEW");
         let views = outputs.into_iter().map(|output| output.view.name).collect();
         let (sinks, partial_topics) = (plan.sinks.iter().map(|sink| sink.topic.clone()).collect(), BTreeSet::new());
         let former_sinks = previous.map(|it| &it.former_sinks | &(&it.sinks - &sinks)).unwrap_or_default();
-        let job = SqlJob { plan: plan.to_bytes(), names, names_made, views, partial_topics, sinks, former_sinks };
+        let (plan, inheritance) = (plan.to_bytes(), Inheritance::default());
+        let job = SqlJob { plan, names, names_made, views, partial_topics, sinks, former_sinks, inheritance };
         ensure!(job.store().len() <= MOST_STORED_BYTES, "the plan is too large: put long lists of values in a source");
         Ok(job)
     }
@@ -98,16 +123,41 @@ impl SqlJob {
         Ok(SqlJob { partial_topics: topics.map(String::from).chain(compacted).collect(), former_sinks, ..self })
     }
 
+    /// Has it keep a way back to the `previous` job, unless the upgrade `drops` that. It then needs cluster version 2.
+    ///
+    /// `parts` is the state `the job's parts` as JSON, if the previous job has taken over and that could be read.
+    pub fn inheriting(mut self, previous: &SqlJob, parts: Option<&str>, drops: &BTreeSet<String>) -> Result<SqlJob> {
+        let (old, new, whole) = (previous.read()?, self.read()?, parts.map(whole_parts).transpose()?);
+        let mut reserve = previous.inheritance.reserve.hand_on((&old.0, &old.1), (&new.0, &new.1), whole.as_ref())?;
+        reserve.jobs.retain(|_| !drops.contains(WAY_BACK));
+        self.inheritance = Inheritance { reserve };
+        ensure!(
+            self.store().len() <= MOST_STORED_BYTES,
+            "the plan is too large to keep the old views until the changed ones have caught up. Change fewer at once, \
+             or do without the old ones with `--drop '{WAY_BACK}'`"
+        );
+        Ok(self)
+    }
+
     /// What the catalog keeps.
     pub fn store(&self) -> String {
-        let bytes = postcard::to_stdvec(self).expect("a vector takes every write");
-        HEADING.to_owned() + &BASE64_STANDARD.encode(zstd::encode_all(&bytes[..], 9).expect("so it does here"))
+        let (heading, bytes) = match self.inheritance == Inheritance::default() {
+            true => (HEADING, postcard::to_stdvec(self)),
+            false => (HEIRS_HEADING, postcard::to_stdvec(&(self, &self.inheritance))),
+        };
+        let bytes = bytes.expect("a vector takes every write");
+        heading.to_owned() + &BASE64_STANDARD.encode(zstd::encode_all(&bytes[..], 9).expect("so it does here"))
     }
 
     /// Reads that, and plans nothing again.
     pub fn load(stored: &str) -> Result<SqlJob> {
-        let stored = stored.strip_prefix(HEADING).context("a later release of Weir has planned the job")?;
-        let job: SqlJob = postcard::from_bytes(&zstd::decode_all(&BASE64_STANDARD.decode(stored)?[..])?)?;
+        let heirs = stored.strip_prefix(HEIRS_HEADING);
+        let text = heirs.or(stored.strip_prefix(HEADING)).context("a later release of Weir has planned the job")?;
+        let bytes = zstd::decode_all(&BASE64_STANDARD.decode(text)?[..])?;
+        let (mut job, rest): (SqlJob, _) = postcard::take_from_bytes(&bytes)?;
+        if heirs.is_some() {
+            job.inheritance = postcard::from_bytes(rest)?;
+        }
         Plan::from_bytes(&job.plan)?;
         Ok(job)
     }
@@ -132,10 +182,17 @@ impl SqlJob {
     pub fn lay_out_by(&self, order: Order, pipeline: &Pipeline) {
         let has_ledger = pipeline.environment().connections.postgres.is_none();
         assert!(has_ledger, "a job in SQL writes to Weir's own ledger, and cannot have the setting `postgres`");
-        let plan = Plan::from_bytes(&self.plan).expect("it has been read before");
-        let outputs =
-            outputs(&plan, |_, signature| self.names.get(&signature).cloned()).expect("they have been checked");
-        crate::graph::lay_out(pipeline, &Rc::new(plan), &outputs, &self.partial_topics, order);
+        let parts = self.read().and_then(|(plan, outputs)| self.inheritance.reserve.beside(plan, outputs));
+        crate::graph::lay_out(pipeline, parts.expect("they have been checked"), &self.partial_topics, order);
+    }
+
+    fn read(&self) -> Result<(Plan, Vec<Output>)> {
+        let plan = Plan::from_bytes(&self.plan)?;
+        let mut outputs = outputs(&plan, |_, signature| self.names.get(signature).cloned())?;
+        for output in &mut outputs {
+            self.inheritance.reserve.states.get(&output.state).inspect(|state| output.state.clone_from(state));
+        }
+        Ok((plan, outputs))
     }
 }
 
@@ -165,7 +222,7 @@ fn moves_a_name(view: &Relation, earlier: &Plan) -> bool {
 }
 
 /// Signatures are stored, so their form must not change.
-fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, String) -> Option<String>) -> Result<Vec<Output>> {
+pub(crate) fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, &str) -> Option<String>) -> Result<Vec<Output>> {
     let mut outputs = Vec::new();
     for relation in plan.relations.iter().filter(|it| it.kind == RelationKind::MaterializedView) {
         let columns = columns_of(relation).with_context(|| format!("the ledger cannot hold \"{}\"", relation.name))?;
@@ -174,9 +231,10 @@ fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, String) -> Option<Str
             let (name, key, id) = (relation.name.clone(), relation.key.clone(), plan.nodes[relation.node].id);
             let fields = topic.as_ref().map(|_| Vec::from_iter(columns.iter().map(|column| &column.name)));
             let signature = serde_json::to_string(&(topic.as_ref().unwrap_or(&name), fields, format!("{id:x}"), &key))?;
-            let table = name_of(relation, signature).context("the job lacks a name")?;
-            let view = StoredView { name, table, columns: columns.clone(), key, problem: None, changed_in: None };
-            outputs.push(Output { node: relation.node, view, topic });
+            let state = name_of(relation, &signature).context("the job lacks a name")?;
+            let (table, columns) = (state.clone(), columns.clone());
+            let view = StoredView { name, table, columns, key, problem: None, changed_in: None };
+            outputs.push(Output { node: relation.node, view, topic, signature, state, is_former: false });
         }
     }
     Ok(outputs)

@@ -21,14 +21,16 @@ mod job;
 mod lineage;
 mod order;
 mod publish;
+mod rejects;
 mod repeats;
 mod replay;
+mod reserve;
 mod sightings;
 mod sink;
 mod source;
 mod steps;
 mod table;
 
-pub use self::job::SqlJob;
+pub use self::job::{Inheritance, SqlJob};
 pub use self::order::Order;
 pub use self::replay::HistoryRead;

@@ -11,7 +11,7 @@ use weir_runtime::{faults::planted, version::ClusterVersion};
 use weir_views::{Changes, Position};
 
 use crate::catch_up::Batch;
-use crate::graph::Graph;
+use crate::graph::{Graph, branch};
 use crate::sightings;
 use crate::source::{About, Row};
 
@@ -40,20 +40,30 @@ impl Order {
     }
 }
 
-pub(crate) fn place(graph: &Graph<'_>, part: usize, topic: &str, rows: Stream<Row>) -> Stream<Batch> {
-    let (environment, types) = (graph.pipeline.environment().clone(), graph.plan.nodes[part].types.clone());
-    let placed = match graph.order {
-        Order::Sightings => sightings::place(graph, part, topic, rows),
+/// Takes the `rows` of the sources of `topic` that are these `parts`, and gives those of each.
+pub(crate) fn place(graph: &Graph<'_>, parts: &[usize], topic: &str, rows: Stream<Row>) -> Vec<(usize, Stream<Batch>)> {
+    let mut placed = Some(match graph.order {
+        Order::Sightings => sightings::place(graph, parts, topic, rows),
         _ => {
+            let environment = graph.pipeline.environment().clone();
             let stamps = Stamps { environment, topic: topic.to_owned(), partitions: Vec::new() };
-            rows.process_batches(&graph.label(part), |_| stamps)
+            rows.process_batches(&graph.label(parts[0]), |_| stamps)
         }
+    });
+    let batches = |&part: &usize| {
+        let all =
+            if Some(&part) == parts.last() { placed.take().expect("it is the last") } else { branch(&mut placed) };
+        let types = graph.plan.nodes[part].types.clone();
+        let batches = all.flat_map(move |mut placed| {
+            placed.retain(|(row, _)| row.part == part);
+            let changes = Changes::from_rows(placed.iter().map(|(row, _)| (row.values(), row.about.weight)), &types);
+            // Such a source reads its topic again only if all after it is new.
+            let changes = changes.at(placed.iter().map(|&(_, position)| position));
+            (!placed.is_empty()).then_some(Batch { changes, is_history: false })
+        });
+        (part, batches)
     };
-    placed.map(move |placed| {
-        let changes = Changes::from_rows(placed.iter().map(|(row, _)| (row.values(), row.about.weight)), &types);
-        // Such a source reads its topic again only if all after it is new.
-        Batch { changes: changes.at(placed.iter().map(|&(_, position)| position)), is_history: false }
-    })
+    parts.iter().map(batches).collect()
 }
 
 struct Stamps {

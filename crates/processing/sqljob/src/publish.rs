@@ -123,6 +123,8 @@ impl BatchOperator for Sending {
 
 /// Gives the edits that lead from the view's last answer to its next, at the end of each epoch in which it `has_answer`.
 pub(crate) fn show(
+    catch_up: &Rc<CatchUp>,
+    part: usize,
     sent: Stream<Bytes>,
     output: &Output,
     types: &[DataType],
@@ -130,21 +132,21 @@ pub(crate) fn show(
     buffer_bytes: usize,
 ) -> Stream<Edits> {
     sent.process_batches(&output.label(), |setup| Showing {
+        part,
+        catch_up: catch_up.clone(),
         types: types.into(),
         has_key: output.view.key.is_some(),
         has_answer,
         buffer: Inbox::default(),
         buffer_bytes,
-        maps: if output.view.key.is_some() {
-            setup.minor_maps(&output.view.table)
-        } else {
-            setup.maps(&output.view.table)
-        },
+        maps: if output.holds_its_rows() { catch_up.parts[part].maps(setup) } else { setup.minor_maps(&output.state) },
         may_hold_any: !planted("held-changes-are-forgotten"),
     })
 }
 
 struct Showing {
+    part: usize,
+    catch_up: Rc<CatchUp>,
     types: Vec<DataType>,
     has_key: bool,
     has_answer: Box<dyn Fn() -> bool>,
@@ -160,13 +162,30 @@ impl BatchOperator for Showing {
     type Input = Bytes;
     type Output = Edits;
 
+    fn start(&mut self, _: &BatchOutput<Edits>) -> Result<()> {
+        let duty = self.catch_up.duty(self.part);
+        if duty.is_new {
+            self.maps.clear();
+        } else if duty.refills {
+            reached("view-is-filled-from-its-own-state");
+            self.take_all(COPIES, |showing, bucket, row, copies| {
+                add(&mut showing.maps, &bucket, &[&[HELD][..], &0u32.to_be_bytes(), row].concat(), copies).map(drop)
+            })?;
+        }
+        Ok(())
+    }
+
     fn process(&mut self, parcels: Vec<Bytes>, _: &BatchOutput<Edits>) -> Result<()> {
         parcels.into_iter().for_each(|parcel| self.buffer.add(0, parcel));
         if self.buffer.bytes > self.buffer_bytes { self.hold_back() } else { Ok(()) }
     }
 
     fn end_epoch(&mut self, output: &BatchOutput<Edits>) -> Result<()> {
-        if !(self.has_answer)() {
+        if self.catch_up.is_retired(self.part) {
+            self.buffer = Inbox::default();
+            self.maps.clear();
+            return Ok(());
+        } else if self.catch_up.parts[self.part].is_former || !(self.has_answer)() {
             return self.hold_back();
         }
         let mut ready = Vec::new();
@@ -211,25 +230,29 @@ impl Showing {
 
     /// Makes ready all that was held back.
     fn release(&mut self, ready: &mut Vec<(Bytes, i64)>, output: &BatchOutput<Edits>) -> Result<()> {
-        let (buckets, end) =
-            (Vec::from_iter((0..BUCKETS).filter(|it| self.maps.owns(it))), Bound::Excluded(&[COPIES][..]));
-        buckets.iter().for_each(|it| self.maps.will_scan(it, (Bound::Excluded(&[HELD]), end), false, ROWS_AT_ONCE));
+        self.take_all(HELD, |showing, bucket, change, weight| {
+            showing.add_ready(([&bucket.to_be_bytes()[..], &[HELD], change].concat().into(), weight), ready, output)
+        })?;
+        self.may_hold_any = false;
+        Ok(())
+    }
+
+    /// Removes the entries of one `kind`, in order. Gives `each` the bucket, the rest of the name, and the count.
+    fn take_all(&mut self, kind: u8, mut each: impl FnMut(&mut Self, u16, &[u8], i64) -> Result<()>) -> Result<()> {
+        let (buckets, next_kind) = (Vec::from_iter((0..BUCKETS).filter(|it| self.maps.owns(it))), [kind + 1]);
+        let end = Bound::Excluded(&next_kind[..]);
+        buckets.iter().for_each(|it| self.maps.will_scan(it, (Bound::Excluded(&[kind]), end), false, ROWS_AT_ONCE));
         for bucket in buckets {
-            let mut after = Some(vec![HELD]);
+            let mut after = Some(vec![kind]);
             while let Some(name) = after {
-                let held = self.maps.scan(&bucket, (Bound::Excluded(&name), end), false, ROWS_AT_ONCE);
-                after = held.get(ROWS_AT_ONCE - 1).map(|(name, _)| name.clone());
-                for (name, weight) in held {
+                let entries = self.maps.scan(&bucket, (Bound::Excluded(&name), end), false, ROWS_AT_ONCE);
+                after = entries.get(ROWS_AT_ONCE - 1).map(|(name, _)| name.clone());
+                for (name, count) in entries {
                     self.maps.set(&bucket, &name, None);
-                    self.add_ready(
-                        ([&bucket.to_be_bytes(), &name[..]].concat().into(), postcard::from_bytes(&weight)?),
-                        ready,
-                        output,
-                    )?;
+                    each(self, bucket, &name[1..], postcard::from_bytes(&count)?)?;
                 }
             }
         }
-        self.may_hold_any = false;
         Ok(())
     }
 

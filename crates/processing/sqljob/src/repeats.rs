@@ -27,10 +27,12 @@ const ASK_FOR_EXPIRY_EVERY: Duration = Duration::from_secs(300);
 
 /// Takes repeats and history, each on the worker that owns its partition's number. Gives the history that has counted.
 pub(crate) fn sift(graph: &Graph<'_>, part: usize, topic: &str, rows: Stream<Row>) -> Stream<Row> {
-    rows.process_batches(&format!("repeats of {topic}"), |setup| Repeats {
+    let source = if graph.catch_up.parts[part].is_former { graph.label(part) } else { topic.to_owned() };
+    rows.process_batches(&format!("repeats of {source}"), |setup| Repeats {
         offsets: setup.minor_maps(&format!("repeats of {}", graph.catch_up.parts[part].name)),
         recent: BTreeMap::new(),
         in_hand: BTreeMap::new(),
+        part,
         catch_up: graph.catch_up.clone(),
         topic: (graph.pipeline.environment().clone(), topic.to_owned()),
         earliest: Rc::default(),
@@ -45,6 +47,7 @@ struct Repeats {
     recent: BTreeMap<u32, Vec<i64>>,
     /// For each partition, the stretch in which history was last, and its repeats.
     in_hand: BTreeMap<u32, (RangeInclusive<i64>, Vec<i64>)>,
+    part: usize,
     catch_up: Rc<CatchUp>,
     topic: (Environment, String),
     /// Where partitions have lately been heard to begin.
@@ -57,6 +60,9 @@ impl BatchOperator for Repeats {
     type Output = Row;
 
     fn start(&mut self, _: &BatchOutput<Row>) -> Result<()> {
+        if self.catch_up.duty(self.part).is_new {
+            self.offsets.clear();
+        }
         let ((environment, name), earliest) = (&self.topic, self.earliest.clone());
         let (topic, host) = (weir::log::locate(environment, name, |_: Record<'_>| ()), environment.host.clone());
         self._asking = Some(environment.host.spawn(async move {
@@ -82,6 +88,10 @@ impl BatchOperator for Repeats {
     }
 
     fn end_epoch(&mut self, _: &BatchOutput<Row>) -> Result<()> {
+        if self.catch_up.is_retired(self.part) {
+            self.recent.clear();
+            self.offsets.clear();
+        }
         for (partition, mut offsets) in std::mem::take(&mut self.recent) {
             offsets.sort_unstable();
             for some in offsets.chunks(OFFSETS_IN_AN_ENTRY) {

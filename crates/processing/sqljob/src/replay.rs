@@ -24,6 +24,8 @@ use crate::source::Read;
 type Offsets = BTreeMap<u32, i64>;
 type Excused = BTreeMap<u32, Range<i64>>;
 
+const WAY_BACK: &str = "a changed view cannot catch up, and an upgrade to the old file would bring the old one back";
+
 /// Shown to the simulator after each read of so many records of history, so that a test can make a replay last.
 #[doc(hidden)]
 pub struct HistoryRead(pub usize);
@@ -201,7 +203,10 @@ impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
             self.reader = Some(ready!(self.poll_open(task))?);
         }
         let (before, is_replaying) = (records.len(), self.is_replaying(0));
-        ready!(self.reader.as_mut().expect("it has just been opened").poll_read(task, records))?;
+        let outcome = ready!(self.reader.as_mut().expect("it has just been opened").poll_read(task, records));
+        outcome.map_err(
+            |error| if is_replaying && self.catch_up.has_reserve() { error.context(WAY_BACK) } else { error },
+        )?;
         if is_replaying {
             records[before..].iter_mut().for_each(|read| read.is_history = read.offset < self.offsets[&read.partition]);
             show(|| HistoryRead(records.len() - before));

@@ -21,7 +21,7 @@ use weir_views::Position;
 
 use crate::graph::Graph;
 use crate::order::Placed;
-use crate::source::{About, Row, rows_in, send};
+use crate::source::{About, Row, Tagging, rows_in, send};
 
 /// The partitions are shared out among so many keys, so at most so many workers ask.
 const GROUPS: u32 = 16;
@@ -48,20 +48,22 @@ struct Sighting {
     ends: BTreeMap<u32, i64>,
 }
 
-pub(crate) fn place(graph: &Graph<'_>, part: usize, topic: &str, rows: Stream<Row>) -> Stream<Placed> {
+pub(crate) fn place(graph: &Graph<'_>, parts: &[usize], topic: &str, rows: Stream<Row>) -> Stream<Placed> {
     let (environment, name) = (graph.pipeline.environment().clone(), format!("order of {topic}"));
     let groups = Vec::from_iter((0..GROUPS).map(|group| group.token(&environment.meta.tokenizer())));
     let parcels = send(
         graph,
         rows,
         &format!("rows of {topic}"),
+        Tagging::of(parts),
         |row, tokenizer| (row.about.partition % GROUPS).token(tokenizer),
         groups,
     );
-    parcels.process_batches(&graph.label(part), |setup| Sightings {
+    parcels.process_batches(&graph.label(parts[0]), |setup| Sightings {
         epochs: setup.minor_maps(&name),
         epoch: graph.pipeline.first_epoch().0 as i64,
         environment,
+        tagging: Tagging::of(parts),
         topic: topic.to_owned(),
         in_hand: BTreeMap::new(),
         newly_read: BTreeMap::new(),
@@ -75,6 +77,7 @@ struct Sightings {
     epochs: Maps<u32>,
     epoch: i64,
     environment: Environment,
+    tagging: Tagging,
     topic: String,
     /// For each partition, the stretch that was last looked up in this epoch, and the epochs that it came after and before.
     in_hand: BTreeMap<u32, (Range<i64>, i64, i64)>,
@@ -92,7 +95,7 @@ impl BatchOperator for Sightings {
     fn process(&mut self, parcels: Vec<Bytes>, output: &BatchOutput<Placed>) -> Result<()> {
         self.has_to_ask |= !parcels.is_empty();
         for parcel in parcels.iter().filter(|parcel| !parcel.is_empty()) {
-            let rows = rows_in(parcel).into_iter().map(|(_, (_, row))| row);
+            let rows = rows_in(parcel, self.tagging).into_iter().map(|(_, (_, row))| row);
             output.emit(rows.map(|row| self.position(row.about).map(|it| (row, it))).collect::<Result<_>>()?);
         }
         Ok(())
@@ -124,7 +127,7 @@ impl Sightings {
         }
         let (_, after, before) = self.in_hand[&partition];
         if before == self.epoch {
-            self.newly_read.insert(partition, offset);
+            self.newly_read.entry(partition).and_modify(|last| *last = offset.max(*last)).or_insert(offset);
         }
         Ok(Position { partition, offset, after, before, stamp: None })
     }

@@ -1,6 +1,7 @@
 //! From a topic's records to batches of columns, and `rejects`.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,22 +10,20 @@ use anyhow::Result;
 use bytes::{Bytes, BytesMut};
 use datafusion::arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
-use weir::ledger::ColumnType::{BigInt, Text};
-use weir::ledger::{Cells, TableSchema};
 use weir::log::{Origin, Record, Rows};
-use weir::{Key, SideOutput, Stream, Token, Tokenizer};
+use weir::{Key, Pipeline, SideOutput, Stream, Token, Tokenizer};
 use weir_columns::Malformed;
 use weir_engine::{BatchOperator, BatchOutput};
-use weir_views::{Changes, Decoded, Source};
+use weir_views::{Changes, Decoded, Role, Source};
 
 use crate::backlog::Backlog;
-use crate::catch_up::Batch;
+use crate::catch_up::{Batch, CatchUp};
 use crate::exchange::{Hashed, Outbox, Parcel, deliver, unpack};
 use crate::graph::Graph;
+use crate::rejects::Reject;
 use crate::replay::Replayable;
 use crate::{order, repeats};
 
-pub(crate) const REJECTS: &str = "rejects";
 const FULL_BATCH_BYTES: usize = 1 << 20;
 const ROOM_BYTES: usize = 32 << 10;
 
@@ -33,15 +32,22 @@ pub(crate) struct Read {
     pub partition: u32,
     pub offset: i64,
     pub is_history: bool,
-    /// The row, or why there is none.
-    row: Result<Row, String>,
+    own: Verdict,
+    /// Those of the sources in reserve.
+    former: Vec<Verdict>,
 }
 
+/// A source's part, and its row for a record, or why it has none.
+type Verdict = (usize, Result<Row, String>);
+
+#[derive(Clone)]
 pub(crate) struct Row {
     /// The id of `dedup_by`, and then the values.
     bytes: Bytes,
     /// `None` if it has no id.
     id_bytes: Option<usize>,
+    /// Its source.
+    pub part: usize,
     pub about: About,
 }
 
@@ -55,88 +61,165 @@ pub(crate) struct About {
     pub appended_ms: Option<i64>,
 }
 
-pub(crate) struct Reject {
-    topic: Rc<str>,
-    partition: u32,
-    offset: i64,
-    reason: String,
+/// The rows of each source of `topic`, by its part. The first is the job's own, and any others are in reserve.
+pub(crate) fn read(
+    graph: &Graph<'_>,
+    topic: &str,
+    rejects: &SideOutput<(usize, Reject)>,
+) -> Vec<(usize, Stream<Batch>)> {
+    let sources = graph.plan.nodes.iter().enumerate().filter_map(|(part, node)| match node.role() {
+        Role::Source(source) if source.topic == topic => Some((part, source)),
+        _ => None,
+    });
+    let sources = Vec::from_iter(sources);
+    let horizons =
+        BTreeMap::from_iter(sources.iter().filter_map(|(part, it)| Some((*part, it.dedup.as_ref()?.horizon))));
+    let mut rows = decode(graph, topic, &sources).divert_errors(rejects);
+    if !horizons.is_empty() {
+        rows = drop_repeats(graph, topic, horizons, rows);
+    }
+    let needs_order = |source: &Source| graph.order != order::Order::Arrival && !source.key.is_empty();
+    let parts = |is_placed| Vec::from_iter(sources.iter().filter(|it| needs_order(it.1) == is_placed).map(|it| it.0));
+    let (placed, mut rows, mut streams) = (parts(true), Mixed::of(graph, sources.len(), rows), Vec::new());
+    if !placed.is_empty() {
+        streams = order::place(graph, &placed, topic, rows.take(&placed));
+    }
+    for part in parts(false) {
+        let (types, full_rows) = (graph.plan.nodes[part].types.clone(), graph.batch_rows());
+        let gather = Gather { types, full_rows, rows: Vec::new(), bytes: Vec::new() };
+        streams.push((part, rows.take(&[part]).process_batches(&graph.label(part), |_| gather)));
+    }
+    streams
 }
 
-pub(crate) fn read(graph: &Graph<'_>, part: usize, source: &Source, rejects: &SideOutput<Reject>) -> Stream<Batch> {
-    let (pipeline, catch_up) = (graph.pipeline, graph.catch_up.clone());
-    let decoder = Decoder(RefCell::new((source.decoder(), BytesMut::new())));
-    let topic = Rc::new(weir::log::locate(pipeline.environment(), &source.topic, decoder));
+fn decode(graph: &Graph<'_>, name: &str, sources: &[(usize, &Source)]) -> Stream<Result<Row, (usize, Reject)>> {
+    let (pipeline, catch_up, part) = (graph.pipeline, graph.catch_up.clone(), sources[0].0);
+    let decoders = Vec::from_iter(sources.iter().map(|(part, source)| (*part, source.decoder())));
+    let decoder = Decoder { decoders: decoders.into(), room: RefCell::default(), catch_up: catch_up.clone() };
+    let topic = Rc::new(weir::log::locate(pipeline.environment(), name, decoder));
     let (fingerprints, excused) = Default::default();
     // A job's first views follow its input from the start.
     let backlog = (pipeline.first_epoch().0 > 1).then(|| Backlog::of(&pipeline.environment().host, topic.clone()));
     let replayable = Replayable { topic, backlog, catch_up: catch_up.clone(), part, fingerprints, excused };
-    let (topic, append_time) = (Rc::<str>::from(source.topic.as_str()), pipeline.append_time());
-    let has_ids = source.dedup.is_some();
-    let sort = move |Read { partition, offset, is_history, row }| {
+    let (topic, append_time) = (name.to_owned(), pipeline.append_time());
+    let with_ids = Vec::from_iter(sources.iter().filter(|(_, it)| it.dedup.is_some()).map(|(part, _)| *part));
+    let sort = move |(part, row): Verdict, partition, offset, is_history: bool| {
         let is_history = is_history && !catch_up.duty(part).is_behind;
         match row {
             Ok(row) => {
-                let appended_ms = if has_ids { append_time() } else { row.about.appended_ms };
+                let appended_ms = if with_ids.contains(&part) { append_time() } else { row.about.appended_ms };
                 Some(Ok(Row { about: About { is_history, appended_ms, ..row.about }, ..row }))
             }
             // It was listed when it was first read.
             Err(_) if is_history => None,
-            Err(reason) => Some(Err(Reject { topic: topic.clone(), partition, offset, reason })),
+            Err(reason) => Some(Err((part, Reject { topic: topic.clone(), partition, offset, reason }))),
         }
     };
-    let mut rows = pipeline.source(&source.topic, replayable).flat_map(sort).divert_errors(rejects);
-    if let Some(dedup) = &source.dedup {
-        rows = drop_repeats(graph, part, &source.topic, dedup.horizon, rows);
+    let records = pipeline.source(name, replayable);
+    if sources.len() == 1 {
+        return records.flat_map(move |read| sort(read.own, read.partition, read.offset, read.is_history));
     }
-    if graph.order != order::Order::Arrival && !source.key.is_empty() {
-        return order::place(graph, part, &source.topic, rows);
-    }
-    let (types, full_rows) = (graph.plan.nodes[part].types.clone(), graph.batch_rows());
-    rows.process_batches(&graph.label(part), |_| Gather { types, full_rows, rows: Vec::new(), bytes: Vec::new() })
+    records.flat_map(move |Read { partition, offset, is_history, own, former }| {
+        let former = former.into_iter().filter(|_| !is_history).filter_map(|it| sort(it, partition, offset, false));
+        sort(own, partition, offset, is_history).into_iter().chain(Vec::from_iter(former))
+    })
 }
 
-fn drop_repeats(graph: &Graph<'_>, part: usize, topic: &str, horizon: Duration, rows: Stream<Row>) -> Stream<Row> {
+/// Each of `horizons` is that of a source of `topic`.
+fn drop_repeats(graph: &Graph<'_>, topic: &str, horizons: BTreeMap<usize, Duration>, rows: Stream<Row>) -> Stream<Row> {
     let ([without_ids, history, repeats], catch_up) =
         ([(); 3].map(|()| graph.pipeline.side_output()), graph.catch_up.clone());
-    let divert = |rows: Stream<Row>, to: &SideOutput<Row>, is_diverted: fn(&Row) -> bool| {
-        rows.map(move |row| if is_diverted(&row) { Err(row) } else { Ok(row) }).divert_errors(to)
-    };
     let send = |rows: Stream<Row>, what: &str, token: Placing| {
-        send(graph, rows, &format!("{what} of {topic}"), token, Vec::new()).flat_map(|parcel| rows_in(&parcel))
+        let parts = Tagging::of(&Vec::from_iter(horizons.keys().copied()));
+        send(graph, rows, &format!("{what} of {topic}"), parts, token, Vec::new())
+            .flat_map(move |it| rows_in(&it, parts))
     };
     let with_ids = divert(rows, &without_ids, |row| row.id_bytes.is_none());
     let news = divert(with_ids, &history, |row| row.about.is_history);
     // A source that is changed judges all records again, with ids of its own.
-    let round = move |_: &Row| Some(catch_up.duty(part).added);
+    let round = move |row: &Row| Some(catch_up.duty(row.part).added);
+    let (all, catch_up) = (horizons.clone(), graph.catch_up.clone());
+    let horizon = move |row: Option<&Row>| match row {
+        Some(row) => all[&row.part],
+        None => all.iter().filter(|(part, _)| !catch_up.is_retired(**part)).map(|it| *it.1).max().unwrap_or_default(),
+    };
     let first = send(news, "ids", Row::token_of_id).dedup_in_place(topic, round, horizon, &repeats);
     let others = send(repeats.into_stream().merge(history.into_stream()), "offsets", Row::token_of_partition);
-    let counted = repeats::sift(graph, part, topic, others.map(|(_, (_, row))| row));
-    first.map(|(_, row)| row).merge(without_ids.into_stream().merge(counted))
+    let mut others = Mixed::of(graph, horizons.len(), others.map(|(_, (_, row))| row));
+    let counted = Vec::from_iter(horizons.keys().map(|&part| repeats::sift(graph, part, topic, others.take(&[part]))));
+    first.map(|(_, row)| row).merge(counted.into_iter().fold(without_ids.into_stream(), Stream::merge))
 }
 
-/// With room for the next rows, so that they need no allocation each.
-struct Decoder(RefCell<(weir_views::Decoder, BytesMut)>);
+fn divert(rows: Stream<Row>, to: &SideOutput<Row>, is_diverted: impl Fn(&Row) -> bool + 'static) -> Stream<Row> {
+    rows.map(move |row| if is_diverted(&row) { Err(row) } else { Ok(row) }).divert_errors(to)
+}
+
+/// The rows of several sources.
+struct Mixed<'a> {
+    pipeline: &'a Pipeline,
+    sources: usize,
+    rows: Option<Stream<Row>>,
+}
+
+impl<'a> Mixed<'a> {
+    fn of(graph: &Graph<'a>, sources: usize, rows: Stream<Row>) -> Mixed<'a> {
+        Mixed { pipeline: graph.pipeline, sources, rows: Some(rows) }
+    }
+
+    fn take(&mut self, parts: &[usize]) -> Stream<Row> {
+        let (rows, parts) = (self.rows.take().expect("each source is taken once"), parts.to_vec());
+        self.sources -= parts.len();
+        if self.sources == 0 {
+            return rows;
+        }
+        let taken = self.pipeline.side_output();
+        self.rows = Some(divert(rows, &taken, move |row| parts.contains(&row.part)));
+        taken.into_stream()
+    }
+}
+
+struct Decoder {
+    /// That of each source, with its part.
+    decoders: RefCell<Vec<(usize, weir_views::Decoder)>>,
+    /// For the next rows, so that they need no allocation each.
+    room: RefCell<BytesMut>,
+    catch_up: Rc<CatchUp>,
+}
 
 impl weir::log::Decoder for Decoder {
     type Output = Read;
 
     fn record(&self, Record { partition, offset, appended_ms, key, value, .. }: Record<'_>) -> Read {
-        let (decoder, room) = &mut *self.0.borrow_mut();
-        Read::new(Origin { partition, appended_ms }, offset, decoder.record(key, value), room)
+        let (origin, decoders) = (Origin { partition, appended_ms }, &mut *self.decoders.borrow_mut());
+        let running = decoders.iter_mut().filter(|(part, _)| !self.catch_up.is_retired(*part));
+        let mut verdicts = running.map(|(part, it)| self.verdict(*part, origin, offset, it.record(key, value)));
+        let own = verdicts.next().expect("the job's own source runs");
+        Read { partition, offset, is_history: false, own, former: verdicts.collect() }
     }
 
     fn rows(&self, rows: Rows<'_>, output: &mut Vec<Read>) -> Result<(), Malformed> {
-        let (Rows { objects, indexes, printer, origin, base_offset }, (decoder, room)) =
-            (rows, &mut *self.0.borrow_mut());
-        decoder.rows(objects, indexes, printer, &mut |index, decoded| {
-            output.push(Read::new(origin, base_offset + index as i64, decoded, room));
-        })
+        let Rows { objects, indexes, printer, origin, base_offset } = rows;
+        let (first, partition, mut decoders) = (output.len(), origin.partition, self.decoders.borrow_mut());
+        for (part, decoder) in decoders.iter_mut().filter(|(part, _)| !self.catch_up.is_retired(*part)) {
+            decoder.rows(objects, indexes.clone(), printer, &mut |index, decoded| {
+                let offset = base_offset + index as i64;
+                let verdict = self.verdict(*part, origin, offset, decoded);
+                match output.get_mut(first + index - indexes.start) {
+                    Some(read) => read.former.push(verdict),
+                    None => {
+                        output.push(Read { partition, offset, is_history: false, own: verdict, former: Vec::new() })
+                    }
+                }
+            })?;
+        }
+        Ok(())
     }
 }
 
-impl Read {
-    fn new(origin: Origin, offset: i64, decoded: Result<Decoded<'_>, String>, room: &mut BytesMut) -> Read {
-        let Origin { partition, appended_ms } = origin;
+impl Decoder {
+    #[inline]
+    fn verdict(&self, part: usize, origin: Origin, offset: i64, decoded: Result<Decoded<'_>, String>) -> Verdict {
+        let (Origin { partition, appended_ms }, mut room) = (origin, self.room.borrow_mut());
         let row = decoded.map(|Decoded { row, id, weight }| {
             if room.capacity() < 3 * row.len() {
                 room.reserve(ROOM_BYTES);
@@ -149,9 +232,9 @@ impl Read {
             let id_bytes = id.map(|_| room.len());
             room.extend_from_slice(row);
             let about = About { partition, offset, is_history: false, weight, appended_ms };
-            Row { bytes: room.split().freeze(), id_bytes, about }
+            Row { bytes: room.split().freeze(), id_bytes, part, about }
         });
-        Read { partition, offset, is_history: false, row }
+        (part, row)
     }
 }
 
@@ -175,14 +258,36 @@ impl Row {
 
 type Placing = fn(&Row, &Tokenizer) -> Token;
 
+/// How a row's source is known after an exchange.
+#[derive(Clone, Copy)]
+pub(crate) enum Tagging {
+    Only(usize),
+    /// Each message begins with it.
+    Each,
+}
+
+impl Tagging {
+    pub fn of(parts: &[usize]) -> Tagging {
+        if let [only] = parts { Tagging::Only(*only) } else { Tagging::Each }
+    }
+}
+
 /// Sends each row to the worker that owns its `token`. In an epoch with any, each of `alerted` gets an empty parcel too.
-pub(crate) fn send(graph: &Graph, rows: Stream<Row>, name: &str, token: Placing, alerted: Vec<Token>) -> Stream<Bytes> {
-    let sending = Sending { outbox: Outbox::new(graph.pipeline), token, alerted, has_sent: false };
+pub(crate) fn send(
+    graph: &Graph,
+    rows: Stream<Row>,
+    name: &str,
+    tagging: Tagging,
+    token: Placing,
+    alerted: Vec<Token>,
+) -> Stream<Bytes> {
+    let sending = Sending { outbox: Outbox::new(graph.pipeline), tagging, token, alerted, has_sent: false };
     deliver(rows.process_batches(name, |_| sending)).map(|(_, parcel)| parcel)
 }
 
 struct Sending {
     outbox: Outbox,
+    tagging: Tagging,
     token: Placing,
     alerted: Vec<Token>,
     has_sent: bool,
@@ -198,6 +303,9 @@ impl BatchOperator for Sending {
         for row in rows {
             let (id, values) = row.split();
             message.clear();
+            if let Tagging::Each = self.tagging {
+                message = postcard::to_extend(&row.part, message)?;
+            }
             message = postcard::to_extend(&row.about, message)?;
             message.extend_from_slice(values);
             self.outbox.add((self.token)(&row, &self.outbox.tokenizer), id, &message, output);
@@ -215,10 +323,14 @@ impl BatchOperator for Sending {
 }
 
 /// Each with its id and its append time.
-pub(crate) fn rows_in(parcel: &Bytes) -> Vec<(String, (Option<i64>, Row))> {
+pub(crate) fn rows_in(parcel: &Bytes, tagging: Tagging) -> Vec<(String, (Option<i64>, Row))> {
     let row = |(id, message): (&[u8], _)| {
+        let (part, message) = match tagging {
+            Tagging::Only(part) => (part, message),
+            Tagging::Each => postcard::take_from_bytes(message).expect("its sender wrote it"),
+        };
         let (about, values): (About, _) = postcard::take_from_bytes(message).expect("its sender wrote it");
-        let row = Row { bytes: parcel.slice_ref(values), id_bytes: None, about };
+        let row = Row { bytes: parcel.slice_ref(values), id_bytes: None, part, about };
         (str::from_utf8(id).expect("an id is text").to_owned(), (about.appended_ms, row))
     };
     unpack(parcel).map(row).collect()
@@ -260,16 +372,5 @@ impl BatchOperator for Gather {
         self.rows.clear();
         self.bytes.clear();
         Ok(())
-    }
-}
-
-impl weir::ledger::Row for Reject {
-    fn schema() -> TableSchema {
-        let table = TableSchema::new(REJECTS).column("topic", Text);
-        table.column("log_partition", BigInt).column("log_offset", BigInt).column("reason", Text)
-    }
-
-    fn write(&self, cells: &mut Cells<'_>) {
-        cells.text(&self.topic).integer(self.partition.into()).integer(self.offset).text(&self.reason);
     }
 }

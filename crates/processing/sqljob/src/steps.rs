@@ -63,8 +63,9 @@ impl BatchOperator for Stateless {
     type Output = Batch;
 
     fn process(&mut self, batches: Vec<Batch>, output: &BatchOutput<Batch>) -> Result<()> {
-        let (node, duty) = (&self.plan.nodes[self.failing.part], self.catch_up.duty(self.failing.part));
-        for batch in batches {
+        let part = self.failing.part;
+        let (node, duty) = (&self.plan.nodes[part], self.catch_up.duty(part));
+        for batch in batches.into_iter().filter(|_| !self.catch_up.is_retired(part)) {
             let is_history = batch.is_history && !duty.is_behind;
             let changes = match is_history {
                 false => node.apply(&batch.changes, &mut self.failing.rows),
@@ -100,7 +101,7 @@ pub(crate) fn keyed(graph: &Graph<'_>, part: usize, inputs: Vec<Stream<Batch>>) 
     inputs.reduce(Stream::merge).expect("it has an input").process_batches(&label, |setup| Receiving {
         receiver: node.receiver(),
         state: State {
-            maps: setup.maps(&graph.catch_up.parts[part].name),
+            maps: graph.catch_up.parts[part].maps(setup),
             batch_rows: graph.batch_rows(),
             key: Vec::new(),
             value: Vec::new(),
@@ -166,6 +167,9 @@ impl BatchOperator for Receiving {
     /// History goes first, so that no part hears of a deletion before it has the row.
     fn start(&mut self, output: &BatchOutput<Batch>) -> Result<()> {
         let duty = self.catch_up.duty(self.failing.part);
+        if duty.is_new && !planted("retired-part-comes-back-with-its-state") {
+            self.state.maps.clear();
+        }
         if duty.is_new && self.state.maps.owns(&Vec::new()) {
             self.receiver.begin();
         }
@@ -191,6 +195,10 @@ impl BatchOperator for Receiving {
 
     /// State lies in the order of its tokens. Going through it in that order reads each block once, however small the cache is.
     fn end_epoch(&mut self, output: &BatchOutput<Batch>) -> Result<()> {
+        if self.catch_up.is_retired(self.failing.part) {
+            self.state.maps.clear();
+            return Ok(());
+        }
         let (inbox, mut keys) = (std::mem::take(&mut self.inbox), 0);
         for of_key in inbox.sorted(|key| self.tokenizer.bytes(key).0).chunk_by(|one, other| one.0 == other.0) {
             of_key

@@ -10,3 +10,4 @@ mod stored;
 mod stories;
 mod storm;
 mod trial;
+mod way_back;

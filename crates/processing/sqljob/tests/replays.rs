@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use weir::ask::Changes;
 use weir::ledger::Ledger;
-use weir_kafka::{Position, TopicPartition};
 use weir_simulator::check_seeds;
 
 use crate::judge::covered;
-use crate::stories::keep_log_for;
-use crate::trial::{PARTITIONS, Record, Trial, settings, view};
+use crate::trial::{Record, Trial, settings, view};
 
 const TOTAL: &str = "CREATE SOURCE events (id BIGINT NOT NULL) WITH (topic = 'events');
     CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM events";
@@ -59,37 +57,5 @@ fn a_job_in_rust_goes_on_where_one_in_sql_has_stopped() {
         trial.send("events", (10..20).map(event)).await;
         trial.until("all is read", async || covered(&trial.snapshot().await).await.values().sum::<usize>() == 20).await;
         trial.cluster.commit().await;
-    });
-}
-
-// Expected to fail: the first checkpoint after an upgrade lets go of a changed view's old state.
-#[test]
-#[should_panic(expected = "there is no way back")]
-fn a_changed_view_can_be_changed_back_if_its_records_expire_while_it_catches_up() {
-    check_seeds(0..1, async |simulation| {
-        let trial = Trial::start(&simulation, settings(), TOTAL).await;
-        trial.send("events", (0..90_000).map(event)).await;
-        let before = trial.view("total").await.unwrap();
-        let slowed = simulation.clone();
-        simulation
-            .on_fact(move |read: &weir_sqljob::HistoryRead| slowed.keep_busy(Duration::from_millis(read.0 as u64)));
-        trial.upgrade(&TOTAL.replace("sum(id)", "sum(id), max(id)")).await.unwrap();
-        trial.until("the view catches up", async || view(&trial.snapshot().await, "total").await.is_err()).await;
-        let first = trial.snapshot().await.epoch();
-        trial.until("it has come some way", async || trial.snapshot().await.epoch() > first).await;
-
-        // Without the job's hold, the log expires as Apache Kafka's does.
-        trial.rescale(0);
-        simulation.sleep(Duration::from_secs(10)).await;
-        let lifted = Vec::from_iter((0..PARTITIONS as i32).map(|number| (TopicPartition::new("events", number), -1)));
-        trial.cluster.log().commit_offsets("hold:job", &lifted).await.unwrap();
-        keep_log_for(&trial, 1000).await;
-        let partition = [TopicPartition::new("events", 0)];
-        let earliest = async || trial.cluster.log().list_offsets(&partition, Position::Earliest).await;
-        trial.until("records expire", async || earliest().await.unwrap() != [0]).await;
-
-        trial.upgrade(TOTAL).await.expect("there is no way back");
-        trial.rescale(2);
-        assert_eq!(trial.view("total").await.unwrap(), before);
     });
 }

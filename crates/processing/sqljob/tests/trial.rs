@@ -4,9 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir::{Pipeline, Settings};
+use weir::{Job, Pipeline, Settings};
 use weir_catalog::job::{Epoch, JobRelease};
 use weir_dialect::SqlError;
+use weir_engine::stored::{Lookup, look_up};
 use weir_kafka::{BatchReader, Consumer, Position, Producer, TopicPartition, partition_for_key};
 use weir_ledger::{Reader, Snapshot};
 use weir_simulator::Simulation;
@@ -75,7 +76,13 @@ impl Trial {
 
     pub async fn upgrade_dropping(&self, statements: &str, dropped: &str) -> Result<(), String> {
         let (statements, job) = plan(statements, &self.jobs.borrow());
-        let job = job.dropping(&[dropped.to_owned()].into()).map_err(|error| error.to_string())?;
+        let (drops, (_, previous)) = ([dropped.to_owned()].into(), self.jobs.borrow().last().unwrap().clone());
+        let mut job = job.dropping(&drops).map_err(|error| error.to_string())?;
+        if self.order.get() != Some(Order::Arrival) {
+            let is_settled = self.cluster.tool().meta.query(JobRelease).await.next.is_none();
+            let parts = self.look_up("the job's parts", "0").await.filter(|_| is_settled);
+            job = SqlJob::load(&job.inheriting(&previous, parts.as_deref(), &drops).unwrap().store()).unwrap();
+        }
         let drops = [weir::ask::Changes::ANY_PART, dropped];
         let upgrading = self.cluster.upgrade(lay_out(job.clone(), self.order.get()), &drops);
         upgrading.await.map_err(|error| format!("{error:#}"))?;
@@ -83,6 +90,14 @@ impl Trial {
         self.until("the job is upgraded", async || self.cluster.tool().meta.query(JobRelease).await.next.is_none())
             .await;
         Ok(())
+    }
+
+    /// The value that the latest checkpoint has, as JSON.
+    pub async fn look_up(&self, state: &str, key: &str) -> Option<String> {
+        let job = Job::new(lay_out(self.jobs.borrow().last().unwrap().1.clone(), self.order.get()));
+        let lookup = Lookup { name: state.into(), key: key.into(), savepoint: None, most: 1 };
+        let found = look_up(&self.cluster.tool(), &job, &lookup).await.ok()?;
+        Some(found.states[0].entries.first()?.value.get().to_owned())
     }
 
     pub async fn send(&self, topic: &str, records: impl IntoIterator<Item = Record>) {

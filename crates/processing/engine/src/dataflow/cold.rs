@@ -138,6 +138,12 @@ impl<K: Key, V: Data> Cold<K, V> {
         Ok(all)
     }
 
+    /// Starts again with no entries, and as much memory.
+    pub fn clear(&self) {
+        let options = self.archive.borrow().options();
+        self.reopen(options, []);
+    }
+
     /// Starts again from what `manifests` describe.
     pub fn reopen<'a>(&self, options: ArchiveOptions, manifests: impl IntoIterator<Item = &'a ArchiveManifest>) {
         self.archive.replace(Archive::open(&self.context.storage, self.context.tokens(), options, manifests));

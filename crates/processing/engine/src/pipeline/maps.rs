@@ -38,6 +38,8 @@ pub struct Maps<K> {
     fetched: Vec<Fetched>,
     name: Bytes,
     accesses: usize,
+    /// Whether nothing has been set since it was cleared.
+    is_clear: bool,
 }
 
 enum Read<K> {
@@ -52,8 +54,8 @@ impl<K: Key> Maps<K> {
         let pool = (count.replace(count.get() + shares)..count.get(), count);
         let cold = Rc::new(Cold::of_maps::<Bytes>(pipeline.context()).in_pool(pool));
         pipeline.add_state(name, cold.clone());
-        let (announced, spare, is_announcing, fetched, name, accesses) = Default::default();
-        Maps { cold, announced, spare, is_announcing, fetched, name, accesses }
+        let (announced, spare, is_announcing, fetched, name, accesses, is_clear) = Default::default();
+        Maps { cold, announced, spare, is_announcing, fetched, name, accesses, is_clear }
     }
 
     /// Whether this worker owns `key`.
@@ -98,6 +100,17 @@ impl<K: Key> Maps<K> {
         self.access(1);
         name.clone_into(&mut self.name);
         self.cold.archive.borrow_mut().set_named(key, &self.name, value);
+        self.is_clear = false;
+    }
+
+    /// Deletes all of this worker's entries, without reading any.
+    ///
+    /// No snapshot may be under way. None is while an operator starts, or ends an epoch.
+    pub fn clear(&mut self) {
+        if !std::mem::replace(&mut self.is_clear, true) {
+            self.fetched.clear();
+            self.cold.clear();
+        }
     }
 
     /// The first `most` entries of `key` that have these `names`, or the last.

@@ -51,19 +51,19 @@ impl<K: Key, V: Data> Keyed<K, V> {
     /// it by its source's name.
     pub fn dedup_by<I: Key>(self, id: impl FnMut(&V) -> Option<I> + 'static, horizon: Duration) -> Keyed<K, V> {
         let (stamped, origin) = self.with_append_times();
-        stamped.dedup_stamped(origin, id, horizon, None)
+        stamped.dedup_stamped(origin, id, move |_| horizon, None)
     }
 }
 
 impl<K: Key, V: 'static> Stream<(K, (Option<i64>, V))> {
     /// Like [`Keyed::dedup_by`], for records of `source` that have their append times, and are on their keys' workers.
-    /// What it drops goes to `repeats`.
+    /// What it drops goes to `repeats`. Each record has its own `horizon`, and that of none is the longest.
     #[doc(hidden)]
     pub fn dedup_in_place<I: Key>(
         self,
         source: &str,
         id: impl FnMut(&V) -> Option<I> + 'static,
-        horizon: Duration,
+        horizon: impl Fn(Option<&V>) -> Duration + Clone + 'static,
         repeats: &SideOutput<V>,
     ) -> Stream<(K, V)> {
         Keyed::in_place(self).dedup_stamped(source.into(), id, horizon, Some(repeats)).into_stream()
@@ -75,18 +75,20 @@ impl<K: Key, V: 'static> Keyed<K, (Option<i64>, V)> {
         self,
         origin: Rc<str>,
         mut id: impl FnMut(&V) -> Option<I> + 'static,
-        horizon: Duration,
+        horizon: impl Fn(Option<&V>) -> Duration + Clone + 'static,
         dropped: Option<&SideOutput<V>>,
     ) -> Keyed<K, V> {
+        let longest = horizon.clone();
         let sighted = self.map_values(move |(appended_ms, value)| Sighting {
             id: id(&value),
             appended_ms: appended_ms.unwrap_or(NEVER),
+            horizon_ms: milliseconds(horizon(Some(&value))),
             value: Cell::new(Some(value)),
         });
         sighted.process(&format!("dedup_by after {origin}"), |setup| {
             let is_timed_by_reading = setup.pipeline.want_append_times();
             let kind = ArchiveKind::Expiring(|mut kept| try_decode(&mut kept).expect("`Kept` begins with `last`"));
-            let (ids, horizon_ms) = (Archive::new(setup, "ids", kind, None), milliseconds(horizon));
+            let (ids, horizon) = (Archive::new(setup, "ids", kind, None), Box::new(move || longest(None)));
             let (context, upstream) = (ids.cold.context.clone(), setup.pipeline.upstream_of_newest());
             let wall_clock_ms = context.environment.host.wall_clock_ms();
             ids.cold.on_import(move |kept: &mut Kept| {
@@ -99,7 +101,7 @@ impl<K: Key, V: 'static> Keyed<K, (Option<i64>, V)> {
             });
             let repeats = setup.pipeline.dataflow().outline.chart.counter("repeats");
             let dropped = dropped.map(|dropped| setup.emitter(dropped));
-            Dedup { ids, horizon_ms, is_timed_by_reading, repeats, origin, dropped }
+            Dedup { ids, horizon, is_timed_by_reading, repeats, origin, dropped }
         })
     }
 }
@@ -149,7 +151,7 @@ impl<T: Data> Timed<T> {
 
 struct Dedup<K, I, V> {
     ids: Archive<(K, I), Kept>,
-    horizon_ms: i64,
+    horizon: Box<dyn Fn() -> Duration>,
     /// A record may then be far older than its time, so it is a repeat for as long as its id is remembered.
     is_timed_by_reading: bool,
     repeats: Rc<RefCell<BTreeMap<String, u64>>>,
@@ -160,6 +162,7 @@ struct Dedup<K, I, V> {
 struct Sighting<I, V> {
     id: Option<I>,
     appended_ms: i64,
+    horizon_ms: i64,
     /// An operator only borrows its input, in case it has to wait. This one takes the value once it need not.
     value: Cell<Option<V>>,
 }
@@ -188,14 +191,14 @@ impl<K: Key, I: Key, V> Dedup<K, I, V> {
     /// Notes a record with `id`, unless it is a repeat, and says whether it did.
     ///
     /// Partitions are read at their own paces, so a record may come after one that was appended long after it.
-    fn keep(&mut self, id: Current<(K, I)>, time: i64) -> Result<bool, Interrupt> {
+    fn keep(&mut self, id: Current<(K, I)>, time: i64, horizon_ms: i64) -> Result<bool, Interrupt> {
         let mut all = match self.ids.get(id, 0) {
             Err(_) if planted("dedup-trusts-a-hash") => return Ok(false),
             kept => kept?.map_or_else(Vec::new, |kept| if kept.all.is_empty() { vec![kept.last] } else { kept.all }),
         };
         let is_near = |other: i64| match other {
             EVER_SINCE => all.last().is_some_and(|&last| time <= last),
-            _ => time.max(other) == NEVER || time.abs_diff(other) <= self.horizon_ms as u64,
+            _ => time.max(other) == NEVER || time.abs_diff(other) <= horizon_ms as u64,
         };
         if all.iter().any(|&other| self.is_timed_by_reading || is_near(other)) {
             return Ok(false);
@@ -217,7 +220,7 @@ impl<K: Key, I: Key, V: 'static> Operator for Dedup<K, I, V> {
 
     fn process(&mut self, key: Current<K>, seen: &Sighting<I, V>, output: &mut Output<Self>) -> Result<(), Interrupt> {
         let id = seen.id.clone().map(|id| (K::clone(&key), id));
-        if id.map_or(Ok(true), |id| self.keep(Current::new(&id), seen.appended_ms))? {
+        if id.map_or(Ok(true), |id| self.keep(Current::new(&id), seen.appended_ms, seen.horizon_ms))? {
             output.emit(key, seen.value.take().expect("a record is finished once"));
         } else {
             Counts::add_label(&mut self.repeats.borrow_mut(), &self.origin, 1);
@@ -228,7 +231,8 @@ impl<K: Key, I: Key, V: 'static> Operator for Dedup<K, I, V> {
 
     fn end_epoch(&mut self, _: &mut Output<Self>) -> anyhow::Result<()> {
         if let Some(reached_ms) = self.ids.cold.context.clock.reading().appended.reached_ms() {
-            let horizon_ms = if planted("ids-expire-without-their-horizon") { 0 } else { self.horizon_ms };
+            let horizon_ms =
+                if planted("ids-expire-without-their-horizon") { 0 } else { milliseconds((self.horizon)()) };
             self.ids.cold.archive.borrow_mut().expire(reached_ms.saturating_sub(horizon_ms + SLACK_MS));
         }
         Ok(())

@@ -338,6 +338,11 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         self.tree.memory_bytes() + spellings.map_or(0, |spellings| spellings.list.memory_bytes() + spellings.held_bytes)
     }
 
+    /// What it was opened with.
+    pub fn options(&self) -> ArchiveOptions {
+        self.tree.options
+    }
+
     /// Sizes and counters.
     pub fn usage(&self) -> ArchiveUsage {
         let (usage, list) =

@@ -261,8 +261,13 @@ impl Site {
             return Ok(program(&self.weir, self.programs.own_image().await?));
         };
         if sql::is_sql(path) {
-            let planned =
-                sql::plan(path.to_string_lossy().into(), sql::read_statements(path)?, Release::default(), [].into());
+            let planned = sql::plan(
+                path.to_string_lossy().into(),
+                sql::read_statements(path)?,
+                Release::default(),
+                [].into(),
+                Default::default(),
+            );
             return Ok(planned.await?.0);
         }
         let program = program(path, &self.programs.read(path).await?);

@@ -11,7 +11,10 @@ use tokio::io::AsyncWriteExt;
 use weir::ask::{Changes, Question};
 use weir::program::{OWN_IMAGE, digest_of_text};
 use weir_catalog::job::{Program, Release};
+use weir_runtime::version::ClusterVersion;
 
+/// The state that says which of a job's parts have caught up.
+pub const PARTS: &str = "the job's parts";
 const LONGEST_FILE_BYTES: u64 = 512 << 10;
 const PLANNING_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -26,6 +29,10 @@ pub struct PlanRequest {
     pub release: u64,
     /// What the operator lets it do without.
     pub drops: BTreeSet<String>,
+    /// The cluster's.
+    pub version: ClusterVersion,
+    /// The latest checkpoint's value of the state [`PARTS`], as JSON.
+    pub parts: Option<String>,
 }
 
 /// What `weir plan-sql` prints, unless it refuses.
@@ -55,11 +62,12 @@ pub(crate) async fn plan(
     statements: String,
     release: Release,
     mut drops: BTreeSet<String>,
+    (version, parts): (ClusterVersion, Option<String>),
 ) -> Result<(Program, Changes)> {
     let (digest, previous) = (digest_of_text(&statements), release.next.or(release.program).and_then(|it| it.plan));
     drops.extend(previous.as_ref().map(|_| Changes::ANY_PART.to_owned()));
-    let request =
-        serde_json::to_vec(&PlanRequest { statements, previous, release: release.id.0 + 1, drops: drops.clone() })?;
+    let request = PlanRequest { statements, previous, release: release.id.0 + 1, drops: drops.clone(), version, parts };
+    let request = serde_json::to_vec(&request)?;
     let ask = async {
         let mut command = tokio::process::Command::new(OWN_IMAGE);
         command.arg0("weir").arg("plan-sql").env_remove(crate::process::NODE_VARIABLE).kill_on_drop(true);

@@ -1,0 +1,172 @@
+//! An upgrade can be undone until its changed views have an answer, whatever the log still has.
+
+use std::time::Duration;
+
+use weir::Job;
+use weir_engine::stored::Export;
+use weir_kafka::{Position, TopicPartition};
+use weir_ledger::Scan;
+use weir_simulator::{PlantedBug, Simulation, check_seeds};
+
+use crate::stories::keep_log_for;
+use crate::trial::{PARTITIONS, Record, Trial, lay_out, settings, view};
+
+const TOTAL: &str = "CREATE SOURCE events (id BIGINT NOT NULL) WITH (topic = 'events');
+    CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM events";
+/// It has a view with state, one whose rows no node has, a sink of that, and one with a primary key.
+const OLD: &str = "
+    CREATE SOURCE events (id BIGINT NOT NULL) WITH (topic = 'events', dedup_by = 'id', dedup_for = '1 day');
+    CREATE SOURCE plans (id BIGINT PRIMARY KEY) WITH (topic = 'plans');
+    CREATE MATERIALIZED VIEW total AS SELECT sum(id + 0) FROM events;
+    CREATE MATERIALIZED VIEW halves AS SELECT (id + 0) / 2 AS half FROM events;
+    CREATE MATERIALIZED VIEW planned AS SELECT id + 0 AS id FROM plans;
+    CREATE SINK halves_out FROM halves WITH (topic = 'halves')";
+
+fn event(id: u64) -> Record {
+    (id.to_string(), Some(format!(r#"{{"id":{id}}}"#)))
+}
+
+async fn send(trial: &Trial, ids: impl IntoIterator<Item = u64> + Clone) {
+    for topic in ["events", "plans"] {
+        trial.send(topic, ids.clone().into_iter().map(event)).await;
+    }
+    trial.settle().await;
+}
+
+async fn expire(trial: &Trial) {
+    keep_log_for(trial, 1000).await;
+    let partition = [TopicPartition::new("events", 0)];
+    let earliest = async || trial.cluster.log().list_offsets(&partition, Position::Earliest).await;
+    trial.until("records expire", async || earliest().await.unwrap() != [0]).await;
+}
+
+/// The states of nodes and views, and how many of them have entries.
+async fn states(trial: &Trial, savepoint: &str) -> (usize, usize) {
+    trial.settle().await;
+    trial.cluster.take_savepoint(savepoint).await.unwrap();
+    let (tool, job) = (trial.cluster.tool(), Job::new(lay_out(trial.jobs.borrow().last().unwrap().1.clone(), None)));
+    let (export, mut all, mut filled) = (Export::open(&tool, &job, savepoint).await.unwrap(), 0, 0);
+    for state in export.states().into_iter().filter(|it| it.starts_with("node ") || it.starts_with("weir_sql_")) {
+        let mut has_any = false;
+        export.for_each(state, |_| Ok(_ = std::mem::replace(&mut has_any, true))).await.unwrap();
+        (all, filled) = (all + 1, filled + usize::from(has_any));
+    }
+    (all, filled)
+}
+
+#[test]
+fn a_changed_view_can_be_changed_back_if_its_records_expire_while_it_catches_up() {
+    check_seeds(0..1, async |simulation| {
+        let trial = Trial::start(&simulation, settings(), TOTAL).await;
+        trial.send("events", (0..90_000).map(event)).await;
+        let before = trial.view("total").await.unwrap();
+        let slowed = simulation.clone();
+        simulation
+            .on_fact(move |read: &weir_sqljob::HistoryRead| slowed.keep_busy(Duration::from_millis(read.0 as u64)));
+        trial.upgrade(&TOTAL.replace("sum(id)", "sum(id), max(id)")).await.unwrap();
+        trial.until("the view catches up", async || view(&trial.snapshot().await, "total").await.is_err()).await;
+        let first = trial.snapshot().await.epoch();
+        trial.until("it has come some way", async || trial.snapshot().await.epoch() > first).await;
+
+        // Without the job's hold, the log expires as Apache Kafka's does.
+        trial.rescale(0);
+        simulation.sleep(Duration::from_secs(10)).await;
+        let lifted = Vec::from_iter((0..PARTITIONS as i32).map(|number| (TopicPartition::new("events", number), -1)));
+        trial.cluster.log().commit_offsets("hold:job", &lifted).await.unwrap();
+        expire(&trial).await;
+
+        trial.upgrade(TOTAL).await.expect("there is no way back");
+        trial.rescale(2);
+        assert_eq!(trial.view("total").await.unwrap(), before);
+    });
+}
+
+#[test]
+fn old_views_and_sources_miss_no_record_for_as_long_as_their_successors_fail() {
+    let failing = OLD.replace("+ 0", "/ 0");
+    let other_sources = [
+        failing.clone(),
+        failing.replace(" NOT NULL", "").replace("1 day", "1 second").replace("KEY", "KEY, note TEXT"),
+        failing
+            .replace(" PRIMARY KEY", "")
+            .replace("NOT NULL", "PRIMARY KEY")
+            .replace(", dedup_by = 'id', dedup_for = '1 day'", ""),
+    ];
+    for (seed, changed) in (0..).zip(other_sources) {
+        let story = async move |simulation: Simulation| {
+            let trial = Trial::start(&simulation, settings(), OLD).await;
+            send(&trial, 0..4).await;
+            trial.upgrade(&changed).await.unwrap();
+            send(&trial, [3, 4]).await;
+            trial.upgrade(&changed.replace("BIGINT", "INT")).await.unwrap();
+            trial.rescale(2);
+            simulation.sleep(Duration::from_secs(700)).await;
+            trial.send("events", [("none".to_owned(), Some("{}".to_owned()))]).await;
+            send(&trial, [0, 4, 5]).await;
+            assert_eq!(trial.view("total").await.unwrap_err().state.code(), "22012");
+            let rejects = async || trial.snapshot().await.rows(&Scan::of("rejects")).await.unwrap().len();
+            let listed = rejects().await;
+            assert_eq!(listed, usize::from(seed != 1));
+            expire(&trial).await;
+
+            trial.upgrade(OLD).await.expect("there is no way back");
+            trial.rescale(4);
+            send(&trial, [1, 5, 6]).await;
+            assert_eq!(trial.view("total").await.unwrap(), ["21"]);
+            assert_eq!(trial.view("halves").await.unwrap(), ["0", "0", "1", "1", "2", "2", "3"]);
+            assert_eq!(trial.view("planned").await.unwrap(), ["0", "1", "2", "3", "4", "5", "6"]);
+            assert_eq!(rejects().await, listed + 1);
+
+            trial.upgrade(OLD).await.unwrap();
+            send(&trial, [7]).await;
+            assert_eq!(trial.view("halves").await.unwrap().len(), 8);
+            simulation.sleep(Duration::from_secs(2)).await;
+            let partitions = Vec::from_iter((0..PARTITIONS as i32).map(|it| TopicPartition::new("halves", it)));
+            let ends = trial.cluster.log().list_offsets(&partitions, Position::Latest).await.unwrap();
+            assert_eq!(ends.iter().sum::<i64>(), 8, "the sink has had each row once");
+        };
+        assert!(check_seeds(seed..seed + 1, story).reached["view-is-filled-from-its-own-state"] > 0);
+    }
+}
+
+#[test]
+fn old_state_goes_once_the_new_views_have_an_answer_and_its_parts_with_the_next_upgrade() {
+    check_seeds(0..1, async |simulation| {
+        let (trial, new) = (Trial::start(&simulation, settings(), OLD).await, OLD.replace("BIGINT", "INT"));
+        send(&trial, 0..4).await;
+        let (all, filled) = states(&trial, "old").await;
+        trial.upgrade(&new).await.unwrap();
+        let after = states(&trial, "new").await;
+        assert!(after.0 > all && after.1 == filled, "{after:?} after {all} and {filled}");
+        trial.upgrade(&new).await.unwrap();
+        assert_eq!(states(&trial, "same").await, (all, filled));
+        trial.upgrade_dropping(OLD, "way back").await.unwrap();
+        assert_eq!(states(&trial, "dropped").await, (all, filled));
+        trial.judge().await;
+    });
+}
+
+#[test]
+fn a_view_that_is_retired_with_the_last_checkpoint_before_it_comes_back_starts_afresh() {
+    let story = async |simulation: Simulation| {
+        let (old, settings) = (
+            OLD.replace("sum(id + 0)", "count(*)"),
+            weir::Settings { interval: Duration::from_secs(20), ..settings() },
+        );
+        let trial = Trial::start(&simulation, settings, &old).await;
+        send(&trial, 0..4).await;
+        trial
+            .upgrade(
+                &OLD.replace("id + 0 AS id FROM plans", "1 / id AS id FROM plans").replace("KEY", "KEY, note TEXT"),
+            )
+            .await
+            .unwrap();
+        trial.view("planned").await.unwrap_err();
+        trial.send("plans", [(r#"{"id":0}"#.to_owned(), None)]).await;
+        simulation.sleep(Duration::from_secs(2)).await;
+        trial.upgrade(&old).await.unwrap();
+        assert_eq!(trial.view("total").await.unwrap(), ["4"], "it counts twice");
+    };
+    check_seeds(0..2, story);
+    PlantedBug::new("retired-part-comes-back-with-its-state", "it counts twice").assert_caught(0..2, story);
+}
