@@ -64,7 +64,8 @@ impl Salvager {
         let (before, last) = (input.len(), cursor.remaining.saturating_sub(STEP_RECORDS));
         let (has_more, mut is_drained) = (self.reader.has_more_to_expand(), false);
         while cursor.remaining > last && before - input.len() < STEP_WORK {
-            let mut record = match cursor.parse(&mut input) {
+            let is_too_long = input.len() > LONGEST_RECORD && size_of_record(input) > Some(LONGEST_RECORD);
+            let mut record = match if is_too_long { None } else { cursor.parse(&mut input) } {
                 Some((record, _)) => record,
                 None => {
                     let size = size_of_record(input);
@@ -219,9 +220,11 @@ mod tests {
     #[test]
     fn a_record_that_is_too_long_or_unreadable_is_marked_and_hides_no_other() {
         let marked = Some(UNREADABLE.len());
-        let long = gzip(&records(&[(0, 1), (1, LONGEST_RECORD), (2, 3)]));
+        let long = records(&[(0, 1), (1, LONGEST_RECORD), (2, 3)]);
         let malformed = [records(&[(0, 1)]), vec![2, 0], records(&[(2, 3)])].concat();
-        for (compression, body) in [(Compression::Gzip, long), (Compression::None, malformed)] {
+        for (compression, body) in
+            [(Compression::Gzip, gzip(&long)), (Compression::None, long), (Compression::None, malformed)]
+        {
             assert_eq!(read(&batch(compression, (3, 3), &body), 0), [(100, Some(1)), (101, marked), (102, Some(3))]);
         }
         for compression in Compression::ALL {
