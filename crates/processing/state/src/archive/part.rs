@@ -185,11 +185,15 @@ impl PartBuilder {
     }
 
     /// Adds the last blocks to `out`, and gives the index of all. The builder is then empty.
-    pub fn finish(&mut self, out: &mut Vec<u8>) -> Rc<PartIndex> {
+    ///
+    /// The index has a block for every position from `first` on.
+    pub fn finish(&mut self, out: &mut Vec<u8>, first: Position<'_>) -> Rc<PartIndex> {
         while self.pending.entries() > 0 {
             self.add_page(out);
         }
         self.entries = 0;
+        let key = &mut self.fences[0].key;
+        key.end = key.end.min(key.start + first.key.len() as u32);
         Rc::new(PartIndex {
             fences: std::mem::take(&mut self.fences).into_boxed_slice().into_vec(),
             keys: Bytes::copy_from_slice(&std::mem::take(&mut self.keys)),

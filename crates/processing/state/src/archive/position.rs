@@ -45,6 +45,14 @@ impl<'a> Position<'a> {
         mix(if rest.is_empty() { hash } else { mix(hash, last_word) }, self.slot())
     }
 
+    /// A position at or before this one and after the `earlier`, with as little of the key as that takes.
+    pub fn cut_after(self, earlier: Option<Position<'_>>) -> Position<'a> {
+        let shared =
+            |other: Position<'_>| self.key.iter().zip(other.key).take_while(|(one, other)| one == other).count();
+        let length = earlier.filter(|it| it.token == self.token).map_or(0, |it| shared(it) + 1);
+        Position { key: &self.key[..length.min(self.key.len())], ..self }
+    }
+
     pub fn into_owned(self) -> OwnedPosition {
         OwnedPosition { token: self.token, key: self.key.to_vec(), slot: self.slot }
     }

@@ -29,6 +29,7 @@ pub struct SavedRun {
     pub sequence: u64,
     pub slots: RangeInclusive<u64>,
     /// Its last entry, which shows without a read whether a program places that key as the run's writer did.
+    /// A made-up key stands in for a long one.
     pub last: OwnedPosition,
     pub directory: Directory,
     /// All of its bytes, as one span for each extent.
@@ -41,7 +42,7 @@ pub enum Directory {
     ReleasedInline(SavedPart),
     /// `Stored`, as 0.1.0 wrote it.
     ReleasedStored(Span),
-    /// The run has one part, and is not worth a second write.
+    /// The run has one part, whose description is not worth a second write.
     Inline(SavedPart, Summary),
     /// Where the list of parts lies.
     Stored(Span, Summary),
@@ -49,6 +50,7 @@ pub enum Directory {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedPart {
+    /// It is at or before the first entry, and after all of earlier parts.
     pub first: OwnedPosition,
     pub span: Span,
     /// The index follows this many bytes of blocks.

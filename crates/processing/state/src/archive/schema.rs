@@ -1,12 +1,14 @@
 //! What the untyped parts of an archive know of its types, and of how it is used.
 
 use std::any::TypeId;
+use std::panic::catch_unwind;
 
 use serde::de::DeserializeOwned;
 use weir_catalog::{Key, Token, Tokenizer};
 
 use super::columns::{Field, fields_of};
-use crate::encoding::{borrow_bytes, decode};
+use super::position::{OwnedPosition, Position};
+use crate::encoding::{borrow_bytes, decode, encode};
 use crate::{Shape, StateError, try_decode};
 
 /// How an archive is used, which decides what its filters hold. It must stay the same through restores.
@@ -28,6 +30,7 @@ pub struct Schema {
     pub value_fields: Vec<Field>,
     tokenizer: Tokenizer,
     token: fn(&Tokenizer, &mut &[u8]) -> Result<Token, StateError>,
+    made_up: fn(Tokenizer) -> Option<OwnedPosition>,
     key_type: &'static str,
 }
 
@@ -42,6 +45,7 @@ impl Schema {
                 true => Ok(tokenizer.bytes(borrow_bytes(bytes)?)),
                 false => Ok(try_decode::<K>(bytes).map_or_else(|| decode(bytes), Ok)?.token(tokenizer)),
             },
+            made_up: made_up::<K>,
             key_type: std::any::type_name::<K>(),
         }
     }
@@ -64,6 +68,11 @@ impl Schema {
         &bytes[..bytes.len() - name.len()]
     }
 
+    /// The position of some small key, unless the type refuses made-up values.
+    pub fn made_up_position(&self) -> Option<OwnedPosition> {
+        (self.made_up)(self.tokenizer)
+    }
+
     pub fn keys_moved(&self) -> StateError {
         StateError::KeysMoved(self.key_type)
     }
@@ -73,4 +82,14 @@ impl Schema {
     pub fn is_dead(&self, value: &[u8], now: i64) -> bool {
         value.is_empty() || matches!(self.kind, ArchiveKind::Expiring(deadline) if deadline(value) <= now)
     }
+}
+
+fn made_up<K: Key>(tokenizer: Tokenizer) -> Option<OwnedPosition> {
+    let place = move || {
+        let mut bytes = Vec::new();
+        encode(&Shape::samples::<K>().next()?, &mut bytes);
+        Some(Position::new(decode::<K>(&mut &bytes[..]).ok()?.token(&tokenizer), &bytes, 0).into_owned())
+    };
+    // A job's own `token` may panic on a key that the job would never make.
+    catch_unwind(place).ok()?
 }

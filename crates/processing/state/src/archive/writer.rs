@@ -20,6 +20,8 @@ use crate::{FileWriter, Holds};
 
 /// A part ends early if its entries take less than this, so that its filter is made in little memory.
 const LEAST_BYTES_PER_ENTRY: usize = 4;
+/// Longer keys are kept out of manifests, which go into every checkpoint, and cut in directories, which stay in memory.
+const LONGEST_LISTED_KEY: usize = 1024;
 
 pub struct RunWriter {
     schema: Rc<Schema>,
@@ -80,10 +82,11 @@ impl RunWriter {
     /// Adds an entry after all earlier ones. Every few thousand, call [`RunWriter::write_if_due`].
     #[inline]
     pub fn push(&mut self, position: Position<'_>, value: &[u8]) {
-        let same_key = self.follow(position);
         if self.part.entries == 0 {
-            self.part_first.set(position);
+            let (is_long, last) = (position.key.len() > LONGEST_LISTED_KEY, self.last.as_ref().map(OwnedPosition::get));
+            self.part_first.set(if is_long { position.cut_after(last) } else { position });
         }
+        let same_key = self.follow(position);
         self.slots = (self.slots.0.min(position.slot()), self.slots.1.max(position.slot()));
         self.describe(position, same_key && self.part.entries > 0, value);
         self.part.push(&mut self.out, position, same_key, value);
@@ -128,9 +131,13 @@ impl RunWriter {
     /// The durable run, unless it is empty.
     pub async fn finish(mut self, range: TokenRange, sequence: u64) -> Option<Run> {
         let last = self.last.take()?;
+        let stand_in = (last.get().key.len() > LONGEST_LISTED_KEY).then(|| self.schema.made_up_position());
+        let last = stand_in.flatten().unwrap_or(last);
         self.write_parts().await;
         let summary = std::mem::take(&mut self.summary).finish();
-        let directory = if let [only] = self.written.as_slice() {
+        let directory = if let [only] = self.written.as_slice()
+            && only.first.get().key.len() <= LONGEST_LISTED_KEY
+        {
             Directory::Inline(only.clone(), summary)
         } else {
             encode(&self.written, &mut self.out);
@@ -169,7 +176,7 @@ impl RunWriter {
 
     fn finish_part(&mut self) {
         let start = self.part.start();
-        let index = self.part.finish(&mut self.out);
+        let index = self.part.finish(&mut self.out, self.part_first.get());
         encode(&*index, &mut self.out);
         self.unwritten.push(UnwrittenPart {
             first: self.part_first.clone(),

@@ -174,3 +174,34 @@ fn the_blocks_of_merged_runs_leave_the_cache() {
         assert!((usage.memory_bytes as u64) < 2 * usage.stored_bytes, "{usage:?}");
     });
 }
+
+#[test]
+fn long_keys_stay_out_of_manifests_and_are_still_told_apart() {
+    simulate(1, async |simulation| {
+        let (world, filling) = (World::new(&simulation, 1 << 20), "y".repeat(100_000));
+        // Pairs with one first part have one token.
+        let keys =
+            |it: u64| [(it, format!("{it}{filling}")), (99, format!("{it}{filling}")), (98, format!("{filling}{it}"))];
+        let open = |snapshot: &ArchiveSnapshot| -> Archive<(u64, String), u64> {
+            snapshot.manifest.check_tokens::<(u64, String)>(&world.tokenizer).unwrap();
+            Archive::open(&world.storage, TokenRange::ALL, OPTIONS, [&snapshot.manifest])
+        };
+        let (mut archive, mut snapshot) = (open(&ArchiveSnapshot::default()), ArchiveSnapshot::default());
+        for number in (0..24).step_by(2) {
+            for key in keys(number) {
+                archive.put(&key, 0, &number);
+                snapshot = archive.snapshot().await;
+                let bytes = postcard::to_stdvec(&snapshot.manifest).unwrap().len();
+                assert!(bytes < 50_000, "the manifest has {bytes} bytes");
+            }
+        }
+        assert!(archive.usage().compacted_bytes > 0);
+        let mut restored = open(&snapshot);
+        for (number, key) in (0..24).flat_map(|number| keys(number).map(|key| (number, key))) {
+            let short = (key.0, key.1[..3].to_owned());
+            let _fetched = restored.fetch([(&key, 0), (&short, 0)]).await;
+            assert_eq!(restored.get(&key, 0), if number % 2 == 0 { Lookup::Found(number) } else { Lookup::Absent });
+            assert_eq!(restored.get(&short, 0), Lookup::Absent);
+        }
+    });
+}
