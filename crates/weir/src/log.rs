@@ -337,7 +337,10 @@ impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
         self.latest_batches.clear();
         let (partition, next_offset) = &mut self.offsets[stretch.index];
         let (mut work, enough) = (0, records.len() + ENOUGH_RECORDS);
-        while let Some(batch) = stretch.batches.front().filter(|_| records.len() < enough && work < ENOUGH_WORK) {
+        self.decode.begin_read();
+        while let Some(batch) =
+            stretch.batches.front().filter(|_| records.len() < enough && work < ENOUGH_WORK && self.decode.has_room())
+        {
             let unreadable =
                 || format!("cannot read the batch at offset {} of partition {partition}", batch.base_offset());
             let work_before = if stretch.is_begun { self.batches.work() } else { 0 };

@@ -34,3 +34,4 @@ mod table;
 pub use self::job::{Inheritance, SqlJob};
 pub use self::order::Order;
 pub use self::replay::HistoryRead;
+pub use self::source::RowsRead;

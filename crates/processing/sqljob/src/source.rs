@@ -1,6 +1,6 @@
 //! From a topic's records to batches of columns, and `rejects`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
@@ -14,6 +14,7 @@ use weir::log::{Origin, Record, Rows};
 use weir::{Key, Pipeline, SideOutput, Stream, Token, Tokenizer};
 use weir_columns::Malformed;
 use weir_engine::{BatchOperator, BatchOutput};
+use weir_runtime::faults::{planted, show};
 use weir_views::{Changes, Decoded, Role, Source};
 
 use crate::backlog::Backlog;
@@ -26,6 +27,13 @@ use crate::{order, repeats};
 
 const FULL_BATCH_BYTES: usize = 1 << 20;
 const ROOM_BYTES: usize = 32 << 10;
+
+/// Shown to the simulator for each read, when the next begins.
+#[doc(hidden)]
+pub struct RowsRead {
+    /// What its rows take of the memory.
+    pub bytes: usize,
+}
 
 /// One record.
 pub(crate) struct Read {
@@ -94,8 +102,11 @@ pub(crate) fn read(
 
 fn decode(graph: &Graph<'_>, name: &str, sources: &[(usize, &Source)]) -> Stream<Result<Row, (usize, Reject)>> {
     let (pipeline, catch_up, part) = (graph.pipeline, graph.catch_up.clone(), sources[0].0);
-    let decoders = Vec::from_iter(sources.iter().map(|(part, source)| (*part, source.decoder())));
-    let decoder = Decoder { decoders: decoders.into(), room: RefCell::default(), catch_up: catch_up.clone() };
+    let read_bytes = Rc::default();
+    let decoders =
+        Vec::from_iter(sources.iter().map(|(part, source)| (*part, source.decoder().counting_growth_in(&read_bytes))));
+    let decoder =
+        Decoder { decoders: decoders.into(), room: RefCell::default(), read_bytes, catch_up: catch_up.clone() };
     let topic = Rc::new(weir::log::locate(pipeline.environment(), name, decoder));
     let (fingerprints, excused) = Default::default();
     // A job's first views follow its input from the start.
@@ -183,6 +194,8 @@ struct Decoder {
     decoders: RefCell<Vec<(usize, weir_views::Decoder)>>,
     /// For the next rows, so that they need no allocation each.
     room: RefCell<BytesMut>,
+    /// The size of the rows that this read has made, and what its records have grown by.
+    read_bytes: Rc<Cell<usize>>,
     catch_up: Rc<CatchUp>,
 }
 
@@ -198,21 +211,38 @@ impl weir::log::Decoder for Decoder {
     }
 
     fn rows(&self, rows: Rows<'_>, output: &mut Vec<Read>) -> Result<(), Malformed> {
-        let Rows { objects, indexes, printer, origin, base_offset } = rows;
+        let Rows { objects, mut indexes, printer, origin, base_offset } = rows;
         let (first, partition, mut decoders) = (output.len(), origin.partition, self.decoders.borrow_mut());
         for (part, decoder) in decoders.iter_mut().filter(|(part, _)| !self.catch_up.is_retired(*part)) {
-            decoder.rows(objects, indexes.clone(), printer, &mut |index, decoded| {
-                let offset = base_offset + index as i64;
-                let verdict = self.verdict(*part, origin, offset, decoded);
-                match output.get_mut(first + index - indexes.start) {
-                    Some(read) => read.former.push(verdict),
-                    None => {
-                        output.push(Read { partition, offset, is_history: false, own: verdict, former: Vec::new() })
+            let is_former = output.len() > first;
+            decoder.rows(
+                objects,
+                indexes.clone().take_while(|_| is_former || self.has_room()),
+                printer,
+                &mut |index, decoded| {
+                    let offset = base_offset + index as i64;
+                    let verdict = self.verdict(*part, origin, offset, decoded);
+                    match output.get_mut(first + index - indexes.start) {
+                        Some(read) => read.former.push(verdict),
+                        None => {
+                            output.push(Read { partition, offset, is_history: false, own: verdict, former: Vec::new() })
+                        }
                     }
-                }
-            })?;
+                },
+            )?;
+            indexes.end = indexes.start + output.len() - first;
         }
         Ok(())
+    }
+
+    #[inline]
+    fn has_room(&self) -> bool {
+        self.read_bytes.get() < FULL_BATCH_BYTES || planted("read-ignores-the-size-of-its-rows")
+    }
+
+    fn begin_read(&self) {
+        let bytes = self.read_bytes.take();
+        show(|| RowsRead { bytes });
     }
 }
 
@@ -220,6 +250,7 @@ impl Decoder {
     #[inline]
     fn verdict(&self, part: usize, origin: Origin, offset: i64, decoded: Result<Decoded<'_>, String>) -> Verdict {
         let (Origin { partition, appended_ms }, mut room) = (origin, self.room.borrow_mut());
+        self.read_bytes.update(|bytes| bytes + decoded.as_ref().map_or(0, |it| it.row.len()));
         let row = decoded.map(|Decoded { row, id, weight }| {
             if room.capacity() < 3 * row.len() {
                 room.reserve(ROOM_BYTES);

@@ -67,16 +67,23 @@ impl BatchOperator for Stateless {
         let (node, duty) = (&self.plan.nodes[part], self.catch_up.duty(part));
         for batch in batches.into_iter().filter(|_| !self.catch_up.is_retired(part)) {
             let is_history = batch.is_history && !duty.is_behind;
-            let changes = match is_history {
-                false => node.apply(&batch.changes, &mut self.failing.rows),
-                // Its failures were counted the first time.
-                true if duty.gives_history => node.apply(&batch.changes, &mut Vec::new()),
-                true => continue,
+            let mut pieces = 0;
+            let emit = &mut |changes: Changes| {
+                pieces += 1;
+                if !changes.is_empty() {
+                    output.emit(Batch { changes, is_history });
+                }
+                if pieces > 1 {
+                    output.pause();
+                }
             };
-            self.failing.report();
-            if !changes.is_empty() {
-                output.emit(Batch { changes, is_history });
+            match is_history {
+                false => node.apply_in_pieces(&batch.changes, &mut self.failing.rows, emit),
+                // Its failures were counted the first time.
+                true if duty.gives_history => node.apply_in_pieces(&batch.changes, &mut Vec::new(), emit),
+                true => continue,
             }
+            self.failing.report();
         }
         Ok(())
     }

@@ -189,6 +189,25 @@ fn a_huge_computed_row_fails_its_view_and_stays_out_of_the_state() {
 }
 
 #[test]
+fn records_that_grow_are_read_a_few_at_a_time_and_rejected_only_beyond_a_fixed_limit() {
+    let story = async |simulation: Simulation| {
+        simulation.on_fact(|read: &weir_sqljob::RowsRead| assert!(read.bytes < 6 << 20, "a read takes too much"));
+        let job = "CREATE SOURCE notes (id BIGINT, note JSONB, more JSONB) WITH (topic = 'notes');
+            CREATE MATERIALIZED VIEW seen AS SELECT count(*), max(id) FROM notes";
+        let trial = Trial::start(&simulation, settings(), job).await;
+        let numbers = |count| format!("[{}]", vec!["1e1999"; count].join(","));
+        let in_two_columns = format!(r#"{0},"more":{0}"#, numbers(1100));
+        let notes = (0..40).map(|id| note(id, &numbers(100))).chain([note(99, &in_two_columns), note(40, "1")]);
+        trial.send("notes", notes.map(|(_, value)| (String::new(), value))).await;
+        assert_eq!(trial.view("seen").await.unwrap(), ["41|40"]);
+        trial.send("notes", [(String::new(), note(41, "1").1)]).await;
+        assert_eq!(trial.view("seen").await.unwrap(), ["42|41"]);
+    };
+    check_seeds(0..1, story);
+    PlantedBug::new("read-ignores-the-size-of-its-rows", "a read takes too much").assert_caught(0..1, story);
+}
+
+#[test]
 fn once_records_have_expired_a_view_can_build_on_state_and_does_without_them_only_if_told_to() {
     check_seeds(0..1, async |simulation| {
         let trial = Trial::start(&simulation, settings(), USAGE).await;

@@ -67,7 +67,7 @@ impl Runner {
                 Role::Constant(rows) => output.extend(self.is_first_epoch.then(|| rows.clone())),
                 Role::Stateless => {
                     let batches = node.inputs.iter().flat_map(|&input| &outputs[input]);
-                    output.extend(batches.map(|batch| node.apply(batch, &mut failures)));
+                    batches.for_each(|batch| node.apply_in_pieces(batch, &mut failures, &mut |it| output.push(it)));
                 }
                 Role::Keyed => {
                     let (messages, mut receiver) = (send(node, &outputs, &mut failures), node.receiver());
@@ -110,8 +110,9 @@ impl Runner {
             Role::Constant(rows) => output.push(rows.clone()),
             Role::Stateless => {
                 for &input in &node.inputs {
-                    output
-                        .extend(self.restate_node(input)?.iter().map(|batch| node.apply(batch, &mut Failures::new())));
+                    for batch in self.restate_node(input)? {
+                        node.apply_in_pieces(&batch, &mut Failures::new(), &mut |it| output.push(it));
+                    }
                 }
             }
             Role::Keyed => {

@@ -248,9 +248,27 @@ pub(crate) fn check_text_length(bytes: usize) -> Result<()> {
     Ok(())
 }
 
+thread_local! {
+    static MOST_BATCH_BYTES: std::cell::Cell<usize> = const { std::cell::Cell::new(i32::MAX as usize) };
+}
+
+/// Has `work` fail as soon as one array of text passes `bytes`. Its caller must then try again with fewer rows.
+pub fn with_batches_within<T>(bytes: usize, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    struct Restoring(usize);
+
+    impl Drop for Restoring {
+        fn drop(&mut self) {
+            MOST_BATCH_BYTES.set(self.0);
+        }
+    }
+
+    let _restoring = Restoring(MOST_BATCH_BYTES.replace(bytes));
+    work()
+}
+
 /// Refuses `bytes` of text in one array, if Arrow cannot count them in its 31 bits.
 pub(crate) fn check_batch_length(bytes: usize) -> Result<()> {
-    if bytes > i32::MAX as usize {
+    if bytes > MOST_BATCH_BYTES.get() {
         return Err(SqlState::LIMIT_EXCEEDED.error("a batch of rows may have 2 GiB of text"));
     }
     Ok(())

@@ -346,6 +346,14 @@ pub fn from_text(texts: &ArrayRef, kind: Type) -> Result<ArrayRef> {
     }
 }
 
+/// The `jsonb` value of valid `json`, unless writing its numbers out adds more bytes than there is `room` for. Those are
+/// taken from it.
+pub fn jsonb_within(json: &str, room: &mut usize) -> Result<ArrayRef> {
+    let text = crate::json::canonical_within(json, room).map(Some);
+    let texts = <String as crate::Output>::collect([text].into_iter(), &Type::Text.data_type())?;
+    Ok(held::wrap(texts, &Type::Jsonb.data_type()))
+}
+
 pub(crate) fn boolean_output(value: bool) -> Result<String> {
     Ok(String::from(if value { "t" } else { "f" }))
 }

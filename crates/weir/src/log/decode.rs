@@ -21,8 +21,17 @@ pub trait Decoder: 'static {
     /// Decodes a record that came as bytes.
     fn record(&self, record: Record<'_>) -> Self::Output;
 
-    /// Gives the same for records that came as columns.
+    /// Gives the same for records that came as columns, or for as many of the first as it [has room](Self::has_room) for.
     fn rows(&self, rows: Rows<'_>, output: &mut Vec<Self::Output>) -> Result<(), Malformed>;
+
+    /// Whether a read may take another record. A decoder whose output can be far larger than its input counts it.
+    #[inline(always)]
+    fn has_room(&self) -> bool {
+        true
+    }
+
+    /// Says that all that it has made has been handed on. It must then have room.
+    fn begin_read(&self) {}
 }
 
 /// Neighbouring records of one batch of columns.
@@ -138,17 +147,21 @@ impl BatchDecoder {
     ) -> Result<Progress, BatchError> {
         let Some((objects, base_offset, next)) = &mut self.columns else {
             let Origin { partition, appended_ms } = origin;
-            return Ok(self.bytes.step(|weir_kafka::Record { offset, timestamp: timestamp_ms, key, value }| {
-                offsets.push(offset);
-                output.push(decoder.record(Record { partition, offset, timestamp_ms, appended_ms, key, value }));
-            }));
+            return Ok(self.bytes.step_while(
+                || decoder.has_room(),
+                |weir_kafka::Record { offset, timestamp: timestamp_ms, key, value }| {
+                    offsets.push(offset);
+                    output.push(decoder.record(Record { partition, offset, timestamp_ms, appended_ms, key, value }));
+                },
+            ));
         };
         let count = objects.block().timestamps().len();
         let indexes = *next..count.min(*next + STEP_RECORDS);
-        *next = indexes.end;
-        offsets.extend(*base_offset + indexes.start as i64..*base_offset + indexes.end as i64);
+        let (first_offset, before) = (*base_offset + *next as i64, output.len());
         let rows = Rows { objects, indexes, printer: &mut self.printer, origin, base_offset: *base_offset };
         decoder.rows(rows, output)?;
+        *next += output.len() - before;
+        offsets.extend(first_offset..*base_offset + *next as i64);
         Ok(if *next < count { Progress::Unfinished } else { Progress::Finished })
     }
 }

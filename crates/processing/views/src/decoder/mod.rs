@@ -6,8 +6,9 @@
 mod values;
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::fmt;
-use std::ops::Range;
+use std::rc::Rc;
 
 use serde::Deserialize;
 use serde::de::{Deserializer, MapAccess, Visitor};
@@ -20,6 +21,9 @@ use self::values::Column;
 use crate::plan::Source;
 use crate::rows::NULL;
 
+/// A record is rejected if its `jsonb` values grow by more than this, as `1e1999` does to 2,000 digits.
+const MOST_GROWTH_BYTES: usize = 4 << 20;
+
 /// Decodes the records of one source.
 pub struct Decoder {
     columns: Vec<Column>,
@@ -29,6 +33,7 @@ pub struct Decoder {
     /// Where each column begins in `row`, and where the last one ends.
     starts: Vec<usize>,
     id: Vec<u8>,
+    growth: Option<Rc<Cell<usize>>>,
 }
 
 /// A record that fits its source.
@@ -60,11 +65,18 @@ impl Source {
             row: Vec::new(),
             starts: vec![0; self.columns.len() + 1],
             id: Vec::new(),
+            growth: None,
         }
     }
 }
 
 impl Decoder {
+    /// Has it add to `bytes` what records grow by, even those that it then rejects.
+    #[must_use]
+    pub fn counting_growth_in(self, bytes: &Rc<Cell<usize>>) -> Decoder {
+        Decoder { growth: Some(bytes.clone()), ..self }
+    }
+
     /// The record's row, or the reason for which it is rejected.
     pub fn record(&mut self, key: Option<&[u8]>, value: Option<&[u8]>) -> Result<Decoded<'_>, String> {
         let (part, bytes) = match (key, value) {
@@ -76,10 +88,14 @@ impl Decoder {
         let members = members_of(bytes).map_err(|cause| format!("the {part} is not one JSON object: {cause}"))?;
         let fields = self.by_column(members.iter().map(|(name, value)| (&*name.0, value.get())))?;
         self.row.clear();
+        let room = &mut { MOST_GROWTH_BYTES };
         for (position, (column, field)) in self.columns.iter().zip(fields).enumerate() {
-            match value.is_some() || self.key.contains(&position) {
-                true => column.put_json(field, &mut self.row).map_err(|cause| format!("{}: {cause}", column.name()))?,
-                false => self.row.push(NULL),
+            if value.is_some() || self.key.contains(&position) {
+                let (before, outcome) = (*room, column.put_json(field, &mut self.row, room));
+                self.growth.iter().for_each(|bytes| bytes.set(bytes.get() + before - *room));
+                outcome.map_err(|cause| format!("{}: {cause}", column.name()))?;
+            } else {
+                self.row.push(NULL);
             }
             self.starts[position + 1] = self.row.len();
         }
@@ -90,7 +106,7 @@ impl Decoder {
     pub fn rows(
         &mut self,
         objects: &Objects,
-        indexes: Range<usize>,
+        indexes: impl Iterator<Item = usize>,
         printer: &mut Printer,
         each: &mut Each<'_>,
     ) -> Result<(), Malformed> {

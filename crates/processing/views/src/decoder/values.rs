@@ -6,7 +6,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, StringArray};
 use datafusion::arrow::datatypes::DataType;
 use weir_columns::Token;
-use weir_dialect::{Date, Numeric, Output, SqlError, Timestamp, TimestampTz, Type, constrain, from_text};
+use weir_dialect::{Date, Numeric, Output, SqlError, Timestamp, TimestampTz, Type, constrain, from_text, jsonb_within};
 
 use crate::plan::SourceColumn;
 use crate::rows::{NULL, Rows, put_float, put_integer, put_text, put_wide};
@@ -67,8 +67,8 @@ impl Column {
         (units.unsigned_abs() < limit).then(|| put_wide(row, units))
     }
 
-    /// Appends the value of a field, given as valid JSON, or says why it does not fit.
-    pub fn put_json(&self, json: Option<&str>, row: &mut Vec<u8>) -> Result<(), String> {
+    /// Appends the value of a field, given as valid JSON, or says why it does not fit. What it grows by is taken from `room`.
+    pub fn put_json(&self, json: Option<&str>, row: &mut Vec<u8>, room: &mut usize) -> Result<(), String> {
         let Some(json) = json.filter(|json| *json != "null") else {
             let state = if json.is_some() { "null" } else { "missing" };
             return self
@@ -81,7 +81,12 @@ impl Column {
         let (is_string, is_number) =
             (json.starts_with('"'), json.starts_with(|first| matches!(first, '-' | '0'..='9')));
         let (fits, wanted) = match self.kind {
-            Type::Json | Type::Jsonb => return self.put_parsed(json, row).map_err(|error| error.message),
+            Type::Jsonb => {
+                let value = jsonb_within(json, room).map_err(|error| error.message)?;
+                row.extend_from_slice(Rows::encode(&[value], 1).get(0));
+                return Ok(());
+            }
+            Type::Json => return self.put_parsed(json, row).map_err(|error| error.message),
             Type::Boolean => (false, "true or false"),
             Type::SmallInt | Type::Integer | Type::BigInt => {
                 (is_number && !json.contains(['.', 'e', 'E']), "an integer")

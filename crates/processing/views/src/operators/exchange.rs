@@ -12,6 +12,7 @@ use super::partials::Partials;
 use super::{Operator, Output, Send, Step};
 use crate::changes::Changes;
 use crate::entries::Entries;
+use crate::expressions::evaluate;
 use crate::failures::Failures;
 use crate::net::Net;
 use crate::plan::Node;
@@ -56,16 +57,26 @@ impl Node {
 impl Sender {
     /// Calls `send` with keys and their messages. It may hold about a megabyte back.
     pub fn push(&mut self, input: &Changes, failures: &mut Failures, send: &mut Send<'_>) {
-        match &*self.node.operator {
-            Operator::Latest(key) => latest::send(&self.node, key, input, send),
-            Operator::Aggregate(aggregate) => self.partials.add(aggregate, input, failures),
-            Operator::Join(join) => join.route(self.input, input, failures, &mut self.net),
-            Operator::Threshold(threshold) => threshold.route(self.input, input, failures, &mut self.net),
-            Operator::Rank(rank) => rank.route(input, failures, &mut self.net),
+        let operator = self.node.operator.clone();
+        let formulas = match &*operator {
+            Operator::Latest(key) => return latest::send(&self.node, key, input, send),
+            Operator::Aggregate(aggregate) => &aggregate.values[..],
+            Operator::Join(join) => &join.keys[self.input],
+            Operator::Threshold(threshold) => &threshold.values[self.input..=self.input],
+            Operator::Rank(rank) => &rank.keys,
             _ => unreachable!("the node is not keyed"),
-        }
-        if self.net.bytes() + self.partials.bytes() > HELD_BYTES {
-            self.flush(send);
+        };
+        for piece in evaluate(formulas, input, failures) {
+            match &*operator {
+                Operator::Aggregate(aggregate) => self.partials.add(aggregate, piece.1),
+                Operator::Join(join) => join.route(self.input, input, piece, &mut self.net),
+                Operator::Threshold(threshold) => threshold.route(self.input, input, piece, &mut self.net),
+                Operator::Rank(rank) => rank.route(input, piece, &mut self.net),
+                _ => unreachable!("it has formulas"),
+            }
+            if self.net.bytes() + self.partials.bytes() > HELD_BYTES {
+                self.flush(send);
+            }
         }
     }
 

@@ -15,8 +15,7 @@ use weir_runtime::faults::planted;
 use super::Step;
 use crate::bag::{Bag, Cursor, Held};
 use crate::changes::Changes;
-use crate::expressions::{evaluate, select};
-use crate::failures::Failures;
+use crate::expressions::{Piece, select};
 use crate::net::{Change, Net};
 use crate::rows::{AFTER_ALL, NULL, Rows};
 
@@ -56,8 +55,7 @@ struct Partner {
 }
 
 impl Join {
-    pub(super) fn route(&self, side: usize, input: &Changes, failures: &mut Failures, net: &mut Net) {
-        let (sound, values) = evaluate(&self.keys[side], input, failures);
+    pub(super) fn route(&self, side: usize, input: &Changes, (sound, values): Piece, net: &mut Net) {
         let (keys, rows) = (values.encode(), input.encode());
         for (at, row) in sound.into_iter().map(|row| rows.get(row)).enumerate() {
             if self.nulls_match || !values.has_null(at) {

@@ -85,12 +85,12 @@ impl Node {
         }
     }
 
-    /// What a node that is [stateless](Role::Stateless) makes of one batch.
-    pub fn apply(&self, input: &Changes, failures: &mut Failures) -> Changes {
+    /// Emits what a node that is [stateless](Role::Stateless) makes of one batch, in several pieces if that is large.
+    pub fn apply_in_pieces(&self, input: &Changes, failures: &mut Failures, emit: &mut dyn FnMut(Changes)) {
         match &*self.operator {
-            Operator::Project(values) => evaluate(values, input, failures).1,
-            Operator::Filter(condition) => input.take(&select(condition, input, failures)),
-            Operator::Union => input.clone(),
+            Operator::Project(values) => evaluate(values, input, failures).for_each(|(_, piece)| emit(piece)),
+            Operator::Filter(condition) => emit(input.take(&select(condition, input, failures))),
+            Operator::Union => emit(input.clone()),
             _ => unreachable!("the node is not stateless"),
         }
     }

@@ -9,8 +9,6 @@ use weir_dialect::{Argument, Numeric};
 use super::total::Total;
 use super::{Aggregate, Function, Send};
 use crate::changes::Changes;
-use crate::expressions::evaluate;
-use crate::failures::Failures;
 use crate::net::{Distinct, Net};
 use crate::rows::{Rows, put_integer, take_integer};
 
@@ -44,8 +42,7 @@ impl Partials {
         group
     }
 
-    pub fn add(&mut self, aggregate: &Aggregate, input: &Changes, failures: &mut Failures) {
-        let (_, Changes { columns, weights }) = evaluate(&aggregate.values, input, failures);
+    pub fn add(&mut self, aggregate: &Aggregate, Changes { columns, weights }: Changes) {
         let (keys, arguments) = columns.split_at(aggregate.keys().len());
         let groups = Vec::from_iter(Rows::encode(keys, weights.len()).iter().map(|key| self.group(aggregate, key)));
         groups.iter().zip(&weights).for_each(|(&group, weight)| self.rows[group] += weight);

@@ -12,8 +12,7 @@ use super::Step;
 use super::output::BATCH_BYTES;
 use crate::bag::{Bag, Cursor};
 use crate::changes::Changes;
-use crate::expressions::evaluate;
-use crate::failures::Failures;
+use crate::expressions::Piece;
 use crate::net::Net;
 use crate::rows::{Rows, put_integer};
 
@@ -65,8 +64,7 @@ impl Rank {
         &self.keys[..self.keys.len() - self.order.len()]
     }
 
-    pub(super) fn route(&self, input: &Changes, failures: &mut Failures, net: &mut Net) {
-        let (sound, values) = evaluate(&self.keys, input, failures);
+    pub(super) fn route(&self, input: &Changes, (sound, values): Piece, net: &mut Net) {
         let (partition, sorted_by) = values.columns.split_at(self.partition().len());
         let order =
             Vec::from_iter(self.order.iter().map(|&(descending, nulls_first)| SortOptions { descending, nulls_first }));

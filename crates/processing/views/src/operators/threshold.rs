@@ -4,7 +4,6 @@
 //! *cut*: a name that lies between the rows that pass and those that do not. Within an epoch there may be several cuts.
 
 use std::ops::Bound::{Excluded, Included};
-use std::slice::from_ref;
 
 use serde::{Deserialize, Serialize};
 use weir_dialect::Formula;
@@ -13,8 +12,7 @@ use super::Step;
 use super::rank::{add_sorted, split_sorted};
 use crate::bag::{Bag, Cursor};
 use crate::changes::Changes;
-use crate::expressions::evaluate;
-use crate::failures::Failures;
+use crate::expressions::Piece;
 use crate::net::Net;
 use crate::rows::{AFTER_ALL, put_integer, take_integer};
 
@@ -30,8 +28,7 @@ pub(crate) struct Threshold {
 }
 
 impl Threshold {
-    pub(super) fn route(&self, side: usize, input: &Changes, failures: &mut Failures, net: &mut Net) {
-        let (sound, values) = evaluate(from_ref(&self.values[side]), input, failures);
+    pub(super) fn route(&self, side: usize, input: &Changes, (sound, values): Piece, net: &mut Net) {
         let (sort_keys, rows) = (values.encode(), input.encode());
         let after_equal: &[u8] = if self.passes_above == self.passes_equal { &[] } else { &[AFTER_ALL] };
         for (at, row) in sound.into_iter().enumerate().filter(|(at, _)| !values.has_null(*at)) {

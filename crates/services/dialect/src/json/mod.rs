@@ -5,7 +5,7 @@ mod value;
 
 pub(crate) use self::build::{function, member, set_function};
 use self::value::{Value, array, checked, object, string};
-pub(crate) use self::value::{canonical, key};
+pub(crate) use self::value::{canonical, canonical_within, key};
 use crate::array::Items;
 use crate::error::{Result, SqlError, SqlState};
 use crate::signatures::Coercion::Explicit;

@@ -8,6 +8,7 @@ use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use crate::error::{Result, SqlError, SqlState};
+use crate::kernel::MAX_TEXT_BYTES;
 use crate::numeric::storage;
 use crate::order::push_ordered;
 use crate::typed::{from_text, to_text};
@@ -107,18 +108,29 @@ impl<'de> Visitor<'de> for Members {
 
 /// As `jsonb` is written: with the last of each key, short keys first, and one way to write each number and string.
 pub(crate) fn canonical(text: &str) -> Result<String> {
-    canonical_at(text, 0)
+    canonical_within(text, &mut { MAX_TEXT_BYTES })
 }
 
-fn canonical_at(text: &str, depth: usize) -> Result<String> {
+/// The same, unless writing its numbers out adds more bytes than there is `room` for. Those are taken from it.
+pub(crate) fn canonical_within(text: &str, room: &mut usize) -> Result<String> {
+    canonical_at(text, 0, room)
+}
+
+fn canonical_at(text: &str, depth: usize, room: &mut usize) -> Result<String> {
     if depth > MAX_DEPTH {
         return Err(SqlState::LIMIT_EXCEEDED.error(format!("a jsonb value may be {MAX_DEPTH} levels deep")));
     }
-    let inner = |text| canonical_at(text, depth + 1);
+    let mut inner = |text| canonical_at(text, depth + 1, room);
     Ok(match Value::of(text)? {
         Value::Null | Value::Boolean(_) => text.trim_ascii().into(),
         Value::Number(digits) if !digits.contains(['e', 'E']) && !digits.starts_with("-0") => digits.into(),
-        Value::Number(digits) => to_text(&number(digits)?)?.as_string::<i32>().value(0).into(),
+        Value::Number(digits) => {
+            let written = to_text(&number(digits)?)?.as_string::<i32>().value(0).to_owned();
+            let too_long =
+                || SqlState::LIMIT_EXCEEDED.error("the numbers of a jsonb value are too long once written out");
+            *room = room.checked_sub(written.len().saturating_sub(digits.len())).ok_or_else(too_long)?;
+            written
+        }
         Value::String(text) => string(&text),
         Value::Array(elements) => array(elements.into_iter().map(inner).collect::<Result<Vec<_>>>()?),
         Value::Object(members) => {

@@ -56,14 +56,20 @@ impl Salvager {
 
     /// Gives `visit` the next records of the open batch: a few thousand at most, and perhaps none.
     #[inline]
-    pub fn step(&mut self, mut visit: impl FnMut(Record<'_>)) -> Progress {
+    pub fn step(&mut self, visit: impl FnMut(Record<'_>)) -> Progress {
+        self.step_while(|| true, visit)
+    }
+
+    /// The same, for only as long as the visitor `has_room`.
+    #[inline]
+    pub fn step_while(&mut self, has_room: impl Fn() -> bool, mut visit: impl FnMut(Record<'_>)) -> Progress {
         if self.reader.is_drained {
             self.expand();
         }
         let (mut cursor, mut input) = (self.reader.cursor, self.reader.unread());
         let (before, last) = (input.len(), cursor.remaining.saturating_sub(STEP_RECORDS));
         let (has_more, mut is_drained) = (self.reader.has_more_to_expand(), false);
-        while cursor.remaining > last && before - input.len() < STEP_WORK {
+        while cursor.remaining > last && before - input.len() < STEP_WORK && has_room() {
             let is_too_long = input.len() > LONGEST_RECORD && size_of_record(input) > Some(LONGEST_RECORD);
             let mut record = match if is_too_long { None } else { cursor.parse(&mut input) } {
                 Some((record, _)) => record,
