@@ -7,16 +7,17 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
-use weir::log::Record;
-use weir::{Environment, Key, Stream};
+use weir::log::{Record, Topic};
+use weir::{Key, Stream};
 use weir_engine::{BatchOperator, BatchOutput, Maps};
-use weir_runtime::Task;
+use weir_runtime::{Host, Task};
 use weir_views::Position;
 
 use crate::graph::Graph;
@@ -28,6 +29,8 @@ const GROUPS: u32 = 16;
 /// A barrier waits this long for the answer, so that a committed epoch comes before all that is sent afterwards.
 const PATIENCE: Duration = Duration::from_secs(2);
 const ENTRIES_AT_ONCE: usize = 256;
+
+type Ignoring = fn(Record<'_>);
 
 /// Entries that lead from a number to an epoch.
 #[derive(Clone, Copy)]
@@ -44,8 +47,7 @@ enum Series {
 #[derive(Clone)]
 struct Sighting {
     epoch: i64,
-    beginnings: BTreeMap<u32, i64>,
-    ends: BTreeMap<u32, i64>,
+    bounds: Vec<Range<i64>>,
 }
 
 pub(crate) fn place(graph: &Graph<'_>, parts: &[usize], topic: &str, rows: Stream<Row>) -> Stream<Placed> {
@@ -62,9 +64,9 @@ pub(crate) fn place(graph: &Graph<'_>, parts: &[usize], topic: &str, rows: Strea
     parcels.process_batches(&graph.label(parts[0]), |setup| Sightings {
         epochs: setup.minor_maps(&name),
         epoch: graph.pipeline.first_epoch().0 as i64,
-        environment,
+        topic: Rc::new(weir::log::locate(&environment, topic, (|_| ()) as Ignoring)),
+        host: environment.host.clone(),
         tagging: Tagging::of(parts),
-        topic: topic.to_owned(),
         in_hand: BTreeMap::new(),
         newly_read: BTreeMap::new(),
         has_to_ask: true,
@@ -76,9 +78,10 @@ struct Sightings {
     /// By group.
     epochs: Maps<u32>,
     epoch: i64,
-    environment: Environment,
+    host: Host,
     tagging: Tagging,
-    topic: String,
+    /// It keeps its connections from one question to the next.
+    topic: Rc<Topic<Ignoring>>,
     /// For each partition, the stretch that was last looked up in this epoch, and the epochs that it came after and before.
     in_hand: BTreeMap<u32, (Range<i64>, i64, i64)>,
     /// The last offset of each partition that this epoch is the first to read.
@@ -108,7 +111,7 @@ impl BatchOperator for Sightings {
         self.note_answer()?;
         let owns_any = (0..GROUPS).any(|group| self.epochs.owns(&group));
         if owns_any && self.asking.is_none() && std::mem::take(&mut self.has_to_ask) {
-            let (host, asking) = (self.environment.host.clone(), self.ask().shared());
+            let (host, asking) = (self.host.clone(), self.ask().shared());
             self.asking = Some(asking.clone());
             output.wait(async move { drop(host.timeout(PATIENCE, asking).await) });
             self.note_answer()?;
@@ -145,24 +148,21 @@ impl Sightings {
     }
 
     fn ask(&self) -> Task<Option<Sighting>> {
-        let (topic, epoch) = (weir::log::locate(&self.environment, &self.topic, |_: Record<'_>| ()), self.epoch);
+        let (topic, epoch) = (self.topic.clone(), self.epoch);
         // Its reader reports a topic that cannot be reached.
-        self.environment.host.spawn(async move {
-            let (beginnings, ends) = futures::try_join!(topic.earliest(), topic.all_ends()).ok()?;
-            Some(Sighting { epoch, beginnings, ends })
-        })
+        self.host.spawn(async move { Some(Sighting { epoch, bounds: topic.bounds().await.ok()? }) })
     }
 
     fn note_answer(&mut self) -> Result<()> {
         let Some(answer) = self.asking.clone().and_then(FutureExt::now_or_never) else { return Ok(()) };
         self.asking = None;
         self.has_to_ask |= answer.is_none();
-        let Some(Sighting { epoch, beginnings, ends }) = answer else { return Ok(()) };
+        let Some(Sighting { epoch, bounds }) = answer else { return Ok(()) };
         for group in Vec::from_iter((0..GROUPS).filter(|group| self.epochs.owns(group))) {
-            self.set(group, Series::Count, ends.len() as i64, epoch)?;
-            for (&partition, &end) in ends.iter().filter(|(partition, _)| *partition % GROUPS == group) {
-                self.set(group, Series::End(partition), end, epoch)?;
-                self.forget_before(partition, beginnings.get(&partition).copied().unwrap_or(0))?;
+            self.set(group, Series::Count, bounds.len() as i64, epoch)?;
+            for (partition, offsets) in (0..).zip(&bounds).filter(|(partition, _)| *partition % GROUPS == group) {
+                self.set(group, Series::End(partition), offsets.end, epoch)?;
+                self.forget_before(partition, offsets.start)?;
             }
         }
         Ok(())

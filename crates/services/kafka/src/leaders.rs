@@ -14,7 +14,7 @@ use futures::future::join_all;
 use weir_runtime::Address;
 
 use crate::client::describing;
-use crate::{Client, Connection, Error, Metadata, TopicId, TopicPartition};
+use crate::{Client, Connection, Error, Metadata, TopicId, TopicPartition, Versioned};
 
 /// Numbers a partition's leaders. It grows with every election.
 pub type LeaderEpoch = i32;
@@ -114,13 +114,38 @@ impl Client {
         answers
     }
 
+    /// Like [`Client::ask`], over a connection that is kept.
+    pub(crate) async fn ask_often<R: Versioned>(
+        &self,
+        broker: &Address,
+        request: &R,
+        limit: Duration,
+    ) -> Result<R::Response, Error> {
+        let call = async |connection| self.call_and_keep(broker, connection, request).await;
+        let kept = self.leaders.connections.borrow_mut().remove(broker);
+        if let Some(kept) = kept
+            && let Ok(response) = self.within(broker, limit, call(kept)).await
+        {
+            return Ok(response);
+        }
+        self.talk(broker, limit, call).await
+    }
+
+    async fn call_and_keep<R: Versioned>(
+        &self,
+        broker: &Address,
+        mut connection: Connection,
+        request: &R,
+    ) -> Result<R::Response, Error> {
+        let response = connection.call(request).await?;
+        self.leaders.connections.borrow_mut().insert(broker.clone(), connection);
+        Ok(response)
+    }
+
     async fn describe_through(&self, broker: &Address, topics: &[&str]) -> Result<Metadata, Error> {
         let kept = self.leaders.connections.borrow_mut().remove(broker);
-        let call = async |mut connection: Connection| {
-            let response = connection.call(&describing(topics)).await?;
-            self.leaders.connections.borrow_mut().insert(broker.clone(), connection);
-            Metadata::read(response)
-        };
+        let call =
+            async |connection| Metadata::read(self.call_and_keep(broker, connection, &describing(topics)).await?);
         // A broker closes connections that are idle.
         if let Some(kept) = kept
             && let Ok(metadata) = call(kept).await

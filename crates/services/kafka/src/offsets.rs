@@ -1,8 +1,10 @@
 //! The client's questions about offsets.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use kafka_protocol::messages::{
     BrokerId, FindCoordinatorRequest, GroupId, ListOffsetsRequest, OffsetCommitRequest, OffsetCommitResponse,
     OffsetFetchRequest, OffsetFetchResponse,
@@ -42,20 +44,52 @@ impl Client {
             if position == Position::End {
                 self.insist_on_leaders(partitions, &mut metadata).await?;
             }
-            let mut offsets = BTreeMap::new();
-            for (leader, led) in by_leader(partitions, &metadata)? {
-                for topic in self.ask(&leader, &list_request(led, position), limit).await?.topics {
-                    for answer in topic.partitions {
-                        let partition = TopicPartition::new(topic.name.as_str(), answer.partition_index);
-                        Error::check(answer.error_code, format_args!("to list the offsets of {partition}"))?;
-                        offsets.insert(partition, answer.offset);
-                    }
-                }
-            }
-            let offsets = partitions.iter().map(|partition| offsets.get(partition).copied());
-            offsets.collect::<Option<_>>().ok_or_else(|| Error::unanswered("a partition was left out"))
+            self.ask_leaders(partitions, &metadata, position, limit).await
         })
         .await
+    }
+
+    /// From the [earliest](Position::Earliest) offset to the [end](Position::End) of each partition of `topic`. It is sure
+    /// to have each that had taken a record before the call.
+    pub async fn bounds(&self, topic: &str) -> Result<Vec<Range<i64>>, Error> {
+        self.retry(async |limit| {
+            let mut metadata = match self.acquaintance {
+                Some(_) => self.fullest_metadata(topic).await?,
+                None => self.metadata(&[topic]).await?,
+            };
+            let count = metadata.leaders.get(topic).ok_or_else(|| Error::UnknownTopic(topic.to_owned()))?.len();
+            let partitions = Vec::from_iter((0..count as i32).map(|number| TopicPartition::new(topic, number)));
+            self.insist_on_leaders(&partitions, &mut metadata).await?;
+            let ends = self.ask_leaders(&partitions, &metadata, Position::End, limit).await?;
+            let beginnings = self.ask_leaders(&partitions, &metadata, Position::Earliest, limit).await?;
+            Ok(beginnings.into_iter().zip(ends).map(|(beginning, end)| beginning.min(end)..end).collect())
+        })
+        .await
+    }
+
+    /// Asks all leaders at once.
+    async fn ask_leaders(
+        &self,
+        partitions: &[TopicPartition],
+        metadata: &Metadata,
+        position: Position,
+        limit: Duration,
+    ) -> Result<Vec<i64>, Error> {
+        let ask = async |(leader, led)| match (list_request(led, position), &self.acquaintance) {
+            (request, Some(_)) => self.ask_often(&leader, &request, limit).await,
+            (request, None) => self.ask(&leader, &request, limit).await,
+        };
+        let (responses, mut offsets) =
+            (try_join_all(by_leader(partitions, metadata)?.into_iter().map(ask)).await?, BTreeMap::new());
+        for topic in responses.into_iter().flat_map(|response| response.topics) {
+            for answer in topic.partitions {
+                let partition = TopicPartition::new(topic.name.as_str(), answer.partition_index);
+                Error::check(answer.error_code, format_args!("to list the offsets of {partition}"))?;
+                offsets.insert(partition, answer.offset);
+            }
+        }
+        let offsets = partitions.iter().map(|partition| offsets.get(partition).copied());
+        offsets.collect::<Option<_>>().ok_or_else(|| Error::unanswered("a partition was left out"))
     }
 
     /// Records how far `group` has read. In Weir's log, a group whose id starts with `hold:` holds retention back.

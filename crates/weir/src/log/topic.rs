@@ -121,15 +121,10 @@ impl<Decode> Topic<Decode> {
         self.list(&self.beginnings().await?, Position::Earliest).await
     }
 
-    /// Like [`Partitions::ends`], but it is sure to have each partition that had taken a record before the call.
+    /// Where each partition begins and ends. It is sure to have each that had taken a record before the call.
     #[doc(hidden)]
-    pub async fn all_ends(&self) -> anyhow::Result<BTreeMap<u32, i64>> {
-        let mut all = self.beginnings().await?;
-        if !self.is_built_in() {
-            let fullest = self.ask(self.client.fullest_metadata(&self.name)).await?;
-            all.extend(new_below(fullest.leaders.get(&self.name).map_or(0, Vec::len) as u32, &all));
-        }
-        self.list(&all, Position::End).await
+    pub async fn bounds(&self) -> anyhow::Result<Vec<Range<i64>>> {
+        self.ask(self.client.bounds(&self.name)).await
     }
 
     /// The id of Weir's own log, which deletes no topic while the job reads it. A client that insists on none is a test's.

@@ -1,5 +1,6 @@
 //! Two stand-ins for Apache Kafka's brokers. As there, a replica serves any fetch that names no other leader epoch.
 
+mod bounds;
 mod rereading;
 mod slow;
 mod witness;
