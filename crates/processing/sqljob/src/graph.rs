@@ -13,9 +13,9 @@ use crate::catch_up::{CatchUp, Part};
 use crate::health::{self, Failed};
 use crate::job::Output;
 use crate::lineage::Lineage;
-use crate::order::Order;
+use crate::order::{Order, keyed_topics};
 use crate::reserve::Parts;
-use crate::{publish, rejects, sink, source, steps, table};
+use crate::{publish, rejects, sightings, sink, source, steps, table};
 
 /// More would keep a barrier waiting.
 const MOST_BUFFERED_BYTES: usize = 8 << 20;
@@ -31,7 +31,13 @@ pub(crate) struct Graph<'a> {
     pub order: Order,
 }
 
-pub(crate) fn lay_out(pipeline: &Pipeline, parts: Parts, partial_topics: &BTreeSet<String>, order: Order) {
+pub(crate) fn lay_out(
+    pipeline: &Pipeline,
+    parts: Parts,
+    partial_topics: &BTreeSet<String>,
+    once_keyed: &BTreeSet<String>,
+    order: Order,
+) {
     let (ledger, rejects) = (Ledger::new(pipeline), pipeline.side_output());
     let catch_up = CatchUp::new(pipeline, &parts, partial_topics);
     let (plan, outputs) = (Rc::new(parts.plan), parts.outputs);
@@ -52,6 +58,9 @@ pub(crate) fn lay_out(pipeline: &Pipeline, parts: Parts, partial_topics: &BTreeS
         order,
     };
 
+    if order == Order::Sightings {
+        once_keyed.difference(&keyed_topics(&plan)).for_each(|topic| sightings::remember(&graph, topic));
+    }
     let (mut streams, mut sources) = (Vec::new(), BTreeMap::new());
     for (part, node) in plan.nodes.iter().enumerate() {
         let inputs = Vec::from_iter(node.inputs.iter().map(|&input| branch(&mut streams[input])));

@@ -13,7 +13,7 @@ use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
 use weir_views::{Plan, Relation, RelationKind, Role};
 
 use crate::catch_up::{EXPIRED_RECORDS_OF, whole_parts};
-use crate::order::Order;
+use crate::order::{Order, keyed_topics};
 use crate::rejects::REJECTS;
 use crate::reserve::{Reserve, WAY_BACK};
 
@@ -53,6 +53,8 @@ pub struct SqlJob {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inheritance {
     reserve: Reserve,
+    /// The topics that any of them has read with a primary key.
+    keyed_topics: BTreeSet<String>,
 }
 
 /// A materialized view, or a sink.
@@ -130,7 +132,8 @@ impl SqlJob {
         let (old, new, whole) = (previous.read()?, self.read()?, parts.map(whole_parts).transpose()?);
         let mut reserve = previous.inheritance.reserve.hand_on((&old.0, &old.1), (&new.0, &new.1), whole.as_ref())?;
         reserve.jobs.retain(|_| !drops.contains(WAY_BACK));
-        self.inheritance = Inheritance { reserve };
+        let keyed_topics = &previous.inheritance.keyed_topics | &keyed_topics(&old.0);
+        self.inheritance = Inheritance { reserve, keyed_topics };
         ensure!(
             self.store().len() <= MOST_STORED_BYTES,
             "the plan is too large to keep the old views until the changed ones have caught up. Change fewer at once, \
@@ -183,7 +186,13 @@ impl SqlJob {
         let has_ledger = pipeline.environment().connections.postgres.is_none();
         assert!(has_ledger, "a job in SQL writes to Weir's own ledger, and cannot have the setting `postgres`");
         let parts = self.read().and_then(|(plan, outputs)| self.inheritance.reserve.beside(plan, outputs));
-        crate::graph::lay_out(pipeline, parts.expect("they have been checked"), &self.partial_topics, order);
+        crate::graph::lay_out(
+            pipeline,
+            parts.expect("they have been checked"),
+            &self.partial_topics,
+            &self.inheritance.keyed_topics,
+            order,
+        );
     }
 
     fn read(&self) -> Result<(Plan, Vec<Output>)> {

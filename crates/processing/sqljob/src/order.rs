@@ -3,12 +3,14 @@
 //! Weir's own log knows the order of records in different partitions. Apache Kafka does not, so there the job goes by
 //! its own [`sightings`](crate::sightings).
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use weir::{Environment, Pipeline, Stream};
 use weir_catalog::log::{Chronicle, ReadChronicles};
 use weir_engine::{BatchOperator, BatchOutput};
 use weir_runtime::{faults::planted, version::ClusterVersion};
-use weir_views::{Changes, Position};
+use weir_views::{Changes, Plan, Position, Role};
 
 use crate::catch_up::Batch;
 use crate::graph::{Graph, branch};
@@ -38,6 +40,15 @@ impl Order {
             None => Order::Stamps,
         }
     }
+}
+
+/// The topics that `plan` reads with a primary key.
+pub(crate) fn keyed_topics(plan: &Plan) -> BTreeSet<String> {
+    let topics = plan.nodes.iter().filter_map(|node| match node.role() {
+        Role::Source(source) if !source.key.is_empty() => Some(source.topic.clone()),
+        _ => None,
+    });
+    topics.collect()
 }
 
 /// Takes the `rows` of the sources of `topic` that are these `parts`, and gives those of each.

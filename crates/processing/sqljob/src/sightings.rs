@@ -2,6 +2,7 @@
 //!
 //! Once all workers have read an epoch's records, the job asks where the partitions end. Whatever lies beyond was appended
 //! later than those records. So each record came after the end of one epoch, and before the end of that which read it.
+//! Records that were read while nobody asked came before a generation's first question, which is put twice for that.
 //! Both are kept for as long as the record is, so that a source which reads it again finds the same order.
 
 use std::collections::BTreeMap;
@@ -17,7 +18,7 @@ use futures::future::Shared;
 use weir::log::{Record, Topic};
 use weir::{Key, Stream};
 use weir_engine::{BatchOperator, BatchOutput, Maps};
-use weir_runtime::{Host, Task};
+use weir_runtime::{Host, Task, faults::planted};
 use weir_views::Position;
 
 use crate::graph::Graph;
@@ -41,6 +42,8 @@ enum Series {
     End(u32),
     /// The same for the number of partitions.
     Count,
+    /// One entry, which has the identity of the topic instead.
+    Identity,
 }
 
 /// Where each partition began and ended, at some time after the end of `epoch`.
@@ -48,10 +51,12 @@ enum Series {
 struct Sighting {
     epoch: i64,
     bounds: Vec<Range<i64>>,
+    /// The same at some time before that, unless an earlier sighting has had it.
+    earlier: Vec<Range<i64>>,
 }
 
 pub(crate) fn place(graph: &Graph<'_>, parts: &[usize], topic: &str, rows: Stream<Row>) -> Stream<Placed> {
-    let (environment, name) = (graph.pipeline.environment().clone(), format!("order of {topic}"));
+    let (environment, name) = (graph.pipeline.environment().clone(), state_of(topic));
     let groups = Vec::from_iter((0..GROUPS).map(|group| group.token(&environment.meta.tokenizer())));
     let parcels = send(
         graph,
@@ -69,9 +74,20 @@ pub(crate) fn place(graph: &Graph<'_>, parts: &[usize], topic: &str, rows: Strea
         tagging: Tagging::of(parts),
         in_hand: BTreeMap::new(),
         newly_read: BTreeMap::new(),
+        identity: graph.pipeline.identity_of(topic),
         has_to_ask: true,
+        has_heard: false,
         asking: None,
     })
+}
+
+/// Keeps what the job has seen of `topic`, which has no primary key now, for an upgrade that gives it one again.
+pub(crate) fn remember(graph: &Graph<'_>, topic: &str) {
+    graph.pipeline.keep_maps::<u32>(&state_of(topic));
+}
+
+fn state_of(topic: &str) -> String {
+    format!("order of {topic}")
 }
 
 struct Sightings {
@@ -79,6 +95,7 @@ struct Sightings {
     epochs: Maps<u32>,
     epoch: i64,
     host: Host,
+    identity: Option<String>,
     tagging: Tagging,
     /// It keeps its connections from one question to the next.
     topic: Rc<Topic<Ignoring>>,
@@ -88,12 +105,24 @@ struct Sightings {
     newly_read: BTreeMap<u32, i64>,
     /// Whether any worker may have read a record since the last question.
     has_to_ask: bool,
+    has_heard: bool,
     asking: Option<Shared<Task<Option<Sighting>>>>,
 }
 
 impl BatchOperator for Sightings {
     type Input = Bytes;
     type Output = Placed;
+
+    /// The topic may have been made anew while the job did not read it.
+    fn start(&mut self, _: &BatchOutput<Placed>) -> Result<()> {
+        let groups = Vec::from_iter((0..GROUPS).filter(|group| self.epochs.owns(group)));
+        let (name, identity) = (Series::Identity.name(0), postcard::to_stdvec(&self.identity)?);
+        if groups.iter().any(|group| self.epochs.get(group, &name).is_some_and(|known| known != identity)) {
+            self.epochs.clear();
+        }
+        groups.iter().for_each(|group| self.epochs.set(group, &name, Some(&identity)));
+        Ok(())
+    }
 
     fn process(&mut self, parcels: Vec<Bytes>, output: &BatchOutput<Placed>) -> Result<()> {
         self.has_to_ask |= !parcels.is_empty();
@@ -148,16 +177,27 @@ impl Sightings {
     }
 
     fn ask(&self) -> Task<Option<Sighting>> {
-        let (topic, epoch) = (self.topic.clone(), self.epoch);
+        let (topic, epoch, has_heard) = (self.topic.clone(), self.epoch, self.has_heard);
         // Its reader reports a topic that cannot be reached.
-        self.host.spawn(async move { Some(Sighting { epoch, bounds: topic.bounds().await.ok()? }) })
+        self.host.spawn(async move {
+            let earlier = if has_heard { Vec::new() } else { topic.bounds().await.ok()? };
+            Some(Sighting { epoch, bounds: topic.bounds().await.ok()?, earlier })
+        })
     }
 
     fn note_answer(&mut self) -> Result<()> {
         let Some(answer) = self.asking.clone().and_then(FutureExt::now_or_never) else { return Ok(()) };
         self.asking = None;
         self.has_to_ask |= answer.is_none();
-        let Some(Sighting { epoch, bounds }) = answer else { return Ok(()) };
+        let Some(Sighting { epoch, bounds, earlier }) = answer else { return Ok(()) };
+        self.has_heard = true;
+        for (partition, Range { end, .. }) in (0..).zip(earlier).filter(|_| !planted("old-records-count-as-newly-read"))
+        {
+            let (group, read) = (partition % GROUPS, Series::Read(partition));
+            if end > 0 && self.epochs.owns(&group) && self.find(group, read, end - 1..i64::MAX, false)?.is_none() {
+                self.set(group, read, end - 1, epoch)?;
+            }
+        }
         for group in Vec::from_iter((0..GROUPS).filter(|group| self.epochs.owns(group))) {
             self.set(group, Series::Count, bounds.len() as i64, epoch)?;
             for (partition, offsets) in (0..).zip(&bounds).filter(|(partition, _)| *partition % GROUPS == group) {
@@ -200,6 +240,7 @@ impl Series {
             Series::Read(partition) => (0, partition),
             Series::End(partition) => (1, partition),
             Series::Count => (2, 0),
+            Series::Identity => (3, 0),
         };
         [&[kind][..], &partition.to_be_bytes(), &number.to_be_bytes()].concat()
     }

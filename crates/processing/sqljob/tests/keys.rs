@@ -140,3 +140,39 @@ fn rows_and_records_of_cluster_version_1_give_way_to_later_ones() {
         story.check_replay(", note TEXT").await;
     });
 }
+
+#[test]
+fn without_stamps_what_was_read_at_cluster_version_1_comes_before_all_that_is_sent_later() {
+    let story = async |simulation: Simulation| {
+        let mut story = Story::start(&simulation, Some(Order::Arrival)).await;
+        story.change(1.0).await;
+        story.check().await;
+        story.trial.order.set(Some(Order::Sightings));
+        story.check_replay("").await;
+        story.change(1.0).await;
+        story.check().await;
+        story.check_replay(", note TEXT").await;
+    };
+    check_seeds(0..2, story);
+    PlantedBug::new("old-records-count-as-newly-read", "a row is not the latest").assert_caught(0..2, story);
+}
+
+#[test]
+fn without_stamps_a_source_that_comes_back_has_the_order_that_the_job_once_saw() {
+    check_seeds(0..2, async |simulation| {
+        let mut story = Story::start(&simulation, Some(Order::Sightings)).await;
+        for _ in 0..2 {
+            story.change(1.0).await;
+            story.check().await;
+        }
+        let sent = story.trial.sent.take();
+        for workers in [2, 3] {
+            story.trial.upgrade("CREATE SOURCE others (id BIGINT) WITH (topic = 'others')").await.unwrap();
+            story.trial.rescale(workers);
+            story.trial.settle().await;
+        }
+        story.trial.sent.replace(sent);
+        story.change(0.5).await;
+        story.check_replay("").await;
+    });
+}

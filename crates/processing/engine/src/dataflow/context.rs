@@ -32,6 +32,8 @@ pub(crate) struct Context {
     pub workers: usize,
     /// The same on all workers of a generation.
     pub cluster_version: Cell<ClusterVersion>,
+    /// Those of a worker's deployment.
+    pub identities: RefCell<crate::checkpoint::Identities>,
     /// The epoch with which the generation begins.
     pub first_epoch: Cell<Epoch>,
     pub clock: Clock,
@@ -67,6 +69,7 @@ impl Context {
             here,
             workers,
             cluster_version: environment.meta.version().into(),
+            identities: RefCell::default(),
             first_epoch: Epoch(1).into(),
             clock: Clock::default(),
             appended_ms: Cell::new(None),

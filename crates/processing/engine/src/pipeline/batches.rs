@@ -144,6 +144,16 @@ impl Pipeline {
         self.dataflow().outline.needs_order = true;
     }
 
+    /// The [identity](crate::Partitions::identity) of the input that a worker reads as `source`.
+    pub fn identity_of(&self, source: &str) -> Option<String> {
+        self.context().identities.borrow().get(source).cloned()
+    }
+
+    /// Hands the [`Maps`] called `name` on from checkpoint to checkpoint, though no operator has them.
+    pub fn keep_maps<K: Key>(&self, name: &str) {
+        Maps::<K>::new(self, name, 1);
+    }
+
     /// The [`Common`] value called `name`.
     ///
     /// Before this program may take over the job, `check` is given the latest checkpoint's value, and the names of all

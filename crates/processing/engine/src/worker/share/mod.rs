@@ -82,6 +82,7 @@ impl Share {
         let Deployment { index, routes, epoch, next_epoch, .. } = *deployment;
         let context = Context::new(environment, index, routes.workers());
         context.cluster_version.set(Outline::version_of(&deployment.parts));
+        context.identities.replace(deployment.identities.clone());
         context.first_epoch.set(next_epoch);
         context.show_operators_to(watchdog);
         let dataflow = job.instantiate(&context)?;
