@@ -23,6 +23,8 @@ pub mod stored;
 mod time;
 mod worker;
 
+#[doc(hidden)]
+pub use self::resuming::Replays;
 pub use checkpoint::{Offsets, Transaction};
 pub use connections::Connections;
 pub use coordinator::coordinate;

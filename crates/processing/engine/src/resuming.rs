@@ -6,15 +6,20 @@
 //! This needs three *notes* in a checkpoint. They lie among its identities, which every release hands on untouched.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use weir_catalog::job::Program;
 
-use crate::checkpoint::{FormerSource, Identities, Manifest};
+use crate::checkpoint::{FormerSource, Identities, Manifest, Offsets};
 use crate::layout::{compacted_part, expired_part, fingerprint_part, former_part, identity_part};
 use crate::{Edition, Partitions};
 
 type ByPartition = BTreeMap<u32, i64>;
+
+/// For each source that the job has ever read, what it has yet to read again of any partitions.
+pub type Replays = BTreeMap<String, BTreeMap<u32, Range<i64>>>;
 
 /// The note of the upgrade whose drops have had their effect.
 const SPENT_DROPS: &str = "spent drops";
@@ -49,6 +54,30 @@ impl Manifest {
         if is_spent { BTreeSet::new() } else { drops }
     }
 
+    /// The offsets from which a job with these `sources` reads, if it goes on from here.
+    pub fn needed_offsets(&self, sources: &BTreeMap<String, Rc<dyn Partitions>>) -> Offsets {
+        let mut offsets = self.offsets.clone();
+        for (name, source) in sources {
+            for (partition, fingerprint) in self.fingerprints.get(name).into_iter().flatten() {
+                if let Some(offset) = offsets.get_mut(name).and_then(|offsets| offsets.get_mut(partition)) {
+                    *offset = source.still_needs(*offset, fingerprint);
+                }
+            }
+        }
+        offsets
+    }
+
+    /// From those up to its own.
+    pub fn replays(&self, sources: &BTreeMap<String, Rc<dyn Partitions>>) -> Replays {
+        let mut replays = Replays::from_iter(self.former_sources.keys().map(|name| (name.clone(), BTreeMap::new())));
+        for (name, needed) in self.needed_offsets(sources) {
+            let all =
+                needed.into_iter().map(|(partition, offset)| (partition, offset..self.offsets[&name][&partition]));
+            replays.insert(name.clone(), all.filter(|(_, offsets)| !offsets.is_empty()).collect());
+        }
+        replays
+    }
+
     /// Replaces the [`excused_ends`] of the source `name`, which has offsets here.
     pub fn excuse(&mut self, name: &str, ends: ByPartition) {
         let read = &self.offsets[name];
@@ -71,7 +100,10 @@ impl Resuming<'_> {
     /// Before an upgrade: refuses a source that `checkpoint` lacks, if it could not go on where the job once left it.
     pub async fn check_addition_to(&self, checkpoint: &Manifest) -> Result<()> {
         let Some(former) = self.former(checkpoint, &self.source.identity().await?).await? else { return Ok(()) };
-        let offsets = self.go_on(&former.offsets, self.source.start().await?)?;
+        let offsets = self.go_on(&former.offsets, self.source.would_start().await?)?;
+        if offsets.is_empty() {
+            return Ok(());
+        }
         let ends = self.source.ends(&offsets).await?;
         for (partition, offset) in &offsets {
             ensure!(ends.get(partition).is_none_or(|end| end >= offset), self.lost(*partition, *offset));

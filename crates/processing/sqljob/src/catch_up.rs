@@ -16,7 +16,7 @@ use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use weir::log::Record;
 use weir::{Environment, Partitions, Pipeline};
-use weir_engine::{Common, compacted_part};
+use weir_engine::{Common, Replays, compacted_part};
 use weir_views::{Changes, Node, Role};
 
 use crate::job::Output;
@@ -264,23 +264,25 @@ impl Duties {
 }
 
 /// Refuses an upgrade whose new parts could not get all of their history. Gives the topics that it will read again.
-async fn check(
-    environment: &Environment,
-    parts: &[Part],
-    known: Known,
-    read: BTreeSet<String>,
-) -> Result<BTreeSet<String>> {
-    let read_by_others = &read - &known.topics;
-    let (duties, mut replayed) = (Duties::new(parts, known)?.parts, BTreeSet::new());
+async fn check(environment: &Environment, parts: &[Part], known: Known, read: Replays) -> Result<BTreeSet<String>> {
+    let read_by_others = &BTreeSet::from_iter(read.keys().cloned()) - &known.topics;
+    let (last_round, mut replayed) = (known.round, BTreeSet::new());
+    let Duties { round, parts: duties, .. } = Duties::new(parts, known)?;
     let mut trials = Vec::new();
     for (place, part) in parts.iter().enumerate() {
         let Kind::Source { topic } = &part.kind else { continue };
         ensure!(!read_by_others.contains(topic), "a job in Rust has read the topic '{topic}'. Use a new cluster");
         if duties[place].replays {
             let source = weir::log::locate(environment, topic, |_: Record<'_>| ());
-            let beginnings = source.start().await?;
-            if let Some((partition, offset)) =
-                beginnings.iter().find(|&(_, &offset)| offset > 0 && !part.may_lack_expired)
+            let mut beginnings = source.would_start().await?;
+            // An upgrade that adds nothing lets the reader go on where it is.
+            let needed = |partition: &u32| match round == last_round {
+                true => Some(read.get(topic)?.get(partition)?.start),
+                false => Some(0),
+            };
+            if let Some((partition, offset)) = beginnings
+                .iter()
+                .find(|&(partition, &offset)| needed(partition).is_some_and(|it| it < offset) && !part.may_lack_expired)
             {
                 bail!(
                     "{} needs all records of the topic '{topic}', and those before offset {offset} of partition \
@@ -289,7 +291,8 @@ async fn check(
                     needing(parts, &duties, place).map_or("the new job".into(), |label| format!("the {label}"))
                 );
             }
-            if !part.may_lack_compacted {
+            beginnings.retain(|partition, offset| needed(partition).map(|it| *offset = it.max(*offset)).is_some());
+            if !part.may_lack_compacted && !beginnings.is_empty() {
                 trials.push(async move { source.look_for_gaps(&beginnings).await });
             }
             replayed.insert(topic.clone());

@@ -46,6 +46,10 @@ impl<D: Decoder> Partitions for Replayable<D> {
         self.topic.start().await
     }
 
+    async fn would_start(&self) -> Result<Offsets> {
+        self.topic.would_start().await
+    }
+
     async fn release(&self, offsets: &Offsets) -> Result<()> {
         self.topic.release(offsets).await
     }

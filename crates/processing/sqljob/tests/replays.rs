@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use kafka_protocol::messages::{DeleteTopicsRequest, TopicName};
 use weir::ask::Changes;
 use weir::ledger::Ledger;
 use weir_simulator::check_seeds;
 
 use crate::judge::covered;
-use crate::trial::{Record, Trial, settings, view};
+use crate::trial::{Record, Trial, lay_out, plan, settings, view};
+use crate::way_back::expire;
 
 const TOTAL: &str = "CREATE SOURCE events (id BIGINT NOT NULL) WITH (topic = 'events');
     CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM events";
@@ -57,5 +59,48 @@ fn a_job_in_rust_goes_on_where_one_in_sql_has_stopped() {
         trial.send("events", (10..20).map(event)).await;
         trial.until("all is read", async || covered(&trial.snapshot().await).await.values().sum::<usize>() == 20).await;
         trial.cluster.commit().await;
+    });
+}
+
+#[test]
+fn an_upgrade_that_adds_nothing_needs_no_record_that_a_replay_has_passed() {
+    check_seeds(0..1, async |simulation| {
+        let trial = Trial::start(&simulation, settings(), TOTAL).await;
+        trial.send("events", (0..10).map(event)).await;
+        simulation.sleep(Duration::from_secs(60)).await;
+        trial.send("events", (10..90_000).map(event)).await;
+        trial.settle().await;
+        let slowed = simulation.clone();
+        simulation
+            .on_fact(move |read: &weir_sqljob::HistoryRead| slowed.keep_busy(Duration::from_millis(read.0 as u64)));
+        trial.upgrade(&format!("{TOTAL}; {COUNTS}")).await.unwrap();
+        let first = trial.snapshot().await.epoch();
+        trial.until("it has come some way", async || trial.snapshot().await.epoch().0 > first.0 + 2).await;
+        trial.rescale(0);
+        expire(&trial).await;
+        assert!(view(&trial.snapshot().await, "counts").await.is_err_and(|it| it.state.code() == "55000"));
+
+        let (_, job) = trial.jobs.borrow().last().unwrap().clone();
+        trial.cluster.upgrade(move |pipeline| job.lay_out(pipeline), &[]).await.unwrap();
+        trial.rescale(3);
+        assert_eq!(trial.view("counts").await.unwrap(), ["90000|89999"]);
+    });
+}
+
+#[test]
+fn checking_a_source_that_would_come_back_does_not_make_its_deleted_topic_again() {
+    check_seeds(0..1, async |simulation| {
+        let trial = Trial::start(&simulation, settings(), TOTAL).await;
+        trial.upgrade(&TOTAL.replace("'events'", "'others'")).await.unwrap();
+        trial.settle().await;
+        simulation.sleep(Duration::from_secs(30)).await;
+        let broker = trial.cluster.log().metadata(&[]).await.unwrap().brokers.remove(0);
+        let deletion = DeleteTopicsRequest::default().with_topic_names(vec![TopicName("events".into())]);
+        let mut connection = weir_kafka::Connection::open(&simulation.host(), &broker).await.unwrap();
+        assert_eq!(connection.call(&deletion.with_timeout_ms(30_000)).await.unwrap().responses[0].error_code, 0);
+        let job = weir::Job::new(lay_out(plan(TOTAL, &trial.jobs.borrow()).1, None));
+        let drops = [Changes::ANY_PART, "former input of events"].map(String::from).into();
+        weir_engine::stored::check_fit(&trial.cluster.tool(), &job, &drops).await.unwrap();
+        assert!(trial.cluster.log().partition_count("events").await.is_err(), "the topic is back");
     });
 }

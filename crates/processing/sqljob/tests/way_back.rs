@@ -33,7 +33,7 @@ async fn send(trial: &Trial, ids: impl IntoIterator<Item = u64> + Clone) {
     trial.settle().await;
 }
 
-async fn expire(trial: &Trial) {
+pub async fn expire(trial: &Trial) {
     keep_log_for(trial, 1000).await;
     let partition = [TopicPartition::new("events", 0)];
     let earliest = async || trial.cluster.log().list_offsets(&partition, Position::Earliest).await;

@@ -202,6 +202,15 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
         self.list(&beginnings, Position::Earliest).await
     }
 
+    async fn would_start(&self) -> anyhow::Result<BTreeMap<u32, i64>> {
+        match self.earliest().await {
+            Err(error) if self.is_built_in() && matches!(error.downcast_ref(), Some(Error::UnknownTopic(_))) => {
+                Ok(BTreeMap::new())
+            }
+            outcome => outcome,
+        }
+    }
+
     async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
         let group = match &self.home {
             Home::BuiltIn { .. } => JOB_HOLD,

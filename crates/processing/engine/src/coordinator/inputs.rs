@@ -170,15 +170,7 @@ impl Inputs {
 
     /// The offsets from which a job that goes on from `checkpoint` reads.
     pub fn needed_by(&self, checkpoint: &Manifest) -> Offsets {
-        let mut offsets = checkpoint.offsets.clone();
-        for (name, source) in &self.sources {
-            for (partition, fingerprint) in checkpoint.fingerprints.get(name).into_iter().flatten() {
-                if let Some(offset) = offsets.get_mut(name).and_then(|offsets| offsets.get_mut(partition)) {
-                    *offset = source.still_needs(*offset, fingerprint);
-                }
-            }
-        }
-        offsets
+        checkpoint.needed_offsets(&self.sources)
     }
 
     /// Lets the sources forget what lies before `offsets`, which must be those of a complete checkpoint.

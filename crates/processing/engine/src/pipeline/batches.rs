@@ -11,6 +11,7 @@ use weir_catalog::job::Epoch;
 use weir_runtime::version::ClusterVersion;
 
 use super::{Data, Emitter, Maps, Pipeline, SideOutput, Stream};
+use crate::Replays;
 use crate::dataflow::{BatchNode, UpgradeCheck, Values};
 use crate::protocol::Stage;
 use crate::report::PartKind;
@@ -156,12 +157,12 @@ impl Pipeline {
 
     /// The [`Common`] value called `name`.
     ///
-    /// Before this program may take over the job, `check` is given the latest checkpoint's value, and the names of all
-    /// sources that the job has ever read. It refuses the upgrade, or names the topics that it will read again.
+    /// Before this program may take over the job, `check` is given the latest checkpoint's value, and its
+    /// [`Replays`]. It refuses the upgrade, or names the topics that it will read again.
     pub fn common<T: Data + Clone + Default>(
         &self,
         name: &str,
-        check: impl AsyncFn(T, BTreeSet<String>) -> Result<BTreeSet<String>> + 'static,
+        check: impl AsyncFn(T, Replays) -> Result<BTreeSet<String>> + 'static,
     ) -> Common<T> {
         let (values, check) = (Rc::new(Values::broadcast(self.context(), name)), Rc::new(check));
         self.add_state(name, values.clone());

@@ -47,6 +47,12 @@ pub trait Partitions: 'static {
     /// Every partition, with the offset at which a new job begins. All from there on is kept until it is released.
     async fn start(&self) -> anyhow::Result<BTreeMap<u32, i64>>;
 
+    /// What [`Partitions::start`] would give, or nothing if it would create the input. It is for a check, which must
+    /// change nothing.
+    async fn would_start(&self) -> anyhow::Result<BTreeMap<u32, i64>> {
+        self.start().await
+    }
+
     /// Says that nothing before `offsets` will be read again, and that all from there on may be.
     async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()>;
 

@@ -60,8 +60,7 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
     let outline = &program.dataflow.outline;
     let mut added_topics = BTreeSet::new();
     for check in restored.upgrade_checks.values() {
-        let sources = manifest.offsets.keys().chain(manifest.former_sources.keys()).cloned().collect();
-        added_topics.extend(check(sources).await.context("nothing was changed")?);
+        added_topics.extend(check(manifest.replays(&outline.sources)).await.context("nothing was changed")?);
     }
     let added = outline.sources.iter().filter(|(name, _)| !manifest.offsets.contains_key(*name));
     added_topics.extend(added.clone().flat_map(|(name, source)| held_topics(name, &**source)));
