@@ -222,19 +222,24 @@ fn restating(pipeline: &Pipeline) {
 
 #[test]
 fn the_first_epoch_after_an_import_restates_each_key_once_though_most_have_spilled() {
-    for crash_point in ["worker-after-snapshot", "coordinator-after-decision"] {
-        after_copying(restating, &[], false, async move |cluster| {
+    let crash_points = ["worker-after-snapshot", "coordinator-after-decision"];
+    for (crash_point, is_move) in crash_points.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        after_copying(restating, &[], is_move, async move |cluster| {
             cluster.simulation().crash_at(crash_point);
             let (now, _) = VALUES.get();
             VALUES.set((now, now));
             let mut expected = Vec::from_iter((0..EXPORTED_KEYS).map(|number| format!("{number} 2")));
             expected.sort();
-            assert!(cluster.rows("written").await == expected, "the first epoch lacks imported keys");
+            let counts = Vec::from_iter(expected.iter().map(|row| format!("{row} 0 0")));
+            assert!(cluster.rows("counts").await == counts, "the first epoch lacks imported keys");
+            // After a move, the old cluster's table without a key has those rows.
+            expected.retain(|_| !is_move);
+            assert!(cluster.rows("written").await == expected);
             assert!(VALUES.get().1 - now < EXPORTED_KEYS / 2, "the keys that had spilled came back");
 
             cluster.crash_a_machine();
             send(cluster, 1).await;
-            expected.insert(1, "0 3".into());
+            expected.insert(usize::from(!is_move), "0 3".into());
             assert!(cluster.rows("written").await == expected);
         });
     }
@@ -302,13 +307,16 @@ fn each_stage_restates_before_it_hears_from_those_before_it_though_the_first_bar
         rows.map(|(next, count)| Counted(next - 1, count, [0; 2])).write_to(ledger.table());
         copies.map(|(next, count)| Padded(next - 1, count)).write_to(ledger.table());
     }
-    after_copying(job, &["again/counts"], false, async |cluster| {
-        send(cluster, 1).await;
-        let rows = (0..EXPORTED_KEYS).flat_map(|number| [2, 3].map(|count| format!("{number} {count} 0 0")));
-        let mut expected = Vec::from_iter(rows.chain(["1 4 0 0".to_owned()]));
-        expected.sort();
-        assert!(cluster.rows("counts").await == expected);
-    });
+    for is_move in [false, true] {
+        after_copying(job, &["again/counts"], is_move, async |cluster| {
+            send(cluster, 1).await;
+            // The second stage was imported too, so it counts the new record and none that the first restates.
+            let rows = (0..EXPORTED_KEYS).map(|number| format!("{number} 2 0 0"));
+            let mut expected = Vec::from_iter(rows.chain(["1 3 0 0".to_owned()]));
+            expected.sort();
+            assert!(cluster.rows("counts").await == expected);
+        });
+    }
 }
 
 #[test]

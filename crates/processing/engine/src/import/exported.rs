@@ -110,6 +110,9 @@ impl Import {
         if self.is_foreign.get() {
             state.contents().check_entry(entry).with_context(|| format!("this program cannot import `{name}`"))?;
         }
+        if !self.imported.borrow().states.contains(name) {
+            self.imported.borrow_mut().states.insert(name.to_owned());
+        }
         state.contents().load(entry)
     }
 }
