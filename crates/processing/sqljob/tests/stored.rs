@@ -4,19 +4,24 @@
 //! its checkpoint, the
 //! ledger's row of views, and their hidden tables. They are released, and never change: raise the job's heading, and go on
 //! reading these. `WEIR_RENEW_SAMPLES=1` writes the files that a new format lacks.
+//!
+//! The files of format 2 have what cluster version 2 adds: a reserve, records' positions, sightings and lineage.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use weir::Job;
+use weir::ask::Changes;
 use weir_engine::stored::Export;
 use weir_ledger::Scan;
 use weir_simulator::{Simulation, simulate};
 use weir_sql::views::{DIRECTORY, read_directory};
 use weir_sqljob::{Order, SqlJob};
 
-use crate::trial::{Trial, plan, settings};
+use crate::trial::{Trial, lay_out, plan, settings};
 
 /// It has each kind of operator, views with and without keys, one with most types, one that fails, and a sink.
 const TEXT: &str = concat!(
@@ -67,9 +72,71 @@ fn the_stored_job_keeps_the_same_state_and_tables_and_an_upgrade_to_itself_chang
     kept.iter().for_each(|kept| assert_eq!(*kept, stored));
 }
 
+#[test]
+fn a_stored_job_of_cluster_version_2_keeps_the_same_state() {
+    let old = "CREATE SOURCE plans (id BIGINT PRIMARY KEY, price INT) WITH (topic = 'plans');
+        CREATE MATERIALIZED VIEW prices AS SELECT price / 1 AS price FROM plans";
+    let first = plan(old, &[]);
+    let (statements, second) =
+        plan(&old.replace(" INT", " BIGINT").replace("/ 1", "/ 0"), std::slice::from_ref(&first));
+    let renewed =
+        || [first.1.store(), second.inheriting(&first.1, None, &[].into()).unwrap().store()].join("\n") + "\n";
+    let jobs = Vec::from_iter(sample("format-2.job", renewed).lines().map(|job| SqlJob::load(job).unwrap()));
+    let keep = |seed, order| {
+        let (jobs, statements) = (jobs.clone(), statements.clone());
+        let story = async move |simulation: Simulation| {
+            let trial = Trial::running(&simulation, settings(), old.into(), jobs[0].clone(), Some(order)).await;
+            let send = async |key: &str, value: Option<&str>| {
+                trial.send("plans", [(key.to_owned(), value.map(String::from))]).await;
+                trial.settle().await;
+            };
+            send("1", Some(r#"{"id":1,"price":5}"#)).await;
+            send(r#"{"id":2}"#, None).await;
+            trial.cluster.upgrade(lay_out(jobs[1].clone(), Some(order)), &[Changes::ANY_PART]).await.unwrap();
+            trial.jobs.borrow_mut().push((statements, jobs[1].clone()));
+            trial.settle().await;
+            send("3", Some(r#"{"id":3,"price":5000000000}"#)).await;
+            String::from_iter(checkpoint(&trial, jobs[1].clone()).await.into_iter().map(|line| line + "\n"))
+        };
+        simulate(seed, story).value
+    };
+    let kept = [0, 1].map(|seed| [Order::Stamps, Order::Sightings].map(|order| keep(seed, order)).join("\n"));
+    let stored = sample("format-2.state", || kept[0].clone());
+    kept.iter().for_each(|kept| assert_eq!(*kept, stored));
+}
+
+/// Reads the beginning of `bytes` as a `T`, and has `blank` take out its epochs and times, which differ from run to run.
+fn blank<T: Serialize + DeserializeOwned>(bytes: &mut Vec<u8>, blank: impl FnOnce(&mut T)) {
+    let (mut value, rest) = postcard::take_from_bytes(bytes).unwrap();
+    blank(&mut value);
+    *bytes = [&postcard::to_stdvec(&value).unwrap(), rest].concat();
+}
+
+/// Does that to an entry of cluster version 2.
+fn blank_entry(state: &str, key: &mut &[u8], value: &mut Vec<u8>) {
+    type Placed = (u8, u32, i64, (i64, i64), Option<(u32, i64)>);
+    let inner = |value: &[u8]| weir_state::decode::<Vec<u8>>(&mut { value }).unwrap();
+    if state == "the views' tables" {
+        let views: BTreeMap<String, (String, Vec<String>, Option<u64>)> = weir_state::decode(&mut &value[..]).unwrap();
+        let views = Vec::from_iter(views.into_iter().map(|(name, it)| (name, it.0, it.1, it.2.is_some())));
+        *value = postcard::to_stdvec(&views).unwrap();
+    } else if state == "unlisted rejects" {
+        weir_state::decode::<u32>(key).unwrap();
+    } else if state.starts_with("order of ") {
+        *value = inner(value);
+        match value.len() > 16 {
+            true => blank(value, |identity: &mut Option<String>| identity.iter_mut().for_each(String::clear)),
+            false => blank(value, |(_, epoch): &mut (i64, i64)| *epoch = 0),
+        }
+    } else if state.starts_with("node ") && inner(value).first() == Some(&0xff) {
+        *value = inner(value);
+        blank(value, |(.., ticks, stamp): &mut Placed| (*ticks, *stamp) = ((0, 0), stamp.and(Some((0, 0)))));
+    }
+}
+
 async fn checkpoint(trial: &Trial, job: SqlJob) -> BTreeSet<String> {
     trial.cluster.take_savepoint("sample").await.unwrap();
-    let (tool, job) = (trial.cluster.tool(), Job::new(move |pipeline| job.lay_out(pipeline)));
+    let (tool, job) = (trial.cluster.tool(), Job::new(lay_out(job, trial.order.get())));
     let export = Export::open(&tool, &job, "sample").await.unwrap();
     let fingerprints = &serde_json::to_value(export.origin()).unwrap()["fingerprints"];
     let mut lines = BTreeSet::from([format!("fingerprints: {fingerprints}")]);
@@ -91,6 +158,8 @@ async fn checkpoint(trial: &Trial, job: SqlJob) -> BTreeSet<String> {
                 let mut rest = &value[..];
                 weir_state::decode::<i64>(&mut rest)?;
                 value = rest.to_vec();
+            } else if trial.order.get() != Some(Order::Arrival) {
+                blank_entry(state, &mut key, &mut value);
             }
             lines.insert(format!("{state}: {} {}", hex(key), hex(&value)));
             Ok(())
