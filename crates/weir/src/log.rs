@@ -428,6 +428,10 @@ impl<T, Decode: Decoder<Output = T>> Reader<T> for TopicReader<Decode> {
     fn is_at_end(&self, partition: u32, offset: i64) -> bool {
         self.index_of(partition).is_some_and(|index| self.consumer.is_at_end(index, offset))
     }
+
+    fn writable_for(&self, partition: u32) -> Duration {
+        self.index_of(partition).map_or(Duration::ZERO, |index| self.consumer.writable_for(index))
+    }
 }
 
 impl<Decode> TopicReader<Decode> {

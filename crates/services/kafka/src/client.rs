@@ -1,5 +1,6 @@
 use std::cell::{Cell, OnceCell, RefCell};
-use std::{collections::BTreeMap, rc::Rc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{rc::Rc, time::Duration};
 
 use futures::{StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
 use kafka_protocol::messages::{
@@ -68,6 +69,8 @@ pub struct Metadata {
     pub epochs: BTreeMap<String, Vec<LeaderEpoch>>,
     /// For each partition of the same topics, the brokers that are up and have a replica.
     pub replicas: BTreeMap<String, Vec<Vec<Address>>>,
+    /// The partitions that have at most half of their replicas in sync. Apache Kafka then usually refuses writes.
+    pub short_of_replicas: BTreeSet<TopicPartition>,
 }
 
 /// Tells a topic from every other that has had its name.
@@ -392,7 +395,8 @@ impl Metadata {
         for broker in &response.brokers {
             brokers.insert(broker.node_id, broker_address(&broker.host, broker.port)?);
         }
-        let Metadata { mut leaders, mut ids, mut epochs, mut replicas, .. } = Metadata::default();
+        let Metadata { mut leaders, mut ids, mut epochs, mut replicas, mut short_of_replicas, .. } =
+            Metadata::default();
         for mut topic in response.topics {
             let name = topic.name.unwrap_or_default().to_string();
             if topic.error_code != ErrorCode::UnknownTopicOrPartition.code() {
@@ -404,12 +408,15 @@ impl Metadata {
                     epochs.insert(name.clone(), topic.partitions.iter().map(|it| it.leader_epoch).collect());
                     let up = |ids: &[_]| ids.iter().filter_map(|id| brokers.get(id)).cloned().collect();
                     replicas.insert(name.clone(), topic.partitions.iter().map(|it| up(&it.replica_nodes)).collect());
+                    let short = topic.partitions.iter().filter(|it| 2 * it.isr_nodes.len() <= it.replica_nodes.len());
+                    short_of_replicas.extend(short.map(|it| TopicPartition::new(&name, it.partition_index)));
                 }
                 leaders.insert(name, addresses.collect());
             }
         }
         let cluster_id = response.cluster_id.map(|id| id.to_string());
-        Ok(Metadata { cluster_id, brokers: brokers.into_values().collect(), leaders, ids, epochs, replicas })
+        let brokers = brokers.into_values().collect();
+        Ok(Metadata { cluster_id, brokers, leaders, ids, epochs, replicas, short_of_replicas })
     }
 }
 

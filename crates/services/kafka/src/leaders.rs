@@ -26,6 +26,8 @@ pub(crate) const WITNESS_PATIENCE: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(crate) struct Leaders {
     newest: RefCell<BTreeMap<(TopicId, i32), Election>>,
+    /// Those that were [short of replicas](Metadata::short_of_replicas) when their leaders were last confirmed.
+    short_of_replicas: RefCell<BTreeSet<TopicPartition>>,
     /// The question is asked every few seconds, which is too often to log in each time.
     connections: RefCell<BTreeMap<Address, Connection>>,
 }
@@ -43,6 +45,10 @@ impl Leaders {
     /// The newest epoch heard of.
     pub fn epoch(&self, topic: TopicId, partition: i32) -> Option<LeaderEpoch> {
         Some(self.newest.borrow().get(&(topic, partition))?.epoch)
+    }
+
+    pub fn lacks_replicas(&self, partition: &TopicPartition) -> bool {
+        self.short_of_replicas.borrow().contains(partition)
     }
 
     /// Learns from `metadata`, and puts right whatever is known to be out of date in it.
@@ -73,6 +79,9 @@ impl Client {
                 self.suspect(broker);
             }
         }
+        let mut short = self.leaders.short_of_replicas.borrow_mut();
+        short.retain(|partition| !topics.contains(&partition.topic.as_str()));
+        short.extend(answers.values().flatten().flat_map(|answer| answer.short_of_replicas.iter().cloned()));
         let confirm = |partition: &&TopicPartition| {
             let (id, election) = confirmed(&answers, partition)?;
             // This overrules a higher epoch, which a cluster that was restored from a backup will never show again.

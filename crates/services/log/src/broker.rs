@@ -19,6 +19,8 @@ use crate::{clock::Clock, door::Guest, doubt::Gaps, memory::CommonPool, refusals
 
 /// How many times the isolation limit a call to the catalog may take.
 const MOST_WAITS: u32 = 4;
+/// Producers are advised to give a write up after this long.
+const LONG_WRITE: Duration = Duration::from_secs(3);
 
 pub(crate) struct Broker {
     pub host: Host,
@@ -266,6 +268,14 @@ impl Broker {
             .then(Moment::default)
             .or(self.staging.flushing_since.get())
             .or_else(|| self.sequencer.loading_since())
+    }
+
+    /// Whether it refuses writes, slows them or keeps them waiting. The job then takes no empty partition for unused.
+    pub fn hinders_producers(&self) -> bool {
+        let now = self.host.now();
+        self.intake.is_closed()
+            || !self.intake.delay(now).is_zero()
+            || self.waiting_since().is_some_and(|since| now - since >= LONG_WRITE)
     }
 
     /// Waits until the broker is isolated.

@@ -3,6 +3,7 @@
 mod budget;
 mod clocks;
 mod edges;
+mod idleness;
 mod made_up;
 mod mixed;
 mod model;

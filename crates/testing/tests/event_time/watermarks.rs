@@ -289,12 +289,12 @@ fn the_status_shows_no_watermark_that_a_recovery_could_take_back() {
     });
 }
 
-fn by_default() -> impl Fn(&Pipeline) {
+pub fn by_default() -> impl Fn(&Pipeline) {
     counting_by(Watermarks::with_lateness(Duration::ZERO))
 }
 
 /// Has each of `partitions` go through the `seconds` as they pass.
-async fn tick(cluster: &TestCluster, partitions: &[u32], seconds: std::ops::Range<i64>) {
+pub async fn tick(cluster: &TestCluster, partitions: &[u32], seconds: std::ops::Range<i64>) {
     for second in seconds {
         send_times(cluster, &Vec::from_iter(partitions.iter().map(|&partition| (partition, 1000 * second)))).await;
         cluster.simulation().sleep(SECOND).await;
@@ -307,7 +307,7 @@ async fn holdups(cluster: &TestCluster) -> Vec<(u32, bool)> {
 }
 
 #[test]
-fn by_default_the_watermark_waits_for_a_producer_that_is_cut_off_but_not_for_a_partition_that_is_unused() {
+pub fn by_default_the_watermark_waits_for_a_producer_that_is_cut_off_but_not_for_a_partition_that_is_unused() {
     run_with(settings(), by_default(), async |cluster| {
         tick(cluster, &[0, 1], 0..2).await;
         tick(cluster, &[0], 2..100).await;

@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use weir_runtime::{Moment, faults};
 
@@ -39,6 +40,8 @@ pub(crate) trait Input {
     fn unanswered(&self) -> Vec<(u32, i64)>;
 
     fn is_at_end(&self, partition: u32, offset: i64) -> bool;
+
+    fn writable_for(&self, partition: u32) -> Duration;
 
     /// From now on it hands on records of only one append time at once, and puts that time in `context`.
     fn give_append_times(&mut self, context: &Rc<super::Context>);
@@ -150,6 +153,10 @@ impl<S: Source> Input for SourceInput<S> {
 
     fn is_at_end(&self, partition: u32, offset: i64) -> bool {
         self.reader.as_ref().is_some_and(|reader| reader.is_at_end(partition, offset))
+    }
+
+    fn writable_for(&self, partition: u32) -> Duration {
+        self.reader.as_ref().map_or(Duration::ZERO, |reader| reader.writable_for(partition))
     }
 
     fn give_append_times(&mut self, context: &Rc<super::Context>) {

@@ -56,6 +56,7 @@ impl Import {
                 start.offsets.insert(name.clone(), origin.offsets[name].clone());
                 start.fingerprints.insert(name.clone(), origin.fingerprints.get(name).cloned().unwrap_or_default());
                 start.excuse(name, excused_ends(&origin.identities, name));
+                self.dataflow.timed_sources.iter().for_each(|times| times.carry_on(name, &origin.offsets[name]));
             } else {
                 start.former_sources.remove(name);
                 ensure!(

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
@@ -184,6 +185,14 @@ pub trait Reader<T>: 'static {
     /// A reader should answer for each partition if it can, or a busy one keeps a quiet one from ever being idle.
     fn is_at_end(&self, partition: u32, offset: i64) -> bool {
         self.backlog() == Some(0) && self.offsets(0).get(&partition) == Some(&offset)
+    }
+
+    /// For how long it has seen no fault that may have kept producers from writing to `partition`. Only that time counts
+    /// towards going idle. Each barrier asks, so it is enough to say zero while a fault lasts.
+    fn writable_for(&self, partition: u32) -> Duration {
+        let is_silent = self.unanswered().iter().any(|(number, _)| *number == partition);
+        let is_at_end = || self.offsets(0).get(&partition).is_some_and(|&offset| self.is_at_end(partition, offset));
+        if is_silent || self.backlog().is_none() && !is_at_end() { Duration::ZERO } else { Duration::MAX }
     }
 }
 

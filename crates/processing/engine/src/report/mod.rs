@@ -73,7 +73,7 @@ pub struct Holdup {
     pub source: String,
     /// Its number.
     pub partition: u32,
-    /// Its highest event time.
+    /// Its highest event time, and a millisecond more for each time that records have woken it without raising that.
     pub highest_ms: i64,
     /// For how long it has been that, or else since the last recovery.
     pub standing_for: Duration,

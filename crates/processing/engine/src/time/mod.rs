@@ -10,6 +10,7 @@ mod dedup;
 mod expiring;
 mod join;
 mod panes;
+mod partition;
 mod past;
 mod progress;
 mod quiet;

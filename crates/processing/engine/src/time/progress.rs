@@ -11,19 +11,11 @@ const LEAP_PER_SPAN: i64 = 1000;
 /// So many leaps in a row outweigh a first record, however long they are. It may come from a clock that was never set.
 const OUTWEIGHING_LEAPS: u8 = 10;
 
-/// Clocks that are kept set differ by less.
-const CLOCK_TOLERANCE_MS: i64 = 1000;
-/// A partition follows records that are ahead of the log's time once it has had no others for this long, at most.
-const AHEAD_CONFIRMATION_MS: i64 = 60_000;
-
 /// One partition's progress.
 ///
 /// A record far ahead of those before it is a *leap*. Either time has passed in silence, or its producer's clock is
 /// wrong, and believing that would make all other records late for good. So the partition follows a leap only once
 /// it has had nothing but leaps for a while, as measured by their own times.
-///
-/// Nothing has happened later than the log appended it. So a record that says otherwise is *ahead*, and moves nothing.
-/// If all are a little ahead for a while, the partition follows their append times.
 ///
 /// Until the job has a watermark, a partition's first record cannot be compared with anything. It stands *alone* until
 /// another bears it out, and the [clock](super::clock::Claim) compares it with the other partitions meanwhile.
@@ -37,12 +29,6 @@ pub(super) struct Progress {
     leaps: Option<Leaps>,
     /// Whether it has had only leaps since a record that came when nothing was known.
     is_alone: bool,
-    /// Whether a record has been believed since the last barrier.
-    #[serde(skip)]
-    pub is_active: bool,
-    /// If its last records were all ahead, the append time of the first of them.
-    #[serde(skip)]
-    ahead_since: Option<i64>,
 }
 
 /// Leaps in a row.
@@ -80,42 +66,19 @@ pub(super) struct Limits {
 
 impl Default for Progress {
     fn default() -> Progress {
-        Progress {
-            highest: -FURTHEST,
-            timestamp: -FURTHEST,
-            leaps: None,
-            is_alone: false,
-            is_active: false,
-            ahead_since: None,
-        }
+        Progress { highest: -FURTHEST, timestamp: -FURTHEST, leaps: None, is_alone: false }
     }
 }
 
 impl Progress {
-    /// Notes a record that is not late, and was `appended` then.
-    #[inline]
-    pub fn note(&mut self, time: i64, timestamp: i64, appended: i64, limits: Limits) {
-        let lead = time.saturating_sub(appended);
-        if lead <= CLOCK_TOLERANCE_MS {
-            self.ahead_since = None;
-        } else {
-            // The log's clock may be what is wrong, so this must not make the partition idle, and its records late.
-            self.is_active = true;
-            let lasted = appended.saturating_sub(*self.ahead_since.get_or_insert(appended));
-            if lead > limits.most_ahead || lasted < limits.confirmation.min(AHEAD_CONFIRMATION_MS) {
-                return;
-            }
-        }
-        self.believe(time.min(appended).max(-FURTHEST), timestamp.min(appended), limits);
-    }
-
-    /// Whether it has had a record that was not rejected.
     pub fn has_begun(&self) -> bool {
-        self.highest > -FURTHEST || self.leaps.is_some() || self.ahead_since.is_some()
+        self.highest > -FURTHEST || self.leaps.is_some()
     }
 
+    /// Notes a record that is neither late nor ahead. Says whether that or an earlier one has now been believed.
     #[inline]
-    fn believe(&mut self, time: i64, timestamp: i64, limits: Limits) {
+    pub fn believe(&mut self, time: i64, timestamp: i64, limits: Limits) -> bool {
+        let mut is_believed = false;
         if self.is_in_doubt() {
             self.judge_first(time, limits);
         }
@@ -124,7 +87,8 @@ impl Progress {
             && time - leaps.lowest >= self.span(leaps, limits)
         {
             // A record bears out no leap that lies ahead of it. That may be from a clock which has been set since.
-            *self = Progress { highest: leaps.reach.min(time), leaps: None, is_alone: false, is_active: true, ..*self };
+            *self = Progress { highest: leaps.reach.min(time), leaps: None, is_alone: false, ..*self };
+            is_believed = true;
         }
         let known = self.known(limits);
         if self.is_leap(time, limits) {
@@ -134,8 +98,10 @@ impl Progress {
             let is_in_step = self.timestamp == -FURTHEST || timestamp <= known + limits.most_ahead;
             let timestamp = if is_in_step { timestamp } else { self.timestamp };
             let (highest, is_alone) = (self.highest.max(time), known == -FURTHEST);
-            *self = Progress { highest, timestamp, leaps: None, is_alone, is_active: true, ..*self };
+            *self = Progress { highest, timestamp, leaps: None, is_alone };
+            is_believed = true;
         }
+        is_believed
     }
 
     /// Whether no other record of this partition shows that time has come as far as `highest`.
@@ -182,7 +148,7 @@ mod tests {
     /// Where a partition stands after records whose timestamps are `timestamp`, or else their own times.
     fn highest(times: &[i64], timestamp: Option<i64>) -> i64 {
         let mut progress = Progress::default();
-        times.iter().for_each(|&time| progress.note(time, timestamp.unwrap_or(time), FURTHEST, LIMITS));
+        times.iter().for_each(|&time| _ = progress.believe(time, timestamp.unwrap_or(time), LIMITS));
         progress.highest
     }
 
@@ -208,7 +174,7 @@ mod tests {
     #[test]
     fn a_partition_catches_up_even_if_believing_a_leap_takes_as_long_as_a_leap() {
         let (mut progress, limits) = (Progress::default(), Limits { watermark: 0, confirmation: 100, ..LIMITS });
-        (0..50).map(|step| 1000 + 7 * step).for_each(|time| progress.note(time, time, FURTHEST, limits));
+        (0..50).map(|step| 1000 + 7 * step).for_each(|time| _ = progress.believe(time, time, limits));
         assert_eq!(progress.highest, 1343);
     }
 
@@ -216,23 +182,9 @@ mod tests {
     fn a_timestamp_that_leaps_vouches_for_nothing_even_in_the_past() {
         let mut progress = Progress::default();
         for (time, timestamp) in [(0, 0), (1, 1), (2, 9000), (9000, 9000)] {
-            progress.note(time, timestamp, FURTHEST, LIMITS);
+            progress.believe(time, timestamp, LIMITS);
         }
         assert_eq!(progress.highest, 2);
-    }
-
-    #[test]
-    fn records_that_are_ahead_of_their_append_times_move_it_only_to_those_and_only_after_a_while() {
-        let (mut progress, limits) =
-            (Progress::default(), Limits { most_ahead: 100_000, confirmation: 10_000, ..LIMITS });
-        let mut note = |time, appended| {
-            progress.note(time, time, appended, limits);
-            progress.highest
-        };
-        assert_eq!([note(0, 500), note(1500, 1000)], [0, 1000]);
-        assert_eq!([note(50_000, 2000), note(1900, 3000), note(50_000, 13_000)], [1000, 1900, 1900]);
-        assert_eq!([note(60_000, 22_999), note(60_000, 23_000), note(60_000, 24_000)], [1900, 23_000, 24_000]);
-        assert_eq!(note(200_000, 25_000), 24_000);
     }
 
     #[test]

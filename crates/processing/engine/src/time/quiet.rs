@@ -5,35 +5,41 @@ use std::time::Duration;
 use weir_runtime::Moment;
 
 /// What barriers have seen of one partition. It measures lengths of time only, which setting a clock does not change.
+///
+/// None of it is saved: a recovery is a fault, after which every wait begins anew.
 pub(super) struct Quiet {
-    offset: i64,
     last_record: Moment,
-    last_activity: Moment,
-    was_silent: bool,
+    /// When it was last seen, and for how long it had been quiet by then.
+    seen: (Moment, Duration),
+    is_silent: bool,
     /// Its highest event time, and since when it has been that.
     standing: (i64, Moment),
 }
 
 impl Quiet {
-    pub fn new(now: Moment, offset: i64, highest: i64) -> Quiet {
-        Quiet { offset, last_record: now, last_activity: now, was_silent: false, standing: (highest, now) }
+    pub fn new(now: Moment, highest: i64, is_silent: bool) -> Quiet {
+        Quiet { last_record: now, seen: (now, Duration::ZERO), is_silent, standing: (highest, now) }
     }
 
-    /// Says whether the partition has been quiet for `idle_after`. It `is_active` if it has had a record that counts
-    /// towards its progress.
-    ///
-    /// Any record ends a silence, since a producer that comes back begins with its oldest. But more of the kind that
-    /// offer nothing must not hold the watermark for ever.
-    pub fn at_barrier(&mut self, now: Moment, offset: i64, is_active: bool, idle_after: Duration) -> bool {
-        let has_moved = std::mem::replace(&mut self.offset, offset) != offset;
-        if has_moved {
-            self.last_record = now;
+    /// Says whether any record has come after a `silence` without one.
+    pub fn ends_silence(&mut self, now: Moment, has_records: bool, silence: Duration) -> bool {
+        if !has_records {
+            self.is_silent |= now - self.last_record >= silence;
+            return false;
         }
-        if is_active || has_moved && self.was_silent {
-            self.last_activity = now;
-        }
-        self.was_silent = now - self.last_record >= idle_after;
-        now - self.last_activity >= idle_after
+        self.last_record = now;
+        std::mem::take(&mut self.is_silent)
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.is_silent
+    }
+
+    /// For how long the partition has not been active, though it could have been.
+    pub fn quiet_for(&mut self, now: Moment, is_active: bool, writable_for: Duration) -> Duration {
+        let (before, quiet_for) = self.seen;
+        self.seen = (now, if is_active { Duration::ZERO } else { writable_for.min(quiet_for + (now - before)) });
+        self.seen.1
     }
 
     /// For how long the partition's highest event time has been `highest`.

@@ -12,10 +12,11 @@ use weir_runtime::{Moment, Task, faults};
 use weir_state::Holds;
 
 use super::clock::Claim;
+use super::partition::{Partition, Partitions, describe, described};
 use super::progress::{Limits, Progress};
 use super::quiet::Quiet;
 use super::{FURTHEST, Reading, Timed, milliseconds};
-use crate::dataflow::{Contents, Context, Durable, Entry, Input, Saved, Snapshot, Visit, decode_all, encode};
+use crate::dataflow::{Contents, Context, Durable, Entry, Input, Saved, Snapshot, Visit, encode};
 use crate::layout::{StateLayout, watermarks_part};
 use crate::protocol::Stage;
 use crate::report::Holdup;
@@ -51,7 +52,7 @@ impl Watermarks {
     }
 
     /// A partition that is read to its end, and has had no record for so long, holds nothing up until it has another.
-    /// Nor does one that has had only rejected records for so long.
+    /// Nor does one that has had only rejected records for so long. A [fault](crate::Reader::writable_for) restarts the wait.
     ///
     /// Its producer may only be cut off, and all that it sends later may then be [`Rejected::Late`]. So by default only a
     /// partition that has never had a record goes idle, a minute after the job's first. With [`Duration::MAX`] not even
@@ -135,25 +136,31 @@ impl<A: Into<Arrival> + 'static, T: 'static, E: 'static> Stream<(A, Result<(i64,
             let wall_clock = faults::planted("future-follows-workers-clock").then_some(now_ms);
             let now_ms = now_ms.max(times.founded_at_ms.get());
             // Records come in runs from one partition, which spares nearly all of them a look-up.
-            let mut run: Option<(u32, Progress)> = None;
+            let mut run: Option<(u32, Partition)> = None;
             output.extend(batch.drain(..).filter_map(|(arrival, record)| {
                 let Arrival { partition, timestamp_ms, appended_ms } = arrival.into();
                 partitions.extend(run.take_if(|(current, _)| *current != partition));
-                let (_, progress) =
-                    run.get_or_insert_with(|| (partition, partitions.get(&partition).copied().unwrap_or_default()));
+                let (_, known) = run.get_or_insert_with(|| {
+                    let mut known = partitions.get(&partition).copied().unwrap_or_default();
+                    known.news.has_records = true;
+                    (partition, known)
+                });
                 let timestamp = |time: i64| wall_clock.or(timestamp_ms).unwrap_or(time).min(YEAR_2200);
                 rejects.push(match record {
-                    Ok((time, value)) if time < limits.watermark => Rejected::Late(time, value),
+                    Ok((time, value)) if time < limits.watermark => {
+                        known.note_late(time, milliseconds(watermarks.lateness));
+                        Rejected::Late(time, value)
+                    }
                     Ok((time, value)) if time > (timestamp(time) + limits.most_ahead).min(FURTHEST) => {
                         Rejected::Future(time, value)
                     }
                     Ok((time, value)) => {
-                        progress.note(time, timestamp(time), appended_ms.unwrap_or(now_ms), limits);
+                        known.note(time, timestamp(time), appended_ms.unwrap_or(now_ms), limits);
                         return Some((time, value));
                     }
                     Err(error) => Rejected::Unreadable(error),
                 });
-                progress.is_active |= faults::planted("rejects-keep-partition-active");
+                known.news.is_active |= faults::planted("rejects-keep-partition-active");
                 None
             }));
             partitions.extend(run);
@@ -169,15 +176,15 @@ pub(crate) struct SourceTimes {
     source: Rc<str>,
     /// The source's place among the dataflow's inputs.
     pub input: usize,
-    partitions: RefCell<BTreeMap<u32, Progress>>,
+    partitions: RefCell<Partitions>,
     quiet: RefCell<BTreeMap<u32, Quiet>>,
     frozen: RefCell<Option<Bytes>>,
     /// It is no earlier than this, however far this machine's clock has been set back.
     founded_at_ms: Cell<i64>,
     /// The operator's marks, and the task that follows them once a partition has stood still.
     marks: OnceCell<(Rc<RefCell<IdleMarks>>, Task)>,
-    /// Those of the last barrier.
-    holdups: RefCell<Vec<Holdup>>,
+    /// Those of the last barrier, each with its offer.
+    holdups: RefCell<Vec<(i64, Holdup)>>,
 }
 
 impl SourceTimes {
@@ -221,26 +228,35 @@ impl SourceTimes {
         let (mut quiet, mut holdups) = (self.quiet.borrow_mut(), self.holdups.borrow_mut());
         holdups.clear();
         let idle_after = self.watermarks.idle_after;
+        let patience = idle_after.unwrap_or(PATIENCE);
         // A job may wait for hours before its producers start, and they do not reach all partitions at once.
         if idle_after.is_none() && !self.context.clock.last_reading().has_begun {
             quiet.clear();
         }
         let offers = offsets.into_iter().map(|(partition, offset)| {
-            let progress = partitions.entry(partition).or_default();
-            let quiet = quiet.entry(partition).or_insert(Quiet::new(now, offset, progress.highest));
-            let (has_begun, is_active) = (progress.has_begun(), std::mem::take(&mut progress.is_active));
-            let is_quiet = quiet.at_barrier(now, offset, is_active, idle_after.unwrap_or(PATIENCE));
-            let standing = Some(quiet.standing_for(now, progress.highest)).filter(|time| *time >= PATIENCE);
-            let is_excused = is_quiet && (idle_after.is_some() || !has_begun)
-                || standing.is_some() && self.is_marked_idle(partition, progress.highest);
-            let is_idle = is_excused && input.is_at_end(partition, offset);
+            let known = partitions.entry(partition).or_default();
+            let (progress, has_begun, news) = (known.progress, known.has_begun(), std::mem::take(&mut known.news));
+            let quiet =
+                quiet.entry(partition).or_insert(Quiet::new(now, progress.highest, known.is_marked_and_silent()));
             let offer = progress.highest - milliseconds(self.watermarks.lateness);
-            holdups.extend(standing.filter(|_| !is_excused).map(|standing_for| Holdup {
-                source: self.source.to_string(),
-                partition,
-                highest_ms: progress.highest,
-                standing_for,
-                behind: Duration::ZERO,
+            let standing = Some(quiet.standing_for(now, progress.highest)).filter(|time| *time >= PATIENCE);
+
+            // Any record ends a silence, since a producer that comes back begins with its oldest. But more of the kind
+            // that offer nothing must not hold the watermark for ever.
+            let is_back = quiet.ends_silence(now, news.has_records, patience.min(PATIENCE));
+            let is_quiet = quiet.quiet_for(now, news.is_active || is_back, input.writable_for(partition)) >= patience;
+            let may_be_marked = known.is_marked() || standing.is_some() || news.has_producer && !news.is_active;
+            if may_be_marked && (is_back || news.has_producer) {
+                known.wake();
+            }
+            let is_marked = known.is_marked() || standing.is_some() && self.is_marked_idle(partition, known.place());
+            known.set_marked(is_marked, quiet.is_silent());
+
+            let is_excused = is_quiet && (idle_after.is_some() || !has_begun) || standing.is_some() && is_marked;
+            let is_idle = is_excused && input.is_at_end(partition, offset);
+            holdups.extend(standing.filter(|_| !is_excused).map(|standing_for| {
+                let (source, highest_ms) = (self.source.to_string(), known.place());
+                (offer, Holdup { source, partition, highest_ms, standing_for, behind: Duration::ZERO })
             }));
             let (most_ahead, origin) = (milliseconds(self.watermarks.most_ahead), (self.input, partition));
             let claim = progress.is_in_doubt().then_some(Claim { offer, most_ahead, is_idle, origin });
@@ -252,15 +268,24 @@ impl SourceTimes {
 
     /// The partitions that stood still at the barrier which has just ended an epoch.
     pub fn take_holdups(&self) -> Vec<Holdup> {
-        let (lateness, fastest) = (milliseconds(self.watermarks.lateness), self.context.clock.last_reading().fastest);
-        let with_distance = |holdup: Holdup| {
-            let behind_ms = fastest.map_or(0, |fastest| fastest - (holdup.highest_ms - lateness));
+        let fastest = self.context.clock.last_reading().fastest;
+        let with_distance = |(offer, holdup): (i64, Holdup)| {
+            let behind_ms = fastest.map_or(0, |fastest| fastest - offer);
             Holdup { behind: Duration::from_millis(behind_ms.max(0) as u64), ..holdup }
         };
         self.holdups.take().into_iter().map(with_distance).collect()
     }
 
-    fn is_marked_idle(&self, partition: u32, highest: i64) -> bool {
+    /// For an import: if this is of the `source`, its partitions are those of the savepoint, which go on at `offsets`.
+    ///
+    /// An export of 0.2.0 says no more of them. So until an entry does, each that was read from counts as in use.
+    pub fn carry_on(&self, source: &str, offsets: &BTreeMap<u32, i64>) {
+        if *self.source == *source && self.context.here.0 == 0 {
+            self.partitions.replace(offsets.iter().map(|(&number, &at)| (number, Partition::new(at > 0))).collect());
+        }
+    }
+
+    fn is_marked_idle(&self, partition: u32, place: i64) -> bool {
         let (marks, _) = self.marks.get_or_init(|| {
             let Environment { host, meta, .. } = &self.context.environment;
             let marks = Rc::<RefCell<IdleMarks>>::default();
@@ -273,7 +298,7 @@ impl SourceTimes {
             };
             (marks, host.spawn(follow))
         });
-        marks.borrow().get(&partition) == Some(&highest)
+        marks.borrow().get(&partition) == Some(&place)
     }
 }
 
@@ -285,7 +310,7 @@ impl Saved for SourceTimes {
     }
 
     async fn restore(&self, descriptions: Vec<Bytes>, _memory: usize) -> anyhow::Result<()> {
-        let saved = decode_all::<BTreeMap<u32, Progress>>(&descriptions)?;
+        let saved = descriptions.iter().map(described).collect::<anyhow::Result<Vec<_>>>()?;
         self.partitions.replace(saved.into_iter().flatten().collect());
         self.founded_at_ms.set(self.context.environment.meta.query(FoundedAt).await);
         Ok(())
@@ -293,7 +318,7 @@ impl Saved for SourceTimes {
 
     fn freeze(&self) {
         let partitions = self.partitions.borrow();
-        self.frozen.replace((!partitions.is_empty()).then(|| encode(&*partitions)));
+        self.frozen.replace((!partitions.is_empty()).then(|| describe(&partitions)));
     }
 
     fn snapshot(&self, _bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
@@ -303,7 +328,7 @@ impl Saved for SourceTimes {
     }
 }
 
-/// It has no entries to export. Another cluster's partitions may be other ones, and they speak for themselves.
+/// Each partition is an entry. An import takes only those that [carry on](SourceTimes::carry_on): new ones speak for themselves.
 #[async_trait(?Send)]
 impl Contents for SourceTimes {
     fn layout(&self) -> StateLayout {
@@ -314,17 +339,23 @@ impl Contents for SourceTimes {
         None
     }
 
-    async fn scan(&self, _descriptions: &[Bytes], _range: TokenRange, _visit: Visit<'_>) -> anyhow::Result<()> {
+    async fn scan(&self, descriptions: &[Bytes], _range: TokenRange, visit: Visit<'_>) -> anyhow::Result<()> {
+        for description in descriptions {
+            for (number, partition) in described(description)? {
+                visit(Entry { key: &encode(&number), slot: None, value: &encode(&partition) })?;
+            }
+        }
         Ok(())
     }
 
     fn show(&self, _entry: Entry<'_>) -> anyhow::Result<(Value, String)> {
-        anyhow::bail!(NO_ENTRIES)
+        anyhow::bail!("the watermarks of a source have no keys")
     }
 
-    fn load(&self, _entry: Entry<'_>) -> anyhow::Result<()> {
-        anyhow::bail!(NO_ENTRIES)
+    fn load(&self, entry: Entry<'_>) -> anyhow::Result<()> {
+        if let Some(partition) = self.partitions.borrow_mut().get_mut(&postcard::from_bytes(entry.key)?) {
+            *partition = postcard::from_bytes(entry.value)?;
+        }
+        Ok(())
     }
 }
-
-const NO_ENTRIES: &str = "the watermarks of a source have no entries";

@@ -1,10 +1,11 @@
 //! Where the partitions end, and for how long that is believed.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell, RefMut};
 use std::time::Duration;
 
 use weir_runtime::{Host, Moment};
 
+use super::outages::Outages;
 use crate::LeaderEpoch;
 use crate::leaders::WITNESS_PATIENCE;
 
@@ -42,6 +43,7 @@ struct Known {
     confirmed: Cell<Option<(End, Moment)>>,
     /// Whether its leader could not be confirmed. Only an answer ends that, so that there is news to wake a reader with.
     is_doubted: Cell<bool>,
+    outages: RefCell<Outages>,
 }
 
 impl Ends {
@@ -97,6 +99,14 @@ impl Ends {
         let (at, taken) = self.partitions[index].came.get().unzip();
         let has_missed_turn = self.taken.get() - taken.unwrap_or(0) > self.partitions.len() + 2;
         at.is_none_or(|at| self.host.now() - at > 2 * self.trusted_for) && (!is_behind || has_missed_turn)
+    }
+
+    pub fn outages(&self, index: usize) -> RefMut<'_, Outages> {
+        self.partitions[index].outages.borrow_mut()
+    }
+
+    pub fn writable_for(&self, index: usize) -> Duration {
+        self.outages(index).time_without(self.host.now())
     }
 
     fn recent(&self, known: &Known) -> Option<End> {

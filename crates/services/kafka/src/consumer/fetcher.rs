@@ -24,8 +24,8 @@ use crate::batch::OldMessage;
 use crate::client::{RETRY_PAUSE, by_topic};
 use crate::routing::{DueAt, Lanes, route};
 use crate::{
-    Batch, BatchError, COLUMNS_TAG, Client, Connection, Error, ErrorCode, LeaderEpoch, Metadata, TopicPartition,
-    Versioned,
+    Batch, BatchError, COLUMNS_TAG, Client, Connection, Error, ErrorCode, HINDERED_TAG, LeaderEpoch, Metadata,
+    TopicPartition, Versioned,
 };
 
 /// The first version of a fetch that can have tagged fields.
@@ -169,6 +169,9 @@ impl Fetcher {
             let heard = self.ends.last_heard();
             let is_quiet = |&index: &usize| self.epochs[index].get().is_some() && heard[index] == before[index];
             let quiet = Vec::from_iter((0..heard.len()).filter(is_quiet));
+            for index in (0..heard.len()).filter(|index| !is_quiet(index)) {
+                self.ends.outages(index).confirm(self.client.host.now(), true);
+            }
             if quiet.is_empty() {
                 continue;
             }
@@ -179,6 +182,8 @@ impl Fetcher {
                     return self.diverged(index);
                 }
                 heard[index].inspect(|&end| self.ends.confirm(index, end, leader, asked_at));
+                let is_sound = leader.is_some() && !self.client.leaders.lacks_replicas(&self.partitions[index]);
+                self.ends.outages(index).confirm(self.client.host.now(), is_sound);
             }
         }
     }
@@ -236,6 +241,7 @@ impl Fetcher {
         expect_answer(Some(self.client.host.now()));
         let indexes: BTreeMap<_, _> =
             order.iter().map(|&i| ((self.partitions[i].topic.as_str(), self.partitions[i].partition), i)).collect();
+        order.iter().for_each(|&index| self.ends.outages(index).lose_touch());
         let mut connection = self.connect(broker).await?;
         // A greeting excuses a slow fetch, but not one that has run out of time twice.
         let note_answer = || {
@@ -264,9 +270,13 @@ impl Fetcher {
             let answer = self.client.host.timeout(limit, connection.call_in(version, &request)).await;
             let response = answer.map_err(|_| self.allow_more(broker, LONGEST_ANSWER))??;
             expect_answer(None);
+            // Only a process that has stood still gets an answer after its limit. Its producers may have been held up too.
+            if self.client.host.now() > asked.at + limit {
+                order.iter().for_each(|&index| self.ends.outages(index).lose_touch());
+            }
             let was_proven = unproven.is_empty();
             let throttle = Duration::from_millis(response.throttle_time_ms.max(0) as u64).min(LONGEST_THROTTLE);
-            let (stretches, seen, outcome) = self.read(response, &indexes, &mut unproven, asked);
+            let (stretches, seen, outcome) = self.read(broker, response, &indexes, &mut unproven, asked);
             if let Some(restored) = lines.restored.take() {
                 // Other records in the place of the last batch are the better proof: groups can also be deleted.
                 return Err(outcome.err().filter(|it| matches!(it, Error::Diverged { .. })).unwrap_or(restored));
@@ -366,6 +376,7 @@ impl Fetcher {
     /// Gives the news in `response`, what it shows of logs that are proven, and the last error in it.
     fn read(
         &self,
+        broker: &Address,
         response: FetchResponse,
         indexes: &BTreeMap<(&str, i32), usize>,
         unproven: &mut Unproven,
@@ -373,6 +384,7 @@ impl Fetcher {
     ) -> (Vec<Fetched>, Vec<Seen>, Result<(), Error>) {
         let mut outcome = Error::check(response.error_code, "a fetch");
         let (mut stretches, mut seen) = (Vec::new(), Vec::new());
+        let is_hindered = response.unknown_tagged_fields.contains_key(&HINDERED_TAG);
         for topic in response.responses {
             let by_id = self.settings.topic_ids.iter().find(|(_, id)| **id == topic.topic_id);
             let name = by_id.map_or(topic.topic.as_str(), |(name, _)| name);
@@ -387,6 +399,9 @@ impl Fetcher {
                 };
                 let was_in_doubt = self.ends.is_in_doubt(index);
                 let read = self.read_partition(index, data, asked);
+                if read.is_ok() && asked.is_of_leader {
+                    self.ends.outages(index).hear(self.client.host.now(), broker, is_hindered);
+                }
                 if let (Ok(new), false) = (&read, unproven.contains_key(&index)) {
                     seen.push(Seen { index, read_to: new.next_offset, end: new.high_watermark.max(new.next_offset) });
                 }

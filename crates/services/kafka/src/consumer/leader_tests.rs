@@ -1,6 +1,7 @@
 //! Two stand-ins for Apache Kafka's brokers. As there, a replica serves any fetch that names no other leader epoch.
 
 mod bounds;
+mod outages;
 mod rereading;
 mod slow;
 mod witness;
@@ -384,6 +385,7 @@ struct Cluster {
     fetches: Cell<u32>,
     descriptions: Cell<u32>,
     fetch_time: Cell<Duration>,
+    replicas_in_sync: Cell<i32>,
     host: Host,
 }
 
@@ -409,6 +411,7 @@ impl Cluster {
             fetches: Cell::default(),
             descriptions,
             fetch_time: Cell::new(FETCH_TIME),
+            replicas_in_sync: Cell::new(2),
             host: host.clone(),
         }
     }
@@ -490,6 +493,7 @@ impl Cluster {
         let partition =
             MetadataResponsePartition::default().with_leader_id(BrokerId(epoch.min(1))).with_leader_epoch(epoch);
         let partition = partition.with_replica_nodes(vec![BrokerId(0), BrokerId(1)]);
+        let partition = partition.with_isr_nodes((0..self.replicas_in_sync.get()).map(BrokerId).collect());
         let topic = MetadataResponseTopic::default().with_name(Some(topic_name("topic"))).with_topic_id(ID);
         let count = if broker == 1 && self.has_grown.get() { 2 } else { 1 };
         MetadataResponse::default()

@@ -4,6 +4,7 @@ mod fingerprints;
 mod gaps;
 #[cfg(test)]
 mod leader_tests;
+mod outages;
 #[cfg(test)]
 mod tests;
 mod witness;
@@ -20,6 +21,7 @@ use self::ends::Ends;
 use self::fetcher::Fetcher;
 pub use self::fingerprints::Fingerprint;
 use self::fingerprints::Fingerprints;
+pub use self::outages::HINDERED_TAG;
 pub use self::witness::Testimony;
 use self::witness::Witness;
 use crate::{Batch, Client, Error, TopicId, TopicPartition};
@@ -178,6 +180,11 @@ impl Consumer {
     /// or later, not even in or behind a transaction that is still open.
     pub fn is_at_end(&self, index: usize, offset: i64) -> bool {
         self.ends.certain(index).is_some_and(|end| end <= offset)
+    }
+
+    /// For how long the partition at `index` has had one leader that answered, and was not seen to hold up writes.
+    pub fn writable_for(&self, index: usize) -> Duration {
+        self.ends.writable_for(index)
     }
 
     /// Whether the leader of the partition at `index` has not answered for some seconds, though there is room for it to.

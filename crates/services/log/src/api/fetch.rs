@@ -11,7 +11,7 @@ use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, Partition
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use weir_catalog::log::{PartitionId, Want};
 use weir_health::timeouts::BEAT;
-use weir_kafka::{Batch, COLUMNS_TAG, ErrorCode, MOST_FOOTPRINT};
+use weir_kafka::{Batch, COLUMNS_TAG, ErrorCode, HINDERED_TAG, MOST_FOOTPRINT};
 use weir_runtime::faults::{planted, reached};
 
 use super::epochs::epoch_of;
@@ -40,6 +40,8 @@ pub(super) async fn fetch(broker: &Rc<Broker>, guest: &Guest, request: FetchRequ
     let mut response = fetch_as_stored(broker, guest, request).await?;
     if !takes_columns {
         restore(broker, guest, &mut response).await?;
+    } else if broker.hinders_producers() {
+        response.unknown_tagged_fields.insert(HINDERED_TAG, Default::default());
     }
     let partitions = response.responses.iter().flat_map(|topic| &topic.partitions);
     let bytes = partitions.flat_map(|partition| &partition.records).map(|records| records.len()).sum();

@@ -1,0 +1,22 @@
+# T17: a partition whose first record was held up missed its windows
+
+**Found by** the project itself (K9), which had only documented it.
+
+**How it showed.** The minute after which a partition without records goes idle ran on while the log was down or full. Whichever producer got through first then took the watermark away from the others.
+
+**Cause.** The job asked only whether the partition was at its end *now*, and not whether anybody could have written to it meanwhile.
+
+| option | why not |
+| --- | --- |
+| Restart the wait at each barrier at which the end is unknown | There may be no barrier during an outage. And a busy reader hears of ends late, so a job that catches up would close no window |
+| Wait while any machine is down | The log works without it, perhaps for days |
+| Ask the catalog | It knows nothing of one broker's stuck write, nor of Apache Kafka |
+
+**Fix.** A reader says for how long a partition has been writable (`Reader::writable_for`), and no longer time counts as quiet. `kafka/src/consumer/outages.rs` restarts that at a new leader, at a gap of 5 s with a lost connection or a paused process,
+and while Apache Kafka's leader is unconfirmed or has at most half of its replicas in sync. Weir's brokers put a tagged field in their answers while they refuse, slow or hold up writes. This also holds for `idle_after`.
+
+**Cost.** With an unused partition, windows wait for a minute after each such fault, as they already did after a recovery. A planned move of its leader counts too. While a fault lasts the status names the partition, and `weir idle` lets it go.
+
+**Left.** A producer that reaches no broker leaves no trace. A partition that is idle already stays so for the few seconds that it takes to see a fault. Apache Kafka's `min.insync.replicas` is not read, so one that demands more than a majority is not seen to refuse.
+
+**Tests.** `the_minute_of_a_partition_without_records_begins_anew_after_the_log_was_down` and the three after it in `testing/tests/event_time/idleness.rs`, and `kafka/src/consumer/leader_tests/outages.rs`.
