@@ -15,7 +15,7 @@ The two values are compared by [a digest](T3-fields-change-places.md). A key tha
 **Cost.** One decoding and two digests for each value of a job's own type that is sent or saved, billing's readings included.
 For a key and four integers, alone in a loop on a busy computer, packing went from 8.5 ns to 22, and a row from 10 ns to 48. Padding the row, so that its last integers are read with one load, gave 53 to 60, and was dropped.
 
-**Left.** A change that is stable, such as rounding or lowering case on writing, leaves no trace in what serde shows.
+**Left.** A change that is stable, such as rounding or lowering case on writing, leaves no trace in what serde shows of a real value. [Made-up ones show it](T4-skipped-fields.md#rounding-on-writing).
 
 **Tests.** `a_value_that_only_writing_changes_is_neither_saved_nor_sent` and `a_key_that_would_arrive_without_a_skipped_field_is_not_sent` in `testing/tests/upgrades/read_back.rs`. `everyday.rs` guards the types that must pass.
 
@@ -24,4 +24,8 @@ For a key and four integers, alone in a loop on a busy computer, packing went fr
 - A `HashMap` that is kept as JSON text stopped the job, since the text comes back in another order. Now a text may have the same bytes in another order, but only if reading it again and again gives different orders.
   Allowing that always would pass a date whose day and month change places. A map with a fixed hasher inside a text can still be refused.
 - A type that refuses to write a made-up value was itself refused.
-- Any map in a type excused the order of all its lists. It no longer does. A set or a converted list still does.
+- Any map in a type excused the order of all its lists. It no longer does.
+
+**A set still excused them.** The digest now knows where in the value it is (`Place` in `digest.rs`), and the shape says where the lists lie that derived code reads. Those must keep their order.
+Going by the Rust type that is written would refuse a set with `serialize_with`, and going by whether readings vary would refuse a fixed hasher. So a list that a type's own code *reads* may still come back in any order.
+It costs a multiplication for each struct on the way to a list, and was not measured. The test is `so_must_one_beside_a_set_wherever_it_lies`.

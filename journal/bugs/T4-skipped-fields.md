@@ -18,6 +18,24 @@
 
 **Cost.** A job with a harmless cache needs one more line. Nothing at run time.
 
-**Left.** A skipped field that fits in its struct's padding, or happens to give it the size of a `repr(C)` one. And one of an enum's variant, whose room cannot be told from that of a skipped variant.
+**Test.** `a_skipped_field_is_refused_unless_the_job_can_do_without_it` in `testing/tests/upgrades/read_back.rs`.
 
-**Tests.** `a_skipped_field_is_refused_unless_the_job_can_do_without_it` in `testing/tests/upgrades/read_back.rs`. `so_does_one_that_fits_in_its_padding` in `state/src/shape/tests.rs` is expected to fail.
+## Fields that leave the size as it is
+
+`state/src/shape/skipped.rs` has two more signs. A struct that has a niche, so that an `Option` of it is no larger, though no field that it reads has one, holds a skipped flag, enum or option.
+And an enum that is larger than a tag and its largest variant holds something more. That may be a skipped variant, which is harmless, and costs its job the one line. The tests are `so_does_a_flag_in_its_padding` and `so_does_a_field_of_a_variant` in `shape/tests.rs`.
+
+**Left.** A number in padding, a flag beside another field with a niche, a field in a smaller variant, and one that gives its struct the size of a `repr(C)` one. `so_does_a_number_that_fits_in_its_padding` is expected to fail.
+Such a struct has the size, alignment and niches of one without the field, and serde makes the same calls. Only its padding differs, which is undefined. A fix would need `PartialEq` or a derive of Weir's own on every type.
+
+## Rounding on writing
+
+**How it showed.** By reading: a sum that `serialize_with` rounds to cents loses its fraction in each recovery. Reading it back shows nothing, since both values are seen only through that same code.
+
+**Fix.** Derived code puts into a field just what it reads. So `shape/fidelity.rs` gives those fields awkward values, such as endless fractions, negative numbers, untidy texts and long lists, and the job is refused unless all are written.
+
+**Cost.** Nothing at run time. A job is refused though its real values may all be round already.
+
+**Left.** A field that the type's own code reads too. Cents that are saved as euros look just like euros that are rounded.
+
+**Test.** `a_type_that_loses_something_as_it_is_written_is_refused` in `state/src/encoding/tests.rs`.

@@ -26,3 +26,6 @@ The description of such an archive has three more fields, so a program that was 
 **Left.** A comparison that overlooks only something that no made-up key has, such as one particular prefix, is taken for an exact one.
 
 **Tests.** `testing/tests/upgrades/everyday.rs`, and the model in `state/tests/model/spellings.rs`.
+
+**An independent test of the fix** counted UUIDs twice that differed in case. Their type refused every look-alike, which was taken for a pass. Now a type with code of its own gets a list if it refuses any.
+That costs the list for ids that check their form, even exact ones. The test is `a_key_that_refuses_every_look_alike_may_have_some_of_its_own` in `state/src/shape/tests.rs`.

@@ -138,7 +138,7 @@ impl Pipeline {
         self.require(complaint, move |dataflow| dataflow.states.contains_key(&name));
     }
 
-    /// Says that no result depends on the fields with `serde(skip)` of the struct `name`, which has no path or parameters.
+    /// Says that no result depends on the fields with `serde(skip)` of the type `name`, which has no path or parameters.
     /// Those may be back at their defaults at any record, so the job is refused otherwise.
     pub fn tolerate_skipped_fields(&self, name: &str) {
         self.dataflow().may_skip_fields.push(name.to_owned());
@@ -242,8 +242,8 @@ impl Pipeline {
     fn require_tolerance(&self, skipping_structs: Vec<&'static str>) {
         for name in skipping_structs {
             let complaint = format!(
-                "`{name}` has a field with `serde(skip)`, which does not come back after a crash or on another worker. \
-                 Save the field. Or, if no result depends on it, say so with \
+                "`{name}` has a field or a variant with `serde(skip)`, which does not come back after a crash or on \
+                 another worker. Save the field. Or, if no result depends on it, say so with \
                  `pipeline.tolerate_skipped_fields({name:?})`"
             );
             self.require(complaint, move |dataflow| dataflow.may_skip_fields.iter().any(|it| it == name));

@@ -13,10 +13,10 @@ use serde::de::DeserializeOwned;
 use weir_catalog::Key;
 use weir_packed::prefetch_growth;
 
-use super::digest::{Lists, digest, varies};
+use super::digest::{Lists, Place, digest, varies};
 use super::{EncodingError, encode_whole, take, try_encode};
 use crate::Shape;
-use crate::shape::try_out;
+use crate::shape::{try_out, writes_what_it_has};
 
 /// How much made-up values have shown of a type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +43,12 @@ enum Flaw {
          keep JSON as text. Round and tidy values when they are made, and not as they are written or read"
     )]
     Changed(&'static str),
+    #[error(
+        "`{0}` does not come back as it was, since its `Serialize` or a `serialize_with` rounds, sorts or tidies a \
+         field. A crash would change results. Do that when the value is made, or only if the serializer \
+         `is_human_readable`"
+    )]
+    Lossy(&'static str),
     #[error(
         "a key of `{0}` does not come back as it was encoded, so a job cannot keep state under it. Tidy keys when they \
          are made, and not as they are read"
@@ -117,14 +123,23 @@ fn known<T: Serialize + DeserializeOwned + 'static>() -> Known {
 
 fn try_type<T: Serialize + DeserializeOwned>() -> Known {
     let shape = Shape::of::<T>();
-    let lists = if shape.may_reorder() { Lists::InAnyOrder } else { Lists::InOrder };
+    let lists = if shape.may_reorder() {
+        Lists::in_any_order_but(shape.plain_lists(Place::ROOT).leak())
+    } else {
+        Lists::IN_ORDER
+    };
     let trial = try_out(|value: T| {
         // Its own code may well refuse a value that was made up.
         try_encode(&value, &mut Vec::new())?;
         write_and_read(&value, &mut Vec::new(), || lists).map(drop).or(Err(EncodingError::Unsupported))
     });
+    let write = |value: &T| {
+        let mut written = Vec::new();
+        write_and_read(value, &mut written, || lists).is_ok().then_some(written)
+    };
     let verdict = match trial {
         _ if trial.is_unsupported => Err(Unfit::changed::<T>()),
+        _ if !is_standard::<T>() && !writes_what_it_has(write) => Err(Unfit(Flaw::Lossy(type_name::<T>()))),
         _ if trial.has_gaps || !shape.is_plain() => Ok(Assurance::Partial),
         _ if trial.has_enum => Ok(Assurance::NeverMisread),
         _ => Ok(Assurance::Full),
@@ -190,7 +205,7 @@ fn write_and_read<T: Serialize + DeserializeOwned>(
     if !rest.is_empty() {
         return Err(EncodingError::Invalid);
     }
-    let is_same = are_same(value, &read, Lists::InOrder)? || is_same_anyway(value, &read, &out[start..], lists())?;
+    let is_same = are_same(value, &read, Lists::IN_ORDER)? || is_same_anyway(value, &read, &out[start..], lists())?;
     if is_same { Ok(read) } else { Err(EncodingError::Invalid) }
 }
 
@@ -210,5 +225,5 @@ fn is_same_anyway<T: Serialize + DeserializeOwned>(
     let mut again = Vec::new();
     Ok(are_same(value, read, lists)?
         || try_encode(read, &mut again).is_ok() && again == written
-        || are_same(value, read, Lists::Scrambled)? && varies(|| digest(0, [&take::<T>(&mut { written })?], lists))?)
+        || are_same(value, read, lists.scrambled())? && varies(|| digest(0, [&take::<T>(&mut { written })?], lists))?)
 }

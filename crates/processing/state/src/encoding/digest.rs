@@ -11,12 +11,70 @@ type Done<T = ()> = Result<T, EncodingError>;
 type Name = &'static str;
 
 /// Whether the order of a list's items counts. Serde shows a hash set as a list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lists {
-    InOrder,
-    InAnyOrder,
-    /// Nor does the order of a text's bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct Lists {
+    order: Order,
+    /// Here it counts in any case.
+    plain: &'static [Place],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Order {
+    Kept,
+    Any,
+    /// Nor does the order of a text's bytes count.
     Scrambled,
+}
+
+impl Lists {
+    pub const IN_ORDER: Lists = Lists { order: Order::Kept, plain: &[] };
+
+    pub fn in_any_order_but(plain: &'static [Place]) -> Lists {
+        Lists { order: Order::Any, plain }
+    }
+
+    pub fn scrambled(self) -> Lists {
+        Lists { order: Order::Scrambled, ..self }
+    }
+
+    #[inline(always)]
+    fn at(self, place: Place) -> Order {
+        if self.order == Order::Kept || self.plain.contains(&place) { Order::Kept } else { self.order }
+    }
+}
+
+/// A hash of the way from a value to one of its parts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Place(u64);
+
+impl Place {
+    pub const ROOT: Place = Place(1);
+
+    /// What comes before the first field.
+    #[inline(always)]
+    pub fn fields(self) -> Place {
+        self.step(0)
+    }
+
+    #[inline(always)]
+    pub fn next(self) -> Place {
+        Place(self.0.wrapping_add(1))
+    }
+
+    #[inline(always)]
+    pub fn item(self, is_key: bool) -> Place {
+        self.step(1 + u64::from(is_key))
+    }
+
+    #[inline(always)]
+    pub fn variant(self, index: u32) -> Place {
+        self.step(3 + u64::from(index))
+    }
+
+    #[inline(always)]
+    fn step(self, number: u64) -> Place {
+        Place((self.0 ^ number << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
 }
 
 /// Adds `items`, in their order, to the digest of those `before` them.
@@ -26,7 +84,7 @@ pub(crate) fn digest<'a, T: Serialize + 'a>(
     items: impl IntoIterator<Item = &'a T>,
     lists: Lists,
 ) -> Done<u64> {
-    let fresh = Digest::<false> { sum: 0, lists, stack: StackLimit::for_writing() };
+    let fresh = Digest::<false> { sum: 0, lists, place: Place::ROOT, stack: StackLimit::for_writing() };
     items.into_iter().try_fold(before, |all, item| Ok(mix(all, fresh.of(item)?)))
 }
 
@@ -46,7 +104,8 @@ pub(super) fn varies(mut digest_of_another_reading: impl FnMut() -> Done<u64>) -
 
 /// One in which names and types count too. It is stored, so it must never change.
 pub(super) fn digest_with_names<T: Serialize>(value: &T) -> Done<u64> {
-    Digest::<true> { sum: 0, lists: Lists::InAnyOrder, stack: StackLimit::for_writing() }.of(value)
+    let lists = Lists::in_any_order_but(&[]);
+    Digest::<true> { sum: 0, lists, place: Place::ROOT, stack: StackLimit::for_writing() }.of(value)
 }
 
 #[inline(always)]
@@ -60,6 +119,7 @@ fn mix(sum: u64, word: u64) -> u64 {
 struct Digest<const HAS_NAMES: bool> {
     sum: u64,
     lists: Lists,
+    place: Place,
     stack: StackLimit,
 }
 
@@ -77,7 +137,7 @@ impl<const HAS_NAMES: bool> Digest<HAS_NAMES> {
 
     #[inline]
     fn bytes(&mut self, bytes: &[u8]) -> &mut Self {
-        if self.lists == Lists::Scrambled {
+        if self.lists.order == Order::Scrambled {
             return self.word(bytes.iter().fold(0, |sum: u64, &byte| sum.wrapping_add(mix(0, mix(0, byte.into())))));
         }
         // Four sums take no longer than one, which would wait for each product.
@@ -102,12 +162,19 @@ impl<const HAS_NAMES: bool> Digest<HAS_NAMES> {
 
     #[inline(always)]
     fn variant(&mut self, name: Name, index: u32, variant: Name) -> Done<&mut Self> {
+        self.place = self.place.variant(index);
         self.name(name).name(variant).word(index.into()).deeper()
     }
 
     #[inline(always)]
-    fn items(&mut self, name: Name, lists: Lists) -> Done<Items<'_, HAS_NAMES>> {
-        Ok(Items { whole: self.name(name).deeper()?, lists, sum: 0, key: 0 })
+    fn fields(&mut self) -> &mut Self {
+        self.place = self.place.fields();
+        self
+    }
+
+    #[inline(always)]
+    fn items(&mut self, name: Name, order: Order) -> Done<Items<'_, HAS_NAMES>> {
+        Ok(Items { whole: self.name(name).deeper()?, order, sum: 0, key: 0 })
     }
 
     #[inline(always)]
@@ -189,37 +256,37 @@ impl<'a, const HAS_NAMES: bool> Serializer for &'a mut Digest<HAS_NAMES> {
 
     #[inline(always)]
     fn serialize_seq(self, _: Option<usize>) -> Done<Items<'a, HAS_NAMES>> {
-        self.items("list", self.lists)
+        self.items("list", self.lists.at(self.place))
     }
 
     #[inline(always)]
     fn serialize_map(self, _: Option<usize>) -> Done<Items<'a, HAS_NAMES>> {
-        self.items("map", Lists::InAnyOrder)
+        self.items("map", Order::Any)
     }
 
     #[inline(always)]
     fn serialize_tuple(self, _: usize) -> Done<Self> {
-        Ok(self)
+        Ok(self.fields())
     }
 
     #[inline(always)]
     fn serialize_tuple_struct(self, name: Name, _: usize) -> Done<Self> {
-        Ok(self.name(name))
+        Ok(self.name(name).fields())
     }
 
     #[inline(always)]
     fn serialize_tuple_variant(self, name: Name, index: u32, variant: Name, _: usize) -> Done<Self> {
-        self.variant(name, index, variant)
+        Ok(self.variant(name, index, variant)?.fields())
     }
 
     #[inline(always)]
     fn serialize_struct(self, name: Name, _: usize) -> Done<Self> {
-        Ok(self.name(name))
+        Ok(self.name(name).fields())
     }
 
     #[inline(always)]
     fn serialize_struct_variant(self, name: Name, index: u32, variant: Name, _: usize) -> Done<Self> {
-        self.variant(name, index, variant)
+        Ok(self.variant(name, index, variant)?.fields())
     }
 
     fn is_human_readable(&self) -> bool {
@@ -236,7 +303,9 @@ macro_rules! fields {
             #[inline(always)]
             fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? value: &T) -> Done {
                 $(self.name($name);)?
-                value.serialize(&mut **self)
+                let place = self.place.next();
+                self.place = place;
+                value.serialize(&mut **self).map(|()| self.place = place)
             }
 
             #[inline(always)]
@@ -258,7 +327,7 @@ fields! {
 /// Those of a list or a map.
 struct Items<'a, const HAS_NAMES: bool> {
     whole: &'a mut Digest<HAS_NAMES>,
-    lists: Lists,
+    order: Order,
     sum: u64,
     /// The digest of the key whose value comes next.
     key: u64,
@@ -270,11 +339,11 @@ impl<const HAS_NAMES: bool> ser::SerializeSeq for Items<'_, HAS_NAMES> {
 
     #[inline(always)]
     fn serialize_element<T: Serialize + ?Sized>(&mut self, item: &T) -> Done {
-        let item = Digest { sum: self.key, ..*self.whole }.of(item)?;
-        self.sum = match self.lists {
-            Lists::InOrder => mix(self.sum, item),
+        let item = Digest { sum: self.key, place: self.whole.place.item(false), ..*self.whole }.of(item)?;
+        self.sum = match self.order {
+            Order::Kept => mix(self.sum, item),
             // One round leaves the digests of small numbers close to their multiples, whose sums would agree.
-            Lists::InAnyOrder | Lists::Scrambled => self.sum.wrapping_add(mix(0, item)),
+            Order::Any | Order::Scrambled => self.sum.wrapping_add(mix(0, item)),
         };
         Ok(())
     }
@@ -292,7 +361,7 @@ impl<const HAS_NAMES: bool> ser::SerializeMap for Items<'_, HAS_NAMES> {
 
     #[inline(always)]
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Done {
-        Digest { sum: 0, ..*self.whole }.of(key).map(|key| self.key = key)
+        Digest { sum: 0, place: self.whole.place.item(true), ..*self.whole }.of(key).map(|key| self.key = key)
     }
 
     #[inline(always)]

@@ -22,6 +22,7 @@ use serde::de::DeserializeOwned;
 pub use self::check::{Assurance, Unfit, check_type, encode_checked, skipping_structs};
 pub(crate) use self::check::{encoder_for_keys, encoder_for_values, has_hidden_parts, is_plain, is_standard};
 use self::decoder::Decoder;
+pub(crate) use self::digest::Place;
 pub use self::drift::check_noted;
 pub(crate) use self::drift::{Drift, expect_end_or_note, fingerprint};
 use self::encoder::Encoder;

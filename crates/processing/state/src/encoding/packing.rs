@@ -46,7 +46,7 @@ impl<T: Serialize + DeserializeOwned + 'static> Proofreader<T> {
             for value in values {
                 given.exact = digest(given.exact, [value], lists).map_err(Unfit::of::<T>)?;
                 if self.may_scramble {
-                    given.scrambled = digest(given.scrambled, [value], Lists::Scrambled).map_err(Unfit::of::<T>)?;
+                    given.scrambled = digest(given.scrambled, [value], lists.scrambled()).map_err(Unfit::of::<T>)?;
                 }
             }
         }
@@ -60,7 +60,7 @@ impl<T: Serialize + DeserializeOwned + 'static> Proofreader<T> {
         let compare = || {
             Ok(self.read_back(packer, lists, inspect)? == given.exact
                 || self.may_scramble
-                    && self.read_back(packer, Lists::Scrambled, ignore)? == given.scrambled
+                    && self.read_back(packer, lists.scrambled(), ignore)? == given.scrambled
                     && varies(|| self.read_back(packer, lists, ignore))?)
         };
         if compare().map_err(Unfit::of::<T>)? { Ok(true) } else { Err(Unfit::changed::<T>()) }

@@ -136,6 +136,62 @@ fn a_list_beside_a_map_must_keep_its_order() {
 }
 
 #[test]
+fn so_must_one_beside_a_set_wherever_it_lies() {
+    #[derive(Serialize, Deserialize)]
+    struct Meter {
+        tags: std::collections::HashSet<u32>,
+        basket: Basket,
+        months: BTreeMap<u8, (u8, Option<Month>)>,
+    }
+    #[derive(Serialize, Deserialize)]
+    enum Month {
+        Closed(std::collections::HashSet<u32>),
+        Open(u8, Readings),
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Readings(#[serde(serialize_with = "swap_a_pair")] Vec<i64>);
+    fn swap_a_pair<S: serde::Serializer>(readings: &[i64], out: S) -> Result<S::Ok, S::Error> {
+        if readings.len() == 2 { out.collect_seq(readings.iter().rev()) } else { out.collect_seq(readings) }
+    }
+    let meter = |readings| Meter {
+        tags: (0..20).collect(),
+        basket: Basket((0..20).map(|count| (count.to_string(), count)).collect()),
+        months: [(1, (0, Some(Month::Closed((0..20).collect())))), (2, (0, Some(Month::Open(0, Readings(readings)))))]
+            .into(),
+    };
+    assert!(check_type::<Meter>().is_ok());
+    assert_eq!(passes(meter(vec![10, 20, 30])), [true; 2]);
+    assert_eq!(passes(meter(vec![10, 20])), [false; 2]);
+}
+
+#[test]
+fn a_type_that_loses_something_as_it_is_written_is_refused() {
+    macro_rules! is_refused {
+        ($type:ty, $tidy:expr) => {{
+            #[derive(Serialize, Deserialize)]
+            enum Bill {
+                Closed,
+                Open(Basket, std::time::Duration, #[serde(serialize_with = "tidy")] $type),
+            }
+            fn tidy<S: serde::Serializer>(value: &$type, out: S) -> Result<S::Ok, S::Error> {
+                let tidy: fn($type) -> $type = $tidy;
+                tidy(value.clone()).serialize(out)
+            }
+            check_type::<Option<Bill>>().is_err()
+        }};
+    }
+    assert!(is_refused!(f64, |euros| (euros * 100.0).round() / 100.0));
+    assert!(is_refused!(Option<f32>, |euros| euros.map(f32::round)));
+    assert!(is_refused!(i64, |time| time / 1000 * 1000));
+    assert!(is_refused!(i64, |cents| cents.max(0)));
+    assert!(is_refused!(String, |name| name.to_lowercase()));
+    assert!(is_refused!(String, |name| name.trim().to_owned()));
+    assert!(is_refused!(Vec<u64>, |list| Vec::from_iter(std::collections::BTreeSet::from_iter(list))));
+    assert!(is_refused!(Vec<u64>, |list| list.into_iter().take(10).collect()));
+    assert!(!is_refused!((f32, f64, char, Vec<String>, std::collections::HashSet<i8>, std::net::IpAddr), |same| same));
+}
+
+#[test]
 fn a_type_may_refuse_to_write_a_value_that_was_made_up() {
     #[derive(Serialize, Deserialize)]
     struct Currency(#[serde(serialize_with = "only_euros")] String);

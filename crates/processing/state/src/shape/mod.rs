@@ -4,7 +4,9 @@
 //! another: two fields change places, or an unsigned number becomes signed and so half as large. Only comparing the
 //! types themselves can tell. A [`Shape`] is found by letting a type deserialize itself from made-up values.
 
+mod fidelity;
 mod hints;
+mod skipped;
 mod spelling;
 #[cfg(test)]
 mod tests;
@@ -18,9 +20,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Tokenizer;
 
+pub(crate) use self::fidelity::writes_what_it_has;
 use self::hints::Hints;
 pub use self::spelling::may_have_spellings;
 pub(crate) use self::walks::try_out;
+use crate::encoding::Place;
 
 /// A type's name and its parts, as serde sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +129,21 @@ impl Shape {
         ["", "set", "heap"].contains(&self.kind.as_str())
             || self.is_converted && self.has_any(&["list", "map"])
             || self.parts().any(Shape::may_reorder)
+    }
+
+    /// Where its lists lie that derived code reads as they come, if it lies at `place` itself.
+    pub(crate) fn plain_lists(&self, place: Place) -> Vec<Place> {
+        let within = |(index, (name, part)): (usize, &(String, Shape))| {
+            part.plain_lists(match self.kind.as_str() {
+                "list" | "set" | "heap" | "map" => place.item(name == "key"),
+                "option" => place.variant(1),
+                kind if kind.starts_with(ENUM) => place.variant(index as u32),
+                _ if name.is_empty() => place,
+                _ => (0..=index).fold(place.fields(), |place, _| place.next()),
+            })
+        };
+        let own = (self.kind == "list").then_some(place).into_iter();
+        if self.is_converted { Vec::new() } else { own.chain(self.parts.iter().enumerate().flat_map(within)).collect() }
     }
 
     /// Whether a text or some bytes in it may be made from a hash map, as JSON is.

@@ -46,19 +46,20 @@ pub fn may_have_spellings<K: Key>() -> bool {
 fn has_one_spelling<K: Key>() -> bool {
     let (root, hints) = walks::trace::<K>();
     let (mut keys, mut is_hashed_whole) = (Vec::new(), !root.has_hidden_parts());
+    let (passes, has_own_code) = (root.most_variants(), root.into_shape().is_packed_by_hand());
     let mut try_key = |walk| {
         let mut walk = Walk { leaves: Some(Vec::new()), ..walk };
         let made = walks::make::<K>(&mut Node::default(), &mut walk);
-        is_hashed_whole &= made.is_some();
+        // A type that checks its form may refuse each look-alike, and yet have some of its own.
+        is_hashed_whole &= made.as_ref().is_some_and(|made| made.is_ok() || !has_own_code);
         if let Some(Ok(key)) = made {
             let mut hashed = Transcript::default();
             key.hash(&mut hashed);
-            is_hashed_whole &= hashed.has_in_turn(walk.leaves.iter().flatten());
+            is_hashed_whole &= has_in_turn(&hashed.0, walk.leaves.iter().flatten());
             keys.push(key);
         }
         is_hashed_whole.then_some(walk.drawn)
     };
-    let passes = root.most_variants();
     let mut try_all = || {
         let samples = (0..SAMPLES.max(passes)).map(|sample| sample_walk(sample, Some(hints.clone())));
         let with_long_lists = samples.map(|walk| Walk { given: Some(Vec::new()), ..walk });
@@ -86,13 +87,12 @@ fn has_one_spelling<K: Key>() -> bool {
 #[derive(Default)]
 struct Transcript(Vec<u8>);
 
-impl Transcript {
-    fn has_in_turn<'a>(&self, leaves: impl Iterator<Item = &'a Vec<u8>>) -> bool {
-        let after = |start: usize, leaf: &Vec<u8>| {
-            Some(start + self.0[start..].windows(leaf.len()).position(|window| window == leaf)? + leaf.len())
-        };
-        leaves.filter(|leaf| !leaf.is_empty()).try_fold(0, after).is_some()
-    }
+/// Whether all `leaves` lie in `bytes`, one after another.
+pub(super) fn has_in_turn<'a>(bytes: &[u8], leaves: impl Iterator<Item = &'a Vec<u8>>) -> bool {
+    let after = |start: usize, leaf: &Vec<u8>| {
+        Some(start + bytes[start..].windows(leaf.len()).position(|window| window == leaf)? + leaf.len())
+    };
+    leaves.filter(|leaf| !leaf.is_empty()).try_fold(0, after).is_some()
 }
 
 impl Hasher for Transcript {

@@ -312,9 +312,73 @@ fn a_skipped_field_shows_in_the_size_of_its_struct() {
     assert!(crate::skipping_structs::<(Tab<()>, Padded, Aligned, Tree<Swapped>)>().is_empty());
 }
 
-// Expected to fail: neither serde nor the struct's size shows this field.
+#[test]
+fn so_does_a_flag_in_its_padding() {
+    assert_eq!(crate::skipping_structs::<Tab<bool>>(), ["Tab"]);
+    assert_eq!(crate::skipping_structs::<Tab<Option<u16>>>(), ["Tab"]);
+}
+
+#[test]
+fn so_does_a_field_of_a_variant() {
+    #[derive(Serialize, Deserialize)]
+    enum Visit<Skipped: Default> {
+        Over,
+        Paid(u32),
+        Open {
+            cents: u64,
+            #[serde(skip)]
+            _orders: Skipped,
+        },
+    }
+
+    #[derive(Serialize, Deserialize)]
+    #[repr(C, u8)]
+    enum Padded {
+        #[serde(alias = "Old")]
+        Some(u8, u64, u8),
+        Named(String),
+        #[serde(skip)]
+        _Unknown,
+    }
+
+    assert_eq!(crate::skipping_structs::<Visit<u64>>(), ["Visit"]);
+    assert_eq!(crate::skipping_structs::<Visit<Vec<u64>>>(), ["Visit"]);
+    assert!(crate::skipping_structs::<(Visit<()>, Padded)>().is_empty());
+}
+
+// Expected to fail: neither serde nor the struct's layout shows this field.
 #[test]
 #[should_panic(expected = "a skipped field went unseen")]
-fn so_does_one_that_fits_in_its_padding() {
-    assert_eq!(crate::skipping_structs::<Tab<bool>>(), ["Tab"], "a skipped field went unseen");
+fn so_does_a_number_that_fits_in_its_padding() {
+    assert_eq!(crate::skipping_structs::<Tab<u32>>(), ["Tab"], "a skipped field went unseen");
+}
+
+#[test]
+fn a_key_that_refuses_every_look_alike_may_have_some_of_its_own() {
+    #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+    struct Keyed<T>(T);
+
+    impl<T: Clone + std::fmt::Debug + Ord + std::hash::Hash + Serialize + DeserializeOwned + 'static> weir_catalog::Key
+        for Keyed<T>
+    {
+        fn token(&self, tokenizer: &weir_catalog::Tokenizer) -> weir_catalog::Token {
+            tokenizer.integer(0)
+        }
+    }
+
+    /// No made-up one has capitals, so it looks just like one that is compared without regard to case.
+    #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+    #[serde(try_from = "String")]
+    struct Uuid(String);
+
+    impl TryFrom<String> for Uuid {
+        type Error = &'static str;
+
+        fn try_from(text: String) -> Result<Uuid, &'static str> {
+            if text.split('-').count() == 5 { Ok(Uuid(text)) } else { Err("it is no UUID") }
+        }
+    }
+
+    assert!(crate::may_have_spellings::<Keyed<Uuid>>() && crate::may_have_spellings::<(i64, Keyed<Option<Uuid>>)>());
+    assert!(!crate::may_have_spellings::<Keyed<(String, std::num::NonZeroU32)>>());
 }

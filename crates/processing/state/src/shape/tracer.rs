@@ -1,6 +1,5 @@
 //! A deserializer that makes a value up, and notes what it is asked for.
 
-use std::alloc::Layout;
 use std::any::type_name;
 use std::collections::BTreeMap;
 use std::mem::discriminant;
@@ -10,7 +9,9 @@ use serde::de::value::{U32Deserializer, U64Deserializer};
 use serde::de::{self, DeserializeSeed, IgnoredAny, Visitor};
 use weir_catalog::Tokenizer;
 
+use super::fidelity::{awkward_float, awkward_text};
 use super::hints::{Hint, Hints, Path};
+use super::skipped::Memory;
 use super::spelling::{Leaf, LookAlike};
 use super::{BYTES, ENUM, Shape};
 use crate::{EncodingError, encode};
@@ -31,22 +32,22 @@ pub(super) type Made<T> = Result<T, EncodingError>;
 /// A [`Shape`] that is being found.
 #[derive(Default)]
 pub(super) struct Node {
-    kind: String,
-    parts: Vec<(String, Node)>,
+    pub kind: String,
+    pub parts: Vec<(String, Node)>,
     visits: usize,
     /// Whether it is a tuple struct or variant. Serde does not tell an encoder when it skips one of their fields.
     is_unnamed: bool,
     /// The Rust type that was asked for here, unless it is one of the standard library's.
     wanted: Option<&'static str>,
     /// The Rust type that serde's derived code makes of the parts.
-    composed: Option<&'static str>,
+    pub composed: Option<&'static str>,
     /// The memory that each of those two takes.
-    wanted_memory: Option<Layout>,
-    composed_memory: Option<Layout>,
+    pub wanted_memory: Option<Memory>,
+    pub composed_memory: Option<Memory>,
     /// Whether it has refused its last value, and there are others to try.
     is_refusing: bool,
     /// Whether it only stands for an alias, which serde lists among the names.
-    is_spare: bool,
+    pub is_spare: bool,
     /// The part that has ended the last walk for good.
     stuck_at: Option<usize>,
     /// How often a walk has gone straight here, past such a part.
@@ -60,24 +61,6 @@ impl Node {
 
     pub fn is_seen(&self) -> bool {
         !self.kind.is_empty() && !self.is_refusing && self.parts.iter().all(|(_, part)| part.is_seen())
-    }
-
-    /// The names of the derived structs that have more fields than they read.
-    pub fn skipping_structs(&self) -> Vec<&'static str> {
-        let own = self.composed.filter(|_| self.has_unread_fields() == Some(true)).map(short_name);
-        own.into_iter().chain(self.parts.iter().flat_map(|(_, part)| part.skipping_structs())).collect()
-    }
-
-    /// Serde says nothing of a skipped field. But its struct is larger than Rust or C would make one of the others.
-    fn has_unread_fields(&self) -> Option<bool> {
-        let whole = self.composed_memory.filter(|_| self.kind.starts_with("struct"))?;
-        let (mut as_rust, mut as_c) = (0, 0usize);
-        for (_, part) in self.parts.iter().filter(|(_, part)| part.wanted_memory.is_some() || !part.is_spare) {
-            let field = part.wanted_memory?;
-            as_rust += field.size();
-            as_c = as_c.next_multiple_of(field.align().min(whole.align())) + field.size();
-        }
-        Some([as_rust, as_c].iter().all(|size| size.next_multiple_of(whole.align()) != whole.size()))
     }
 
     pub fn has_enum(&self) -> bool {
@@ -94,9 +77,19 @@ impl Node {
         self.is_unnamed || self.parts.iter().any(|(_, part)| part.has_unnamed_fields())
     }
 
+    fn is_converted(&self) -> bool {
+        self.wanted.is_some() && self.wanted != self.composed
+    }
+
+    /// Whether its value is just its parts. That of a `Duration` is not: it carries nanoseconds over.
+    fn keeps_its_parts(&self) -> bool {
+        !self.is_converted() && (self.composed.is_some() || !self.kind.starts_with("struct "))
+    }
+
     pub fn into_shape(self) -> Shape {
+        let is_converted = self.is_converted();
         let parts = self.parts.into_iter().map(|(name, it)| (name, it.into_shape())).collect();
-        Shape { kind: self.kind, parts, is_converted: self.wanted.is_some() && self.wanted != self.composed }
+        Shape { kind: self.kind, parts, is_converted }
     }
 }
 
@@ -118,7 +111,7 @@ fn custom_name(mut name: &'static str) -> Option<&'static str> {
     }
 }
 
-fn short_name(name: &str) -> &str {
+pub(super) fn short_name(name: &str) -> &str {
     name.split('<').next().and_then(|path| path.rsplit("::").next()).unwrap_or(name)
 }
 
@@ -151,6 +144,10 @@ pub(super) struct Walk {
     pub given: Option<Vec<u8>>,
     /// Each of them as a hasher gets it, if that is wanted.
     pub leaves: Option<Vec<Vec<u8>>>,
+    /// The encoded numbers and texts that no code of the type's own has got, in a walk that makes those awkward.
+    pub awkward: Option<Vec<Vec<u8>>>,
+    /// Whether the one in hand is such.
+    pub is_awkward: bool,
     /// What is given in place of the number or text with this count.
     pub odd: Option<(u64, LookAlike)>,
     /// Without these, the walk is as Weir 0.2.0 made it.
@@ -178,6 +175,7 @@ impl Walk {
     /// Digits are the likeliest to be accepted, and only letters show whether case matters.
     fn text(&self, number: u64) -> String {
         match self.odd().map(|odd| odd.text).or(self.hint.and_then(Hint::text)) {
+            _ if self.is_awkward => awkward_text(number),
             Some(text) => text.to_owned(),
             None if number <= u32::MAX.into() => number.to_string(),
             None => format!("{number:X}-key"),
@@ -195,17 +193,32 @@ impl Walk {
 
     /// A zero that is odd has a sign.
     fn float(&self, number: u64) -> f64 {
-        if number == 0 && self.odd().is_some() { -0.0 } else { number as f64 }
+        match number {
+            _ if self.is_awkward => awkward_float(number),
+            0 if self.odd().is_some() => -0.0,
+            _ => number as f64,
+        }
+    }
+
+    fn narrow_float(&self, number: u64) -> f32 {
+        let wide = self.float(number) as f32;
+        if self.is_awkward { wide } else { (number as f32).copysign(wide) }
     }
 
     fn give<T: Leaf>(&mut self, value: T) -> T {
         self.leaves.iter_mut().for_each(|leaves| leaves.push(value.hashed()));
         self.given.iter_mut().for_each(|given| encode(&value, given));
+        if let Some(all) = self.awkward.as_mut().filter(|_| self.is_awkward) {
+            encode(&value, all.push_mut(Vec::new()));
+        }
         value
     }
 
     fn draw(&mut self) -> u64 {
         let chance = self.chance();
+        if self.is_awkward {
+            return chance | 1;
+        }
         if let Some(number) = self.odd().map(|odd| odd.number).or(self.hint.and_then(|hint| hint.number(self.drawn))) {
             return number;
         }
@@ -228,15 +241,17 @@ pub(super) struct Tracer<'a> {
     walk: &'a mut Walk,
     depth: usize,
     path: Path,
+    /// Whether all that lies around it [keeps its parts](Node::keeps_its_parts).
+    is_kept: bool,
 }
 
 impl<'a> Tracer<'a> {
     pub fn new(node: &'a mut Node, walk: &'a mut Walk) -> Tracer<'a> {
-        Tracer { node, walk, depth: 0, path: Path::default() }
+        Tracer { node, walk, depth: 0, path: Path::default(), is_kept: true }
     }
 
     fn again(&mut self) -> Tracer<'_> {
-        Tracer { node: self.node, walk: self.walk, depth: self.depth, path: self.path }
+        Tracer { node: self.node, walk: self.walk, depth: self.depth, path: self.path, is_kept: self.is_kept }
     }
 
     fn note(&mut self, kind: &str, names: impl IntoIterator<Item: ToString>) {
@@ -247,9 +262,11 @@ impl<'a> Tracer<'a> {
         self.node.visits += 1;
     }
 
-    pub fn make<'de, S: DeserializeSeed<'de>>(self, seed: S) -> Made<S::Value> {
+    pub fn make<'de, S: DeserializeSeed<'de>>(mut self, seed: S) -> Made<S::Value> {
         self.node.wanted = custom_name(type_name::<S::Value>());
-        self.node.wanted_memory = Some(Layout::new::<S::Value>());
+        // A weak pointer keeps nothing of what it reads.
+        self.is_kept &= !type_name::<S::Value>().contains("::Weak<");
+        self.node.wanted_memory = Some(Memory::of::<S::Value>());
         self.attempt(|tracer| seed.deserialize(tracer))
     }
 
@@ -318,19 +335,24 @@ impl<'a> Tracer<'a> {
         // If another `impl` is named first, that only surrounds the type.
         let is_derived = implemented.is_some_and(|it| it.contains("Deserialize") && !it.contains("<impl "));
         self.node.composed = is_derived.then(type_name::<V::Value>);
-        self.node.composed_memory = is_derived.then(Layout::new::<V::Value>);
+        self.node.composed_memory = is_derived.then(Memory::of::<V::Value>);
     }
 
     fn part(&mut self, place: usize) -> Made<Tracer<'_>> {
+        let is_kept = self.keeps_its_parts();
         let part = self.node.parts.get_mut(place).filter(|_| self.depth < DEEPEST_PART);
         let Some((_, node)) = part else { return self.walk.give_up() };
-        Ok(Tracer { node, walk: self.walk, depth: self.depth + 1, path: self.path.part(place) })
+        Ok(Tracer { node, walk: self.walk, depth: self.depth + 1, path: self.path.part(place), is_kept })
+    }
+
+    fn keeps_its_parts(&self) -> bool {
+        self.is_kept && self.node.keeps_its_parts()
     }
 
     /// Whether an option, a list or a map gets an element. Without one it is sure to be made, so that what follows it is
     /// reached even if the element refuses.
     fn is_filled(&mut self) -> bool {
-        if self.walk.hint.is_some() {
+        if self.walk.hint.is_some() || self.walk.awkward.is_some() && !self.walk.is_random {
             return self.walk.repeats == 0;
         }
         if self.walk.is_random {
@@ -357,7 +379,8 @@ impl<'a> Tracer<'a> {
         self.walk.within.push(type_name::<T>());
         self.walk.repeats += usize::from(is_repeat);
         let (node, depth) = if is_repeat { (&mut scratch, 0) } else { (self.node, self.depth) };
-        let made = make(Tracer { node, walk: self.walk, depth, path: Path::of::<T>() });
+        let is_kept = self.is_kept && !is_repeat;
+        let made = make(Tracer { node, walk: self.walk, depth, path: Path::of::<T>(), is_kept });
         self.walk.repeats -= usize::from(is_repeat);
         self.walk.within.pop();
         made
@@ -382,6 +405,7 @@ macro_rules! plain {
         fn $method<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
             let is_non_zero = type_name::<V::Value>().starts_with("core::num::nonzero::");
             self.note(&[if is_non_zero { "non-zero " } else { "" }, $kind].concat(), NO_PARTS);
+            self.walk.is_awkward = self.walk.awkward.is_some() && self.keeps_its_parts();
             let $number = self.walk.draw();
             $(let $walk = &*self.walk;)?
             let value = $value;
@@ -405,7 +429,7 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
         deserialize_u32 => "u32", visit_u32(|number| number as u32);
         deserialize_u64 => "u64", visit_u64(|number| number);
         deserialize_u128 => "u128", visit_u128(|number| number.into());
-        deserialize_f32 => "f32", visit_f32(|number, walk| (number as f32).copysign(walk.float(number) as f32));
+        deserialize_f32 => "f32", visit_f32(|number, walk| walk.narrow_float(number));
         deserialize_f64 => "f64", visit_f64(|number, walk| walk.float(number));
         deserialize_char => "char", visit_char(|number| char::from(b'0' + (number % 64) as u8));
         deserialize_str => "text", visit_string(|number, walk| walk.text(number));
@@ -432,7 +456,8 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
 
     fn deserialize_seq<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
         self.note(kind_of_list(type_name::<V::Value>()), ["element"]);
-        let is_long = self.walk.given.is_some() && self.node.visits == 1;
+        let shows_order = self.walk.awkward.is_some() && self.node.kind == "list" && self.keeps_its_parts();
+        let is_long = (self.walk.given.is_some() || shows_order) && self.node.visits == 1;
         let count = usize::from(self.is_filled()) * if is_long { LONG_LIST } else { 1 };
         visitor.visit_seq(Elements { tracer: self, places: vec![0; count].into_iter() })
     }
