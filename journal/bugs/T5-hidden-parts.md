@@ -20,6 +20,9 @@ Taking its unknown parts to match anything was considered first. But an alias al
 **Cost.** A sealed value takes nine more bytes, and is saved as a row. A program that was built with 0.2.0 cannot carry on from a state whose shape now shows more, or that has seals.
 
 **Left, and no fix is possible.** What 0.2.0 did not see, it did not record. So the one upgrade that leaves such a checkpoint rests on the vouch. The changelog says to change no type in it.
-A value that 0.2.0 saved gets its seal only when it is saved again.
 
 **Tests.** `testing/tests/upgrades/hidden.rs`, which also covers a map's values and what follows an enum with numbers of its own.
+
+**An independent test of the fix** changed every tariff in a *second* upgrade. A value of 0.2.0 got its seal only when it was saved again, and one without was accepted.
+Refusing those would refuse every later upgrade. So a program that takes over from another now seals them before its first checkpoint: it loads each page of such a table in turn, and puts an archive's entries again.
+That costs types with hidden parts one more reading at each upgrade, and one rewriting. A value with a note of 0.1.0 keeps that instead. The test is `values_that_were_saved_without_seals_get_them_in_the_next_upgrade`.

@@ -1,13 +1,14 @@
 //! Changes behind a part that refuses made-up values.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use chrono::{DateTime, NaiveDate, Utc};
 use serde::{Deserialize, Serialize};
-use weir::Data;
+use weir::{Data, Pipeline};
 use weir_testing::run;
 
-use crate::upgrades::job::{expect_rounds, send_round, with};
+use crate::upgrades::job::{expect_rounds, send_round, settle, with};
 use crate::upgrades::types::{
     archiving, check_import_is_refused, check_upgrade_goes_on, check_waits_for_the_old_program, refuse_everywhere,
     vouching,
@@ -129,4 +130,56 @@ fn a_change_that_no_made_up_value_reaches_is_found_in_the_saved_ones() {
 #[test]
 fn eight_bytes_that_are_no_longer_read_do_not_pass_for_a_note() {
     check_waits_for_the_old_program(archiving::<(Iban, f64)>, archiving::<(Iban, ())>());
+}
+
+thread_local! {
+    static IS_LENIENT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// An IBAN, unless it is lenient just now. Weir tries each `PROGRAM`'s only once.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+struct Account<const PROGRAM: u8>(Iban);
+
+impl<const PROGRAM: u8> TryFrom<String> for Account<PROGRAM> {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, &'static str> {
+        if IS_LENIENT.get() { Ok(Iban(text)) } else { text.try_into() }.map(Account)
+    }
+}
+
+#[test]
+fn values_that_were_saved_without_seals_get_them_in_the_next_upgrade() {
+    type Unsealed = (Account<0>, Tariff);
+    type Rebuilt = (Account<1>, Tariff);
+    type Changed = (Account<1>, FreeFirst);
+
+    fn check<R: Fn(&Pipeline) + 'static>(
+        unsealed: impl Fn(&Pipeline) + 'static,
+        rebuilt: fn() -> R,
+        changed: impl Fn(&Pipeline) + 'static,
+    ) {
+        run(unsealed, async move |cluster| {
+            cluster.expect_failures();
+            send_round(cluster).await;
+            cluster.commit().await;
+            cluster.upgrade(rebuilt(), &[]).await.unwrap();
+            settle(cluster).await;
+            assert_eq!(cluster.report().await.unwrap().problem, None);
+            cluster.upgrade(changed, &[]).await.unwrap();
+            settle(cluster).await;
+            let problem = cluster.report().await.unwrap().problem.unwrap_or_default();
+            assert!(problem.contains("has changed inside"), "saved values were misread unnoticed: {problem}");
+            cluster.upgrade(rebuilt(), &[]).await.unwrap();
+            send_round(cluster).await;
+            expect_rounds(cluster, 2).await;
+        });
+    }
+    // So it is saved as 0.2.0 saved it.
+    IS_LENIENT.set(true);
+    assert!(!weir_state::needs_seals::<u64, Unsealed>());
+    IS_LENIENT.set(false);
+    check(vouching::<Unsealed>(), vouching::<Rebuilt>, vouching::<Changed>());
+    check(archiving::<Unsealed>(), archiving::<Rebuilt>, archiving::<Changed>());
 }

@@ -32,6 +32,8 @@ pub(crate) struct Cold<K, V> {
     on_import: OnceCell<Adapt<V>>,
     /// Whether equal keys may be encoded otherwise, and an operator [settles](Cold::settle) it.
     has_spellings: bool,
+    /// Whether another program has saved it.
+    is_inherited: Cell<bool>,
     frozen: Cell<Option<Frozen>>,
 }
 
@@ -76,6 +78,7 @@ impl<K: Key, V: Data> Cold<K, V> {
             names: None,
             on_import: OnceCell::new(),
             has_spellings: false,
+            is_inherited: Cell::new(false),
             frozen: Cell::new(None),
         }
     }
@@ -166,6 +169,9 @@ impl<K: Key, V: Data> Saved for Cold<K, V> {
         let options = ArchiveOptions { memory_bytes, ..self.options };
         let mut archive = Archive::open(&self.context.storage, self.context.tokens(), options, &manifests);
         archive.expire(now);
+        if self.is_inherited.take() {
+            archive.add_seals(&manifests).await?;
+        }
         if self.has_spellings {
             archive.unite_spellings(&manifests, spellings.as_deref()).await?;
         }
@@ -240,6 +246,7 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
     async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
         let (storage, tokens, Described { manifests, .. }) =
             (&self.context.storage, self.context.tokens(), self.decode(descriptions)?);
+        self.is_inherited.set(true);
         match self.names {
             Some(_) => Ok(check_maps::<K, V>(storage, tokens, &manifests).await?),
             None => Ok(check_archive::<K, V>(storage, tokens, &manifests).await?),

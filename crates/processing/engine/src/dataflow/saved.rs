@@ -29,6 +29,12 @@ pub(crate) trait Saved: Any {
     /// Loads this worker's keys from what the checkpoint's workers described. `memory` is an archive's budget.
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()>;
 
+    /// Has the next snapshot give [seals](weir_state::needs_seals) to the values that another program saved without.
+    /// Tables may share their pages, so all must have been restored.
+    async fn add_seals(&self) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// What it takes of the worker's memory, apart from its pages.
     fn memory_bytes(&self) -> usize {
         0

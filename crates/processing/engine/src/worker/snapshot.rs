@@ -30,20 +30,32 @@ pub(super) async fn restore(context: &Context, states: &States, deployment: &Dep
     let descriptions = |name: &str| {
         Vec::from_iter(deployment.state.iter().filter(|part| part.name == name).map(|part| part.description.clone()))
     };
+    let is_inherited = |name: &str| {
+        deployment.saved_by != context.environment.settings.program.digest
+            && deployment.state.iter().any(|part| part.name == name)
+    };
+    let unrestorable = |name: &String, error: anyhow::Error| Failure::Unrestorable {
+        state: name.clone(),
+        epoch: deployment.epoch,
+        cause: format!("{error:#}"),
+    };
     let restore = async |(name, state): (&String, &Rc<dyn Saved>)| {
         let restored = async {
             let descriptions = descriptions(name);
             // Made-up keys and values cannot show every change, and after a checkpoint there would be no way back.
-            if !descriptions.is_empty() && deployment.saved_by != context.environment.settings.program.digest {
+            if is_inherited(name) {
                 tracing::info!("another program has saved `{name}`, so this one checks it first");
                 state.contents().check_saved(&descriptions).await?;
             }
             state.restore(descriptions, memory).await
         };
-        let unrestorable = |cause| Failure::Unrestorable { state: name.clone(), epoch: deployment.epoch, cause };
-        restored.await.map_err(|error| unrestorable(format!("{error:#}")))
+        restored.await.map_err(|error| unrestorable(name, error))
     };
-    try_join_all(states.iter().map(restore)).await.map(|_| ())
+    try_join_all(states.iter().map(restore)).await?;
+    for (name, state) in states.iter().filter(|(name, _)| is_inherited(name)) {
+        state.add_seals().await.map_err(|error| unrestorable(name, error))?;
+    }
+    Ok(())
 }
 
 pub(super) struct Snapshots {

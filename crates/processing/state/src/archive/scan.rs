@@ -6,13 +6,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::{Key, TokenRange};
 
+use super::Archive;
 use super::compaction::layers;
 use super::manifest::{ArchiveManifest, inherit};
 use super::merge::Merge;
 use super::position::Position;
 use super::run::Run;
 use super::schema::{ArchiveKind, Schema};
-use crate::encoding::{check_noted, check_value, decode, is_plain, try_decode};
+use crate::encoding::{check_noted, check_value, decode, is_plain, seal_entry, try_decode};
 use crate::{Holds, StateError, Storage};
 
 const ENTRIES_BETWEEN_YIELDS: usize = 8192;
@@ -89,6 +90,24 @@ async fn check<K: Key, V: Serialize + DeserializeOwned>(
         }
     };
     scan::<K, _>(storage, range, manifests, check, async || ()).await
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
+    /// Gives a seal to each entry that needs one, and was saved without. It must just have been opened from `manifests`.
+    pub async fn add_seals(&self, manifests: &[ArchiveManifest]) -> Result<(), StateError> {
+        let seal = |position: Position<'_>, saved: &[u8]| {
+            let mut rest = saved;
+            let (key, value): (K, V) = (decode(&mut { position.key })?, decode(&mut rest)?);
+            if rest.is_empty() {
+                let mut sealed = saved.to_vec();
+                seal_entry(&key, &value, &mut sealed);
+                self.tree.put(position, &sealed);
+            }
+            Ok(())
+        };
+        let manifests = if self.needs_seals { manifests } else { return Ok(()) };
+        scan::<K, _>(&self.tree.storage, self.tree.range, manifests, seal, async || self.room().await).await
+    }
 }
 
 pub(super) async fn scan<K: Key, E: From<StateError>>(

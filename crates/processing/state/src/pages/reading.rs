@@ -157,11 +157,26 @@ impl Pages {
 
     /// Brings every page into memory.
     pub async fn load_all(self: &Rc<Self>) -> Result<(), StateFailure> {
+        self.load_each(async || Ok(())).await
+    }
+
+    /// The same, but pages leave again as the budget demands.
+    pub async fn load_in_turn(self: &Rc<Self>) -> Result<(), StateFailure> {
+        self.load_each(async || self.settle().await).await
+    }
+
+    async fn load_each(
+        self: &Rc<Self>,
+        between: impl AsyncFn() -> Result<(), StateFailure>,
+    ) -> Result<(), StateFailure> {
         let mut sweep = self.sweep(|page| !self.is_in_memory(page));
         loop {
             match (sweep.poll_next(), self.budget.check()?) {
                 (Poll::Ready(None), ()) => return Ok(()),
-                (Poll::Ready(Some(_)), ()) => self.budget.storage.host.yield_now().await,
+                (Poll::Ready(Some(_)), ()) => {
+                    between().await?;
+                    self.budget.storage.host.yield_now().await;
+                }
                 (Poll::Pending, ()) => self.budget.arrivals.notified().await,
             }
         }

@@ -242,6 +242,11 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
         if items.len() == len { Ok((items, all_places)) } else { Err(invalid::<T, _>(())) }
     }
 
+    /// Whether any of `patches` was saved before its type had seals.
+    pub fn lack_seals(&self, patches: &[Bytes]) -> bool {
+        self.needs_seals && patches.iter().any(|patch| patch.first() != Some(&AS_SEALED_ROWS))
+    }
+
     /// Whether this program makes of each item in `patch` just what was saved.
     pub fn reads_as_saved(&mut self, patch: &[u8]) -> bool {
         let Ok((encoding, mut bytes)) = self.read_places(patch) else { return false };

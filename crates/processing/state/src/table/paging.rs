@@ -39,6 +39,7 @@ pub(super) struct Codecs<K, V> {
 pub(super) struct Unpacked<K, V> {
     pub keys: (Vec<K>, Vec<Bitmap>),
     pub values: (Vec<V>, Vec<Bitmap>),
+    lacks_seals: bool,
 }
 
 impl<K: Key, V> Unpacked<K, V> {
@@ -64,7 +65,8 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> SheetCodec<K, V> for Cod
     }
 
     fn read(&mut self, len: usize, patches: (&[Bytes], &[Bytes])) -> Result<Unpacked<K, V>, StateError> {
-        Ok(Unpacked { keys: self.keys.read(len, patches.0)?, values: self.values.read(len, patches.1)? })
+        let lacks_seals = self.keys.lack_seals(patches.0) || self.values.lack_seals(patches.1);
+        Ok(Unpacked { keys: self.keys.read(len, patches.0)?, values: self.values.read(len, patches.1)?, lacks_seals })
     }
 
     fn confirm_weight(&self, value: &V, estimate: usize) -> usize {
@@ -145,7 +147,7 @@ impl<K: Key, V> Table<K, V> {
         let [keys, values] = [keys, values].map(|column| read.split_off(..column.blobs().len()).unwrap_or_default());
         let unpacked = self.codec.read(len, (keys, values))?;
         let addresses = unpacked.addresses(&self.pages.budget.storage.tokenizer, *checksum)?;
-        let Unpacked { keys, values } = unpacked;
+        let Unpacked { keys, values, lacks_seals } = unpacked;
 
         let mut sheet = Sheet::with_capacity(addresses.iter().filter(|&&address| range.contains(address)).count());
         for (address, entry) in addresses.into_iter().zip(keys.0.into_iter().zip(values.0)) {
@@ -157,7 +159,7 @@ impl<K: Key, V> Table<K, V> {
         let sheet = &mut self.sheets[page.index()];
         sheet.bytes = stored.bytes;
         self.len += sheet.entries.len();
-        if sheet.entries.len() == len {
+        if sheet.entries.len() == len && !lacks_seals {
             stored.keys.set_places(keys.1);
             stored.values.set_places(values.1);
             (sheet.keys, sheet.values, sheet.marked) = (stored.keys, stored.values, stored.marked);

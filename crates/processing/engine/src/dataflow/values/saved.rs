@@ -65,6 +65,13 @@ impl<K: Key, V: Data> Saved for Values<K, V> {
         Ok(())
     }
 
+    async fn add_seals(&self) -> Result<()> {
+        if needs_seals::<K, V>() {
+            self.pages.load_in_turn().await?;
+        }
+        Ok(())
+    }
+
     fn pages(&self) -> Option<&Rc<Pages>> {
         Some(&self.pages)
     }

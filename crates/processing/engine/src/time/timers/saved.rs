@@ -45,6 +45,10 @@ impl<K: Key> Saved for SavedTimers<K> {
         Ok(pages.settle().await?)
     }
 
+    async fn add_seals(&self) -> Result<()> {
+        self.times.add_seals().await
+    }
+
     fn pages(&self) -> Option<&Rc<Pages>> {
         self.times.pages()
     }
