@@ -219,6 +219,15 @@ fn a_job_that_writes_no_ledger_comes_up_and_shows_its_epoch() {
 }
 
 #[test]
+fn a_job_whose_type_is_refused_is_not_waited_for() {
+    let settings =
+        Settings { job: Some(std::path::Path::new(WEIR).with_file_name("examples/unfit")), ..Settings::default() };
+    let outcome = LocalCluster::temporary(WEIR, &Layout { machines: 1, workers: 1, settings, ..Layout::default() });
+    let refusal = format!("{:#}", outcome.map(drop).unwrap_err());
+    assert!(refusal.contains("is up, but the job's program is refused") && refusal.contains("Amount"), "{refusal}");
+}
+
+#[test]
 fn the_auditor_finds_every_promise_kept() {
     let cluster = cluster(Settings::default());
     let ledger: Vec<_> = cluster.ledger().iter().map(ToString::to_string).collect();

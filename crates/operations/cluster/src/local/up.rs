@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use weir_engine::report::REFUSED;
 use weir_runtime::real;
 
 use super::{CONFIG_FILE, LocalCluster, anchors, ports};
@@ -16,6 +17,8 @@ use crate::status::UNSOUND_PROGRAM;
 use crate::{Machine, Role, Status, machine};
 
 const PATIENCE: Duration = Duration::from_secs(120);
+/// A coordinator that is started again logs fewer before it ends again.
+const REFUSAL_LINES: usize = 100;
 const MARKING_PATIENCE: Duration = Duration::from_secs(5);
 const OPENING_PATIENCE: Duration = Duration::from_secs(2);
 const BILLING_TOPICS: [&str; 3] = ["readings", "contracts", "prices"];
@@ -119,6 +122,7 @@ impl LocalCluster {
         mut check: impl FnMut(&Status) -> Result<()>,
         condition: impl Fn(&Status) -> bool,
     ) -> Result<Status> {
+        let old_refusals = Vec::from_iter(machines.iter().map(|machine| self.refusal_of_program(machine)));
         let outcome = crate::wait_for(PATIENCE, || {
             if let Err(error) = self.check_not_ended(machines) {
                 return Some(Err(error));
@@ -137,6 +141,10 @@ impl LocalCluster {
                     "the cluster is up, but its job {refusal}\nIt keeps trying: see `weir status`"
                 )));
             }
+            let mut refusals = machines.iter().filter(|_| status.job.is_none()).map(|it| self.refusal_of_program(it));
+            if let Some(Some(line)) = refusals.find(|line| line.is_some() && !old_refusals.contains(line)) {
+                return Some(Err(anyhow!("the cluster is up, but {}", &line[line.find(REFUSED).unwrap_or(0)..])));
+            }
             if let Some(lack) =
                 status.problems.iter().find(|it| it.starts_with(&format!("{UNSOUND_PROGRAM} is missing")))
             {
@@ -151,6 +159,12 @@ impl LocalCluster {
             let (logs, status) = (self.log_tails(3), self.status());
             format!("the cluster does not serve after {PATIENCE:?}. Its logs end:\n{logs}\n{status}")
         })?
+    }
+
+    /// The last line, with its time, in which the coordinator of `machine` has lately refused the job.
+    fn refusal_of_program(&self, machine: &Machine) -> Option<String> {
+        let tail = self.log_tail(&machine.name, Role::Coordinator.name(), REFUSAL_LINES);
+        tail.lines().rfind(|line| line.contains(REFUSED)).map(str::to_owned)
     }
 
     fn check_not_ended(&self, machines: &[Machine]) -> Result<()> {

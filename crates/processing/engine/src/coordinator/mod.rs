@@ -60,7 +60,9 @@ type Leading = Rc<RefCell<Option<Coordinator>>>;
 /// Stands ready to coordinate `job`, and does so whenever nobody else does. Returns if the process must restart.
 pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<Infallible> {
     let Environment { host, meta, .. } = &environment;
-    let lay_out = || anyhow::Ok(Rc::new(Committer::new(&environment, job.outline(&environment)?)));
+    let outline =
+        || job.outline(&environment).map_err(|failure| anyhow::anyhow!("{}{failure}", crate::report::REFUSED));
+    let lay_out = || anyhow::Ok(Rc::new(Committer::new(&environment, outline()?)));
     let committer = Rc::new(RefCell::new(lay_out()?));
     let address = meta.identity().address.as_ref().expect("a coordinator has an address");
     let leading = Leading::default();

@@ -58,6 +58,9 @@ pub struct JobReport {
     pub latest_counts: Counts,
 }
 
+/// A coordinator whose job cannot be laid out gives no report. It ends with these words, and the reason.
+pub const REFUSED: &str = "the job's program is refused: ";
+
 impl JobReport {
     /// What would make all [holdups](JobReport::holdups) of `source` idle.
     pub fn idle_marks(&self, source: &str) -> IdleMarks {
