@@ -117,7 +117,9 @@ impl Port {
     fn answer(&mut self, (stream, caller): (TcpStream, SocketAddr), stamp: u64) -> io::Result<Option<Stamped>> {
         self.line.pass_over();
         stream.set_nodelay(true)?;
-        watch_peer(&stream, Stall::Ends)?;
+        // A worker reads nothing for as long as a call of the job's code lasts.
+        let is_internal = matches!(self.guard, Some(Guard::Internal(..) | Guard::Secret(_)));
+        watch_peer(&stream, if is_internal { Stall::IsAllowed } else { Stall::Ends })?;
         let handshake = match &self.guard {
             Some(Guard::Internal(None, _)) => secure(self.acceptor(), stream).boxed_local(),
             Some(Guard::Internal(Some(realm), _)) => sort(*realm, true, stream, caller).boxed_local(),
@@ -240,4 +242,23 @@ async fn shake_hands(handshake: LocalBoxFuture<'_, io::Result<Step>>, caller: So
         }
     };
     outcome.inspect_err(complain).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_stranger_loses_its_connection_for_not_reading() {
+        for (guard, has_limit) in
+            [(Guard::Secret(Realm::new(1, 2)), false), (Guard::Public(Realm::new(1, 2), None), true)]
+        {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let _caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let call = listener.accept().await.unwrap();
+            let socket = socket2::SockRef::from(&call.0).try_clone().unwrap();
+            Port::new(listener, 1, Some(guard)).answer(call, 0).unwrap();
+            assert_eq!(socket.tcp_user_timeout().unwrap().is_some(), has_limit);
+        }
+    }
 }
