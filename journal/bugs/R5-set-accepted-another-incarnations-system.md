@@ -25,4 +25,5 @@ By reading, PostgreSQL's checks ask for no sign of the present incarnation, and 
 
 **It also accepted too much.** A copy from a backup of 0.2.0 notes no foreign ids. Once its objects were copied to the original's prefix, they vouched for the whole folder, and the copy deleted the original's log.
 Under a name that a restore has left to a forerunner, each object is now judged alone, even after `weir take-over`. The test is `a_copys_own_objects_do_not_vouch_for_the_originals_folder`.
-That leaves such an original unguarded if it has moved to another prefix since the backup, or if 0.2.0 itself made the restore.
+The original may also have moved to another prefix since the backup. So under any name, an object from before this incarnation is a sign if it is newer than all of those that the cluster needs, and the present folder lacks it.
+The same test shows that. It can refuse a move just after a restore, if the old folder was swept after it was copied.

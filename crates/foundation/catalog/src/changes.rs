@@ -237,7 +237,12 @@ impl Catalog {
                 self.begin_timeline(previous, runs);
                 self.begin_incarnation(succession, folders, context);
             }
-            Change::NoteFolders(folders) => self.incarnations.note_folders(folders, self.plan.version),
+            Change::NoteFolders(folders) => {
+                if self.plan.version >= ClusterVersion::SECOND && !self.incarnations.is_copy {
+                    self.incarnations.expect_successors(&folders, &self.plan.membership);
+                }
+                self.incarnations.note_folders(folders, self.plan.version);
+            }
             Change::Halt(rewound) => {
                 self.history.halted = Some(rewound);
                 return Outcome::Halted(rewound);

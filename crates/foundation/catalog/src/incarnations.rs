@@ -19,6 +19,7 @@ use weir_runtime::version::ClusterVersion;
 pub use self::reservations::Reservation;
 use crate::extents::Ownership;
 use crate::job::{Epoch, Generation};
+use crate::plan::Membership;
 use crate::sessions::Role;
 use crate::timelines::VoterRuns;
 use crate::{Catalog, Context, Query};
@@ -175,6 +176,11 @@ impl Incarnations {
         self.number
     }
 
+    /// Whether the cluster is [closed as a copy](crate::backups::Closure::Copy).
+    pub fn is_copy(&self) -> bool {
+        self.is_copy
+    }
+
     /// How far the next one's number is ahead of the clock.
     fn lead(&self) -> u64 {
         (self.count + 1) * STRIDE
@@ -194,6 +200,13 @@ impl Incarnations {
         let is_new =
             |(slot, folder): (usize, &Option<u64>)| folder.is_some() && self.folders.0.get(slot) != Some(folder);
         self.is_copy || heard.0.iter().enumerate().any(is_new)
+    }
+
+    /// A vote's successor has another folder as a matter of course, so that is neither a sign of a copy nor against one.
+    pub(crate) fn expect_successors(&mut self, heard: &Folders, membership: &Membership) {
+        for (slot, (known, heard)) in self.folders.0.iter_mut().zip(&heard.0).enumerate() {
+            known.take_if(|known| membership.predecessor(slot).is_some() && heard.is_some_and(|heard| heard != *known));
+        }
     }
 
     /// A minority of the voters may get other folders. If more do, those that have kept theirs may have been switched
@@ -323,6 +336,26 @@ mod tests {
         };
         let seen = [[1, 2, 0], [1, 0, 3], [4, 2, 0], [0, 5, 3], [6, 7, 0], [6, 7, 8]].map(&mut note);
         assert_eq!(seen, [false, false, false, false, true, true]);
+    }
+
+    #[test]
+    fn a_disk_that_is_lost_while_a_vote_moves_makes_no_copy() {
+        for (heard, is_copy) in [([4, 5, 3], false), ([4, 5, 6], true)] {
+            let mut catalog = Catalog::default();
+            catalog.plan.version = ClusterVersion::SECOND;
+            catalog.apply(1, TODAY_MS, Change::NoteFolders(Folders([1, 2, 3].map(Some).into())));
+            let predecessor = Some(crate::plan::Predecessor { machine: "m1".into(), address: None });
+            let (founder, machine, address) = ("m1".into(), "m4".into(), "m4:1".parse().unwrap());
+            catalog.plan.membership.members.push(crate::plan::Member {
+                founder,
+                machine,
+                address,
+                tenure: 1,
+                predecessor,
+            });
+            catalog.apply(2, TODAY_MS, Change::NoteFolders(Folders(heard.map(Some).into())));
+            assert_eq!(catalog.incarnations.is_copy, is_copy, "{heard:?}");
+        }
     }
 
     #[test]

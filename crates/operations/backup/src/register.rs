@@ -4,6 +4,7 @@
 //! be read or written is passed over, since a recovery must not wait for it.
 
 use weir_catalog::Catalog;
+use weir_catalog::incarnations::Reservation;
 use weir_runtime::Host;
 
 use crate::Place;
@@ -17,12 +18,18 @@ impl Register {
     /// Gives the least number for an incarnation that goes on from `catalog`.
     ///
     /// It `supersedes` final backups if it jumps, and the original's clients may follow it.
-    pub async fn reserve(&self, host: &Host, catalog: &Catalog, supersedes: bool) -> u64 {
+    pub async fn reserve(&self, host: &Host, catalog: &Catalog, supersedes: bool) -> Reservation {
         self.reserve_as((0, 0), host, catalog, supersedes).await
     }
 
     /// The machines of one restore begin one incarnation, and so need no room between them.
-    pub(crate) async fn reserve_as(&self, author: (u64, u64), host: &Host, catalog: &Catalog, supersedes: bool) -> u64 {
+    pub(crate) async fn reserve_as(
+        &self,
+        author: (u64, u64),
+        host: &Host,
+        catalog: &Catalog,
+        supersedes: bool,
+    ) -> Reservation {
         let is_fellow = |entry: &Entry| entry.author.0 == author.0 && entry.author != author;
         let (fellows, others): (Vec<_>, Vec<_>) = self.entries().await.into_iter().partition(is_fellow);
         let known = Vec::from_iter(others.iter().map(|entry| entry.reservation));
@@ -34,7 +41,7 @@ impl Register {
                 _ = place.delete(&outdated).await;
             }
         }
-        reservation.number
+        reservation
     }
 
     /// Whether the cluster has gone on with a jump since that time.

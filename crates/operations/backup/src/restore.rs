@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::extents::{ExtentId, ForeignObjects, ListCopies, Ownership, Span};
-use weir_catalog::incarnations::Succession;
+use weir_catalog::incarnations::{Reservation, Succession};
 use weir_catalog::plan::Plan;
 use weir_catalog::settings::Found;
 use weir_catalog::{Catalog, Query};
@@ -150,7 +150,7 @@ impl Restore<'_> {
     }
 
     /// Records the incarnation that [`Restore::claim`] has `given` the voter `slot`, and says what its number is at least.
-    pub async fn reserve(&self, given: Succession, slot: usize) -> u64 {
+    pub async fn reserve(&self, given: Succession, slot: usize) -> Reservation {
         let (place, mut register) = (&self.backup.place, self.heir.register.clone());
         register.0.push(place.clone());
         let supersedes = self.heir.replaces && given == Succession::AfterLoss;
@@ -237,7 +237,7 @@ impl Restore<'_> {
         disk: Rc<dyn Disk>,
         voter: &weir_meta::Settings,
         given: Succession,
-        reserved: u64,
+        reserved: Reservation,
     ) -> Result<()> {
         Ok(weir_meta::format_restored(disk, voter, &self.catalog, given, reserved).await?)
     }

@@ -9,12 +9,18 @@ use anyhow::{Result, ensure};
 use weir_backup::{Place, Register};
 use weir_runtime::{Host, real};
 
-/// The folder for the cluster with this `mark`. It is not in the user's home, which may be a machine's folder.
-pub(crate) fn folder_for(mark: u64) -> Result<PathBuf> {
+/// Where it does so. That is not in the user's home, which may be a machine's folder.
+pub(crate) fn folder() -> Result<PathBuf> {
     let user = rustix::process::getuid().as_raw();
     let root = PathBuf::from(format!("/var/tmp/weir-{user}"));
     DirBuilder::new().recursive(true).mode(0o700).create(&root)?;
     ensure!(fs::symlink_metadata(&root)?.uid() == user, "{} belongs to another user", root.display());
+    Ok(root)
+}
+
+/// The folder for the cluster with this `mark`.
+pub(crate) fn folder_for(mark: u64) -> Result<PathBuf> {
+    let root = folder()?;
     let folder = root.join(format!("{mark:016x}"));
     fs::create_dir_all(&folder)?;
     [&folder, &root].into_iter().try_for_each(|made| crate::sync_parent(made))?;

@@ -1,6 +1,7 @@
 //! Showing and changing the cluster's settings, as any machine does it.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
@@ -133,7 +134,10 @@ async fn check_unshared(site: &Site, meta: &Meta, old: &settings::Settings, new:
     let sign = match name {
         // Objects that were copied into a forerunner's folder do not vouch for the others there.
         Some(Shared::WithForerunner(_)) => listed.iter().find_map(|&id| catalog.extents.sign_of_another(&[id])),
-        _ => catalog.extents.sign_of_another(&listed),
+        _ => match catalog.extents.sign_of_another(&listed) {
+            None => first_not_copied(site, meta, old, catalog.extents.maybe_of_original(&listed)).await,
+            sign => sign,
+        },
     };
     let Some(sign) = sign else { return Ok(()) };
     if is_inherited(&catalog, &listed, name) {
@@ -145,6 +149,21 @@ async fn check_unshared(site: &Site, meta: &Meta, old: &settings::Settings, new:
         bucket.location(),
         sign.0
     )
+}
+
+/// The first of some `objects` that the folder of the `old` settings lacks, and so cannot have been copied from.
+async fn first_not_copied(
+    site: &Site,
+    meta: &Meta,
+    old: &settings::Settings,
+    objects: Vec<ExtentId>,
+) -> Option<ExtentId> {
+    let mut present = BTreeSet::new();
+    if let Some(s3) = Settings::from_catalog(old).1.s3.filter(|_| !objects.is_empty()) {
+        let bucket = Place::bucket(&site.host, Rc::new(S3Objects::new(&s3)));
+        present.extend(bucket.objects_of(meta.cluster()).await.unwrap_or_default());
+    }
+    objects.into_iter().find(|object| !present.contains(object))
 }
 
 /// Whether `listed` is a copy of the folder that a reincarnation has left to this cluster. That has no sign of the present

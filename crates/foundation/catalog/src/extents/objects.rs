@@ -112,6 +112,15 @@ impl Extents {
         object <= self.claimed_objects && !is_foreign || self.unclaimed_objects.contains(&object)
     }
 
+    /// Those of the `listed` objects that may be of an original which went on after this incarnation's backup or copy.
+    ///
+    /// A restore at cluster version 1 has not noted which those are, but they are newer than all that it needs of its own.
+    pub fn maybe_of_original(&self, listed: &[ExtentId]) -> Vec<ExtentId> {
+        let inherited = || listed.iter().copied().filter(|&id| id.is_object() && id <= self.inherited.up_to);
+        let needed = inherited().filter(|&id| self.contains(id)).max();
+        inherited().filter(|&id| Some(id) > needed && id > self.inherited.shared_up_to).collect()
+    }
+
     /// One of the objects and flags that are `listed` in a folder, unless those show that the folder is this cluster's.
     ///
     /// Ids from before the present incarnation show nothing by themselves, since a former one has the same.

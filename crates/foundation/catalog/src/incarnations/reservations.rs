@@ -4,6 +4,10 @@
 //! above any that is restored once in the next days. So a command *reserves* the number before the cluster starts, above
 //! all reservations that it can find, and leaves its own outside the cluster's folders.
 
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
 use super::{STRIDE, believed};
 use crate::Catalog;
 
@@ -13,7 +17,7 @@ const ROOM: (u64, u64) = (STRIDE / 1000, STRIDE * 100);
 const SKEW_MS: u64 = 60_000;
 
 /// Says that an incarnation begins with this number, or as much higher as it starts later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reservation {
     /// The number.
     pub number: u64,
@@ -21,7 +25,25 @@ pub struct Reservation {
     pub at_ms: u64,
 }
 
+impl fmt::Display for Reservation {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{} {}", self.number, self.at_ms)
+    }
+}
+
 impl Reservation {
+    /// Reads one as it is displayed. An operator's word from an earlier release reserves nothing.
+    pub fn parse(text: &str) -> Reservation {
+        let mut numbers = text.split_whitespace().map_while(|number| number.parse().ok());
+        Reservation { number: numbers.next().unwrap_or(0), at_ms: numbers.next().unwrap_or(0) }
+    }
+
+    /// The least number for a start at that time. It moves with the clock, since copies of a folder all have the same word.
+    pub fn number_at(self, now_ms: i64) -> u64 {
+        let waited_ms = if self.at_ms == 0 { 0 } else { believed(now_ms).saturating_sub(self.at_ms) };
+        self.number.saturating_add(waited_ms.min(ROOM.1))
+    }
+
     /// A number above all that its incarnation can have reached. A whole `STRIDE` for each would let drills use them up.
     fn passed(self, now_ms: u64) -> u64 {
         let is_clock_wrong = self.at_ms == 0 || now_ms + SKEW_MS < self.at_ms;
@@ -76,7 +98,7 @@ mod tests {
             let waits_ms = if has_right_clocks { [0, 20 * DAY_MS as i64][below(2) as usize] } else { 0 };
             let succession = if below(4) == 0 { Succession::NothingLost } else { Succession::AfterLoss };
             let change = Reincarnation { succession, runs: VoterRuns(vec![seed, run]), folders: Folders::default() };
-            let stamp_ms = catalog.stamp_for(reservation.number, now_ms + waits_ms);
+            let stamp_ms = catalog.stamp_for(reservation.number_at(now_ms + waits_ms), now_ms + waits_ms);
             catalog.apply(catalog.history.timelines.latest().index + 1, stamp_ms, Change::Reincarnate(change));
 
             let number = catalog.incarnations.first_generation().0;

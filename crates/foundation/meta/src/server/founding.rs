@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_catalog::Catalog;
-use weir_catalog::incarnations::Succession;
+use weir_catalog::incarnations::{Reservation, Succession};
 use weir_consensus::{TICK, restored_journal};
 use weir_runtime::{Disk, Durability, Host};
 
@@ -52,7 +52,7 @@ pub async fn format_restored(
     settings: &Settings,
     catalog: &Catalog,
     succession: Succession,
-    reserved: u64,
+    reserved: Reservation,
 ) -> io::Result<()> {
     disk.create(file_of(succession)).await?.append(vec![reserved.to_string().into()], Durability::Synced).await?;
     disk.sync_names().await?;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tokio::sync::Mutex;
 use weir_catalog::Catalog;
-use weir_catalog::incarnations::Succession;
+use weir_catalog::incarnations::{Reservation, Succession};
 use weir_consensus::{Condition, LogId, Owner, Snapshot, Write, journal_contents, journal_head, seal};
 use weir_runtime::faults::{crash_point, planted};
 use weir_runtime::{Disk, Durability, File, Host};
@@ -72,11 +72,11 @@ impl Journal {
         Ok(SUCCESSIONS.into_iter().find(|&it| listing.iter().any(|(name, _)| name == file_of(it))))
     }
 
-    /// The number that the operator's command has reserved, or 0.
-    pub async fn reserved(&self) -> io::Result<u64> {
-        let Some(succession) = self.succession().await? else { return Ok(0) };
+    /// What the operator's command has reserved.
+    pub async fn reserved(&self) -> io::Result<Reservation> {
+        let Some(succession) = self.succession().await? else { return Ok(Reservation::default()) };
         let bytes = contents(&*self.disk.open(file_of(succession)).await?).await?;
-        Ok(String::from_utf8_lossy(&bytes).trim().parse().unwrap_or(0))
+        Ok(Reservation::parse(&String::from_utf8_lossy(&bytes)))
     }
 
     pub async fn forget_succession(&self) -> io::Result<()> {

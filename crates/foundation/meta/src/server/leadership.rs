@@ -130,7 +130,7 @@ impl Leadership {
             let (change, stamp_ms) = match succession {
                 Some(succession) => (
                     Change::Reincarnate(Reincarnation { succession, runs: runs.clone(), folders: folders.clone() }),
-                    state.catalog.stamp_for(state.folders.reserved(), self.now_ms),
+                    state.catalog.stamp_for(state.folders.reserved(self.now_ms), self.now_ms),
                 ),
                 None => (Change::BeginTimeline(runs.clone()), self.now_ms),
             };
@@ -186,7 +186,17 @@ impl Leadership {
             self.judge.heard(session, connection);
         }
         let version = state.catalog.plan.version;
+        let is_broker = || {
+            caller
+                .session
+                .and_then(|it| state.catalog.sessions.get(it))
+                .is_some_and(|it| it.node.role == weir_catalog::sessions::Role::Log)
+        };
         match ask {
+            // The original may have gone on, so a broker would call a reader's offset out of range.
+            Ask::Query if state.catalog.incarnations.is_copy() && is_broker() => {
+                _ = responder.send(Reply::Retry(state.replica.leader()));
+            }
             Ask::Beat => {
                 let report = tagged::decode(&payload).unwrap_or_default();
                 let orders = self.judge.take_report(&state.catalog, caller.session.unwrap_or_default(), &report);

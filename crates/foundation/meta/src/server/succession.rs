@@ -4,7 +4,7 @@
 //! voter, so no crash loses it. And it counts only if most voters have it, so a machine that comes late begins nothing.
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::incarnations::{Folders, Succession};
+use weir_catalog::incarnations::{Folders, Reservation, Succession};
 use weir_catalog::timelines::{Position, VoterRuns};
 
 /// The name of the file that says so, and may hold the number that was reserved. A store's folder takes the one for a loss too.
@@ -25,7 +25,7 @@ pub(crate) struct FolderReport {
     pub leads: bool,
     /// The least number for the incarnation that it was told to begin.
     #[serde(default)]
-    pub reserved: u64,
+    pub reserved: Reservation,
 }
 
 /// What each voter has said last.
@@ -75,8 +75,8 @@ impl FolderReports {
         2 * self.incarnations.iter().filter(|it| **it == Some(incarnation)).count() > self.incarnations.len()
     }
 
-    pub fn reserved(&self) -> u64 {
-        self.reports.iter().map(|report| report.reserved).fold(0, u64::max)
+    pub fn reserved(&self, now_ms: i64) -> u64 {
+        self.reports.iter().map(|report| report.reserved.number_at(now_ms)).fold(0, u64::max)
     }
 
     pub fn folders(&self) -> Folders {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 use weir_catalog::Catalog;
 use weir_catalog::changes::Outcome;
-use weir_catalog::incarnations::Succession;
+use weir_catalog::incarnations::{Reservation, Succession};
 use weir_catalog::plan::Membership;
 use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{Envelope, Event, LogId, Replica, Snapshot, Write};
@@ -70,7 +70,12 @@ pub(super) fn respond(responder: Responder, position: Position, outcome: Outcome
 }
 
 impl Voter {
-    pub fn new(mut replica: Replica, settings: Settings, succession: Option<Succession>, reserved: u64) -> Voter {
+    pub fn new(
+        mut replica: Replica,
+        settings: Settings,
+        succession: Option<Succession>,
+        reserved: Reservation,
+    ) -> Voter {
         if succession == Some(Succession::AfterLoss) {
             tracing::warn!("the operator has accepted that the voters' disks may have gone back");
             replica.accept_loss();

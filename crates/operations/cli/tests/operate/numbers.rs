@@ -6,7 +6,7 @@ use std::process::Command;
 use weir_cluster::{LocalCluster, Process};
 
 use super::backups::{IS_DENSE, PILOT};
-use super::incarnations::{Site, until};
+use super::incarnations::{Background, Site, until};
 use crate::command::{WEIR, fail};
 
 impl Site {
@@ -166,4 +166,50 @@ fn the_word_that_nothing_is_lost_is_not_copied_with_a_folder() {
     fail(&site.0, "up --dir copy", "runs from a copy of its folders");
     site.weir("down --dir copy");
     site.weir("up --dir live");
+}
+
+#[test]
+fn a_folder_that_is_copied_with_its_reserved_number_begins_another_incarnation() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {PILOT}"));
+    site.weir("down --dir live");
+    // The second reservation is ahead of the clock.
+    (0..2).for_each(|_| _ = site.weir("reincarnate --dir live"));
+    site.copy("live", "copy");
+    let [first, second] = ["live", "copy"].map(|dir| {
+        site.weir(&format!("up --dir {dir}"));
+        let offset = site.ask(dir, "SELECT max(next_offset) FROM log_gaps").unwrap().parse::<u64>().unwrap();
+        (offset, site.weir(&format!("down --dir {dir}"))).0
+    });
+    assert!(second > first + 1000, "{first}, and then {second}");
+}
+
+/// Only root could mount an image. Of all that goes back with one, the voter can tell only by this file.
+#[test]
+fn a_disk_that_is_rolled_back_on_its_computer_is_closed() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {PILOT}"));
+    site.weir("down --dir live");
+    let sighting = site.path("live/m1/meta/sighting");
+    let old = fs::read(&sighting).unwrap_or_default();
+    site.weir("up --dir live");
+    site.weir("down --dir live");
+    fs::write(sighting, old).unwrap();
+    fail(&site.0, "up --dir live", "runs from a copy of its folders");
+    site.weir("down --dir live");
+    site.weir("reincarnate --dir live");
+    site.weir("up --dir live");
+}
+
+#[test]
+fn a_closed_copy_tells_no_consumer_where_a_partition_ends() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {PILOT}"));
+    site.send("live", "first", 1);
+    site.weir("down --dir live");
+    site.copy("live", "copy");
+    fail(&site.0, "up --dir copy", "runs from a copy of its folders");
+    let mut consumer = Background(site.kcat("copy", "-C -E -e -o 50").spawn().unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    assert!(consumer.0.try_wait().unwrap().is_none_or(|status| !status.success()), "it has been sent back");
 }

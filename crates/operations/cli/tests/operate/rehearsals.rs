@@ -108,6 +108,9 @@ fn a_copys_own_objects_do_not_vouch_for_the_originals_folder() {
     copy.args(["-a", "drill/.", "some/job"]).current_dir(server.bucket_folder());
     assert!((0..10).any(|_| copy.status().unwrap().success()));
     fail(&site.0, "set s3.prefix some/job --timeout 1s --dir drill", "objects of another incarnation");
+    // The original may have moved to a prefix of which the backup knows nothing.
+    fs::rename(server.bucket_folder().join("some/job"), server.bucket_folder().join("moved")).unwrap();
+    fail(&site.0, "set s3.prefix moved --timeout 1s --dir drill", "objects of another incarnation");
 }
 
 /// Leaves the original running, and `drill` stopped after it has written to the database of that name.
@@ -172,6 +175,22 @@ fn a_restore_takes_the_ports_of_a_deleted_cluster_and_not_those_of_a_renamed_one
     assert!(takes_ports("successor"));
     move_away("successor");
     assert!(!takes_ports("another"));
+}
+
+#[test]
+fn a_closed_folder_that_a_cluster_was_moved_from_does_not_keep_its_ports_from_a_restore() {
+    let site = Site::new();
+    site.weir(&format!("up --dir pilot {PILOT}"));
+    site.weir("backup --dir pilot --to final --final");
+    site.weir("down --dir pilot");
+    site.weir("restore --dir moved --from final");
+    site.weir("backup --dir moved --to backup");
+    let brokers = site.status("moved")["kafka"].clone();
+    site.destroy("moved");
+    // What is left at its path keeps other tests' clusters off the ports.
+    fs::create_dir(site.path("moved")).unwrap();
+    site.weir("restore --dir restored --from backup");
+    assert_eq!(site.status("restored")["kafka"], brokers);
 }
 
 #[test]

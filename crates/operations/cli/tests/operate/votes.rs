@@ -270,3 +270,14 @@ fn a_restore_with_the_old_file_has_the_machines_and_votes_of_the_backup() {
     assert!(site.weir("plan --config cluster.toml").contains("voters m2, m3, m4"));
     assert!(site.weir("verify --config cluster.toml").starts_with("Every bill is right"));
 }
+
+#[test]
+fn a_restored_cluster_takes_new_machines_after_a_vote_has_moved() {
+    let (site, _) = three_machines("");
+    site.weir("backup --dir a --to backup");
+    site.destroy("a");
+    site.weir("restore --dir a --from backup");
+    site.add_and_drain("m4", "m1");
+    site.remove("m1");
+    site.add_and_drain("m5", "m2");
+}

@@ -198,7 +198,7 @@ impl<'a> Filling<'a> {
         self.allow(succession).await?;
         let reserved = match self.slots().first() {
             Some(&slot) => self.restore.reserve(succession, slot).await,
-            None => 0,
+            None => Default::default(),
         };
         for (voter, dir) in &self.voters {
             id_of_folder(&dir.join(Role::Meta.name()))?;

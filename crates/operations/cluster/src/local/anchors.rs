@@ -48,6 +48,11 @@ pub(super) fn is_deleted(cluster: ClusterId, machines: &[Machine]) -> bool {
     !links.is_empty() && links.iter().all(|link| link.metadata().is_ok_and(|anchor| anchor.nlink() == 1))
 }
 
+/// Says that the folders of `cluster` with the ports of these `machines` have been replaced. One that runs again casts anew.
+pub(super) fn forget(cluster: ClusterId, machines: &[Machine]) {
+    links(cluster, machines).unwrap_or_default().iter().for_each(|link| _ = fs::remove_file(link));
+}
+
 fn links(cluster: ClusterId, machines: &[Machine]) -> Result<Vec<PathBuf>> {
     let starts = Vec::from_iter(machines.iter().map(|machine| format!("{ANCHOR}-{}-", machine.ports.kafka)));
     let entries = fs::read_dir(computer::folder_for(cluster.realm().mark())?)?.collect::<Result<Vec<_>, _>>()?;

@@ -93,6 +93,7 @@ async fn make(
         machine::make_folder(&config, machine, &dir.join(&machine.name))?;
     }
     let restored = filling.fill().await?;
+    anchors::forget(config.id, &config.machines);
     anchors::cast(&config, dir);
     draft::finish(dir)?;
     Ok(restored)

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use weir_catalog::backups::Closing;
+use weir_catalog::incarnations::Reservation;
 pub use weir_catalog::incarnations::Succession;
 use weir_runtime::{Host, real};
 
 use super::folder::lock_stopped;
+use super::images::Sighting;
 use super::is_folder;
 use super::ownership::holds_data;
 use crate::Role;
@@ -74,7 +76,7 @@ async fn prepare(
     folders: &[PathBuf],
     succession: Succession,
     without_backup: bool,
-) -> Result<Option<u64>> {
+) -> Result<Option<Reservation>> {
     let (jumps, mut newest) = (succession == Succession::AfterLoss, None);
     for home in folders.iter().map(|folder| folder.join(Role::Meta.name())).filter(|home| home.is_dir()) {
         let stored = weir_meta::stored_catalog(&*real::folder(&home)).await;
@@ -113,11 +115,11 @@ pub(super) fn has_restored_voter(folder: &Path) -> bool {
 }
 
 /// Returns whether the machine has such a `home`.
-fn mark(home: &Path, succession: Succession, reserved: Option<u64>) -> Result<bool> {
+fn mark(home: &Path, succession: Succession, reserved: Option<Reservation>) -> Result<bool> {
     let (exists, path) = (home.is_dir(), home.join(weir_meta::file_of(succession)));
     if exists {
         let mut file = create_in(home, &path).with_context(|| format!("cannot create {}", path.display()))?;
-        reserved.iter().try_for_each(|number| write!(file, "{number}"))?;
+        reserved.iter().try_for_each(|reservation| write!(file, "{reservation}"))?;
         file.sync_all()?;
         crate::sync_parent(&path)?;
     }
@@ -139,7 +141,7 @@ fn paths_in(dir: &Path) -> Result<Vec<PathBuf>> {
 /// A number that a voter's `folder` keeps when it is renamed or mounted elsewhere, and that no copy of its files has.
 ///
 /// Old files may also be copied into the very same folder. So each call makes a new note, which has the time of its own
-/// birth. One that was put back has another's, and the number then changes.
+/// birth. One that was put back has another's, and the number then changes. So it does in an [image](super::images).
 pub fn id_of_folder(folder: &Path) -> Result<u64> {
     let renew = || {
         let turn = File::open(folder)?;
@@ -148,10 +150,16 @@ pub fn id_of_folder(folder: &Path) -> Result<u64> {
         let text = if note.try_exists()? { fs::read(&note)? } else { Vec::new() };
         _ = fs::remove_file(&draft);
         let (mut file, birth) = (create_in(folder, &draft)?, birth_of(&draft)?);
-        let salt = match String::from_utf8_lossy(&text).trim().split_once(' ') {
-            None => 0,
-            Some((noted, salt)) if noted.parse() == Ok(birth_of(&note)?) => salt.parse().unwrap_or(birth),
-            Some(_) => {
+        let kept = match String::from_utf8_lossy(&text).trim().split_once(' ') {
+            None => Some(0),
+            Some((noted, salt)) if noted.parse() == Ok(birth_of(&note)?) => salt.parse().ok(),
+            Some(_) => None,
+        };
+        let (own, last) = (birth_of(folder)?, Sighting::last(folder));
+        let sighting = last.next(folder)?;
+        let salt = match kept.filter(|salt| !last.shows_image(&sighting, own ^ salt)) {
+            Some(salt) => salt,
+            None => {
                 // That nothing is lost was said of another folder, which may have run since.
                 _ = fs::remove_file(folder.join(weir_meta::file_of(Succession::NothingLost)));
                 turn.sync_all()?;
@@ -162,7 +170,15 @@ pub fn id_of_folder(folder: &Path) -> Result<u64> {
         file.sync_all()?;
         fs::rename(&draft, &note)?;
         crate::sync_parent(&note)?;
-        anyhow::Ok(birth_of(folder)? ^ salt)
+
+        // This comes second, or a crash could leave an image with the original's id and no sign.
+        let file = create_in(folder, &draft)?;
+        (&file).write_all(&serde_json::to_vec(&sighting)?)?;
+        file.sync_all()?;
+        fs::rename(&draft, folder.join(Sighting::FILE))?;
+        turn.sync_all()?;
+        sighting.remember(own ^ salt);
+        anyhow::Ok(own ^ salt)
     };
     renew().context("cannot use the voter's folder")
 }

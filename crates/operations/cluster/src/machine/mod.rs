@@ -6,6 +6,7 @@ mod converge;
 mod disk;
 mod folder;
 mod gauge;
+mod images;
 mod incarnation;
 mod moves;
 mod ownership;

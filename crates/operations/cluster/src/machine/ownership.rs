@@ -80,15 +80,15 @@ impl Owner {
     /// Makes `dir` this owner's, if it may be.
     pub fn claim(&self, dir: &Path) -> Result<()> {
         self.check(dir)?;
+        if deployment_of(dir)? != self.deployment.to_string() {
+            write_durably(&dir.join(DEPLOYMENT_NOTE), &format!("{}\n", self.deployment))?;
+        }
         for (name, note) in [(OWNER_NOTE, self.describe()), (FORMAT_NOTE, FORMAT.version.to_string())] {
             let path = dir.join(name);
             // A folder of an earlier version becomes one of this, before anything in it does.
             if read_note(&path)?.as_ref() != Some(&note) {
                 write_durably(&path, &format!("{note}\n"))?;
             }
-        }
-        if deployment_of(dir)? != self.deployment.to_string() {
-            write_durably(&dir.join(DEPLOYMENT_NOTE), &format!("{}\n", self.deployment))?;
         }
         Ok(())
     }
@@ -145,7 +145,8 @@ fn deployment_of(dir: &Path) -> Result<String> {
 pub(super) fn holds_machine(dir: &Path) -> Result<bool> {
     Ok(holds_data(&dir.join(Role::Meta.name()))?
         || holds_data(&dir.join(Role::Store.name()))?
-        || remembered_plan(dir).is_founded())
+        // `weir up` gives an empty folder the plan before any machine has claimed it.
+        || remembered_plan(dir).is_founded() && dir.join(OWNER_NOTE).exists())
 }
 
 /// Whether `folder` has a voter's journal or a store's copies, of any version.
