@@ -19,4 +19,4 @@ and while Apache Kafka's leader is unconfirmed or has at most half of its replic
 
 **Left.** A producer that reaches no broker leaves no trace. A partition that is idle already stays so for the few seconds that it takes to see a fault. Apache Kafka's `min.insync.replicas` is not read, so one that demands more than a majority is not seen to refuse.
 
-**Tests.** `the_minute_of_a_partition_without_records_begins_anew_after_the_log_was_down` and the three after it in `testing/tests/event_time/idleness.rs`, and `kafka/src/consumer/leader_tests/outages.rs`.
+**Tests.** `the_minute_of_a_partition_without_records_begins_anew_after_the_log_was_down` and the three after it in `testing/tests/event_time/idleness.rs`, and `kafka/src/consumer/leader_tests/outages.rs`. The one that pauses the whole cluster passed before too.

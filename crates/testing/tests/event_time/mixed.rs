@@ -49,6 +49,8 @@ enum Borrowed {
     OwnValue,
     BroadcastValue,
     RecentValue,
+    /// One of a table that the next operator reads too.
+    SharedValue,
 }
 
 struct Mixed {
@@ -111,10 +113,11 @@ impl Operator for Mixed {
     }
 
     fn end_epoch(&mut self, out: &mut Output<Self>) -> weir::Result<()> {
-        let mut kept = None;
+        let is_shared = self.borrowed == Borrowed::SharedValue;
+        let mut kept = (0..NAMES).take_while(|_| is_shared).find_map(|name| self.names.get_recent(&name));
         self.open.for_each_changed(|key, ids| {
             for id in ids.drain(..) {
-                if id % 50 == 0 {
+                if id % 50 == 0 && !is_shared {
                     let name = self.names.get_recent(&(id / 5 % NAMES)).expect("it was asked for in this epoch");
                     kept = Some(name).filter(|_| self.borrowed == Borrowed::RecentValue);
                 }
@@ -133,7 +136,7 @@ fn burst(id: i64) -> std::ops::Range<i64> {
 }
 
 /// It is in the same stage, so it gets records while it waits.
-struct Follower(State<i64, History>);
+struct Follower(State<i64, History>, Option<SpillingReplica<i64, Name>>);
 
 impl Operator for Follower {
     type Key = i64;
@@ -142,6 +145,9 @@ impl Operator for Follower {
 
     fn process(&mut self, key: Current<i64>, input: &Self::Input, out: &mut Output<Self>) -> Result<(), Interrupt> {
         let (line, id) = input;
+        if let Some(names) = self.1.as_mut().filter(|_| line.starts_with("ended")) {
+            assert!(names.get(&(*key % NAMES))?.is_some(), "a name is lost");
+        }
         if id.is_some_and(|id| id % 997 == 0) {
             self.0.change_if(|_, _| false);
         }
@@ -165,7 +171,9 @@ fn job(pipeline: &Pipeline, simulation: &Simulation, borrowed: Borrowed) {
         let (timers, names, ticks) = (setup.timers(), setup.read_spilling(&names), setup.read(&ticks));
         Mixed { simulation: simulation.clone(), borrowed, histories, open, queue, timers, names, ticks }
     });
-    let lines = mixed.process("follower", |setup| Follower(setup.state("histories")));
+    let lines = mixed.process("follower", |setup| {
+        Follower(setup.state("histories"), (borrowed == Borrowed::SharedValue).then(|| setup.read_spilling(&names)))
+    });
     write(pipeline, [lines.into_stream().map(|(_, line)| line), rejected]);
 }
 
@@ -235,6 +243,11 @@ fn an_operator_may_wait_with_its_own_value_borrowed() {
 #[test]
 fn an_operator_may_wait_with_a_broadcast_value_borrowed() {
     check_seeds(0..4, async |simulation| story(simulation, Borrowed::BroadcastValue).await);
+}
+
+#[test]
+fn also_if_the_next_operator_needs_a_page_of_that_table() {
+    check_seeds(0..4, async |simulation| story(simulation, Borrowed::SharedValue).await);
 }
 
 #[test]

@@ -152,6 +152,11 @@ pub(crate) trait Node {
         false
     }
 
+    /// Whether it waits with a value of a broadcast table in hand, so that a page which another node needs cannot come in.
+    fn keeps_shared_pages_out(&self) -> bool {
+        false
+    }
+
     /// Whether no records wait.
     fn is_settled(&self) -> bool {
         true

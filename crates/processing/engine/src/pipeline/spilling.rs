@@ -185,6 +185,7 @@ impl<O: Operator> Setup<O> {
         self.come_after(from.stage, from.part);
         let replica = SpillingReplica { copy: from.copy.clone(), misses: Rc::default() };
         let (pages, misses) = (from.copy.values.pages.clone(), replica.misses.clone());
+        self.shared_pages.push(pages.clone());
         self.page_fetches.push(Box::new(move || Box::pin(pages.fetch(misses.take()))));
         replica
     }

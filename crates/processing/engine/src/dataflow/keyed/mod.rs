@@ -38,6 +38,8 @@ pub(crate) trait Alarm<O: Operator> {
 pub(crate) struct KeyedNode<O: Operator> {
     context: Rc<Context>,
     pages: Rc<Pages>,
+    /// Those of the broadcast tables that it reads, and that may leave memory.
+    shared_pages: Vec<Rc<Pages>>,
     /// The coroutine keeps this borrowed while it is suspended.
     runner: Rc<RefCell<Runner<O>>>,
     coroutine: RefCell<Coroutine>,
@@ -58,9 +60,9 @@ impl<O: Operator> KeyedNode<O> {
     ) -> Rc<KeyedNode<O>> {
         let (context, (coroutine, held, backlog, has_begun_to_end)) =
             (setup.pipeline.context().clone(), Default::default());
-        let pages = setup.pages.clone();
+        let (pages, shared_pages) = (setup.pages.clone(), setup.shared_pages.clone());
         let runner = Rc::new(RefCell::new(Runner::new(setup, operator, output, codec)));
-        Rc::new(KeyedNode { context, pages, runner, coroutine, held, backlog, has_begun_to_end })
+        Rc::new(KeyedNode { context, pages, shared_pages, runner, coroutine, held, backlog, has_begun_to_end })
     }
 
     pub fn consume(&self, batch: &mut Batch<O>) -> Result<()> {
@@ -126,6 +128,10 @@ impl<O: Operator> Node for KeyedNode<O> {
 
     fn is_full(&self) -> bool {
         self.is_busy() || self.runner.borrow().is_full()
+    }
+
+    fn keeps_shared_pages_out(&self) -> bool {
+        self.coroutine.borrow().is_suspended() && self.shared_pages.iter().any(|it| it.is_borrowed())
     }
 
     fn is_settled(&self) -> bool {
