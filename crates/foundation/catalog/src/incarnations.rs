@@ -156,6 +156,10 @@ impl Catalog {
                 next_offset: first_offset(epochs.next),
                 epoch: epochs.next,
             }));
+            // Readers look here for the epoch, also where the input is in Apache Kafka.
+            if offsets.last().is_none_or(|gap| gap.epoch != epochs.next) {
+                offsets.push(LogGap { epoch: epochs.next, ..LogGap::default() });
+            }
         }
         Gaps { epochs: losses.iter().map(|loss| loss.epochs).collect(), offsets }
     }
@@ -258,8 +262,8 @@ pub struct EpochGap {
     pub next: Epoch,
 }
 
-/// Offsets of one partition that hold no record.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Offsets of one partition that hold no record. A loss that concerns no partition has one without topic or offsets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogGap {
     /// The topic.
     pub topic: String,
@@ -324,6 +328,15 @@ mod tests {
             let [one, other] = [2, 3].map(|run| after_loss(copy.clone(), 0, run).1);
             assert!(one.abs_diff(other) > 1_000_000);
         }
+    }
+
+    #[test]
+    fn each_loss_is_among_the_gaps_of_a_log_without_topics() {
+        let (once, first) = after_loss(Catalog::default(), TODAY_MS, 1);
+        let (twice, second) = after_loss(once, TODAY_MS, 2);
+        let rows =
+            Vec::from_iter(twice.gaps().offsets.iter().map(|gap| (gap.epoch.0, gap.next_offset - gap.first_offset)));
+        assert_eq!(rows, [(first, 0), (second, 0)]);
     }
 
     #[test]

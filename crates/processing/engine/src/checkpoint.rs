@@ -192,6 +192,22 @@ impl Manifest {
         Ok(())
     }
 
+    /// Refuses a sink that has one of the epochs which the job completed without it, or jumped over.
+    pub async fn check_added_sink(&self, name: &str, sink: &dyn Sink) -> anyhow::Result<()> {
+        if self.transactions.contains_key(name) {
+            return Ok(());
+        }
+        let given = self.former_sinks.get(name).copied().unwrap_or_default();
+        // The job may have begun to use it since this checkpoint.
+        match sink.last_epoch().await?.filter(|&last| given < last && last < self.next_epoch()) {
+            None => Ok(()),
+            Some(last) => anyhow::bail!(
+                "it has {last}, which the job did not give it, so it is newer than this cluster, which was restored. Its \
+                 rows would count twice. Nothing was changed in it. Restore it to the time of the cluster's backup"
+            ),
+        }
+    }
+
     /// Notes which store the sink `name` is, and refuses another than the one that has the job's output.
     pub fn admit_sink(&mut self, name: &str, sink: &dyn Sink) -> anyhow::Result<()> {
         let Some(identity) = sink.identity() else { return Ok(()) };

@@ -101,6 +101,17 @@ impl PostgresSink {
         self.buffers.borrow().iter().map(|table| table.schema().clone()).collect()
     }
 
+    /// What a `query` of the sink's own tables gives, if those exist and it gives a row.
+    async fn ask_number(&self, query: &str) -> Result<Option<u64>> {
+        let ask = async |session: &Session| {
+            if !setup::is_claimed(session, &self.server.connection.schema).await? {
+                return Ok(None);
+            }
+            Ok(session.run(query).await?.pop().map(|row| row[0].parse()).transpose()?)
+        };
+        self.server.call("weir:check", ask).await
+    }
+
     fn publication(&self, Commit { epoch, transactions, offsets }: Commit<'_>, now: Duration) -> String {
         let offsets = || offsets.iter().flat_map(|(topic, all)| all.iter().map(move |offset| (topic, offset)));
         let passed = now.saturating_sub(self.published_at.replace(Some(now)).unwrap_or(now));
@@ -162,14 +173,13 @@ impl Sink for PostgresSink {
     }
 
     async fn last_fence(&self) -> Result<Option<Generation>> {
-        let read = async |session: &Session| {
-            if !setup::is_claimed(session, &self.server.connection.schema).await? {
-                return Ok(None);
-            }
-            let row = session.run("SELECT fence FROM job").await?.pop();
-            Ok(row.map(|row| row[0].parse()).transpose()?.map(Generation))
-        };
-        self.server.call("weir:check", read).await
+        Ok(self.ask_number("SELECT fence FROM job").await?.map(Generation))
+    }
+
+    async fn last_epoch(&self) -> Result<Option<Epoch>> {
+        // The head also moves when epochs are skipped.
+        let last = "CASE WHEN is_decided THEN head + 1 ELSE (SELECT coalesce(max(epoch), 0) FROM epochs) END";
+        Ok(self.ask_number(&format!("SELECT {last} FROM job WHERE owner = '{}'", self.owner)).await?.map(Epoch))
     }
 
     async fn check_prepared(&self, transactions: &[Transaction]) -> Result<()> {
@@ -228,7 +238,8 @@ impl Sink for PostgresSink {
                 let offer = format!("offered = {} AND head + 1 = {}", generation.0, epoch.0);
                 session.run(&format!("UPDATE job SET is_decided = true WHERE {offer}")).await?;
             }
-            session.run(&self.publication(commit, now)).await.map(drop)
+            // The check comes second, in the same transaction, since publishing holds the tables' locks by then.
+            session.run(&format!("{}; {}", self.publication(commit, now), readiness::CHECK_SHAPES)).await.map(drop)
         };
         self.server.call(&self.owner.coordinator(), publish).await
     }

@@ -13,9 +13,12 @@ use crate::setup;
 
 const UNFIT: &str = "it could not publish an epoch (see docs/postgres.md)";
 
+/// Fails if a table has been altered so that it could lose or change rows.
+pub(crate) const CHECK_SHAPES: &str = include_str!("shapes.sql");
+
 /// Fails unless the sink's tables and functions are whole, and this user may use them. It needs no transaction.
 pub(crate) async fn rehearse(session: &Session) -> Result<()> {
-    session.run(include_str!("rehearsal.sql")).await.map(drop).context(UNFIT)
+    session.run(&[CHECK_SHAPES, include_str!("rehearsal.sql")].concat()).await.map(drop).context(UNFIT)
 }
 
 /// Within the transaction `own`, before it is prepared: fails unless its epoch could be published with all of `tables`.

@@ -22,32 +22,25 @@ BEGIN
         END IF;
     END LOOP;
 
-    -- These would not fail. They would show other rows than the job wrote.
-    FOR found_name IN SELECT relation FROM counted WHERE relation NOT IN ('epochs', 'epoch_offsets') LOOP
-        IF EXISTS (
-            SELECT FROM pg_class WHERE oid = quote_ident(found_name)::regclass AND (
-                row_security_active(oid) OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = pg_class.oid)
-                -- The type's lowest bits mean FOR EACH ROW, and BEFORE.
-                OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = pg_class.oid AND tgtype & 3 = 3)
-            )
-        ) THEN
-            RAISE 'a rule, row security or a trigger BEFORE each row was added to `%`, and could change or drop rows: remove it', found_name;
-        END IF;
-    END LOOP;
     PERFORM check_triggers();
 
     FOR found_name IN SELECT name FROM tables WHERE is_keyed LOOP
         EXECUTE format('SELECT %I(-1, 0, 0)', found_name || '_merge');
-        -- Whether these refuse an epoch depends on its rows.
-        IF EXISTS (
+    END LOOP;
+
+    -- Whether these refuse an epoch depends on its rows. `keys` is null if publishing adds no row to the table.
+    FOR found_name IN
+        SELECT relation FROM (
+            VALUES ('epochs', 1, false), ('epoch_offsets', 1, false), ('counts', 1, false), ('job', 0, false), ('receipts', NULL, true)
+            UNION ALL SELECT name || '_rows', 1, true FROM tables WHERE is_keyed
+            UNION ALL SELECT name || '_changes', NULL, true FROM tables WHERE is_keyed
+        ) AS touched (relation, keys, loses_rows), to_regclass(quote_ident(relation)) AS own
+        WHERE EXISTS (
             SELECT FROM pg_constraint
-            WHERE quote_ident(found_name || '_rows')::regclass IN (conrelid, confrelid) AND contype IN ('c', 'f', 'x')
-        ) OR 1 < (
-            SELECT count(*) FROM pg_index
-            WHERE indrelid = quote_ident(found_name || '_rows')::regclass AND indisunique AND indisvalid
-        ) THEN
-            RAISE 'a constraint or a unique index was added to `%_rows`, and could refuse rows: drop it', found_name;
-        END IF;
+            WHERE contype IN ('c', 'f', 'x') AND (keys IS NOT NULL AND conrelid = own OR loses_rows AND confrelid = own)
+        ) OR keys < (SELECT count(*) FROM pg_index WHERE indrelid = own AND indisunique AND indisvalid)
+    LOOP
+        RAISE 'a constraint or a unique index was added to `%`, and could refuse rows: drop it', found_name;
     END LOOP;
 
     PERFORM add_to_count('', 0, digest_of(job)), (SELECT count(*) FROM unpublished) FROM job;

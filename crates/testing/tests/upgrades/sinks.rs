@@ -188,6 +188,8 @@ struct Collapsing {
     is_down: Cell<bool>,
     is_silent: Cell<bool>,
     has_pending: Cell<bool>,
+    /// Its answers when it is asked for its last epoch, from the back.
+    last_epochs: std::cell::RefCell<Vec<weir::Epoch>>,
 }
 
 #[async_trait(?Send)]
@@ -200,6 +202,10 @@ impl Sink for Collapsing {
 
     fn buffered_bytes(&self) -> u64 {
         0
+    }
+
+    async fn last_epoch(&self) -> Result<Option<weir::Epoch>> {
+        Ok(self.last_epochs.borrow_mut().pop())
     }
 
     async fn fence(&self, _: Generation) -> Result<()> {
@@ -218,6 +224,29 @@ impl Sink for Collapsing {
         self.has_pending.set(false);
         Ok(())
     }
+}
+
+#[test]
+fn a_sink_that_has_an_epoch_which_the_job_never_gave_it_is_refused_before_an_upgrade_and_after_it() {
+    run(without_ledger, async move |cluster| {
+        cluster.expect_failures();
+        count_a_round(cluster).await;
+        let sink = Rc::new(Collapsing::default());
+        sink.last_epochs.replace(vec![weir::Epoch(1); 1000]);
+        let added = sink.clone();
+        let with_sink = move |pipeline: &Pipeline| {
+            without_ledger(pipeline);
+            pipeline.sink("collapsing", added.clone());
+        };
+        let refusal = format!("{:#}", cluster.upgrade(with_sink.clone(), &[]).await.unwrap_err());
+        assert!(refusal.contains("is newer than this cluster"), "{refusal}");
+
+        sink.last_epochs.borrow_mut().push(weir::Epoch(0));
+        cluster.upgrade(with_sink, &[]).await.unwrap();
+        settle(cluster).await;
+        assert!(cluster.report().await.unwrap().problem.unwrap().contains("is newer than this cluster"));
+        assert!(!sink.has_pending.get());
+    });
 }
 
 #[test]

@@ -183,6 +183,7 @@ fn readers_that_outlive_two_restores_from_one_copy_skip_nothing_in_silence() {
         let kept = "SELECT max(epoch) FROM epochs WHERE epoch < (SELECT min(epoch) FROM log_gaps)";
         let kept = site.ask("live", kept).unwrap();
         assert!(site.ask("live", &format!("SET weir.epoch = {kept}; SELECT count(*) FROM bills")).is_ok());
+        assert_eq!(site.ask("live", &format!("SET weir.epoch = {kept}; SELECT count(*) FROM log_gaps")).unwrap(), "0");
         let changes = |condition: &str| site.ask("live", &format!("SELECT count(*) FROM bills_changes {condition}"));
         assert_eq!(changes(&format!("WHERE epoch > {kept} OR epoch <= {kept}")), changes(""));
         assert!(changes(&format!("WHERE epoch > {kept}")).is_ok() && changes("").is_ok());

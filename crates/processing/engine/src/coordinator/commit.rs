@@ -86,6 +86,7 @@ impl Committer {
             manifest.admit_sink(name, &**sink)?;
             let settling = self.settle(name, &**sink, generation, &manifest);
             settling.await.with_context(|| format!("cannot open the sink `{name}`"))?;
+            manifest.check_added_sink(name, &**sink).await.with_context(|| format!("cannot add the sink `{name}`"))?;
         }
         // Any of them may show that this cluster is only a copy, so none is taken over until all have been asked.
         for (name, sink) in &self.job.sinks {

@@ -263,6 +263,12 @@ pub trait Sink: 'static {
         Ok(None)
     }
 
+    /// Before a job that has done without this sink begins to use it: the last of the job's epochs that the store has
+    /// committed, if it knows that. One that the job never gave it is from a future that a restore has undone.
+    async fn last_epoch(&self) -> anyhow::Result<Option<Epoch>> {
+        Ok(None)
+    }
+
     /// On the coordinator, just before an epoch is decided: fails unless it could commit all of `transactions`, which
     /// the workers have pre-committed. This is for a store whose address may lead a worker somewhere else.
     async fn check_prepared(&self, _transactions: &[Transaction]) -> anyhow::Result<()> {

@@ -104,6 +104,7 @@ pub async fn check_stand_in(environment: &Environment, job: &Job, systems: Syste
 pub(super) async fn check_sink(manifest: &mut Manifest, name: &str, sink: &dyn Sink) -> Result<()> {
     manifest.admit_sink(name, sink)?;
     sink.check().await?;
+    manifest.check_added_sink(name, sink).await?;
     let in_use = manifest.transactions.contains_key(name).then_some(manifest.epoch);
     let Some(latest) = in_use.or(manifest.former_sinks.get(name).copied()) else { return Ok(()) };
     sink.check_holds(latest, manifest.transactions.get(name).map_or(&[], Vec::as_slice)).await

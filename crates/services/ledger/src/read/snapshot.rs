@@ -27,6 +27,7 @@ pub struct Snapshot {
     reader: Reader,
     view: Rc<View>,
     epoch: Epoch,
+    is_chosen: bool,
 }
 
 /// Which rows and columns to read. Only `ranges` is not exact.
@@ -78,7 +79,7 @@ struct Target<'a> {
 
 impl Snapshot {
     pub(super) fn at_head(reader: Reader, view: Rc<View>) -> Self {
-        Self { reader, epoch: view.head, view }
+        Self { reader, epoch: view.head, view, is_chosen: false }
     }
 
     /// The epoch that it shows, which is `max(epoch)` of `epochs`. It is 0 before the first commit.
@@ -91,7 +92,12 @@ impl Snapshot {
         self.epoch == self.view.head
     }
 
-    /// Two snapshots with the same version and epoch give the same answers.
+    /// Whether the reader has asked for this epoch, and not for the newest.
+    pub fn is_chosen(&self) -> bool {
+        self.is_chosen
+    }
+
+    /// Two snapshots with the same version and epoch give the same answers, if both are chosen or neither is.
     pub fn version(&self) -> u64 {
         self.view.version.0
     }
@@ -118,7 +124,7 @@ impl Snapshot {
             self.check_not_expired(epoch)?;
             self.view.kept.binary_search(&epoch).map_err(|_| ReadError::NoSuchEpoch(epoch))?;
         }
-        Ok(Self { epoch, ..self.clone() })
+        Ok(Self { epoch, is_chosen: true, ..self.clone() })
     }
 
     /// The tables as of the epoch that had this name when this snapshot was taken.
@@ -292,9 +298,11 @@ impl Snapshot {
     }
 
     /// They are facts about the log, so they show before their epoch does, and in a cluster that runs no job.
+    /// A chosen epoch must read the same after a restore, so it shows no later one.
     fn log_gaps(&self, scan: &Scan) -> Vec<&LogGap> {
         let wanted = scan.epochs.from.unwrap_or_default()..=scan.epochs.through.unwrap_or(Epoch(u64::MAX));
-        self.view.gaps.offsets.iter().filter(|gap| wanted.contains(&gap.epoch)).collect()
+        let shown = self.view.gaps.offsets.iter().filter(|gap| !self.is_chosen || gap.epoch <= self.epoch);
+        shown.filter(|gap| wanted.contains(&gap.epoch)).collect()
     }
 
     fn check_not_lost(&self, EpochFilter { from, through }: EpochFilter) -> Result<(), ReadError> {

@@ -76,6 +76,7 @@ pub(crate) struct Version {
     catalog: u64,
     topics: usize,
     epoch: Epoch,
+    is_chosen: bool,
     skips_expired: bool,
 }
 
@@ -132,6 +133,7 @@ impl View {
             catalog: self.snapshot.version(),
             topics: self.snapshot.topics_version(),
             epoch: self.snapshot.epoch(),
+            is_chosen: self.snapshot.is_chosen(),
             skips_expired: self.skips_expired,
         }
     }

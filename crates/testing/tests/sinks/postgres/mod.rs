@@ -1,5 +1,6 @@
 //! The PostgreSQL sink, against a real server.
 
+mod altered;
 mod cloned;
 mod conformance;
 mod copies;

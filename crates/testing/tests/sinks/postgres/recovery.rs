@@ -304,3 +304,21 @@ fn the_server_needs_room_for_the_workers_of_the_plan_and_not_for_those_of_the_la
         assert_fails(begin(5).await, "set it to 5 or more");
     });
 }
+
+#[test]
+fn the_last_epoch_is_one_that_was_decided_and_not_one_that_was_skipped_or_only_offered() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        let last = async || job.sink.last_epoch().await.unwrap().map(|epoch| epoch.0);
+        assert_eq!(last().await, None);
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, one_row).await;
+        job.sink.skip(weir::Skip { generation: Generation(1), after: Epoch(1), through: Epoch(5) }).await.unwrap();
+        job.offer(transaction(6, 0), one_row).await.unwrap();
+        assert_eq!(last().await, Some(1));
+        server.query("REVOKE INSERT ON public_weir.epochs FROM weir");
+        assert_fails(job.commit(6, 1).await, "permission denied");
+        assert_eq!(last().await, Some(6));
+    });
+}

@@ -1,0 +1,94 @@
+-- Fails if a table has been altered so that it could show other rows than the job wrote, without any error.
+DO $$
+DECLARE
+    -- The public schema. The private one is the session's.
+    shown text := left(current_schema(), -length('_weir'));
+    own record;
+    odd record;
+    has_lost_its_view boolean;
+BEGIN
+    FOR own IN
+        WITH declared AS (
+            SELECT name, is_keyed, split_part(definition, ';', 1) AS fields, definition LIKE '%deletes: true' AS has_deletes,
+                CASE WHEN EXISTS (
+                    SELECT FROM regexp_matches(split_part(definition, ';', 2), '"[^"]+"', 'g') AS key
+                    WHERE strpos(definition, key[1] || ' timestamptz') > 0
+                ) THEN ', _early bytea NOT NULL' END AS early
+            FROM tables
+        ), made (relation, view, fields) AS (
+            VALUES
+                ('job', NULL, 'owner text NOT NULL, fence bigint NOT NULL, head bigint NOT NULL, trimmed bigint NOT NULL, '
+                    'offered bigint, is_decided boolean NOT NULL, fenced_by numeric'),
+                ('tables', NULL, 'name text NOT NULL, definition text NOT NULL, is_keyed boolean NOT NULL'),
+                ('receipts', NULL, 'generation bigint NOT NULL, epoch bigint NOT NULL, writer bigint NOT NULL, '
+                    'relations text[], totals bigint[], digests numeric[], written_at timestamptz'),
+                ('counts', NULL, 'relation text NOT NULL, total bigint NOT NULL, digest numeric NOT NULL, place text'),
+                ('aside', NULL, 'generation bigint NOT NULL, epoch bigint NOT NULL, relation text NOT NULL, line text NOT NULL'),
+                ('epochs', 'epochs', 'epoch bigint NOT NULL, committed_at timestamptz NOT NULL, generation bigint, running_ms bigint'),
+                ('epoch_offsets', 'epoch_offsets',
+                    'epoch bigint NOT NULL, topic text NOT NULL, log_partition bigint NOT NULL, next_offset bigint NOT NULL'),
+                ('log_gaps', 'log_gaps', 'topic text NOT NULL, log_partition bigint NOT NULL, first_offset bigint NOT NULL, '
+                    'next_offset bigint NOT NULL, epoch bigint NOT NULL'),
+                ('lost_epochs', NULL, 'epoch bigint NOT NULL')
+            UNION ALL SELECT name || '_changes', name || CASE WHEN is_keyed THEN '_changes' ELSE '' END, concat(
+                CASE WHEN has_deletes THEN replace(fields, ' NOT NULL', '') || ', deleted boolean NOT NULL' ELSE fields END,
+                ', epoch bigint NOT NULL, _order bigint NOT NULL', early
+            ) FROM declared
+            UNION ALL SELECT name || '_rows', name, concat(fields, ', epoch bigint NOT NULL', early) FROM declared WHERE is_keyed
+        )
+        SELECT made.*, to_regclass(quote_ident(relation)) AS oid FROM made
+    LOOP
+        -- Whatever needs a missing table fails by itself.
+        CONTINUE WHEN own.oid IS NULL;
+        SELECT relkind, relpersistence INTO odd FROM pg_class WHERE oid = own.oid;
+        IF odd.relkind <> 'r' OR EXISTS (SELECT FROM pg_inherits WHERE own.oid IN (inhrelid, inhparent)) THEN
+            RAISE '`%` is no plain table, and could lose rows: undo its partitioning or inheritance', own.relation;
+        ELSIF odd.relpersistence <> 'p' THEN
+            RAISE '`%` is unlogged, so a crash would empty it: use ALTER TABLE … SET LOGGED', own.relation;
+        ELSIF row_security_active(own.oid) OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = own.oid)
+            -- The type's lowest bits mean FOR EACH ROW, and BEFORE.
+            OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = own.oid AND tgtype & 3 = 3)
+        THEN
+            RAISE 'a rule, row security or a trigger BEFORE each row was added to `%`, and could change or drop rows: remove it',
+                own.relation;
+        END IF;
+
+        -- Rows are written by position, and the server converts or rounds a value to fit its column.
+        SELECT * INTO odd FROM (
+            SELECT position, coalesce(field[1], attname) AS name, field[2] AS type,
+                field IS NOT NULL AND (
+                    (field[1], replace(replace(field[2], ', ', ','), 'timestamptz', 'timestamp with time zone'))
+                        IS DISTINCT FROM (attname::text, format_type(atttypid, atttypmod))
+                    OR EXISTS (SELECT FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic)
+                ) AS differs,
+                attnotnull AND CASE WHEN field IS NULL THEN NOT atthasdef AND attidentity = '' ELSE field[3] IS NULL END AS is_strict
+            FROM regexp_matches(
+                own.fields, '(?:^|, )"?([^" ]+)"? (double precision|numeric[(]38, [0-9]+[)]|[^ ,]+)( NOT NULL)?', 'g'
+            ) WITH ORDINALITY AS wanted (field, position)
+            FULL JOIN (
+                SELECT row_number() OVER (ORDER BY attnum) AS position, attname, atttypid, atttypmod, attcollation, attnotnull,
+                    atthasdef, attidentity
+                FROM pg_attribute WHERE attrelid = own.oid AND attnum > 0 AND NOT attisdropped
+            ) AS present USING (position)
+        ) AS compared WHERE differs OR is_strict ORDER BY position LIMIT 1;
+        IF odd.differs THEN
+            RAISE 'the column `%` does not exist in `%` as it was made: make it column % again, of type % and with a '
+                'deterministic collation, if any', odd.name, own.relation, odd.position, odd.type;
+        ELSIF odd.is_strict THEN
+            RAISE 'NOT NULL was added to the column `%` of `%`, and could refuse rows: drop it', odd.name, own.relation;
+        END IF;
+
+        -- A view follows a table that is renamed, and not the one that takes its name.
+        WITH RECURSIVE read (oid) AS (
+            SELECT to_regclass(quote_ident(shown) || '.' || quote_ident(own.view))::oid
+            UNION SELECT unnest(ARRAY(
+                SELECT refobjid FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND refclassid = 'pg_class'::regclass
+                    AND objid = (SELECT oid FROM pg_rewrite WHERE ev_class = read.oid AND rulename = '_RETURN')
+            )) FROM read
+        ) SELECT every(oid <> own.oid) INTO has_lost_its_view FROM read;
+        IF has_lost_its_view THEN
+            RAISE '`%.%` does not read `%`, to which the job writes: drop it, and Weir makes the view again',
+                shown, own.view, own.relation;
+        END IF;
+    END LOOP;
+END $$;
