@@ -233,6 +233,7 @@ commands! {
     job::OpenSinks = 42,
     job::CloseSinks = 43,
     job::TakeSavepoint = 44,
+    job::KeepLatestCheckpoint = 580 since 2,
     job::DeleteSavepoint = 45,
     job::WriteDiary = 46,
     job::MarkIdle = 72,

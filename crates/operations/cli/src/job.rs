@@ -59,8 +59,14 @@ impl Upgrade {
 
 #[derive(Subcommand)]
 pub enum Savepoint {
-    /// Take a checkpoint now, and keep it under a name.
-    Take(Named),
+    /// Keep a checkpoint that has all input so far, under a name
+    Take {
+        #[command(flatten)]
+        savepoint: Named,
+        /// Keep the latest checkpoint, whatever it lacks. For a job that cannot read the rest
+        #[arg(long)]
+        latest: bool,
+    },
     /// Show the savepoints.
     List(Target),
     /// Let go of a savepoint.
@@ -91,8 +97,9 @@ pub struct Named {
 impl Savepoint {
     pub fn run(self) -> Result<()> {
         match self {
-            Savepoint::Take(Named { target, name }) => {
-                let taken = target.client()?.post("/api/savepoints/take", &json!({ "name": name }))?;
+            Savepoint::Take { savepoint: Named { target, name }, latest } => {
+                let taken =
+                    target.client()?.post("/api/savepoints/take", &json!({ "name": name, "latest": latest }))?;
                 show_savepoint(&name, Some(taken))
             }
             Savepoint::List(target) => {

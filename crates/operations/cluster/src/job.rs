@@ -212,16 +212,23 @@ pub async fn look_up(site: &Site, lookup: Lookup) -> Result<Found> {
     ask(site, &program, &launch(site), &Question::LookUp(lookup)).await
 }
 
-/// The savepoints by name. `None` waits for the next checkpoint.
+/// The savepoints by name. `None` waits for its checkpoint.
 pub async fn savepoints(site: &Site) -> Result<BTreeMap<String, Option<Savepoint>>> {
     query(site, ListSavepoints).await
 }
 
-/// Has a checkpoint taken now, and kept under `name`.
-pub async fn take_savepoint(site: &Site, intent: Option<Intent>, name: &str) -> Result<Savepoint> {
-    let take = async |meta: &Meta| match site.host.timeout(PATIENCE, stored::take_savepoint(meta, name)).await {
+/// Keeps under `name` a checkpoint with all input so far, or else the `latest`.
+pub async fn take_savepoint(site: &Site, intent: Option<Intent>, name: &str, latest: bool) -> Result<Savepoint> {
+    let ask = async |meta: &Meta| match latest {
+        true => stored::keep_latest_checkpoint(meta, name).await,
+        false => stored::take_savepoint(meta, name).await,
+    };
+    let take = async |meta: &Meta| match site.host.timeout(PATIENCE, ask(meta)).await {
         Ok(outcome) => outcome,
-        Err(_) => bail!("the job completes no checkpoint: see `weir status`. Its next will be kept as `{name}`"),
+        Err(_) => bail!(
+            "the job completes no checkpoint with all input so far: see `weir status`. The first that has it will be \
+             kept as `{name}`. To do without the unread input, add --latest"
+        ),
     };
     site.for_operator(intent, take).await
 }

@@ -83,6 +83,9 @@ pub(crate) struct Manifest {
     /// And [these](WorkerSnapshot::seen) to the decision.
     #[serde(skip)]
     pub seen: BTreeSet<timelines::Position>,
+    /// So is the latest request for a savepoint whose input it holds, or 0.
+    #[serde(skip)]
+    pub answers: u64,
 }
 
 /// One worker's share of one piece of state.

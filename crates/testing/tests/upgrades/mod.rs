@@ -10,6 +10,7 @@ mod large_values;
 mod read_back;
 mod refusals;
 mod revisits;
+mod savepoints;
 mod sinks;
 mod spilling;
 mod types;

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::version::ClusterVersion;
 
 pub use self::diary::{Diary, ReadDiary, Recovery, WriteDiary};
 pub use self::idle::{IdleMarks, IdleMarksOf, MarkIdle};
@@ -26,7 +27,9 @@ pub use self::import::{
     StagedParts,
 };
 pub use self::program::{JobRelease, OfferFirstProgram, Program, Release, ReleaseId, Upgrade};
-pub use self::savepoints::{CheckpointWanted, DeleteSavepoint, ListSavepoints, Savepoint, TakeSavepoint};
+pub use self::savepoints::{
+    CheckpointWanted, DeleteSavepoint, KeepLatestCheckpoint, ListSavepoints, Savepoint, TakeSavepoint,
+};
 pub use self::sinks::{CloseSinks, LastOpened, OpenSinks, SinksToClose};
 use crate::extents::{self, ExtentId, Extents, Span};
 use crate::sessions::{Role, Session, SessionId};
@@ -262,6 +265,9 @@ pub struct CompleteCheckpoint {
     /// for no witness. So voters with old disks may lack them, and nothing else would show that.
     #[serde(default)]
     pub seen: BTreeSet<Position>,
+    /// It holds all input that was acknowledged before this [request](CheckpointWanted). A program of 0.2.0 does not say.
+    #[serde(default)]
+    pub answers: Option<u64>,
 }
 
 impl Command for CompleteCheckpoint {
@@ -269,8 +275,8 @@ impl Command for CompleteCheckpoint {
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let next_epoch = catalog.next_epoch();
-        let Catalog { job, extents, history, .. } = catalog;
-        let CompleteCheckpoint { generation, checkpoint, extents: needed, is_staged, seen } = self;
+        let Catalog { job, extents, history, plan, .. } = catalog;
+        let CompleteCheckpoint { generation, checkpoint, extents: needed, is_staged, seen, answers } = self;
         if generation != job.generation && !planted("decision-skips-fence") {
             reached("stale-decision-is-refused");
             return Err(Refusal::Fenced(generation));
@@ -287,7 +293,12 @@ impl Command for CompleteCheckpoint {
             extents.confirm(checkpoint.manifest);
         }
         job.adopt(checkpoint, needed, extents)?;
-        job.pin(Savepoint { checkpoint, taken_at_ms: context.now_ms, program: job.release.program.clone() }, extents);
+        if plan.version < ClusterVersion::SECOND || answers.is_none_or(|request| request == job.checkpoints_asked_for) {
+            job.pin(
+                Savepoint { checkpoint, taken_at_ms: context.now_ms, program: job.release.program.clone() },
+                extents,
+            );
+        }
         catalog.ledger.decided = Some((checkpoint.epoch, context.now_ms));
         catalog.switch_program();
         Ok(())

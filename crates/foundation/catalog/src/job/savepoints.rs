@@ -1,6 +1,6 @@
 //! Checkpoints that are kept under a name, to be looked into or exported. The job never goes back to one.
 //!
-//! Asking for one is a command, and the command that completes the next checkpoint also pins it.
+//! Asking for one is a command, and the command that completes a checkpoint with all earlier input also pins it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,10 +25,10 @@ pub struct Savepoint {
     pub program: Option<Program>,
 }
 
-/// By name. `None` waits for the next checkpoint.
+/// By name. `None` waits for its checkpoint.
 pub(super) type Savepoints = BTreeMap<String, Option<(Savepoint, BTreeSet<ExtentId>)>>;
 
-/// Asks for a checkpoint soon, and keeps it under this name.
+/// Asks for a checkpoint with all input so far, and keeps it under this name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TakeSavepoint(pub String);
 
@@ -47,6 +47,26 @@ impl Command for TakeSavepoint {
             Some(None) | None => job.savepoints.insert(name, None),
         };
         job.checkpoints_asked_for += 1;
+        Ok(())
+    }
+}
+
+/// Keeps the latest checkpoint under this name, whatever input it lacks. If there is none, it is a [`TakeSavepoint`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepLatestCheckpoint(pub String);
+
+impl Command for KeepLatestCheckpoint {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        TakeSavepoint(self.0.clone()).apply(catalog, context)?;
+        let Catalog { job, extents, ledger, .. } = catalog;
+        let Some(checkpoint) = job.latest else { return Ok(()) };
+        let taken_at_ms = ledger.decided.map_or(context.now_ms, |(_, at_ms)| at_ms);
+        // The job's program may be the successor of the one that took it, and then reads it just as well.
+        let savepoint = Savepoint { checkpoint, taken_at_ms, program: job.release.program.clone() };
+        job.extents.iter().for_each(|&extent| extents.retain(extent));
+        job.savepoints.insert(self.0, Some((savepoint, job.extents.clone())));
         Ok(())
     }
 }
@@ -79,7 +99,7 @@ impl Job {
     }
 }
 
-/// Asks for the savepoints by name. `None` waits for the next checkpoint.
+/// Asks for the savepoints by name. `None` waits for its checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSavepoints;
 

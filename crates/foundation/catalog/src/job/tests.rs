@@ -21,6 +21,7 @@ fn running() -> (Fixture, [SessionId; 2]) {
 fn decision(generation: u64, epoch: u64, manifest: Span, state: &[Span]) -> CompleteCheckpoint {
     let checkpoint = Checkpoint { epoch: Epoch(epoch), manifest };
     CompleteCheckpoint {
+        answers: None,
         is_staged: false,
         seen: BTreeSet::new(),
         generation: Generation(generation),

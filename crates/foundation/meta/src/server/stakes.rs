@@ -59,6 +59,7 @@ impl Stake {
             | DiscardParts(_)
             | Upgrade(_)
             | TakeSavepoint(_)
+            | KeepLatestCheckpoint(_)
             | DeleteSavepoint(_)
             | KeepEpoch(_)
             | DropEpoch(_)

@@ -543,6 +543,7 @@ async fn lose_unwitnessed_checkpoint(simulation: Simulation, wait: Duration, cap
     let complete = async |epoch, manifest| {
         let checkpoint = Checkpoint { epoch: Epoch(epoch), manifest };
         meta.execute(CompleteCheckpoint {
+            answers: None,
             generation,
             checkpoint,
             extents: Default::default(),

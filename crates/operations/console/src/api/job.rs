@@ -56,12 +56,19 @@ async fn savepoints(State(bridge): State<Bridge>) -> Reply<BTreeMap<String, Opti
     Ok(Json(bridge.ask(async |site| job::savepoints(&site).await).await??))
 }
 
+#[derive(Deserialize)]
+struct Taking {
+    name: String,
+    #[serde(default)]
+    latest: bool,
+}
+
 async fn take_savepoint(
     State(bridge): State<Bridge>,
     Intended(intent): Intended,
-    Body(Named { name }): Body<Named>,
+    Body(Taking { name, latest }): Body<Taking>,
 ) -> Reply<Savepoint> {
-    Ok(Json(bridge.ask(async move |site| job::take_savepoint(&site, intent, &name).await).await??))
+    Ok(Json(bridge.ask(async move |site| job::take_savepoint(&site, intent, &name, latest).await).await??))
 }
 
 async fn delete_savepoint(

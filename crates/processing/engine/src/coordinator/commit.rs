@@ -223,8 +223,8 @@ impl Committer {
             }
             futures::try_join!(self.check_prepared(manifest), self.check_state(manifest))?;
             faults::crash_point("coordinator-before-decision");
-            let (extents, seen) = (manifest.extents(), manifest.seen.clone());
-            let decision = CompleteCheckpoint { generation, checkpoint, extents, is_staged: true, seen };
+            let (extents, seen, answers) = (manifest.extents(), manifest.seen.clone(), Some(manifest.answers));
+            let decision = CompleteCheckpoint { generation, checkpoint, extents, is_staged: true, seen, answers };
             match self.environment.meta.execute(decision).await {
                 // The extent was sealed under this writer, as when one of its stores has gone.
                 Err(Refusal::Extent(extents::Refusal::Unconfirmed(span))) => {

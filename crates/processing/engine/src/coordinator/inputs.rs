@@ -38,6 +38,8 @@ pub(super) struct Inputs {
     sources: BTreeMap<String, Rc<dyn Partitions>>,
     /// The partitions that were found while the job ran. Recovery takes them from here, and so waits for no source.
     added: RefCell<Offsets>,
+    /// Where the last recovery has resumed the sources.
+    resumed: RefCell<Option<Offsets>>,
     growth_patience: Cell<Duration>,
 }
 
@@ -56,6 +58,7 @@ impl Inputs {
             needs_order: job.needs_order,
             sources: job.sources.clone(),
             added: RefCell::default(),
+            resumed: RefCell::default(),
             growth_patience: GROWTH_PATIENCE.into(),
         }
     }
@@ -98,6 +101,7 @@ impl Inputs {
             }
             Resuming { name, source: &**source, drops: &drops }.enter_in(checkpoint).await?;
         }
+        self.resumed.replace(Some(checkpoint.offsets.clone()));
         Ok(())
     }
 
@@ -148,6 +152,16 @@ impl Inputs {
         let sources = self.sources.iter().filter_map(|(name, source)| Some((name, source, known.get(name)?)));
         let asked = sources.map(async |(name, source, known)| anyhow::Ok((name.clone(), source.ends(known).await?)));
         Ok(futures::future::try_join_all(asked).await?.into_iter().collect())
+    }
+
+    /// Like [`Inputs::ends`], but it misses no partition that has a record.
+    pub async fn all_ends(&self) -> anyhow::Result<Offsets> {
+        let mut known = self.resumed.borrow().clone().context("the job has yet to start")?;
+        for (name, source) in &self.sources {
+            let known = known.entry(name.clone()).or_default();
+            known.extend(source.surely_added(known).await?);
+        }
+        self.ends(&known).await
     }
 
     /// Makes the sources keep all that they have, in new partitions too, for a job that cannot start yet.

@@ -224,7 +224,7 @@ async fn lead(
 ) -> Infallible {
     let host = &environment.host;
     let (events, mut inbox) = mpsc::channel(EVENT_QUEUE);
-    let _wishes = host.spawn(wishes::follow(environment.clone(), events.clone()));
+    let _wishes = host.spawn(wishes::follow(environment.clone(), committer.clone(), events.clone()));
     let _planning = host.spawn(follow_plan(environment.meta.clone(), news, events.clone()));
     let has_own_log = environment.connections.kafka.is_none();
     let _locating = has_own_log.then(|| host.spawn(brokers::follow(environment.meta.clone(), events.clone())));

@@ -17,7 +17,7 @@ use weir_state::{StateError, StateFailure};
 
 pub use self::export::{Export, Origin};
 pub use self::lookup::{Found, FoundEntry, FoundState, Lookup, look_up};
-pub use self::requests::{change_settings, settings, take_savepoint, upgrade};
+pub use self::requests::{change_settings, keep_latest_checkpoint, settings, take_savepoint, upgrade};
 pub use self::systems::{Systems, check_stand_in, check_systems};
 use crate::checkpoint::Manifest;
 pub use crate::dataflow::Entry;

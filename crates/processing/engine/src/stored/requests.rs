@@ -2,10 +2,12 @@
 
 use anyhow::{Context, Result};
 use weir_catalog::job::{
-    Epoch, Generation, LatestCheckpoint, ListSavepoints, Program, Refusal, ReleaseId, Savepoint, TakeSavepoint, Upgrade,
+    Epoch, Generation, KeepLatestCheckpoint, LatestCheckpoint, ListSavepoints, Program, Refusal, ReleaseId, Savepoint,
+    TakeSavepoint, Upgrade,
 };
 use weir_catalog::settings::{self, ChangeSettings, ReadSettings, Settings};
 use weir_meta::Meta;
+use weir_runtime::version::ClusterVersion;
 
 use super::{ATTEMPTS, Changes, Fit, Systems};
 
@@ -70,9 +72,20 @@ pub async fn change_settings(
     Err(settings::Refusal::Overtaken.into())
 }
 
-/// Asks for a savepoint, and waits for its checkpoint.
+/// Asks for a savepoint, and waits for a checkpoint that has all input so far.
 pub async fn take_savepoint(meta: &Meta, name: &str) -> Result<Savepoint> {
     meta.execute(TakeSavepoint(name.to_owned())).await?;
+    await_savepoint(meta, name).await
+}
+
+/// Makes a savepoint of the latest checkpoint, for a job that cannot read the rest of its input.
+pub async fn keep_latest_checkpoint(meta: &Meta, name: &str) -> Result<Savepoint> {
+    anyhow::ensure!(meta.version() >= ClusterVersion::SECOND, "that needs `weir raise-version`. Nothing was changed");
+    meta.execute(KeepLatestCheckpoint(name.to_owned())).await?;
+    await_savepoint(meta, name).await
+}
+
+async fn await_savepoint(meta: &Meta, name: &str) -> Result<Savepoint> {
     let mut savepoints = meta.query(ListSavepoints).await;
     loop {
         if let Some(taken) = savepoints.get(name).context("somebody has just deleted the savepoint")? {

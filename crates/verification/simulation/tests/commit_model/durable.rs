@@ -152,6 +152,7 @@ impl Durable {
     pub fn decide(&mut self, manifest: Manifest) -> Option<()> {
         let (generation, checkpoint) = (manifest.generation, manifest.checkpoint());
         self.execute(CompleteCheckpoint {
+            answers: None,
             generation,
             checkpoint,
             extents: Default::default(),

@@ -9,6 +9,7 @@ mod epochs;
 mod notices;
 mod recovery;
 mod reporting;
+mod savepoints;
 mod stalls;
 mod switch;
 #[cfg(test)]
@@ -25,6 +26,8 @@ use weir_runtime::{Moment, faults};
 
 use self::blame::Blame;
 pub(super) use self::blame::Link;
+use self::savepoints::Pursuit;
+pub(super) use self::savepoints::Wish;
 use self::stalls::{LOOK, Stalls};
 use self::switch::Switch;
 use super::brokers::Brokers;
@@ -52,6 +55,8 @@ pub(super) struct Coordinator {
     phase: Phase,
     /// What the plan asks, and has not got yet.
     switch: Option<Switch>,
+    /// While a savepoint waits.
+    savepoint: Option<Pursuit>,
     /// How many workers there should be, once the plan says.
     crowd: Option<usize>,
     /// Generations that have failed since the last commit.
@@ -101,8 +106,10 @@ pub(super) enum Event {
     Probed(bool),
     /// The source of this name has new partitions. It never comes while an effect is under way.
     InputGrew(String),
-    /// A savepoint or an upgrade waits for a checkpoint.
+    /// An upgrade waits for a checkpoint.
     CheckpointWanted,
+    /// Savepoints wait for such a checkpoint, or none does any more.
+    SavepointWanted(Option<Wish>),
     /// The plan has changed.
     Planned(Assignment),
     /// [`Coordinator::deadline`] has come.
@@ -165,6 +172,7 @@ impl Coordinator {
             can_overlap: false,
             phase: Phase::Preparing { recovered: None, not_before: now },
             switch: None,
+            savepoint: None,
             crowd: None,
             failures: 0,
             stalls: Stalls::default(),
@@ -238,6 +246,7 @@ impl Coordinator {
                     run.hurry(now);
                 }
             }
+            Event::SavepointWanted(wish) => self.savepoint = wish.map(|wish| Pursuit::new(now, wish)),
             Event::Timer => {}
         }
         self.look_at_progress(now);
@@ -266,8 +275,9 @@ impl Coordinator {
     fn step_due(&self) -> Option<Moment> {
         match &self.phase {
             Phase::Preparing { recovered: Some(_), not_before } => Some(self.roster.ready_at()?.max(*not_before)),
-            Phase::Running(run @ Run { step: Step::Open { barrier_at }, .. }) if self.may_inject(run, *barrier_at) => {
-                Some(*barrier_at)
+            Phase::Running(run @ Run { step: Step::Open { barrier_at }, .. }) => {
+                let wanted_at = self.savepoint.as_ref().and_then(|savepoint| savepoint.due(run));
+                Some(wanted_at.map_or(*barrier_at, |at| at.min(*barrier_at))).filter(|&at| self.may_inject(run, at))
             }
             _ => None,
         }
@@ -299,6 +309,7 @@ impl Coordinator {
                     faults::reached("checkpoints-overlap");
                 }
                 run.begin_checkpoint(now);
+                self.savepoint.iter_mut().for_each(|savepoint| savepoint.note_barrier(run));
                 tell_all(&mut self.effects, run, Order::Inject(run.generation, run.epoch));
             }
             Phase::Resigned => {}

@@ -94,6 +94,7 @@ impl Coordinator {
                 let period =
                     if self.freshness.is_idle { interval } else { barrier_period(interval, &self.report.checkpoints) };
                 run.collect(now, period, worker, *snapshot, cost);
+                self.savepoint.iter_mut().for_each(|savepoint| savepoint.judge(now, run));
                 self.complete_next();
             }
             (Progress::PeerSilent(peer), _) => {

@@ -141,3 +141,14 @@ fn barriers_come_sooner_only_where_that_keeps_lag_within_two_intervals() {
     assert_eq!([period(&[]), period(&[100]), period(&[140, 20]), period(&[400])], [250, 250, 190, 125]);
     assert_eq!([period(&[400, 5000]), period(&[5000, 140])], [250, 190], "a backlog needs no more checkpoints");
 }
+
+#[test]
+fn no_checkpoint_is_brought_forward_to_follow_that_of_a_savepoint() {
+    let mut job = Harness::running(2);
+    job.after(INTERVAL);
+    let wish = crate::coordinator::machine::Wish { request: 1, ends: Default::default() };
+    assert_eq!(job.handle(Event::SavepointWanted(Some(wish))), NOTHING);
+    assert_eq!(job.commit(), ["completed 2 to 0 1", "inject 3 to 0 1"]);
+    assert_eq!(job.commit(), ["completed 3 to 0 1"]);
+    assert_eq!(job.wait(INTERVAL / 4), NOTHING);
+}
