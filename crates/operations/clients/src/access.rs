@@ -47,7 +47,10 @@ impl Target {
             }
             _ => None,
         };
-        Client::outside(host, &OutsideKafka { brokers: self.kafka.clone(), group: None, tls: self.access.tls(), sasl })
+        Client::outside(
+            host,
+            &OutsideKafka { brokers: self.kafka.clone(), group: None, tls: self.access.tls(), clear_text: true, sasl },
+        )
     }
 }
 

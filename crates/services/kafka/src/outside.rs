@@ -20,6 +20,9 @@ pub struct OutsideKafka {
     /// Its cost was not measured. It is off because the brokers must be set up for it. Turn it on if they are, and
     /// unless the network is trusted. See `journal/outside-kafka.md`.
     pub tls: Option<TlsFiles>,
+    /// The operator's consent to do without `tls` although the brokers are on another computer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub clear_text: bool,
     /// Logs in.
     ///
     /// Its cost was not measured. It is off because it needs an account. Turn it on if the brokers demand a login. See
@@ -30,7 +33,7 @@ pub struct OutsideKafka {
 impl OutsideKafka {
     /// Plain connections through `broker`, and no group.
     pub fn at(broker: Address) -> OutsideKafka {
-        OutsideKafka { brokers: vec![broker], group: None, tls: None, sasl: None }
+        OutsideKafka { brokers: vec![broker], group: None, tls: None, clear_text: false, sasl: None }
     }
 }
 

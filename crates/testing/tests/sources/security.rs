@@ -9,6 +9,7 @@ use crate::sources::apache_kafka::read_all;
 pub fn logging_in(broker: &Broker) -> Kafka {
     let (user, password_file) = ("reader".to_owned(), broker.file("password"));
     Kafka {
+        clear_text: false,
         tls: Some(TlsFiles { ca_file: Some(broker.file("ca.pem")), ..TlsFiles::default() }),
         sasl: Some(Sasl { mechanism: Mechanism::ScramSha512, user, password_file }),
         ..Kafka::at(broker.with_sasl.clone())

@@ -34,7 +34,16 @@ fn no_other_system_can_be_put_behind_the_offsets_or_the_transactions() {
         assert!(format!("{refusal:#}").contains("cannot open the source"), "{refusal:#}");
 
         let [host, database, schema, user] = ["db", "bills", "public", "weir"].map(str::to_owned);
-        let postgres = Some(Postgres { host, port: 5432, database, schema, user, password_file: None, tls: None });
+        let postgres = Some(Postgres {
+            host,
+            port: 5432,
+            database,
+            schema,
+            user,
+            password_file: None,
+            tls: None,
+            clear_text: false,
+        });
         let refusal = administrator.connect(Connections { postgres, ..Connections::default() }).await.unwrap_err();
         assert!(format!("{refusal:#}").contains("own ledger, and cannot become PostgreSQL"), "{refusal:#}");
 
@@ -49,7 +58,16 @@ fn a_copy_that_an_epoch_overtakes_is_refused_and_the_same_database_is_not() {
         let (trial, _) = running(&simulation).await;
         let meta = Meta::join(&simulation.host(), trial.cluster.tool()).await;
         let [host, database, schema, user] = ["db", "bills", "public", "weir"].map(str::to_owned);
-        let postgres = Some(Postgres { host, port: 5432, database, schema, user, password_file: None, tls: None });
+        let postgres = Some(Postgres {
+            host,
+            port: 5432,
+            database,
+            schema,
+            user,
+            password_file: None,
+            tls: None,
+            clear_text: false,
+        });
         let job = trial.cluster.shape.job.to_catalog(&Connections { postgres, ..Connections::default() }).job;
         let latest = async || meta.query(LatestCheckpoint).await.unwrap();
         // Each check takes several epochs.

@@ -46,6 +46,7 @@ impl Configure {
                 Ok(())
             })?;
         }
+        config.check_clear_text(&Default::default())?;
         let survival = config.check_survival()?;
         config.save(&self.config)?;
         let (path, machines, zones) = (self.config.display(), self.hosts.len(), zones_of(&config));

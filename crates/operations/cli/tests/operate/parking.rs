@@ -20,7 +20,8 @@ fn parked_rows_reach_postgres_once_and_in_order_with_or_without_room_to_prepare(
     let (server, cluster) =
         (Server::start("max_prepared_transactions = 2"), LocalCluster::temporary(WEIR, &one_machine(false)).unwrap());
     let (host, database, schema, user) = ("127.0.0.1".into(), "weir".into(), "public".into(), "weir".into());
-    let connection = Postgres { host, port: server.port, database, schema, user, password_file: None, tls: None };
+    let connection =
+        Postgres { host, port: server.port, database, schema, user, password_file: None, tls: None, clear_text: false };
     let tables = [
         TableSchema::new("latest").key("number", ColumnType::BigInt).column("part", ColumnType::BigInt),
         TableSchema::new("every").column("number", ColumnType::BigInt).column("part", ColumnType::BigInt),

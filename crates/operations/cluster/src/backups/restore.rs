@@ -118,7 +118,9 @@ impl<'a> Filling<'a> {
                 founding.machines = backup.catalog().plan.wanted.machines.clone();
             }
             if *connections != systems.original {
-                Config { connections: connections.clone(), ..config.clone() }.check()?;
+                let changed = Config { connections: connections.clone(), ..config.clone() };
+                changed.check()?;
+                changed.check_clear_text(&systems.original)?;
                 founding.settings.job = settings.to_catalog(connections).job;
             }
             // Another network may have the same addresses, so they are reason to jump later, but not to take a group.

@@ -3,8 +3,9 @@
 use std::net::{IpAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use weir_engine::Connections;
 use weir_runtime::Credentials;
 use weir_security::Authority;
 
@@ -94,6 +95,20 @@ impl Config {
         Ok(())
     }
 
+    /// Refuses clear text to an outside system on another computer, unless the operator has accepted that, or it was so `before`.
+    pub fn check_clear_text(&self, before: &Connections) -> Result<()> {
+        // Such a cluster runs only with `--insecure`, which accepts clear text on its network.
+        if self.machines.iter().any(|machine| self.check_exposure(machine).is_err()) {
+            return Ok(());
+        }
+        let is_new = |(system, _): &(&str, &str)| unasked_clear_text(before).all(|(former, _)| former != *system);
+        let Some((system, host)) = unasked_clear_text(&self.connections).find(is_new) else { return Ok(()) };
+        bail!(
+            "whoever is on the way to {host} could read and change the job's data, since `{system}` has no `tls`. Nothing \
+             was changed. Add the section [{system}.tls], or accept that by setting `{system}.clear_text` to true"
+        )
+    }
+
     pub(crate) fn credentials_folder(&self, machine: &Machine) -> Option<PathBuf> {
         Some(self.security.as_ref()?.credentials.join(&machine.name))
     }
@@ -106,6 +121,17 @@ impl Config {
         let mut machines = self.machines.iter().filter_map(|machine| self.credentials_folder(machine));
         machines.find(|folder| folder.is_dir()).or(Some(own))
     }
+}
+
+/// The sections that lead beyond loopback with neither `tls` nor `clear_text`, each with the host. A bucket's `http://` is consent.
+fn unasked_clear_text(connections: &Connections) -> impl Iterator<Item = (&'static str, &str)> {
+    let postgres = connections.postgres.iter().filter(|it| it.tls.is_none() && !it.clear_text);
+    let kafka = connections.kafka.iter().filter(|it| it.tls.is_none() && !it.clear_text);
+    let brokers = kafka.flat_map(|it| &it.brokers).map(|broker| ("kafka", broker.host.as_str()));
+    postgres
+        .map(|it| ("postgres", it.host.as_str()))
+        .chain(brokers)
+        .filter(|(_, host)| !is_loopback(host) && !host.starts_with('/'))
 }
 
 /// A machine with any other name listens on all interfaces, whatever the name resolves to.

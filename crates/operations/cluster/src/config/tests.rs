@@ -238,3 +238,29 @@ fn an_edited_file_changes_only_addresses_and_the_rest_is_reported() {
     let moved: Config = text.replace("10.0.0.2", "10.0.0.9").parse().unwrap();
     assert!(moved.following(&plan).machines.iter().any(|machine| machine.host == "10.0.0.9"));
 }
+
+#[test]
+fn clear_text_to_another_computer_needs_consent() {
+    let local = Config::spread(&["127.0.0.1".to_owned()], 1, Default::default(), Default::default()).unwrap();
+    let with =
+        |config: &Config, section: &str| -> Config { (toml::to_string(config).unwrap() + section).parse().unwrap() };
+    let systems = [
+        ("postgres", "[postgres]\nhost = 'localhost'\ndatabase = 'bills'\nuser = 'weir'\n", "postgres.host", "db"),
+        ("kafka", "[kafka]\nbrokers = ['127.0.0.1:9092']\n", "kafka.brokers", "127.0.0.1:9092,far:9092"),
+    ];
+    for (system, section, name, far) in systems {
+        let near = with(&local, section);
+        near.check_clear_text(&Default::default()).unwrap();
+        assert!(near.with_setting(name, far).unwrap_err().to_string().contains(&format!("`{system}.clear_text`")));
+        for (part, value) in [("clear_text", "true"), ("tls", "{}")] {
+            let part = format!("{system}.{part}");
+            let moved = near.with_setting(&part, value).unwrap().with_setting(name, far).unwrap();
+            assert!(moved.with_setting(&part, "default").is_err());
+        }
+        // These machines run only with `--insecure`.
+        let connections = with(&five_machines(), section).with_setting(name, far).unwrap().connections;
+        let upgraded = Config { connections, ..near };
+        assert!(upgraded.check_clear_text(&Default::default()).is_err());
+        upgraded.with_setting("interval", "5s").unwrap();
+    }
+}

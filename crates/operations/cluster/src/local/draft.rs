@@ -37,6 +37,7 @@ pub(super) fn describe(dir: &Path, layout: &Layout, spread: Spread, avoided: &[M
         config.machines.push(machine);
     }
     config.check_survival()?;
+    config.check_clear_text(&Default::default())?;
 
     config.security = layout.is_secure.then(Security::default);
     if let Some(used) = folders(&config, dir).find(|dir| dir.exists()) {

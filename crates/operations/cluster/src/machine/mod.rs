@@ -91,6 +91,7 @@ pub fn run(
     let machine = config.machine(name)?;
     if !is_insecure {
         config.check_exposure(machine)?;
+        check_first_connections(&file, dir)?;
     }
     let credentials = config.credentials(machine)?;
     let folder = Rc::new(Folder::take(dir, &config, machine)?);
@@ -131,6 +132,11 @@ pub fn run(
     }
 }
 
+/// A machine that knows of no cluster yet may found one, with the outside systems of its `file`.
+fn check_first_connections(file: &Config, dir: &Path) -> Result<()> {
+    if crate::config::remembered_version(dir).is_some() { Ok(()) } else { file.check_clear_text(&Default::default()) }
+}
+
 /// Fails if [`run`] would, or if the machine could not take part in its cluster, which is running. It changes nothing.
 pub fn check(config_path: &Path, name: &str, dir: &Path, is_insecure: bool) -> Result<()> {
     let file = Config::load(config_path)?;
@@ -139,6 +145,7 @@ pub fn check(config_path: &Path, name: &str, dir: &Path, is_insecure: bool) -> R
     let machine = config.machine(name)?;
     if !is_insecure {
         config.check_exposure(machine)?;
+        check_first_connections(&file, dir)?;
     }
     let answer = real::run_as(".".as_ref(), config.credentials(machine)?, async |host| {
         let voters = Voters::of(&host, &config.tool());

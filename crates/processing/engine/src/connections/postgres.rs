@@ -28,6 +28,9 @@ pub struct Postgres {
     /// because it needs a server with a certificate. Turn it on unless the network is trusted. See
     /// `journal/postgres.md`.
     pub tls: Option<TlsFiles>,
+    /// The operator's consent to do without `tls` although the server is on another computer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub clear_text: bool,
 }
 
 impl Postgres {

@@ -34,7 +34,7 @@ const SETTINGS: &str = "max_prepared_transactions = 16
 
 fn connection(server: &Server) -> Postgres {
     let (host, database, schema, user) = ("127.0.0.1".into(), "weir".into(), "public".into(), "weir".into());
-    Postgres { host, port: server.port, database, schema, user, password_file: None, tls: None }
+    Postgres { host, port: server.port, database, schema, user, password_file: None, tls: None, clear_text: false }
 }
 
 fn numbers() -> TableSchema {
