@@ -77,6 +77,8 @@ pub trait Row: 'static {
 pub struct Ledger {
     sink: Rc<dyn Sink>,
     buffers: Buffers,
+    /// A table in PostgreSQL keeps the columns that it was made with.
+    can_add_columns: bool,
 }
 
 /// One for each table.
@@ -112,7 +114,7 @@ impl Ledger {
                 batch_transactions: settings.batch_transactions.max(1),
             }),
         };
-        Ledger { sink, buffers }
+        Ledger { sink, buffers, can_add_columns: connections.postgres.is_none() }
     }
 
     /// What commits its tables.
@@ -133,7 +135,12 @@ impl Ledger {
         if index == buffers.len() {
             buffers.push(RowBuffer::new(schema));
         }
-        Table { buffers: self.buffers.clone(), index, rows: std::marker::PhantomData }
+        Table {
+            buffers: self.buffers.clone(),
+            index,
+            can_add_columns: self.can_add_columns,
+            rows: std::marker::PhantomData,
+        }
     }
 }
 
@@ -141,6 +148,7 @@ impl Ledger {
 pub struct Table<T> {
     buffers: Buffers,
     index: usize,
+    can_add_columns: bool,
     rows: std::marker::PhantomData<fn(T)>,
 }
 
@@ -173,7 +181,7 @@ impl<T: Row> Destination<T> for Table<T> {
     }
 
     fn can_add_columns(&self) -> bool {
-        true
+        self.can_add_columns
     }
 
     fn has_key(&self) -> bool {

@@ -115,16 +115,17 @@ pub(crate) async fn note_gaps(session: &Session, schema: &str, gaps: &Gaps, tabl
 
 /// Makes again the views that somebody has dropped, their schema and their grants. The tables behind them have lost nothing.
 pub(crate) async fn restore_views(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<()> {
+    let regrant = |view: &str| include_str!("regrant.sql").replace("{schema}", schema).replace("{view}", view);
     let namespace = format!("to_regnamespace('\"{schema}\"')");
     if session.run(&format!("SELECT {namespace}")).await?[0][0].is_empty() {
-        session.run(&format!("CREATE SCHEMA \"{schema}\"; SELECT grant_again('')")).await?;
+        session.run(&format!("CREATE SCHEMA \"{schema}\"; {}", regrant(""))).await?;
     }
     let present = session.run(&format!("SELECT relname FROM pg_class WHERE relnamespace = {namespace}")).await?;
     let known = session.run(KNOWN_TABLES).await?;
     let made = tables.iter().filter(|table| matches!(is_new(table, &known), Ok(false)));
     let views = made.flat_map(|table| View::of(table)).chain(View::of_epochs());
     for view in views.filter(|view| !present.iter().any(|row| row[0] == view.name)) {
-        session.run(&format!("{} SELECT grant_again('{}')", view.create(schema), view.name)).await?;
+        session.run(&(view.create(schema) + &regrant(&view.name))).await?;
     }
     session.run("SELECT note_grants()").await.map(drop)
 }

@@ -105,6 +105,26 @@ fn a_view_comes_back_with_its_grants_on_columns_and_its_rights_to_grant() {
     assert_eq!(server.query(rights), "t|f|t");
 }
 
+#[test]
+fn default_privileges_do_not_bring_back_a_revoked_grant() {
+    let server = Server::start(SETTINGS);
+    server.query(
+        "CREATE ROLE former; ALTER DEFAULT PRIVILEGES FOR ROLE weir GRANT SELECT ON TABLES TO former;
+         ALTER DEFAULT PRIVILEGES FOR ROLE weir GRANT USAGE ON SCHEMAS TO former",
+    );
+    on_real_host(async |host| {
+        let job = Process::new(&host, &Postgres { schema: "shown".into(), ..connection(&server) }, numbers());
+        job.fence(1).await.unwrap();
+        server.query("REVOKE SELECT ON shown.numbers FROM former; REVOKE USAGE ON SCHEMA shown FROM former");
+        job.offer(transaction(1, 0), one_row).await.unwrap();
+        server.query("DROP SCHEMA shown CASCADE");
+        job.fence(2).await.unwrap();
+    });
+    let rights = "SELECT has_table_privilege('former', 'shown.numbers', 'SELECT'),
+        has_schema_privilege('former', 'shown', 'USAGE'), has_table_privilege('former', 'shown.epochs', 'SELECT')";
+    assert_eq!(server.query(rights), "f|f|t");
+}
+
 // Expected to fail: known issue E6. The server keeps no trace of such a grant.
 #[test]
 #[should_panic(expected = "the grant is gone")]
