@@ -129,7 +129,7 @@ impl Savepoint {
 }
 
 fn show_savepoint(name: &str, taken: Option<job::Savepoint>) -> Result<()> {
-    let Some(taken) = taken else { return Ok(say!("{name}: waits for the next checkpoint")?) };
+    let Some(taken) = taken else { return Ok(say!("{name}: waits for a checkpoint with all earlier input")?) };
     let time = UNIX_EPOCH + Duration::from_millis(taken.taken_at_ms.try_into().unwrap_or(0));
     Ok(say!("{name}: {}, taken at {}", taken.checkpoint.epoch, humantime::format_rfc3339_seconds(time))?)
 }

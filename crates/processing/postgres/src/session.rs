@@ -161,7 +161,7 @@ pub(crate) fn has_code(error: &anyhow::Error, code: &SqlState) -> bool {
 }
 
 fn configure(connection: &Postgres) -> Result<(Config, Option<Tls>)> {
-    let Postgres { host, port, database, schema, user, password_file, tls } = connection;
+    let Postgres { host, port, database, schema, user, password_file, tls, clear_text: _ } = connection;
     let mut config = Config::new();
     config.host(host).port(*port).dbname(database).user(user);
     config.options(format!("{OPTIONS} -c search_path={}", private_schema(schema)));

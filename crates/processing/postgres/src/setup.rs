@@ -135,6 +135,13 @@ pub(crate) async fn declare(session: &Session, schema: &str, tables: &[Arc<Table
     for declaration in declarations(schema, tables, session.run(KNOWN_TABLES).await?)? {
         session.run(&declaration).await?;
     }
+    // The merge of 0.2.0 does not tell the rows of two partitions apart.
+    let unfit = "SELECT name FROM tables, pg_class, pg_proc WHERE relkind = 'p' AND prosrc NOT LIKE '%.tableoid%'
+        AND pg_class.oid = to_regclass(name || '_changes') AND pg_proc.oid = to_regproc(name || '_merge')";
+    for row in session.run(unfit).await? {
+        let Some(table) = tables.iter().find(|table| table.name == row[0]) else { continue };
+        session.run(&tables::merge_function(table)).await?;
+    }
     Ok(())
 }
 

@@ -5,6 +5,7 @@ DECLARE
     shown text := left(current_schema(), -length('_weir'));
     own record;
     odd record;
+    may_have_parts boolean;
     has_lost_its_view boolean;
 BEGIN
     FOR own IN
@@ -40,18 +41,31 @@ BEGIN
     LOOP
         -- Whatever needs a missing table fails by itself.
         CONTINUE WHEN own.oid IS NULL;
-        SELECT relkind, relpersistence INTO odd FROM pg_class WHERE oid = own.oid;
-        IF odd.relkind <> 'r' OR EXISTS (SELECT FROM pg_inherits WHERE own.oid IN (inhrelid, inhparent)) THEN
-            RAISE '`%` is no plain table, and could lose rows: undo its partitioning or inheritance', own.relation;
-        ELSIF odd.relpersistence <> 'p' THEN
-            RAISE '`%` is unlogged, so a crash would empty it: use ALTER TABLE … SET LOGGED', own.relation;
-        ELSIF row_security_active(own.oid) OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = own.oid)
-            -- The type's lowest bits mean FOR EACH ROW, and BEFORE.
-            OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = own.oid AND tgtype & 3 = 3)
-        THEN
-            RAISE 'a rule, row security or a trigger BEFORE each row was added to `%`, and could change or drop rows: remove it',
-                own.relation;
-        END IF;
+        -- Only changes can be partitioned, and not under the merge of 0.2.0.
+        may_have_parts := own.relation ~ '_changes$' AND NOT EXISTS (
+            SELECT FROM pg_proc WHERE oid = to_regproc(left(own.relation, -length('changes')) || 'merge') AND prosrc NOT LIKE '%.tableoid%'
+        );
+        FOR odd IN
+            WITH RECURSIVE parts (oid) AS (
+                SELECT own.oid::oid UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = parts.oid)) FROM parts
+            ) SELECT oid, relname, relkind, relpersistence, relispartition FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts))
+        LOOP
+            IF NOT (odd.relkind = 'r' OR odd.relkind = 'p' AND may_have_parts)
+                OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = odd.oid) AND (odd.oid = own.oid OR NOT odd.relispartition)
+            THEN
+                RAISE '`%` is no plain table, and could lose rows: undo its partitioning or inheritance', own.relation;
+            ELSIF odd.relpersistence <> 'p' THEN
+                RAISE '`%` is unlogged, so a crash would empty it: alter it with SET LOGGED', odd.relname;
+            ELSIF row_security_active(odd.oid) OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = odd.oid)
+                -- The type's bits mean FOR EACH ROW, BEFORE, INSERT and DELETE.
+                OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = odd.oid AND tgtype & 3 = 3)
+            THEN
+                RAISE 'a rule, row security or a trigger BEFORE each row was added to `%`, and could change or drop rows: remove it',
+                    odd.relname;
+            ELSIF odd.oid <> own.oid AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = odd.oid AND tgtype & 12 <> 0 AND NOT tgisinternal) THEN
+                RAISE 'a trigger on `%` would also run for rows that are never shown: remove it', odd.relname;
+            END IF;
+        END LOOP;
 
         -- Rows are written by position, and the server converts or rounds a value to fit its column.
         SELECT * INTO odd FROM (

@@ -128,7 +128,7 @@ pub(crate) fn has_times_in_key(table: &TableSchema) -> bool {
 /// Keeps the last change of each key in epoch `$1` and applies it. Drops the changes after `$2`, up to `$3`.
 ///
 /// It keeps both tables' counts and digests. A row that was inserted, and not updated, has an `xmax` of 0.
-fn merge_function(table: &TableSchema) -> String {
+pub(crate) fn merge_function(table: &TableSchema) -> String {
     let (own, columns, key) = (&table.name, list(table.columns.iter().map(name)), list(key(table).map(name)));
     let early = if has_times_in_key(table) { ", _early" } else { "" };
     let values = table.columns[table.key_columns..].iter().map(name).chain(["epoch".to_owned()]);
@@ -146,18 +146,17 @@ fn merge_function(table: &TableSchema) -> String {
         ),
     };
     format!(
-        "CREATE FUNCTION {own}_merge(bigint, bigint, bigint) RETURNS void LANGUAGE plpgsql AS $$
+        "CREATE OR REPLACE FUNCTION {own}_merge(bigint, bigint, bigint) RETURNS void LANGUAGE plpgsql AS $$
         #variable_conflict use_column
         DECLARE
             replaced record; removed bigint := 0; former numeric; added record; trimmed record;
         BEGIN
             WITH gone AS (
-                DELETE FROM {own}_changes AS _row WHERE ctid = ANY (ARRAY(
-                    SELECT ctid FROM (
-                        SELECT ctid, row_number() OVER (PARTITION BY {key}{early} ORDER BY _order DESC) AS rank
-                        FROM {own}_changes WHERE epoch = $1
-                    ) AS ranked WHERE rank > 1
-                )) RETURNING digest_of(_row) AS digest
+                DELETE FROM {own}_changes AS _row USING (
+                    SELECT tableoid, ctid, row_number() OVER (PARTITION BY {key}{early} ORDER BY _order DESC) AS rank
+                    FROM {own}_changes WHERE epoch = $1
+                ) AS _ranked WHERE _ranked.rank > 1 AND _row.tableoid = _ranked.tableoid AND _row.ctid = _ranked.ctid
+                RETURNING digest_of(_row) AS digest
             ) SELECT count(*), coalesce(sum(digest), 0) AS sum INTO replaced FROM gone;
             SELECT coalesce(sum((SELECT digest_of(_row) FROM {own}_rows AS _row WHERE ({existing}) = ({changed}))), 0)
             INTO former FROM {own}_changes AS _change WHERE _change.epoch = $1;

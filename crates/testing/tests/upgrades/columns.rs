@@ -1,6 +1,7 @@
 //! An upgrade adds a column to a table.
 
 use weir::Pipeline;
+use weir::connections::Postgres;
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
 use weir_testing::run;
 
@@ -51,5 +52,18 @@ fn an_added_column_is_null_in_the_rows_of_a_program_that_lacks_it() {
         let mut expected = Vec::from_iter((0..NUMBERS).flat_map(rows));
         expected.sort();
         assert_eq!(cluster.rows("counts").await, expected);
+    });
+}
+
+#[test]
+fn a_table_in_postgresql_offers_no_change_of_columns() {
+    run(noting::<true>, async |cluster| {
+        let can_add = |tool| weir::Destination::can_add_columns(&Ledger::detached(&tool).table::<Counted>());
+        let mut tool = cluster.tool();
+        let [host, database, schema, user] = ["localhost", "weir", "public", "weir"].map(String::from);
+        let server =
+            Postgres { host, port: 1, database, schema, user, password_file: None, tls: None, clear_text: false };
+        tool.connections.postgres = Some(server);
+        assert_eq!([can_add(cluster.tool()), can_add(tool)], [true, false]);
     });
 }

@@ -81,7 +81,11 @@ impl Waiting {
         let folder = tempfile::tempdir().unwrap();
         let (files, link, dir) = (folder.path(), folder.path().join("weir"), folder.path().join("data"));
         ["early", "late", "next"].into_iter().for_each(|name| compile_waiting(files, name));
-        fs::write(files.join("systems"), "[postgres]\nhost = 'old'\ndatabase = 'weir'\nuser = 'weir'\n").unwrap();
+        fs::write(
+            files.join("systems"),
+            "[postgres]\nhost = 'old'\ndatabase = 'weir'\nuser = 'weir'\nclear_text = true\n",
+        )
+        .unwrap();
         let layout = Layout { connections: Config::load_connections(&files.join("systems")).unwrap(), ..machines };
         let cluster = LocalCluster::create(WEIR, &dir, &layout).unwrap().stopping_on_drop().unwrap();
         symlink(WEIR, &link).unwrap();

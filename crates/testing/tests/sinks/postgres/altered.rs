@@ -40,7 +40,7 @@ fn alter(server: &Server, schema: &str, change: &str) {
 fn no_epoch_is_prepared_for_a_table_that_could_lose_change_or_refuse_its_rows() {
     let server = Server::start(SETTINGS);
     let harms: &[(&str, &str)] = &[
-        (&remade("prices_changes", PARTITIONED), "no plain table"),
+        (&(remade("prices_changes", PARTITIONED) + "; ALTER TABLE part SET UNLOGGED"), "unlogged"),
         (&remade("epochs", PARTITIONED), "no plain table"),
         ("CREATE TABLE older () INHERITS (prices_changes)", "no plain table"),
         ("CREATE TABLE whole (epoch bigint); ALTER TABLE prices_changes INHERIT whole", "no plain table"),
@@ -106,10 +106,10 @@ fn a_decided_epoch_waits_if_its_table_is_changed_just_before_it_is_published() {
         let job = after_one_epoch(&host, &server, "public").await;
         job.offer(transaction(2, 0), a_price).await.unwrap();
         server.query(&format!("COMMIT PREPARED '{}'", server.query("SELECT gid FROM pg_prepared_xacts")));
-        alter(&server, "public", &remade("prices_changes", PARTITIONED));
-        assert_fails(job.commit(2, 1).await, "no plain table");
+        alter(&server, "public", "ALTER TABLE prices_changes SET UNLOGGED");
+        assert_fails(job.commit(2, 1).await, "unlogged");
         assert_eq!(server.query("SELECT epoch FROM prices"), "1");
-        alter(&server, "public", &remade("prices_changes", ""));
+        alter(&server, "public", "ALTER TABLE prices_changes SET LOGGED");
         job.recover(2, 1, 2).await.unwrap();
         assert_eq!(server.query("SELECT price, epoch FROM prices"), "1.99|2");
     });
@@ -139,4 +139,27 @@ fn harmless_changes_stop_nothing() {
             assert_eq!(server.query("SELECT price, share, epoch FROM prices"), format!("1.99||{epoch}"));
         }
     });
+}
+
+#[test]
+fn partitioned_changes_lose_no_row_and_get_a_merge_that_tells_partitions_apart() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = after_one_epoch(&host, &server, "public").await;
+        let parts = "PARTITION BY LIST (name); CREATE TABLE teas PARTITION OF made FOR VALUES IN ('tea');
+            CREATE TABLE others PARTITION OF made DEFAULT";
+        alter(&server, "public", &remade("prices_changes", parts));
+        let old_merge =
+            "replace(pg_get_functiondef('prices_merge'::regproc), '_row.tableoid = _ranked.tableoid', 'true')";
+        alter(&server, "public", &format!("DO $$ BEGIN EXECUTE {old_merge}; END $$"));
+        assert_fails(job.prepare(2, 0, a_price).await, "no plain table");
+        job.fence(1).await.unwrap();
+        job.write_epoch(2, |rows| {
+            for (cents, name) in (1..).zip(["tea", "tea", "tea", "jam", "milk", "rice"]) {
+                rows.upsert().text(name).timestamp(0).numeric(cents).null().finish().unwrap();
+            }
+        })
+        .await;
+    });
+    assert_eq!(server.query("SELECT name, price FROM prices ORDER BY 2"), "tea|0.03\njam|0.04\nmilk|0.05\nrice|0.06");
 }

@@ -1,0 +1,19 @@
+# A partitioned table in PostgreSQL lost most of its rows
+
+**Found by** an independent test of the outside systems, under "All is well". It also suspected `UNLOGGED`, `SET NOT NULL` and triggers on `epochs`.
+
+**Cause.** The merge deletes by `ctid`, which names a row in each partition. More widely, the rehearsal knew a few harmful changes, and only of the job's tables. Of 23 that we then tried, it noticed one.
+
+**Options.** We first refused every partitioned table. But one without a key had always worked, and is what an administrator would partition.
+So `_changes` may have partitions, each of which is checked. The merge goes by `tableoid` too, and a recovery replaces that of 0.2.0 where it must.
+
+**Fix.** `shapes.sql` says what each table must be: logged, without inheritance, without rules, row security or triggers before each row, with the columns that it was made with, and read by its view. The rehearsal looks for constraints on every table that publishing touches.
+Indexes, defaults, further columns and a trigger after each epoch stay allowed.
+
+Checking before the decision is not enough. An `ALTER TABLE` waits for the prepared transactions, and so gets its lock just before publishing. So publishing checks again before it commits, while it holds the locks.
+
+**Cost.** Two more reads of the system catalogs in each epoch.
+
+**Tests.** `crates/testing/tests/sinks/postgres/altered.rs`. The two of harmful changes failed before.
+
+**Left.** A trigger after each row that edits Weir's tables is found only by the background check. An index or a generated column whose expression fails holds up a decided epoch until it is dropped.
