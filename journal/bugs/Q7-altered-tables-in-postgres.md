@@ -15,5 +15,6 @@ Checking before the decision is not enough. An `ALTER TABLE` waits for the prepa
 **Cost.** Two more reads of the system catalogs in each epoch.
 
 **Tests.** `crates/testing/tests/sinks/postgres/altered.rs`. The two of harmful changes failed before.
+Five older tests slowed or failed publishing by a constraint or trigger on `epochs` that is now refused. They do the same with a trigger after the row.
 
 **Left.** A trigger after each row that edits Weir's tables is found only by the background check. An index or a generated column whose expression fails holds up a decided epoch until it is dropped.

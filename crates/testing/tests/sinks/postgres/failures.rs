@@ -121,7 +121,7 @@ fn a_slow_call_is_waited_for_and_a_silent_one_is_given_up() {
         job.fence(1).await.unwrap();
         server.query(
             "CREATE FUNCTION slowly() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(12); RETURN NEW; END';
-             CREATE TRIGGER slow BEFORE INSERT ON public_weir.epochs FOR EACH ROW EXECUTE FUNCTION slowly()",
+             CREATE TRIGGER slow AFTER INSERT ON public_weir.epochs FOR EACH ROW EXECUTE FUNCTION slowly()",
         );
         job.write_epoch(1, one_row).await;
 
@@ -204,7 +204,7 @@ fn no_timeout_of_the_server_ends_the_publishing_of_an_epoch() {
         server.query(&format!(
             "CREATE FUNCTION slowly() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(1.5);
                  ASSERT NOT EXISTS (SELECT FROM {TIMEOUTS} AND setting <> '0'), 'a timeout is on'; RETURN NEW; END $$;
-             CREATE TRIGGER slow BEFORE INSERT ON public_weir.epochs FOR EACH ROW EXECUTE FUNCTION slowly()"
+             CREATE TRIGGER slow AFTER INSERT ON public_weir.epochs FOR EACH ROW EXECUTE FUNCTION slowly()"
         ));
         job.write_epoch(1, one_row).await;
         assert_eq!(server.query("SELECT * FROM numbers"), "1|1");

@@ -48,7 +48,7 @@ fn a_slow_call_is_waited_for_on_a_server_that_tracks_no_activity() {
     on_real_host(async |host| {
         let job = Process::new(&host, &connection(&server), numbers());
         job.fence(1).await.unwrap();
-        server.query("ALTER TABLE public_weir.epochs ADD CHECK (pg_sleep(12)::text = '')");
+        slow_publishing(&server, 12);
         job.write_epoch(1, one_row).await;
     });
 }

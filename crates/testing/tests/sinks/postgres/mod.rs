@@ -139,6 +139,13 @@ fn meanwhile(server: &Server, user: &str, name: &str, statements: &str) -> std::
     psql.env("PGAPPNAME", name).stdout(std::process::Stdio::null()).spawn().unwrap()
 }
 
+fn slow_publishing(server: &Server, seconds: u32) {
+    server.query(&format!(
+        "CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep({seconds}); RETURN NULL; END';
+         CREATE TRIGGER slow AFTER INSERT ON public_weir.epochs FOR EACH ROW EXECUTE FUNCTION linger()"
+    ));
+}
+
 async fn until(host: &Host, server: &Server, condition: &str) {
     while server.query(&format!("SELECT EXISTS (SELECT FROM {condition})")) != "t" {
         host.sleep(Duration::from_millis(20)).await;

@@ -62,7 +62,7 @@ fn a_job_that_acts_as_a_group_can_end_the_sessions_of_its_old_workers() {
         let job = Process::new(&host, &connection(&server), numbers());
         job.fence(1).await.unwrap();
         // It must also see that a slow call is being worked on.
-        server.query("ALTER TABLE public_weir.epochs ADD CHECK (pg_sleep(8)::text = '')");
+        slow_publishing(&server, 8);
         let name = server.query("SELECT owner || ':1:worker' FROM public_weir.job");
         let mut worker = meanwhile(&server, "weir", &name, "SELECT pg_sleep(600)");
         until(&host, &server, &format!("pg_stat_activity WHERE application_name = '{name}'")).await;

@@ -70,10 +70,13 @@ fn metrics_tell_of_a_stuck_commit_in_postgres() {
     let layout = Layout { workers: 1, settings, connections, ..one_machine(true) };
     let cluster = LocalCluster::temporary(WEIR, &layout).unwrap();
 
-    server.query("ALTER TABLE public_weir.epochs ADD CONSTRAINT halt CHECK (false) NOT VALID");
+    server.query(
+        "CREATE FUNCTION halt() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''halt''; END';
+         CREATE TRIGGER halt AFTER INSERT ON public_weir.epochs FOR EACH ROW EXECUTE FUNCTION halt()",
+    );
     let stuck = until(&cluster, |now| now.get("weir_precommitted_age_seconds").is_some_and(|&age| age > 3.0));
     assert_eq!(stuck["weir_precommitted_transactions"], 1.0);
-    server.query("ALTER TABLE public_weir.epochs DROP CONSTRAINT halt");
+    server.query("DROP TRIGGER halt ON public_weir.epochs");
     until(&cluster, |now| now.get("weir_precommitted_transactions") == Some(&0.0));
     server.kill();
     until(&cluster, |now| !now.contains_key("weir_precommitted_transactions"));
