@@ -12,7 +12,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_runtime::{Connection, Listener, Standing};
 use weir_security::{Caller, Login, USERS_FILE, Users};
 
-use crate::{allowance::Allowance, api, api::Line, broker::Broker, connection, doubt::Doubt, memory::Memory};
+use crate::{
+    allowance::Allowance, api, api::Line, broker::Broker, connection, doubt::Doubt, habits::Habits, memory::Memory,
+};
 
 /// A stranger loses its connection once this many more have come. So holding them open does not shut the port.
 const MOST_STRANGERS: usize = 1024;
@@ -27,7 +29,7 @@ pub(crate) struct Guest {
     pub doubt: RefCell<Doubt>,
     /// By how many times the batches of its last fetch could grow, from columns to what it was sent.
     pub growth: Cell<usize>,
-    pub habits: crate::habits::Habits,
+    pub habits: Habits,
     /// How far the catalog had got when its greeting was answered.
     pub greeted_after: Cell<Option<u64>>,
     _seat: OwnedSemaphorePermit,
@@ -101,12 +103,12 @@ impl Reception {
     /// Also gives how far the catalog had got during the login.
     async fn admit(&self, link: &mut Connection) -> Result<(Guest, u64)> {
         link.receiver.limit_frames(LARGEST_LOGIN_FRAME);
-        let date = Line::present_date(&self.broker).await;
-        let login = self.broker.host.timeout(LOGIN_PATIENCE, api::log_in(link, &self.users)).await??;
+        let (date, habits) = (Line::present_date(&self.broker).await, Habits::default());
+        let login = self.broker.host.timeout(LOGIN_PATIENCE, api::log_in(link, &self.users, &habits)).await??;
         link.receiver.limit_frames(self.broker.settings.max_batch_bytes);
         let allowance = self.allowance(&login)?;
         let seat = self.seats.clone().try_acquire_owned().context("the users have too many connections")?;
-        Ok((Guest::new(Caller::User(self.users.clone(), login), allowance, seat), date))
+        Ok((Guest { habits, ..Guest::new(Caller::User(self.users.clone(), login), allowance, seat) }, date))
     }
 
     /// One user may take half of the users' seats.

@@ -3,7 +3,8 @@
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use kafka_protocol::messages::{
-    ApiKey, SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest, SaslHandshakeResponse,
+    ApiKey, ApiVersionsRequest, SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest,
+    SaslHandshakeResponse,
 };
 use weir_kafka::ErrorCode;
 use weir_runtime::Connection;
@@ -11,6 +12,7 @@ use weir_security::scram::{Greeting, MECHANISM, Refusal};
 use weir_security::{Login, Users};
 
 use super::{Call, VERSIONS, text, versions};
+use crate::habits::Habits;
 
 /// librdkafka wants version 0 of the handshake listed, although it then sends 1. Only 1 is served.
 const LOGIN_VERSIONS: &[(ApiKey, i16, i16)] = &[(ApiKey::SaslHandshake, 0, 1), (ApiKey::SaslAuthenticate, 0, 2)];
@@ -18,8 +20,8 @@ const LOGIN_VERSIONS: &[(ApiKey, i16, i16)] = &[(ApiKey::SaslHandshake, 0, 1), (
 const MOST_OPENING_REQUESTS: usize = 4;
 
 /// Gives a stranger one try. Any request out of its turn ends the connection, as in Apache Kafka.
-pub(crate) async fn log_in(link: &mut Connection, users: &Users) -> Result<Login> {
-    agree_on_mechanism(link).await?;
+pub(crate) async fn log_in(link: &mut Connection, users: &Users, habits: &Habits) -> Result<Login> {
+    agree_on_mechanism(link, habits).await?;
 
     let (call, message) = receive_step(link).await?;
     let greeting = Greeting::parse(&message);
@@ -30,13 +32,16 @@ pub(crate) async fn log_in(link: &mut Connection, users: &Users) -> Result<Login
     answer_step(link, call, challenge.verify(&message)).await
 }
 
-async fn agree_on_mechanism(link: &mut Connection) -> Result<()> {
+async fn agree_on_mechanism(link: &mut Connection, habits: &Habits) -> Result<()> {
     for _ in 0..MOST_OPENING_REQUESTS {
         let frame = link.receiver.receive().await?;
         match Call::read(&frame)? {
             (ApiKey::ApiVersions, call) => {
                 let response = versions(&[VERSIONS, LOGIN_VERSIONS].concat());
                 let is_served = call.is_served(ApiKey::ApiVersions);
+                if is_served && let Ok(greeting) = call.decode::<ApiVersionsRequest>(frame) {
+                    habits.note_name(&greeting.client_software_name);
+                }
                 send(link, if is_served { call.encode(&response)? } else { call.offer_older(response)? }).await?;
             }
             (ApiKey::SaslHandshake, call) if call.version == 1 => {

@@ -256,6 +256,28 @@ fn a_first_request_that_is_held_up_undoes_no_later_commit() {
     });
 }
 
+/// sarama sends each change of a setting by any of its connections, and says what it is only before it logs in.
+#[test]
+fn a_client_is_still_known_by_its_software_after_it_has_logged_in() {
+    let cluster = Secured::start(0);
+    let password = succeed(cluster.0.dir(), "user add keeper --rights administer");
+    block_on(async |_| {
+        let mut wires = [Wire::stranger(&cluster).await, Wire::stranger(&cluster).await];
+        for wire in &mut wires {
+            wire.call(3, &ApiVersionsRequest::default().with_client_software_name("sarama".into())).await.unwrap();
+            wire.log_in("keeper", password.trim()).await.unwrap();
+        }
+        for (wire, ms) in wires.iter_mut().zip(["100000", "200000"]) {
+            let config = alter_configs_request::AlterableConfig::default().with_name("retention.ms".into());
+            let topic = alter_configs_request::AlterConfigsResource::default().with_resource_type(2);
+            let topic =
+                topic.with_resource_name("readings".into()).with_configs(vec![config.with_value(Some(ms.into()))]);
+            let answer = wire.call(1, &AlterConfigsRequest::default().with_resources(vec![topic])).await.unwrap();
+            assert_eq!(answer.responses[0].error_code, 0);
+        }
+    });
+}
+
 #[test]
 fn only_administrators_change_topics_and_only_they_and_readers_see_groups() {
     let cluster = Secured::start(0);
