@@ -18,4 +18,4 @@
 **Left.** A whole computer that is rolled back, or an image on another computer whose disks show no serial number. Every byte that Weir can read is then as after a power cut.
 The expected failures of [the earlier attempt](snapshots-give-out-numbers-again.md) stay for that.
 
-**Tests.** `a_disk_that_is_rolled_back_on_its_computer_is_closed`, and `only_a_folder_with_none_of_its_former_disks_lies_in_an_image` on a made-up sysfs. No real volume of a cloud was tried.
+**Tests.** `a_disk_that_is_rolled_back_on_its_computer_is_closed`, and `only_a_folder_with_none_of_its_former_disks_lies_in_an_image` on a made-up sysfs. By hand, with ext4 on loop devices, an image and a rollback in place were closed, and a disk that was remounted or renamed was not. No real volume of a cloud was tried.

@@ -30,6 +30,8 @@ pub enum Command {
         memory_bytes: usize,
         #[arg(long)]
         disk_bytes: u64,
+        #[arg(long, default_value_t)]
+        spared_disk_bytes: u64,
         #[arg(long)]
         folder: std::path::PathBuf,
     },
@@ -90,8 +92,14 @@ impl Command {
             Command::Store(place) => place.serve(Role::Store, store),
             Command::Log(place) => place.serve(Role::Log, log),
             Command::Ledger(place) => place.serve(Role::Ledger, ledger),
-            Command::Backend { threads, memory_bytes, disk_bytes, folder } => {
-                Ok(weir_sql::run_backend(weir_sql::Limits { threads, memory_bytes, disk_bytes, folder })?)
+            Command::Backend { threads, memory_bytes, disk_bytes, spared_disk_bytes, folder } => {
+                Ok(weir_sql::run_backend(weir_sql::Limits {
+                    threads,
+                    memory_bytes,
+                    disk_bytes,
+                    spared_disk_bytes,
+                    folder,
+                })?)
             }
             Command::Coordinator | Command::Worker => {
                 let Err(error) = weir::Launch::from_environment()?.serve(weir::Job::new(job()?));
@@ -128,6 +136,12 @@ async fn ledger(host: Host, meta: Meta, _: &Config) -> Result<()> {
     let address = own_address(&meta);
     let resolved = tokio::net::lookup_host(address.to_string()).await.ok().and_then(|mut found| found.next());
     let settings = weir_sql::Settings::new(resolved.with_context(|| format!("cannot resolve {address}"))?);
+    // The store goes by the same measure. The twentieth is for the producers themselves.
+    let capacity = host.disk().free_bytes().await.unwrap_or(0);
+    let settings = weir_sql::Settings {
+        spared_disk_bytes: weir_store::Settings::new(1, 1).kept_from_input(capacity) + capacity / 20,
+        ..settings
+    };
     let store = Store::new(host.clone(), meta.clone());
     let Err(error) = weir_sql::serve(host, meta, store, settings).await;
     Err(error)

@@ -75,6 +75,8 @@ pub struct Settings {
     pub memory_bytes_per_query: usize,
     /// The most that one query's temporary files may hold. It never gets more than a quarter of the free space.
     pub disk_bytes_per_query: u64,
+    /// How much of the disk all queries together leave free.
+    pub spared_disk_bytes: u64,
     /// A folder on the disk that takes those files.
     pub folder: PathBuf,
     /// The CPU time in which a statement must be parsed and planned.
@@ -95,6 +97,7 @@ impl Settings {
             memory_bytes: 2 << 30,
             memory_bytes_per_query: 1 << 30,
             disk_bytes_per_query: u64::MAX,
+            spared_disk_bytes: 0,
             folder: ".".into(),
             planning_limit: Duration::from_secs(5),
             hold_limit: Duration::from_secs(3600),

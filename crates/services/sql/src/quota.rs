@@ -8,7 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::error::{Result, SqlState};
 
-/// For prepared statements, portals, and rows that wait to be sent. What queries compute with is counted apart.
+/// For prepared statements, portals, savepoints, and rows that wait to be sent. What queries compute with is counted apart.
 const KEPT_BYTES: usize = 256 << 20;
 /// Each has a backend.
 const OPEN_QUERIES: usize = 200;
@@ -52,7 +52,7 @@ impl Quota {
     pub fn reserve(&self, bytes: usize) -> Result<Reservation> {
         let reservation = self.bytes.clone().try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX));
         reservation.map_err(|_| {
-            let kept = "prepared statements, portals and unread rows";
+            let kept = "prepared statements, portals, savepoints and unread rows";
             SqlState::OUT_OF_MEMORY.error(format!("one user's {kept} may take {} MiB; close some", KEPT_BYTES >> 20))
         })
     }

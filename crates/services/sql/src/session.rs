@@ -12,11 +12,13 @@ use weir_ledger::Snapshot;
 
 use crate::error::{Result, SqlError, SqlState};
 use crate::objects::Objects;
+use crate::quota::{Quota, Reservation};
 use crate::source::{EpochChoice, LogSnapshot, Source, View};
 use crate::statement::Statement;
 use crate::variables::{EPOCH, Variables};
 
 const MAX_SAVEPOINTS: usize = 1000;
+const SAVEPOINT_OVERHEAD_BYTES: usize = 256;
 
 pub(crate) struct Session {
     /// What the client asked for when it connected, and what `RESET` returns to.
@@ -47,6 +49,19 @@ impl Scope {
     fn of(variables: Variables, objects: Arc<Objects>) -> Self {
         Self { current: variables.clone(), lasting: variables, objects }
     }
+
+    /// Roughly how many bytes it holds that `other` does not share. Temporary tables are charged by themselves.
+    fn size_beside(&self, other: Option<&Scope>) -> usize {
+        let Scope { current, lasting, objects } = self;
+        let is_shared = other.is_some_and(|it| {
+            it.current.is_shared_with(current)
+                && it.lasting.is_shared_with(lasting)
+                && Arc::ptr_eq(&it.objects, objects)
+        });
+        let lists = objects.channels.iter().map(|it| it.len() + size_of::<String>()).sum::<usize>()
+            + size_of_val(&objects.temporaries[..]);
+        if is_shared { 0 } else { current.size() + lasting.size() + lists }
+    }
 }
 
 /// A transaction that has had its `BEGIN`.
@@ -55,7 +70,7 @@ struct Block {
     /// Chosen by the first query.
     held: Option<Held>,
     failed: bool,
-    savepoints: Vec<Savepoint>,
+    savepoints: Vec<(Savepoint, Reservation)>,
 }
 
 struct Held {
@@ -174,14 +189,15 @@ impl Session {
         self.savepoints_made
     }
 
-    pub fn savepoint(&mut self, name: &str) -> Result<()> {
+    pub fn savepoint(&mut self, name: &str, quota: &Quota) -> Result<()> {
         self.savepoints_made.0 += 1;
         let savepoint = Savepoint { name: name.into(), scope: self.scope.clone(), mark: self.mark() };
         let savepoints = &mut self.open_block()?.savepoints;
         if savepoints.len() >= MAX_SAVEPOINTS {
             return Err(SqlState::LIMIT_EXCEEDED.error(format!("a transaction may have {MAX_SAVEPOINTS} savepoints")));
         }
-        savepoints.push(savepoint);
+        let bytes = savepoint.scope.size_beside(savepoints.last().map(|(earlier, _)| &earlier.scope));
+        savepoints.push((savepoint, quota.reserve(SAVEPOINT_OVERHEAD_BYTES + bytes)?));
         Ok(())
     }
 
@@ -201,11 +217,11 @@ impl Session {
 
     fn unwind_to(&mut self, name: &str) -> Result<Savepoint> {
         let savepoints = &mut self.open_block()?.savepoints;
-        let position = savepoints.iter().rposition(|known| known.name == name);
+        let position = savepoints.iter().rposition(|(known, _)| known.name == name);
         let position = position
             .ok_or_else(|| SqlState::UNKNOWN_SAVEPOINT.error(format!("savepoint \"{name}\" does not exist")))?;
         savepoints.truncate(position + 1);
-        Ok(savepoints[position].clone())
+        Ok(savepoints[position].0.clone())
     }
 
     fn open_block(&mut self) -> Result<&mut Block> {

@@ -108,6 +108,15 @@ pub(crate) struct Assignment {
 }
 
 impl Variables {
+    /// Roughly how many bytes they hold.
+    pub fn size(&self) -> usize {
+        self.0.iter().map(|(name, value)| name.len() + value.len() + 128).sum()
+    }
+
+    pub fn is_shared_with(&self, other: &Variables) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         let Some((name, default)) = find(CHANGEABLE, name) else {
             return match name.to_lowercase() {

@@ -53,7 +53,7 @@ impl Server {
     }
 
     pub(super) fn reserve(&self) -> u64 {
-        self.settings.reserve_bytes.min(self.capacity.get() / 10)
+        self.settings.reserve(self.capacity.get())
     }
 
     async fn read(&self, ranges: &[(CopyId, Range<u64>)]) -> Result<(Reply, Vec<Bytes>), Refusal> {

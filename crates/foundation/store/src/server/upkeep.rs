@@ -14,7 +14,7 @@ use weir_catalog::extents::{
 use weir_runtime::Moment;
 use weir_runtime::faults::planted;
 
-use super::{ServeError, Server};
+use super::{ServeError, Server, Settings};
 use crate::blocks;
 
 const PARALLEL_CHECKS: usize = 8;
@@ -165,7 +165,23 @@ impl Server {
     async fn measure_room(&self) -> (bool, u64) {
         let free_bytes = self.host.disk().free_bytes().await.unwrap_or(0);
         self.capacity.set(self.capacity.get().max(free_bytes));
-        let usable = free_bytes.saturating_sub(self.reserve() + self.reserve() / 2);
-        (usable == 0, usable.saturating_sub(self.capacity.get() / PARTS_OF_A_DISK))
+        let (settings, capacity) = (&self.settings, self.capacity.get());
+        (free_bytes <= settings.full_at(capacity), free_bytes.saturating_sub(settings.kept_from_input(capacity)))
+    }
+}
+
+/// A disk's `capacity` is the most that it has been seen to have free.
+impl Settings {
+    pub(super) fn reserve(&self, capacity: u64) -> u64 {
+        self.reserve_bytes.min(capacity / 10)
+    }
+
+    fn full_at(&self, capacity: u64) -> u64 {
+        self.reserve(capacity) + self.reserve(capacity) / 2
+    }
+
+    /// With no more than this free, producers are refused.
+    pub fn kept_from_input(&self, capacity: u64) -> u64 {
+        self.full_at(capacity) + capacity / PARTS_OF_A_DISK
     }
 }

@@ -209,6 +209,7 @@ fn a_closed_copy_tells_no_consumer_where_a_partition_ends() {
     site.weir("down --dir live");
     site.copy("live", "copy");
     fail(&site.0, "up --dir copy", "runs from a copy of its folders");
+    fail(&site.0, "lookup meters 1 --dir copy", "runs from a copy of its folders");
     let mut consumer = Background(site.kcat("copy", "-C -E -e -o 50").spawn().unwrap());
     std::thread::sleep(std::time::Duration::from_secs(15));
     assert!(consumer.0.try_wait().unwrap().is_none_or(|status| !status.success()), "it has been sent back");

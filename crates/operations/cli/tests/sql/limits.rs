@@ -312,3 +312,29 @@ fn statements_that_cannot_reach_their_data_fail_after_one_wait_and_not_one_for_e
         assert!(answer.state() == "57P03" && format!("{answer:?}").contains("files"), "{answer:?}");
     }
 }
+
+#[test]
+fn savepoints_that_keep_copies_of_the_settings_count_against_their_user() {
+    let fixture = Fixture::small();
+    let settings = String::from_iter((0..64).map(|number| format!("SET my.own{number} = '{}';", "x".repeat(255))));
+    let mut clients = Vec::from_iter((0..16).map(|_| fixture.client()));
+    let mut states_after = |change: &str| {
+        let savepoints = String::from_iter((0..450).map(|it| change.replace('N', &it.to_string()) + "SAVEPOINT s;"));
+        Vec::from_iter(
+            clients.iter_mut().map(|it| it.query(&format!("BEGIN; {settings} {savepoints}")).state().to_owned()),
+        )
+    };
+    assert_eq!(states_after(""), ["no error"; 16]);
+    assert_eq!(states_after("SET my.own0 = 'N';").last().unwrap(), "53200");
+}
+
+#[test]
+fn queries_leave_more_of_the_disk_than_producers_need() {
+    let fixture = Fixture::small();
+    fixture.client().row("SELECT 1");
+    let command = std::fs::read_to_string(format!("/proc/{}/cmdline", fixture.backends()[0])).unwrap();
+    let spared: u64 =
+        command.split('\0').skip_while(|it| *it != "--spared-disk-bytes").nth(1).unwrap().parse().unwrap();
+    let disk = rustix::fs::statvfs(fixture.cluster.dir()).unwrap();
+    assert!(spared > weir_store::Settings::new(1, 1).kept_from_input(disk.f_bavail * disk.f_frsize));
+}

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
 use serde::{Deserialize, Serialize};
+use weir_catalog::backups::{Closure, ReadClosure};
 use weir_catalog::job::{Checkpoint, Epoch, Generation, LatestCheckpoint, ListSavepoints, Refusal};
 use weir_state::{StateError, StateFailure};
 
@@ -134,6 +135,11 @@ async fn with_latest<T>(
         }
     }
     bail!("the latest checkpoint cannot be read just now: see `weir status`")
+}
+
+/// A copy's newest state and input may be older than what the original has shown.
+async fn refuse_copy(Environment { meta, .. }: &Environment) -> Result<()> {
+    Ok(meta.query(ReadClosure).await.filter(|closure| *closure == Closure::Copy).map_or(Ok(()), Err)?)
 }
 
 async fn read_savepoint(environment: &Environment, name: &str) -> Result<Manifest> {

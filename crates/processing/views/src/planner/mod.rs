@@ -68,7 +68,8 @@ fn plan(text: &str, earlier: Option<&Plan>) -> Result<Plan> {
 
 fn plan_here(text: &str, earlier: Option<&Plan>) -> Result<Plan> {
     // The session only plans, so it needs no room for rows.
-    let limits = Limits { threads: 1, memory_bytes: 0, disk_bytes: 0, folder: Default::default() };
+    let limits =
+        Limits { threads: 1, memory_bytes: 0, disk_bytes: 0, spared_disk_bytes: 0, folder: Default::default() };
     let mut planner = Planner {
         graph: Graph::new(),
         earlier,

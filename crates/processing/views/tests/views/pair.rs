@@ -201,7 +201,13 @@ impl Pair<'_> {
         let [Statement::Query(query)] = &weir_dialect::parse(&sql).unwrap()[..] else { unreachable!() };
         let tables = &MemorySchemaProvider::new();
         let context = Context::new(tables);
-        let limits = Limits { threads: 1, memory_bytes: 1 << 30, disk_bytes: 0, folder: Default::default() };
+        let limits = Limits {
+            threads: 1,
+            memory_bytes: 1 << 30,
+            disk_bytes: 0,
+            spared_disk_bytes: 0,
+            folder: Default::default(),
+        };
         let session = weir_dialect::session(SessionConfig::new(), Room::new(limits)).build();
         let batches = self.postgres.runtime.block_on(async {
             let plan = weir_dialect::bind(query, &context).unwrap().plan;

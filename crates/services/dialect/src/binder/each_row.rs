@@ -162,7 +162,13 @@ fn run(plan: LogicalPlan) -> Result<Vec<RecordBatch>> {
     static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
         let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk).build_arc();
-        let room = Room::new(Limits { threads: 1, memory_bytes: 256 << 20, disk_bytes: 0, folder: ".".into() });
+        let room = Room::new(Limits {
+            threads: 1,
+            memory_bytes: 256 << 20,
+            disk_bytes: 0,
+            spared_disk_bytes: 0,
+            folder: ".".into(),
+        });
         session(SessionConfig::new(), room).with_runtime_env(runtime.expect("it needs no disk")).build()
     });
     let context: Arc<_> = SESSION.task_ctx();

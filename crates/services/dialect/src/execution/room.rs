@@ -25,8 +25,6 @@ const MOST_PART_BYTES: usize = 8 << 20;
 const ROW_BYTES: usize = 64;
 /// A query leaves others three times the disk that it takes.
 const DISK_SHARES: u64 = 4;
-/// All queries together leave a twentieth of the disk free, or this much if that is less.
-const MOST_RESERVED_BYTES: u64 = 10 << 30;
 /// The kernel would gather gigabytes, and then keep the disk's other users waiting while it writes them.
 const MOST_UNSYNCED_BYTES: u64 = 8 << 20;
 
@@ -39,6 +37,8 @@ pub struct Limits {
     pub memory_bytes: usize,
     /// Its temporary files may not be larger than this, nor than a quarter of the disk's free space.
     pub disk_bytes: u64,
+    /// How much of the disk all queries together leave free.
+    pub spared_disk_bytes: u64,
     /// They are on the disk of this folder. They have no names, so they end with the process.
     pub folder: PathBuf,
 }
@@ -99,10 +99,10 @@ impl Room {
         reservation.try_grow(bytes).ok().map(|()| reservation)
     }
 
-    /// Checks that the query, which has `used` bytes on a disk of `size` with `free` left, may write `more`.
-    fn check_disk(&self, used: u64, more: u64, size: u64, free: u64) -> Result<(), SqlError> {
+    /// Checks that the query, which has `used` bytes on a disk with `free` left, may write `more`.
+    fn check_disk(&self, used: u64, more: u64, free: u64) -> Result<(), SqlError> {
         let share = self.limits.disk_bytes.min((used + free) / DISK_SHARES);
-        if free < more + (size / 20).min(MOST_RESERVED_BYTES) {
+        if free < more + self.limits.spared_disk_bytes {
             Err(disk_failure(io::ErrorKind::StorageFull.into()))
         } else if used + more > share {
             Err(SqlState::new("53400").error(format!(
@@ -165,7 +165,7 @@ impl TempFile {
     fn write(&self, bytes: &[u8]) -> Result<u64, SqlError> {
         let (mut used, more) = (self.room.disk_bytes.lock().expect(NO_PANIC), bytes.len() as u64);
         let disk = rustix::fs::fstatvfs(&self.file).map_err(|error| disk_failure(error.into()))?;
-        self.room.check_disk(*used, more, disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize)?;
+        self.room.check_disk(*used, more, disk.f_bavail * disk.f_frsize)?;
         *used += more;
         self.room.written_bytes.fetch_add(more, Relaxed);
         let start = self.length.fetch_add(more, Relaxed);
@@ -199,13 +199,18 @@ mod tests {
 
     #[test]
     fn a_query_takes_a_quarter_of_the_free_space_and_never_the_last_of_it() {
-        let room = Room::new(Limits { threads: 1, memory_bytes: 0, disk_bytes: u64::MAX, folder: PathBuf::new() });
-        let check = |used: u64, size: u64, free: u64| {
-            let outcome = room.check_disk(used << 30, 1 << 20, size << 30, free << 30);
+        let room = Room::new(Limits {
+            threads: 1,
+            memory_bytes: 0,
+            disk_bytes: u64::MAX,
+            spared_disk_bytes: 5 << 30,
+            folder: PathBuf::new(),
+        });
+        let check = |used: u64, free: u64| {
+            let outcome = room.check_disk(used << 30, 1 << 20, free << 30);
             outcome.map_or_else(|error| error.state.code().to_owned(), |()| "fits".into())
         };
-        assert_eq!([check(24, 200, 76), check(25, 200, 75)], ["fits", "53400"]);
-        assert_eq!([check(0, 100, 6), check(0, 100, 5)], ["fits", "53100"]);
-        assert_eq!([check(0, 4000, 11), check(0, 4000, 10)], ["fits", "53100"]);
+        assert_eq!([check(24, 76), check(25, 75)], ["fits", "53400"]);
+        assert_eq!([check(0, 6), check(0, 5)], ["fits", "53100"]);
     }
 }

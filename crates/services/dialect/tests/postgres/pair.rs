@@ -78,7 +78,13 @@ impl Pair {
         // Partial groups, too, change their method above a size.
         let config = config.set_usize("datafusion.execution.skip_partial_aggregation_probe_rows_threshold", 3);
         let room = |memory_bytes| {
-            Room::new(Limits { threads: 3, memory_bytes, disk_bytes: u64::MAX, folder: std::env::temp_dir() })
+            Room::new(Limits {
+                threads: 3,
+                memory_bytes,
+                disk_bytes: u64::MAX,
+                spared_disk_bytes: 0,
+                folder: std::env::temp_dir(),
+            })
         };
         let session = weir_dialect::session(config.clone(), room(1 << 30)).build();
         let cramped_room = room(1536);

@@ -37,6 +37,7 @@ impl Backend {
         let mut command = Command::new(&settings.backend_program);
         command.arg0("weir").args(["backend", "--threads", &settings.query_threads.to_string()]);
         command.args(["--memory-bytes", &settings.memory_bytes_per_query.to_string()]);
+        command.args(["--spared-disk-bytes", &settings.spared_disk_bytes.to_string()]);
         command.args(["--disk-bytes", &settings.disk_bytes_per_query.to_string()]);
         command.arg("--folder").arg(&settings.folder);
         // Nothing that a query does may fill the node's log.

@@ -112,7 +112,7 @@ pub(crate) struct Running {
 impl Engine {
     #[cfg(test)]
     pub fn new(threads: usize) -> Self {
-        Self::within(Limits { threads, memory_bytes: 1 << 30, disk_bytes: 0, folder: ".".into() })
+        Self::within(Limits { threads, memory_bytes: 1 << 30, disk_bytes: 0, spared_disk_bytes: 0, folder: ".".into() })
     }
 
     pub fn within(limits: Limits) -> Self {

@@ -283,7 +283,7 @@ impl Connection {
                 self.named.end_transaction(is_committed);
                 if is_committed { "COMMIT" } else { "ROLLBACK" }
             }
-            Statement::Savepoint(name) => session.savepoint(name).map(|()| "SAVEPOINT")?,
+            Statement::Savepoint(name) => session.savepoint(name, &self.quota).map(|()| "SAVEPOINT")?,
             Statement::Release(name) => session.release(name).map(|()| "RELEASE")?,
             Statement::RollbackTo(name) => {
                 self.named.close_portals_since(session.rollback_to(name)?);
