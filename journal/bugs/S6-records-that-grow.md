@@ -15,4 +15,4 @@ The limit of 32 MiB for a value was checked only once the value was whole. A vie
 
 **Cost.** An addition and a comparison for each record of a job in SQL, not timed. A view that reads again such a record, which 0.2.0 had counted, lacks it.
 
-**Tests.** `records_that_grow_are_read_a_few_at_a_time_and_rejected_only_beyond_a_fixed_limit` in `crates/processing/sqljob/tests/stories.rs`, with the old reading as a planted bug, and the test in `views/src/expressions.rs`.
+**Tests.** `records_that_grow_are_read_a_few_at_a_time_and_rejected_only_beyond_a_fixed_limit` in `crates/processing/sqljob/tests/stories.rs`, with the old reading as a planted bug, and `crates/processing/views/tests/views/growth.rs`.

@@ -266,7 +266,7 @@ pub fn with_batches_within<T>(bytes: usize, work: impl FnOnce() -> Result<T>) ->
     work()
 }
 
-/// Refuses `bytes` of text in one array, if Arrow cannot count them in its 31 bits.
+/// Refuses `bytes` of text in one array, if Arrow cannot count them in its 31 bits, or the caller wants fewer.
 pub(crate) fn check_batch_length(bytes: usize) -> Result<()> {
     if bytes > MOST_BATCH_BYTES.get() {
         return Err(SqlState::LIMIT_EXCEEDED.error("a batch of rows may have 2 GiB of text"));

@@ -3,6 +3,7 @@
 mod both_ways;
 mod decoding;
 mod drawn;
+mod growth;
 mod pair;
 mod records;
 mod stored;
