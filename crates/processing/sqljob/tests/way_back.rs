@@ -46,7 +46,7 @@ async fn states(trial: &Trial, savepoint: &str) -> (usize, usize) {
     trial.cluster.take_savepoint(savepoint).await.unwrap();
     let (tool, job) = (trial.cluster.tool(), Job::new(lay_out(trial.jobs.borrow().last().unwrap().1.clone(), None)));
     let (export, mut all, mut filled) = (Export::open(&tool, &job, savepoint).await.unwrap(), 0, 0);
-    for state in export.states().into_iter().filter(|it| it.starts_with("node ") || it.starts_with("weir_sql_")) {
+    for state in export.states().filter(|it| it.starts_with("node ") || it.starts_with("weir_sql_")) {
         let mut has_any = false;
         export.for_each(state, |_| Ok(_ = std::mem::replace(&mut has_any, true))).await.unwrap();
         (all, filled) = (all + 1, filled + usize::from(has_any));
