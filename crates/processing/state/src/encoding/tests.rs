@@ -173,6 +173,7 @@ fn a_type_that_loses_something_as_it_is_written_is_refused() {
                 Closed,
                 Open(Basket, std::time::Duration, #[serde(serialize_with = "tidy")] $type),
             }
+            #[allow(clippy::ptr_arg, clippy::clone_on_copy, reason = "it must suit every type")]
             fn tidy<S: serde::Serializer>(value: &$type, out: S) -> Result<S::Ok, S::Error> {
                 let tidy: fn($type) -> $type = $tidy;
                 tidy(value.clone()).serialize(out)
