@@ -1,16 +1,32 @@
-// For each line of input, has kafkajs send that line to all three partitions of a new topic, and prints how it went.
-// Before that, it prints a line for each broker that answers.
+// For each line of input, has kafkajs send each of its words to all three partitions of a new topic, in calls that are
+// under way together. It prints "sending", and then how they went. The line "read" prints what a consumer gets.
 const { Kafka, logLevel } = require("kafkajs");
 
+async function read(kafka, admin, topic) {
+  const count = (await admin.fetchTopicOffsets(topic)).reduce((sum, { high }) => sum + Number(high), 0);
+  const [consumer, values] = [kafka.consumer({ groupId: "reader" }), []];
+  await consumer.connect();
+  await consumer.subscribe({ topic, fromBeginning: true });
+  await new Promise((done) => consumer.run({ eachMessage: async ({ message }) => values.push(`${message.value}`) == count && done() }));
+  return values.sort().join(" ");
+}
+
 async function main([address, topic]) {
-  const kafka = new Kafka({ brokers: address.split(","), logLevel: logLevel.NOTHING });
-  const [admin, producer] = [kafka.admin(), kafka.producer({ idempotent: true, retry: { retries: 30, maxRetryTime: 1000 } })];
+  const kafka = new Kafka({ clientId: "lines", brokers: address.split(","), logLevel: logLevel.NOTHING });
+  const [admin, producer] = [kafka.admin(), kafka.producer({ idempotent: true, retry: { retries: 100, maxRetryTime: 1000 } })];
   await Promise.all([admin.connect(), producer.connect()]);
   await admin.createTopics({ topics: [{ topic, numPartitions: 3 }] });
-  producer.on(producer.events.REQUEST, ({ payload }) => payload.apiName == "Produce" && console.log("answered"));
-  for await (const value of require("readline").createInterface({ input: process.stdin })) {
-    const sending = producer.send({ topic, messages: [0, 1, 2].map((partition) => ({ partition, value })) });
-    console.log(await sending.then(() => "stored", (error) => error.name));
+  await admin.disconnect();
+  for await (const line of require("readline").createInterface({ input: process.stdin })) {
+    if (line == "read") {
+      await admin.connect();
+      console.log(await read(kafka, admin, topic));
+      continue;
+    }
+    const send = (value) => producer.send({ topic, messages: [0, 1, 2].map((partition) => ({ partition, value })) });
+    const outcome = Promise.all(line.split(" ").map(send)).then(() => "stored", (error) => error.name);
+    console.log("sending");
+    console.log(await outcome);
   }
 }
 main(process.argv.slice(2)).then(() => process.exit(0));

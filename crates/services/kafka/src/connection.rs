@@ -40,7 +40,7 @@ versions! {
     DeleteTopicsRequest => 3,
     DescribeConfigsRequest => 2,
     DescribeGroupsRequest => 4,
-    FetchRequest => 11,
+    FetchRequest => 12,
     FindCoordinatorRequest => 2,
     HeartbeatRequest => 3,
     IncrementalAlterConfigsRequest => 0,

@@ -12,8 +12,8 @@ use weir_meta::Urgency;
 use weir_runtime::faults::{crash_point, planted, reached};
 use weir_store::{Appender, Written};
 
-use crate::sequencer::{self, Draft, Fate, Misses, Offer, Sequencer};
-use crate::staging::{Pending, ValidBatch};
+use crate::sequencer::{self, Draft, Fate, Misses, Sequencer};
+use crate::staging::Pending;
 use crate::{broker::Broker, chunk::Chunk, relay};
 
 /// A smaller flush takes the time of its syncs, which more brokers would not shorten.
@@ -100,7 +100,7 @@ fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -
             continue;
         } else if !broker.view.borrow().leads(partition) {
             for pending in batches {
-                match relay::target(broker, partition).filter(|_| !pending.batch.is_relayed) {
+                match relay::target(broker, partition, pending.batch.route) {
                     Some(leader) => round
                         .add(leader, pending)
                         .into_iter()
@@ -110,7 +110,7 @@ fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -
             }
             continue;
         }
-        let offers = batches.iter().map(|pending| offer(&pending.batch, max_record_bytes));
+        let offers = batches.iter().map(|pending| pending.batch.offer(max_record_bytes));
         let (draft, fates) = Sequencer::decide(broker, partition, offers, has_room).unzip();
         let (mut fates, mut decided) = (fates.into_iter().flatten(), Vec::with_capacity(batches.len()));
         // The view's end is one that the voters have given out, so a record below it is in the log whoever leads now.
@@ -140,12 +140,6 @@ fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -
     sequencer::load(broker, misses);
     round.begin(broker);
     decisions
-}
-
-fn offer(batch: &ValidBatch, max_record_bytes: usize) -> Offer {
-    let is_too_large = batch.largest_record_bytes > max_record_bytes;
-    let refusal = if batch.breaks_rule { Some(Fate::BreaksRule) } else { is_too_large.then_some(Fate::TooLarge) };
-    Offer { records: batch.records, claim: batch.claim, refusal }
 }
 
 /// Puts back the batches of ranges that the catalog did not take. The leader, the limit or the partition's end has changed.

@@ -1,8 +1,8 @@
 //! Passes batches on to a partition's new leader, so that a move for balance fails no request.
 //!
 //! Kafka's clients learn of a move only from an error, or when they next ask, which may be in ten minutes. Any error is a
-//! risk: kafkajs 2.2 loses records when it retries at a broker that has answered for other partitions. So a former leader
-//! that is fit goes on taking batches, and sends them to the leader as a producer would.
+//! risk, since some clients retry badly. So a former leader that is fit goes on taking batches, and sends them to the leader
+//! as a producer would. So does a broker that a client takes for [the leader of all](crate::view::Reach::All).
 //!
 //! A partition has one round of them under way at most, and the flusher holds its others back meanwhile. That keeps
 //! their order, also if the partition moves again.
@@ -42,6 +42,23 @@ pub(crate) struct Relay {
     failed_in: Cell<Option<u64>>,
 }
 
+/// When a batch for another broker's partition is passed on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Route {
+    /// Never: another broker has passed it on already, for this user.
+    Relayed(UserId),
+    /// If the partition has moved away for balance.
+    AfterMove,
+    /// Its client cannot be sent to the leader.
+    Always,
+}
+
+impl Route {
+    pub fn relayed_for(self) -> Option<UserId> {
+        if let Route::Relayed(user) = self { Some(user) } else { None }
+    }
+}
+
 /// The requests that one flush begins, for each leader and user. No two of those have batches of one partition.
 #[derive(Default)]
 pub(crate) struct Round(BTreeMap<(log::BrokerId, UserId), Vec<Parcel>>);
@@ -63,9 +80,13 @@ pub(crate) fn user_of(request: &ProduceRequest, guest: &Guest) -> Option<UserId>
 }
 
 /// The broker to which this one relays batches for `partition`, if it does.
-pub(crate) fn target(broker: &Broker, partition: PartitionId) -> Option<log::BrokerId> {
+pub(crate) fn target(broker: &Broker, partition: PartitionId, route: Route) -> Option<log::BrokerId> {
     let view = broker.view.borrow();
-    view.successor(partition).filter(|_| broker.relay.failed_in.get() != Some(view.layout.version))
+    match route {
+        Route::Relayed(_) => None,
+        Route::AfterMove => view.successor(partition).filter(|_| broker.relay.failed_in.get() != Some(view.layout.version)),
+        Route::Always => view.leader(partition).filter(|_| view.is_serving()),
+    }
 }
 
 impl Relay {
@@ -155,6 +176,7 @@ async fn relay(broker: &Broker, leader: log::Broker, user: UserId, batches: Vec<
         && (broker.refresh_layout().await.is_err() || broker.view.borrow().layout.version == version)
     {
         broker.relay.failed_in.set(Some(version));
+        returned.extract_if(.., |it| it.batch.route == Route::Always).for_each(|it| it.settle(Fate::NotLeader));
     }
     returned
 }

@@ -12,7 +12,7 @@ use weir_catalog::log::PartitionId;
 use weir_kafka::Storable;
 use weir_runtime::Moment;
 
-use crate::sequencer::{Claim, Fate};
+use crate::sequencer::{Claim, Fate, Offer};
 use crate::{allowance::Allowance, memory::Pinned};
 
 /// What a batch counts for beyond its size: the memory and the work of keeping track of it.
@@ -62,10 +62,17 @@ pub(crate) struct ValidBatch {
     pub largest_record_bytes: usize,
     /// Whether it breaks one of its topic's rules. It is then only looked for among the stored ones.
     pub breaks_rule: bool,
-    /// Whether another broker has passed it on. It then goes no further.
-    pub is_relayed: bool,
+    pub route: crate::relay::Route,
     pub max_timestamp: i64,
     pub storable: Storable,
+}
+
+impl ValidBatch {
+    pub fn offer(&self, max_record_bytes: usize) -> Offer {
+        let is_too_large = self.largest_record_bytes > max_record_bytes;
+        let refusal = if self.breaks_rule { Some(Fate::BreaksRule) } else { is_too_large.then_some(Fate::TooLarge) };
+        Offer { records: self.records, claim: self.claim, refusal }
+    }
 }
 
 /// The batches of one produce request.

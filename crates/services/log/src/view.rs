@@ -14,6 +14,14 @@ pub(crate) struct View {
     bounds: Vec<Bounds>,
 }
 
+/// The partitions for which a broker serves a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reach {
+    Led,
+    /// For a client that takes this broker for the leader of all.
+    All,
+}
+
 impl View {
     pub fn new(session: SessionId) -> View {
         View {
@@ -68,6 +76,11 @@ impl View {
     pub fn find_led(&self, topic: &str, number: i32) -> Result<PartitionId, ErrorCode> {
         let partition = self.find(topic, number)?;
         if self.leads(partition) { Ok(partition) } else { Err(ErrorCode::NotLeaderOrFollower) }
+    }
+
+    /// Finds a partition for which this broker serves a request.
+    pub fn find_within(&self, reach: Reach, topic: &str, number: i32) -> Result<PartitionId, ErrorCode> {
+        if reach == Reach::All && self.is_serving() { self.find(topic, number) } else { self.find_led(topic, number) }
     }
 
     pub fn leads(&self, partition: PartitionId) -> bool {

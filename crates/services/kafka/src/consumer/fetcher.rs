@@ -28,8 +28,6 @@ use crate::{
     TopicPartition, Versioned,
 };
 
-/// The first version of a fetch that can have tagged fields.
-const FETCH_WITH_TAGS: i16 = 12;
 /// The first version of a fetch that names topics by their ids.
 const FETCH_BY_ID: i16 = 13;
 /// As a leader's epoch, this asks the broker to check nothing.
@@ -251,8 +249,7 @@ impl Fetcher {
         };
         let cursors = order.iter().map(|&index| (index, self.frontier(index)));
         let mut lines = self.witness.open(cursors, &note_answer).await?;
-        let by_name = if self.settings.takes_columns { FETCH_WITH_TAGS } else { FetchRequest::VERSION };
-        let version = if self.settings.topic_ids.is_empty() { by_name } else { FETCH_BY_ID };
+        let version = if self.settings.topic_ids.is_empty() { FetchRequest::VERSION } else { FETCH_BY_ID };
         let wanted = |&index: &usize| Some((index, Proof::Wanted(self.last_read[index].borrow().clone()?)));
         let mut unproven: Unproven = order.iter().filter_map(wanted).collect();
         order.iter().for_each(|&index| self.unknown_epochs[index].set(None));

@@ -10,7 +10,7 @@ use weir_catalog::log::{DeleteRecords, TopicChange};
 
 use super::{Failure, Line, check_commands, told};
 use super::{changes::submit, topics::possible_name};
-use crate::{broker::Broker, door::Guest};
+use crate::{broker::Broker, door::Guest, view::Reach};
 
 /// In place of an offset, the partition's end.
 const ALL_RECORDS: i64 = -1;
@@ -37,6 +37,7 @@ pub(super) async fn records(
     broker: &Broker,
     guest: &Guest,
     line: Line,
+    reach: Reach,
     request: DeleteRecordsRequest,
 ) -> Result<DeleteRecordsResponse> {
     let named = request.topics.iter().flat_map(|it| it.partitions.iter().map(|one| (&**it.name, one.partition_index)));
@@ -44,7 +45,7 @@ pub(super) async fn records(
     check_commands(named.len())?;
     broker.refresh(&named).await?;
     let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.name, asked)));
-    let changes = asked.map(|(topic, asked)| records_before(broker, topic, asked.partition_index, asked.offset));
+    let changes = asked.map(|(topic, asked)| records_before(broker, reach, topic, asked.partition_index, asked.offset));
     let mut outcomes = submit(broker, guest, line, changes.collect()).await?.into_iter();
     let mut topics = Vec::new();
     for topic in &request.topics {
@@ -61,9 +62,9 @@ pub(super) async fn records(
     Ok(DeleteRecordsResponse::default().with_topics(topics))
 }
 
-fn records_before(broker: &Broker, topic: &str, number: i32, offset: i64) -> Result<TopicChange, Failure> {
+fn records_before(broker: &Broker, reach: Reach, topic: &str, number: i32, offset: i64) -> Result<TopicChange, Failure> {
     let view = broker.view.borrow();
-    let partition = view.find_led(topic, number)?;
+    let partition = view.find_within(reach, topic, number)?;
     Ok(match offset {
         ALL_RECORDS => TopicChange::Empty(DeleteRecords { partition, before: view.bounds(partition).end }),
         before => TopicChange::Trim(DeleteRecords { partition, before }),

@@ -16,10 +16,11 @@ use weir_runtime::faults::{planted, reached};
 
 use super::epochs::epoch_of;
 use crate::allowance::{Allowance, LOOKUP_WORK};
-use crate::{broker::Broker, door::Guest, history, restoring::restore, stretch::Stretch};
+use crate::{broker::Broker, door::Guest, history, restoring::restore, stretch::Stretch, view::Reach};
 
 const LARGEST_RESPONSE: usize = 16 << 20;
 const LONGEST_WAIT_MS: i32 = 30_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Less than this for a partition is not worth a read from the stores.
 const SMALLEST_SHARE: usize = 64 << 10;
 
@@ -35,9 +36,9 @@ struct Cursor {
 type Cursors = Vec<Result<Cursor, ErrorCode>>;
 
 /// There are no fetch sessions: the response's session id of 0 tells clients to send whole requests.
-pub(super) async fn fetch(broker: &Rc<Broker>, guest: &Guest, request: FetchRequest) -> Result<FetchResponse> {
+pub(super) async fn fetch(broker: &Rc<Broker>, guest: &Guest, reach: Reach, request: FetchRequest) -> Result<FetchResponse> {
     let takes_columns = takes_columns(&request);
-    let mut response = fetch_as_stored(broker, guest, request).await?;
+    let mut response = fetch_as_stored(broker, guest, reach, request).await?;
     if !takes_columns {
         restore(broker, guest, &mut response).await?;
     } else if broker.hinders_producers() {
@@ -54,10 +55,13 @@ fn takes_columns(request: &FetchRequest) -> bool {
     request.unknown_tagged_fields.contains_key(&COLUMNS_TAG)
 }
 
-async fn fetch_as_stored(broker: &Rc<Broker>, guest: &Guest, request: FetchRequest) -> Result<FetchResponse> {
+async fn fetch_as_stored(broker: &Rc<Broker>, guest: &Guest, reach: Reach, request: FetchRequest) -> Result<FetchResponse> {
     let allowance = &guest.allowance;
-    let max_wait = Duration::from_millis(request.max_wait_ms.clamp(0, LONGEST_WAIT_MS) as u64);
-    let waiting = broker.host.timeout(max_wait, wait_for_records(broker, allowance, &request));
+    let mut max_wait = Duration::from_millis(request.max_wait_ms.clamp(0, LONGEST_WAIT_MS) as u64);
+    if reach == Reach::All && resolve(broker, Reach::Led, &request).iter().any(Result::is_err) {
+        poll_for_records(broker, allowance, &request, std::mem::take(&mut max_wait)).await?;
+    }
+    let waiting = broker.host.timeout(max_wait, wait_for_records(broker, allowance, reach, &request));
     if planted("log-trusts-stale-view") {
         let _ = waiting.await;
     } else {
@@ -73,12 +77,12 @@ async fn fetch_as_stored(broker: &Rc<Broker>, guest: &Guest, request: FetchReque
     }
 
     allowance.take_turn().await;
-    let mut cursors = resolve(broker, &request);
+    let mut cursors = resolve(broker, reach, &request);
     if cursors.iter().any(Result::is_err) && !planted("log-trusts-stale-view") {
         // A consumer acts on "out of range" by jumping, so that must not come from a view that lags.
         broker.refresh(&named_in(&request)).await?;
         allowance.take_turn().await;
-        cursors = resolve(broker, &request);
+        cursors = resolve(broker, reach, &request);
     }
     let max_bytes = (request.max_bytes.max(1) as usize).min(LARGEST_RESPONSE);
     broker.tail.borrow_mut().evict(broker.host.now());
@@ -131,12 +135,12 @@ fn named_in(request: &FetchRequest) -> Vec<(&str, i32)> {
     topics.flat_map(|topic| topic.partitions.iter().map(|asked| (topic.topic.as_str(), asked.partition))).collect()
 }
 
-fn resolve(broker: &Broker, request: &FetchRequest) -> Cursors {
+fn resolve(broker: &Broker, reach: Reach, request: &FetchRequest) -> Cursors {
     let (view, mut named) = (broker.view.borrow(), BTreeSet::new());
     let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.topic, asked)));
     let size_of = if takes_columns(request) { |batch: &Batch| batch.bytes().len() } else { Batch::restored_size };
     let cursors = asked.map(|(topic, asked)| {
-        let partition = view.find_led(topic, asked.partition)?;
+        let partition = view.find_within(reach, topic, asked.partition)?;
         if !named.insert(partition) {
             return Err(ErrorCode::InvalidRequest);
         }
@@ -150,9 +154,21 @@ fn resolve(broker: &Broker, request: &FetchRequest) -> Cursors {
     cursors.collect()
 }
 
-async fn wait_for_records(broker: &Broker, allowance: &Allowance, request: &FetchRequest) {
+/// A broker is not told when another's partition grows, so it keeps asking the catalog.
+async fn poll_for_records(broker: &Broker, allowance: &Allowance, request: &FetchRequest, max_wait: Duration) -> Result<()> {
+    let deadline = broker.host.now() + max_wait;
+    loop {
+        broker.refresh(&named_in(request)).await?;
+        let (left, waiting) = (deadline - broker.host.now(), wait_for_records(broker, allowance, Reach::All, request));
+        if broker.host.timeout(left.min(POLL_INTERVAL), waiting).await.is_ok() || left <= POLL_INTERVAL {
+            return Ok(());
+        }
+    }
+}
+
+async fn wait_for_records(broker: &Broker, allowance: &Allowance, reach: Reach, request: &FetchRequest) {
     let min_bytes = (request.min_bytes.max(0) as usize).min(LARGEST_RESPONSE);
-    while !is_worth_answering(broker, allowance, &resolve(broker, request), min_bytes) {
+    while !is_worth_answering(broker, allowance, &resolve(broker, reach, request), min_bytes) {
         broker.news.notified().await;
         reached("log-wakes-fetch");
         allowance.take_turn().await;

@@ -13,6 +13,7 @@ mod login;
 mod offsets;
 mod options;
 mod produce;
+mod quirks;
 mod rationed;
 mod rights;
 mod rules;
@@ -31,7 +32,7 @@ use kafka_protocol::protocol::{Encodable, HeaderVersion, Request, StrBytes};
 use weir_kafka::ErrorCode;
 use weir_security::Rights;
 
-pub(crate) use self::{line::Line, login::log_in};
+pub(crate) use self::{line::Line, login::log_in, quirks::Quirks};
 use self::{rationed::Rationed, rights::Guarded, rights::rights_of};
 use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace, stall};
 
@@ -86,6 +87,7 @@ pub(crate) async fn begin<'a>(
     let rights = rights_of(guest)?;
     let (key, call) = Call::read(&frame)?;
     guest.habits.note_request(key);
+    guest.quirks.note(key, call);
     if !call.is_served(key) {
         ensure!(key == ApiKey::ApiVersions, "version {} of {key:?} is not supported", call.version);
         return Ok(ready(call.offer_older(versions(VERSIONS))).boxed_local());
@@ -102,9 +104,10 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
     let (guest, version) = (asked.guest, asked.call.version);
     let client_id = asked.client_id()?;
     let line = line.of_client(guest, &client_id);
+    let reach = guest.quirks.reach(key, version);
     match key {
         ApiKey::ApiVersions => asked.serve(async |it| Ok(greet(broker, guest, it).await)).await,
-        ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, guest, it).await).await,
+        ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, guest, reach, it).await).await,
         ApiKey::ListOffsets => asked.serve(async |it| list_offsets::list(broker, guest, it).await).await,
         ApiKey::Metadata => asked.serve(async |it| topics::describe(broker, guest, it, version).await).await,
         ApiKey::CreateTopics => asked.serve(async |it| topics::create(broker, guest, line, it).await).await,
@@ -124,7 +127,7 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
         ApiKey::DescribeGroups => asked.serve(async |it| listing::members(broker, guest, it).await).await,
         ApiKey::DescribeLogDirs => asked.serve(async |it| listing::sizes(broker, guest, it).await).await,
         ApiKey::DeleteTopics => asked.serve(async |it| deleting::topics(broker, guest, line, it).await).await,
-        ApiKey::DeleteRecords => asked.serve(async |it| deleting::records(broker, guest, line, it).await).await,
+        ApiKey::DeleteRecords => asked.serve(async |it| deleting::records(broker, guest, line, reach, it).await).await,
         ApiKey::DescribeConfigs => asked.serve(async |it| configs::describe(broker, guest, it).await).await,
         ApiKey::AlterConfigs => asked.serve(async |it| configs::replace(broker, guest, line, it).await).await,
         ApiKey::IncrementalAlterConfigs => asked.serve(async |it| configs::change(broker, guest, line, it).await).await,

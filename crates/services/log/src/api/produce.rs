@@ -6,7 +6,7 @@ use futures::future::{FutureExt, ready};
 use futures::{StreamExt, stream};
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
-use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse};
+use kafka_protocol::messages::{ApiKey, InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse};
 use tokio::sync::oneshot;
 use weir_catalog::log::{NewProducer, PartitionId, ProducerId, StreamId, UserId};
 use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
@@ -14,9 +14,9 @@ use weir_runtime::faults::reached;
 use weir_security::Rights;
 
 use super::{Answer, Call, Failure, rights, rights::check_producer, rules::Inspector};
-use crate::sequencer::{Claim, Fate};
+use crate::sequencer::{self, Claim, Fate};
 use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
-use crate::{cores, cores::Checked, relay, repeats::Resent, staging::Haste};
+use crate::{cores, cores::Checked, relay, relay::Route, repeats::Resent, staging::Haste, view::Reach};
 
 /// After a flush has taken this long, the stores are full or away, and further writes are refused.
 const STUCK: Duration = Duration::from_secs(5);
@@ -37,10 +37,25 @@ pub(super) async fn begin<'a>(
     let (request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
     let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
     let (asked_at, streams) = (host.now(), doubt::streams_of(&request));
-    let (valid, mut checks) = check_all(broker, guest, rights, &request, frame_bytes, timeout / 2).await;
+    let route = match (relay::user_of(&request, guest), guest.quirks.reach(ApiKey::Produce, call.version)) {
+        (Some(user), _) => Route::Relayed(user),
+        (None, Reach::Led) => Route::AfterMove,
+        (None, Reach::All) => Route::Always,
+    };
+    let (mut valid, mut checks) = check_all(broker, guest, rights, &request, route, frame_bytes, timeout / 2).await;
+    let layout_version = broker.view.borrow().layout.version;
+    let is_settled = guest.quirks.settled_in.take() == Some(layout_version);
+    if guest.quirks.fails_requests_whole(call.version)
+        && streams.iter().flatten().count() > 1
+        && let Err(failure) = Box::pin(rehearse(broker, guest, &request, &valid, &checks, is_settled)).await
+    {
+        reached("log-refuses-request-whole");
+        valid = ValidBatches::default();
+        checks.fill(Err(failure));
+    }
     rights::confirm(guest, rights)?;
     // A relayed batch has waited for a flush already.
-    let is_relayed = relay::user_of(&request, guest).is_some();
+    let is_relayed = route.relayed_for().is_some();
     let checked_at = host.now();
     let is_held_up = request.acks != 0 && pace.borrow_mut().on_request(checked_at, frame_bytes);
     let usual = if broker.cadence.on_request(checked_at, frame_bytes) { Haste::Quiet } else { Haste::OnBeat };
@@ -75,6 +90,8 @@ pub(super) async fn begin<'a>(
         pace.borrow_mut().on_answer(host.now());
         let fates = judge_repeats(broker, guest, &request, &checks, fates.unwrap_or_default()).await;
         let mut response = response(broker, request, checks, fates).with_throttle_time_ms(slowing.as_millis() as i32);
+        let mut answers = response.responses.iter().flat_map(|topic| &topic.partition_responses);
+        guest.quirks.settled_in.set(answers.all(|it| it.error_code == 0).then_some(layout_version));
         // Only the broker to which a client talks knows what it may be in doubt about.
         if streams.iter().any(Option::is_some) && !is_relayed {
             let mut gaps = broker.gaps.borrow_mut();
@@ -97,6 +114,39 @@ struct ValidBatches<'a> {
 
 /// Where a valid batch goes, and what to answer if it [breaks a rule](Fate::BreaksRule). Or else what is wrong with it.
 type Check = Result<(PartitionId, Option<Box<Failure>>), Box<Failure>>;
+
+/// Fails if any batch of `request` would, so that none need be stored.
+///
+/// Otherwise two calls of a client that [fails requests whole](super::Quirks::fails_requests_whole) could each get one
+/// partition's next number. Neither could then ever succeed, nor could any later one. A client that `is_settled` has no
+/// other call half stored.
+async fn rehearse(
+    broker: &Rc<Broker>,
+    guest: &Guest,
+    request: &ProduceRequest,
+    valid: &ValidBatches<'_>,
+    checks: &[Check],
+    is_settled: bool,
+) -> Result<(), Box<Failure>> {
+    let passed: Vec<_> = checks.iter().cloned().collect::<Result<_, _>>()?;
+    let limit = broker.view.borrow().layout.limits.max_record_bytes;
+    let offers = Vec::from_iter(valid.batches.iter().map(|batch| (batch.partition, batch.offer(limit))));
+    if is_settled && offers.iter().all(|(_, offer)| offer.refusal.is_none()) {
+        return Ok(());
+    }
+    let foreseeing = async {
+        let _slot = guest.allowance.history_read().await;
+        sequencer::foresee(broker, &offers).await
+    };
+    let fates = broker.patiently(foreseeing).await.map_err(|_| refuse_while_stuck())?;
+    // A search of the log goes by the view's ends, which lag where this broker does not lead.
+    let named = request.topic_data.iter().flat_map(|it| it.partition_data.iter().map(|data| (&**it.name, data.index)));
+    broker.refresh(&Vec::from_iter(named)).await.map_err(|_| refuse_while_stuck())?;
+    for (fate, (_, breach)) in judge_repeats(broker, guest, request, checks, fates).await.into_iter().zip(passed) {
+        offset_of(Some(fate), breach.map(|it| *it))?;
+    }
+    Ok(())
+}
 
 /// Waits until there is room for the batches, if there are any. Only now is it known how much they need.
 async fn stage(
@@ -131,12 +181,12 @@ async fn check_all<'a>(
     guest: &'a Guest,
     rights: Rights,
     request: &ProduceRequest,
+    route: Route,
     frame_bytes: usize,
     patience: Duration,
 ) -> (ValidBatches<'a>, Vec<Check>) {
-    let relayed_for = relay::user_of(request, guest);
     let mut inspector = Inspector::new(broker, guest);
-    let mut admission = admit(broker, rights, request, relayed_for).await;
+    let mut admission = admit(broker, rights, request, route).await;
     let entries = || request.topic_data.iter().flat_map(|topic| &topic.partition_data);
     let (began, is_large, mut checked) = (broker.host.now(), frame_bytes >= broker.settings.parallel_bytes, Vec::new());
     if is_large && admission.is_ok() {
@@ -153,14 +203,14 @@ async fn check_all<'a>(
             let checked = checked.next().flatten();
             let check = async {
                 admission.clone()?;
-                let partition = find_writable(broker, &topic.name, data.index, relayed_for)?;
+                let partition = find_writable(broker, &topic.name, data.index, route)?;
                 guest.allowance.charge(data.records.as_ref().map_or(0, Bytes::len));
                 let checked = match checked {
                     Some(checked) => checked,
                     None => validate(broker, guest, &only_batch(data)?).await?,
                 };
                 let inspect = async |batch: &Batch, latest| inspector.check(&topic.name, batch, latest).await;
-                let breach = accept(broker, guest, relayed_for, partition, checked, inspect, &mut valid).await?;
+                let breach = accept(broker, guest, route, partition, checked, inspect, &mut valid).await?;
                 Ok((partition, breach.map(Box::new)))
             };
             checks.push(check.await.map_err(Box::<Failure>::new));
@@ -181,11 +231,11 @@ fn find_writable(
     broker: &Broker,
     topic: &str,
     number: i32,
-    relayed_for: Option<UserId>,
+    route: Route,
 ) -> Result<PartitionId, ErrorCode> {
     let view = broker.view.borrow();
     let partition = view.find(topic, number)?;
-    let is_writable = view.leads(partition) || (relayed_for.is_none() && relay::target(broker, partition).is_some());
+    let is_writable = view.leads(partition) || relay::target(broker, partition, route).is_some();
     if is_writable { Ok(partition) } else { Err(ErrorCode::NotLeaderOrFollower) }
 }
 
@@ -194,7 +244,7 @@ async fn admit(
     broker: &Broker,
     rights: Rights,
     request: &ProduceRequest,
-    relayed_for: Option<UserId>,
+    route: Route,
 ) -> Result<(), Failure> {
     check_producer(rights)?;
     if !(-1..=1).contains(&request.acks) {
@@ -206,7 +256,7 @@ async fn admit(
         return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
     }
     let is_all_led = request.topic_data.iter().all(|topic| {
-        topic.partition_data.iter().all(|data| find_writable(broker, &topic.name, data.index, relayed_for).is_ok())
+        topic.partition_data.iter().all(|data| find_writable(broker, &topic.name, data.index, route).is_ok())
     });
     if !is_all_led {
         // The client may know better than this broker.
@@ -238,7 +288,7 @@ async fn validate(broker: &Broker, guest: &Guest, batch: &Batch) -> Result<Check
 async fn accept<'a>(
     broker: &Broker,
     guest: &'a Guest,
-    relayed_for: Option<UserId>,
+    route: Route,
     partition: PartitionId,
     Checked { storable, max_timestamp, largest_record_bytes }: Checked,
     inspect: impl AsyncFnOnce(&Batch, i64) -> Result<Option<Failure>, Failure>,
@@ -260,7 +310,7 @@ async fn accept<'a>(
     let (records, breaks_rule) = (batch.record_count() as u32, breach.is_some());
     let claim = batch.sequence().map(|sent| {
         let stream =
-            StreamId { user: relayed_for.unwrap_or(guest.allowance.user), producer: ProducerId(sent.producer) };
+            StreamId { user: route.relayed_for().unwrap_or(guest.allowance.user), producer: ProducerId(sent.producer) };
         Claim { stream, epoch: sent.epoch, first: sent.first as u32, records, checksum: batch.checksum() }
     });
     let batch = ValidBatch {
@@ -269,7 +319,7 @@ async fn accept<'a>(
         claim,
         largest_record_bytes,
         breaks_rule,
-        is_relayed: relayed_for.is_some(),
+        route,
         max_timestamp,
         storable,
     };

@@ -35,28 +35,43 @@ pub(super) async fn describe(
     let view = broker.view.borrow();
     ensure!(view.is_up(), "the catalog takes this broker for down");
     let response = tell_deployment(&request, broker.meta.realm().deployment());
+    // No client produces by an answer about all topics.
+    let needs_one = guest.quirks.needs_one_leader(version) && request.topics.as_ref().is_some_and(|it| !it.is_empty());
+    let only_leader = needs_one.then_some(only_leader(&request));
     let names: BTreeSet<_> = match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
         Some(topics) => topics.into_iter().map(|topic| topic.name).collect(),
         None => view.layout.topics.keys().map(|name| Some(TopicName(text(name)))).collect(),
     };
-    let brokers = view.layout.serving().map(|up| {
-        let described = MetadataResponseBroker::default().with_node_id(BrokerId(up.id.0));
+    let serving = || view.layout.serving().map(|up| (BrokerId(up.id.0), up));
+    // It comes last, since kafkajs knows its first connection by the last id that has that address.
+    let alias = only_leader.filter(|&id| serving().all(|it| it.0 != id)).zip(view.layout.serving().next());
+    let brokers = serving().chain(alias).map(|(id, up)| {
+        let described = MetadataResponseBroker::default().with_node_id(id);
         described.with_host(text(&up.address.host)).with_port(up.address.port.into())
     });
     Ok(response
         .with_cluster_id(Some(text(broker.meta.cluster().log_id())))
         .with_controller_id(BrokerId(view.layout.serving().next().map_or(-1, |first| first.id.0)))
         .with_brokers(brokers.collect())
-        .with_topics(names.into_iter().map(|name| describe_topic(&view, name)).collect()))
+        .with_topics(names.into_iter().map(|name| describe_topic(&view, name, only_leader)).collect()))
 }
 
-fn describe_topic(view: &View, name: Option<TopicName>) -> MetadataResponseTopic {
+/// The id under which the first broker that serves passes for the leader of all partitions.
+///
+/// It never changes, since kafkajs guards its sequence numbers with a lock for each id. No real broker has 0. But an admin
+/// client, which allows no topic to be created, would list the groups of a broker with two ids twice. So it gets the first
+/// broker's own id, which is an alias only while that broker is away.
+fn only_leader(request: &MetadataRequest) -> BrokerId {
+    BrokerId(if request.allow_auto_topic_creation { 0 } else { 1 })
+}
+
+fn describe_topic(view: &View, name: Option<TopicName>, only_leader: Option<BrokerId>) -> MetadataResponseTopic {
     let Some(topic) = name.as_ref().and_then(|name| view.layout.topics.get(name.as_str())) else {
         let code = if name.is_some() { ErrorCode::UnknownTopicOrPartition } else { ErrorCode::UnknownTopicId };
         return MetadataResponseTopic::default().with_name(name).with_error_code(code.code());
     };
     let partitions = (0..).map_while(|number| {
-        let leader = view.leader(topic.partition(number)?).map(|id| BrokerId(id.0));
+        let leader = view.leader(topic.partition(number)?).map(|id| only_leader.unwrap_or(BrokerId(id.0)));
         // The copies are in the stores, so the leader is the only broker to name.
         let described = MetadataResponsePartition::default()
             .with_partition_index(number)

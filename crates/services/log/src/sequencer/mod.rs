@@ -193,12 +193,8 @@ async fn fill(
     let Broker { sequencer, store, .. } = broker;
     if let Some((end, sequences)) = stored {
         reached("log-opens-sequences");
-        let bytes = store.read_many(&Opening::spans(&sequences)).await?;
-        let mut opening = Opening::new(end, sequences, &bytes);
-        let ids = &opening.ids() | &ids;
-        let blocks = store.read_many(&opening.table.blocks_of(&ids)).await?;
-        opening.table.learn(&ids, &blocks);
-        sequencer.tables.borrow_mut().insert(partition, opening.finish());
+        let table = open(broker, end, sequences, ids).await?;
+        sequencer.tables.borrow_mut().insert(partition, table);
     } else if let Some(spans) = table(broker, partition).map(|table| table.blocks_of(&ids)) {
         if !spans.is_empty() {
             reached("log-reads-runs");
@@ -207,4 +203,33 @@ async fn fill(
         table(broker, partition).into_iter().for_each(|mut table| table.learn(&ids, &blocks));
     }
     Ok(())
+}
+
+async fn open(
+    Broker { store, .. }: &Broker,
+    end: i64,
+    sequences: Sequences,
+    ids: BTreeSet<StreamId>,
+) -> Result<Table, ReadError> {
+    let bytes = store.read_many(&Opening::spans(&sequences)).await?;
+    let mut opening = Opening::new(end, sequences, &bytes);
+    let ids = &opening.ids() | &ids;
+    let blocks = store.read_many(&opening.table.blocks_of(&ids)).await?;
+    opening.table.learn(&ids, &blocks);
+    Ok(opening.finish())
+}
+
+/// The fate that each of `offers` would have if it came next, whoever leads its partition. Nothing is stored.
+pub(crate) async fn foresee(broker: &Broker, offers: &[(PartitionId, Offer)]) -> Vec<Fate> {
+    let mut fates = Vec::new();
+    for offers in offers.chunks(PARTITIONS_A_QUERY) {
+        let (producers, stored) = broker.meta.query(ReadSequences(offers.iter().map(|it| it.0).collect())).await;
+        let judging = offers.iter().zip(stored).map(async |((_, offer), (end, sequences))| {
+            let ids = BTreeSet::from_iter(offer.claim.map(|claim| claim.stream));
+            let mut table = open(broker, end, sequences, ids).await.ok()?;
+            table.decide(&mut table.draft(1), offer, &producers, true)
+        });
+        fates.extend(join_all(judging).await.into_iter().map(|fate| fate.unwrap_or(Fate::Unsequenced)));
+    }
+    fates
 }

@@ -19,6 +19,7 @@ mod many_producers;
 mod members;
 mod moves;
 mod new_epochs;
+mod one_leader;
 mod prices;
 mod punctual;
 mod reading;

@@ -1,0 +1,106 @@
+//! A client that speaks like kafkajs is served by one broker for all partitions.
+
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::{ApiVersionsRequest, MetadataRequest};
+use weir_kafka::ErrorCode::{MessageTooLarge, NotEnoughReplicas, NotLeaderOrFollower, RequestTimedOut};
+use weir_kafka::{Batch, Connection, ErrorCode, Sequence};
+use weir_simulator::{Machine, check_seeds};
+
+use crate::world::*;
+
+/// The id and the machine of the one leader that `asked` names.
+async fn only_leader(world: &World, asked: &Machine) -> (i32, Machine) {
+    let topic = MetadataRequestTopic::default().with_name(Some(topic_name(TOPIC)));
+    let request = MetadataRequest::default().with_topics(Some(vec![topic]));
+    let answer = world.connect_to(asked).await.call_in(6, &request).await.unwrap();
+    let [first, second] = [0, 1].map(|number| answer.topics[0].partitions[number].leader_id);
+    assert_eq!(first, second);
+    (first.0, world.simulation.machine(&answer.brokers.iter().find(|it| it.node_id == first).unwrap().host))
+}
+
+async fn second_leader(world: &World) -> Machine {
+    let metadata = world.client.metadata(&[TOPIC]).await.unwrap();
+    world.simulation.machine(&metadata.leader(&world.partitions[1]).unwrap().host)
+}
+
+/// Sends a value to each partition in one request.
+async fn send(connection: &mut Connection, values: [&str; 2], sequence: Sequence) -> [Option<ErrorCode>; 2] {
+    let [mut request, second] = values.map(|value| produce(batch(value, 0, Some(sequence))));
+    request.topic_data[0].partition_data.push(second.topic_data[0].partition_data[0].clone().with_index(1));
+    let answer = connection.call_in(7, &request).await.unwrap();
+    [0, 1].map(|number| ErrorCode::try_from_code(answer.responses[0].partition_responses[number].error_code))
+}
+
+async fn expect_in_both(world: &World, values: &[&str]) {
+    for number in 0..2 {
+        assert_eq!(world.read(number, 0, Default::default()).await.unwrap(), values);
+    }
+}
+
+#[test]
+fn the_one_leader_keeps_its_id_when_another_broker_takes_over() {
+    check_seeds(0..2, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let (producer, other) = (world.new_producer().await, second_leader(&world).await);
+        let (id, first) = only_leader(&world, &other).await;
+        assert_eq!(send(&mut world.connect_to(&first).await, ["a"; 2], producer).await, [None; 2]);
+        first.process("log").stop();
+        simulation.sleep(seconds(5)).await;
+        let (next_id, next) = only_leader(&world, &other).await;
+        assert_eq!(next_id, id);
+        assert_eq!(send(&mut world.connect_to(&next).await, ["a"; 2], producer).await, [None; 2]);
+        assert_eq!(send(&mut world.connect_to(&next).await, ["b"; 2], producer.after(1)).await, [None; 2]);
+        expect_in_both(&world, &["a", "b"]).await;
+    });
+}
+
+#[test]
+fn a_call_that_is_half_stored_keeps_its_numbers_from_the_next() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let (producer, mut connection) = (world.new_producer().await, world.connect().await);
+        assert_eq!(send(&mut connection, ["a"; 2], producer).await, [None; 2]);
+        second_leader(&world).await.process("log").stop();
+        assert_eq!(send(&mut connection, ["b"; 2], producer.after(1)).await, [None, Some(RequestTimedOut)]);
+        simulation.sleep(seconds(5)).await;
+        for connection in [&mut connection, &mut world.connect().await] {
+            assert_eq!(send(connection, ["c"; 2], producer.after(1)).await, [Some(NotEnoughReplicas); 2]);
+        }
+        assert_eq!(send(&mut connection, ["b"; 2], producer.after(1)).await, [None; 2]);
+        assert_eq!(send(&mut connection, ["c"; 2], producer.after(2)).await, [None; 2]);
+        expect_in_both(&world, &["a", "b", "c"]).await;
+    });
+}
+
+#[test]
+fn a_refused_record_uses_up_no_number_of_another_partition() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let (producer, mut connection) = (world.new_producer().await, world.connect().await);
+        let large = "x".repeat(2 << 20);
+        assert_eq!(send(&mut connection, ["small", &large], producer).await, [Some(MessageTooLarge); 2]);
+        assert_eq!(send(&mut connection, ["a"; 2], producer).await, [None; 2]);
+        expect_in_both(&world, &["a"]).await;
+    });
+}
+
+#[test]
+fn a_fetch_waits_for_the_records_of_another_leader() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let (producer, mut reader) = (world.new_producer().await, world.connect_to(&second_leader(&world).await).await);
+        let (request, began) = (fetch(0).with_max_wait_ms(20_000).with_min_bytes(1), simulation.host().now());
+        let (answer, _) = futures::join!(reader.call_in(11, &request), async {
+            simulation.sleep(seconds(2)).await;
+            write(&mut world.connect().await, produce(batch("a", 0, Some(producer)))).await.unwrap()
+        });
+        let records = answer.unwrap().responses[0].partitions[0].records.clone().unwrap();
+        assert_eq!(Batch::all_in(records).map(|it| it.record_count()).sum::<i32>(), 1);
+        assert!(simulation.host().now() - began < seconds(3));
+
+        // Other clients are sent to the leader.
+        reader.call_in(0, &ApiVersionsRequest::default()).await.unwrap();
+        let answer = reader.call_in(11, &request).await.unwrap();
+        assert_eq!(answer.responses[0].partitions[0].error_code, NotLeaderOrFollower.code());
+    });
+}
