@@ -11,7 +11,7 @@ use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, Partition
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use weir_catalog::log::{PartitionId, Want};
 use weir_health::timeouts::BEAT;
-use weir_kafka::{Batch, COLUMNS_TAG, ErrorCode, HINDERED_TAG, MOST_FOOTPRINT};
+use weir_kafka::{Batch, BatchBuilder, COLUMNS_TAG, Compression, ErrorCode, HINDERED_TAG, MOST_FOOTPRINT};
 use weir_runtime::faults::{planted, reached};
 
 use super::epochs::epoch_of;
@@ -36,7 +36,7 @@ struct Cursor {
 type Cursors = Vec<Result<Cursor, ErrorCode>>;
 
 /// There are no fetch sessions: the response's session id of 0 tells clients to send whole requests.
-pub(super) async fn fetch(broker: &Rc<Broker>, guest: &Guest, reach: Reach, request: FetchRequest) -> Result<FetchResponse> {
+pub(super) async fn fetch(broker: &Rc<Broker>, guest: &Guest, reach: Reach, request: FetchRequest, version: i16) -> Result<FetchResponse> {
     let takes_columns = takes_columns(&request);
     let mut response = fetch_as_stored(broker, guest, reach, request).await?;
     if !takes_columns {
@@ -44,11 +44,31 @@ pub(super) async fn fetch(broker: &Rc<Broker>, guest: &Guest, reach: Reach, requ
     } else if broker.hinders_producers() {
         response.unknown_tagged_fields.insert(HINDERED_TAG, Default::default());
     }
+    if guest.quirks.rewinds_on_empty_batch(version) && cut_after_empty_batches(&mut response) {
+        // It stays where it is until a record follows, and asks again at once.
+        broker.host.sleep(POLL_INTERVAL).await;
+    }
     let partitions = response.responses.iter().flat_map(|topic| &topic.partitions);
     let bytes = partitions.flat_map(|partition| &partition.records).map(|records| records.len()).sum();
     broker.load.add_bytes(bytes);
     broker.meta.vitals().carry(bytes);
     Ok(response)
+}
+
+/// Has each batch without records be followed by the mere header of another, as if the answer had been cut to size. All
+/// clients pass over that. Gives whether there was any.
+fn cut_after_empty_batches(response: &mut FetchResponse) -> bool {
+    let mut has_any = false;
+    for records in response.responses.iter_mut().flat_map(|it| &mut it.partitions).flat_map(|it| &mut it.records) {
+        if let Some(empty) = Batch::all_in(records.clone()).last().filter(|it| it.record_count() == 0) {
+            let mut builder = BatchBuilder::default();
+            builder.push(0, None, None);
+            let mut next = builder.finish(Compression::None, None).bytes().to_vec();
+            Batch::place(&mut next, empty.next_offset());
+            (*records, has_any) = ([records, &next[..empty.bytes().len()]].concat().into(), true);
+        }
+    }
+    has_any
 }
 
 fn takes_columns(request: &FetchRequest) -> bool {

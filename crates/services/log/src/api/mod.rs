@@ -107,7 +107,7 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
     let reach = guest.quirks.reach(key, version);
     match key {
         ApiKey::ApiVersions => asked.serve(async |it| Ok(greet(broker, guest, it).await)).await,
-        ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, guest, reach, it).await).await,
+        ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, guest, reach, it, version).await).await,
         ApiKey::ListOffsets => asked.serve(async |it| list_offsets::list(broker, guest, it).await).await,
         ApiKey::Metadata => asked.serve(async |it| topics::describe(broker, guest, it, version).await).await,
         ApiKey::CreateTopics => asked.serve(async |it| topics::create(broker, guest, line, it).await).await,

@@ -46,6 +46,11 @@ impl Quirks {
         if is_old && self.may_be_kafkajs() { Reach::All } else { Reach::Led }
     }
 
+    /// kafka-go 0.4 goes back to offset 1 if an answer ends with a batch that has no records.
+    pub(super) fn rewinds_on_empty_batch(&self, fetch_version: i16) -> bool {
+        self.greeting.get() == Some(0) && fetch_version == 10
+    }
+
     /// If one batch of a request fails, kafkajs takes back the sequence numbers of all, and gives them to its next call.
     pub(super) fn fails_requests_whole(&self, produce_version: i16) -> bool {
         self.may_be_kafkajs() && produce_version == 7

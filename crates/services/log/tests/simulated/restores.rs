@@ -52,6 +52,16 @@ fn a_consumer_that_outlives_a_restore_skips_nothing() {
             Batch::split_from(&mut records).unwrap().expect("a fetch in a gap gets a batch")
         };
         let over_gap = first_batch().await;
+
+        // kafka-go greets and fetches in these versions. It keeps its offset only if the answer ends within a batch.
+        let mut kafka_go = world.connect().await;
+        kafka_go.call_in(0, &kafka_protocol::messages::ApiVersionsRequest::default()).await.unwrap();
+        let answer = kafka_go.call_in(10, &fetch(read_to)).await.unwrap();
+        let mut records = answer.responses[0].partitions[0].records.clone().unwrap();
+        assert_eq!(Batch::split_from(&mut records).unwrap().unwrap().bytes(), over_gap.bytes());
+        assert_eq!(records.len(), 61, "kafka-go goes back to the start");
+        assert!(Batch::split_from(&mut records).unwrap().is_none());
+
         let first_new = append("new").await;
         append("newer").await;
         assert!(first_new >= read_to, "new records are skipped");
