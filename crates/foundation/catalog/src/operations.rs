@@ -315,6 +315,7 @@ queries! {
     log::ReadChronicles = 471 since 2,
     log::ReadSequences = 60,
     log::DueMerges = 61,
+    log::FormerPartitions = 560 since 2,
 
     // The ledger.
     ledger::Head = 17,

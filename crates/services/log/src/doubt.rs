@@ -121,6 +121,11 @@ struct Gap {
 }
 
 impl Gaps {
+    /// Whether the client has had to heed a gap in `stream`, and has still sent nothing that comes before it.
+    pub fn is_insisted_on(&self, stream: Stream) -> bool {
+        self.by_stream.get(&stream).is_some_and(|gap| gap.tries >= UNHEEDING_REQUESTS)
+    }
+
     /// Sees each answer to `stream`, and says whether it has a gap that its client may yet fill.
     fn note(&mut self, stream: Stream, error: Option<ErrorCode>, asked_at: Moment, now: Moment) -> bool {
         if error != Some(OutOfOrderSequenceNumber) {

@@ -26,6 +26,8 @@ use crate::{broker::Broker, door::Guest, sequencer::Fate, staging::Pending};
 const VERSION: i16 = 9;
 /// The field that marks a request as relayed, and names its user. Apache Kafka's own tags count up from 0.
 const USER_TAG: i32 = 22_354;
+/// The field that marks a batch which [carries on](crate::staging::ValidBatch::carries_on).
+const CARRYOVER_TAG: i32 = 22_355;
 /// A request is full with so many batches or bytes.
 const MOST_BATCHES: usize = 8192;
 const MOST_BYTES: usize = 8 << 20;
@@ -79,12 +81,19 @@ pub(crate) fn user_of(request: &ProduceRequest, guest: &Guest) -> Option<UserId>
     Some(UserId(u64::from_be_bytes(user[..].try_into().ok()?)))
 }
 
+/// Only the broker to which a client talks can tell.
+pub(crate) fn carries_on(route: Route, data: &PartitionProduceData) -> bool {
+    route.relayed_for().is_some() && data.unknown_tagged_fields.contains_key(&CARRYOVER_TAG)
+}
+
 /// The broker to which this one relays batches for `partition`, if it does.
 pub(crate) fn target(broker: &Broker, partition: PartitionId, route: Route) -> Option<log::BrokerId> {
     let view = broker.view.borrow();
     match route {
         Route::Relayed(_) => None,
-        Route::AfterMove => view.successor(partition).filter(|_| broker.relay.failed_in.get() != Some(view.layout.version)),
+        Route::AfterMove => {
+            view.successor(partition).filter(|_| broker.relay.failed_in.get() != Some(view.layout.version))
+        }
         Route::Always => view.leader(partition).filter(|_| view.is_serving()),
     }
 }
@@ -193,6 +202,9 @@ fn request(broker: &Broker, user: UserId, batches: &[Pending]) -> Option<Produce
             PartitionProduceData::default()
                 .with_index(number)
                 .with_records(Some(it.batch.storable.sent().bytes().clone()))
+                .with_unknown_tagged_fields(
+                    it.batch.carries_on.then_some((CARRYOVER_TAG, Bytes::new())).into_iter().collect(),
+                )
         };
         topics.last_mut().expect("there is one").partition_data.extend(batches.iter().map(data));
     }

@@ -62,6 +62,8 @@ pub(crate) struct ValidBatch {
     pub largest_record_bytes: usize,
     /// Whether it breaks one of its topic's rules. It is then only looked for among the stored ones.
     pub breaks_rule: bool,
+    /// Whether it follows what its producer stored in a deleted topic of the same name. It may then begin its stream.
+    pub carries_on: bool,
     pub route: crate::relay::Route,
     pub max_timestamp: i64,
     pub storable: Storable,
@@ -71,7 +73,7 @@ impl ValidBatch {
     pub fn offer(&self, max_record_bytes: usize) -> Offer {
         let is_too_large = self.largest_record_bytes > max_record_bytes;
         let refusal = if self.breaks_rule { Some(Fate::BreaksRule) } else { is_too_large.then_some(Fate::TooLarge) };
-        Offer { records: self.records, claim: self.claim, refusal }
+        Offer { records: self.records, claim: self.claim, refusal, carries_on: self.carries_on }
     }
 }
 

@@ -94,6 +94,12 @@ impl View {
         self.leader(partition).filter(|_| is_fit && self.has_led[partition.0 as usize] && !self.leads(partition))
     }
 
+    /// This broker's id, if it may have sequence numbers to merge. The first that serves has those of deleted topics.
+    pub fn id_if_merger(&self) -> Option<BrokerId> {
+        let first = self.layout.serving().next().filter(|_| self.layout.deleted_partitions > 0);
+        self.id_if_leader().or(first.filter(|it| it.session == self.session).map(|it| it.id))
+    }
+
     /// This broker's id, if it leads any partition.
     pub fn id_if_leader(&self) -> Option<BrokerId> {
         self.own_id.filter(|_| self.leads_any())

@@ -166,10 +166,9 @@ impl Partition {
         }
     }
 
-    /// Lets go of all that it has, for good.
+    /// Lets go of all its records, for good.
     pub fn clear(&mut self, extents: &mut Extents) {
         self.trim(extents, self.bounds.end);
-        self.sequences.clear(extents);
     }
 }
 

@@ -64,8 +64,8 @@ pub use retention::Retention;
 pub use rules::{CountRefusals, DeclareInputs, Hazard, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS};
 pub use segments::{Compaction, CountCompactions, DueRewrites, FULL_SEGMENT_BYTES, Rewrite, Rewriting};
 pub use sequences::{
-    DueMerges, MOST_INLINE_STREAMS, Merge, MergeSequences, MergedInto, ReadSequences, RecentBatch, Run, Sequences,
-    Stream, StreamId,
+    DueMerges, FormerPartitions, MOST_INLINE_STREAMS, Merge, MergeSequences, MergedInto, ReadSequences, RecentBatch,
+    Run, Sequences, Stream, StreamId,
 };
 pub use spread::SpreadLeaders;
 pub use topic_requests::{ChangeTopic, CheckTopicChanges, TopicChange};
@@ -85,6 +85,8 @@ pub struct Log {
     /// Indexed by [`PartitionId`].
     partitions: Vec<index::Partition>,
     producers: Producers,
+    #[serde(default)]
+    deleted_topics: sequences::DeletedTopics,
     groups: groups::Groups,
     /// The topics that an upgrade adds to the job. They are kept whole until the new program has a checkpoint.
     promised_topics: BTreeSet<String>,

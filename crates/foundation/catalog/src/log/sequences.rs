@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::{BrokerId, Log, PartitionId, ProducerId, Producers, UserId};
+use super::{BrokerId, Log, PartitionId, ProducerId, Producers, Topic, UserId};
 use crate::extents::{ExtentId, Extents, Refusal, Span};
 use crate::{Catalog, Command, Context, Query};
 
@@ -22,6 +22,8 @@ use crate::{Catalog, Command, Context, Query};
 pub const MOST_INLINE_STREAMS: usize = 8;
 /// The runs in a sealed extent are written again once it has this many times their bytes.
 const SPARSENESS: u64 = 4;
+/// So many deleted topics of one name keep their streams.
+const MOST_DELETED_TOPICS: usize = 16;
 
 /// One partition's streams. The newest word on a stream is in `notes`, or else `inline`, or else the last run that has it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -211,7 +213,33 @@ impl Query for ReadSequences {
     }
 }
 
-/// Asks which of the partitions that a broker leads have sequences to merge.
+/// The deleted topics whose streams are kept, by name and oldest first. Their producers count on in a later one of that name.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct DeletedTopics(BTreeMap<String, Vec<Topic>>);
+
+impl DeletedTopics {
+    /// Gives the partitions whose streams are no longer to be kept.
+    pub fn add(&mut self, name: &str, topic: &Topic) -> Vec<PartitionId> {
+        let topics = self.0.entry(name.to_owned()).or_default();
+        topics.push(topic.clone());
+        if topics.len() > MOST_DELETED_TOPICS { topics.remove(0).ids().collect() } else { Vec::new() }
+    }
+}
+
+/// Asks for the partitions of deleted topics that had the name and the number of this one, and still have their streams.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FormerPartitions(pub PartitionId);
+
+impl Query for FormerPartitions {
+    type Reply = Vec<PartitionId>;
+
+    fn answer(&self, Catalog { log, .. }: &Catalog) -> Vec<PartitionId> {
+        let Some((name, number)) = log.layout.name_of(self.0) else { return Vec::new() };
+        log.deleted_topics.0.get(name).into_iter().flatten().filter_map(|topic| topic.partition(number)).collect()
+    }
+}
+
+/// Asks which of the partitions that a broker leads have sequences to merge. Deleted ones fall to the first that serves.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DueMerges(pub BrokerId);
 
@@ -225,7 +253,8 @@ impl Query for DueMerges {
             let extent = run.span.extent;
             extents.sealed_bytes(extent).is_some_and(|bytes| bytes > SPARSENESS * live_bytes[&extent])
         };
-        let led = (0..).map(PartitionId).zip(&log.partitions).filter(|(_, partition)| partition.leader == Some(self.0));
+        let first = log.layout.serving().next().map(|broker| broker.id);
+        let led = (0..).map(PartitionId).zip(&log.partitions).filter(|(_, it)| it.leader.or(first) == Some(self.0));
         let due = led.filter_map(|(id, partition)| {
             let Sequences { runs, inline, notes, .. } = &partition.sequences;
             let stranded = runs.iter().position(is_stranded);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
 
 use super::{Hazard, JOB_HOLD, Log, LogPolicy, PartitionId, Ruling, Topic, TopicConfig};
 use crate::{Catalog, Command, Context, Query};
@@ -164,7 +165,7 @@ impl Command for ConfigureTopic {
     }
 }
 
-/// Deletes a topic, with its records, its producers' sequence numbers, and the offsets that groups have in it.
+/// Deletes a topic, with its records and the offsets that groups have in it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteTopic {
     /// Its first partition. Unlike a name, that cannot come to mean a later topic while the command is held up.
@@ -185,8 +186,13 @@ impl Command for DeleteTopic {
         catalog
             .check_may_delete(&name, ids.iter().map(|&id| (id, catalog.log.partitions[id.0 as usize].bounds.end)))?;
 
-        let Catalog { log, extents, .. } = catalog;
+        let Catalog { log, extents, plan, .. } = catalog;
         ids.iter().for_each(|id| log.partitions[id.0 as usize].clear(extents));
+        let forgotten = match plan.version >= ClusterVersion::SECOND {
+            true => log.deleted_topics.add(&name, &log.layout.topics[&name]),
+            false => ids.clone(),
+        };
+        forgotten.iter().for_each(|id| log.partitions[id.0 as usize].sequences.clear(extents));
         log.groups.forget(&name, |partition| ids.binary_search(&partition).is_ok());
         log.refusals.retain(|(topic, _), _| *topic != name);
         log.aging.remove(&name);

@@ -62,7 +62,13 @@ pub(super) async fn records(
     Ok(DeleteRecordsResponse::default().with_topics(topics))
 }
 
-fn records_before(broker: &Broker, reach: Reach, topic: &str, number: i32, offset: i64) -> Result<TopicChange, Failure> {
+fn records_before(
+    broker: &Broker,
+    reach: Reach,
+    topic: &str,
+    number: i32,
+    offset: i64,
+) -> Result<TopicChange, Failure> {
     let view = broker.view.borrow();
     let partition = view.find_within(reach, topic, number)?;
     Ok(match offset {

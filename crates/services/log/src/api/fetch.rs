@@ -36,7 +36,13 @@ struct Cursor {
 type Cursors = Vec<Result<Cursor, ErrorCode>>;
 
 /// There are no fetch sessions: the response's session id of 0 tells clients to send whole requests.
-pub(super) async fn fetch(broker: &Rc<Broker>, guest: &Guest, reach: Reach, request: FetchRequest, version: i16) -> Result<FetchResponse> {
+pub(super) async fn fetch(
+    broker: &Rc<Broker>,
+    guest: &Guest,
+    reach: Reach,
+    request: FetchRequest,
+    version: i16,
+) -> Result<FetchResponse> {
     let takes_columns = takes_columns(&request);
     let mut response = fetch_as_stored(broker, guest, reach, request).await?;
     if !takes_columns {
@@ -75,7 +81,12 @@ fn takes_columns(request: &FetchRequest) -> bool {
     request.unknown_tagged_fields.contains_key(&COLUMNS_TAG)
 }
 
-async fn fetch_as_stored(broker: &Rc<Broker>, guest: &Guest, reach: Reach, request: FetchRequest) -> Result<FetchResponse> {
+async fn fetch_as_stored(
+    broker: &Rc<Broker>,
+    guest: &Guest,
+    reach: Reach,
+    request: FetchRequest,
+) -> Result<FetchResponse> {
     let allowance = &guest.allowance;
     let mut max_wait = Duration::from_millis(request.max_wait_ms.clamp(0, LONGEST_WAIT_MS) as u64);
     if reach == Reach::All && resolve(broker, Reach::Led, &request).iter().any(Result::is_err) {
@@ -175,7 +186,12 @@ fn resolve(broker: &Broker, reach: Reach, request: &FetchRequest) -> Cursors {
 }
 
 /// A broker is not told when another's partition grows, so it keeps asking the catalog.
-async fn poll_for_records(broker: &Broker, allowance: &Allowance, request: &FetchRequest, max_wait: Duration) -> Result<()> {
+async fn poll_for_records(
+    broker: &Broker,
+    allowance: &Allowance,
+    request: &FetchRequest,
+    max_wait: Duration,
+) -> Result<()> {
     let deadline = broker.host.now() + max_wait;
     loop {
         broker.refresh(&named_in(request)).await?;

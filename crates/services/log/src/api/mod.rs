@@ -1,5 +1,6 @@
 //! Kafka's requests. An `Err` from here closes the connection, which is the protocol's only answer to some things.
 
+mod carryover;
 mod changes;
 mod configs;
 mod deleting;

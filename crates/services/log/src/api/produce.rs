@@ -6,14 +6,16 @@ use futures::future::{FutureExt, ready};
 use futures::{StreamExt, stream};
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
-use kafka_protocol::messages::{ApiKey, InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse};
+use kafka_protocol::messages::{
+    ApiKey, InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse,
+};
 use tokio::sync::oneshot;
-use weir_catalog::log::{NewProducer, PartitionId, ProducerId, StreamId, UserId};
+use weir_catalog::log::{NewProducer, PartitionId, ProducerId, StreamId};
 use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
 use weir_runtime::faults::reached;
 use weir_security::Rights;
 
-use super::{Answer, Call, Failure, rights, rights::check_producer, rules::Inspector};
+use super::{Answer, Call, Failure, carryover, rights, rights::check_producer, rules::Inspector};
 use crate::sequencer::{self, Claim, Fate};
 use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
 use crate::{cores, cores::Checked, relay, relay::Route, repeats::Resent, staging::Haste, view::Reach};
@@ -43,6 +45,8 @@ pub(super) async fn begin<'a>(
         (None, Reach::All) => Route::Always,
     };
     let (mut valid, mut checks) = check_all(broker, guest, rights, &request, route, frame_bytes, timeout / 2).await;
+    let valid_streams = streams.iter().zip(&checks).filter_map(|(stream, check)| check.is_ok().then_some(stream));
+    carryover::mark(broker, guest, valid.batches.iter_mut().zip(valid_streams)).await;
     let layout_version = broker.view.borrow().layout.version;
     let is_settled = guest.quirks.settled_in.take() == Some(layout_version);
     if guest.quirks.fails_requests_whole(call.version)
@@ -211,6 +215,7 @@ async fn check_all<'a>(
                 };
                 let inspect = async |batch: &Batch, latest| inspector.check(&topic.name, batch, latest).await;
                 let breach = accept(broker, guest, route, partition, checked, inspect, &mut valid).await?;
+                valid.batches.last_mut().expect("it was accepted").carries_on = relay::carries_on(route, data);
                 Ok((partition, breach.map(Box::new)))
             };
             checks.push(check.await.map_err(Box::<Failure>::new));
@@ -227,12 +232,7 @@ async fn check_all<'a>(
 }
 
 /// Finds a partition that this broker leads, or whose batches it relays.
-fn find_writable(
-    broker: &Broker,
-    topic: &str,
-    number: i32,
-    route: Route,
-) -> Result<PartitionId, ErrorCode> {
+fn find_writable(broker: &Broker, topic: &str, number: i32, route: Route) -> Result<PartitionId, ErrorCode> {
     let view = broker.view.borrow();
     let partition = view.find(topic, number)?;
     let is_writable = view.leads(partition) || relay::target(broker, partition, route).is_some();
@@ -240,12 +240,7 @@ fn find_writable(
 }
 
 /// Says why the broker cannot take the request, if it cannot.
-async fn admit(
-    broker: &Broker,
-    rights: Rights,
-    request: &ProduceRequest,
-    route: Route,
-) -> Result<(), Failure> {
+async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest, route: Route) -> Result<(), Failure> {
     check_producer(rights)?;
     if !(-1..=1).contains(&request.acks) {
         return Err(ErrorCode::InvalidRequiredAcks.into());
@@ -320,6 +315,7 @@ async fn accept<'a>(
         largest_record_bytes,
         breaks_rule,
         route,
+        carries_on: false,
         max_timestamp,
         storable,
     };

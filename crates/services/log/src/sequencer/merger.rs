@@ -1,7 +1,7 @@
 //! Merges notes into runs, so that a new leader has little to read, the catalog little to list, and the broker little to
 //! keep in memory. No write waits for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
 use bytes::Bytes;
@@ -49,14 +49,18 @@ pub(super) struct Merging {
 pub(crate) async fn run(broker: Rc<Broker>) {
     let Broker { host, meta, sequencer, settings, .. } = &*broker;
     let appender = broker.store.appender(EXTENTS);
+    let mut last_due = BTreeSet::new();
     loop {
         host.sleep(LEAST_INTERVAL).await;
         _ = host.timeout(settings.merge_interval, sequencer.merge_wanted.notified()).await;
         sequencer.notes.set(0);
-        sequencer.tables.borrow_mut().retain(|&partition, _| broker.view.borrow().leads(partition));
-        let leader = broker.view.borrow().id_if_leader();
-        if let Some(leader) = leader {
-            merge_all(&broker, &appender, meta.query(DueMerges(leader)).await).await;
+        let was_due = std::mem::take(&mut last_due);
+        sequencer.tables.borrow_mut().retain(|id, _| broker.view.borrow().leads(*id) || was_due.contains(id));
+        let merger = broker.view.borrow().id_if_merger();
+        if let Some(merger) = merger {
+            let due = meta.query(DueMerges(merger)).await;
+            last_due.extend(due.iter().map(|it| it.0));
+            merge_all(&broker, &appender, due).await;
         }
         sweep(&broker);
     }

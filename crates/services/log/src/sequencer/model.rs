@@ -135,7 +135,7 @@ impl Setting {
     }
 
     fn decide(&self, table: &mut Table, claim: Claim) -> (Draft, Fate) {
-        let (mut draft, offer) = (table.draft(1), Offer { records: 1, claim: Some(claim), refusal: None });
+        let (mut draft, offer) = (table.draft(1), Offer { records: 1, claim: Some(claim), ..Offer::default() });
         let fate = table.decide(&mut draft, &offer, &self.producers, true).or_else(|| {
             let ids = BTreeSet::from([claim.stream]);
             table.learn(&ids, &self.read(&table.blocks_of(&ids)));

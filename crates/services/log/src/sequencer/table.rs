@@ -45,13 +45,15 @@ pub(crate) struct Draft {
 }
 
 /// A batch, as far as its fate depends on it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Offer {
     pub records: u32,
     /// Present if its producer is idempotent.
     pub claim: Option<Claim>,
     /// Its fate unless it is a retry, if it may not be stored. It may have been allowed at its first try.
     pub refusal: Option<Fate>,
+    /// Whether it may begin its stream, whatever its sequence number.
+    pub carries_on: bool,
 }
 
 /// A [`Table`] whose notes have yet to be applied. They need their streams from the runs.
@@ -141,7 +143,9 @@ impl Table {
             };
             if let Some(refusal) = offer.refusal {
                 return Some(stream::recognise(stream, claim).unwrap_or(refusal));
-            } else if let Err(fate) = stream::check(stream, claim, provenance) {
+            } else if !(offer.carries_on && stream.recent.is_empty())
+                && let Err(fate) = stream::check(stream, claim, provenance)
+            {
                 return Some(fate);
             }
             let mut stream = stream.clone();

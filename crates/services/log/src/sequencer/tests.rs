@@ -91,7 +91,7 @@ fn a_user_cannot_pass_off_anothers_batch_as_a_repeat() {
     let mut draft = table.draft(3);
     let fates = [ids[0], ids[1], ids[1]].map(|stream| {
         let claim = Some(Claim { stream, epoch: 1, first: 0, records: 10, checksum: 0 });
-        table.decide(&mut draft, &Offer { records: 10, claim, refusal: None }, &Default::default(), true)
+        table.decide(&mut draft, &Offer { records: 10, claim, ..Offer::default() }, &Default::default(), true)
     });
     assert_eq!(fates, [Fate::Appended(0), Fate::Appended(10), Fate::Repeated(10)].map(Some));
 }

@@ -263,9 +263,55 @@ fn a_commit_just_after_a_topic_was_made_again_goes_to_the_new_one() {
     });
 }
 
-// Expected to fail: a known issue in README.md. The producer counts on from the deleted topic, which looks like a gap.
+/// librdkafka would report the missing batch as delivered.
 #[test]
-#[should_panic(expected = "the old producer is shut out")]
+fn no_batch_passes_a_late_or_refused_one_in_a_topic_that_was_made_again() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (old, new) = (world.new_producer().await, world.new_producer().await);
+        write(&mut world.connect().await, produce(batch("deleted", 0, Some(old)))).await.unwrap();
+        make_again(&mut tool(&world).await).await;
+        let mut connection = tool(&world).await;
+        // The old producer may count on, or from 0 again.
+        for refused in [new, old.after(1), old].repeat(8) {
+            let large = produce(batch(&"x".repeat(2 << 20), 0, Some(refused)));
+            write(&mut connection, large).await.unwrap_err();
+            write(&mut connection, produce(batch("next", 0, Some(refused.after(1))))).await.unwrap_err();
+        }
+        for early in [new.after(1), old.after(2)] {
+            world.expect_gap(&mut connection, produce(batch("early", 0, Some(early)))).await;
+        }
+    });
+}
+
+#[test]
+fn many_producers_carry_on_long_after_their_topic_was_made_again_twice() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let mut producers = Vec::new();
+        for _ in 0..12 {
+            producers.push(world.new_producer().await);
+            write(&mut world.connect().await, produce(batch("deleted", 0, producers.last().copied()))).await.unwrap();
+        }
+        make_again(&mut tool(&world).await).await;
+        make_again(&mut tool(&world).await).await;
+        simulation.sleep(seconds(20)).await;
+        let query = weir_catalog::log::ReadSequences(vec![weir_catalog::log::PartitionId(0)]);
+        assert!(world.cluster.query(query).await.1[0].1.notes.is_empty(), "notes keep the deleted records' extents");
+        // In this version any broker takes them, and relays.
+        for (offset, producer) in (0..).zip(producers) {
+            let mut connection = world.connect_to(&world.cluster.machines[offset as usize % 5]).await;
+            let (request, mut answered) = (produce(batch("new", 0, Some(producer.after(1)))), -1);
+            for _ in 0..6 {
+                answered =
+                    connection.call_in(7, &request).await.unwrap().responses[0].partition_responses[0].base_offset;
+            }
+            assert_eq!(answered, offset);
+        }
+    });
+}
+
+#[test]
 fn a_producer_carries_on_in_order_in_a_topic_that_was_made_again() {
     simulate(0, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
