@@ -6,7 +6,7 @@
 //! ([`Doubt`]). Another broker may have told it that, so it hears of a gap only once it has shown that it will not fill
 //! it ([`Gaps`]).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kafka_protocol::messages::produce_response::PartitionProduceResponse;
@@ -22,6 +22,8 @@ const UNHEEDING_REQUESTS: u8 = 5;
 const RETRY_TIME: Duration = Duration::from_secs(5);
 /// For each user: about 2 MiB. Further gaps wait until there is room to count their tries.
 const MOST_GAPS: usize = 16_384;
+/// For each connection.
+const MOST_UNBEGUN: usize = 64;
 /// Producers that have gone leave their gaps behind. So a full table is emptied, but no more often than this.
 const FULL_TABLE_TIME: Duration = Duration::from_secs(60);
 
@@ -34,13 +36,21 @@ pub(crate) struct Stream {
     partition: i32,
 }
 
+/// A batch's stream, and whether it is the first of that.
+#[derive(Clone, Copy)]
+pub(crate) struct Sent {
+    pub stream: Stream,
+    is_first: bool,
+}
+
 /// The stream of each batch in `request`. Only an idempotent producer's batches have one.
-pub(crate) fn streams_of(request: &ProduceRequest) -> Vec<Option<Stream>> {
+pub(crate) fn streams_of(request: &ProduceRequest) -> Vec<Option<Sent>> {
     let streams = request.topic_data.iter().flat_map(|topic| {
         let topic_hash = Tokenizer::new(0).bytes(topic.name.as_bytes()).0;
         topic.partition_data.iter().map(move |data| {
-            let Sequence { producer, epoch, .. } = Batch::split_from(&mut data.records.clone()?).ok()??.sequence()?;
-            Some(Stream { producer, epoch, topic_hash, partition: data.index })
+            let Sequence { producer, epoch, first } =
+                Batch::split_from(&mut data.records.clone()?).ok()??.sequence()?;
+            Some(Sent { stream: Stream { producer, epoch, topic_hash, partition: data.index }, is_first: first == 0 })
         })
     });
     streams.collect()
@@ -49,17 +59,20 @@ pub(crate) fn streams_of(request: &ProduceRequest) -> Vec<Option<Stream>> {
 /// Makes the refusals in `response` retriable, if it is too early for them. `streams` are those of its request.
 pub(crate) fn screen(
     response: &mut ProduceResponse,
-    streams: &[Option<Stream>],
+    streams: &[Option<Sent>],
     doubt: &mut Doubt,
     gaps: &mut Gaps,
     asked_at: Moment,
     now: Moment,
 ) {
+    for (answer, sent) in answers(response).zip(streams) {
+        sent.iter().for_each(|&sent| doubt.track_beginning(sent, answer));
+    }
     let errors = Vec::from_iter(answers(response).filter_map(|answer| ErrorCode::try_from_code(answer.error_code)));
     let is_in_doubt = doubt.note(&errors, asked_at, now);
-    for (answer, stream) in answers(response).zip(streams) {
+    for (answer, sent) in answers(response).zip(streams) {
         let error = ErrorCode::try_from_code(answer.error_code);
-        let may_be_filled = stream.is_some_and(|stream| gaps.note(stream, error, asked_at, now));
+        let may_be_filled = sent.is_some_and(|sent| gaps.note(sent.stream, error, asked_at, now));
         if let Some(code) = error.filter(|&code| is_refusal(code) && (is_in_doubt || may_be_filled)) {
             reached("log-defers-refusal");
             let message = format!("nothing was stored ({code}). Send it again, after the batches that came before it");
@@ -89,9 +102,27 @@ fn is_refusal(code: ErrorCode) -> bool {
 pub(crate) struct Doubt {
     requests_left: u8,
     until: Moment,
+    /// The streams whose first batch is to be sent again.
+    unbegun: BTreeSet<Stream>,
 }
 
 impl Doubt {
+    /// A producer that the log may have forgotten is told so, unless it begins at 0. But if it has tried to, its later
+    /// batches only lie behind a gap.
+    fn track_beginning(&mut self, Sent { stream, is_first }: Sent, answer: &mut PartitionProduceResponse) {
+        match ErrorCode::try_from_code(answer.error_code) {
+            Some(UnknownProducerId) if !is_first && self.unbegun.contains(&stream) => {
+                answer.error_code = OutOfOrderSequenceNumber.code();
+            }
+            Some(code) if code.is_retriable() => {
+                if is_first && self.unbegun.len() < MOST_UNBEGUN {
+                    self.unbegun.insert(stream);
+                }
+            }
+            _ => _ = self.unbegun.remove(&stream),
+        }
+    }
+
     /// Sees the errors of each answer, in order, and says whether there is doubt.
     fn note(&mut self, errors: &[ErrorCode], asked_at: Moment, now: Moment) -> bool {
         // Even if this attempt stored nothing, an earlier one may have.
@@ -100,7 +131,7 @@ impl Doubt {
         self.requests_left = self.requests_left.saturating_sub(1);
         // A refusal that is put off must not prolong the doubt, or it would never be told.
         if all_retry || (!is_in_doubt && errors.contains(&CorruptMessage)) {
-            *self = Doubt { requests_left: UNHEEDING_REQUESTS, until: now + RETRY_TIME };
+            (self.requests_left, self.until) = (UNHEEDING_REQUESTS, now + RETRY_TIME);
         }
         is_in_doubt
     }

@@ -13,17 +13,17 @@ use weir_catalog::log::FormerPartitions;
 use weir_runtime::{faults::reached, version::ClusterVersion};
 
 use crate::sequencer::{self, Fate, Offer};
-use crate::{broker::Broker, door::Guest, doubt::Stream, staging::ValidBatch};
+use crate::{broker::Broker, door::Guest, doubt::Sent, staging::ValidBatch};
 
 /// Marks those of `batches` that [carry on](ValidBatch::carries_on). Each comes with its stream, if it has one.
 pub(super) async fn mark(
     broker: &Rc<Broker>,
     guest: &Guest,
-    batches: impl Iterator<Item = (&mut ValidBatch, &Option<Stream>)>,
+    batches: impl Iterator<Item = (&mut ValidBatch, &Option<Sent>)>,
 ) {
     let is_insisted_on =
         |stream| broker.gaps.borrow().get(&guest.allowance.user).is_some_and(|gaps| gaps.is_insisted_on(stream));
-    for (batch, _) in batches.filter(|(_, stream)| stream.is_some_and(is_insisted_on)) {
+    for (batch, _) in batches.filter(|(_, sent)| sent.is_some_and(|it| is_insisted_on(it.stream))) {
         if broker.meta.version() >= ClusterVersion::SECOND {
             batch.carries_on = broker.patiently(Box::pin(follows_on(broker, guest, batch))).await.unwrap_or(false);
         }

@@ -111,6 +111,30 @@ fn a_gap_that_the_client_will_fill_is_not_reported_on_a_connection_that_has_had_
     });
 }
 
+/// The log cannot vouch for a producer that has outlived a restore, or that Weir 0.1.0 may have forgotten.
+#[test]
+fn a_producer_whose_first_batch_is_overtaken_is_not_called_unknown() {
+    check_seeds(0..2, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let first = Sequence { producer: 7, epoch: 1, first: 0 };
+        let leader = world.leader().await;
+        let mut others = Vec::new();
+        for machine in world.cluster.machines.iter().filter(|it| it.address(0) != leader.address(0)) {
+            others.push((machine.address(0), world.connect_to(machine).await));
+            let (_, connection) = others.last_mut().unwrap();
+            assert_eq!(write(connection, small(first)).await, Err(ErrorCode::NotLeaderOrFollower));
+        }
+        leader.process("log").stop();
+        simulation.sleep(seconds(5)).await;
+        let next = world.leader().await.address(0);
+        let (_, connection) = others.iter_mut().find(|it| it.0 == next).unwrap();
+        assert_eq!(write(connection, small(first.after(1))).await, Err(NotEnoughReplicas));
+        for number in 0..2 {
+            assert_eq!(write(connection, small(first.after(number))).await, Ok(number.into()));
+        }
+    });
+}
+
 /// It has given the first batch up, and does not begin a new epoch until it is told of the gap.
 #[test]
 fn a_producer_that_never_sends_a_batch_twice_hears_of_its_gap_too() {
