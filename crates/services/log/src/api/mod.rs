@@ -19,6 +19,7 @@ mod rationed;
 mod rights;
 mod rules;
 mod topics;
+mod whole_requests;
 
 use std::{cell::RefCell, rc::Rc};
 

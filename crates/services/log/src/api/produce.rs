@@ -15,8 +15,9 @@ use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
 use weir_runtime::faults::reached;
 use weir_security::Rights;
 
+use super::whole_requests::{self, Settled};
 use super::{Answer, Call, Failure, carryover, rights, rights::check_producer, rules::Inspector};
-use crate::sequencer::{self, Claim, Fate};
+use crate::sequencer::{Claim, Fate};
 use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
 use crate::{cores, cores::Checked, relay, relay::Route, repeats::Resent, staging::Haste, view::Reach};
 
@@ -37,6 +38,9 @@ pub(super) async fn begin<'a>(
     let (host, frame_bytes) = (&broker.host, frame.len());
     broker.load.add_request(frame_bytes);
     let (request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
+    if guest.quirks.fails_requests_whole(call.version) && request.topic_data.is_empty() && request.acks != 0 {
+        return Ok(ready(call.encode(&whole_requests::refuse_empty(guest))).boxed_local());
+    }
     let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
     let (asked_at, streams) = (host.now(), doubt::streams_of(&request));
     let route = match (relay::user_of(&request, guest), guest.quirks.reach(ApiKey::Produce, call.version)) {
@@ -47,11 +51,10 @@ pub(super) async fn begin<'a>(
     let (mut valid, mut checks) = check_all(broker, guest, rights, &request, route, frame_bytes, timeout / 2).await;
     let valid_streams = streams.iter().zip(&checks).filter_map(|(stream, check)| check.is_ok().then_some(stream));
     carryover::mark(broker, guest, valid.batches.iter_mut().zip(valid_streams)).await;
-    let layout_version = broker.view.borrow().layout.version;
-    let is_settled = guest.quirks.settled_in.take() == Some(layout_version);
-    if guest.quirks.fails_requests_whole(call.version)
+    let mut settled = guest.quirks.fails_requests_whole(call.version).then(|| Settled::take(broker, guest));
+    if let Some(settled) = &mut settled
         && streams.iter().flatten().count() > 1
-        && let Err(failure) = Box::pin(rehearse(broker, guest, &request, &valid, &checks, is_settled)).await
+        && let Err(failure) = Box::pin(settled.try_out(broker, guest, &request, &valid.batches, &checks)).await
     {
         reached("log-refuses-request-whole");
         valid = ValidBatches::default();
@@ -95,7 +98,9 @@ pub(super) async fn begin<'a>(
         let fates = judge_repeats(broker, guest, &request, &checks, fates.unwrap_or_default()).await;
         let mut response = response(broker, request, checks, fates).with_throttle_time_ms(slowing.as_millis() as i32);
         let mut answers = response.responses.iter().flat_map(|topic| &topic.partition_responses);
-        guest.quirks.settled_in.set(answers.all(|it| it.error_code == 0).then_some(layout_version));
+        if let Some(settled) = settled.filter(|_| answers.all(|it| it.error_code == 0)) {
+            guest.quirks.settled.set(settled);
+        }
         // Only the broker to which a client talks knows what it may be in doubt about.
         if streams.iter().any(Option::is_some) && !is_relayed {
             let mut gaps = broker.gaps.borrow_mut();
@@ -117,40 +122,7 @@ struct ValidBatches<'a> {
 }
 
 /// Where a valid batch goes, and what to answer if it [breaks a rule](Fate::BreaksRule). Or else what is wrong with it.
-type Check = Result<(PartitionId, Option<Box<Failure>>), Box<Failure>>;
-
-/// Fails if any batch of `request` would, so that none need be stored.
-///
-/// Otherwise two calls of a client that [fails requests whole](super::Quirks::fails_requests_whole) could each get one
-/// partition's next number. Neither could then ever succeed, nor could any later one. A client that `is_settled` has no
-/// other call half stored.
-async fn rehearse(
-    broker: &Rc<Broker>,
-    guest: &Guest,
-    request: &ProduceRequest,
-    valid: &ValidBatches<'_>,
-    checks: &[Check],
-    is_settled: bool,
-) -> Result<(), Box<Failure>> {
-    let passed: Vec<_> = checks.iter().cloned().collect::<Result<_, _>>()?;
-    let limit = broker.view.borrow().layout.limits.max_record_bytes;
-    let offers = Vec::from_iter(valid.batches.iter().map(|batch| (batch.partition, batch.offer(limit))));
-    if is_settled && offers.iter().all(|(_, offer)| offer.refusal.is_none()) {
-        return Ok(());
-    }
-    let foreseeing = async {
-        let _slot = guest.allowance.history_read().await;
-        sequencer::foresee(broker, &offers).await
-    };
-    let fates = broker.patiently(foreseeing).await.map_err(|_| refuse_while_stuck())?;
-    // A search of the log goes by the view's ends, which lag where this broker does not lead.
-    let named = request.topic_data.iter().flat_map(|it| it.partition_data.iter().map(|data| (&**it.name, data.index)));
-    broker.refresh(&Vec::from_iter(named)).await.map_err(|_| refuse_while_stuck())?;
-    for (fate, (_, breach)) in judge_repeats(broker, guest, request, checks, fates).await.into_iter().zip(passed) {
-        offset_of(Some(fate), breach.map(|it| *it))?;
-    }
-    Ok(())
-}
+pub(super) type Check = Result<(PartitionId, Option<Box<Failure>>), Box<Failure>>;
 
 /// Waits until there is room for the batches, if there are any. Only now is it known how much they need.
 async fn stage(
@@ -170,7 +142,7 @@ async fn stage(
     broker.host.timeout(STUCK, pushed).await.map(Some).map_err(|_| refuse_while_stuck())
 }
 
-fn refuse_while_stuck() -> Failure {
+pub(super) fn refuse_while_stuck() -> Failure {
     reached("log-refuses-while-stuck");
     let message = "too few stores are up and have free space, or this user writes more than they can take; nothing \
                    was stored. See `weir status`";
@@ -330,7 +302,7 @@ fn largest_record(broker: &Broker, batch: &Batch) -> usize {
 }
 
 /// Compares with the log each batch that has an old sequence number, but not the checksum that went with it.
-async fn judge_repeats(
+pub(super) async fn judge_repeats(
     broker: &Rc<Broker>,
     guest: &Guest,
     request: &ProduceRequest,
@@ -380,7 +352,7 @@ fn response(broker: &Broker, request: ProduceRequest, checks: Vec<Check>, fates:
     ProduceResponse::default().with_responses(topics.collect())
 }
 
-fn offset_of(fate: Option<Fate>, breach: Option<Failure>) -> Result<i64, Failure> {
+pub(super) fn offset_of(fate: Option<Fate>, breach: Option<Failure>) -> Result<i64, Failure> {
     let code = match fate {
         Some(Fate::Appended(offset) | Fate::Repeated(offset) | Fate::Relayed(Ok(offset))) => return Ok(offset),
         Some(Fate::Relayed(Err(code))) => return Err(breach.filter(|it| it.code == code).unwrap_or(code.into())),

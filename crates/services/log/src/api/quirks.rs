@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use kafka_protocol::messages::ApiKey;
 
-use super::Call;
+use super::{Call, whole_requests::Settled};
 use crate::view::Reach;
 
 /// What one connection has shown of its client.
@@ -15,8 +15,9 @@ use crate::view::Reach;
 pub(crate) struct Quirks {
     /// The version in which it asked for versions, if it did.
     greeting: Cell<Option<i16>>,
-    /// The version of the layout when its last produce request began, if all of that was acknowledged.
-    pub(super) settled_in: Cell<Option<u64>>,
+    pub(super) settled: Cell<Settled>,
+    /// Whether it has [mixed up two ids](super::whole_requests::refuse_empty) since it last asked who leads.
+    pub(super) has_mixed_up_ids: Cell<bool>,
 }
 
 impl Quirks {

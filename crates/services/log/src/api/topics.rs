@@ -46,7 +46,10 @@ pub(super) async fn describe(
     // It comes last, since kafkajs knows its first connection by the last id that has that address.
     let alias = only_leader.filter(|&id| serving().all(|it| it.0 != id)).zip(view.layout.serving().next());
     let brokers = serving().chain(alias).map(|(id, up)| {
-        let described = MetadataResponseBroker::default().with_node_id(id);
+        // kafkajs takes a broker in another rack for a new one.
+        let rack =
+            (Some(id) == only_leader && guest.quirks.has_mixed_up_ids.take()).then(|| text(broker.host.random()));
+        let described = MetadataResponseBroker::default().with_node_id(id).with_rack(rack);
         described.with_host(text(&up.address.host)).with_port(up.address.port.into())
     });
     Ok(response

@@ -1,18 +1,21 @@
 //! A client that speaks like kafkajs is served by one broker for all partitions.
 
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use kafka_protocol::messages::{ApiVersionsRequest, MetadataRequest};
+use kafka_protocol::messages::{ApiVersionsRequest, MetadataRequest, ProduceRequest};
 use weir_kafka::ErrorCode::{MessageTooLarge, NotEnoughReplicas, NotLeaderOrFollower, RequestTimedOut};
 use weir_kafka::{Batch, Connection, ErrorCode, Sequence};
 use weir_simulator::{Machine, check_seeds};
 
 use crate::world::*;
 
+fn who_leads() -> MetadataRequest {
+    let topic = MetadataRequestTopic::default().with_name(Some(topic_name(TOPIC)));
+    MetadataRequest::default().with_topics(Some(vec![topic]))
+}
+
 /// The id and the machine of the one leader that `asked` names.
 async fn only_leader(world: &World, asked: &Machine) -> (i32, Machine) {
-    let topic = MetadataRequestTopic::default().with_name(Some(topic_name(TOPIC)));
-    let request = MetadataRequest::default().with_topics(Some(vec![topic]));
-    let answer = world.connect_to(asked).await.call_in(6, &request).await.unwrap();
+    let answer = world.connect_to(asked).await.call_in(6, &who_leads()).await.unwrap();
     let [first, second] = [0, 1].map(|number| answer.topics[0].partitions[number].leader_id);
     assert_eq!(first, second);
     (first.0, world.simulation.machine(&answer.brokers.iter().find(|it| it.node_id == first).unwrap().host))
@@ -23,10 +26,20 @@ async fn second_leader(world: &World) -> Machine {
     world.simulation.machine(&metadata.leader(&world.partitions[1]).unwrap().host)
 }
 
-/// Sends a value to each partition in one request.
 async fn send(connection: &mut Connection, values: [&str; 2], sequence: Sequence) -> [Option<ErrorCode>; 2] {
+    send_to(TOPIC, connection, values, sequence).await
+}
+
+/// Sends a value to each partition in one request.
+async fn send_to(
+    topic: &'static str,
+    connection: &mut Connection,
+    values: [&str; 2],
+    sequence: Sequence,
+) -> [Option<ErrorCode>; 2] {
     let [mut request, second] = values.map(|value| produce(batch(value, 0, Some(sequence))));
     request.topic_data[0].partition_data.push(second.topic_data[0].partition_data[0].clone().with_index(1));
+    request.topic_data[0].name = topic_name(topic);
     let answer = connection.call_in(7, &request).await.unwrap();
     [0, 1].map(|number| ErrorCode::try_from_code(answer.responses[0].partition_responses[number].error_code))
 }
@@ -63,12 +76,27 @@ fn a_call_that_is_half_stored_keeps_its_numbers_from_the_next() {
         second_leader(&world).await.process("log").stop();
         assert_eq!(send(&mut connection, ["b"; 2], producer.after(1)).await, [None, Some(RequestTimedOut)]);
         simulation.sleep(seconds(5)).await;
+        world.client.create_topic("other", 2).await.unwrap();
         for connection in [&mut connection, &mut world.connect().await] {
+            assert_eq!(send_to("other", connection, ["unrelated"; 2], producer).await, [None; 2]);
             assert_eq!(send(connection, ["c"; 2], producer.after(1)).await, [Some(NotEnoughReplicas); 2]);
         }
         assert_eq!(send(&mut connection, ["b"; 2], producer.after(1)).await, [None; 2]);
         assert_eq!(send(&mut connection, ["c"; 2], producer.after(2)).await, [None; 2]);
         expect_in_both(&world, &["a", "b", "c"]).await;
+    });
+}
+
+#[test]
+fn a_client_that_sends_no_records_is_refused_and_made_to_look_the_leader_up_afresh() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let mut connection = world.connect().await;
+        let before = connection.call_in(6, &who_leads()).await.unwrap().brokers.pop().unwrap();
+        let answer = connection.call_in(7, &ProduceRequest::default().with_acks(-1)).await.unwrap();
+        assert_eq!(answer.responses[0].partition_responses[0].error_code, NotLeaderOrFollower.code());
+        let after = connection.call_in(6, &who_leads()).await.unwrap().brokers.pop().unwrap();
+        assert!(after.node_id == before.node_id && after.rack != before.rack);
     });
 }
 
