@@ -5,7 +5,7 @@
 **Cause.** By its source, one `send` makes a request to each leader. If one fails, it looks the leaders up again, and asks only the brokers that have not answered yet.
 So if a failed partition has moved to a broker that has answered, its records are never sent, and `send` succeeds.
 
-**Why no broker can mend it.** The broker that answers cannot know of the other request, and any broker may have to take a partition over.
+**Why no broker seemed able to mend it.** [That was wrong](L9-kafkajs-gets-one-leader.md). The broker that answers cannot know of the other request, and any broker may have to take a partition over.
 To refuse the client by its name would catch only programs that set no `clientId`, and would stop those that write to one partition, which this loss spares.
 
-**Test.** `kafkajs_stores_each_record_once_though_a_broker_fails`, in `cli/tests/operate/kafkajs.rs`, runs the real client against two leaders, and is expected to fail. No test shows the records that it doubles.
+**Test.** `kafkajs_stores_each_record_once_though_a_broker_fails`, in `cli/tests/operate/kafkajs.rs`, runs the real client against two leaders.
