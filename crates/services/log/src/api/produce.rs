@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::future::{FutureExt, ready};
 use futures::{StreamExt, stream};
-use kafka_protocol::messages::produce_request::PartitionProduceData;
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{
     ApiKey, InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse,
@@ -232,7 +232,16 @@ async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest, route:
         broker.refresh_layout().await.map_err(refusal)?;
     }
     let is_stuck = broker.staging.flushing_since.get().is_some_and(|since| broker.host.now() - since > STUCK);
-    if is_stuck { Err(refuse_while_stuck()) } else { Ok(()) }
+    let has_moved = |topic: &TopicProduceData| {
+        let find = |number| broker.view.borrow().find_led(&topic.name, number);
+        topic.partition_data.iter().any(|data| find(data.index) == Err(ErrorCode::NotLeaderOrFollower))
+    };
+    match is_stuck {
+        // It cannot relay either, and only this error makes a client look for the leader.
+        true if request.topic_data.iter().any(has_moved) => Err(ErrorCode::NotLeaderOrFollower.into()),
+        true => Err(refuse_while_stuck()),
+        false => Ok(()),
+    }
 }
 
 fn only_batch(data: &PartitionProduceData) -> Result<Batch, BatchError> {

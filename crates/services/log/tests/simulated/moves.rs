@@ -98,3 +98,21 @@ fn weirs_own_producer_goes_to_the_new_leader_at_once() {
         assert!((1..=2).contains(&simulation.times_reached("log-relays")));
     });
 }
+
+#[test]
+fn a_broker_whose_flush_is_stuck_sends_producers_on_to_the_leader() {
+    check_seeds(0..3, async |simulation| {
+        let world = World::start(&simulation, 5, |_| {}).await;
+        let (mut stuck, mut other) = (world.connect().await, world.connect().await);
+        assert_eq!(write(&mut stuck, produce(batch("", 0, None))).await, Ok(0));
+        simulation.sleep(seconds(2)).await;
+        world.set_stores_paused(true);
+        assert_eq!(write(&mut stuck, produce(batch("", 0, None))).await, Err(ErrorCode::RequestTimedOut));
+        simulation.sleep(seconds(4)).await;
+        assert_eq!(write(&mut other, produce(batch("", 0, None))).await, Err(ErrorCode::NotEnoughReplicas));
+        assert_eq!(
+            write(&mut other, to_moving(produce(batch("", 0, None)))).await,
+            Err(ErrorCode::NotLeaderOrFollower)
+        );
+    });
+}
