@@ -272,14 +272,14 @@ fn no_batch_passes_a_late_or_refused_one_in_a_topic_that_was_made_again() {
         write(&mut world.connect().await, produce(batch("deleted", 0, Some(old)))).await.unwrap();
         make_again(&mut tool(&world).await).await;
         let mut connection = tool(&world).await;
+        for early in [new.after(1), old.after(2)] {
+            world.expect_gap(&mut connection, produce(batch("early", 0, Some(early)))).await;
+        }
         // The old producer may count on, or from 0 again.
         for refused in [new, old.after(1), old].repeat(8) {
             let large = produce(batch(&"x".repeat(2 << 20), 0, Some(refused)));
             write(&mut connection, large).await.unwrap_err();
             write(&mut connection, produce(batch("next", 0, Some(refused.after(1))))).await.unwrap_err();
-        }
-        for early in [new.after(1), old.after(2)] {
-            world.expect_gap(&mut connection, produce(batch("early", 0, Some(early)))).await;
         }
     });
 }
