@@ -290,3 +290,25 @@ fn a_demo_that_is_killed_leaves_nothing_running() {
         std::thread::sleep(Duration::from_millis(20));
     }
 }
+
+#[test]
+fn the_manuals_query_explains_a_bill_whatever_other_fields_its_readings_have() {
+    let dir = tempfile::tempdir().unwrap();
+    let manual = include_str!("../../../../docs/ledger.md").split_once("### Explaining a bill").unwrap().1;
+    std::fs::write(dir.path().join("query"), manual.split("\n\n").find(|it| it.starts_with("    ")).unwrap()).unwrap();
+    let others = [r#""serial": "AB12\u0000""#, r#""a\u0000": 1"#, r#""noise": 1e999999"#];
+    let reading =
+        |(at, other)| format!("5|{{\"meter\": 5, \"at\": {}, \"milli_wh\": 1000, {other}}}\n", 9000 + 10 * at);
+    std::fs::write(dir.path().join("readings"), String::from_iter((0..).zip(others).map(reading))).unwrap();
+    let mut shell = crate::tutorial::shell::Shell::start(dir.path(), dir.path(), &dir.path().join("data"));
+    shell.run(crate::sql_jobs::HELPERS);
+    shell.run(
+        r#"weir up --dir data --interval 500ms --partitions 1 --machines 1; connect
+        echo '3|{"tariff": 3, "from": 9000, "until": 9900, "price": 245000}' | send prices
+        echo '5|{"meter": 5, "from": 9000, "until": 9900, "account": 5, "tariff": 3}' | send contracts
+        send readings < readings; wait_for 5
+        "#,
+    );
+    let rows = shell.run("ask \"$(cat query)\"\n");
+    assert_eq!(rows.matches("|1000|245000|").count(), others.len(), "{rows}");
+}

@@ -4,7 +4,7 @@ mod build;
 mod value;
 
 pub(crate) use self::build::{function, member, set_function};
-use self::value::{Value, array, checked, object, string};
+use self::value::{Value, array, checked, member_of, object, string};
 pub(crate) use self::value::{canonical, canonical_within, key};
 use crate::array::Items;
 use crate::error::{Result, SqlError, SqlState};
@@ -57,7 +57,7 @@ fn register_parts(table: &mut Signatures, kind: Type) {
             Some(part) if result == Text => as_text(part),
             _ => Ok(part.map(|it| it.trim_ascii().to_owned())),
         };
-        let by_key = move |it: &str, key: &str| give(Value::of(it)?.member(key));
+        let by_key = move |it: &str, key: &str| give(member_of(it, key)?);
         let by_index = move |it: &str, index: i32| match Value::of(it)? {
             Value::Array(elements) => give(nth(&elements, index)),
             Value::Object(_) => Ok(None),

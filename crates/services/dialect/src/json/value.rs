@@ -40,7 +40,8 @@ pub(super) fn string(text: &str) -> String {
     serde_json::to_string(text).expect("every text has a JSON form")
 }
 
-fn without_zero_byte(text: String) -> Result<String> {
+fn unquoted(string: &str) -> Result<String> {
+    let text: String = serde_json::from_str(string).map_err(invalid)?;
     if text.contains('\0') {
         Err(SqlState::new("22P05").error("\\u0000 cannot be converted to text"))
     } else {
@@ -55,14 +56,13 @@ impl<'a> Value<'a> {
         Ok(match text.as_bytes().first() {
             Some(b'n') => Self::Null,
             Some(b't' | b'f') => Self::Boolean(text == "true"),
-            Some(b'"') => Self::String(without_zero_byte(serde_json::from_str(text).map_err(invalid)?)?),
+            Some(b'"') => Self::String(unquoted(text)?),
             Some(b'[') => {
                 let elements: Vec<&RawValue> = serde_json::from_str(text).map_err(invalid)?;
                 Self::Array(elements.into_iter().map(RawValue::get).collect())
             }
             Some(b'{') => {
-                let members = serde_json::Deserializer::from_str(text).deserialize_map(Members).map_err(invalid)?;
-                let members = members.into_iter().map(|(key, value)| Ok((without_zero_byte(key)?, value)));
+                let members = written_members(text)?.into_iter().map(|(key, value)| Ok((unquoted(key)?, value)));
                 Self::Object(members.collect::<Result<_>>()?)
             }
             _ => Self::Number(text),
@@ -90,18 +90,31 @@ impl<'a> Value<'a> {
     }
 }
 
+/// The value under `key`, if `text` is an object. Its other keys need not be possible as texts, as `"\u0000"` is not.
+pub(super) fn member_of<'a>(text: &'a str, key: &str) -> Result<Option<&'a str>> {
+    if !text.trim_ascii_start().starts_with('{') {
+        return Value::of(text).map(|_| None);
+    }
+    let found = written_members(text)?.into_iter().rfind(|(own, _)| unquoted(own).is_ok_and(|own| own == key));
+    Ok(found.map(|(_, value)| value))
+}
+
+fn written_members(object: &str) -> Result<Vec<(&str, &str)>> {
+    serde_json::Deserializer::from_str(object).deserialize_map(Members).map_err(invalid)
+}
+
 struct Members;
 
 impl<'de> Visitor<'de> for Members {
-    type Value = Vec<(String, &'de str)>;
+    type Value = Vec<(&'de str, &'de str)>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("an object")
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        std::iter::from_fn(|| map.next_entry::<String, &RawValue>().transpose())
-            .map(|member| member.map(|(key, value)| (key, value.get())))
+        std::iter::from_fn(|| map.next_entry::<&RawValue, &RawValue>().transpose())
+            .map(|member| member.map(|(key, value)| (key.get(), value.get())))
             .collect()
     }
 }
