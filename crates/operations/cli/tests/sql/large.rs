@@ -118,3 +118,14 @@ fn a_query_that_fills_its_disk_or_is_killed_leaves_no_file() {
     drop(client);
     wait_until("its files are closed", || open_files(folder) == 0);
 }
+
+#[test]
+fn distinct_texts_are_counted_in_many_small_groups() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    for value in ["n::text", "n / 3.0", "convert_to(n::text, 'UTF8')", "to_jsonb(n)"] {
+        let groups = format!("SELECT count(DISTINCT {value}) FROM generate_series(0, 399999) n GROUP BY n % 300000");
+        let counts = client.rows(&format!("SELECT count, count(*) FROM ({groups}) g GROUP BY 1 ORDER BY 1"));
+        assert_eq!(counts, ["1|200000", "2|100000"], "{value}");
+    }
+}

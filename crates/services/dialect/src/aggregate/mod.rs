@@ -2,6 +2,7 @@
 //!
 //! Each of them ignores the rows in which its first argument is `NULL`, which is also how `FILTER` is done.
 
+mod distinct;
 mod fold;
 mod folds;
 mod listed;
@@ -21,6 +22,7 @@ use datafusion::logical_expr::{
     self as logical, Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, Volatility, WindowUDF,
 };
 
+use self::distinct::DistinctCount;
 use self::fold::Folding;
 use self::folds::{Average, Every, Extreme, FloatMoments, Moments, SmallSum, Sum, Total};
 pub(crate) use self::listed::{LISTED, listed};
@@ -39,6 +41,8 @@ pub(crate) enum Reducer {
     Fold(Folding),
     /// From all rows, in order.
     Sorted(Finish),
+    /// By a set of the texts or bytes that it has seen.
+    DistinctCount,
 }
 
 /// Gives the reducer for a first argument of some Arrow type, and the Arrow type of its result.
@@ -198,6 +202,9 @@ impl Function {
     fn one_group(&self, call: &AccumulatorArgs, slides: bool) -> Result<Box<dyn Accumulator>> {
         if let Some(folding) = self.folding() {
             return Ok((folding.single)(self.result.clone(), slides));
+        }
+        if let Reducer::DistinctCount = self.reducer {
+            return Ok(Box::<DistinctCount>::default());
         }
         let types: Vec<_> = call.expr_fields.iter().map(|field| field.data_type().clone()).collect();
         Ok(Box::new(Sorted::new(self.reducer.clone(), &self.arrangement, &types, self.result.clone())?))

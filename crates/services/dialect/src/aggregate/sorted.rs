@@ -97,7 +97,7 @@ impl Accumulator for Sorted {
                 accumulator.update_batch(&arguments)?;
                 accumulator.evaluate()
             }
-            Reducer::Native(_) => unreachable!("DataFusion runs its own aggregates"),
+            Reducer::Native(_) | Reducer::DistinctCount => unreachable!("these have accumulators of their own"),
         }
     }
 

@@ -163,6 +163,8 @@ impl Binder<'_> {
             let filtered = arguments.into_iter().map(|it| self.skipping_subqueries(it.only_if(filter.copy()?.expr)?));
             arguments = filtered.collect::<Result<_>>()?;
         }
+        let counts_bytes = distinct && matches!(arguments[0].data_type, DataType::Utf8 | DataType::Binary);
+        let reducer = if counts_bytes { Reducer::DistinctCount } else { reducer };
         let function = reducer.into_function(name, result.clone(), arrangement);
         Ok((Aggregator::Function { function, distinct, needs_order }, arguments, result))
     }
