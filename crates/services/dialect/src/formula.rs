@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, StringArray};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::{Cast, InList, TryCast};
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, binary_expr};
@@ -56,6 +57,8 @@ pub struct Formula {
     /// The columns that it reads, which are those of `schema`.
     columns: Vec<usize>,
     schema: SchemaRef,
+    /// Each column is named after its number.
+    expression: Arc<Expr>,
     compiled: Arc<dyn PhysicalExpr>,
     data_type: DataType,
 }
@@ -111,6 +114,36 @@ impl Formula {
             other => std::slice::from_ref(other),
         });
         Vec::from_iter(steps.cloned()).try_into()
+    }
+
+    /// As an expression, with one of `inputs` in place of each of its [columns](Formula::columns).
+    pub fn expression(&self, inputs: &[Expr]) -> Result<Expr> {
+        let fill = |part: Expr| match part.try_as_col() {
+            Some(column) => Ok(Transformed::yes(inputs[self.schema.index_of(&column.name)?].clone())),
+            None => Ok(Transformed::no(part)),
+        };
+        Ok(Expr::clone(&self.expression).transform_up(fill)?.data)
+    }
+
+    /// False only if it cannot be `NULL`, given the same of each column.
+    pub fn may_be_null(&self, columns: &[bool]) -> bool {
+        const NEVER_MAKE_NULL: &str = "+ - * / % || abs ceil constrain date_bin date_part date_trunc extract floor left \
+            length lower right round timezone to_timestamp trunc upper varchar";
+        let mut stack = Vec::new();
+        for step in &self.steps {
+            let operands = stack.split_off(stack.len() - step.operands());
+            stack.push(match step {
+                Step::Column(column, _) => columns[*column],
+                Step::Constant(text, _) => text.is_none(),
+                Step::Call(name, ..) if !(name.starts_with("::") || stored_kernels::keeps_value(name)) => {
+                    operands.contains(&true) || !NEVER_MAKE_NULL.split(' ').any(|it| it == name)
+                }
+                Step::Test(name) if name != "NOT" => false,
+                Step::Case(_) => operands.chunks(2).any(|branch| branch[branch.len() - 1]),
+                _ => operands.contains(&true),
+            });
+        }
+        stack[0]
     }
 
     /// Its value for each of so many `rows`, or the error of the first that fails.
@@ -301,7 +334,14 @@ impl TryFrom<Vec<Step>> for Formula {
         let schema = Arc::new(Schema::new(fields));
         let names = DFSchema::try_from(schema.clone())?;
         let compiled = create_physical_expr(expression, &names, &Default::default(), &Default::default())?;
-        Ok(Self { data_type: compiled.data_type(&schema)?, steps, columns, schema, compiled })
+        Ok(Self {
+            data_type: compiled.data_type(&schema)?,
+            steps,
+            columns,
+            schema,
+            expression: expression.clone().into(),
+            compiled,
+        })
     }
 }
 

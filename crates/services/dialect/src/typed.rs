@@ -346,6 +346,11 @@ pub fn from_text(texts: &ArrayRef, kind: Type) -> Result<ArrayRef> {
     }
 }
 
+/// The same for what [`to_text`] has written. A `jsonb` may have grown deeper than a cast would take.
+pub fn from_own_text(texts: &ArrayRef, kind: Type) -> Result<ArrayRef> {
+    if kind == Type::Jsonb { Ok(held::wrap(texts.clone(), &kind.data_type())) } else { from_text(texts, kind) }
+}
+
 /// The `jsonb` value of valid `json`, unless writing its numbers out adds more bytes than there is `room` for. Those are
 /// taken from it.
 pub fn jsonb_within(json: &str, room: &mut usize) -> Result<ArrayRef> {

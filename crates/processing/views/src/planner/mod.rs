@@ -3,13 +3,14 @@
 mod calls;
 mod facts;
 mod graph;
+mod lazy;
 mod query;
 mod source;
 mod statements;
 mod subqueries;
 mod tested;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::thread;
 
@@ -18,9 +19,8 @@ use datafusion::catalog::{MemorySchemaProvider, SchemaProvider, TableProvider};
 use datafusion::common::Column;
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::execution::SessionState;
-use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, CreateView, Ident, ObjectName};
-use weir_dialect::{Bound, Context, Limits, Result, Room, SqlError, SqlState};
+use weir_dialect::{Bound, Context, Result, SqlError, SqlState};
 
 use self::graph::Graph;
 use self::statements::Statement;
@@ -35,7 +35,13 @@ struct Planner<'a> {
     earlier: Option<&'a Plan>,
     /// The relations so far, for the binder. They have no rows.
     tables: MemorySchemaProvider,
-    session: SessionState,
+    /// The one that optimizes eager plans, and the one for [`lazy`] plans.
+    sessions: [SessionState; 2],
+    is_lazy: bool,
+    /// The plain views that some row could fail, each with its query and the names of its columns.
+    fallible_views: BTreeMap<String, (Box<ast::Query>, Vec<String>)>,
+    /// The ids of the earlier plan's nodes that the new one has in any case.
+    lasting: BTreeSet<u128>,
     /// The parts of queries that the binder reads in several places, and their nodes.
     kept: Vec<(Arc<dyn TableProvider>, usize)>,
     /// Of the query that is being planned. See [`tested`].
@@ -58,23 +64,29 @@ impl Plan {
 }
 
 fn plan(text: &str, earlier: Option<&Plan>) -> Result<Plan> {
+    let work = || {
+        let draft = plan_here(text, earlier, BTreeSet::new())?;
+        let Some(old) = earlier else { return Ok(draft) };
+        let [old, new] = [old, &draft].map(|plan| BTreeSet::from_iter(plan.nodes.iter().map(|node| node.id)));
+        plan_here(text, earlier, &old & &new)
+    };
     thread::scope(|scope| {
-        let planning = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, || plan_here(text, earlier));
+        let planning = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
         let planning =
             planning.map_err(|cause| SqlState::OUT_OF_MEMORY.error(format!("cannot start to plan: {cause}")))?;
         planning.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
 }
 
-fn plan_here(text: &str, earlier: Option<&Plan>) -> Result<Plan> {
-    // The session only plans, so it needs no room for rows.
-    let limits =
-        Limits { threads: 1, memory_bytes: 0, disk_bytes: 0, spared_disk_bytes: 0, folder: Default::default() };
+fn plan_here(text: &str, earlier: Option<&Plan>, lasting: BTreeSet<u128>) -> Result<Plan> {
     let mut planner = Planner {
         graph: Graph::new(),
         earlier,
         tables: MemorySchemaProvider::new(),
-        session: weir_dialect::session(SessionConfig::new(), Room::new(limits)).build(),
+        sessions: [false, true].map(weir_dialect::planning_session),
+        is_lazy: false,
+        fallible_views: BTreeMap::new(),
+        lasting,
         kept: Vec::new(),
         read_exactly: HashSet::new(),
         read_relations: BTreeSet::new(),
@@ -120,11 +132,15 @@ impl Planner<'_> {
         names.iter_mut().zip(&view.columns).for_each(|(name, column)| *name = folded(&column.name));
         let node = self.query(&plan)?;
         let kind = if view.materialized { RelationKind::MaterializedView } else { RelationKind::View };
-        self.declare([wording, &view.to_string()], &names, kind, node)
+        if !view.materialized && self.may_fail(&plan)? {
+            self.fallible_views.insert(self.graph.owner.clone(), (view.query.clone(), names.clone()));
+        }
+        self.declare([wording, &view.to_string()], &names, kind, node, view.materialized.then_some(&view.query))
     }
 
+    /// For an eager plan.
     fn bind(&self, query: &ast::Query) -> Result<Bound> {
-        weir_dialect::bind(query, &Context::new(&self.tables))
+        weir_dialect::bind(query, &Context { refuses_negative_zeros: true, ..Context::new(&self.tables) })
     }
 
     /// Makes `name` the owner of the nodes to come.
@@ -150,6 +166,7 @@ impl Planner<'_> {
         columns: &[String],
         kind: RelationKind,
         mut node: usize,
+        materialized: Option<&ast::Query>,
     ) -> Result<()> {
         if let Some((_, twice)) = columns.iter().enumerate().find(|(at, column)| columns[..*at].contains(column)) {
             let message = format!("column \"{twice}\" specified more than once. Give each a name of its own");
@@ -165,6 +182,10 @@ impl Planner<'_> {
         {
             definition = same.definition;
             (node, key) = (self.graph.import(earlier, same.node)?, same.key.clone());
+        } else if let Some(query) = materialized {
+            // Both plans give the same rows, so a key of either will do.
+            node = self.lazily(query, node);
+            key = key.or_else(|| self.graph.facts[node].key());
         }
         let fields = columns.iter().zip(&self.graph.plan.nodes[node].types);
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.map(|(name, it)| Field::new(name, it.clone(), true)))));

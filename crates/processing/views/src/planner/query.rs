@@ -20,6 +20,8 @@ use crate::operators::{Aggregate, Call, Function, Join, Numbering, Operator, Ran
 pub(super) const IN_THE_READER: &str = "Compute it in the query that reads the view";
 /// A call's number is one byte.
 const MOST_CALLS: usize = 256;
+/// The time to plan doubles with each. No stored job has more.
+const MOST_NESTED_SUBQUERIES: usize = 24;
 
 /// A node, with the names by which the plan knows its columns.
 #[derive(Clone)]
@@ -39,7 +41,11 @@ struct Wanted {
 
 impl Planner<'_> {
     pub(super) fn query(&mut self, plan: &LogicalPlan) -> Result<usize> {
-        let plan = self.session.optimize(plan)?;
+        if weir_dialect::nested_subqueries(plan)? > MOST_NESTED_SUBQUERIES {
+            let what = format!("over {MOST_NESTED_SUBQUERIES} subqueries of one value within each other");
+            return Err(refuse(&what, "Make several views of it"));
+        }
+        let plan = self.sessions[usize::from(self.is_lazy)].optimize(plan)?;
         let outer = std::mem::replace(&mut self.read_exactly, tested::read_exactly(&plan)?);
         let rows = self.rows(&plan, Wanted::default());
         self.read_exactly = outer;

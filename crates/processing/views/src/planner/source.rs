@@ -63,7 +63,7 @@ impl Planner<'_> {
         if !key.is_empty() {
             node = self.graph.add(Operator::Latest(key.clone()), &[node], types)?;
         }
-        self.declare([wording, &table.to_string()], &names, RelationKind::Source { topic, key }, node)
+        self.declare([wording, &table.to_string()], &names, RelationKind::Source { topic, key }, node, None)
     }
 
     pub(super) fn sink(&mut self, statement: &Statement) -> Result<()> {

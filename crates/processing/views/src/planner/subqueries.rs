@@ -2,6 +2,7 @@
 
 use std::slice::from_ref;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator as Comparison, lit, when};
@@ -10,6 +11,7 @@ use weir_dialect::{Formula, Result};
 use super::Planner;
 use super::query::{Rows, formulas, nullable, types_of, with_column};
 use crate::operators::{Call, Function, Operator, Threshold};
+use crate::plan::RelationKind;
 
 impl Planner<'_> {
     /// It may add columns to the end of `input`.
@@ -27,28 +29,58 @@ impl Planner<'_> {
     }
 
     fn provide(&mut self, expression: &Expr, input: &mut Option<Rows>) -> Result<Expr> {
+        let is_lazy = self.is_lazy && input.is_some();
         let provide = |part: Expr| {
             let Expr::ScalarSubquery(subquery) = &part else { return Ok(Transformed::no(part)) };
-            let value = self.only_value(&subquery.subquery)?;
+            let (value, expression) = self.only_value(&subquery.subquery, is_lazy)?;
             let column = Column::new_unqualified(value.schema.field(0).name());
             *input = Some(match input.take() {
                 Some(rows) if rows.schema.has_column(&column) => rows,
                 Some(rows) => self.pair([rows, value], Default::default(), None, [false; 2], false)?,
                 None => value,
             });
-            Ok(Transformed::yes(Expr::Column(column)))
+            Ok(Transformed::yes(expression))
         };
         Ok(expression.clone().transform_down(provide)?.data)
     }
 
-    /// Exactly one row, of one column.
-    fn only_value(&mut self, subquery: &LogicalPlan) -> Result<Rows> {
+    /// Exactly one row, and what gives the subquery's value from its columns.
+    fn only_value(&mut self, subquery: &LogicalPlan, is_lazy: bool) -> Result<(Rows, Expr)> {
         let (rows, schema) = (self.query(subquery)?, nullable(subquery.schema())?);
         let value = formulas(&[Expr::Column(schema.columns().remove(0))], &schema)?;
+        let last = &self.graph.plan.nodes[rows];
+        let is_shown = self.graph.plan.relations.iter().any(|it| it.node == rows && it.kind != RelationKind::View);
+        let (input, computed) = match &*last.operator {
+            Operator::Project(values) if !is_shown => (last.inputs[0], values[0].clone()),
+            _ => (rows, value[0].clone()),
+        };
+        if is_lazy && (computed.as_column().is_none() || self.graph.facts[input].key() != Some(Vec::new())) {
+            return self.unchecked_value(input, &computed, rows);
+        }
         let only = vec![Call { function: Function::Only, keeps_values: false }];
         let node = self.aggregate(rows, value, only, types_of(&schema))?;
         let schema = with_column(&DFSchema::empty(), &format!("subquery {node}"), schema.field(0).data_type().clone())?;
-        Ok(Rows { node, schema })
+        let column = Expr::Column(schema.columns().remove(0));
+        Ok((Rows { node, schema }, column))
+    }
+
+    /// The same for a `value` of the rows of `input`, such that only the expression can fail, and so only for a row that needs it.
+    fn unchecked_value(&mut self, input: usize, value: &Formula, number: usize) -> Result<(Rows, Expr)> {
+        let named = |types: &[DataType]| {
+            let add = |schema, (at, kind)| with_column(&schema, &format!("subquery {number}/{at}"), kind);
+            types.iter().cloned().enumerate().try_fold(DFSchema::empty(), add)
+        };
+        let below = named(&self.graph.plan.nodes[input].types)?;
+        let read = value.columns().iter().map(|&at| Expr::Column(below.qualified_field(at).into()));
+        let arguments = formulas(&Vec::from_iter(read.chain([lit(1i64)])), &below)?;
+        let functions = value.columns().iter().map(|_| Function::Least).chain([Function::Count]);
+        let calls = functions.map(|function| Call { function, keeps_values: false }).collect();
+        let schema = named(&crate::expressions::types_of(&arguments))?;
+        let node = self.aggregate(input, arguments, calls, types_of(&schema))?;
+        let mut columns = Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
+        let count = columns.pop().expect("the rows are counted");
+        let value = weir_dialect::value_of_only_row(value.expression(&columns)?, value.data_type().clone(), count)?;
+        Ok((Rows { node, schema }, value))
     }
 
     /// The rows that meet `condition`, perhaps with more columns.

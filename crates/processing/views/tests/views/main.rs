@@ -10,3 +10,4 @@ mod stored;
 mod tpch;
 mod tpch_files;
 mod traps;
+mod unneeded;

@@ -74,11 +74,18 @@ impl Postgres {
 
     /// With most seeds, batches and bags are so small that a few rows fill them.
     pub fn pair_with_seed(&self, queries: &[impl ToString], seed: u64) -> Pair<'_> {
+        self.pair_with_views("", queries, seed)
+    }
+
+    /// The queries may read the plain views that the statements `views` make.
+    pub fn pair_with_views(&self, views: &str, queries: &[impl ToString], seed: u64) -> Pair<'_> {
         for name in SOURCES {
-            self.run(&format!("DROP TABLE IF EXISTS {name}; CREATE TABLE {name} ({})", columns(name))).unwrap();
+            self.run(&format!("DROP TABLE IF EXISTS {name} CASCADE; CREATE TABLE {name} ({})", columns(name))).unwrap();
         }
         let queries = Vec::from_iter(queries.iter().map(ToString::to_string));
-        let plan = Plan::new(&job(&queries)).unwrap_or_else(|error| panic!("{error}: {queries:?}"));
+        self.run(views).unwrap();
+        let text = job(&queries).replacen("CREATE MATERIALIZED", &format!("{views}CREATE MATERIALIZED"), 1);
+        let plan = Plan::new(&text).unwrap_or_else(|error| panic!("{error}: {queries:?}"));
         let (plan, mut chance) = (Plan::from_bytes(&plan.to_bytes()).unwrap(), StdRng::seed_from_u64(seed));
         let [batch_rows, inline_bytes] = [[1, 5, 2048], [0, 40, 256]].map(|sizes| *sizes.choose(&mut chance).unwrap());
         let (runner, views) =

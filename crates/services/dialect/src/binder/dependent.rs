@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use datafusion::common::{Column, JoinType, NullEquality};
 use datafusion::logical_expr::logical_plan::Aggregate;
-use datafusion::logical_expr::{Expr as Planned, ExprSchemable, LogicalPlan};
+use datafusion::logical_expr::{Expr as Planned, ExprSchemable, LogicalPlan, lit};
 
 use super::Binder;
 use super::aggregate::AggregateCall;
@@ -111,16 +111,13 @@ impl Binder<'_> {
                 let columns: Vec<_> = columns.into_iter().map(Planned::Column).chain(is_chosen.clone()).collect();
                 let distinct = self.provide(outer.clone(), &columns)?;
                 let distinct = self.filter(distinct, is_chosen.clone())?;
-                let distinct = self.without_negative_zeros(distinct, &columns)?;
-                let mut distinct =
-                    LogicalPlan::Aggregate(Aggregate::try_new(distinct.into(), columns.clone(), Vec::new())?);
+                let (mut distinct, keys) = self.distinct_values(distinct, columns)?;
                 if is_chosen.is_some() {
                     // Nor can the subquery's conditions then be moved to the rows that were not chosen.
                     distinct = keep(distinct)?;
                     is_needed = Some(self.has_rows(distinct.clone())?);
                 }
                 let pairs = join(distinct, dependent.input.clone(), JoinType::Inner, None)?;
-                let keys = columns.into_iter().map(|column| (column.clone(), column)).collect();
                 (outer, self.filter(pairs, dependent.conditions.clone())?, keys, NullEquality::NullEqualsNull)
             }
         };
@@ -146,19 +143,33 @@ impl Binder<'_> {
         projection(joined, kept.map(Ok).chain(results).collect::<Result<_>>()?)
     }
 
-    /// DataFusion would take a float's -0 for 0 here, though the subquery may tell them apart.
-    fn without_negative_zeros(&mut self, plan: LogicalPlan, columns: &[Planned]) -> Result<LogicalPlan> {
-        let mut checks = Vec::new();
-        for column in columns {
+    /// A row for each distinct set of values of `columns`, and the keys by which a row of `plan` finds its own.
+    ///
+    /// DataFusion takes a float's -0 for 0, though the subquery may tell them apart. So a zero's text is a key as well.
+    fn distinct_values(&mut self, plan: LogicalPlan, columns: Vec<Planned>) -> Result<(LogicalPlan, KeyPairs)> {
+        let mut keys = Vec::from_iter(columns.iter().map(|column| (column.clone(), column.clone())));
+        let (mut inputs, mut outputs, mut checks) = (columns.clone(), columns.clone(), Vec::new());
+        for (at, column) in columns.iter().enumerate() {
             let value = Typed::new(column.clone(), column.get_type(plan.schema())?);
-            if value.data_type.is_floating() {
-                checks.push(
-                    Typed::helper("is_not_negative_zero", Type::Boolean.data_type(), vec![value.cast(Type::Double)?])
-                        .expr,
-                );
+            let Some(kind @ (Type::Real | Type::Double)) = value.kind() else { continue };
+            if self.context.refuses_negative_zeros {
+                let value = vec![value.cast(Type::Double)?];
+                checks.push(Typed::helper("is_not_negative_zero", Type::Boolean.data_type(), value).expr);
+                continue;
             }
+            let text = value.clone().cast(Type::Text)?.only_if(value.clone().key().expr.eq(lit(0i64)))?;
+            let zero = self.new_column("zero", &text.data_type);
+            outputs[at] = named(Typed::coalesce(vec![zero.clone().cast(kind)?, value.clone()])?.expr, &value);
+            outputs.push(zero.expr.clone());
+            inputs.push(named(text.expr.clone(), &zero));
+            keys.push((text.expr, zero.expr));
         }
-        self.filter(plan, checks)
+        let (plan, groups) = (self.filter(plan, checks)?, keys.iter().map(|(_, key)| key.clone()).collect());
+        let group = |plan: LogicalPlan| Aggregate::try_new(plan.into(), groups, Vec::new()).map(LogicalPlan::Aggregate);
+        match keys.len() > columns.len() {
+            true => Ok((projection(group(projection(plan, inputs)?)?, outputs)?, keys)),
+            false => Ok((group(plan)?, keys)),
+        }
     }
 
     /// If the outer row only matters through equalities, those as pairs of an outer and an inner key, and the other conditions.

@@ -209,7 +209,7 @@ impl Binder<'_> {
         let found = match (&self.context.catalog, &parts[..]) {
             (Some(catalog), [name]) => catalog.relation(None, name)?,
             (Some(catalog), [schema, name]) => catalog.relation(Some(schema), name)?,
-            _ => Found::Table(name.clone()),
+            _ => (self.context.views)(&name).unwrap_or_else(|| Found::Table(name.clone())),
         };
         self.found(&name, found)
     }

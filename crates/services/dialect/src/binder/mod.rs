@@ -49,9 +49,10 @@ use self::query::CommonTable;
 use self::sets::List;
 pub use self::shared::kept_plan;
 use self::spelling::Written;
+pub use self::subquery::value_of_only_row;
 use self::window::WindowCall;
 use crate::call::check_constants;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Found};
 use crate::error::{Result, SqlState};
 use crate::type_name::TypeName;
 use crate::typed::Typed;
@@ -63,6 +64,10 @@ pub struct Context<'a> {
     pub tables: &'a dyn SchemaProvider,
     /// The other schemas, if there are any.
     pub catalog: Option<Arc<dyn Catalog>>,
+    /// Without a `catalog`: what to read in place of one of the `tables`, if anything.
+    pub views: &'a dyn Fn(&str) -> Option<Found>,
+    /// Whether a subquery fails on an outer float of -0. Only such a plan can be compared with one that 0.2.0 has stored.
+    pub refuses_negative_zeros: bool,
     /// The session's time zone, unless that is `UTC`.
     pub zone: Option<&'a str>,
     /// What `now()` gives.
@@ -84,6 +89,8 @@ impl<'a> Context<'a> {
         Self {
             tables,
             catalog: None,
+            views: &|_| None,
+            refuses_negative_zeros: false,
             zone: None,
             now: TimestampTz(0),
             facts: &[],

@@ -47,9 +47,7 @@ impl Binder<'_> {
                 let declared = value.declared;
                 let calls = vec![self.any_of(value), self.count(Typed::constant(1i64))];
                 let [value, count] = self.depend(input, conditions, calls);
-                Ok(value
-                    .only_if(Typed::helper("is_single", DataType::Boolean, vec![count]).expr)?
-                    .declared_as(declared))
+                Ok(if_single(value, count.expr)?.declared_as(declared))
             }
             _ => {
                 let relation = self.close_query(query)?;
@@ -254,6 +252,15 @@ impl Binder<'_> {
         self.dependents.push(Rc::new(Dependent { input, conditions, calls, is_chosen: None }));
         outputs
     }
+}
+
+/// The `value` of a subquery, which is of type `kind`. It fails if the subquery's `count` of rows is above 1.
+pub fn value_of_only_row(value: Planned, kind: DataType, count: Planned) -> Result<Planned> {
+    Ok(if_single(Typed::new(value, kind), count.clone())?.only_if(count.gt(lit(0i64)))?.expr)
+}
+
+fn if_single(value: Typed, count: Planned) -> Result<Typed> {
+    value.only_if(Typed::helper("is_single", DataType::Boolean, vec![Typed::new(count, DataType::Int64)]).expr)
 }
 
 /// A correlated subquery is run once for all outer rows, where PostgreSQL would draw new numbers for each.

@@ -147,7 +147,7 @@ fn has(keys: &[Expr], column: &Column) -> bool {
     keys.iter().any(|key| key.try_as_col() == Some(column))
 }
 
-fn has_subquery(condition: &Expr) -> bool {
+pub(super) fn has_subquery(condition: &Expr) -> bool {
     condition.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_)))).expect("looking does not fail")
 }
 

@@ -7,6 +7,7 @@ mod columns;
 mod conditions;
 mod counts;
 mod keys;
+mod late;
 mod opaque;
 mod padding;
 mod subqueries;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::execution::SessionStateBuilder;
+use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, Join, LogicalPlan, Operator, lit};
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
@@ -38,10 +39,11 @@ use self::columns::PruneColumns;
 use self::conditions::PushConditions;
 use self::counts::UseKnownCounts;
 use self::keys::{DivideByKeys, SortOnDisk};
+use self::late::ComputeLate;
 use self::opaque::HideFacts;
-pub use self::subqueries::prepare;
+pub use self::subqueries::{nested_subqueries, prepare};
 use crate::call::guard_long_constants;
-use crate::execution::Room;
+use crate::execution::{Limits, Room};
 
 /// A session that runs the plans of [`bind`](crate::bind) as they are meant, within `room`.
 pub fn session(config: SessionConfig, room: Arc<Room>) -> SessionStateBuilder {
@@ -56,12 +58,31 @@ pub fn session(config: SessionConfig, room: Arc<Room>) -> SessionStateBuilder {
     SessionStateBuilder::new()
         .with_config(config)
         .with_analyzer_rules(Vec::new())
-        .with_optimizer_rules(logical_rules())
+        .with_optimizer_rules(logical_rules(vec![Arc::new(PruneColumns), Arc::new(GuardCalls), Arc::new(NameKeys)]))
         .with_physical_optimizer_rules(physical_rules(&room))
 }
 
-fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    vec![
+/// A session that only optimizes plans, for whoever runs them with operators of their own.
+///
+/// If it `is_lazy`, values are computed only for the rows that need them, even where that is slower.
+pub fn planning_session(is_lazy: bool) -> SessionState {
+    let room = Room::new(Limits {
+        threads: 1,
+        memory_bytes: 0,
+        disk_bytes: 0,
+        spared_disk_bytes: 0,
+        folder: Default::default(),
+    });
+    let last: [Rule; 3] = [Arc::new(ComputeLate), Arc::new(PruneColumns), Arc::new(GuardCalls)];
+    session(SessionConfig::new(), room)
+        .with_optimizer_rules(logical_rules(last[usize::from(!is_lazy)..].into()))
+        .build()
+}
+
+type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+
+fn logical_rules(last: Vec<Rule>) -> Vec<Rule> {
+    let first: Vec<Rule> = vec![
         Arc::new(ExtractEquijoinPredicate::new()),
         Arc::new(EliminateCrossJoin::new()),
         // A sort that is to keep no rows would panic.
@@ -69,9 +90,8 @@ fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         Arc::new(PushDownLimit::new()),
         Arc::new(PushConditions),
         Arc::new(ExtractEquijoinPredicate::new()),
-        Arc::new(PruneColumns),
-        Arc::new(GuardCalls),
-    ]
+    ];
+    [first, last].concat()
 }
 
 /// Without the shortcuts: one answers `count(DISTINCT x)` of no rows from an estimate, another drops a `LIMIT` by
@@ -111,6 +131,29 @@ impl PhysicalOptimizerRule for PassRowsAtOnce {
 
     fn schema_check(&self) -> bool {
         true
+    }
+}
+
+/// DataFusion makes a column of each computed key of a join, and would give two calls of one function the same name.
+#[derive(Debug)]
+struct NameKeys;
+
+impl OptimizerRule for NameKeys {
+    fn name(&self) -> &str {
+        "name_keys"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::TopDown)
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let LogicalPlan::Join(mut join) = plan else { return Ok(Transformed::no(plan)) };
+        let keys = join.on.iter_mut().flat_map(|(left, right)| [left, right]);
+        for (number, key) in keys.filter(|key| key.try_as_col().is_none()).enumerate() {
+            *key = key.clone().unalias().alias(format!("key {number}"));
+        }
+        Ok(Transformed::yes(LogicalPlan::Join(join)))
     }
 }
 

@@ -39,7 +39,19 @@ pub async fn prepare(
     session.create_physical_plan(&with_values(plan, &values)?).await
 }
 
-/// The subqueries in conditions and in choices, each before those inside it.
+/// How many subqueries of one value lie within each other in `plan`. DataFusion's time to plan doubles with each.
+pub fn nested_subqueries(plan: &LogicalPlan) -> Result<usize> {
+    let mut most = 0;
+    plan.apply(|node| {
+        node.apply_subqueries(|inner| {
+            most = most.max(1 + nested_subqueries(inner)?);
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    Ok(most)
+}
+
+/// The subqueries in conditions, in choices and around nests of others, each before those inside it.
 fn candidates(plan: &LogicalPlan) -> Result<Vec<Arc<LogicalPlan>>> {
     let mut found = Vec::new();
     plan.apply_with_subqueries(|node| {
@@ -47,7 +59,9 @@ fn candidates(plan: &LogicalPlan) -> Result<Vec<Arc<LogicalPlan>>> {
         node.apply_expressions(|expression| {
             let is_wanted = is_condition || expression.exists(|part| Ok(matches!(part, Expr::Case(_))))?;
             expression.apply(|part| {
-                if let (true, Expr::ScalarSubquery(inner)) = (is_wanted, part) {
+                if let Expr::ScalarSubquery(inner) = part
+                    && (is_wanted || nested_subqueries(&inner.subquery)? > 1)
+                {
                     found.push(inner.subquery.clone());
                 }
                 Ok(TreeNodeRecursion::Continue)

@@ -23,9 +23,10 @@ use weir_servers::postgres::Server;
 use crate::sliced::Sliced;
 
 /// `OutputRequirements` runs twice.
-const NEEDED_RULES: [&str; 7] = [
+const NEEDED_RULES: [&str; 8] = [
     "eliminate_limit",
     "guard_calls",
+    "name_keys",
     "OutputRequirements",
     "hide_facts",
     "EnsureRequirements",

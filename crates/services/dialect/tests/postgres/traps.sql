@@ -872,3 +872,16 @@ SELECT id FROM ONLY a WHERE id IN (TABLE e) IS NULL
 SELECT s COLLATE "C" < 'b', s ~ 'b' COLLATE pg_catalog.default, EXISTS (SELECT FROM c WHERE c.k = a.k), array_to_json(ARRAY[s]), 1 OPERATOR(pg_catalog.+) 2 * 3, 2 * 3 OPERATOR(pg_catalog.=) 6, k OPERATOR(pg_catalog.=) ANY (ARRAY[1]) FROM a
 SELECT 2 OPERATOR(pg_catalog.*) 3 + 4
 SELECT format('%I %L', 'a b', 1), quote_literal(k), quote_nullable(b) FROM a
+
+-- Joins on several computed keys
+SELECT x.id, y.id FROM a x JOIN a y ON extract(year FROM x.t) = extract(year FROM y.t) AND extract(month FROM x.t) = extract(month FROM y.t)
+SELECT a.id, c.id FROM a FULL JOIN c ON a.id + 1 = c.id + 1 AND a.k + 1 = c.k + 1 AND a.id + 1 = c.k + 1
+SELECT a.id, c.id FROM a, c WHERE a.n = c.n AND a.k = c.n AND a.id::int = c.id AND a.k::int = c.k
+SELECT id, (SELECT count(*) FROM c WHERE c.id = a.id + 1 AND c.k = a.k + 1) FROM a
+SELECT id FROM a WHERE (id + 1, k + 1) IN (SELECT id, k FROM c)
+SELECT count(*) FROM a x JOIN a y ON x.id + 1 = y.id + 2 AND x.k + 0 = y.k + 0 JOIN c ON c.id + 0 = x.id + 1 AND c.k + 0 = y.k + 1
+
+-- A subquery tells an outer -0 from 0
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k AND c.n > a.f)
+SELECT id, (SELECT max(c.s || a.f::text) FROM c WHERE c.k > a.f) FROM a
+SELECT id, CASE WHEN id < 6 THEN (SELECT max(c.s || r::text || f::text) FROM c) END FROM (SELECT id, f, -f::real AS r FROM a) q
