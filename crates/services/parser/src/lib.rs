@@ -14,6 +14,9 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use squawk_parser::{EntryPoint, LexedStr, StrStep};
 
+/// How deeply the parser may recurse. A statement may be 100 deep, and a level such as `1 + (SELECT …)` takes several calls.
+pub const MOST_NESTED_CALLS: usize = 410;
+
 const FREE_STEPS: usize = 2000;
 const STEPS_PER_TOKEN: usize = 100;
 
@@ -36,7 +39,8 @@ pub fn parse_tokens(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, Pa
     tokens.dedup_by(|next, first| matches!((&first.token, &next.token), (Token::Whitespace(_), Token::Whitespace(_))));
     let dialect = Metered { steps_left: Cell::new(FREE_STEPS + STEPS_PER_TOKEN * tokens.len()) };
     let parse_all = || {
-        let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
+        let mut parser =
+            Parser::new(&dialect).with_recursion_limit(MOST_NESTED_CALLS).with_tokens_with_locations(tokens);
         let statements = parser.parse_statements()?;
         // It takes a stray `END` for that of a block, and stops there without an error.
         parser.expect_token(&Token::EOF).map(|_| statements)

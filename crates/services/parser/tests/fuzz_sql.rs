@@ -40,6 +40,9 @@ fn no_text_is_dear_to_parse() {
 
 /// What the library makes of `text`, if it reads all of it.
 fn parse_without_limit(text: &str) -> Option<Vec<Statement>> {
-    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?;
+    let mut parser = Parser::new(&PostgreSqlDialect {})
+        .with_recursion_limit(weir_parser::MOST_NESTED_CALLS)
+        .try_with_sql(text)
+        .ok()?;
     parser.parse_statements().ok().filter(|_| parser.peek_token() == Token::EOF)
 }

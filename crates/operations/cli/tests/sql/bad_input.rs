@@ -202,3 +202,20 @@ fn a_long_text_that_a_join_repeats_is_refused_and_not_logged_as_a_bug() {
         std::thread::sleep(std::time::Duration::from_millis(200));
     }
 }
+
+#[test]
+fn a_statement_may_be_a_hundred_deep() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    for (open, close) in [
+        ("* FROM (SELECT ", ") x"),
+        ("(", ")"),
+        ("(SELECT ", ")"),
+        ("abs(", ")"),
+        ("(0 + ", ")"),
+        ("CASE WHEN true THEN ", " END"),
+    ] {
+        assert_eq!(client.row(&format!("SELECT {}1{}", open.repeat(100), close.repeat(100))), "1", "{open}");
+        client.fails(&format!("SELECT {}1{}", open.repeat(500), close.repeat(500)), "54001");
+    }
+}

@@ -75,9 +75,13 @@ impl Visitor for Checker {
     }
 }
 
-/// Long chains of conditions are common, and cheaper to plan.
+/// Long chains of conditions are common, and cheaper to plan. Only the parser limits parentheses.
 fn nesting(expression: &Expr) -> usize {
-    usize::from(!matches!(expression, Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. }))
+    match expression {
+        Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } | Expr::Nested(_) | Expr::Subquery(_) => 0,
+        Expr::Value(_) | Expr::Identifier(_) | Expr::CompoundIdentifier(_) => 0,
+        _ => 1,
+    }
 }
 
 /// The highest `n` of any `$n`.
