@@ -214,3 +214,27 @@ fn a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view() {
         assert_eq!([run(&follow("v", "0")), run(&follow("w", &seen))], [rows, ""]);
     }
 }
+
+#[test]
+fn a_dump_of_views_with_a_null_group_and_deep_json_loads_into_postgresql() {
+    let (postgres, dir) = (weir_servers::postgres::Server::start("fsync = off"), tempfile::tempdir().unwrap());
+    let job = "CREATE SOURCE sales (region TEXT, cents BIGINT NOT NULL, note JSONB) WITH (topic = 'sales');
+        CREATE MATERIALIZED VIEW by_region AS SELECT region, sum(cents) FROM sales GROUP BY 1;
+        CREATE MATERIALIZED VIEW by_size AS SELECT cents / 10 AS size, count(*) FROM sales GROUP BY 1;
+        CREATE MATERIALIZED VIEW notes AS SELECT note || '1' AS note FROM sales";
+    fs::write(dir.path().join("job.sql"), job).unwrap();
+    let note = format!("{}1{}", r#"{"a": "#.repeat(200), "}".repeat(200));
+    let mut shell = Shell::start(dir.path(), dir.path(), &dir.path().join("data"));
+    shell.run(HELPERS);
+    shell.run(&format!(
+        r#"weir up --dir data --job job.sql --interval 500ms --partitions 1 --machines 1; connect
+        printf '%s\n' '1|{{"region": "north", "cents": 5}}' '2|{{"cents": 7, "note": {note}}}' | send sales; wait_for 2
+        pg_dump "$LEDGER" > dump.sql; psql postgresql://postgres@127.0.0.1:{}/weir -q1 -v ON_ERROR_STOP=1 -f dump.sql
+        "#,
+        postgres.port
+    ));
+    assert_eq!(postgres.query("SELECT region, sum FROM by_region ORDER BY 1"), "north|5\n|7");
+    assert_eq!(postgres.query("SELECT note FROM notes WHERE note IS NOT NULL"), format!("[{note}, 1]"));
+    let keys = "SELECT string_agg(contype::text, '' ORDER BY conname) FROM pg_constraint WHERE conname LIKE 'by%'";
+    assert_eq!(postgres.query(keys), "uupp");
+}

@@ -232,7 +232,7 @@ fn moves_a_name(view: &Relation, earlier: &Plan) -> bool {
 
 /// Signatures are stored, so their form must not change.
 pub(crate) fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, &str) -> Option<String>) -> Result<Vec<Output>> {
-    let mut outputs = Vec::new();
+    let (mut outputs, nullable) = (Vec::new(), plan.nullable_columns());
     for relation in plan.relations.iter().filter(|it| it.kind == RelationKind::MaterializedView) {
         let columns = columns_of(relation).with_context(|| format!("the ledger cannot hold \"{}\"", relation.name))?;
         let sinks = plan.sinks.iter().filter(|sink| sink.view == relation.name);
@@ -242,7 +242,8 @@ pub(crate) fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, &str) -> O
             let signature = serde_json::to_string(&(topic.as_ref().unwrap_or(&name), fields, format!("{id:x}"), &key))?;
             let state = name_of(relation, &signature).context("the job lacks a name")?;
             let (table, columns) = (state.clone(), columns.clone());
-            let view = StoredView { name, table, columns, key, problem: None, changed_in: None };
+            let key_may_be_null = key.iter().flatten().any(|&column| nullable[relation.node][column]);
+            let view = StoredView { name, table, columns, key, problem: None, changed_in: None, key_may_be_null };
             outputs.push(Output { node: relation.node, view, topic, signature, state, is_former: false });
         }
     }

@@ -15,6 +15,7 @@ mod explain;
 mod expressions;
 mod failures;
 mod net;
+mod nulls;
 mod operators;
 mod plan;
 mod planner;

@@ -11,12 +11,14 @@ use crate::backend::Running;
 use crate::cache::Answer;
 use crate::engine::{Event, Rows};
 use crate::error::{Result, SqlError, SqlState};
-use crate::values::{Column, Format, reformat};
+use crate::values::{Column, Format, Numbers, reformat};
 use crate::variables::Assignment;
 
 /// Dropping a cursor stops its query.
 pub(crate) struct Cursor {
     pub columns: Arc<[Column]>,
+    /// What the names in its rows stand for, in case a `FETCH` wants them in binary.
+    pub numbers: Numbers,
     ready: Rows,
     rest: Rest,
     /// Those of the query, once it has ended. They are for the session to take.
@@ -50,7 +52,15 @@ enum Rest {
 
 impl Cursor {
     fn new(columns: Arc<[Column]>, ready: Rows, rest: Rest) -> Self {
-        Self { columns, ready, rest, assignments: Vec::new(), is_in_doubt: Rc::default(), doubt: None }
+        Self {
+            columns,
+            numbers: Numbers::new(),
+            ready,
+            rest,
+            assignments: Vec::new(),
+            is_in_doubt: Rc::default(),
+            doubt: None,
+        }
     }
 
     pub fn over(answer: Answer) -> Self {
@@ -125,7 +135,8 @@ impl Cursor {
                 *left = rows.as_ref().map_or(0, |rows| *left - rows.count);
                 self.ready = rows.unwrap_or_default();
                 if let Some(formats) = formats {
-                    self.ready.messages = reformat(&self.columns, &self.ready.messages, formats)?.into();
+                    self.ready.messages =
+                        reformat(&self.columns, &self.ready.messages, formats, &cursor.numbers)?.into();
                 }
                 *left == 0
             }

@@ -8,7 +8,7 @@ use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
-use weir_dialect::{Result, SqlError, Type, from_text, to_text};
+use weir_dialect::{Result, SqlError, Type, from_own_text, to_text};
 use weir_ledger::{ColumnType, ReadError, Scan, Snapshot, TableSchema, Value};
 pub use weir_ledger::{DIRECTORY, directory_schema};
 
@@ -30,8 +30,10 @@ pub async fn read_directory(snapshot: &Snapshot) -> Result<Option<Vec<StoredView
 
 /// The text of the [`DIRECTORY`]'s row.
 pub fn write_directory<'a>(views: impl Iterator<Item = &'a StoredView>) -> serde_json::Result<String> {
-    // Serde must not skip the field itself: views also travel to the queries' processes, in a form without names.
-    Ok(serde_json::to_string(&Vec::from_iter(views))?.replace(r#","changed_in":null"#, ""))
+    // Serde must not skip these fields itself: views also travel to the queries' processes, in a form without names.
+    Ok(serde_json::to_string(&Vec::from_iter(views))?
+        .replace(r#","changed_in":null"#, "")
+        .replace(r#","key_may_be_null":false"#, ""))
 }
 
 /// One materialized view.
@@ -50,6 +52,9 @@ pub struct StoredView {
     /// The epoch in which it took the place of another view of its name.
     #[serde(default)]
     pub changed_in: Option<u64>,
+    /// Then its key is unique, but no primary key.
+    #[serde(default)]
+    pub key_may_be_null: bool,
 }
 
 /// One column of a [`StoredView`].
@@ -122,7 +127,7 @@ impl StoredColumn {
     /// Turns them back.
     pub(crate) fn show(&self, stored: &ArrayRef) -> Result<ArrayRef> {
         match stored.data_type() {
-            DataType::Utf8 if self.kind() != Type::Text => from_text(stored, self.kind()),
+            DataType::Utf8 if self.kind() != Type::Text => from_own_text(stored, self.kind()),
             _ => Ok(cast(stored, &self.data_type())?),
         }
     }

@@ -143,3 +143,38 @@ fn settings_and_temporary_relations_behave_alike() {
     ledger.fails("CREATE TEMP VIEW kinds AS SELECT * FROM kinds", "0A000");
     ledger.fails("CREATE TEMP VIEW v AS SELECT timestamptz '2027-01-01'; SET TIME ZONE 'Asia/Tokyo'; TABLE v", "0A000");
 }
+
+#[test]
+fn sizes_are_numbers_where_postgresql_has_them() {
+    let (mut pair, mut clients) = start();
+    pair.ledger.commit();
+    clients[1].rows("INSERT INTO kinds (name, epoch) VALUES ('a', 1)");
+    for sql in [
+        "SELECT pg_relation_size('kinds') > 0, pg_table_size('kinds') >= pg_relation_size('kinds', 'main'),
+         pg_total_relation_size('kinds') - pg_table_size('kinds') - pg_indexes_size('kinds')",
+        "SELECT pg_database_size('weir') > pg_table_size('kinds'), pg_tablespace_size('pg_default') > 0",
+        "SELECT pg_database_size(oid) > 0 FROM pg_database WHERE datname = 'weir'",
+        "SELECT count(*) - count(pg_total_relation_size(oid)) FROM pg_class",
+        "SELECT pg_relation_size(7), pg_relation_size('pg_tables'), pg_relation_size('kinds', 'init')",
+        "SELECT pg_database_size('nothing')",
+    ] {
+        assert_same_messages(&mut clients, sql);
+    }
+    assert_eq!(clients[0].pipeline(&["SELECT pg_relation_size('kinds_changes') > 0"]).rows, ["t"]);
+}
+
+#[test]
+fn a_cursor_gives_the_catalogs_types_in_binary() {
+    let (_pair, clients) = start();
+    let [ours, theirs] = clients.map(|mut client| {
+        client.rows(
+            "BEGIN; DECLARE c CURSOR FOR SELECT 'pg_index'::regclass, 0::regclass, 12345::regclass, 'int4'::regtype,
+             11::regnamespace, ARRAY['int4in'::regproc], indkey FROM pg_index WHERE indrelid = 'intervals'::regclass",
+        );
+        client.send('P', b"\0FETCH 1 FROM c\0\0\0");
+        client.send('B', &[0, 0, 0, 0, 0, 0, 0, 1, 0, 1]);
+        client.send('E', &[0; 5]);
+        client.pipeline(&[])
+    });
+    assert_eq!((ours.error, ours.rows), (None, theirs.rows));
+}

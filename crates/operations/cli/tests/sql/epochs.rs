@@ -127,6 +127,12 @@ fn changes_are_read_only_if_the_condition_rules_out_every_expired_epoch() {
         assert_eq!(client.row(&after(1, rest)), kept, "{rest}");
     }
     client.fails("RESET weir.expired_changes; SELECT count(*) FROM bills_changes", "72000");
+
+    fixture.client().fails("COPY bills_changes TO STDOUT", "72000");
+    let url = format!("postgresql://weir@{}/weir", fixture.address(0));
+    let dump = crate::jars::run(std::process::Command::new("pg_dump").arg(url));
+    let rows = dump.lines().skip_while(|line| !line.starts_with("COPY public.bills_changes")).skip(1);
+    assert_eq!(rows.take_while(|line| *line != "\\.").count().to_string(), kept);
 }
 
 #[test]

@@ -179,6 +179,19 @@ impl Snapshot {
         Ok(Bounds { first: counted().flatten().sum(), last })
     }
 
+    /// The size of one copy of the files that hold the rows of `relation`, or its changes that are kept.
+    pub async fn bytes(&self, relation: &str) -> Result<u64, ReadError> {
+        let from = self.relation(relation)?.is_changes.then(|| self.oldest_kept());
+        let scan = Scan { epochs: EpochFilter { from, through: None }, ..Scan::of(relation) };
+        let Target { table, runs, .. } = self.target(&scan)?;
+        let mut bytes = 0;
+        for run in runs {
+            let files = self.files(&table.schema, &[run], |_| true).await?;
+            bytes += files.iter().flatten().map(|listed| listed.file.span.length).sum::<u64>();
+        }
+        Ok(bytes)
+    }
+
     /// Plans a scan. Its rows come slice by slice, and otherwise in no promised order.
     pub async fn plan(&self, scan: &Scan) -> Result<Piece, ReadError> {
         let Target { relation, table, epochs, runs, records } = self.target(scan)?;

@@ -39,11 +39,15 @@ pub(crate) const STACK_BYTES: usize = 64 << 20;
 /// The ledger's tables at one epoch.
 pub(crate) struct Tables {
     pub schema: Arc<dyn SchemaProvider>,
-    /// By each table's name, the positions of its key's columns.
-    pub keys: HashMap<String, Vec<usize>>,
+    /// By each table's name, the positions of its key's columns, and whether it is a primary key.
+    pub keys: HashMap<String, (Vec<usize>, bool)>,
+    pub size: Size,
     /// The time at which they are read.
     pub now: SystemTime,
 }
+
+/// Gives the bytes of the table of some name, if those are known.
+type Size = Box<dyn Fn(&str) -> Result<Option<u64>> + Send + Sync>;
 
 type LazyPlanner = LazyLock<Planner, Box<dyn FnOnce() -> Planner + Send>>;
 

@@ -32,7 +32,7 @@ async fn count_rows(engine: &Engine, text: &str, partitions: usize) -> Result<us
     tables.register_table("broken".into(), Arc::new(StreamingTable::try_new(schema, partitions)?))?;
     let mut running = engine.run(
         Request { text: text.into(), ..Request::default() },
-        Tables { schema: Arc::new(tables), keys: HashMap::new(), now: SystemTime::now() },
+        Tables { schema: Arc::new(tables), keys: HashMap::new(), size: Box::new(|_| Ok(None)), now: SystemTime::now() },
     );
     let mut count = 0;
     loop {
@@ -90,8 +90,15 @@ async fn every_backend_gives_a_table_the_same_number() {
             let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, false)]));
             tables.register_table(name.into(), Arc::new(EmptyTable::new(schema))).unwrap();
         }
-        let (engine, tables) =
-            (Engine::new(1), Tables { schema: Arc::new(tables), keys: HashMap::new(), now: SystemTime::now() });
+        let (engine, tables) = (
+            Engine::new(1),
+            Tables {
+                schema: Arc::new(tables),
+                keys: HashMap::new(),
+                size: Box::new(|_| Ok(None)),
+                now: SystemTime::now(),
+            },
+        );
         let mut running = engine.run(Request { text: text.into(), ..Request::default() }, tables);
         running.next().await.unwrap();
         let Event::Rows { rows, last: true } = running.next().await.unwrap() else { panic!("the answer is short") };
@@ -111,8 +118,15 @@ async fn a_table_keeps_its_number_when_others_come() {
             let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, false)]));
             tables.register_table(name.to_string(), Arc::new(EmptyTable::new(schema))).unwrap();
         }
-        let (engine, tables) =
-            (Engine::new(1), Tables { schema: Arc::new(tables), keys: HashMap::new(), now: SystemTime::now() });
+        let (engine, tables) = (
+            Engine::new(1),
+            Tables {
+                schema: Arc::new(tables),
+                keys: HashMap::new(),
+                size: Box::new(|_| Ok(None)),
+                now: SystemTime::now(),
+            },
+        );
         let text = "SELECT oid FROM pg_class WHERE relname IN ('bills', 'held') ORDER BY relname";
         let mut running = engine.run(Request { text: text.into(), ..Request::default() }, tables);
         running.next().await.unwrap();
@@ -131,8 +145,15 @@ async fn a_new_table_whose_name_has_the_same_hash_does_not_take_over_a_number() 
             let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, false)]));
             tables.register_table(name.to_string(), Arc::new(EmptyTable::new(schema))).unwrap();
         }
-        let (engine, tables) =
-            (Engine::new(1), Tables { schema: Arc::new(tables), keys: HashMap::new(), now: SystemTime::now() });
+        let (engine, tables) = (
+            Engine::new(1),
+            Tables {
+                schema: Arc::new(tables),
+                keys: HashMap::new(),
+                size: Box::new(|_| Ok(None)),
+                now: SystemTime::now(),
+            },
+        );
         let text = "SELECT relname FROM pg_class WHERE oid = 604671532";
         let mut running = engine.run(Request { text: text.into(), ..Request::default() }, tables);
         running.next().await.unwrap();

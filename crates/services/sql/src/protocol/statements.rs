@@ -1,5 +1,6 @@
 //! The running of statements, whichever of the two protocols they came by.
 
+use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -241,7 +242,26 @@ impl Connection {
             shape: None,
         };
         let lifetime = if held { Lifetime::HeldIfCommitted } else { Lifetime::Transaction };
-        self.open_portal(name.into(), Rc::new(prepared), request, lifetime).await
+        self.open_portal(name.into(), Rc::new(prepared), request, lifetime).await?;
+        let cursor = self.named.portal(name)?.cursor.clone().expect("a query gives rows");
+        let kinds = BTreeSet::from_iter(cursor.lock().await.columns.iter().filter_map(Column::named_by));
+        for (kind, table) in kinds {
+            let numbers = self.numbers_of_names(kind, table).await?;
+            cursor.lock().await.numbers.insert(kind, numbers);
+        }
+        Ok(())
+    }
+
+    /// The number of each row of the catalog's `table`, by the name that the type `kind` now gives it.
+    async fn numbers_of_names(&mut self, kind: &str, table: &str) -> Result<HashMap<String, String>, Failure> {
+        let query = format!("SELECT oid::{kind}, oid FROM pg_catalog.{table}");
+        let mut cursor = self.query(&query.into(), Request::default()).await?;
+        let mut numbers = HashMap::from([("-".into(), "0".into())]);
+        while let Some(rows) = self.link.wait(cursor.next(usize::MAX)).await? {
+            let text = |value: Option<&[u8]>| String::from_utf8_lossy(value.unwrap_or_default()).into_owned();
+            numbers.extend(texts(&rows.messages).into_iter().map(|row| (text(row[0]), text(row[1]))));
+        }
+        Ok(numbers)
     }
 
     pub async fn open_portal(

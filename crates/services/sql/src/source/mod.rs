@@ -188,6 +188,7 @@ impl View {
                 return self.log.fetch(stretch).await.map(|(batches, rest)| Fetched::Records(batches, rest));
             }
             Errand::Count(scan) => self.snapshot.count(&scan).map(Fetched::Count),
+            Errand::Measure(relation) => self.snapshot.bytes(&relation).await.map(Fetched::Size),
             Errand::Plan(scan) => self.snapshot.plan(&scan).await.map(Fetched::Piece),
             Errand::Read(spans) => self.snapshot.read(&spans).await.map(Fetched::Files),
         };
@@ -227,10 +228,10 @@ pub(crate) struct Contents {
 }
 
 impl Contents {
-    /// By each table's name, the positions of its key's columns.
-    pub fn keys(&self) -> std::collections::HashMap<String, Vec<usize>> {
-        let tables = self.tables().map(|relation| (relation.name.clone(), relation.key.clone()));
-        tables.chain(self.views("").map(|view| (view.name, view.key))).collect()
+    /// By each table's name, the positions of its key's columns, and whether it is a primary key.
+    pub fn keys(&self) -> std::collections::HashMap<String, (Vec<usize>, bool)> {
+        let tables = self.tables().map(|relation| (relation.name.clone(), (relation.key.clone(), true)));
+        tables.chain(self.views("").map(|view| (view.name, (view.key, !view.key_may_be_null)))).collect()
     }
 
     /// The relations that are shown as they are stored.
@@ -250,6 +251,7 @@ impl Contents {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Errand {
     Count(Scan),
+    Measure(String),
     Plan(Scan),
     Read(Vec<Span>),
     /// The records of a topic, from the first in each partition that has at least this timestamp.
@@ -260,6 +262,7 @@ pub(crate) enum Errand {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Fetched {
     Count(Bounds<u64>),
+    Size(u64),
     Piece(Piece),
     Files(Vec<Bytes>),
     Stretches(Vec<Stretch>),

@@ -20,6 +20,7 @@ pub(super) struct ViewRelation {
     pub shown: Shown,
     /// Which columns of the view tell its rows apart.
     pub key: Vec<usize>,
+    pub key_may_be_null: bool,
     pub problem: Option<SqlError>,
     pub changed_in: Option<Epoch>,
 }
@@ -67,6 +68,7 @@ impl ViewRelation {
         ViewRelation {
             name: format!("{}{suffix}", view.name),
             key: view.key.iter().flat_map(|key| key.iter().copied().chain(epoch)).collect(),
+            key_may_be_null: view.key_may_be_null,
             shown: Shown { schema: Arc::new(Schema::new(fields)), stored: stored_schema.clone(), columns },
             stored,
             problem: view.problem.clone(),

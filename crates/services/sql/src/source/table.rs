@@ -17,7 +17,7 @@ use weir_ledger::{Epoch, EpochFilter, Relation, Scan};
 use super::log::Topic;
 use super::rows::Rows;
 use super::shown::{Shown, ViewRelation};
-use super::{Contents, Lender, Loan, columns, expiry, filters};
+use super::{Contents, Errand, Fetched, Lender, Loan, columns, expiry, filters};
 use crate::error::{SqlError, SqlState};
 use crate::variables::EXPIRED_CHANGES;
 
@@ -42,6 +42,18 @@ pub(crate) struct LedgerTables {
 impl LedgerTables {
     pub fn new(contents: Contents, lender: Arc<dyn Lender>) -> Self {
         Self { contents: Arc::new(contents), loan: Loan(lender) }
+    }
+
+    /// The bytes of one copy of a table's files, or `None` for a topic. It blocks, so the runtime must have several threads.
+    pub fn size(&self, name: &str) -> Result<Option<u64>, SqlError> {
+        let Some(stored) = self.view(name).map(|view| view.stored).or(self.relation(name).cloned()) else {
+            return Ok(None);
+        };
+        let answer = self.loan.ask(Errand::Measure(stored.name));
+        match tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(answer))? {
+            Fetched::Size(bytes) => Ok(Some(bytes)),
+            _ => unreachable!("it was asked to measure"),
+        }
     }
 
     fn topic(&self, table: &str) -> Option<&str> {

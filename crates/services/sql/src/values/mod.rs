@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use weir_dialect::{Declared, TypeName};
 
 pub(crate) use self::copy::{Copy, CopyWriter, Delimited};
-pub(crate) use self::decode::{batch, reformat, texts};
+pub(crate) use self::decode::{Numbers, batch, reformat, texts};
 pub(crate) use self::parameters::Parameter;
 pub(crate) use self::rows::RowEncoder;
 use crate::error::{Result, SqlState};
@@ -75,6 +75,18 @@ impl Column {
             (Some((precision, scale)), _) => Some(Declared::Numeric(precision, scale)),
         };
         TypeName { declared, ..plain }
+    }
+
+    /// If its values or their elements are of a type such as `regclass`: that type, and the table of what it names.
+    pub fn named_by(&self) -> Option<(&'static str, &'static str)> {
+        let tables = [
+            ("regclass", "pg_class"),
+            ("regtype", "pg_type"),
+            ("regproc", "pg_proc"),
+            ("regnamespace", "pg_namespace"),
+            ("regrole", "pg_roles"),
+        ];
+        tables.into_iter().find(|(kind, _)| *kind == self.kind.name().trim_start_matches('_'))
     }
 
     /// The width of the column's binary form, or -1 if it varies.

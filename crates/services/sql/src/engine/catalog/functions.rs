@@ -7,7 +7,7 @@ use weir_dialect::{CatalogFunction, Items, Reg, Stability, Type, TypeName, quote
 use super::relations::{Key, Relation};
 use super::{Catalog, fixed, rows, types};
 use crate::error::{Result, SqlState};
-use crate::variables::Assignment;
+use crate::variables::{Assignment, DATABASE};
 
 /// Its arguments are not `NULL`, but for those whose type has a `?`, which are then [`fixed::NULL`].
 type Body = fn(&Catalog, &[&str]) -> Result<Option<String>>;
@@ -66,7 +66,8 @@ static FUNCTIONS: &[(&str, Body)] = &[
     ("pg_ts_template_is_visible bool oid", NOTHING),
     ("pg_get_indexdef text oid / int4 bool", index_definition),
     ("pg_get_constraintdef text oid / bool", |it, a| {
-        Ok(it.keyed(|key| key.constraint == oid(a[0])).map(|table| format!("PRIMARY KEY ({})", table.key_list())))
+        let table = it.keyed(|key| key.constraint == oid(a[0]));
+        Ok(table.and_then(|table| Some(format!("{} ({})", table.key.as_ref()?.kind(), table.key_list()))))
     }),
     ("pg_get_viewdef text regclass / bool", |it, a| Ok(it.view_definition(oid(a[0])))),
     ("pg_get_function_result text oid", |_, a| Ok(type_list(a[0], "prorettype"))),
@@ -86,13 +87,25 @@ static FUNCTIONS: &[(&str, Body)] = &[
     ("obj_description text oid / name", NOTHING),
     ("shobj_description text oid name", NOTHING),
     ("col_description text oid int4", NOTHING),
-    ("pg_relation_size int8 regclass / text", NOTHING),
-    ("pg_table_size int8 regclass", NOTHING),
-    ("pg_indexes_size int8 regclass", NOTHING),
-    ("pg_total_relation_size int8 regclass", NOTHING),
-    ("pg_database_size int8 name", NOTHING),
-    ("pg_database_size int8 oid", NOTHING),
-    ("pg_tablespace_size int8 oid", NOTHING),
+    ("pg_relation_size int8 regclass / text", |it, a| match a.get(1) {
+        None | Some(&"main") => relation_size(it, a),
+        Some(&("fsm" | "vm" | "init")) => no_size(it, a),
+        Some(_) => Err(SqlState::INVALID_ARGUMENT.error("invalid fork name")),
+    }),
+    ("pg_table_size int8 regclass", relation_size),
+    ("pg_indexes_size int8 regclass", no_size),
+    ("pg_total_relation_size int8 regclass", relation_size),
+    ("pg_database_size int8 name", |it, a| match a[0] {
+        DATABASE => ledger_size(it),
+        other => Err(SqlState::UNKNOWN_DATABASE.error(format!("database \"{other}\" does not exist"))),
+    }),
+    ("pg_database_size int8 oid", |it, a| if oid(a[0]) == rows::DATABASE_OID { ledger_size(it) } else { Ok(None) }),
+    ("pg_tablespace_size int8 name", |it, a| match a[0] {
+        "pg_default" => ledger_size(it),
+        "pg_global" => give(0),
+        other => Err(SqlState::new("42704").error(format!("tablespace \"{other}\" does not exist"))),
+    }),
+    ("pg_tablespace_size int8 oid", |it, a| if oid(a[0]) == rows::TABLESPACE { ledger_size(it) } else { Ok(None) }),
     ("acldefault _aclitem char oid", default_rights),
 ];
 
@@ -130,6 +143,27 @@ fn give(value: impl ToString) -> Result<Option<String>> {
 
 fn oid(text: &str) -> u32 {
     text.parse().expect("the dialect has written it")
+}
+
+/// An index and a table of the catalog have no files. A topic's size is not known.
+fn relation_size(catalog: &Catalog, arguments: &[&str]) -> Result<Option<String>> {
+    let Some(relation) = catalog.relations().iter().find(|it| it.oid == oid(arguments[0])) else {
+        return no_size(catalog, arguments);
+    };
+    match (relation.schema, catalog.profile.objects.temporary(&relation.name).map(|it| &it.definition)) {
+        ("public" | "log", _) => Ok((catalog.tables.size)(&relation.ledger_name())?.map(|bytes| bytes.to_string())),
+        (super::TEMPORARY, Some(crate::objects::Definition::Table(rows))) => give(rows.len()),
+        _ => give(0),
+    }
+}
+
+fn no_size(catalog: &Catalog, arguments: &[&str]) -> Result<Option<String>> {
+    Ok(catalog.is_visible(oid(arguments[0])).map(|_| 0.to_string()))
+}
+
+fn ledger_size(catalog: &Catalog) -> Result<Option<String>> {
+    let size = |name: &String| Ok((catalog.tables.size)(name)?.unwrap_or(0));
+    give(catalog.tables.schema.table_names().iter().map(size).sum::<Result<u64>>()?)
 }
 
 fn is_built_in(table: &str, oid: &str) -> Result<Option<String>> {

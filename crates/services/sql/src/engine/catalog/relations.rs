@@ -22,13 +22,20 @@ pub(super) struct Relation {
     pub key: Option<Key>,
 }
 
-/// A primary key. As in PostgreSQL, it is a constraint and an index of the same name.
+/// A primary key, or a unique one if it may have `NULL`s. As in PostgreSQL, it is a constraint and an index of the same name.
 pub(super) struct Key {
     pub name: String,
     pub index: u32,
     pub constraint: u32,
     /// Positions among the table's, from 0.
     pub columns: Vec<usize>,
+    pub is_primary: bool,
+}
+
+impl Key {
+    pub fn kind(&self) -> &'static str {
+        if self.is_primary { "PRIMARY KEY" } else { "UNIQUE" }
+    }
 }
 
 impl Catalog {
@@ -42,11 +49,12 @@ impl Catalog {
         let first = all.len();
         all.extend(names.iter().filter_map(|name| self.ledger_relation(name, number(name)?)));
         for relation in &mut all[first..] {
-            let columns = self.tables.keys.get(&relation.ledger_name()).filter(|key| !key.is_empty()).cloned();
-            let name = format!("{}_pkey", &relation.name[..relation.name.floor_char_boundary(58)]);
-            relation.key = columns.and_then(|columns| {
+            let columns = self.tables.keys.get(&relation.ledger_name()).filter(|(key, _)| !key.is_empty()).cloned();
+            let stem = &relation.name[..relation.name.floor_char_boundary(58)];
+            relation.key = columns.and_then(|(columns, is_primary)| {
+                let name = format!("{stem}_{}", if is_primary { "pkey" } else { "ukey" });
                 let [index, constraint] = ["index", "constraint"].map(|it| number(&format!("{it} {}", relation.oid)));
-                Some(Key { name, index: index?, constraint: constraint?, columns })
+                Some(Key { name, index: index?, constraint: constraint?, columns, is_primary })
             });
         }
         all.extend(self.profile.objects.temporaries.iter().filter_map(|it| {
@@ -104,7 +112,7 @@ pub(super) fn oid_of(name: &str, attempt: u8) -> u32 {
 
 impl Relation {
     /// Its name among the ledger's tables.
-    fn ledger_name(&self) -> String {
+    pub fn ledger_name(&self) -> String {
         if self.schema == "public" { self.name.clone() } else { format!("{}.{}", self.schema, self.name) }
     }
 

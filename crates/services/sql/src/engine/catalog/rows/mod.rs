@@ -23,6 +23,8 @@ use crate::error::Result;
 
 /// PostgreSQL's numbers for the database that it begins with, and for its encoding UTF-8.
 pub(super) const DATABASE_OID: u32 = 5;
+/// PostgreSQL's number for its first tablespace.
+pub(super) const TABLESPACE: u32 = 1663;
 pub(super) const UTF8: i32 = 6;
 
 pub(super) fn filled(catalog: &Catalog, table: &Table) -> Result<Found> {

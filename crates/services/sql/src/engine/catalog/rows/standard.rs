@@ -56,7 +56,8 @@ pub(super) fn rows(catalog: &Catalog, table: &str) -> Vec<Row> {
         }
         "table_constraints" => each(&|it| {
             let more = row![
-                constraint_type = "PRIMARY KEY",
+                constraint_type = or_null(it.key.as_ref().map(|key| key.kind())),
+                nulls_distinct = or_null(it.key.as_ref().filter(|key| !key.is_primary).map(|_| "YES")),
                 is_deferrable = "NO",
                 initially_deferred = "NO",
                 enforced = "YES"

@@ -2,16 +2,15 @@
 
 use weir_dialect::Items;
 
-use super::{DATABASE_OID, Row, UTF8, or_null};
+use super::{DATABASE_OID, Row, TABLESPACE, UTF8, or_null};
 use crate::engine::catalog::relations::{Key, Relation};
 use crate::engine::catalog::{Catalog, OWNER, TEMPORARY, fixed};
 use crate::values::Column;
 use crate::variables::{DATABASE, USER};
 
-/// PostgreSQL's numbers for its usual kinds of table and index, and for its first tablespace.
+/// PostgreSQL's numbers for its usual kinds of table and index.
 const HEAP: u32 = 2;
 const BTREE: u32 = 403;
-const TABLESPACE: u32 = 1663;
 
 pub(super) fn rows(catalog: &Catalog, table: &str) -> Vec<Row> {
     let all = || catalog.relations().iter();
@@ -189,7 +188,7 @@ fn index(table: &Relation, key: &Key) -> Row {
         indnatts = key.columns.len(),
         indnkeyatts = key.columns.len(),
         indisunique = true,
-        indisprimary = true,
+        indisprimary = key.is_primary,
         indimmediate = true,
         indisvalid = true,
         indisready = true,
@@ -207,7 +206,7 @@ fn constraint(table: &Relation, key: &Key, namespace: u32) -> Row {
         oid = key.constraint,
         conname = key.name,
         connamespace = namespace,
-        contype = 'p',
+        contype = if key.is_primary { 'p' } else { 'u' },
         convalidated = true,
         conrelid = table.oid,
         conindid = key.index,
