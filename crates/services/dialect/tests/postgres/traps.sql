@@ -599,7 +599,7 @@ SELECT count(*) FILTER (WHERE k <> 0 AND 6 / k > 2) FROM a
 SELECT k FROM a GROUP BY k HAVING k <> 0 AND sum(id) / k > 2
 SELECT id, CASE WHEN k = 2 THEN (SELECT id FROM c WHERE c.k = a.k) END FROM a
 SELECT id, (SELECT sum(6 / c.k) FROM c WHERE c.id = a.id AND c.k > 0) FROM a
-SELECT id, (SELECT count(*) FROM c WHERE c.k < a.f), (SELECT max(a.f::text || c.s) FROM c) FROM a -- refused
+SELECT id, (SELECT count(*) FROM c WHERE c.k < a.f), (SELECT max(a.f::text || c.s) FROM c) FROM a
 SELECT id, (SELECT max(x::text || c.s) FROM c) FROM (SELECT id, CASE WHEN b THEN 1.0 ELSE 1.00 END AS x FROM a) q
 SELECT id, (SELECT max(x::text || c.s) FROM c) FROM (SELECT id, CASE WHEN b THEN interval '1 day' ELSE interval '24 hours' END AS x FROM a) q
 SELECT id FROM (SELECT id, f FROM a) q WHERE f::text = '-0'
