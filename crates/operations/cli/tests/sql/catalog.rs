@@ -154,7 +154,7 @@ fn sizes_are_numbers_where_postgresql_has_them() {
          pg_total_relation_size('kinds') - pg_table_size('kinds') - pg_indexes_size('kinds')",
         "SELECT pg_database_size('weir') > pg_table_size('kinds'), pg_tablespace_size('pg_default') > 0",
         "SELECT pg_database_size(oid) > 0 FROM pg_database WHERE datname = 'weir'",
-        "SELECT count(*) - count(pg_total_relation_size(oid)) FROM pg_class",
+        "SELECT count(*) - count(pg_total_relation_size(oid)) FROM pg_class WHERE pg_table_is_visible(oid)",
         "SELECT pg_relation_size(7), pg_relation_size('pg_tables'), pg_relation_size('kinds', 'init')",
         "SELECT pg_database_size('nothing')",
     ] {
