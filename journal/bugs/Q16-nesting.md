@@ -6,7 +6,8 @@
 
 **Fix.** The parser may nest 410 calls, and our count is of operators and calls only. The bounds on the parser's steps and on the time to plan stay.
 
-That showed that DataFusion's checks of a plan take twice as long with each scalar subquery within another. The ledger now runs such a nest from the inside. A view cannot, so it may nest 24, which is no fewer than before.
+The test then showed that the parser reads each argument twice, so that nested calls used up its steps. It now remembers the calls that it has read, which gives the same trees.
+It also showed that DataFusion's checks of a plan take twice as long with each scalar subquery within another. The ledger now runs such a nest from the inside. A view cannot, so it may nest 24, which is no fewer than before.
 
 **Cost.** None.
 

@@ -4,7 +4,8 @@
 //! crate apart so that it can be fuzzed without building DataFusion again.
 
 use std::any::TypeId;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use sqlparser::ast::{Expr, Statement};
@@ -37,7 +38,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>, ParserError> {
 pub fn parse_tokens(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, ParserError> {
     // Each look ahead would walk over these again, however many there are.
     tokens.dedup_by(|next, first| matches!((&first.token, &next.token), (Token::Whitespace(_), Token::Whitespace(_))));
-    let dialect = Metered { steps_left: Cell::new(FREE_STEPS + STEPS_PER_TOKEN * tokens.len()) };
+    let dialect = Metered { steps_left: Cell::new(FREE_STEPS + STEPS_PER_TOKEN * tokens.len()), ..Metered::default() };
     let parse_all = || {
         let mut parser =
             Parser::new(&dialect).with_recursion_limit(MOST_NESTED_CALLS).with_tokens_with_locations(tokens);
@@ -72,14 +73,37 @@ pub fn syntax_error(text: &str) -> Option<String> {
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 
 /// PostgreSQL's dialect, for which each of the parser's questions is a step.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Metered {
     steps_left: Cell<usize>,
+    /// The outermost calls that have been read, by where they begin, each with where it ends.
+    calls: RefCell<BTreeMap<usize, (Expr, usize)>>,
+    /// Whether the parser is about to read a call on behalf of [`Metered::call`].
+    is_asked_back: Cell<bool>,
 }
 
 struct OutOfSteps;
 
 impl Metered {
+    /// The parser reads each argument twice, first as its name. So the calls in it are remembered.
+    fn call(&self, parser: &mut Parser) -> Result<Expr, ParserError> {
+        let start = parser.index();
+        if let Some((call, end)) = self.calls.borrow().get(&start) {
+            while parser.index() < *end {
+                parser.advance_token();
+            }
+            if parser.index() > *end {
+                parser.prev_token();
+            }
+            return Ok(call.clone());
+        }
+        self.is_asked_back.set(true);
+        let (call, mut calls) = (parser.parse_prefix()?, self.calls.borrow_mut());
+        drop(calls.split_off(&start));
+        calls.insert(start, (call.clone(), parser.index()));
+        Ok(call)
+    }
+
     fn step(&self) {
         match self.steps_left.get().checked_sub(1) {
             Some(left) => self.steps_left.set(left),
@@ -103,9 +127,15 @@ macro_rules! delegate {
 
 /// It must have every method that `PostgreSqlDialect` has of its own. The fuzz target compares the two.
 impl Dialect for Metered {
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        self.step();
+        let [name, next] = [0, 1].map(|at| &parser.peek_nth_token_ref(at).token);
+        let is_call = matches!((name, next), (Token::Word(_), Token::LParen));
+        (is_call && !self.is_asked_back.take()).then(|| self.call(parser))
+    }
+
     delegate! {
         dialect() -> TypeId;
-        parse_prefix(parser: &mut Parser) -> Option<Result<Expr, ParserError>>;
         identifier_quote_style(identifier: &str) -> Option<char>;
         is_delimited_identifier_start(character: char) -> bool;
         is_identifier_start(character: char) -> bool;
