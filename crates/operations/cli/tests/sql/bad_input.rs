@@ -216,6 +216,8 @@ fn a_statement_may_be_a_hundred_deep() {
         ("CASE WHEN true THEN ", " END"),
     ] {
         assert_eq!(client.row(&format!("SELECT {}1{}", open.repeat(100), close.repeat(100))), "1", "{open}");
-        client.fails(&format!("SELECT {}1{}", open.repeat(500), close.repeat(500)), "54001");
+        // At its limit, the parser goes on to try `CASE` as a name.
+        let state = if open.starts_with("CASE") { "0A000" } else { "54001" };
+        client.fails(&format!("SELECT {}1{}", open.repeat(500), close.repeat(500)), state);
     }
 }

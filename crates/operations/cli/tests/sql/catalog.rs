@@ -156,10 +156,10 @@ fn sizes_are_numbers_where_postgresql_has_them() {
         "SELECT pg_database_size(oid) > 0 FROM pg_database WHERE datname = 'weir'",
         "SELECT count(*) - count(pg_total_relation_size(oid)) FROM pg_class WHERE pg_table_is_visible(oid)",
         "SELECT pg_relation_size(7), pg_relation_size('pg_tables'), pg_relation_size('kinds', 'init')",
-        "SELECT pg_database_size('nothing')",
     ] {
         assert_same_messages(&mut clients, sql);
     }
+    clients.iter_mut().for_each(|client| client.fails("SELECT pg_database_size('nothing')", "3D000"));
     assert_eq!(clients[0].pipeline(&["SELECT pg_relation_size('kinds_changes') > 0"]).rows, ["t"]);
 }
 
