@@ -24,7 +24,7 @@ So each view is first planned as in 0.2.0. That plan identifies it, and an uncha
 
 **Cost.** No format changes. A job is planned twice, and an upgrade four times. Readers that need different parts of a plain view each keep their own state. A join holds the inputs of a postponed value, which may be wider. A subquery's value is computed for each row that chooses it.
 
-**Left.** A running view keeps its old plan until its statement is reworded. An error in the conditions or the aggregates' arguments of a subquery that no row chooses still fails the view. So does a subquery that is compared in a `WHERE` with no rows.
+**Left.** A running view keeps its old plan until its statement is reworded. An error in the conditions or the aggregates' arguments of a subquery that no row chooses still fails the view (`checks/known/unchosen-subquerys-condition-fails-a-view.py`). So does a subquery that is compared in a `WHERE` with no rows.
 Conditions with calls are tested in the order written, where PostgreSQL takes the cheapest first. Only 64 plain views are expanded in one statement.
 
 **Tests.** `crates/processing/views/tests/views/unneeded.rs`, and "A subquery tells an outer -0 from 0" in `traps.sql`.

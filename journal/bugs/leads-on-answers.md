@@ -9,4 +9,4 @@ Independent tests of SQL had no time for these. Each was tried on real processes
 | Times in `America/Havana` differ | Of two times a day from 1970 to 2052, only those from November 2026 to March 2027 differ. Weir has the IANA rules 2026f, and that PostgreSQL had 2025b. Python reads the same difference from the two files. Sixteen expressions agree at each half hour of 2020 | No bug |
 | One nested `LATERAL` on tiny tables took 41 s | The query was not kept. Three levels over tables of 10 rows took 0.6 s, and were right. Each distinct outer row is planned anew, at about 0.5 ms, and levels multiply | Not reproduced. The manual says that it is slow |
 | K24 | Only read. Three accepted forms and the descriptions of some types differ, but no value does. [A38](A38-postgres-views-and-times.md) shows why `-infinity` stays | Stays, as documented |
-| K42 | Only read. Since [S6](S6-records-that-grow.md), a batch is computed in pieces of 8 MiB, so its text cannot reach 2 GiB there. Over 2^63 copies of a row still overflow a join's weight, which stops the job | The copies are open: weights are 64 bits in every operator's stored state |
+| K42 | The text was only read: since [S6](S6-records-that-grow.md), a batch is computed in pieces of 8 MiB, so its text cannot reach 2 GiB there. Over 2^63 copies of a row still overflow a join's weight, which stops the job | The copies are open, and no fix was tried: weights are 64 bits in every operator's stored state. `checks/known/too-many-copies-of-a-row-stop-a-job.py` shows it |
