@@ -106,17 +106,17 @@ fn strike(cluster: &LocalCluster, postgres: &mut Server, fault: Fault, round: us
     cluster.wait_until("committing", PATIENCE, |status| status.epoch >= Some(head + 2)).unwrap();
 }
 
-fn section(postgres: &Server) -> String {
+pub fn section(postgres: &Server) -> String {
     format!("[postgres]\nhost = '127.0.0.1'\nport = {}\ndatabase = 'weir'\nuser = 'weir'\n", postgres.port)
 }
 
-fn parse(sections: &str) -> weir::Connections {
+pub fn parse(sections: &str) -> weir::Connections {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, sections).unwrap();
     Config::load_connections(file.path()).unwrap()
 }
 
-fn create_topics(kafka: &Broker, partitions: u32) {
+pub fn create_topics(kafka: &Broker, partitions: u32) {
     weir_runtime::real::run(".".as_ref(), async |host| {
         let client = weir_kafka::Client::new(&host, vec![kafka.address.clone()]);
         for topic in ["readings", "contracts", "prices"] {

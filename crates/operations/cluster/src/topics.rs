@@ -1,6 +1,6 @@
 //! The log's topics, and how far behind each group of consumers is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::Result;
@@ -33,12 +33,14 @@ struct Topic {
     bytes: u64,
     /// Each partition's next offset. It is text, since JSON's readers round large numbers.
     ends: Vec<String>,
+    /// The same, but where the last record ends, if offsets have jumped since.
+    record_ends: Vec<String>,
 }
 
 #[derive(Debug, Serialize)]
 struct Group {
     id: String,
-    /// By topic, how many records follow its offsets.
+    /// By topic, how many records follow its offsets. In a partition for which it has none, that is all.
     lag: BTreeMap<String, i64>,
 }
 
@@ -60,6 +62,10 @@ pub async fn list(site: &Site) -> Result<Listing> {
         let count = |it: &Range<i64>| (it.end.min(held.end) - it.start.max(held.start).max(offset)).max(0);
         count(&(0..held.end)) - gaps.get(&Some(id)).into_iter().flatten().map(count).sum::<i64>()
     };
+    let record_end = |id: weir_catalog::log::PartitionId| {
+        let before = |&end: &i64| Some(gaps.get(&Some(id))?.iter().find(|gap| gap.contains(&(end - 1)))?.start);
+        std::iter::successors(Some(bounds[id.0 as usize].end), before).last().unwrap_or(0)
+    };
 
     let topics = layout.topics.iter().map(|(name, topic)| {
         let ids = (0..).map_while(|number| topic.partition(number));
@@ -68,17 +74,18 @@ pub async fn list(site: &Site) -> Result<Listing> {
             settings: topic.config.0.clone(),
             records: ids.clone().map(|id| records_from(id, 0)).sum(),
             bytes: ids.clone().map(|id| sizes[id.0 as usize]).sum(),
+            record_ends: ids.clone().map(|id| record_end(id).to_string()).collect(),
             ends: ids.map(|id| bounds[id.0 as usize].end.to_string()).collect(),
         }
     });
     let groups = ids.into_iter().zip(offsets).map(|(id, offsets)| {
-        let mut lag = BTreeMap::new();
-        for (partition, committed) in offsets.unwrap_or_default() {
-            if let Some((topic, _)) = layout.name_of(partition) {
-                *lag.entry(topic.to_owned()).or_default() += records_from(partition, committed.offset);
-            }
-        }
-        Group { id, lag }
+        let offsets = BTreeMap::from_iter(offsets.unwrap_or_default().into_iter().map(|(id, it)| (id, it.offset)));
+        let names = BTreeSet::from_iter(offsets.keys().filter_map(|&id| Some(layout.name_of(id)?.0)));
+        let lag_in = |name: &str| {
+            let ids = (0..).map_while(|number| layout.topics.get(name)?.partition(number));
+            (name.to_owned(), ids.map(|id| records_from(id, offsets.get(&id).copied().unwrap_or(0))).sum())
+        };
+        Group { id, lag: names.into_iter().map(lag_in).collect() }
     });
     Ok(Listing { topics: topics.collect(), groups: groups.collect(), has_more_groups })
 }

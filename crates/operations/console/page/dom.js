@@ -13,13 +13,44 @@ function fill(element, attributes, children) {
   return element;
 }
 
+// Gives `element` the looks of `children`, and touches only what differs. So a selection and the focus outlive it.
+export function update(element, children) {
+  const focused = document.activeElement;
+  const label = focused !== element && element.contains(focused) ? focused.textContent : null;
+  patch(element, html("div", {}, children));
+  // Its row may have moved.
+  if (label !== null && (!focused.isConnected || focused.textContent !== label)) {
+    focused.blur();
+    [...element.querySelectorAll(focused.tagName)].find((it) => it.textContent === label)?.focus({ preventScroll: true });
+  }
+}
+
+function patch(parent, model) {
+  const [olds, news] = [[...parent.childNodes], [...model.childNodes]];
+  for (const old of olds.slice(news.length)) old.remove();
+  news.forEach((fresh, place) => {
+    const old = olds[place];
+    if (!old) return parent.append(fresh);
+    if (old.nodeName !== fresh.nodeName) return old.replaceWith(fresh);
+    if (old instanceof Text) return old.data === fresh.data || (old.data = fresh.data);
+    for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+    for (const { name, value } of fresh.attributes) {
+      // The page's policy forbids setting a style as an attribute.
+      if (name === "style") old.style.cssText = value;
+      else if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+    }
+    old.onclick = fresh.onclick;
+    patch(old, fresh);
+  });
+}
+
 export const nothing = (text) => html("p", { class: "nothing" }, text);
 
 export const toned = (tone, text) => html("span", { class: tone }, text);
 
 export function action(text, act) {
   const element = html("button", { type: "button", class: "action" }, text);
-  element.addEventListener("click", act);
+  element.onclick = act;
   return element;
 }
 
@@ -34,7 +65,7 @@ export function table(columns, rows, isSuspect = () => false) {
 // A piece of a bar, as wide as a share of the whole.
 export function piece(share, tone, title) {
   const element = html("i", { class: tone, title });
-  element.style.width = `${Math.min(share, 1) * 100}%`;
+  element.style.width = `${Math.min(share ?? 0, 1) * 100}%`;
   return element;
 }
 

@@ -18,9 +18,12 @@ export const roughly = (count) => (count < 10 ? `${+count.toFixed(1)}` : compact
 
 export const exactly = (count) => count.toLocaleString("en");
 
-export const rate = (count) => `${roughly(count)}/s`;
+export const rate = (count) => (count == null ? "–" : `${roughly(count)}/s`);
 
-export const percent = (share) => `${Math.round(share * 100)}%`;
+// Otherwise the job's rates and shares of time are unknown, though they are given as 0.
+export const isMeasured = (job) => job?.workers.length > 0 && !job.workers.some(({ load }) => load.is_unmeasured);
+
+export const percent = (share) => (share == null ? "–" : `${Math.round(share * 100)}%`);
 
 export function bytes(count) {
   const power = Math.min(Math.floor(Math.log2(count || 1) / 10), 5);

@@ -1,7 +1,7 @@
 // The job's graph, with its rates, and how the workers spend their time on each stage.
 
 import { html, meter, nothing, svg } from "./dom.js";
-import { percent, rate } from "./format.js";
+import { isMeasured, percent, rate } from "./format.js";
 import { BOX_HEIGHT, layOut } from "./layout.js";
 
 const [BOX_WIDTH, LEAST_GAP, MOST_GAP] = [136, 56, 150];
@@ -11,7 +11,7 @@ const HELD_BACK = 0.25;
 
 export function graph({ job }, width) {
   if (!job) return nothing("No coordinator leads the job.");
-  const { parts, stages } = job.graph;
+  const { parts, stages } = isMeasured(job) ? job.graph : withoutFigures(job.graph);
   const { nodes, wires, columns, height } = layOut(parts);
   const gap = Math.min(Math.max((width - 2 - columns * BOX_WIDTH) / Math.max(columns - 1, 1), LEAST_GAP), MOST_GAP);
   const left = (node) => 1 + node.column * (BOX_WIDTH + gap);
@@ -27,6 +27,11 @@ export function graph({ job }, width) {
   );
   return [drawn, html("div", { class: "stages" }, stages.map(stage))];
 }
+
+const withoutFigures = ({ parts, stages }) => ({
+  parts: parts.map((part) => ({ ...part, records_per_second: null })),
+  stages: stages.map(() => ({})),
+});
 
 function wire(exchange, x1, y1, x2, y2) {
   const middle = (x1 + x2) / 2;

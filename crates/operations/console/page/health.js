@@ -1,12 +1,12 @@
 // The sentence that leads the page, and the few figures under it.
 
 import { html } from "./dom.js";
-import { clock, duration, exactly, rate, roughly, seconds } from "./format.js";
+import { clock, duration, exactly, isMeasured, rate, roughly, seconds } from "./format.js";
 
 const MOST_PROBLEMS = 4;
 const MOST_LINKS = 8;
 
-export function health({ health: { sentence, advice, suspect }, problems }) {
+export function health({ health: { sentence, advice, suspect }, problems, awaits_take_over }) {
   const place = suspect ? sentence.indexOf(suspect) : -1;
   const stressed = [sentence.slice(0, place), html("strong", {}, suspect), sentence.slice(place + suspect?.length)];
   // The checkpoints' table tells of a slow one. Here it would come and go, and might name a victim.
@@ -16,6 +16,7 @@ export function health({ health: { sentence, advice, suspect }, problems }) {
   return [
     html("h1", {}, place < 0 ? sentence : stressed),
     advice && html("p", {}, advice),
+    awaits_take_over && html("p", {}, "The bucket keeps the former incarnation's objects until `weir take-over`."),
     shown.length > 0 && html("ul", {}, shown.map((problem) => html("li", {}, problem))),
   ];
 }
@@ -24,6 +25,13 @@ export function health({ health: { sentence, advice, suspect }, problems }) {
 export function silence(last, error) {
   const isRefusal = error.name === "Error";
   const what = isRefusal ? `refuses to answer: ${error.message}` : "does not answer, so the cluster's health is unknown";
+  return withoutNews(last, what);
+}
+
+// For while the next overview is later than it should be. A page that is out of view asks for none.
+export const overdue = (last) => withoutNews(last, `has given no news since ${clock(last.at_ms)}`);
+
+function withoutNews(last, what) {
   const others = (last?.machines ?? []).filter((machine) => machine.is_up && machine.console !== location.host);
   const link = (machine) => html("a", { href: `${location.protocol}//${machine.console}/` }, machine.name);
   return [
@@ -41,7 +49,7 @@ export function figures({ lag, promise, job, epoch, machines, missing_copies, un
   const copies = unavailable_files ? `${exactly(unavailable_files)} with no copy at all` : "files with too few copies";
   return [
     figure("Lag", duration(lag), `promised: ${duration(promise)}`, lag && seconds(lag) > seconds(promise) && "critical"),
-    figure("Reading", job ? rate(input) : "–", job && `${roughly(job.lag.uncommitted_records)} records not committed`),
+    figure("Reading", isMeasured(job) ? rate(input) : "–", job && `${roughly(job.lag.uncommitted_records)} records not committed`),
     figure("Epoch", epoch == null ? "–" : exactly(epoch), latest && `its checkpoint took ${duration(latest.total)}`),
     figure("Machines up", `${up} of ${machines.length}`, job && `${exactly(job.workers.length)} workers run`, up < machines.length && "warning"),
     figure("Missing copies", missing_copies == null ? "unknown" : exactly(missing_copies), copies, missing_copies !== 0 && "warning"),

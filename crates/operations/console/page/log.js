@@ -1,17 +1,19 @@
 // The log's topics and groups. Records are shown in the SQL box, where the query can be changed.
 
+import { query } from "./api.js";
 import { action, html, nothing, table } from "./dom.js";
 import { bytes, exactly } from "./format.js";
-import { showRecords } from "./sql.js";
+import { quoted, recordsQuery, run } from "./sql.js";
 
-const NEWEST = 10n;
-const MOST_PARTITIONS = 4;
+const NEWEST = 10;
+const ENOUGH_RECORDS = 100;
+const MOST_CONDITIONS = 64;
 
 export function topics({ topics }) {
   if (!topics.length) return nothing("The log has no topic.");
   const settings = (topic) => Object.entries(topic.settings).map((pair) => pair.join("=")).join(", ");
   const columns = [
-    ["Topic", (topic) => action(topic.name, () => showRecords(topic.name, newest(topic.ends))), "prose"],
+    ["Topic", (topic) => action(topic.name, () => run(async () => recordsQuery(topic.name, newest(await visibleEnds(topic))))), "prose"],
     ["Partitions", (topic) => exactly(topic.ends.length), "number"],
     ["Records", (topic) => exactly(topic.records), "number"],
     ["One copy", (topic) => bytes(topic.bytes), "number"],
@@ -20,11 +22,28 @@ export function topics({ topics }) {
   return table(columns, topics);
 }
 
-// Conditions for the last records of the first few partitions that have had any.
+// By partition, where `log.TOPIC` ends. If the job reads the topic, that is at the newest epoch, and not at the newest record.
+async function visibleEnds({ name, record_ends }) {
+  const where = `topic = ${quoted("'", name)} AND epoch = (SELECT max(epoch) FROM epochs)`;
+  const { rows } = await query(`SELECT log_partition, next_offset FROM epoch_offsets WHERE ${where}`);
+  const covered = new Map(rows);
+  const least = (one, other) => (one < other ? one : other);
+  return record_ends.map(BigInt).map((end, number) => (rows.length ? least(end, BigInt(covered.get(`${number}`) ?? 0)) : end));
+}
+
+// Conditions for the last records of all partitions. Each reads a run of neighbours, and mostly just one.
 function newest(ends) {
-  const last = (end, number) => (end === "0" ? [] : [`log_partition = ${number} AND log_offset >= ${BigInt(end) - NEWEST}`]);
-  const conditions = ends.flatMap(last).slice(0, MOST_PARTITIONS);
-  return conditions.length ? conditions : ["log_partition = 0"];
+  const used = [...ends.entries()].filter(([, end]) => end > 0n);
+  if (!used.length) return ["log_partition >= 0"];
+  const count = BigInt(Math.min(NEWEST, Math.ceil(ENOUGH_RECORDS / used.length)));
+  const last = ([number, end]) => `log_partition = ${number} AND log_offset BETWEEN ${end - count} AND ${end - 1n}`;
+  const runs = Map.groupBy(used, (_, place) => Math.floor((place * MOST_CONDITIONS) / used.length));
+  return [...runs.values()].map((neighbours) => {
+    if (neighbours.length === 1) return last(neighbours[0]);
+    const sorted = neighbours.map(([, end]) => end).sort((one, other) => Number(one - other));
+    const offsets = `log_offset BETWEEN ${sorted[0] - count} AND ${sorted.at(-1) - 1n}`;
+    return `log_partition BETWEEN ${neighbours[0][0]} AND ${neighbours.at(-1)[0]} AND ${offsets} AND (${neighbours.map(last).join(" OR ")})`;
+  });
 }
 
 export function groups({ groups, has_more_groups }) {

@@ -2,31 +2,34 @@
 
 import { every, read } from "./api.js";
 import { checkpoints } from "./checkpoints.js";
-import { nothing } from "./dom.js";
+import { nothing, update } from "./dom.js";
 import { clock } from "./format.js";
 import { graph } from "./graph.js";
-import { figures, health, silence } from "./health.js";
+import { figures, health, overdue, silence } from "./health.js";
 import { lag } from "./lag.js";
 import { groups, topics } from "./log.js";
 import { counts, keys, machines, recoveries, workers } from "./tables.js";
 
 const PERIOD_MS = 2000;
 const LOG_PERIOD_MS = 6000;
+// By how much an answer may take longer than the one before. A machine that has just fallen silent costs a second.
+const SLACK_MS = 1500;
+const LOOK_PERIOD_MS = 200;
 const SECTIONS = { figures, lag, workers, graph, checkpoints, keys, counts, recoveries, machines };
 
 let last = null;
+// When what is shown ceases to be current. By the wall clock, which goes on while a laptop sleeps.
+let currentUntil = Infinity;
 
 function replace(id, draw) {
   const element = document.getElementById(id);
-  // Somebody may be copying a key or a name.
-  if (id !== "health" && getSelection().type === "Range" && element.contains(getSelection().anchorNode)) return;
-  element.replaceChildren(...[draw(element.clientWidth)].flat().filter(Boolean));
+  update(element, [draw(element.clientWidth)].flat().filter(Boolean));
 }
 
 function lead(level, content, isStale) {
   document.getElementById("health").className = level;
   document.querySelector("main").classList.toggle("stale", isStale);
-  document.title = { well: "Weir", warning: "Weir: needs a look", critical: "Weir: in trouble" }[level];
+  document.title = { well: "Weir", warning: "Weir: needs a look", critical: "Weir: in trouble" }[level] ?? "Weir: no news";
   replace("health", () => content);
 }
 
@@ -41,7 +44,30 @@ function showLog(draw) {
   for (const [id, section] of Object.entries({ topics, groups })) replace(id, () => draw(section));
 }
 
-every(PERIOD_MS, () => read("/api/overview").then(show, (error) => lead("critical", silence(last, error), true)));
+function doubt() {
+  if (Date.now() < currentUntil) return;
+  currentUntil = Infinity;
+  lead("unknown", overdue(last), true);
+}
+
+function refresh() {
+  const began = Date.now();
+  return read("/api/overview").then(
+    (overview) => {
+      const took = Date.now() - began;
+      currentUntil = Date.now() + PERIOD_MS + took + SLACK_MS;
+      show(overview);
+    },
+    (error) => {
+      currentUntil = Infinity;
+      lead("critical", silence(last, error), true);
+    },
+  );
+}
+
+setInterval(doubt, LOOK_PERIOD_MS);
+document.addEventListener("visibilitychange", doubt);
+every(PERIOD_MS, refresh);
 every(LOG_PERIOD_MS, () =>
   read("/api/topics").then(
     (listing) => showLog((section) => section(listing)),

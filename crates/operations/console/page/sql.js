@@ -11,26 +11,24 @@ const PLACE = ["topic", "log_partition", "log_offset"];
 
 export const quoted = (mark, text) => mark + text.replaceAll(mark, mark + mark) + mark;
 
-// Puts `sql` in the box, and runs it.
-export function run(sql) {
-  if (button.disabled) return;
-  form.elements.sql.value = sql;
-  form.requestSubmit();
+// Puts the statement that `write` gives, or promises, in the box, and runs it.
+export function run(write) {
+  execute(async () => (form.elements.sql.value = await write()));
   form.scrollIntoView();
 }
 
 // Each condition gets a query of its own, which reads only the stretch that it names.
-export function showRecords(topic, conditions) {
+export function recordsQuery(topic, conditions) {
   const select = `SELECT log_partition, log_offset, timestamp, key, coalesce(value, value_bytes::text) AS value FROM log.${quoted('"', topic)}`;
-  run(conditions.map((condition) => `${select} WHERE ${condition}`).join("\nUNION ALL "));
+  return conditions.map((condition) => `${select} WHERE ${condition}`).join("\nUNION ALL ");
 }
 
 function show(answer, took) {
-  const kind = (place) => (answer.rows.every((row) => /^-?[\d.]+$/.test(row[place] ?? "0")) ? "number" : null);
+  const kind = (place) => (answer.rows.every((row) => /^-?[\d.]+(e[-+]?\d+)?$/.test(row[place] ?? "0")) ? "number" : null);
   const columns = answer.columns.map((name, place) => [name, (row) => row[place] ?? toned("quiet", "null"), kind(place)]);
   if (PLACE.every((name) => answer.columns.includes(name))) {
     const link = ([topic, partition, offset]) => () =>
-      showRecords(topic ?? "", [`log_partition = ${BigInt(partition ?? -1)} AND log_offset = ${BigInt(offset ?? -1)}`]);
+      run(() => recordsQuery(topic ?? "", [`log_partition = ${BigInt(partition ?? -1)} AND log_offset = ${BigInt(offset ?? -1)}`]));
     columns.push(["", (row) => action("record", link(PLACE.map((name) => row[answer.columns.indexOf(name)])))]);
   }
   rows.replaceChildren(table(columns, answer.rows));
@@ -38,19 +36,23 @@ function show(answer, took) {
   outcome.replaceChildren(answer.is_cut_short ? toned("warning", `Only the first ${count}. Use psql for all.`) : count);
 }
 
-form.addEventListener("submit", async (event) => {
-  event.preventDefault();
+async function execute(write) {
   if (button.disabled) return;
   button.disabled = true;
   outcome.replaceChildren("Running…");
   rows.replaceChildren();
   const began = performance.now();
   try {
-    show(await query(form.elements.sql.value), (performance.now() - began) / 1000);
+    show(await query(await write()), (performance.now() - began) / 1000);
   } catch (error) {
     outcome.replaceChildren(toned("critical", error.message));
   }
   button.disabled = false;
+}
+
+form.addEventListener("submit", (event) => {
+  event.preventDefault();
+  execute(() => form.elements.sql.value);
 });
 
 form.addEventListener("keydown", (event) => {

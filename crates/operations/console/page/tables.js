@@ -1,7 +1,7 @@
 // The sections that are plain tables.
 
 import { action, html, meter, nothing, table, toned } from "./dom.js";
-import { bytes, clock, date, duration, exactly, percent, rate, roughly, seconds } from "./format.js";
+import { bytes, clock, date, duration, exactly, isMeasured, percent, rate, roughly, seconds } from "./format.js";
 import { quoted, run } from "./sql.js";
 
 // Of a thousand, only the worst are worth drawing every two seconds.
@@ -12,12 +12,13 @@ export function workers({ job, health }) {
   const isSuspect = (worker) => worker.name === health.suspect;
   const strain = (worker) => (isSuspect(worker) ? Infinity : Math.round(5 * (worker.load.busy + seconds(worker.load.answer_time))));
   const shown = job.workers.toSorted((one, other) => strain(other) - strain(one)).slice(0, MOST_WORKERS);
+  const measured = (draw) => ({ load }) => (load.is_unmeasured ? "–" : draw(load));
   const columns = [
     ["Worker", (worker) => worker.name],
-    ["Busy", ({ load }) => meter(load.busy, percent(load.busy))],
-    ["Held back", ({ load }) => meter(load.backpressure, percent(load.backpressure), "warning")],
+    ["Busy", measured((load) => meter(load.busy, percent(load.busy)))],
+    ["Held back", measured((load) => meter(load.backpressure, percent(load.backpressure), "warning"))],
     ["Answers in", ({ load }) => (seconds(load.answer_time) ? duration(load.answer_time) : "–"), "number"],
-    ["Handles", ({ load }) => rate(load.records_per_second), "number"],
+    ["Handles", measured((load) => rate(load.records_per_second)), "number"],
     ["Unread", ({ backlog }) => (backlog == null ? "–" : roughly(backlog)), "number"],
   ];
   const rest = job.workers.length - shown.length;
@@ -26,7 +27,7 @@ export function workers({ job, health }) {
 
 export function keys({ job }) {
   if (!job) return nothing("No coordinator leads the job.");
-  if (!job.hot_keys.length) return nothing("No key stands out.");
+  if (!job.hot_keys.length) return nothing(isMeasured(job) ? "No key stands out." : "They are not known now.");
   const columns = [
     ["Key", (hot) => html("code", {}, hot.key), "prose"],
     ["Operator", (hot) => hot.operator],
@@ -48,7 +49,7 @@ export function counts({ job }) {
   if (!rows.length) return nothing(Object.keys(job.counts).length ? "None so far." : "Nothing is counted: see count_by.");
   const columns = [
     ["What", (row) => row.name],
-    ["Reason", (row) => html("code", {}, row.name === "rejects" ? rejected(row.label) : row.label), "prose"],
+    ["Reason", (row) => html("code", {}, row.name === "rejects" ? rejected(row.label, Object.keys(job.counts.rejects)) : row.label), "prose"],
     ["Share", (row) => meter(row.share, percent(row.share))],
     ["Last epoch", (row) => exactly(row.latest), "number"],
     ["In all", (row) => exactly(row.total), "number"],
@@ -56,7 +57,15 @@ export function counts({ job }) {
   return table(columns, rows);
 }
 
-const rejected = (reason) => action(reason, () => run(`SELECT * FROM rejects WHERE reason = ${quoted("'", reason)} ORDER BY epoch DESC LIMIT 20`));
+// These stand for all reasons that have no label of their own. A job in SQL counts every reject as malformed.
+const CATCH_ALLS = ["malformed", "(others)"];
+
+function rejected(label, labels) {
+  const others = labels.filter((other) => other !== label).map((other) => quoted("'", other));
+  const rest = others.length ? ` WHERE reason NOT IN (${others.join(", ")})` : "";
+  const where = CATCH_ALLS.includes(label) ? rest : ` WHERE reason = ${quoted("'", label)}`;
+  return action(label, () => run(() => `SELECT * FROM rejects${where} ORDER BY epoch DESC LIMIT 20`));
+}
 
 export function recoveries({ recoveries }) {
   if (!recoveries.length) return nothing("None is known.");

@@ -12,7 +12,7 @@ use weir_runtime::Format;
 
 use crate::Sink;
 use crate::layout::{Changes, Layout, Misfit, sink_part};
-use crate::report::{Counts, Holdup};
+use crate::report::{Counts, Holdup, StoppedView};
 use crate::time::{Past, Position};
 
 /// For each source by name, and each of its partitions, the first offset that has not been read.
@@ -80,6 +80,8 @@ pub(crate) struct Manifest {
     /// These are only on their way to the status.
     #[serde(skip)]
     pub holdups: Vec<Holdup>,
+    #[serde(skip)]
+    pub stopped_views: Vec<StoppedView>,
     /// And [these](WorkerSnapshot::seen) to the decision.
     #[serde(skip)]
     pub seen: BTreeSet<timelines::Position>,
@@ -114,6 +116,7 @@ pub(crate) struct WorkerSnapshot {
     pub holdups: Vec<Holdup>,
     /// The latest change of the catalog that it had been told of, once all of this was durable.
     pub seen: timelines::Position,
+    pub stopped_views: Vec<StoppedView>,
 }
 
 pub(crate) const FORMAT: Format = Format { name: "the checkpoint", oldest: 10, version: 10 };
@@ -143,6 +146,7 @@ impl Manifest {
             manifest.counts.add(&snapshot.counts);
             manifest.samples.extend(snapshot.sample);
             manifest.holdups.extend(snapshot.holdups);
+            manifest.stopped_views.extend(snapshot.stopped_views);
             manifest.seen.insert(snapshot.seen);
         }
         // The last on each timeline stands for those before it.

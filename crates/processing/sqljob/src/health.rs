@@ -14,6 +14,7 @@ use weir::ledger::{Cells, Row, TableSchema};
 use weir::{Emitter, Pipeline, Stream};
 use weir_catalog::TokenRange;
 use weir_dialect::{SqlError, SqlState};
+use weir_engine::report::{Stoppage, StoppedView};
 use weir_engine::{BatchOperator, BatchOutput, BatchSetup, Maps};
 use weir_runtime::faults::planted;
 use weir_sql::views::{StoredView, directory_schema, write_directory};
@@ -95,14 +96,20 @@ pub(crate) fn judge(
         catch_up: catch_up.clone(),
         workers,
     });
-    let directory = deliver(reports).process_batches("health of the views", |_| Judging {
-        reports: Vec::new(),
-        health: health.clone(),
-        catch_up: catch_up.clone(),
-        views,
-        lineage,
-        writes_directory: here == 0,
-        written: None,
+    let directory = deliver(reports).process_batches("health of the views", |setup| {
+        let unknown = |(_, view): &(_, StoredView)| StoppedView { name: view.name.clone(), cause: Stoppage::Unknown };
+        let stopped = setup.stopped_views();
+        stopped.replace(views.iter().map(unknown).collect());
+        Judging {
+            stopped,
+            reports: Vec::new(),
+            health: health.clone(),
+            catch_up: catch_up.clone(),
+            views,
+            lineage,
+            writes_directory: here == 0,
+            written: None,
+        }
     });
     (health, directory)
 }
@@ -165,6 +172,8 @@ impl BatchOperator for Counting {
 }
 
 struct Judging {
+    /// For the status. Only the worker that writes the directory lists any.
+    stopped: Rc<RefCell<Vec<StoppedView>>>,
     reports: Vec<Report>,
     health: Health,
     catch_up: Rc<CatchUp>,
@@ -192,9 +201,10 @@ impl BatchOperator for Judging {
         let failures = failures.into_iter().filter(|(part, _)| !is_behind(*part));
         let failures = BTreeMap::from_iter(failures.map(|(part, error)| (shown_by(part), error)));
         let mut problems: Vec<Option<SqlError>> = Vec::new();
+        let catching_up = NOT_READY.error("it is still catching up from the log");
         for (place, part) in self.catch_up.parts.iter().enumerate() {
             problems.push(match is_behind(place) {
-                true => Some(NOT_READY.error("it is still catching up from the log")),
+                true => Some(catching_up.clone()),
                 false => {
                     let inherited = part.inputs.iter().find_map(|&input| problems[input].as_ref());
                     inherited.or(failures.get(&shown_by(place))).cloned()
@@ -206,6 +216,12 @@ impl BatchOperator for Judging {
         if let Some(lineage) = self.lineage.take() {
             lineage.trace(views.iter_mut().map(|(_, view)| view));
         }
+        let stopped = views.iter().filter(|_| self.writes_directory).filter_map(|(part, view)| {
+            let problem = problems[*part].as_ref()?;
+            let cause = if *problem == catching_up { Stoppage::CatchingUp } else { Stoppage::failed(problem) };
+            Some(StoppedView { name: view.name.clone(), cause })
+        });
+        self.stopped.replace(stopped.collect());
         if self.writes_directory {
             for (part, StoredView { name, problem, .. }) in views.iter_mut() {
                 *problem = problems[*part].as_ref().map(|it| it.state.error(format!("\"{name}\" has no answer: {it}")));

@@ -41,6 +41,12 @@ pub struct Health {
     pub ready_stores: usize,
     /// How many stores take no new copies, for lack of space.
     pub full_stores: usize,
+    /// Their machines.
+    #[serde(default)]
+    pub full_machines: Vec<String>,
+    /// Whether the objects of a former incarnation stay in the bucket, if there is one, until `weir take-over`.
+    #[serde(default)]
+    pub shares_objects: bool,
 }
 
 /// How many independent sound copies an extent had when it was last reviewed.
@@ -79,6 +85,8 @@ impl Query for Census {
             stuck_copy_bytes: catalog.bytes_of_stuck_copy(),
             ready_stores: extents.each_store().filter(|(id, _)| extents.is_ready(*id)).count(),
             full_stores: extents.stores.iter().filter(|store| store.is_full).count(),
+            full_machines: extents.stores.iter().filter(|it| it.is_full).map(|it| it.machine.clone()).collect(),
+            shares_objects: extents.shares_objects(),
         }
     }
 }

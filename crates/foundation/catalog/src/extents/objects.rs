@@ -86,6 +86,10 @@ impl Extents {
         }
     }
 
+    pub(super) fn shares_objects(&self) -> bool {
+        self.inherited.shared_up_to.is_object()
+    }
+
     fn take_over_objects(&mut self) {
         self.inherited.foreign.clear();
         self.claim_inherited(ExtentId(0));

@@ -381,7 +381,10 @@ fn a_restored_cluster_deletes_nothing_from_a_bucket_that_lacks_its_state_and_tak
         fs::copy(site.path("bucket").join(object.strip_prefix(server.bucket_folder()).unwrap()), object).unwrap();
     }
     site.bill("backup");
+    let is_mentioned = || site.weir("status --dir backup").contains("until `weir take-over`");
+    until("the status to mention the objects that wait", is_mentioned);
     site.weir("take-over --dir backup");
+    assert!(!is_mentioned());
     until("the lost objects to be swept", || !newer.iter().any(|object| object.exists()));
     site.weir("down --dir backup");
     site.start("original");

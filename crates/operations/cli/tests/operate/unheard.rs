@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use weir_cluster::{Layout, LocalCluster, Role};
-use weir_runtime::real::injected::{self, Faults, Link};
+use weir_runtime::real::injected::{self, Effect, Faults, Hindrance, Link};
 
 use crate::command::{WEIR, succeed};
 use crate::operate::http::one_machine;
@@ -71,4 +71,24 @@ fn machines_are_not_called_down_because_the_credentials_are_wrong() {
     assert!(says("m1 runs, but its credentials and those here do not fit"));
     fs::remove_dir_all(other.dir().join("credentials")).unwrap();
     assert!(says("the cluster is secured, but there is no"));
+}
+
+#[test]
+fn a_leader_of_which_this_computer_gets_only_short_answers_is_no_outage() {
+    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 1, workers: 0, ..Layout::default() }).unwrap();
+    let (port, faults) = (cluster.config().machines[0].address(Role::Meta).port, cluster.dir().join("faults"));
+    // At some of these rates, the voter's word that it leads comes in time, and the catalog does not.
+    for bytes_per_second in [200, 300, 450, 700] {
+        let effect = Effect::Cap { bytes_per_second, queue: cluster.dir().join(format!("queue-{bytes_per_second}")) };
+        let inward = vec![Hindrance { effect, flapping: Default::default() }];
+        let links = vec![Link { ports: port..port + 1, inward, ..Link::default() }];
+        Faults { links, ..Faults::default() }.save(&faults).unwrap();
+        let report =
+            Command::new(WEIR).args(["status", "--dir"]).arg(cluster.dir()).env(injected::VARIABLE, &faults).output();
+        let report = String::from_utf8(report.unwrap().stdout).unwrap();
+        assert!(
+            report.contains("MACHINE") && !report.contains("othing can be written"),
+            "{bytes_per_second}: {report}"
+        );
+    }
 }

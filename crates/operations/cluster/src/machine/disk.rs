@@ -16,8 +16,8 @@ const TIME_BETWEEN_TRIALS: Duration = Duration::from_secs(1);
 const TRIALS: usize = 3;
 /// A write that has not returned after this long counts by itself.
 const STUCK: Duration = Duration::from_secs(3);
-/// Below this, a store takes no new copies, or soon will not.
-const FULL_BYTES: u64 = 256 << 20;
+/// Below this, any write may fail, even a voter's.
+const LEAST_FREE_BYTES: u64 = 4 << 20;
 /// A trial says nothing of the disk after this long.
 const STALE: Duration = Duration::from_secs(60);
 
@@ -33,8 +33,8 @@ pub struct DiskReading {
 }
 
 impl DiskReading {
-    pub(crate) fn is_full(&self) -> bool {
-        self.free_bytes < FULL_BYTES
+    pub(crate) fn is_exhausted(&self) -> bool {
+        self.free_bytes < LEAST_FREE_BYTES
     }
 }
 

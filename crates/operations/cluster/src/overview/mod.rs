@@ -40,6 +40,8 @@ pub struct Overview {
     pub has_own_log: bool,
     /// See [`Status::awaits_import`].
     pub awaits_import: bool,
+    /// See [`Status::awaits_take_over`].
+    pub awaits_take_over: bool,
     /// See [`Status::epoch`].
     pub epoch: Option<u64>,
     /// See [`Status::backup_ms`].
@@ -85,6 +87,8 @@ pub struct MachineOverview {
     pub verdict: Option<Verdict>,
     /// Unknown if it does not answer.
     pub disk: Option<DiskReading>,
+    /// Whether that disk takes no new copies, for lack of space.
+    pub is_full: bool,
 }
 
 impl Overview {
@@ -105,6 +109,7 @@ impl Overview {
             has_job: config.workers() > 0,
             has_own_log: config.connections.kafka.is_none(),
             awaits_import: status.awaits_import,
+            awaits_take_over: status.awaits_take_over,
             epoch: status.epoch,
             backup_ms: status.backup_ms,
             missing_copies: status.missing_copies,
@@ -135,6 +140,7 @@ impl MachineOverview {
             problems: status.problems_of(&machine.name),
             verdict: status.suspects.get(&machine.name).copied(),
             disk: status.disks.get(&machine.name).copied(),
+            is_full: status.is_disk_full(&machine.name),
         }
     }
 }

@@ -7,6 +7,7 @@ mod outlook;
 mod problems;
 mod show;
 mod stores;
+mod views;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,6 +31,7 @@ pub use self::outlook::Outlook;
 use self::problems::{
     explain_no_quorum, explain_out_of_reach, explain_rejection, explain_unheard_leader, explain_waiting,
 };
+pub(crate) use self::views::printable;
 use crate::machine::{DISK_PATH, DiskReading, FILE_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects};
 use crate::{Config, Diagnosis, Machine, Overview, Peers, Process, Role};
 
@@ -75,6 +77,8 @@ pub struct Status {
     pub epoch: Option<u64>,
     /// Whether the job has not started, because it waits for `weir import`.
     pub awaits_import: bool,
+    /// Whether the bucket keeps a former incarnation's objects, even past their retention, until `weir take-over`.
+    pub awaits_take_over: bool,
     /// The time of its newest backup, in milliseconds since 1970.
     pub backup_ms: Option<i64>,
     /// Why it takes no writes, if it is closed.
@@ -158,6 +162,9 @@ impl Status {
             ),
             false => (None, None),
         };
+        // The leader may have been cut off from here, or elected, since the voters were asked.
+        let is_outdated = may_have_quorum && answer.is_none() && votes.iter().all(Option::is_some);
+        let votes = if is_outdated { voters.status(PROBE_PATIENCE).await } else { votes };
         let (mut catalog, problem) = match answer {
             Some(Ok(catalog)) => (Some(catalog), None),
             Some(Err(rewound)) => (None, Some(format!("{VOTERS_REFUSE}{rewound}."))),
@@ -216,6 +223,8 @@ impl Status {
             epoch: catalog.as_ref().map(|catalog| catalog.epoch),
             awaits_import: config.settings.awaits_import
                 && catalog.as_ref().is_some_and(|it| it.import != ImportProgress::Over),
+            awaits_take_over: config.connections.s3.is_some()
+                && catalog.as_ref().is_some_and(|it| it.stores.shares_objects),
             backup_ms: catalog.as_ref().and_then(|catalog| catalog.backup_ms),
             closed: catalog.as_ref().and_then(|catalog| catalog.closure.as_ref().map(ToString::to_string)),
             program: catalog

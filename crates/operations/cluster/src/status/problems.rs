@@ -34,6 +34,7 @@ impl Status {
         self.problems.extend(report.bucket_problem.iter().map(|problem| format!("The bucket fails: {problem}")));
         self.problems.extend(report.straggler.iter().map(|straggler| format!("{SLOW_CHECKPOINT}: {straggler}")));
         self.problems.extend(super::input::held_watermark(&report.holdups));
+        self.problems.extend(super::views::stopped_views(&report.stopped_views));
         self.job = Some(report);
     }
 
@@ -75,11 +76,17 @@ impl Status {
         verdict.into_iter().chain(ailments).collect()
     }
 
+    /// Its store decides, since it keeps a reserve that depends on the disk. Without a quorum, only the free bytes are known.
+    pub(crate) fn is_disk_full(&self, machine: &str) -> bool {
+        let is_said = self.stores.iter().flat_map(|stores| &stores.full_machines).any(|it| it == machine);
+        self.disks.get(machine).is_some_and(|disk| is_said || disk.is_exhausted())
+    }
+
     pub(super) fn examine_stores(&mut self, health: &Health) {
         let stores = self.processes.iter().filter(|process| process.role == Role::Store && !process.paused);
         self.unready_stores = stores.count().saturating_sub(health.ready_stores);
-        let full = self.disks.iter().filter(|(_, disk)| disk.is_full());
-        self.problems.extend(full.map(|(name, _)| format!("The disk of {name} is full.")));
+        let full = self.disks.keys().filter(|name| self.is_disk_full(name));
+        self.problems.extend(Vec::from_iter(full.map(|name| format!("The disk of {name} is full."))));
         let counts = [
             (self.unready_stores, "stores have not yet checked their disks."),
             (health.full_stores, "stores are out of space: free some, or shorten `retention`."),
@@ -151,8 +158,12 @@ pub(super) fn explain_unheard_leader(config: &Config, votes: &[Option<VoterStatu
     let silent = Vec::from_iter(voters.filter(|(_, vote)| vote.is_none()).map(|(machine, _)| machine.name.as_str()));
     let ready = votes.iter().flatten().filter(|vote| !vote.is_catching_up).count();
     let is_waiting = votes.iter().flatten().any(|vote| vote.awaits_stores);
-    (ready > votes.len() / 2 && !silent.is_empty() && !is_waiting)
-        .then(|| format!("{LEADER_UNHEARD}the voter of {} is down, or out of reach from here.", silent.join(" and ")))
+    (ready > votes.len() / 2 && !is_waiting).then_some(())?;
+    if silent.is_empty() {
+        let leader = &super::leading_voter(config, votes)?.name;
+        return Some(format!("{LEADER_UNHEARD}the voter of {leader} leads, but is slow, or hard to reach from here."));
+    }
+    Some(format!("{LEADER_UNHEARD}the voter of {} is down, or out of reach from here.", silent.join(" and ")))
 }
 
 /// The voters that are silent may be cut off only from here, and have a quorum. `asked` has each machine's processes.
@@ -212,4 +223,45 @@ pub(super) fn explain_no_quorum(votes: &[Option<VoterStatus>]) -> String {
         "There is no quorum, so nothing can be written or read. Of {} voters, {answering} answer and {ready} may vote. {advice}",
         votes.len()
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::machine::DiskReading;
+    use crate::{Diagnosis, Level, Overview};
+
+    /// That of one running machine without a job, with so many MiB free.
+    fn diagnosis(free_mib: u64, stores: Health) -> Diagnosis {
+        let config = Config::spread(&["a".into()], 0, Default::default(), Default::default()).unwrap();
+        let machine = config.machines[0].name.clone();
+        let disk = DiskReading { used_bytes: 1 << 20, free_bytes: free_mib << 20, sync_time: None };
+        let process = serde_json::json!({"machine": machine, "role": "machine", "pid": 1, "dir": "", "leader": false, "paused": false});
+        let mut status = Status {
+            missing_copies: Some(0),
+            processes: vec![serde_json::from_value(process).unwrap()],
+            disks: [(machine, disk)].into(),
+            stores: Some(stores.clone()),
+            ..Status::default()
+        };
+        status.examine_stores(&stores);
+        Overview::new(&config, &status, 0).health
+    }
+
+    #[test]
+    fn a_disk_is_full_if_its_store_says_so_or_nothing_is_free() {
+        assert_eq!(diagnosis(200, Health::default()).level, Level::Well);
+        let said = Health { full_stores: 1, full_machines: vec!["m1".into()], ..Health::default() };
+        for Diagnosis { sentence, .. } in [diagnosis(0, Health::default()), diagnosis(1400, said)] {
+            assert!(sentence.contains("the disk is full on m1"), "{sentence}");
+        }
+    }
+
+    #[test]
+    fn all_is_not_well_beside_a_stuck_copy_or_a_lost_object() {
+        let stuck = diagnosis(9000, Health { stuck_copy_bytes: 1, ..Health::default() });
+        assert!(stuck.level > Level::Well && stuck.sentence.contains("retention frees no room"), "{stuck:?}");
+        let lost = diagnosis(9000, Health { lost_objects: vec!["80ab".into()], ..Health::default() });
+        assert!(lost.level > Level::Well && lost.sentence.contains("Put back 80ab"), "{lost:?}");
+    }
 }

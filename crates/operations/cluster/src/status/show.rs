@@ -29,6 +29,9 @@ impl fmt::Display for Status {
             writeln!(out, "watermark       {}", show_time(watermark_ms))?;
         }
         self.backup_ms.iter().try_for_each(|time| writeln!(out, "backed up to    {}", show_time(*time)))?;
+        if self.awaits_take_over {
+            writeln!(out, "bucket          keeps the former incarnation's objects until `weir take-over`")?;
+        }
         self.refusals.iter().try_for_each(|it| writeln!(out, "refused         {}", super::input::describe(it)))?;
         if let Some(bytes) = self.outlook.input_room_bytes {
             let lasts = self.outlook.input_room_seconds.filter(|&seconds| seconds > 0).map(Duration::from_secs);

@@ -206,6 +206,7 @@ impl Committer {
         self.decide(generation, &manifest).await?;
         faults::crash_point("coordinator-after-decision");
         self.inputs.holdups.replace(std::mem::take(&mut manifest.holdups));
+        self.job.chart.stopped_views.replace(std::mem::take(&mut manifest.stopped_views));
 
         let decided = host.now();
         futures::join!(self.commit(&manifest), self.inputs.lift_former_guards()).0?;

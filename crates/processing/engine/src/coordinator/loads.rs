@@ -52,6 +52,7 @@ impl History {
             answer_time,
             quickest_answer,
             upload: self.uploads.iter().min().copied().filter(|_| self.uploads.len() > 1).unwrap_or_default(),
+            is_unmeasured: self.gauges.len() < 2,
         }
     }
 

@@ -121,6 +121,7 @@ fn report(environment: &Environment, machine: &Coordinator, committer: &Committe
     let mut report = machine.report(environment.host.now(), &committer.job.chart.parts);
     report.bucket_problem = report.bucket_problem.or_else(|| environment.bucket_problem());
     report.holdups = committer.inputs.holdups.borrow().clone();
+    report.stopped_views = committer.job.chart.stopped_views.borrow().clone();
     report
 }
 

@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use crate::protocol::Stage;
-use crate::report::{Counts, Part, PartKind};
+use crate::report::{Counts, Part, PartKind, StoppedView};
 
 /// The named parts of a job, each after all of its inputs.
 #[derive(Default)]
 pub(crate) struct Chart {
     pub parts: Vec<Part>,
+    /// In a worker, as of its last barrier. In a coordinator, as of the last checkpoint that it has completed.
+    pub stopped_views: Rc<RefCell<Vec<StoppedView>>>,
     /// For each part, how many records have entered it.
     records: Vec<Rc<Cell<u64>>>,
     /// By name, how many records of the open epoch had each label.

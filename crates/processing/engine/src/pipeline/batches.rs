@@ -1,6 +1,6 @@
 //! Operators that take whole batches, and wait for their state where they stand. Jobs in SQL are made of these.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::task::Poll;
@@ -14,7 +14,7 @@ use super::{Data, Emitter, Maps, Pipeline, SideOutput, Stream};
 use crate::Replays;
 use crate::dataflow::{BatchNode, UpgradeCheck, Values};
 use crate::protocol::Stage;
-use crate::report::PartKind;
+use crate::report::{PartKind, StoppedView};
 
 /// A step that gets records as they come, whatever their keys. It may touch only the state of keys that its worker owns.
 ///
@@ -78,6 +78,11 @@ impl BatchSetup {
     /// The same with a quarter of the memory, for maps that usually hold little.
     pub fn minor_maps<K: Key>(&self, name: &str) -> Maps<K> {
         Maps::new(&self.pipeline, name, 1)
+    }
+
+    /// What the status says of the job's views. Each checkpoint takes the lists of all workers, as they are at its barrier.
+    pub fn stopped_views(&self) -> Rc<RefCell<Vec<StoppedView>>> {
+        self.pipeline.dataflow().outline.chart.stopped_views.clone()
     }
 
     /// Lets the operator emit into `side_output`.

@@ -69,6 +69,9 @@ pub struct Load {
     pub quickest_answer: Duration,
     /// How long it took to make its part of a checkpoint durable: the shorter of the last two times.
     pub upload: Duration,
+    /// Whether it has yet to report twice. Its rate and its shares of time are then unknown, and given as 0.
+    #[serde(default)]
+    pub is_unmeasured: bool,
 }
 
 /// A key that makes up much of what some worker is sent. It is estimated from a sample.

@@ -30,6 +30,9 @@ pub struct JobReport {
     pub watermark_ms: Option<i64>,
     /// The partitions that held it back then.
     pub holdups: Vec<Holdup>,
+    /// The views that had no answer then, so that their sinks got nothing.
+    #[serde(default)]
+    pub stopped_views: Vec<StoppedView>,
     /// The generation's workers. Empty while the job is not running.
     pub workers: Vec<WorkerReport>,
     /// The workers that are too busy to answer, the one that has been so for longest first.
@@ -82,6 +85,33 @@ pub struct Holdup {
     pub standing_for: Duration,
     /// How far it is behind the partition that has come furthest, in event time.
     pub behind: Duration,
+}
+
+/// A view of a job in SQL that has no answer, though the job may go on committing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoppedView {
+    /// What queries call it.
+    pub name: String,
+    /// Why it has none.
+    pub cause: Stoppage,
+}
+
+/// Why a view has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stoppage {
+    /// It may have one. The coordinator learns that from its first checkpoint.
+    Unknown,
+    /// It is new, and still reads the past.
+    CatchingUp,
+    /// Some row makes its query fail, with this error.
+    Failed(String),
+}
+
+impl Stoppage {
+    /// Keeps only the ends of a very long `error`.
+    pub fn failed(error: impl fmt::Display) -> Stoppage {
+        Stoppage::Failed(abridged(error.to_string()))
+    }
 }
 
 /// One running worker.

@@ -18,7 +18,7 @@ use super::Reporter;
 use crate::checkpoint::{Fingerprints, Offsets, Transaction, WorkerSnapshot};
 use crate::dataflow::{Context, Dataflow, Saved, States, save};
 use crate::protocol::{Deployment, Failure, Progress, SnapshotCost};
-use crate::report::{Counts, Holdup};
+use crate::report::{Counts, Holdup, StoppedView};
 use crate::time::Position;
 
 /// Loads this worker's keys of every piece of state.
@@ -81,6 +81,7 @@ struct Taken {
     clock: Position,
     counts: Counts,
     holdups: Vec<Holdup>,
+    stopped_views: Vec<StoppedView>,
     transaction: Transaction,
     pre_commits: Vec<(String, LocalBoxFuture<'static, anyhow::Result<()>>)>,
 }
@@ -148,12 +149,15 @@ impl Uploader {
         let (states, counts) = (dataflow.states.clone(), dataflow.outline.chart.take_counts());
         let clock = self.context.clock.position();
         let holdups = dataflow.timed_sources.iter().flat_map(|source| source.take_holdups()).collect();
-        Taken { offsets, fingerprints, states, clock, counts, holdups, transaction, pre_commits: pre_commits.collect() }
+        let (stopped_views, pre_commits) =
+            (dataflow.outline.chart.stopped_views.borrow().clone(), pre_commits.collect());
+        Taken { offsets, fingerprints, states, clock, counts, holdups, stopped_views, transaction, pre_commits }
     }
 
     /// Also says how many bytes of tables that wrote.
     async fn make_durable(&self, taken: Taken) -> Result<(WorkerSnapshot, u64), Failure> {
-        let Taken { offsets, fingerprints, states, clock, counts, holdups, transaction, pre_commits } = taken;
+        let Taken { offsets, fingerprints, states, clock, counts, holdups, stopped_views, transaction, pre_commits } =
+            taken;
         faults::crash_point("worker-before-snapshot");
         let pre_commits =
             try_join_all(pre_commits.into_iter().map(async |(sink, pre_commit)| match pre_commit.await {
@@ -177,7 +181,18 @@ impl Uploader {
         faults::crash_point("worker-after-snapshot");
         let (state, seen) = (saved.parts, self.context.environment.meta.seen());
         Ok((
-            WorkerSnapshot { offsets, fingerprints, transactions, state, clock, counts, sample, holdups, seen },
+            WorkerSnapshot {
+                offsets,
+                fingerprints,
+                transactions,
+                state,
+                clock,
+                counts,
+                sample,
+                holdups,
+                seen,
+                stopped_views,
+            },
             saved.table_bytes,
         ))
     }

@@ -45,9 +45,11 @@ impl Browser {
             "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
             &format!("--user-data-dir={}", browser.folder.path().join("profile").display()),
         ];
+        // The browser's own first page has complaints of its own.
+        let blank_start = json!({ "session.restore_on_startup": 4, "session.startup_urls": ["about:blank"] });
         let wishes = json!({
             "acceptInsecureCerts": true,
-            "goog:chromeOptions": { "args": arguments },
+            "goog:chromeOptions": { "args": arguments, "prefs": blank_start },
             "goog:loggingPrefs": { "browser": "ALL", "performance": "ALL" },
         });
         let session = browser.call("", json!({ "capabilities": { "alwaysMatch": wishes } }));
@@ -97,6 +99,12 @@ impl Browser {
 
     pub fn click(&self, selector: &str) {
         self.call(&format!("{}/click", self.find(selector)), json!({}));
+    }
+
+    /// Follows the link in `section` that says `text`. Rows move, so finding and clicking are one step.
+    pub fn choose(&self, section: &str, text: &str) {
+        let all = format!("[...document.querySelectorAll('{section} .action')]");
+        self.evaluate(&format!("{all}.find((it) => it.textContent == '{text}').click()"));
     }
 
     /// What the browser has complained of since the last call: exceptions, refusals by the policy, failed requests.

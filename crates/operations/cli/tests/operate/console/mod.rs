@@ -1,6 +1,9 @@
 //! The console's page, in a real browser, on a secured cluster under load.
 
 mod browser;
+mod currency;
+mod outside;
+mod sql_job;
 
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -72,18 +75,13 @@ fn sql_is_answered_exactly_and_escaped(browser: &Browser) {
 }
 
 fn records_are_shown_of_a_topic_and_of_a_reject(browser: &Browser) {
-    // The tables are drawn anew all the time, so finding and clicking must be one step.
-    let choose = |section: &str, text: &str| {
-        let all = format!("[...document.querySelectorAll('{section} .action')]");
-        browser.evaluate(&format!("{all}.find((it) => it.textContent == '{text}').click()"))
-    };
     browser.wait_for("#groups tbody", "hold:jobreadings");
     browser.wait_for("#topics tbody", "retention.ms=-1");
-    choose("#topics", "contracts");
+    browser.choose("#topics", "contracts");
     browser.wait_for("#rows tbody", r#""account":"#);
-    choose("#counts", "duplicate");
+    browser.choose("#counts", "duplicate");
     browser.wait_for("#rows tbody", "duplicate");
-    choose("#rows", "record");
+    browser.choose("#rows", "record");
     assert_eq!(browser.wait_for("#rows tbody tr", r#""milli_wh":"#).lines().count(), 1);
 }
 

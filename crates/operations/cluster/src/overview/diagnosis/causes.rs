@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use weir_catalog::health::Ailment;
-use weir_engine::report::{Delay, RecoveryReport};
+use weir_engine::report::{Delay, RecoveryReport, Stoppage};
 
 use super::{Finding, Overview, list, show};
-use crate::status::{LEADER_UNHEARD, OUT_OF_REACH, UNASKED};
+use crate::status::{LEADER_UNHEARD, OUT_OF_REACH, UNASKED, printable};
 use crate::{MachineOverview, Role};
 
 /// For this long, a restart may be why the job is behind.
@@ -201,6 +201,23 @@ pub(super) fn failing_job(overview: &Overview) -> Option<Finding> {
     Finding::new("the job is waiting for workers".into(), "If this lasts, see the workers' logs on their machines.")
 }
 
+/// The job goes on committing, so its lag does not show this.
+pub(super) fn failed_views(overview: &Overview) -> Option<Finding> {
+    let failed = overview.job.as_ref()?.stopped_views.iter().filter_map(|view| match &view.cause {
+        Stoppage::Failed(error) => Some((view.name.as_str(), error)),
+        _ => None,
+    });
+    let (names, errors): (Vec<_>, Vec<_>) = failed.unzip();
+    let error = printable(errors.first()?);
+    let clause = match names[..] {
+        [only] => format!("the view {only} fails: {error}"),
+        _ => format!("the views {} fail, the first with: {error}", list(&names)),
+    };
+    let advice = "Send a record that corrects the row, or change the query and run `weir upgrade`. The sinks then get \
+                  the difference. See docs/sql-jobs.md.";
+    Finding::new(clause, advice)
+}
+
 pub(super) fn repeated_failures(overview: &Overview) -> Option<Finding> {
     let failures: Vec<_> = recent_recoveries(overview).filter(|recovery| recovery.is_failure).collect();
     let last = failures.last().filter(|_| failures.len() >= 3)?;
@@ -337,7 +354,7 @@ fn free_space(overview: &Overview) -> &'static str {
 }
 
 fn is_full(machine: &MachineOverview) -> bool {
-    machine.disk.is_some_and(|disk| disk.is_full())
+    machine.is_full
 }
 
 fn are_down(names: &[&str]) -> String {

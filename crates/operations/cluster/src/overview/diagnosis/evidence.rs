@@ -4,13 +4,20 @@
 //! each check here asks for one piece of evidence, and its finding says what is lacking.
 
 use weir_catalog::job::Epoch;
-use weir_engine::report::JobReport;
+use weir_engine::report::{JobReport, Stoppage};
 
 use super::causes::{INCIDENT_MS, names, planned_workers, remedy, since};
 use super::{Check, Finding, Overview, list};
 
-pub(super) const REQUIRED: &[Check] =
-    &[code_has_held, failures_have_ceased, all_workers_run, output_is_measured, input_is_heard, storage_is_known];
+pub(super) const REQUIRED: &[Check] = &[
+    code_has_held,
+    failures_have_ceased,
+    all_workers_run,
+    output_is_measured,
+    views_have_answers,
+    input_is_heard,
+    storage_is_known,
+];
 
 /// For this long at least, a job that has failed by its own fault must run before it is trusted again.
 const PROBATION_MS: i64 = 600_000;
@@ -59,6 +66,14 @@ fn output_is_measured(overview: &Overview) -> Option<Finding> {
     let has_committed = overview.job.as_ref().is_some_and(|job| job.committed > Epoch(0));
     (overview.has_job && !(has_committed && overview.lag.is_some())).then_some(())?;
     Finding::new("the job has yet to commit".into(), "If this lasts, see logs/coordinator.log.")
+}
+
+fn views_have_answers(overview: &Overview) -> Option<Finding> {
+    overview.job.as_ref()?.stopped_views.iter().find(|view| view.cause == Stoppage::Unknown)?;
+    Finding::new(
+        "it is not known whether the views have answers".into(),
+        "The new coordinator's first checkpoint tells.",
+    )
 }
 
 /// The coordinator's lag does not show a worker that hears nothing of a quiet partition, and so holds event time up.

@@ -115,6 +115,9 @@ impl Diagnosis {
             return (finding.and_ill_machines(overview).and_outlook(overview))
                 .after(Level::Critical, &format!("Output is late ({}, promised {promise}) because", show(lag)));
         }
+        if let Some(finding) = causes::failed_views(overview) {
+            return finding.and_ill_machines(overview).after(Level::Critical, "Some output has stopped, because");
+        }
         let (opening, all_well) = match lag {
             Some(lag) => {
                 ("Output is on time, but", format!("output is {} behind at most, of {promise} promised", show(lag)))

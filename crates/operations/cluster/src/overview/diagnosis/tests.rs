@@ -30,7 +30,7 @@ fn sound() -> Overview {
         records_read: 0,
         backlog: Some(0),
         archives: Default::default(),
-        load: Load { records_per_second: 1e5, busy: 0.2, backpressure: 0.0, answer_time, quickest_answer, upload },
+        load: Load { records_per_second: 1e5, busy: 0.2, answer_time, quickest_answer, upload, ..Load::default() },
     };
     Overview {
         at_ms: 1_000_000,
@@ -182,7 +182,7 @@ fn a_disk_is_blamed_before_the_worker_that_waits_for_it() {
     let sentence = "Output is on time, but m2 has a slow disk: a write took 900 ms, where 4 ms is usual.";
     check(slow, Level::Warning, Some("m2"), sentence);
     let sentence = "Output is late (45 s, promised 20 s) because the disk is full on m4.";
-    check(|it| late(it).machines[3].disk.as_mut().unwrap().free_bytes = 0, Level::Critical, Some("m4"), sentence);
+    check(|it| late(it).machines[3].is_full = true, Level::Critical, Some("m4"), sentence);
 }
 
 #[test]

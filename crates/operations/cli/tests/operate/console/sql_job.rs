@@ -1,0 +1,106 @@
+//! The page and the status of a job in SQL.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use tempfile::TempDir;
+
+use super::browser::Browser;
+use crate::sql_jobs::HELPERS;
+use crate::tutorial::shell::Shell;
+
+const JOB: &str = "CREATE SOURCE credits (id INT PRIMARY KEY, credit INT) WITH (topic = 'credits');
+    CREATE MATERIALIZED VIEW total AS SELECT sum(credit) FROM credits;
+    CREATE MATERIALIZED VIEW shares AS SELECT id, 100 / credit AS share FROM credits;";
+/// `credit N` gives that much to each id of its input.
+const CREDIT: &str = r#"credit() { sed "s/.*/{\"id\": &}|{\"id\": &, \"credit\": $1}/" | send credits; }"#;
+
+struct Site {
+    browser: Browser,
+    shell: Shell,
+    _dir: TempDir,
+}
+
+impl Site {
+    fn start(partitions: u32) -> Site {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("job.sql"), JOB).unwrap();
+        let shell = Shell::start(dir.path(), dir.path(), &dir.path().join("data"));
+        let mut site = Site { browser: Browser::start(), shell, _dir: dir };
+        site.run(&format!(
+            "{HELPERS}{CREDIT}
+            weir up --dir data --job job.sql --machines 1 --workers 2 --interval 2s --partitions {partitions}; connect"
+        ));
+        let console = site.run(r#"weir status --dir data | awk '$1 == "console" { print $2 }'"#);
+        site.browser.open(console.trim());
+        site
+    }
+
+    fn run(&mut self, commands: &str) -> String {
+        self.shell.run(&format!("{commands}\n"))
+    }
+
+    fn follow(&self, section: &str, link: &str) -> String {
+        self.browser.wait_for(&format!("{section} .action"), link);
+        self.browser.choose(section, link);
+        self.browser.wait_until("#sql-outcome", |text| text != "Running…")
+    }
+}
+
+#[test]
+fn a_view_that_fails_is_named_through_a_restart_and_until_its_row_is_corrected() {
+    let mut site = Site::start(2);
+    let sentence = "Some output has stopped, because the view shares fails: division by zero";
+    let status = site.run("seq 5 | credit 1; echo 3 | credit 0; wait_for 6; weir status --dir data");
+    assert!(status.contains("The view shares fails: division by zero") && !status.contains("view total"), "{status}");
+    site.browser.wait_for("#health.critical h1", sentence);
+
+    site.run("weir down --dir data; weir up --dir data >/dev/null &");
+    let is_named = |status: String| {
+        assert!(!status.contains("All is well"), "{status}");
+        status.contains(sentence)
+    };
+    assert!((0..1200).any(|_| is_named(site.run("sleep 0.1; weir status --dir data"))));
+    site.run("wait $!; echo 3 | credit 4");
+    site.browser.wait_for("h1", "All is well");
+}
+
+#[test]
+fn the_links_find_the_rejects_and_the_records_of_every_partition_however_far_the_log_is_ahead() {
+    let mut site = Site::start(100);
+    site.run("seq 3000 | credit 1; printf '1|oops\\n2|[]\\n' | send credits; wait_for 3002");
+    let outcome = site.follow("#counts", "malformed");
+    assert!(outcome.starts_with("2 rows"), "{outcome}");
+
+    site.run(
+        r#"kill -STOP $(weir status --dir data | awk '$2 == "coordinator" { print $3 }' | tee paused)
+        seq 9000 | credit 2"#,
+    );
+    site.browser.wait_for("#topics tbody", "12,002");
+    let outcome = site.follow("#topics", "credits");
+    site.run("kill -CONT $(cat paused) || true");
+    let partitions = site.browser.text("#rows td:first-child");
+    assert_eq!(BTreeSet::from_iter(partitions.lines()).len(), 100, "{outcome}");
+}
+
+#[test]
+fn a_groups_lag_has_the_partitions_for_which_it_has_no_offset() {
+    let mut site = Site::start(2);
+    site.run(
+        r#"put() { seq $2 | kcat -b "$KAFKA" -P -t credits -p $1 -k key -X enable.idempotence=true; }
+        put 0 3; kcat -b "$KAFKA" -G readers -X auto.offset.reset=earliest -eq credits; put 1 7"#,
+    );
+    site.browser.wait_for("#topics tbody tr", "credits210");
+    let groups = site.browser.text("#groups tbody tr");
+    assert!(groups.lines().any(|row| row == "readerscredits7"), "{groups}");
+}
+
+#[test]
+fn numbers_stay_on_one_line() {
+    let site = Site::start(1);
+    let columns = Vec::from_iter((0..30).map(|number| format!("9007199254740993 AS c{number}")));
+    assert!(super::run(&site.browser, &format!("SELECT {}", columns.join(", "))).starts_with("1 row"));
+    let lines =
+        "((range) => (range.selectNodeContents(document.querySelector('#rows td')), range.getClientRects().length))";
+    assert_eq!(site.browser.evaluate(&format!("{lines}(new Range())")), 1);
+}

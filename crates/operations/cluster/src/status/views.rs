@@ -1,0 +1,18 @@
+//! The views of a job in SQL that have no answer, in words.
+
+use weir_engine::report::{Stoppage, StoppedView};
+
+pub(super) fn stopped_views(views: &[StoppedView]) -> impl Iterator<Item = String> {
+    views.iter().filter_map(|StoppedView { name, cause }| match cause {
+        Stoppage::Unknown => None,
+        Stoppage::CatchingUp => {
+            Some(format!("The view {name} is catching up from the log, and has no answer until then."))
+        }
+        Stoppage::Failed(error) => Some(format!("The view {name} fails: {}.", printable(error))),
+    })
+}
+
+/// An error quotes a row, which may have any characters.
+pub(crate) fn printable(error: &str) -> String {
+    error.replace(char::is_control, " ")
+}
