@@ -38,7 +38,7 @@ pub use pipeline::{
     SideOutput, Sink, Skip, Source, Spilling, SpillingBroadcast, SpillingReplica, State, Stream,
 };
 #[doc(hidden)]
-pub use pipeline::{BatchOperator, BatchOutput, BatchSetup, Common, Keys, Maps, Names};
+pub use pipeline::{BatchOperator, BatchOutput, BatchSetup, Common, Keys, Maps, Names, Sweep};
 pub use settings::{Environment, ProgramId, Settings};
 pub use time::{Arrival, Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};
 pub use weir_catalog::log::Hazard;

@@ -239,18 +239,11 @@ impl Showing {
 
     /// Removes the entries of one `kind`, in order. Gives `each` the bucket, the rest of the name, and the count.
     fn take_all(&mut self, kind: u8, mut each: impl FnMut(&mut Self, u16, &[u8], i64) -> Result<()>) -> Result<()> {
-        let (buckets, next_kind) = (Vec::from_iter((0..BUCKETS).filter(|it| self.maps.owns(it))), [kind + 1]);
-        let end = Bound::Excluded(&next_kind[..]);
-        buckets.iter().for_each(|it| self.maps.will_scan(it, (Bound::Excluded(&[kind]), end), false, ROWS_AT_ONCE));
-        for bucket in buckets {
-            let mut after = Some(vec![kind]);
-            while let Some(name) = after {
-                let entries = self.maps.scan(&bucket, (Bound::Excluded(&name), end), false, ROWS_AT_ONCE);
-                after = entries.get(ROWS_AT_ONCE - 1).map(|(name, _)| name.clone());
-                for (name, count) in entries {
-                    self.maps.set(&bucket, &name, None);
-                    each(self, bucket, &name[1..], postcard::from_bytes(&count)?)?;
-                }
+        let mut sweep = self.maps.sweep(0..BUCKETS, (Bound::Excluded(&[kind]), Bound::Excluded(&[kind + 1])));
+        while let Some(entries) = sweep.take_some(&mut self.maps, ROWS_AT_ONCE) {
+            for (bucket, name, count) in entries {
+                self.maps.set(&bucket, &name, None);
+                each(self, bucket, &name[1..], postcard::from_bytes(&count)?)?;
             }
         }
         Ok(())

@@ -138,17 +138,13 @@ impl BatchOperator for News {
         buckets.retain(|bucket| self.said.owns(bucket));
         buckets.iter().for_each(|bucket| self.said.will_get(bucket, VIEW));
         buckets.retain(|bucket| self.said.get(bucket, VIEW).as_ref() != Some(&view));
-        for bucket in buckets {
-            self.said.set(&bucket, VIEW, Some(&view));
-            let mut after = Some(VIEW.to_vec());
-            while let Some(key) = after {
-                let entries = self.said.scan(&bucket, (Bound::Excluded(&key), Bound::Unbounded), false, ROWS_AT_ONCE);
-                after = entries.get(ROWS_AT_ONCE - 1).map(|(key, _)| key.clone());
-                for (key, entry) in entries {
-                    if postcard::from_bytes::<(&str, &str)>(&entry)?.0 != self.view {
-                        self.said.set(&bucket, &key, None);
-                        output.emit(Message { key: Some(key), value: None });
-                    }
+        buckets.iter().for_each(|bucket| self.said.set(bucket, VIEW, Some(&view)));
+        let mut sweep = self.said.sweep(buckets, (Bound::Excluded(VIEW), Bound::Unbounded));
+        while let Some(entries) = sweep.take_some(&mut self.said, ROWS_AT_ONCE) {
+            for (bucket, key, entry) in entries {
+                if postcard::from_bytes::<(&str, &str)>(&entry)?.0 != self.view {
+                    self.said.set(&bucket, &key, None);
+                    output.emit(Message { key: Some(key), value: None });
                 }
             }
         }

@@ -4,6 +4,7 @@ mod backlog;
 mod clocks;
 mod judge;
 mod keys;
+mod recovery;
 mod repeats;
 mod replays;
 mod stored;

@@ -1,6 +1,7 @@
 //! The state of a [`BatchOperator`](super::BatchOperator).
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::ops::Bound;
 use std::rc::Rc;
 use std::task::Poll;
@@ -19,6 +20,9 @@ use crate::dataflow::{Cold, Context};
 const ACCESSES_BETWEEN_PAUSES: usize = 2048;
 /// So many fetches keep what they have brought in memory.
 const MOST_FETCHES_KEPT: usize = 4;
+/// For how many keys a [`Sweep`] reads ahead: at first, and at most. One fetch brings that many ranges, whatever their size.
+const FIRST_KEYS_AHEAD: usize = 16;
+const MOST_KEYS_AHEAD: usize = 128;
 
 type Bytes = Vec<u8>;
 
@@ -128,6 +132,15 @@ impl<K: Key> Maps<K> {
         found
     }
 
+    /// The entries with these `names`, of all those `keys` that this worker owns. It reads nothing yet.
+    pub fn sweep(&self, keys: impl IntoIterator<Item = K>, (low, high): Names<'_>) -> Sweep<K> {
+        let mut keys = Vec::from_iter(keys.into_iter().filter(|key| self.owns(key)));
+        // State lies in this order, so neighbours share indexes and blocks.
+        keys.sort_by_cached_key(|key| key.token(&self.cold.context.tokenizer));
+        let unread = keys.into_iter().map(|key| (key, low.map(Vec::from))).collect();
+        Sweep { unread, high: high.map(Vec::from), keys_ahead: FIRST_KEYS_AHEAD }
+    }
+
     /// All keys that have entries now.
     pub fn keys(&mut self) -> Keys<K> {
         let (context, snapshot) = (self.cold.context.clone(), self.cold.archive.borrow_mut().snapshot());
@@ -197,6 +210,40 @@ impl<K: Key> Maps<K> {
             self.fetched.insert(0, announced);
         }
         self.fetched.push(needed);
+    }
+}
+
+/// A scan of many keys that share round trips. Between its helpings, the [`Maps`] may be used for anything else.
+pub struct Sweep<K> {
+    /// Each key with its lowest unread name.
+    unread: VecDeque<(K, Bound<Bytes>)>,
+    high: Bound<Bytes>,
+    keys_ahead: usize,
+}
+
+impl<K: Key> Sweep<K> {
+    /// Up to `most` more keys, names and values, until all keys have been read. Those of one key come together, in order.
+    pub fn take_some(&mut self, maps: &mut Maps<K>, most: usize) -> Option<Vec<(K, Bytes, Bytes)>> {
+        self.unread.front()?;
+        let (high, mut found, mut keys) = (self.high.as_ref().map(Vec::as_slice), Vec::new(), 0);
+        for (key, low) in self.unread.iter().take(self.keys_ahead) {
+            maps.will_scan(key, (low.as_ref().map(Vec::as_slice), high), false, most);
+        }
+        while keys < self.keys_ahead
+            && found.len() < most
+            && let Some((key, low)) = self.unread.pop_front()
+        {
+            let wanted = most - found.len();
+            let entries = maps.scan(&key, (low.as_ref().map(Vec::as_slice), high), false, wanted);
+            if let Some((last, _)) = entries.get(wanted - 1) {
+                self.unread.push_front((key.clone(), Bound::Excluded(last.clone())));
+            }
+            found.extend(entries.into_iter().map(|(name, value)| (key.clone(), name, value)));
+            keys += 1;
+        }
+        // What a helping has read ahead in vain may have left memory by the next.
+        self.keys_ahead = (2 * keys).clamp(1, MOST_KEYS_AHEAD);
+        Some(found)
     }
 }
 

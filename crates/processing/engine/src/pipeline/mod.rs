@@ -23,7 +23,7 @@ pub use self::batches::{BatchOperator, BatchOutput, BatchSetup, Common};
 pub(crate) use self::connector::held_topics;
 pub use self::connector::{Appended, Commit, Destination, Edition, Partitions, Reader, Recovery, Sink, Skip, Source};
 pub use self::keyed::{Either, Keyed};
-pub use self::maps::{Keys, Maps, Names};
+pub use self::maps::{Keys, Maps, Names, Sweep};
 pub use self::operator::{Current, Interrupt, Operator, Output, Setup};
 pub use self::ordered_map::{Entries, OrderedMap};
 pub use self::spilling::{HeapSize, Spilling, SpillingBroadcast, SpillingReplica};
