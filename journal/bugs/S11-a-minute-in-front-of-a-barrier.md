@@ -38,3 +38,15 @@ A third, with the sweeps in the first operator, passed also without the bound, a
 - That worker gets through 200 records a second, since with 4 KiB it goes to the bucket for its archives every few records. So a new record would wait for over a minute even if epochs were short.
 
 Also unbounded are one pass through all awaited pages, and the timers that are due at one barrier.
+
+## The exchange's first window
+
+**Cause.** A lane granted 64 KiB, or up to 8,000 records, before it knew anything of its receiver, and credit cannot be taken back. That needs no lack of memory: one busy key and 10 ms for a record are enough.
+
+**Fix.** A lane starts with 256 bytes for each channel, and at most 64 KiB. As before, it doubles whenever the receiver drains it in time.
+
+**Cost.** Up to eight more round trips in each generation, until a window is as wide as it used to start. That was not measured on real processes.
+
+**Test.** `epochs_commit_while_a_backlog_goes_to_one_slow_worker` in `backlog.rs`. With `window-starts-wide` planted, nothing is committed in its 20 s.
+
+**Not shown.** Seed 901448 was not run with this, since its schedule has moved. Its worker would still be slow, and a window that has grown wide is still too wide for records that turn slow all at once.

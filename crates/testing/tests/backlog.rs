@@ -30,6 +30,8 @@ enum Delay {
     Sweep,
     /// Each is set aside for a page of a broadcast table, and only then computes.
     LookUp,
+    /// Each just takes long.
+    Work,
 }
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
@@ -60,6 +62,7 @@ impl Operator for Counter {
                 self.names.get(&(*key * 7 % KEYS))?;
                 self.simulation.keep_busy(Duration::from_millis(5));
             }
+            Delay::Work => self.simulation.keep_busy(Duration::from_millis(10)),
             _ => {}
         }
         let mut count = self.counts.get_mut(key);
@@ -128,4 +131,27 @@ fn epochs_commit_while_records_are_set_aside() {
 #[test]
 fn epochs_commit_while_a_quick_operator_waits_for_a_slow_one() {
     check([Delay::None, Delay::Sweep]);
+}
+
+/// The workers that do not own the key have nothing to slow them down but its owner's window.
+#[test]
+fn epochs_commit_while_a_backlog_goes_to_one_slow_worker() {
+    let story = async |simulation: Simulation| {
+        let (workers, interval) = ([2, 3, 5][simulation.seed() as usize % 3], Duration::from_secs(1));
+        let settings = Settings { workers, interval, partitions: 10, ..Settings::default() };
+        let busy = simulation.clone();
+        let slow = move |pipeline: &Pipeline| job(pipeline, &busy, [Delay::Work, Delay::None]);
+        let cluster = TestCluster::on_with(simulation.clone(), settings, slow).await;
+        cluster.commit().await;
+        cluster.send_all("numbers", (0..30_000).map(|number| (number.to_string(), "7"))).await;
+        for round in 0..6 {
+            (round == 3).then(|| simulation.crash_at("worker-after-snapshot"));
+            let (epoch, done) = (cluster.epoch().await, DONE.get());
+            simulation.sleep(LONGEST_EPOCH).await;
+            assert!(cluster.epoch().await > epoch, "no epoch was committed for {LONGEST_EPOCH:?} in round {round}");
+            assert!(DONE.get() > done, "the backlog stands still");
+        }
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("window-starts-wide", "no epoch was committed").assert_caught(0..3, story);
 }

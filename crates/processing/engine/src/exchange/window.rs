@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use weir_runtime::Moment;
+use weir_runtime::faults::planted;
 
 /// How much may be on its way to one lane of a receiver.
 ///
@@ -41,7 +42,7 @@ impl QueueBound {
 
 const SHORTEST_BOUND: Duration = Duration::from_millis(400);
 const BOUND_PER_WORKER: Duration = Duration::from_millis(3);
-const FIRST_LANE_BYTES: u64 = 64 << 10;
+const MOST_FIRST_LANE_BYTES: u64 = 64 << 10;
 /// How many times the bound it should take, at most, to close an epoch.
 const BOUNDS_IN_AN_ALIGNMENT: f64 = 4.0;
 const LEAST_TRIM: f64 = 0.1;
@@ -50,10 +51,13 @@ const FIRST_CHANNEL_BYTES: u64 = 256;
 
 impl Window {
     pub fn new(bound: QueueBound, channels: usize) -> Window {
+        // The receiver may be slow, and credit cannot be taken back. A quick one doubles this with each round trip.
+        let first_bytes =
+            if planted("window-starts-wide") { u64::MAX } else { FIRST_CHANNEL_BYTES * channels.max(1) as u64 };
         Window {
             bound,
             channels: channels.max(1) as u64,
-            bytes: FIRST_LANE_BYTES,
+            bytes: first_bytes.min(MOST_FIRST_LANE_BYTES),
             trim: 1.0,
             backlogged_since: None,
             backlogged_for: Duration::ZERO,
