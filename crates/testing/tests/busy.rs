@@ -162,6 +162,37 @@ fn a_worker_that_is_behind_because_it_computes_is_kept() {
     });
 }
 
+/// Sends 200 records a second, of which those of one key take 200 ms each. Gives the number of recoveries from failures.
+async fn run_with_a_blocking_key(simulation: &Simulation) -> usize {
+    let shared = simulation.clone();
+    let cluster = TestCluster::on(simulation.clone(), move |pipeline| {
+        let simulation = shared.clone();
+        let read = weir::log::read(pipeline, "numbers", |record| record.value == Some(b"13"));
+        let counted = read.map(move |is_slow| {
+            is_slow.then(|| simulation.block(Duration::from_millis(200)));
+            Counted(0, 1)
+        });
+        counted.write_to(Ledger::new(pipeline).table());
+    })
+    .await;
+    cluster.commit().await;
+    simulation.sleep(Duration::from_secs(5)).await;
+    let end = simulation.elapsed() + Duration::from_secs(150);
+    while simulation.elapsed() < end {
+        send_round(&cluster).await;
+        simulation.sleep(Duration::from_millis(100)).await;
+    }
+    let recoveries = cluster.report().await.unwrap().recoveries;
+    recoveries.iter().filter(|recovery| recovery.is_failure).count()
+}
+
+/// A known bug: its worker is taken for starved.
+#[test]
+#[should_panic(expected = "a sound machine was blamed")]
+fn an_operator_that_blocks_for_one_key_costs_no_machine() {
+    check_seeds(0..1, async |it| assert_eq!(run_with_a_blocking_key(&it).await, 0, "a sound machine was blamed"));
+}
+
 /// It is stopped too briefly to be late for a beat, and never within a call of the job's code.
 #[test]
 fn the_job_goes_on_without_a_worker_that_runs_only_for_moments() {

@@ -410,6 +410,8 @@ fn the_second_machine_of_a_zone_is_found_as_soon_as_the_first() {
         let trial = start(&simulation, 10, 10, SECOND).await;
         let (cluster, own) = (&trial.cluster, coordinator(&simulation, &trial.cluster).await);
         let first = (cluster.machines.iter().position(|it| it.name() == own.name()).unwrap() + 1) % 5;
+        // A worker without keys writes nothing, so its machine would hold nobody up.
+        trial.input.quicken();
         simulation.sleep(SECOND * 5).await;
         for (count, machine) in (1..).zip(cluster.machines.iter().skip(first).step_by(5)) {
             Hindrance::Firewall(Port::Store).impose(&simulation, cluster, machine);
@@ -429,6 +431,32 @@ fn the_second_machine_of_a_zone_is_found_as_soon_as_the_first() {
         }
         trial.expect_to_catch_up().await;
     });
+}
+
+/// As on an overloaded computer. A known bug.
+#[test]
+#[should_panic(expected = "the machine is never found")]
+fn a_worker_that_reaches_no_store_is_found_though_it_is_often_busy_for_a_moment() {
+    let story = async |simulation: Simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        let (cluster, own) = (&trial.cluster, coordinator(&simulation, &trial.cluster).await);
+        let victim = cluster.machines.iter().find(|it| it.name() != own.name()).unwrap();
+        let host = victim.processes().iter().find(|it| it.name().starts_with("worker")).unwrap().host();
+        trial.input.quicken();
+        // Its broker would give the machine away.
+        victim.process("log").stop();
+        simulation.sleep(SECOND * 5).await;
+        Hindrance::Firewall(Port::Store).impose(&simulation, cluster, victim);
+        let began = simulation.elapsed();
+        while !suspects(cluster).await.iter().any(|it| it == victim.name()) {
+            assert!(simulation.elapsed() - began < SECOND * 45, "the machine is never found");
+            let busy = simulation.clone();
+            let _moment = host.spawn(async move { busy.keep_busy(SECOND) });
+            simulation.sleep(SECOND * 8).await;
+        }
+        trial.expect_to_catch_up().await;
+    };
+    check_seeds(0..3, story);
 }
 
 /// Each is hindered just as the one before it has been found, so no commit comes between.

@@ -30,6 +30,7 @@ struct World<'a> {
     bytes_per_second: &'a dyn Fn(usize) -> u64,
     stall: &'a dyn Fn(usize) -> Duration,
     is_heard: &'a dyn Fn(usize) -> bool,
+    is_hurried: bool,
 }
 
 const SOUND: World = World {
@@ -39,6 +40,7 @@ const SOUND: World = World {
     bytes_per_second: &|_| 1 << 20,
     stall: &|_| Duration::ZERO,
     is_heard: &|_| true,
+    is_hurried: false,
 };
 
 fn slow_if(is_slow: bool) -> Duration {
@@ -98,6 +100,7 @@ impl Cluster {
             disk_wait: Some((world.disk)(machine)),
             pings: self.probers.iter().enumerate().filter(|(peer, _)| *peer != machine).map(ping).collect(),
             transfer,
+            is_hurried: world.is_hurried,
             ..Report::default()
         };
         self.judge.heard(self.probers[machine], ConnectionId(machine as u64));
@@ -134,6 +137,37 @@ fn nobody_is_slow_for_being_the_unluckiest() {
         };
         let mut cluster = Cluster::new(machines);
         assert!((0..120).all(|_| cluster.run(1.0, World { ping: &ping, ..SOUND }).is_empty()), "{machines}, {one_in}");
+    }
+}
+
+/// As when their hosts withhold the processor now and then. A known bug: such waits weigh as much as long ones.
+#[test]
+#[should_panic(expected = "a sound machine was blamed")]
+fn a_job_that_is_behind_loses_no_machine_for_short_waits_among_prompt_ones() {
+    let draws = std::cell::Cell::new(1_u64);
+    let wait = |is_noisy: bool| {
+        draws.update(|draw| draw.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407));
+        let draw = draws.get() >> 33;
+        if is_noisy && draw.is_multiple_of(4) { Duration::from_millis(34 + draw / 4 % 32) } else { QUICK }
+    };
+    let (ping, stall) = (|from, to| wait(from % 15 == 2 || to % 15 == 2), |machine| wait(machine % 15 == 2));
+    for world in [World { ping: &ping, ..SOUND }, World { stall: &stall, ..SOUND }] {
+        for machines in [5, 45] {
+            let (mut cluster, hurried) = (Cluster::new(machines), World { is_hurried: true, ..world });
+            (0..60).for_each(|_| assert_eq!(cluster.run(1.0, hurried), [], "a sound machine was blamed"));
+        }
+    }
+}
+
+#[test]
+fn a_job_that_is_behind_loses_a_machine_whose_waits_are_short_but_never_prompt() {
+    let wait = |is_slow| if is_slow { Duration::from_millis(45) } else { QUICK };
+    let (ping, stall) = (|from, to| wait(from == 2 || to == 2), |machine| wait(machine == 2));
+    let (far, starved) = (World { ping: &ping, ..SOUND }, World { stall: &stall, ..SOUND });
+    for (world, ailment) in [(far, Ailment::Network), (starved, Ailment::Processor)] {
+        let mut cluster = Cluster::new(5);
+        assert_eq!(cluster.run(10.0, world), []);
+        assert_eq!(cluster.run(2.2, World { is_hurried: true, ..world }), [(2, ailment)]);
     }
 }
 

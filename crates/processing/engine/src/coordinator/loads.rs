@@ -199,4 +199,11 @@ mod tests {
             assert_eq!(starved_beside_two(idle_worker(16, 40, records)), [2]);
         }
     }
+
+    /// A known bug: workers are only compared with each other.
+    #[test]
+    #[should_panic(expected = "it is missed")]
+    fn a_starved_worker_is_found_though_it_is_the_only_one() {
+        assert_eq!(starved(&[idle_worker(200, 100, 100)]).count(), 1, "it is missed");
+    }
 }
