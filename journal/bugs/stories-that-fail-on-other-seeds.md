@@ -5,7 +5,7 @@ The first two had each failed once, when schedules moved. So they were run on mo
 ## `the_second_machine_of_a_zone_is_found_as_soon_as_the_first`: the story was wrong
 
 It failed on 24 of the seeds 100 to 219, always because the machine was not found in 60 s, and never because the job was held up. In the three logs that we read, epochs went on committing every second.
-The drawn workload may have a single meter. A worker without keys writes nothing, so a firewall in front of the stores does it no harm, and nobody is rightly blamed.
+The drawn workload may have a single meter. A worker without keys writes nothing, so a firewall in front of the stores does it no harm, and it is right that nobody is blamed.
 The story now adds the producer that gives every worker work. Its limits and seeds are unchanged.
 
 ## `a_job_recovers_and_sweeps_beside_listings_that_take_minutes`: open
