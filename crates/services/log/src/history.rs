@@ -1,6 +1,6 @@
 //! Reads records from the stores, by way of the index.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{cell::Cell, pin::pin, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use weir_catalog::log::{Entry, FindRecords, Page, StagedPage, Want};
@@ -17,6 +17,8 @@ const PAGE_FORMAT: Format = Format { name: "a page of the log's index", oldest: 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A limit that has grown holds for so many times its own length.
 const LIMITS_REMEMBERED: u32 = 4;
+/// How often an overdue read looks whether the bucket still fails.
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
 
 /// How long a read may take. It doubles when it runs out, or stores that are only slow would never give a large batch.
 #[derive(Default)]
@@ -54,7 +56,11 @@ pub(crate) async fn read<'a>(
         Errand::new(&broker.host, read_in(slot, broker.clone(), wants.to_vec(), most_bytes)).await
     };
     let limit = broker.history_patience.limit(broker.host.now());
-    let stretches = broker.host.timeout(limit, reading).await.unwrap_or(Err(ErrorCode::NotLeaderOrFollower))?;
+    let stretches = match broker.host.timeout(limit, reading).await {
+        Ok(outcome) => outcome?,
+        Err(_) if broker.store.is_bucket_failing() => return Err(ErrorCode::KafkaStorageError),
+        Err(_) => return Err(ErrorCode::NotLeaderOrFollower),
+    };
     let held = memory.hold(stretches.iter().map(Stretch::memory_bytes).sum());
     Ok((stretches, held))
 }
@@ -75,11 +81,19 @@ async fn read_in(slot: Slot, broker: Rc<Broker>, wants: Vec<Want>, most_bytes: u
             broker.host.sleep(Duration::from_millis(100)).await;
         }
     };
-    let limit = broker.history_patience.limit(broker.host.now());
-    broker.host.timeout(limit, reading).await.unwrap_or_else(|_| {
-        broker.history_patience.allow(2 * limit, broker.host.now());
-        Err(ErrorCode::NotLeaderOrFollower)
-    })
+    let (limit, mut reading) = (broker.history_patience.limit(broker.host.now()), pin!(reading));
+    if let Ok(outcome) = broker.host.timeout(limit, &mut reading).await {
+        return outcome;
+    }
+    // The fetch gets its error. The read goes on, to tell a slow bucket, which earns more time, from a silent one.
+    while broker.store.is_bucket_failing() {
+        if let Ok(outcome) = broker.host.timeout(LOOK_PERIOD, &mut reading).await {
+            outcome?;
+            break;
+        }
+    }
+    broker.history_patience.allow(2 * limit, broker.host.now());
+    Err(ErrorCode::NotLeaderOrFollower)
 }
 
 async fn read_once(

@@ -56,7 +56,7 @@ impl Bucket {
     /// The error has an object if this read has failed on it, and its loss is confirmed.
     pub(crate) async fn read_unless_failing(&self, spans: &[Span]) -> Result<Vec<Bytes>, Option<ExtentId>> {
         let giving_up = async {
-            while self.troubles.failing().is_none() || planted("offloaded-reads-never-give-up") {
+            while !self.is_failing() || planted("offloaded-reads-never-give-up") {
                 self.host.sleep(LOOK_PERIOD).await;
             }
             if let Ok(_trial) = self.trial.try_lock() {

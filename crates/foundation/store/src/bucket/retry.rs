@@ -56,6 +56,10 @@ impl<'a, T> Straggler<'a, T> {
 }
 
 impl Bucket {
+    pub(crate) fn is_failing(&self) -> bool {
+        self.troubles.failing().is_some()
+    }
+
     /// Repeats `request`, which moves about `bytes`, until it succeeds.
     pub(super) async fn insist<T, Request: Future<Output = Result<T, ObjectError>>>(
         &self,

@@ -27,6 +27,15 @@ impl Store {
         Store { bucket: Some(Rc::new(BucketAccess { open: Box::new(open), latest: RefCell::default() })), ..self }
     }
 
+    /// Whether some read of an offloaded extent is being tried again, because the bucket is silent or refuses it.
+    pub fn is_bucket_failing(&self) -> bool {
+        !weir_runtime::faults::planted("silent-bucket-passes-for-slow-stores")
+            && self
+                .bucket
+                .as_ref()
+                .is_some_and(|it| it.latest.borrow().as_ref().is_some_and(|(_, bucket)| bucket.is_failing()))
+    }
+
     pub(crate) fn can_open_bucket(&self) -> bool {
         self.bucket.is_some()
     }

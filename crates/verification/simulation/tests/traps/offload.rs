@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::{FetchRequest, TopicName};
 use weir_catalog::Tokenizer;
 use weir_catalog::extents::{Census, ExtentId, LastObject, ListOffloaded};
 use weir_catalog::log::{ConfigureTopic, MeasureLog, Survey};
 use weir_engine::Connections;
 use weir_engine::connections::S3;
-use weir_kafka::{Client, Consumer, Producer, TopicPartition};
+use weir_kafka::{Client, Connection, Consumer, ErrorCode, Producer, TopicPartition};
 use weir_meta::Meta;
 use weir_simulation::{Administrator, Shape, Trial, story_with_offloaded_backups, story_with_offloading};
 use weir_simulator::{Machine, PlantedBug, Process, Simulation, check_seeds};
@@ -210,6 +212,37 @@ fn consumers_that_wait_for_the_bucket_hold_up_neither_producers_nor_the_job() {
     };
     check_seeds(0..3, story);
     PlantedBug::new("offloaded-reads-never-give-up", "the job to keep up").assert_caught(0..3, story);
+}
+
+#[test]
+fn each_fetch_of_a_lone_consumer_is_told_in_time_that_the_bucket_is_silent() {
+    let story = async |simulation: Simulation| {
+        let trial = offloading(&simulation).await;
+        simulation.sleep(MINUTE).await;
+        let layout = trial.cluster.query(Survey).await.0;
+        let leader = layout.leaders()[layout.topics["readings"].partition(0).unwrap().0 as usize];
+        let address = &layout.brokers.iter().find(|broker| Some(broker.id) == leader).unwrap().address;
+        trial.cluster.bucket.cut_off(Some(&simulation.machine(&address.host)));
+
+        let partitions = vec![FetchPartition::default().with_partition_max_bytes(1 << 20)];
+        let topic = FetchTopic::default().with_topic(TopicName("readings".into())).with_partitions(partitions);
+        let request = FetchRequest::default().with_topics(vec![topic]);
+        let mut connection = Connection::open(&simulation.host(), address).await.unwrap();
+        for _ in 0..40 {
+            let response = simulation.within(SECOND * 12, "the fetch's error", connection.call(&request)).await;
+            assert_eq!(
+                response.unwrap().responses[0].partitions[0].error_code,
+                ErrorCode::KafkaStorageError.code(),
+                "the fetch's error"
+            );
+            simulation.sleep(SECOND * 5).await;
+        }
+        trial.cluster.bucket.cut_off(None);
+        simulation.within(MINUTE * 2, "the records in the bucket", read_first(&simulation, &trial)).await;
+        trial.finish().await;
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("silent-bucket-passes-for-slow-stores", "the fetch's error").assert_caught(0..3, story);
 }
 
 #[test]
