@@ -25,3 +25,6 @@ The epochs disturbed no client in a run with two brokers killed: librdkafka (2.1
 
 **Tests.** In `log/tests/simulated/members.rs`: `a_member_commits_nothing_in_a_topic_that_was_made_again_until_it_has_dropped_its_positions` and `a_consumer_that_is_no_member_commits_only_what_it_read_in_the_present_topic`.
 In checks/clients: `confluent-python-consumers-outlive-their-topic`.
+
+**The fix shut a static member out for good,** as an independent test of it found with Java's client 3.1. That drops its id when it starts over, which passed for a restart, and a restart inherited the former run's positions.
+It now keeps only those that it claims. The test is `a_static_member_that_starts_over_commits_in_the_topic_that_was_made_again`.

@@ -13,6 +13,9 @@
 
 **Fix.** `cluster/src/machine/images.rs`. Either sign gives the folder a new id, and the rule for copied folders does the rest. The note is a file of its own, which 0.2.0 ignores.
 
+**An independent test of the fix closed two sound clusters.** Folders that are made within one tick of the kernel have one id, and so shared a count. And a reincarnated image counted on for its original.
+The count is now kept under a random name, which `weir reincarnate` draws anew.
+
 **Cost.** Two more small syncs a second on each voter's disk, on the thread that [R6](R6-copied-folders-passed-for-the-original.md) added. Moving most voters' file systems block by block while they are stopped now needs `weir reincarnate --nothing-lost`.
 
 **Left.** A whole computer that is rolled back, or an image on another computer whose disks show no serial number. Every byte that Weir can read is then as after a power cut.

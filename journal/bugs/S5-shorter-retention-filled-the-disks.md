@@ -15,6 +15,9 @@
 **Fix.** `catalog/src/log/leeway.rs`, for copies and compactions alike. A stage may take half of the room for input, or else a 40th of what is stored, which is at most a quarter of the job's tenth and comes back with the stage.
 In a log of steady size a mark is a 128th. If no stage fits, the status says how large it is. It is only a query, so it works at cluster version 1.
 
+**The fix stopped compaction where it was needed most,** as an independent test of it found: a compaction was charged with all that it reads. One that does not fit is now handed out with a limit on what it may leave.
+The broker knows that size before it writes anything. The test is `a_topic_that_fills_the_disks_is_compacted_if_what_is_left_fits`.
+
 **Left.** A log that was written within a few marks has large stages, and needs room from the operator. So does a topic in a bucket of which one mark is larger than half of the free disks. Repairs and the ledger's merges still do not ask for room (K88).
 
 **Tests.** `a_topic_that_does_not_fit_twice_is_copied_in_stages_that_each_free_room`, which catches the old behaviour as the planted bug `log-copies-without-room`, and its neighbour in the log's `room.rs`.

@@ -6,6 +6,6 @@
 
 **Fix.** A ledger node takes the store's own formula, and adds a twentieth. A share of the disk's size was rejected: a store goes by the most that it has seen free, so on a disk that others have mostly filled, no query could sort at all.
 
-**Left.** The node measures at its start. If it alone restarts on a much fuller disk, or the disk is grown, its floor is the lower one until the machine restarts.
+**Left.** The node measures at its start. If the disk is grown, its floor is the lower one until it restarts. At first it left out what the store holds, as an independent test of the fix found.
 
 **Test.** `queries_leave_more_of_the_disk_than_producers_need` checks the floor that a real node's queries get. Filling a disk needs root, so only the finder's script does that.

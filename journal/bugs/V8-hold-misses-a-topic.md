@@ -19,3 +19,5 @@
 **Left.** A consumer that picks its own partitions tells the broker nothing that a tool does not. It has to commit once.
 
 **Test.** `a_topic_that_a_member_subscribed_to_is_held_without_any_commit_until_it_is_released` in `log/tests/simulated/holds.rs`.
+
+**A member that ran through `weir raise-version` was missed,** as an independent test of the fix found, since only a join notes its topics. Its next heartbeat now has it join again.

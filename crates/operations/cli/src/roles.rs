@@ -137,7 +137,8 @@ async fn ledger(host: Host, meta: Meta, _: &Config) -> Result<()> {
     let resolved = tokio::net::lookup_host(address.to_string()).await.ok().and_then(|mut found| found.next());
     let settings = weir_sql::Settings::new(resolved.with_context(|| format!("cannot resolve {address}"))?);
     // The store goes by the same measure. The twentieth is for the producers themselves.
-    let capacity = host.disk().free_bytes().await.unwrap_or(0);
+    let stored = weir_cluster::machine::bytes_in(&std::path::Path::new("..").join(Role::Store.name()));
+    let capacity = stored + host.disk().free_bytes().await.unwrap_or(0);
     let settings = weir_sql::Settings {
         spared_disk_bytes: weir_store::Settings::new(1, 1).kept_from_input(capacity) + capacity / 20,
         ..settings

@@ -34,6 +34,8 @@ pub(crate) struct Group {
     pub welcomed_after: u64,
     /// When the catalog was last told that the group has members.
     pub renewed_at: Moment,
+    /// Whether it is a hold whose members joined before the catalog could note their topics.
+    pub has_unnoted_topics: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -189,7 +191,8 @@ impl Group {
             return Err(ErrorCode::GroupMaxSizeReached);
         }
         let wait = if self.is_empty() { FIRST_WAIT } else { Duration::ZERO };
-        let mut positions_in = self.members.get(id).map(|it| it.positions_in.clone()).unwrap_or_default();
+        let mut positions_in =
+            self.members.get(id).or(self.members.get(&former)).map(|it| it.positions_in.clone()).unwrap_or_default();
         let kept = BTreeSet::from_iter(applicant.subscriptions().flat_map(|it| it.kept));
         positions_in.retain(|topic, _| kept.contains(topic.as_str()));
         let mut member = Member {
@@ -211,9 +214,8 @@ impl Group {
             return Ok(());
         };
         // A static member has restarted. It gets its partitions back, and the others notice nothing.
-        (member.is_joining, member.assignment, member.assigned_bytes) =
-            (false, former.assignment, former.assigned_bytes);
-        member.positions_in = former.positions_in;
+        (member.is_joining, member.assigned_bytes) = (false, former.assigned_bytes);
+        member.assign(&former.assignment, layout);
         self.members.insert(id.to_owned(), member);
         if self.leader == former_id {
             id.clone_into(&mut self.leader);

@@ -117,6 +117,9 @@ pub struct Compaction {
     pub end: i64,
     /// Tombstones before this offset have been seen for long enough.
     pub tombstones_end: i64,
+    /// If the disks lack the room for all of the new records: how many bytes may be left of those.
+    #[serde(default)]
+    pub room: Option<u64>,
 }
 
 impl Query for DueRewrites {
@@ -129,9 +132,15 @@ impl Query for DueRewrites {
             let partition = Some(&log.partitions[id.0 as usize]).filter(|it| it.leader == Some(self.0))?;
             let may_compact = log.may_compact(name) && held.allow(id, partition.segments.compaction_end());
             let limit = log.copy_limit(id, leeway);
-            let compacting = may_compact.then(|| partition.due_compaction(id, config, log.clock_ms, limit)).flatten();
+            let compacting =
+                |limit| may_compact.then(|| partition.due_compaction(id, config, log.clock_ms, limit)).flatten();
+            // Only the broker can find out how little a compaction would leave.
+            let room = Some(catalog.extents.room_for_copies() / u64::from(log.layout.topics[name].partitions));
+            let within_room =
+                |work: Rewriting| Rewriting { compaction: work.compaction.map(|it| Compaction { room, ..it }), ..work };
             let copying = || partition.due_copy(&catalog.extents, id, log.end_to_copy(id, config)?.min(limit));
-            compacting.or_else(copying).or_else(|| partition.due_retry(id, log))
+            let due = compacting(limit).or_else(copying).or_else(|| partition.due_retry(id, log));
+            due.or_else(|| compacting(i64::MAX).map(within_room))
         });
         due.collect()
     }
@@ -200,7 +209,8 @@ impl Partition {
         let (dirty, all) = (self.bytes_between(clean_end, end) as f64, self.bytes_between(from, end) as f64);
         let is_due = expired.is_some() || (clean_end < end && dirty >= all * config.dirty_ratio());
         let across = segments.entries.iter().find(|entry| entry.base_offset < end && end < entry.next_offset);
-        let compaction = Some(Compaction { clean_end, end, tombstones_end: expired.map_or(0, |(end, _)| end) });
+        let compaction =
+            Some(Compaction { clean_end, end, tombstones_end: expired.map_or(0, |(end, _)| end), room: None });
         let to = across.map_or(end, |entry| entry.next_offset);
         (is_due && from < end).then_some(Rewriting { partition, version: segments.version, from, to, compaction })
     }

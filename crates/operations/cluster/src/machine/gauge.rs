@@ -66,7 +66,7 @@ fn count_sockets(process: &Process) -> u64 {
 }
 
 /// Files that vanish meanwhile count for nothing.
-fn bytes_in(dir: &Path) -> u64 {
+pub fn bytes_in(dir: &Path) -> u64 {
     let size = |entry: fs::DirEntry| {
         let metadata = entry.metadata().ok()?;
         Some(if metadata.is_dir() { bytes_in(&entry.path()) } else { metadata.blocks() * BLOCK_BYTES })

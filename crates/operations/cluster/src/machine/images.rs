@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -17,6 +18,8 @@ use crate::computer;
 /// What a folder notes of itself, again and again while its voter runs.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Sighting {
+    /// Random, since folders that are made at one moment have the same id.
+    name: u64,
     count: u64,
     disks: BTreeSet<String>,
 }
@@ -33,20 +36,22 @@ impl Sighting {
     pub fn next(&self, folder: &Path) -> Result<Sighting> {
         let device = folder.metadata()?.dev();
         let disks = disks_under(format!("/sys/dev/block/{}:{}", major(device), minor(device)).as_ref());
-        Ok(Sighting { count: self.count + 1, disks })
+        let name = if self.count == 0 { RandomState::new().hash_one(device) } else { self.name };
+        Ok(Sighting { name, count: self.count + 1, disks })
     }
 
     /// Whether the folder with this `id`, which has this sighting and is now seen as `next`, lies in an image.
     pub fn shows_image(&self, next: &Sighting, id: u64) -> bool {
         // The disks of an array may be replaced one at a time.
         let has_other_disks = !self.disks.is_empty() && !next.disks.is_empty() && self.disks.is_disjoint(&next.disks);
-        let remembered = memory_of(id).ok().and_then(|path| fs::read_to_string(path).ok()?.parse::<u64>().ok());
+        let remembered =
+            memory_of(id ^ self.name).ok().and_then(|path| fs::read_to_string(path).ok()?.parse::<u64>().ok());
         has_other_disks || remembered.is_some_and(|count| count > self.count)
     }
 
     /// Has this computer remember it, once the folder has it for sure. A memory that is lost only notices less.
     pub fn remember(&self, id: u64) {
-        _ = memory_of(id).map(|path| fs::write(path, self.count.to_string()));
+        _ = memory_of(id ^ self.name).map(|path| fs::write(path, self.count.to_string()));
     }
 }
 
@@ -86,7 +91,7 @@ mod tests {
         for (name, part) in [("sda1", "sda/sda1"), ("vdb", "vdb")] {
             std::os::unix::fs::symlink(sysfs.path().join(part), sysfs.path().join("md0/slaves").join(name)).unwrap();
         }
-        let on = |device: &str| Sighting { count: 1, disks: disks_under(&sysfs.path().join(device)) };
+        let on = |device: &str| Sighting { name: 0, count: 1, disks: disks_under(&sysfs.path().join(device)) };
         let id = computer::birth_of(sysfs.path()).unwrap();
         let moves =
             [("sda/sda1", "vdb"), ("sda", "sda/sda1"), ("md0", "vdb"), ("sda", "md0"), ("vdb", "vdc"), ("none", "vdb")];

@@ -50,6 +50,8 @@ pub fn reincarnate(dir: &Path, succession: Succession, without_backup: bool) -> 
     // No store gives anything up before every voter here has been told.
     for folder in &folders {
         let home = folder.join(Role::Meta.name());
+        // If it lies in an image, it must not count on for its original.
+        _ = fs::remove_file(home.join(Sighting::FILE));
         // The word is for this very folder, and not for its copies.
         if succession == Succession::NothingLost && home.is_dir() {
             id_of_folder(&home)?;
@@ -201,6 +203,13 @@ pub fn keep_outdating_copies(folder: &Path) -> ! {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn folders_that_were_made_at_one_moment_are_no_images_of_each_other() {
+        let folders = [(); 8].map(|()| tempfile::tempdir().unwrap());
+        let ids = folders.each_ref().map(|folder| birth_of(folder.path()).unwrap());
+        assert_eq!(folders.each_ref().map(|folder| id_of_folder(folder.path()).unwrap()), ids);
+    }
 
     #[test]
     fn a_folder_keeps_its_id_until_old_files_are_copied_into_it() {

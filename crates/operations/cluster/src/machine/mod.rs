@@ -30,6 +30,7 @@ use weir_meta::Voters;
 use weir_runtime::version::Versions;
 use weir_runtime::{Credentials, real};
 
+pub use self::gauge::bytes_in;
 use converge::Ending;
 pub use disk::DiskReading;
 use folder::Folder;

@@ -101,12 +101,17 @@ async fn welcome(
         claim(broker, guest, origin, group_id).await?;
         expel_former_owners(broker, guest, origin, group_id).await?;
     }
-    if group_id.starts_with(HOLD_PREFIX) && group_id != JOB_HOLD && broker.meta.version() >= ClusterVersion::SECOND {
+    let (is_hold, can_note) =
+        (group_id.starts_with(HOLD_PREFIX) && group_id != JOB_HOLD, broker.meta.version() >= ClusterVersion::SECOND);
+    if is_hold && can_note {
         hold_subscribed_topics(broker, guest, origin, group_id, &applicant).await?;
     }
     found_unless_it_has_members(broker, group_id);
     let joined = with_group(broker, group_id, |group, now| match is_new || group.has_member(id) {
-        true => group.join(id, applicant, &broker.view.borrow().layout, now),
+        true => {
+            group.has_unnoted_topics = is_hold && !can_note;
+            group.join(id, applicant, &broker.view.borrow().layout, now)
+        }
         false => group.check_not_fenced(id, instance).and(Err(ErrorCode::UnknownMemberId)),
     });
     make_room(broker, guest);
@@ -249,6 +254,8 @@ pub(super) async fn heartbeat(
         group.heartbeat(&request.member_id, request.generation_id, now)?;
         if !group.outlived_topics(&request.member_id, &broker.view.borrow().layout).is_empty() {
             return Err(START_OVER);
+        } else if group.has_unnoted_topics && broker.meta.version() >= ClusterVersion::SECOND {
+            return Err(ErrorCode::RebalanceInProgress);
         }
         session_timeout = group.session_timeout_of(&request.member_id);
         is_renewal_due = now - group.renewed_at >= broker.settings.group_renewal;

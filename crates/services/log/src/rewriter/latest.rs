@@ -15,9 +15,10 @@ const KEY_OVERHEAD_BYTES: usize = 64;
 /// The last offset of each key. Keys are compared whole, so no record goes because of a hash.
 #[derive(Default)]
 pub(super) struct Latest {
-    /// Each with whether it has replaced a record in this pass.
-    offsets: BTreeMap<Box<[u8]>, (i64, bool)>,
+    offsets: BTreeMap<Box<[u8]>, Last>,
     pub bytes: usize,
+    /// The size of those records.
+    pub record_bytes: u64,
     has_kept_tombstone: bool,
     has_dropped_tombstone: bool,
     /// Whether one that is due to go was not noted.
@@ -26,14 +27,24 @@ pub(super) struct Latest {
     pub has_passed_loss: bool,
 }
 
+#[derive(Clone, Copy)]
+struct Last {
+    offset: i64,
+    bytes: u32,
+    /// Whether it has replaced a record in this pass.
+    has_replaced: bool,
+}
+
 impl Latest {
     /// Of the records that have been compacted before, only the tombstones that are due to go count.
     pub fn note(&mut self, record: &Record<'_>, compaction: Compaction) {
         let counts = record.offset >= compaction.clean_end || is_stale(record, compaction);
-        if let Some(key) = record.key.filter(|_| counts && record.offset < compaction.end)
-            && self.offsets.insert(key.into(), (record.offset, false)).is_none()
-        {
-            self.bytes += key.len() + KEY_OVERHEAD_BYTES;
+        let Some(key) = record.key.filter(|_| counts && record.offset < compaction.end) else { return };
+        let bytes = (key.len() + record.value.map_or(0, <[u8]>::len)) as u32;
+        self.record_bytes += u64::from(bytes);
+        match self.offsets.insert(key.into(), Last { offset: record.offset, bytes, has_replaced: false }) {
+            Some(earlier) => self.record_bytes -= u64::from(earlier.bytes),
+            None => self.bytes += key.len() + KEY_OVERHEAD_BYTES,
         }
     }
 
@@ -42,13 +53,13 @@ impl Latest {
         let Some(key) = record.key.filter(|_| record.offset < compaction.end) else { return true };
         let is_due = is_stale(record, compaction) && !self.has_passed_loss;
         match self.offsets.get_mut(key) {
-            Some((last, has_replaced)) if *last > record.offset => {
-                *has_replaced = true;
+            Some(last) if last.offset > record.offset => {
+                last.has_replaced = true;
                 return false;
             }
             _ if record.value.is_some() => return true,
             _ if planted("log-drops-tombstones-early") => return false,
-            Some(&mut (last, false)) if last == record.offset && is_due => {
+            Some(last) if last.offset == record.offset && !last.has_replaced && is_due => {
                 self.has_dropped_tombstone = true;
                 return false;
             }

@@ -21,6 +21,8 @@ use crate::broker::Broker;
 
 /// One partition's turn lasts so many of the rewriter's intervals.
 const TURN_INTERVALS: u32 = 3;
+/// A compaction that lacks the room is tried again after so many.
+const RESTING_INTERVALS: u32 = 30;
 
 pub(crate) async fn run(broker: Rc<Broker>) {
     futures::join!(pages::keep_storing(&broker), keep_rewriting(&broker));
@@ -49,9 +51,17 @@ async fn rewrite_some(broker: &Broker, mut due: Vec<Rewriting>, slow: &mut BTree
     slow.retain(|partition, _| due.iter().any(|work| work.partition == *partition));
     due.sort_by_key(|work| slow.get(&work.partition));
     for work in due {
+        if slow.get(&work.partition).is_some_and(|&until| broker.host.now() < until) {
+            continue;
+        }
         let break_at = broker.host.now() + broker.settings.rewrite_interval * TURN_INTERVALS;
         if let Err(error) = segments::rewrite(broker, work, break_at).await {
             tracing::warn!("the records of {:?} stay as they are for now: {error}", work.partition);
+            // Finding that out takes a reading of all its new records.
+            if error.is::<segments::LacksRoom>() {
+                slow.insert(work.partition, broker.host.now() + broker.settings.rewrite_interval * RESTING_INTERVALS);
+                return true;
+            }
         }
         if broker.host.now() >= break_at {
             slow.insert(work.partition, break_at);

@@ -14,13 +14,23 @@ use super::output::{self, Output};
 use super::{latest::Latest, source::Source};
 use crate::broker::Broker;
 
+#[derive(Debug, thiserror::Error)]
+#[error("the disks lack the room for what a compaction would leave")]
+pub(super) struct LacksRoom;
+
 /// A plain copy loses nothing by a break, so it ends with the first step after `break_at`.
 pub(super) async fn rewrite(broker: &Broker, mut work: Rewriting, break_at: Moment) -> Result<()> {
     let mut walker = Walker { broker, source: Source::new(broker), reader: BatchReader::default() };
     let mut latest = Latest::default();
     if let Some(compaction) = work.compaction {
         walker.find_stale_tombstones(work, compaction, &mut latest).await?;
-        work.compaction = Some(walker.find_latest(&mut work, compaction, &mut latest).await?);
+        let found = walker.find_latest(&mut work, compaction, &mut latest).await?;
+        let share = (found.end - found.clean_end) as f64 / (compaction.end - compaction.clean_end).max(1) as f64;
+        anyhow::ensure!(
+            compaction.room.is_none_or(|room| latest.record_bytes as f64 <= room as f64 * share),
+            LacksRoom
+        );
+        work.compaction = Some(found);
     }
     let (mut draft, mut sieve, mut offset) = (Draft::default(), Sieve::default(), work.from);
     while offset < work.to {

@@ -87,10 +87,23 @@ fn a_topic_that_a_member_subscribed_to_is_held_without_any_commit_until_it_is_re
 }
 
 #[test]
-fn a_hold_takes_members_before_the_clusters_version_is_raised() {
+fn a_hold_takes_members_before_the_clusters_version_is_raised_and_then_has_them_join_again() {
     simulate(0, async |simulation| {
         let world = World::start_at_first_version(&simulation).await;
         let request = subscribing(&[]).with_group_id(GroupId(HOLD.into()));
-        assert_eq!(world.connect_to_coordinator(HOLD).await.call(&request).await.unwrap().error_code, 0);
+        let mut connection = world.connect_to_coordinator(HOLD).await;
+        let member = connection.call(&request).await.unwrap();
+        assert_eq!(member.error_code, 0);
+
+        world
+            .cluster
+            .meta
+            .execute(weir_catalog::plan::ChangePlan(weir_catalog::plan::Change::RaiseVersion))
+            .await
+            .unwrap();
+        simulation.sleep(seconds(2)).await;
+        let beat = kafka_protocol::messages::HeartbeatRequest::default().with_group_id(request.group_id);
+        let beat = beat.with_member_id(member.member_id).with_generation_id(member.generation_id);
+        assert_eq!(connection.call(&beat).await.unwrap().error_code, weir_kafka::ErrorCode::RebalanceInProgress.code());
     });
 }

@@ -105,3 +105,21 @@ fn a_consumer_that_is_no_member_commits_only_what_it_read_in_the_present_topic()
         assert_eq!(answer(&mut connection, &read_one().await).await, None);
     });
 }
+
+#[test]
+fn a_static_member_that_starts_over_commits_in_the_topic_that_was_made_again() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let owning = |owned| subscribing(owned).with_group_instance_id(Some("one".into()));
+        let member = join_alone(&mut world.connect_to_coordinator(GROUP).await, owning(&[])).await;
+        make_again(&mut tool(&world).await).await;
+        simulation.sleep(seconds(1)).await;
+        let (mut connection, mut other) =
+            (world.connect_to_coordinator(GROUP).await, world.connect_to_coordinator(GROUP).await);
+        other.send(&subscribing(&[])).await.unwrap();
+        simulation.sleep(seconds(1)).await;
+        join_alone(&mut connection, owning(&[0]).with_member_id(member.member_id)).await;
+        let member = join_alone(&mut connection, owning(&[])).await;
+        assert_eq!(answer(&mut connection, &commit_as(&member, 1)).await, None);
+    });
+}

@@ -201,6 +201,24 @@ fn if_not_even_a_stage_fits_the_status_says_so_and_the_copy_waits_for_room() {
     });
 }
 
+#[test]
+fn a_topic_that_fills_the_disks_is_compacted_if_what_is_left_fits() {
+    check_seeds(0..2, async |simulation| {
+        let (world, keys) = (world_with_small_disks(&simulation).await, [3, u64::MAX][simulation.seed() as usize % 2]);
+        configure(&world, &[("cleanup.policy", "compact")]).await.unwrap();
+        let producer = Producer::new(&world.client, ProducerSettings::default(), &[TOPIC], |_| {}).await.unwrap();
+        let room = async || world.cluster.query(ReadRoom).await.unwrap().bytes;
+        while room().await > CAPACITY / 8 {
+            let (key, value) = (simulation.number(0..=keys).to_be_bytes(), noise(&simulation));
+            producer.send(producer.topic(TOPIC).unwrap(), 0, Some(&key), Some(value.as_bytes()), 0).await;
+            simulation.sleep(Duration::from_millis(200)).await;
+        }
+        simulation.sleep(seconds(1200)).await;
+        assert_eq!(world.cluster.query(Census).await.full_stores, 0);
+        assert_eq!(room().await > CAPACITY / 2, keys == 3);
+    });
+}
+
 async fn read_history_again(simulation: Simulation) {
     let world = world_with_small_disks(&simulation).await;
     let commit = async |offset| world.client.commit_offsets(JOB_HOLD, &[(world.partitions[0].clone(), offset)]).await;
