@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use weir_engine::Transaction;
 use weir_ledger::{Epoch, Generation, TableSchema};
 
-use crate::names::{Owner, list};
+use crate::names::{Owner, list, quote};
 use crate::recovery::list_prepared;
 use crate::session::Session;
 use crate::setup;
@@ -24,7 +24,8 @@ pub(crate) async fn rehearse(session: &Session) -> Result<()> {
 /// Within the transaction `own`, before it is prepared: fails unless its epoch could be published with all of `tables`.
 pub(crate) async fn rehearse_epoch(session: &Session, own: Transaction, tables: &[Arc<TableSchema>]) -> Result<()> {
     // A prepared transaction would keep the rehearsal's locks.
-    session.run("SAVEPOINT rehearsal").await?;
+    let names = quote(&Vec::from_iter(tables.iter().map(|table| table.name.as_str())).join(" "));
+    session.run(&format!("SAVEPOINT rehearsal; SET LOCAL weir.tables = {names}")).await?;
     rehearse(session).await?;
     let known = session.run("SELECT name FROM tables; ROLLBACK TO rehearsal; RELEASE rehearsal").await?;
     if let Some(table) = tables.iter().find(|table| !known.iter().any(|row| row[0] == table.name)) {

@@ -72,7 +72,7 @@ BEGIN
             SELECT position, coalesce(field[1], attname) AS name, field[2] AS type,
                 field IS NOT NULL AND (
                     (field[1], replace(replace(field[2], ', ', ','), 'timestamptz', 'timestamp with time zone'))
-                        IS DISTINCT FROM (attname::text, format_type(atttypid, atttypmod))
+                        IS DISTINCT FROM (attname::text, replace(format_type(atttypid, atttypmod), '"', ''))
                     OR EXISTS (SELECT FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic)
                 ) AS differs,
                 attnotnull AND CASE WHEN field IS NULL THEN NOT atthasdef AND attidentity = '' ELSE field[3] IS NULL END AS is_strict
@@ -99,7 +99,16 @@ BEGIN
                 SELECT refobjid FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND refclassid = 'pg_class'::regclass
                     AND objid = (SELECT oid FROM pg_rewrite WHERE ev_class = read.oid AND rulename = '_RETURN')
             )) FROM read
-        ) SELECT every(oid <> own.oid) INTO has_lost_its_view FROM read;
+        ) SELECT every(oid <> own.oid) AND (
+            -- The name of a table that the job no longer has is free. Only a writer knows which those are.
+            own.relation !~ '_(rows|changes)$'
+            OR regexp_replace(own.relation, '_(rows|changes)$', '') = ANY (string_to_array(current_setting('weir.tables', true), ' '))
+            OR bool_or(EXISTS (
+                SELECT FROM pg_class WHERE pg_class.oid = read.oid AND relnamespace = to_regnamespace(quote_ident(current_schema()))
+                    AND relname NOT IN ('epochs', 'epoch_offsets', 'log_gaps', 'lost_epochs', 'job')
+                    AND regexp_replace(relname, '_(rows|changes)$', '') NOT IN (SELECT name FROM tables)
+            ))
+        ) INTO has_lost_its_view FROM read;
         IF has_lost_its_view THEN
             RAISE '`%.%` does not read `%`, to which the job writes: drop it, and Weir makes the view again',
                 shown, own.view, own.relation;

@@ -557,7 +557,18 @@ fn check_limping_in_runs_of(run: Duration, name: &'static str, is_convicted: boo
             }
         });
         if is_convicted {
-            until_suspects(&simulation, cluster, 30, |suspects| suspects == [victim.name()]).await;
+            // An election may depose the voters' leader before any verdict, and a follower holds nobody up.
+            let is_deposed = async || {
+                name == "meta" && cluster.leading_voter().await.is_some_and(|it| it.machine().name() != victim.name())
+            };
+            let conviction = async {
+                while let found = suspects(cluster).await
+                    && !(found == [victim.name()] || found.is_empty() && is_deposed().await)
+                {
+                    simulation.sleep(SECOND / 10).await;
+                }
+            };
+            simulation.within(SECOND * 30, "the suspects to change", conviction).await;
         }
         expect_to_keep_up(&simulation, &trial).await;
         match name {

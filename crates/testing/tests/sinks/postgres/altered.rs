@@ -116,6 +116,17 @@ fn a_decided_epoch_waits_if_its_table_is_changed_just_before_it_is_published() {
 }
 
 #[test]
+fn a_former_tables_name_is_free_and_the_server_may_quote_all_names() {
+    let server = Server::start(&format!("{SETTINGS}\nquote_all_identifiers = on"));
+    on_real_host(async |host| {
+        let job = after_one_epoch(&host, &server, "public").await;
+        server.query("DROP VIEW public.prices; CREATE VIEW public.prices AS SELECT 1 AS own");
+        job.sink.check().await.unwrap();
+        assert_fails(job.prepare(2, 0, a_price).await, "does not read");
+    });
+}
+
+#[test]
 fn harmless_changes_stop_nothing() {
     let server = Server::start(SETTINGS);
     let changes: &[&str] = &[
