@@ -12,7 +12,7 @@ use weir_catalog::job::RunningTime;
 use weir_catalog::ledger::CountRuns;
 use weir_engine::{Commit, Destination, Environment, Pipeline, Sink, Skip, Transaction};
 pub use weir_ledger::{ColumnType, Row as Cells, TableSchema};
-use weir_ledger::{DIRECTORY, directory_schema};
+use weir_ledger::{DIRECTORY, NO_VIEWS, Reader, directory_row, directory_schema};
 use weir_ledger::{Epoch, EpochDescription, Generation, Offset, Progress, RowBuffer, TransactionId};
 use weir_meta::Meta;
 use weir_postgres::PostgresSink;
@@ -110,7 +110,7 @@ impl Ledger {
                 ledger: weir_ledger::Ledger::new(host.clone(), meta.clone(), store.clone()),
                 buffers: buffers.clone(),
                 spares: Rc::default(),
-                catalog: Some(meta.clone()).into(),
+                catalog: Some((meta.clone(), Reader::new(host.clone(), meta.clone(), store.clone()))).into(),
                 batch_transactions: settings.batch_transactions.max(1),
             }),
         };
@@ -206,7 +206,7 @@ struct Tables {
     spares: Buffers,
     batch_transactions: usize,
     /// Until its first transaction.
-    catalog: Cell<Option<Meta>>,
+    catalog: Cell<Option<(Meta, Reader)>>,
 }
 
 impl Tables {
@@ -229,8 +229,8 @@ impl Sink for Tables {
         let catalog = self.catalog.take().filter(|_| transaction.writer == 0 && !has_views);
         Box::pin(async move {
             let own_tables = written.len();
-            if let Some(catalog) = catalog {
-                written.extend(drop_former_views(&catalog).await?);
+            if let Some((catalog, reader)) = catalog {
+                written.extend(drop_former_views(&catalog, &reader).await?);
             }
             ledger.prepare(identify(&transaction), &written).await?;
             written.truncate(own_tables);
@@ -320,12 +320,16 @@ impl Sink for Tables {
 }
 
 /// The row that takes away the views of an earlier job in SQL, if there was one. They would hide tables of their names.
-async fn drop_former_views(catalog: &Meta) -> anyhow::Result<Option<RowBuffer>> {
-    if !catalog.query(CountRuns).await.contains_key(DIRECTORY) {
+///
+/// It is written only once, since its epoch tells readers of `_changes` from where they can go on.
+async fn drop_former_views(catalog: &Meta, reader: &Reader) -> anyhow::Result<Option<RowBuffer>> {
+    if !catalog.query(CountRuns).await.contains_key(DIRECTORY)
+        || directory_row(&reader.snapshot().await).await?.is_none_or(|(views, _)| views == NO_VIEWS.as_bytes())
+    {
         return Ok(None);
     }
     let mut directory = RowBuffer::new(directory_schema());
-    directory.upsert().integer(0).text("[]").finish()?;
+    directory.upsert().integer(0).text(NO_VIEWS).finish()?;
     Ok(Some(directory))
 }
 

@@ -216,6 +216,40 @@ fn a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view() {
 }
 
 #[test]
+fn a_reader_of_changes_is_told_when_a_view_and_a_table_change_places() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut shell = Shell::start(dir.path(), dir.path(), &dir.path().join("data"));
+    let mut run = |commands: &str| shell.run(&format!("{commands}\n")).trim().to_owned();
+    for topic in ["first", "last"] {
+        let source = format!("CREATE SOURCE s (item TEXT) WITH (topic = '{topic}')");
+        let job = source + "; CREATE MATERIALIZED VIEW stock AS SELECT item FROM s";
+        fs::write(dir.path().join(format!("{topic}.sql")), job).unwrap();
+    }
+    succeed(&dir, "up --dir data --job first.sql --machines 1 --interval 500ms");
+    run(&format!(r#"{HELPERS}connect; echo '1|{{"item": "fuse"}}' | send first; wait_for 1"#));
+    let in_rust = std::path::Path::new(crate::command::WEIR).with_file_name("weir-stock");
+    let follow = |after: &str| format!("ask 'SELECT item FROM stock_changes WHERE epoch > {after}'");
+    for (job, kind) in [(in_rust.to_str().unwrap(), "table"), ("last.sql", "view")] {
+        let seen = run("ask 'SELECT max(epoch) FROM epochs'");
+        run(&format!(
+            r#"upgrade() {{ weir upgrade --dir data --job {job} "$@" 2>&1; }}
+            mapfile -t drops < <( (upgrade || true) | grep -oP -- "--drop '\K.*?(?='\x60)" || true)
+            if (( ${{#drops[@]}} )); then upgrade "${{drops[@]/#/--drop=}}"; fi
+            commit() {{
+                local last=$(ask 'SELECT max(epoch) FROM epochs')
+                for try in {{1..900}}; do [[ $(ask "SELECT max(epoch) > $last FROM epochs") == t ]] && return; sleep 0.2; done; false
+            }}
+            commit; caught_up 'SELECT * FROM stock'"#
+        ));
+        let answer = run(&follow(&seen));
+        assert!(answer.contains(&format!("an upgrade changed this {kind}")), "{answer}");
+        let seen = run("ask 'SELECT max(epoch) FROM epochs'");
+        run(&format!("weir rescale --dir data --workers {}; commit", if kind == "table" { 3 } else { 2 }));
+        assert_eq!(run(&follow(&seen)), "");
+    }
+}
+
+#[test]
 fn a_dump_of_views_with_a_null_group_and_deep_json_loads_into_postgresql() {
     let (postgres, dir) = (weir_servers::postgres::Server::start("fsync = off"), tempfile::tempdir().unwrap());
     let job = "CREATE SOURCE sales (region TEXT, cents BIGINT NOT NULL, note JSONB) WITH (topic = 'sales');

@@ -3,7 +3,7 @@
 //! An input may have been replaced, cut or compacted since the job last read it. Each such loss has a name, and the job
 //! goes on only if an upgrade drops that.
 //!
-//! This needs three *notes* in a checkpoint. They lie among its identities, which every release hands on untouched.
+//! This needs four *notes* in a checkpoint. They lie among its identities, which every release hands on untouched.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -34,9 +34,29 @@ fn excuse_note(name: &str) -> String {
     format!("excused gaps of {name}")
 }
 
+/// The note of its [`excused_starts`], in the same form.
+fn start_note(name: &str) -> String {
+    format!("excused start of {name}")
+}
+
 /// For partitions of the source `name`, the offset before which the job does without what compaction removes.
 pub(crate) fn excused_ends(notes: &Identities, name: &str) -> ByPartition {
-    let pairs = notes.get(&excuse_note(name)).into_iter().flat_map(|note| note.split(' '));
+    read_offsets(notes, &excuse_note(name))
+}
+
+/// Where partitions of the source `name` began when an upgrade last dropped its expired records.
+pub(crate) fn excused_starts(notes: &Identities, name: &str) -> ByPartition {
+    read_offsets(notes, &start_note(name))
+}
+
+fn write_offsets(notes: &mut Identities, note: String, offsets: impl Iterator<Item = (u32, i64)>) {
+    let text = Vec::from_iter(offsets.map(|(partition, offset)| format!("{partition}:{offset}"))).join(" ");
+    notes.remove(&note);
+    notes.extend((!text.is_empty()).then_some((note, text)));
+}
+
+fn read_offsets(notes: &Identities, note: &str) -> ByPartition {
+    let pairs = notes.get(note).into_iter().flat_map(|note| note.split(' '));
     let parse = |(partition, end): (&str, &str)| Some((partition.parse().ok()?, end.parse().ok()?));
     pairs.filter_map(|pair| parse(pair.split_once(':')?)).collect()
 }
@@ -82,9 +102,7 @@ impl Manifest {
     pub fn excuse(&mut self, name: &str, ends: ByPartition) {
         let read = &self.offsets[name];
         let ahead = ends.into_iter().filter(|(partition, end)| end > read.get(partition).unwrap_or(&0));
-        let note = Vec::from_iter(ahead.map(|(partition, end)| format!("{partition}:{end}"))).join(" ");
-        self.identities.remove(&excuse_note(name));
-        self.identities.extend((!note.is_empty()).then(|| (excuse_note(name), note)));
+        write_offsets(&mut self.identities, excuse_note(name), ahead);
     }
 }
 
@@ -139,6 +157,10 @@ impl Resuming<'_> {
             false => excused_ends(&checkpoint.identities, name),
         };
         checkpoint.excuse(name, excused);
+        if source.can_replay() && drops.contains(&expired_part(name)) {
+            let starts = source.would_start().await.with_context(|| self.failure())?;
+            write_offsets(&mut checkpoint.identities, start_note(name), starts.into_iter());
+        }
         Ok(())
     }
 

@@ -5,6 +5,9 @@
 //! A node with state gives that from its state, in the first epoch. A source reads its topic again, over any number of
 //! epochs. A node without state passes history on.
 //!
+//! A view and its sinks must have one past. So where a topic may lack records, a new one of them is
+//! [copied](crate::copying) from one that is kept.
+//!
 //! A *former* part is one of the [reserve](crate::reserve). It runs only if the checkpoint knows it as whole. Once it has
 //! been *retired*, none does, so it can come back only as a new part.
 
@@ -17,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use weir::log::Record;
 use weir::{Environment, Partitions, Pipeline};
 use weir_engine::{Common, Replays, compacted_part};
+use weir_runtime::faults::planted;
 use weir_views::{Changes, Node, Role};
 
 use crate::job::Output;
@@ -46,6 +50,8 @@ pub(crate) struct Part {
     pub is_former: bool,
     /// It has taken the place of a former part, which stays until this has an answer.
     pub is_successor: bool,
+    /// It is an output, and can take its rows from the state of any of these.
+    twins: Vec<usize>,
     kind: Kind,
 }
 
@@ -90,6 +96,8 @@ pub(crate) struct Duty {
     pub replays: bool,
     /// It is an output that is kept, but has a new table to fill.
     pub refills: bool,
+    /// It is a new output, and begins with the rows of this one.
+    pub copies: Option<usize>,
     is_retired: bool,
 }
 
@@ -115,7 +123,8 @@ pub(crate) fn whole_parts(known: &str) -> Result<BTreeSet<String>> {
 }
 
 impl CatchUp {
-    pub fn new(pipeline: &Pipeline, parts: &Parts, partial_topics: &BTreeSet<String>) -> Rc<CatchUp> {
+    /// Only workers of cluster version 2 `can_copy` an output.
+    pub fn new(pipeline: &Pipeline, parts: &Parts, partial_topics: &BTreeSet<String>, can_copy: bool) -> Rc<CatchUp> {
         let Parts { plan, own_nodes, outputs, changed } = parts;
         let nodes = plan.nodes.iter().enumerate().map(|(place, node)| Part {
             name: name_of(node),
@@ -125,12 +134,26 @@ impl CatchUp {
             view: None,
             is_former: place >= *own_nodes,
             is_successor: plan.relations.iter().any(|it| it.node == place && changed.contains(&it.name)),
+            twins: Vec::new(),
             kind: match node.role() {
                 Role::Source(source) => Kind::Source { topic: source.topic.clone() },
                 Role::Stateless => Kind::Stateless,
                 Role::Constant(_) | Role::Keyed => Kind::Stateful,
             },
         });
+        let (nodes, mut is_partial) = (Vec::from_iter(nodes), Vec::new());
+        for node in &nodes {
+            let inherits = node.kind == Kind::Stateless && node.inputs.iter().any(|&input| is_partial[input]);
+            is_partial.push(inherits || node.may_lack_expired || node.may_lack_compacted);
+        }
+        let needs_twin = |it: &Output| {
+            it.holds_its_rows() && !it.is_former && is_partial[it.node] && !planted("sink-has-its-own-past")
+        };
+        let twins = |output: &Output| {
+            let is_twin = |it: &Output| it.view.name == output.view.name && needs_twin(it) && needs_twin(output);
+            Vec::from_iter((plan.nodes.len()..).zip(outputs).filter(|(_, it)| is_twin(it)).map(|(part, _)| part))
+        };
+        let inseparable = Vec::from_iter(outputs.iter().filter(|_| !can_copy).map(twins));
         // A view comes before its sinks.
         let view_of = |sink: &Output| outputs.iter().position(|it| it.view.name == sink.view.name);
         let outputs = outputs.iter().map(|output| Part {
@@ -143,12 +166,15 @@ impl CatchUp {
                 .map(|it| plan.nodes.len() + it),
             is_former: output.is_former,
             is_successor: !output.is_former && changed.contains(&output.view.name),
+            twins: if can_copy { twins(output) } else { Vec::new() },
             kind: Kind::Output { label: output.label(), table: output.view.table.clone() },
         });
-        let parts: Rc<[Part]> = nodes.chain(outputs).collect();
+        let parts: Rc<[Part]> = nodes.into_iter().chain(outputs).collect();
         let (environment, checked) = (pipeline.environment().clone(), parts.clone());
-        let known = pipeline
-            .common("the job's parts", async move |known, read| check(&environment, &checked, known, read).await);
+        let known = pipeline.common("the job's parts", async move |known, read| {
+            inseparable.iter().try_for_each(|twins| check_one_past(&checked, twins, &known))?;
+            check(&environment, &checked, known, read).await
+        });
         let is_replaying = vec![Cell::new(false); parts.len()];
         let (is_over, needs_reserve) = (Cell::new(false), Cell::new(true));
         Rc::new(CatchUp { parts, known, duties: OnceCell::new(), is_replaying, is_over, needs_reserve })
@@ -183,7 +209,7 @@ impl CatchUp {
 
     /// The changes in `batches` that are news to `part`.
     pub fn news(&self, part: usize, batches: Vec<Batch>) -> impl Iterator<Item = Changes> + use<> {
-        let takes_history = self.duty(part).is_behind || weir_runtime::faults::planted("kept-part-takes-history");
+        let takes_history = self.duty(part).is_behind || planted("kept-part-takes-history");
         let batches = if self.is_retired(part) { Vec::new() } else { batches };
         batches.into_iter().filter(move |batch| takes_history || !batch.is_history).map(|batch| batch.changes)
     }
@@ -196,7 +222,12 @@ impl CatchUp {
     /// Notes at the end of an epoch whether any worker `is_replaying`, and for each part whether it `has_answer`.
     pub fn end_epoch(&self, is_replaying: bool, has_answer: impl Fn(usize) -> bool) {
         self.is_over.set(!is_replaying);
-        if self.parts.iter().enumerate().all(|(place, part)| !part.is_successor || has_answer(place)) {
+        // A view whose old form needs no reserve may still be the reason to go back.
+        let is_on_trial = |part: usize| {
+            let is_latest = !self.parts[part].is_former && self.duty(part).added == self.round();
+            self.parts[part].is_successor || is_latest && !planted("reserve-waits-only-for-its-successors")
+        };
+        if (0..self.parts.len()).all(|part| !is_on_trial(part) || has_answer(part)) {
             self.needs_reserve.set(false);
         }
         let Duties { round, parts, topics } = self.duties();
@@ -236,7 +267,9 @@ impl Duties {
         let (mut duties, mut is_wanted) = (Vec::new(), vec![false; parts.len()]);
         for (place, part) in parts.iter().enumerate().rev() {
             let added = known.added.get(&part.name).copied();
-            let is_behind = added.is_none() || known.behind.contains(&part.name);
+            let copies =
+                part.twins.iter().copied().find(|&it| added.is_none() && known.added.contains_key(&parts[it].name));
+            let is_behind = added.is_none() && copies.is_none() || known.behind.contains(&part.name);
             if part.is_former {
                 duties.push(Duty { added: added.unwrap_or(round), is_retired: is_behind, ..Duty::default() });
                 continue;
@@ -255,12 +288,27 @@ impl Duties {
                 gives_history,
                 replays,
                 refills: added.is_some() && part.names().any(|name| !known.added.contains_key(name)),
+                copies,
                 is_retired: false,
             });
         }
         duties.reverse();
         Ok(Duties { round, parts: duties, topics })
     }
+}
+
+/// Refuses to keep only some of a view and its sinks, which are these `twins`.
+fn check_one_past(parts: &[Part], twins: &[usize], known: &Known) -> Result<()> {
+    let (kept, new): (Vec<_>, Vec<_>) =
+        twins.iter().map(|&it| &parts[it]).partition(|it| known.added.contains_key(&it.name));
+    if let [Some(Kind::Output { label: kept, .. }), Some(Kind::Output { label: new, .. })] =
+        [kept, new].map(|parts| parts.first().map(|it| &it.kind))
+    {
+        bail!(
+            "the {new} would lack rows that the {kept} has. Run `weir raise-version` first, and it gets them from there"
+        );
+    }
+    Ok(())
 }
 
 /// Refuses an upgrade whose new parts could not get all of their history. Gives the topics that it will read again.

@@ -10,6 +10,7 @@ use weir_engine::{BatchSetup, Maps};
 use weir_views::{Plan, Role};
 
 use crate::catch_up::{CatchUp, Part};
+use crate::copying::Copying;
 use crate::health::{self, Failed};
 use crate::job::Output;
 use crate::lineage::Lineage;
@@ -39,7 +40,7 @@ pub(crate) fn lay_out(
     order: Order,
 ) {
     let (ledger, rejects) = (Ledger::new(pipeline), pipeline.side_output());
-    let catch_up = CatchUp::new(pipeline, &parts, partial_topics);
+    let catch_up = CatchUp::new(pipeline, &parts, partial_topics, order != Order::Arrival);
     let (plan, outputs) = (Rc::new(parts.plan), parts.outputs);
     let buffers = outputs.len() + plan.nodes.iter().filter(|node| matches!(node.role(), Role::Keyed)).count();
     // A view's changes all wait for the barrier anyway, and the ledger's share of the memory is free until then.
@@ -89,14 +90,15 @@ pub(crate) fn lay_out(
     let mut judged = Some(judged);
     branch(&mut judged).write_to(ledger.table());
     let topics = (!plan.sinks.is_empty()).then(|| Topics::new(pipeline));
+    let copying = Rc::new(Copying::new(&catch_up));
     for ((part, output), sent) in outputs().zip(sent) {
         // This puts the view in the stage in which its health is known.
         let sent = sent.merge(branch(&mut judged).flat_map(|_| None));
         let edits =
-            publish::show(&catch_up, part, sent, output, &plan.nodes[output.node].types, health.of(part), output_bytes);
+            publish::show(&copying, part, sent, output, &plan.nodes[output.node].types, health.of(part), output_bytes);
         match topics.as_ref().zip(output.topic.as_ref()) {
             _ if output.is_former => {}
-            Some((topics, topic)) => sink::write(pipeline, edits, &output.view, health.of(part), topics, topic),
+            Some((topics, topic)) => sink::write(pipeline, edits, output, health.of(part), topics, topic),
             None => edits.write_to(table::ViewTable::new(&ledger, &output.view)),
         }
     }

@@ -214,7 +214,8 @@ impl BatchOperator for Judging {
         self.catch_up.end_epoch(is_replaying, |part| problems[part].is_none());
         let views = &mut self.views;
         if let Some(lineage) = self.lineage.take() {
-            lineage.trace(views.iter_mut().map(|(_, view)| view));
+            let is_new = self.catch_up.round() == 1 && self.catch_up.duty(0).is_new;
+            lineage.trace(views.iter_mut().map(|(_, view)| view).collect(), is_new, output);
         }
         let stopped = views.iter().filter(|_| self.writes_directory).filter_map(|(part, view)| {
             let problem = problems[*part].as_ref()?;

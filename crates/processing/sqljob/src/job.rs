@@ -35,6 +35,7 @@ pub struct SqlJob {
     /// The stored name of each view and sink, by all that decides its rows.
     ///
     /// A name passes only from one job to its direct successor, so a table never misses an epoch.
+    /// A sink that an upgrade has added also has its first name here, under [`first_name_of`] its topic.
     names: BTreeMap<String, String>,
     names_made: u64,
     views: BTreeSet<String>,
@@ -69,6 +70,8 @@ pub(crate) struct Output {
     pub signature: String,
     /// The name of its state, which is that of the first table that had this state.
     pub state: String,
+    /// The release that added this sink. Its topic may have been deleted since any earlier one.
+    pub first_release: u64,
     /// It is in reserve, and writes nothing.
     pub is_former: bool,
 }
@@ -99,6 +102,13 @@ impl SqlJob {
             Some(names.entry(signature.to_owned()).or_insert(name).clone())
         })?;
         ensure!(!outputs.is_empty(), "the job would show nothing: add a CREATE MATERIALIZED VIEW");
+        for (topic, output) in outputs.iter().filter_map(|it| Some((it.topic.as_ref()?, it))) {
+            let first = match previous.filter(|it| it.sinks.contains(topic)) {
+                Some(previous) => previous.names.get(&first_name_of(topic)),
+                None => Some(&output.view.table).filter(|_| release > 0),
+            };
+            names.extend(first.map(|first| (first_name_of(topic), first.clone())));
+        }
         let views = outputs.into_iter().map(|output| output.view.name).collect();
         let (sinks, partial_topics) = (plan.sinks.iter().map(|sink| sink.topic.clone()).collect(), BTreeSet::new());
         let former_sinks = previous.map(|it| &it.former_sinks | &(&it.sinks - &sinks)).unwrap_or_default();
@@ -200,9 +210,21 @@ impl SqlJob {
         let mut outputs = outputs(&plan, |_, signature| self.names.get(signature).cloned())?;
         for output in &mut outputs {
             self.inheritance.reserve.states.get(&output.state).inspect(|state| output.state.clone_from(state));
+            let first_name = output.topic.as_ref().and_then(|topic| self.names.get(&first_name_of(topic)));
+            output.first_release = first_name.map_or(0, |name| release_in(name));
         }
         Ok((plan, outputs))
     }
+}
+
+fn first_name_of(topic: &str) -> String {
+    format!("first sink to {topic}")
+}
+
+/// The release that gave a view or a sink this stored `name`.
+pub(crate) fn release_in(name: &str) -> u64 {
+    let release = name.strip_prefix(HIDDEN).and_then(|rest| rest.split_once('_')?.0.parse().ok());
+    release.expect("every stored name has one")
 }
 
 fn check_shape(plan: &Plan) -> Result<()> {
@@ -244,7 +266,15 @@ pub(crate) fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, &str) -> O
             let (table, columns) = (state.clone(), columns.clone());
             let key_may_be_null = key.iter().flatten().any(|&column| nullable[relation.node][column]);
             let view = StoredView { name, table, columns, key, problem: None, changed_in: None, key_may_be_null };
-            outputs.push(Output { node: relation.node, view, topic, signature, state, is_former: false });
+            outputs.push(Output {
+                node: relation.node,
+                view,
+                topic,
+                signature,
+                state,
+                first_release: 0,
+                is_former: false,
+            });
         }
     }
     Ok(outputs)

@@ -14,6 +14,7 @@
 
 mod backlog;
 mod catch_up;
+mod copying;
 mod exchange;
 mod graph;
 mod health;

@@ -3,17 +3,22 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use weir::Pipeline;
-use weir_engine::Common;
+use weir::{Environment, Pipeline};
+use weir_catalog::ledger::CountRuns;
+use weir_engine::{BatchOutput, Common};
 use weir_sql::views::StoredView;
+
+/// Stands for all views from before a job in Rust, which has not kept their names.
+const FORGOTTEN: &str = "";
 
 pub(crate) struct Lineage {
     /// By name. A view that was dropped stays, since it may come back.
     views: Common<BTreeMap<String, Incarnation>>,
     first_epoch: u64,
+    environment: Environment,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Incarnation {
     table: String,
     columns: Vec<String>,
@@ -23,19 +28,28 @@ struct Incarnation {
 impl Lineage {
     pub fn new(pipeline: &Pipeline) -> Lineage {
         let views = pipeline.common("the views' tables", async |_, _| Ok(Default::default()));
-        Lineage { views, first_epoch: pipeline.first_epoch().0 }
+        Lineage { views, first_epoch: pipeline.first_epoch().0, environment: pipeline.environment().clone() }
     }
 
     /// Says in each of `views` when it was last changed. Call it at the end of a generation's first epoch.
-    pub fn trace<'a>(self, views: impl Iterator<Item = &'a mut StoredView>) {
-        let mut known = self.views.get();
+    ///
+    /// The job `is_new` unless it goes on from a checkpoint of a job in SQL.
+    pub fn trace<T>(self, views: Vec<&mut StoredView>, is_new: bool, output: &BatchOutput<T>) {
+        let (mut known, now, meta) = (self.views.get(), Some(self.first_epoch), self.environment.meta);
+        let mut tables = BTreeMap::new();
+        if self.first_epoch > 1 && views.iter().any(|view| !known.contains_key(&view.name)) {
+            tables = output.wait(async move { meta.query(CountRuns).await });
+        }
+        if self.first_epoch > 1 && is_new {
+            known.insert(FORGOTTEN.to_owned(), Incarnation { changed_in: now, ..Incarnation::default() });
+        }
         for view in views {
             let (table, columns) = (view.table.clone(), Vec::from_iter(view.columns.iter().map(|it| it.name.clone())));
-            view.changed_in =
-                known.get(&view.name).and_then(|old| match old.table == table && old.columns == columns {
-                    true => old.changed_in,
-                    false => Some(self.first_epoch),
-                });
+            view.changed_in = match known.get(&view.name) {
+                Some(old) if old.table == table && old.columns == columns => old.changed_in,
+                None if !tables.contains_key(&view.name) => known.get(FORGOTTEN).and_then(|it| it.changed_in),
+                _ => now,
+            };
             known.insert(view.name.clone(), Incarnation { table, columns, changed_in: view.changed_in });
         }
         self.views.set(known);

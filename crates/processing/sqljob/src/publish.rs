@@ -16,6 +16,7 @@ use weir_sql::views::StoredView;
 use weir_views::{Changes, Failure, Rows};
 
 use crate::catch_up::{Batch, CatchUp};
+use crate::copying::Copying;
 use crate::exchange::{BUCKETS, Inbox, Outbox, Parcel, bucket_of, deliver};
 use crate::graph::Graph;
 use crate::health::{Failing, add};
@@ -123,7 +124,7 @@ impl BatchOperator for Sending {
 
 /// Gives the edits that lead from the view's last answer to its next, at the end of each epoch in which it `has_answer`.
 pub(crate) fn show(
-    catch_up: &Rc<CatchUp>,
+    copying: &Rc<Copying>,
     part: usize,
     sent: Stream<Bytes>,
     output: &Output,
@@ -131,15 +132,20 @@ pub(crate) fn show(
     has_answer: Box<dyn Fn() -> bool>,
     buffer_bytes: usize,
 ) -> Stream<Edits> {
+    let catch_up = &copying.catch_up;
     sent.process_batches(&output.label(), |setup| Showing {
         part,
         catch_up: catch_up.clone(),
+        copying: copying.clone(),
         types: types.into(),
         has_key: output.view.key.is_some(),
         has_answer,
         buffer: Inbox::default(),
         buffer_bytes,
-        maps: if output.holds_its_rows() { catch_up.parts[part].maps(setup) } else { setup.minor_maps(&output.state) },
+        maps: copying.add(
+            part,
+            if output.holds_its_rows() { catch_up.parts[part].maps(setup) } else { setup.minor_maps(&output.state) },
+        ),
         may_hold_any: !planted("held-changes-are-forgotten"),
     })
 }
@@ -147,6 +153,7 @@ pub(crate) fn show(
 struct Showing {
     part: usize,
     catch_up: Rc<CatchUp>,
+    copying: Rc<Copying>,
     types: Vec<DataType>,
     has_key: bool,
     has_answer: Box<dyn Fn() -> bool>,
@@ -162,15 +169,14 @@ impl BatchOperator for Showing {
     type Input = Bytes;
     type Output = Edits;
 
-    fn start(&mut self, _: &BatchOutput<Edits>) -> Result<()> {
+    fn start(&mut self, output: &BatchOutput<Edits>) -> Result<()> {
+        self.copying.complete(output)?;
         let duty = self.catch_up.duty(self.part);
-        if duty.is_new {
+        if duty.is_new && duty.copies.is_none() {
             self.maps.clear();
         } else if duty.refills {
             reached("view-is-filled-from-its-own-state");
-            self.take_all(COPIES, |showing, bucket, row, copies| {
-                add(&mut showing.maps, &bucket, &[&[HELD][..], &0u32.to_be_bytes(), row].concat(), copies).map(drop)
-            })?;
+            self.take_all(COPIES, |it, bucket, row, copies| hold_back_row(&mut it.maps, bucket, row, copies))?;
         }
         Ok(())
     }
@@ -296,6 +302,25 @@ impl Showing {
         ready.clear();
         Ok(())
     }
+}
+
+/// Holds back so many `copies` of a `row` that has no key.
+fn hold_back_row(maps: &mut Maps<u16>, bucket: u16, row: &[u8], copies: i64) -> Result<()> {
+    add(maps, &bucket, &[&[HELD][..], &0u32.to_be_bytes(), row].concat(), copies).map(drop)
+}
+
+/// Makes `copy` the state of an output that has yet to show any of the rows of the `original`. Neither has a key.
+pub(crate) fn hold_back_all_of(mut original: Maps<u16>, mut copy: Maps<u16>) -> Result<()> {
+    copy.clear();
+    for (kind, row_at) in [(HELD, Change::KEY_AT - Change::NAME_AT), (COPIES, 1)] {
+        let mut sweep = original.sweep(0..BUCKETS, (Bound::Excluded(&[kind]), Bound::Excluded(&[kind + 1])));
+        while let Some(entries) = sweep.take_some(&mut original, ROWS_AT_ONCE) {
+            for (bucket, name, count) in entries {
+                hold_back_row(&mut copy, bucket, &name[row_at..], postcard::from_bytes(&count)?)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn have_one_key((one, _): &(Bytes, i64), (other, _): &(Bytes, i64)) -> bool {

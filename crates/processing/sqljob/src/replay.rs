@@ -11,7 +11,6 @@ use std::task::{Context, Poll, ready};
 
 use anyhow::Result;
 use async_trait::async_trait;
-use futures::future::LocalBoxFuture;
 use weir::log::{Decoder, Kept, Replay, Topic, TopicReader};
 use weir::{Appended, Edition, Partitions, Reader, Source};
 use weir_runtime::Moment;
@@ -38,6 +37,7 @@ pub(crate) struct Replayable<D> {
     pub part: usize,
     pub fingerprints: Cell<BTreeMap<u32, String>>,
     pub excused: Cell<Excused>,
+    pub starts: Cell<Offsets>,
 }
 
 #[async_trait(?Send)]
@@ -52,6 +52,10 @@ impl<D: Decoder> Partitions for Replayable<D> {
 
     async fn release(&self, offsets: &Offsets) -> Result<()> {
         self.topic.release(offsets).await
+    }
+
+    fn can_replay(&self) -> bool {
+        true
     }
 
     fn still_needs(&self, offset: i64, fingerprint: &str) -> i64 {
@@ -78,6 +82,10 @@ impl<D: Decoder> Partitions for Replayable<D> {
         self.topic.edition().await
     }
 
+    fn held_topic(&self) -> Option<String> {
+        self.topic.held_topic()
+    }
+
     fn can_be_compacted(&self) -> bool {
         self.topic.can_be_compacted()
     }
@@ -94,7 +102,8 @@ impl<D: Decoder<Output = Read>> Source for Replayable<D> {
     fn open(&self, offsets: Offsets) -> ReplayingReader<D> {
         let (topic, catch_up, fingerprints) = (self.topic.clone(), self.catch_up.clone(), self.fingerprints.take());
         let (part, excused, backlog) = (self.part, self.excused.take(), self.backlog.clone());
-        ReplayingReader { topic, backlog, catch_up, part, offsets, fingerprints, excused, earliest: None, reader: None }
+        let starts = self.starts.take();
+        ReplayingReader { topic, backlog, catch_up, part, offsets, fingerprints, excused, starts, reader: None }
     }
 
     fn insist_on(&self, identity: &str) {
@@ -107,6 +116,12 @@ impl<D: Decoder<Output = Read>> Source for Replayable<D> {
 
     fn insist_on_all_but(&self, excused: Excused) {
         self.excused.set(excused);
+    }
+
+    fn excuse_before(&self, starts: Offsets) {
+        if self.catch_up.parts[self.part].may_lack_expired {
+            self.starts.set(starts);
+        }
     }
 
     fn is_timed_by_reading(&self) -> bool {
@@ -123,8 +138,8 @@ pub(crate) struct ReplayingReader<D> {
     offsets: Offsets,
     fingerprints: BTreeMap<u32, String>,
     excused: Excused,
-    /// Asks where the topic begins now, for a replay that may do without expired records.
-    earliest: Option<LocalBoxFuture<'static, Result<Offsets>>>,
+    /// Where the topic began at the upgrade, if that lets the replay do without expired records.
+    starts: Offsets,
     /// The first read opens it, since where to begin is known only once the state has been restored.
     reader: Option<TopicReader<D>>,
 }
@@ -133,8 +148,9 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
     /// Where this generation begins to read `partition`.
     fn beginning(&self, partition: u32) -> i64 {
         let replay = self.kept(partition).replay.filter(|replay| replay.round == self.catch_up.round());
+        let start = self.starts.get(&partition).map_or(0, |&start| start.min(self.offsets[&partition]));
         match self.catch_up.duty(self.part).replays {
-            true => replay.map_or(0, |replay| replay.position),
+            true => replay.map_or(0, |replay| replay.position).max(start),
             false => self.offsets[&partition],
         }
     }
@@ -153,28 +169,19 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
         excused.collect()
     }
 
-    fn poll_open(&mut self, task: &mut Context<'_>) -> Poll<Result<TopicReader<D>>> {
-        let mut earliest = Offsets::new();
-        if self.catch_up.parts[self.part].may_lack_expired && self.is_replaying(0) {
-            let topic = self.topic.clone();
-            let asking = self.earliest.get_or_insert_with(|| Box::pin(async move { topic.start().await }));
-            let answer = ready!(asking.as_mut().poll(task));
-            self.earliest = None;
-            earliest = answer?;
-        }
+    fn open(&self) -> TopicReader<D> {
         let mut beginnings = Offsets::new();
         for (&partition, &end_of_history) in &self.offsets {
             let offset = self.beginning(partition);
             if 0 < offset && offset < end_of_history {
                 reached("replay-is-resumed");
             }
-            let kept = earliest.get(&partition).map_or(offset, |&earliest| earliest.clamp(offset, end_of_history));
-            beginnings.insert(partition, kept);
+            beginnings.insert(partition, offset);
         }
         self.topic.resume_after(self.fingerprints.clone());
         self.topic.read_again_up_to(self.offsets.clone());
         self.topic.insist_on_all_but(self.excused_gaps());
-        Poll::Ready(Ok(self.topic.open(beginnings)))
+        self.topic.open(beginnings)
     }
 
     fn is_replaying(&self, unused: usize) -> bool {
@@ -204,7 +211,7 @@ impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
         if self.reader.is_none() {
             // It asks now, so that the first barrier has the answer.
             self.has_backlog(0);
-            self.reader = Some(ready!(self.poll_open(task))?);
+            self.reader = Some(self.open());
         }
         let (before, is_replaying) = (records.len(), self.is_replaying(0));
         let outcome = ready!(self.reader.as_mut().expect("it has just been opened").poll_read(task, records));

@@ -17,6 +17,7 @@ use weir_sql::views::StoredView;
 use weir_views::{Changes, Failure};
 
 use crate::exchange::{BUCKETS, bucket_of, deliver};
+use crate::job::{Output, release_in};
 use crate::publish::Edits;
 
 const ROWS_AT_ONCE: usize = 1024;
@@ -33,7 +34,7 @@ type Record = (String, Option<String>);
 pub(crate) fn write(
     pipeline: &Pipeline,
     edits: Stream<Edits>,
-    view: &StoredView,
+    Output { view, first_release, .. }: &Output,
     has_answer: Box<dyn Fn() -> bool>,
     topics: &Topics,
     topic: &str,
@@ -44,6 +45,7 @@ pub(crate) fn write(
     let news = records.process_batches(&format!("news for {topic}"), |setup| News {
         said: setup.maps(&format!("records of {topic}")),
         view: view.table.clone(),
+        first_release: if planted("sink-trusts-a-removed-one") { 0 } else { *first_release },
         has_answer,
         may_have_former: !planted("sink-keeps-rows-of-its-former-view"),
     });
@@ -107,6 +109,8 @@ struct News {
     /// For each key in a bucket, the view that has last given it, and its value.
     said: Maps<u16>,
     view: String,
+    /// What an earlier release has said may have gone with the topic. Its state stays if no checkpoint came in between.
+    first_release: u64,
     has_answer: Box<dyn Fn() -> bool>,
     may_have_former: bool,
 }
@@ -122,7 +126,8 @@ impl BatchOperator for News {
             let said = said.as_deref().map(postcard::from_bytes::<(&str, &str)>).transpose()?;
             let entry = value.as_ref().map(|value| postcard::to_stdvec(&(&self.view, value))).transpose()?;
             self.said.set(&bucket, key.as_bytes(), entry.as_ref());
-            if said.map(|(_, value)| value) != value.as_deref() {
+            let is_doubtful = || said.is_some_and(|(view, _)| release_in(view) < self.first_release);
+            if said.map(|(_, value)| value) != value.as_deref() || is_doubtful() {
                 output.emit(Message { key: Some(key.into()), value: value.map(Into::into) });
             }
         }

@@ -108,10 +108,10 @@ fn decode(graph: &Graph<'_>, name: &str, sources: &[(usize, &Source)]) -> Stream
     let decoder =
         Decoder { decoders: decoders.into(), room: RefCell::default(), read_bytes, catch_up: catch_up.clone() };
     let topic = Rc::new(weir::log::locate(pipeline.environment(), name, decoder));
-    let (fingerprints, excused) = Default::default();
+    let (fingerprints, excused, starts) = Default::default();
     // A job's first views follow its input from the start.
     let backlog = (pipeline.first_epoch().0 > 1).then(|| Backlog::of(&pipeline.environment().host, topic.clone()));
-    let replayable = Replayable { topic, backlog, catch_up: catch_up.clone(), part, fingerprints, excused };
+    let replayable = Replayable { topic, backlog, catch_up: catch_up.clone(), part, fingerprints, excused, starts };
     let (topic, append_time) = (name.to_owned(), pipeline.append_time());
     let with_ids = Vec::from_iter(sources.iter().filter(|(_, it)| it.dedup.is_some()).map(|(part, _)| *part));
     let sort = move |(part, row): Verdict, partition, offset, is_history: bool| {

@@ -3,9 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use weir_catalog::plan::{Change, ChangePlan, PlannedMachine};
+use weir_catalog::settings::Found;
+use weir_runtime::version::{ClusterVersion, Versions};
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 use weir_sqljob::Order;
 
+use crate::judge::covered;
 use crate::trial::{Record, Trial, plan, settings};
 
 const CUSTOMERS: u64 = 12;
@@ -175,4 +179,44 @@ fn without_stamps_a_source_that_comes_back_has_the_order_that_the_job_once_saw()
         story.change(0.5).await;
         story.check_replay("").await;
     });
+}
+
+/// Records from before the raise to version 2 have no stamps, so that version could not order them.
+#[test]
+fn what_was_read_before_the_cluster_version_is_raised_is_not_read_again() {
+    let story = async |simulation: Simulation| {
+        let settings = weir::Settings { interval: Duration::from_secs(30), ..settings() };
+        let trial = Trial::start(&simulation, settings.clone(), &prices("")).await;
+        // Only the machines of a plan have a say in the version. A test cluster has none, so it is founded again.
+        simulation.plant("stale-file-founds-again");
+        let planned = |name: &str| PlannedMachine {
+            name: name.into(),
+            zone: name.into(),
+            workers: 1,
+            most_workers: 1,
+            ..Default::default()
+        };
+        let machines = trial.cluster.machines().iter().map(|it| planned(it.name())).collect();
+        trial.cluster.tool().meta.execute(Found { machines, settings: settings.to_catalog(&Default::default()) }).await;
+        for machine in trial.cluster.machines() {
+            machine.processes().iter().for_each(|process| process.install(Versions::NEXT));
+            machine.crash();
+        }
+        simulation.sleep(Duration::from_secs(120)).await;
+        let last = trial.settle().await;
+        trial.until("an interval begins", async || trial.snapshot().await.epoch() > last).await;
+        trial.send("plans", (0..9).map(|customer| record(customer, customer, Some(1)))).await;
+        simulation.sleep(Duration::from_secs(2)).await;
+        let (tool, generation) = (trial.cluster.tool(), trial.cluster.report().await.unwrap().generation);
+        let raised = tool.meta.execute(ChangePlan(Change::RaiseVersion)).await.unwrap();
+        assert_eq!(raised.version, ClusterVersion::REHEARSAL);
+        trial.until("all is read", async || covered(&trial.snapshot().await).await.values().sum::<usize>() == 9).await;
+        let job = weir::Job::new(crate::trial::lay_out(trial.jobs.borrow()[0].1.clone(), None));
+        let fit = weir_engine::stored::check_fit(&tool, &job, &[].into()).await.unwrap();
+        assert_eq!(fit.generation, Some(generation), "the records were read again");
+        let is_laid_out_again = async || trial.cluster.report().await.is_some_and(|it| it.generation > generation);
+        trial.until("the job is laid out again", is_laid_out_again).await;
+    };
+    check_seeds(0..2, story);
+    PlantedBug::new("raise-takes-no-checkpoint", "the records were read again").assert_caught(0..2, story);
 }

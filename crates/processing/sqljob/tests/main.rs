@@ -7,6 +7,7 @@ mod keys;
 mod recovery;
 mod repeats;
 mod replays;
+mod sinks;
 mod stored;
 mod stories;
 mod storm;

@@ -5,10 +5,12 @@ use std::time::Duration;
 use kafka_protocol::messages::{DeleteTopicsRequest, TopicName};
 use weir::ask::Changes;
 use weir::ledger::Ledger;
-use weir_simulator::check_seeds;
+use weir_kafka::{Position, TopicPartition};
+use weir_simulator::{PlantedBug, Simulation, check_seeds};
 
 use crate::judge::covered;
-use crate::trial::{Record, Trial, lay_out, plan, settings, view};
+use crate::stories::keep_log_for;
+use crate::trial::{PARTITIONS, Record, Trial, lay_out, plan, settings, view};
 use crate::way_back::expire;
 
 const TOTAL: &str = "CREATE SOURCE events (id BIGINT NOT NULL) WITH (topic = 'events');
@@ -103,4 +105,57 @@ fn checking_a_source_that_would_come_back_does_not_make_its_deleted_topic_again(
         weir_engine::stored::check_fit(&trial.cluster.tool(), &job, &drops).await.unwrap();
         assert!(trial.cluster.log().partition_count("events").await.is_err(), "the topic is back");
     });
+}
+
+#[test]
+fn a_drop_of_expired_records_excuses_none_that_expire_during_the_replay() {
+    check_seeds(0..1, async |simulation| {
+        let trial = Trial::start(&simulation, settings(), TOTAL).await;
+        trial.send("events", (0..90_000).map(event)).await;
+        trial.settle().await;
+        let slowed = simulation.clone();
+        simulation
+            .on_fact(move |read: &weir_sqljob::HistoryRead| slowed.keep_busy(Duration::from_millis(read.0 as u64)));
+        trial.upgrade_dropping(&format!("{TOTAL}; {COUNTS}"), "expired records of events").await.unwrap();
+        let first = trial.snapshot().await.epoch();
+        trial.until("it has come some way", async || trial.snapshot().await.epoch().0 > first.0 + 2).await;
+
+        // Without the job's hold, the log expires as Apache Kafka's does.
+        trial.rescale(0);
+        simulation.sleep(Duration::from_secs(10)).await;
+        let lifted = Vec::from_iter((0..PARTITIONS as i32).map(|number| (TopicPartition::new("events", number), -1)));
+        trial.cluster.log().commit_offsets("hold:job", &lifted).await.unwrap();
+        expire(&trial).await;
+        trial.cluster.expect_failures();
+        trial.rescale(3);
+        simulation.sleep(Duration::from_secs(120)).await;
+        let counts = view(&trial.snapshot().await, "counts").await;
+        assert!(counts.as_ref().is_err_and(|it| it.state.code() == "55000"), "records were skipped: {counts:?}");
+
+        let (_, job) = trial.jobs.borrow().last().unwrap().clone();
+        trial.cluster.upgrade(move |pipeline| job.lay_out(pipeline), &["expired records of events"]).await.unwrap();
+        trial.view("counts").await.unwrap();
+    });
+}
+
+#[test]
+fn the_log_keeps_what_a_replay_needs_while_no_broker_hears_of_it() {
+    let story = async |simulation: Simulation| {
+        let trial = Trial::start(&simulation, settings(), TOTAL).await;
+        trial.send("events", (0..30).map(event)).await;
+        simulation.sleep(Duration::from_secs(20)).await;
+        trial.upgrade(&format!("{TOTAL}; {COUNTS}")).await.unwrap();
+        trial.cluster.machines().iter().for_each(|machine| machine.process("log").stop());
+        keep_log_for(&trial, 1000).await;
+        simulation.sleep(Duration::from_secs(120)).await;
+        trial.rescale(0);
+        trial.cluster.machines().iter().for_each(|machine| machine.process("log").start());
+        simulation.sleep(Duration::from_secs(20)).await;
+        let earliest = trial.cluster.log().list_offsets(&[TopicPartition::new("events", 0)], Position::Earliest).await;
+        assert_eq!(earliest.unwrap(), [0], "records have expired");
+        trial.rescale(3);
+        assert_eq!(trial.view("counts").await.unwrap(), ["30|29"]);
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("promise-ends-before-the-hold-is-back", "records have expired").assert_caught(0..3, story);
 }

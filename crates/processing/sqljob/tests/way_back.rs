@@ -170,3 +170,23 @@ fn a_view_that_is_retired_with_the_last_checkpoint_before_it_comes_back_starts_a
     check_seeds(0..2, story);
     PlantedBug::new("retired-part-comes-back-with-its-state", "it counts twice").assert_caught(0..2, story);
 }
+
+#[test]
+fn the_way_back_stays_open_while_a_changed_view_fails_whose_old_form_needs_no_record() {
+    let story = async |simulation: Simulation| {
+        let old = format!(
+            "{TOTAL}; CREATE VIEW counts AS SELECT id, count(*) AS n FROM events GROUP BY id;
+            CREATE MATERIALIZED VIEW shares AS SELECT id, n + id AS share FROM counts"
+        );
+        let trial = Trial::start(&simulation, settings(), &old).await;
+        trial.send("events", (0..10).map(event)).await;
+        trial.settle().await;
+        trial.upgrade(&old.replace("sum(id)", "max(id)").replace("n + id", "n / id")).await.unwrap();
+        trial.view("shares").await.unwrap_err();
+        expire(&trial).await;
+        trial.upgrade(&old).await.expect("there is no way back");
+        assert_eq!(trial.view("total").await.unwrap(), ["45"]);
+    };
+    check_seeds(0..1, story);
+    PlantedBug::new("reserve-waits-only-for-its-successors", "there is no way back").assert_caught(0..1, story);
+}

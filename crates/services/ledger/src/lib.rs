@@ -19,7 +19,7 @@ mod read;
 mod write;
 
 pub use column::{Batch, Column, Strings, Value, Values};
-pub use directory::{DIRECTORY, directory_schema};
+pub use directory::{DIRECTORY, NO_VIEWS, directory_row, directory_schema};
 pub use error::{ReadError, RowError};
 pub use file::show_formats;
 pub use maintenance::{Offload, Settings, maintain};

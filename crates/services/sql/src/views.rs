@@ -9,7 +9,7 @@ use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 use weir_dialect::{Result, SqlError, Type, from_own_text, to_text};
-use weir_ledger::{ColumnType, ReadError, Scan, Snapshot, TableSchema, Value};
+use weir_ledger::{ColumnType, Epoch, NO_VIEWS, ReadError, Snapshot, TableSchema, directory_row};
 pub use weir_ledger::{DIRECTORY, directory_schema};
 
 use crate::source::columns::data_type;
@@ -20,12 +20,27 @@ pub const HIDDEN: &str = "weir_sql_";
 
 /// The views of the epoch that `snapshot` shows. `None` unless the cluster has ever run a job in SQL.
 pub async fn read_directory(snapshot: &Snapshot) -> Result<Option<Vec<StoredView>>, ReadError> {
-    if snapshot.relation(DIRECTORY).is_err() {
-        return Ok(None);
+    Ok(Directory::read(snapshot).await?.map(|directory| directory.views))
+}
+
+/// What the [`DIRECTORY`] says in one epoch.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Directory {
+    pub views: Vec<StoredView>,
+    /// The epoch in which a job in Rust took over, whose tables may have the names of former views.
+    pub emptied_in: Option<Epoch>,
+}
+
+impl Directory {
+    pub async fn read(snapshot: &Snapshot) -> Result<Option<Directory>, ReadError> {
+        if snapshot.relation(DIRECTORY).is_err() {
+            return Ok(None);
+        }
+        let Some((text, epoch)) = directory_row(snapshot).await? else { return Ok(Some(Directory::default())) };
+        let views = serde_json::from_slice(&text);
+        let views = views.map_err(|_| ReadError::InvalidScan("a later release of Weir has listed the views"))?;
+        Ok(Some(Directory { views, emptied_in: (text == NO_VIEWS.as_bytes()).then_some(epoch) }))
     }
-    let rows = snapshot.rows(&Scan { projection: Some(vec![1]), ..Scan::of(DIRECTORY) }).await?;
-    let Some([Value::String(views)]) = rows.first().map(Vec::as_slice) else { return Ok(Some(Vec::new())) };
-    serde_json::from_slice(views).map_err(|_| ReadError::InvalidScan("a later release of Weir has listed the views"))
 }
 
 /// The text of the [`DIRECTORY`]'s row.
@@ -49,7 +64,7 @@ pub struct StoredView {
     pub key: Option<Vec<usize>>,
     /// What reading it gives in place of rows.
     pub problem: Option<SqlError>,
-    /// The epoch in which it took the place of another view of its name.
+    /// The epoch in which it took the place of another view or a table of its name.
     #[serde(default)]
     pub changed_in: Option<u64>,
     /// Then its key is unique, but no primary key.

@@ -182,12 +182,19 @@ impl Committer {
 
     /// Lets the input forget what lies before the `offsets` of a complete checkpoint, and all of any dropped source.
     pub async fn release(&self, generation: Generation, offsets: &Offsets) {
-        let narrow = async {
-            if !faults::planted("dropped-source-keeps-its-hold") {
-                self.environment.meta.execute(NarrowJobHold { generation, kept: self.inputs.held_topics() }).await;
+        let own_log = async {
+            // Narrowing ends the hold that an upgrade has promised, so the job's own must be back at a replay by then.
+            let narrow =
+                || self.environment.meta.execute(NarrowJobHold { generation, kept: self.inputs.held_topics() });
+            if faults::planted("promise-ends-before-the-hold-is-back") {
+                narrow().await;
+            }
+            let is_held = self.inputs.release(offsets, |source| source.held_topic().is_some()).await;
+            if is_held && !faults::planted("dropped-source-keeps-its-hold") {
+                narrow().await;
             }
         };
-        futures::join!(narrow, self.inputs.release(offsets));
+        futures::join!(own_log, self.inputs.release(offsets, |source| source.held_topic().is_none()));
     }
 
     /// Completes the checkpoint, and then commits it.

@@ -187,14 +187,18 @@ impl Inputs {
         checkpoint.needed_offsets(&self.sources)
     }
 
-    /// Lets the sources forget what lies before `offsets`, which must be those of a complete checkpoint.
-    pub async fn release(&self, offsets: &Offsets) {
-        for (name, source) in &self.sources {
+    /// Lets the `chosen` sources forget what lies before `offsets`, which must be those of a complete checkpoint.
+    /// Says whether all of them have heard.
+    pub async fn release(&self, offsets: &Offsets, chosen: fn(&dyn Partitions) -> bool) -> bool {
+        let mut have_heard = true;
+        for (name, source) in self.sources.iter().filter(|(_, source)| chosen(&***source)) {
             if let Some(offsets) = offsets.get(name)
                 && let Err(error) = source.release(offsets).await
             {
                 tracing::warn!("the source `{name}` has not heard how far the job has got: {error:#}");
+                have_heard = false;
             }
         }
+        have_heard
     }
 }

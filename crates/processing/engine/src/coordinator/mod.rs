@@ -92,9 +92,10 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
     let turns = async {
         loop {
             let current = committer.borrow().clone();
+            let raise = raise_beyond(&environment, current.job.cluster_version);
             tokio::select! {
                 biased;
-                () = raise_beyond(&environment, current.job.cluster_version) => drop(leading.take()),
+                () = raise.then(|()| finish_epoch(&environment, &leading)) => drop(leading.take()),
                 never = take_turns(&environment, &current, &leading) => return Ok(never),
             }
             tracing::info!("the cluster version has been raised, so the job is laid out again");
@@ -115,6 +116,18 @@ async fn raise_beyond(Environment { host, meta, .. }: &Environment, version: Opt
     while meta.version() <= version {
         host.sleep(VERSION_PAUSE).await;
     }
+}
+
+/// Waits a while for the commit of all that the workers have read. A later version may judge those records otherwise.
+async fn finish_epoch(Environment { host, .. }: &Environment, leading: &Leading) {
+    let uncommitted = || leading.borrow().as_ref().and_then(Coordinator::uncommitted_epochs);
+    let Some(awaited) = uncommitted().filter(|_| !faults::planted("raise-takes-no-checkpoint")) else { return };
+    let commit = async {
+        while uncommitted().is_some_and(|epochs| epochs.start() <= awaited.end()) {
+            host.sleep(VERSION_PAUSE / 10).await;
+        }
+    };
+    _ = host.timeout(wishes::UPGRADE_PATIENCE, commit).await;
 }
 
 fn report(environment: &Environment, machine: &Coordinator, committer: &Committer) -> JobReport {
@@ -226,6 +239,7 @@ async fn lead(
     let host = &environment.host;
     let (events, mut inbox) = mpsc::channel(EVENT_QUEUE);
     let _wishes = host.spawn(wishes::follow(environment.clone(), committer.clone(), events.clone()));
+    let _raising = host.spawn(wishes::pursue_raise(environment.clone(), committer.clone(), events.clone()));
     let _planning = host.spawn(follow_plan(environment.meta.clone(), news, events.clone()));
     let has_own_log = environment.connections.kafka.is_none();
     let _locating = has_own_log.then(|| host.spawn(brokers::follow(environment.meta.clone(), events.clone())));

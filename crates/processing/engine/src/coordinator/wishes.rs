@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use weir_catalog::job::{BeginGeneration, CheckpointWanted, JobRelease, ListSavepoints, SinksToClose};
+use weir_runtime::faults::planted;
 
 use super::commit::Committer;
 use super::inputs::Inputs;
@@ -14,7 +15,7 @@ use super::machine::{Event, Wish};
 use crate::Environment;
 
 /// A program that completes no checkpoint in this time is replaced without one. It may be stuck for good.
-const UPGRADE_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const UPGRADE_PATIENCE: Duration = Duration::from_secs(10);
 const ASKING_PAUSE: Duration = Duration::from_secs(1);
 
 type Events = mpsc::Sender<Event>;
@@ -35,6 +36,14 @@ pub(super) async fn follow(environment: Environment, committer: Rc<Committer>, e
             never = pursue => return never,
         };
         _ = events.send(Event::SavepointWanted(None)).await;
+    }
+}
+
+/// A job is laid out again for a higher cluster version after its next checkpoint.
+pub(super) async fn pursue_raise(environment: Environment, committer: Rc<Committer>, events: Events) {
+    super::raise_beyond(&environment, committer.job.cluster_version).await;
+    while !planted("raise-takes-no-checkpoint") && events.send(Event::CheckpointWanted).await.is_ok() {
+        environment.host.sleep(super::VERSION_PAUSE).await;
     }
 }
 

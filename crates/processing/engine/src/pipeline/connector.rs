@@ -35,6 +35,11 @@ pub trait Source: Partitions {
     /// rather than pass a record that has been removed, unless its offset is among the `excused` of its partition.
     fn insist_on_all_but(&self, _excused: BTreeMap<u32, Range<i64>>) {}
 
+    /// For a source that [can replay](Partitions::can_replay), before [`Source::open`]: an upgrade has given up the
+    /// records before these offsets, and no others.
+    #[doc(hidden)]
+    fn excuse_before(&self, _starts: BTreeMap<u32, i64>) {}
+
     /// Whether [`dedup_by`](crate::Keyed::dedup_by) should go by when the job reads the records, and not ask
     /// [`Reader::poll_appended`]. It then keeps an id until, a horizon later, each partition has been [at its end](Reader::is_at_end).
     fn is_timed_by_reading(&self) -> bool {
@@ -56,6 +61,12 @@ pub trait Partitions: 'static {
 
     /// Says that nothing before `offsets` will be read again, and that all from there on may be.
     async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()>;
+
+    /// Whether an upgrade can have its readers go through old records again.
+    #[doc(hidden)]
+    fn can_replay(&self) -> bool {
+        false
+    }
 
     /// The offset to release, for a reader that has got to `offset` and left this [fingerprint](Reader::fingerprint). It
     /// is an earlier one while the reader goes through old records again.

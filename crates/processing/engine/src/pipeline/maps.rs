@@ -58,6 +58,15 @@ impl<K: Key> Maps<K> {
         let pool = (count.replace(count.get() + shares)..count.get(), count);
         let cold = Rc::new(Cold::of_maps::<Bytes>(pipeline.context()).in_pool(pool));
         pipeline.add_state(name, cold.clone());
+        Maps::over(cold)
+    }
+
+    /// Another way to the same entries. Only one operator at a time may be in a call to either.
+    pub fn alias(&self) -> Maps<K> {
+        Maps::over(self.cold.clone())
+    }
+
+    fn over(cold: Rc<Cold<K, Bytes>>) -> Maps<K> {
         let (announced, spare, is_announcing, fetched, name, accesses, is_clear) = Default::default();
         Maps { cold, announced, spare, is_announcing, fetched, name, accesses, is_clear }
     }

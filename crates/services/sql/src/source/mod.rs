@@ -35,7 +35,7 @@ pub(crate) use self::table::{LedgerTables, table_of_topic};
 use crate::error::{Result, SqlError, SqlState};
 use crate::quota::Quota;
 use crate::variables::EXPIRED_CHANGES;
-use crate::views::{HIDDEN, StoredView, read_directory};
+use crate::views::{Directory, HIDDEN};
 
 /// How long a statement waits to learn the newest epoch. Enough for an election.
 const HEAD_PATIENCE: Duration = Duration::from_secs(2);
@@ -45,11 +45,11 @@ pub(crate) struct Source {
     meta: Meta,
     reader: Reader,
     /// Those of the epoch that was read last.
-    latest_views: RefCell<Option<(Epoch, Arc<[StoredView]>)>>,
+    latest_views: RefCell<Option<(Epoch, Arc<Directory>)>>,
 }
 
 /// The job's materialized views, if the cluster has ever run a job in SQL.
-type StoredViews = Option<Arc<[StoredView]>>;
+type StoredViews = Option<Arc<Directory>>;
 
 /// What `weir.epoch` says.
 #[derive(Clone, PartialEq, Eq)]
@@ -119,7 +119,7 @@ impl Source {
         if let Some((_, views)) = latest.filter(|(epoch, _)| *epoch == snapshot.epoch()) {
             return Ok(Some(views));
         }
-        let views = self.host.timeout(patience::MOST, read_directory(snapshot)).await;
+        let views = self.host.timeout(patience::MOST, Directory::read(snapshot)).await;
         let views: StoredViews =
             views.map_err(|_| unavailable("reach the ledger's files"))?.map_err(read_failed)?.map(Into::into);
         self.latest_views.replace(views.clone().map(|views| (snapshot.epoch(), views)));
@@ -241,7 +241,7 @@ impl Contents {
 
     /// The others, or at least those whose names begin with `beginning`.
     fn views(&self, beginning: &str) -> impl Iterator<Item = ViewRelation> {
-        let views = self.views.iter().flat_map(|views| views.iter());
+        let views = self.views.iter().flat_map(|directory| &directory.views);
         let views = views.filter(move |view| view.name.starts_with(beginning) || beginning.starts_with(&view.name));
         views.flat_map(|view| ViewRelation::all_of(view, &self.relations))
     }

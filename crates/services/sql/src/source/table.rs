@@ -88,7 +88,9 @@ impl SchemaProvider for LedgerTables {
         }
         let (relation, shown, problem, changed_in) = match (self.view(name), self.relation(name)) {
             (Some(view), _) => (view.stored, Some(view.shown), view.problem, view.changed_in),
-            (None, Some(relation)) => (relation.clone(), None, None, None),
+            (None, Some(relation)) => {
+                (relation.clone(), None, None, self.contents.views.as_ref().and_then(|it| it.emptied_in))
+            }
             (None, None) => return Ok(None),
         };
         Ok(Some(Arc::new(Table {
@@ -106,9 +108,10 @@ impl SchemaProvider for LedgerTables {
 #[derive(Debug)]
 struct Table {
     relation: Relation,
-    /// For a materialized view: how it is shown, why it has no answer, and when an upgrade changed it.
+    /// For a materialized view: how it is shown, and why it has no answer.
     shown: Option<Shown>,
     problem: Option<SqlError>,
+    /// When an upgrade changed it, or put it in the place of another.
     changed_in: Option<Epoch>,
     contents: Arc<Contents>,
     schema: SchemaRef,
@@ -126,7 +129,7 @@ impl Table {
         Scan { projection: projection.cloned(), epochs, keys, ranges, ..Scan::of(&relation.name) }
     }
 
-    /// Refuses a reader that goes on from an epoch of the view's predecessor, whose rows nothing deletes.
+    /// Refuses a reader that goes on from an epoch of a predecessor, whose rows nothing deletes.
     fn check_continuity(&self, conditions: &[Expr], session: &dyn Session) -> Result<(), SqlError> {
         let Contents { gaps, skips_expired, .. } = &*self.contents;
         let changed_in = self.changed_in.filter(|_| self.relation.expires() && !skips_expired);
@@ -138,9 +141,10 @@ impl Table {
         if !wants_none_through(Epoch(1)) || wants_none_through(epoch) {
             return Ok(());
         }
+        let kind = if self.shown.is_some() { "view" } else { "table" };
         Err(SqlState::EXPIRED.error(format!(
-            "an upgrade changed this view in epoch {}, and its changes do not lead on from the rows that it had before. \
-             Read the view again, and go on from the epoch of that reading. Or SET {EXPIRED_CHANGES} = 'skip'",
+            "an upgrade changed this {kind} in epoch {}, and its changes do not lead on from the rows that it had before. \
+             Read the {kind} again, and go on from the epoch of that reading. Or SET {EXPIRED_CHANGES} = 'skip'",
             epoch.0
         )))
     }

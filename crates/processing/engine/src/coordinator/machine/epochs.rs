@@ -5,13 +5,15 @@
 //! until the one before is committed, so a recovery has only the latest to finish.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use weir_catalog::job::Epoch;
 use weir_runtime::Moment;
 
 use super::{Coordinator, Effect, Phase, push_bounded, tell_all};
 use crate::coordinator::roster::machines;
-use crate::coordinator::run::{Prepared, Run};
+use crate::coordinator::run::{Prepared, Run, Step};
 use crate::protocol::Order;
 use crate::report::CheckpointReport;
 
@@ -36,6 +38,17 @@ pub(super) fn barrier_period(interval: Duration, checkpoints: &VecDeque<Checkpoi
 }
 
 impl Coordinator {
+    /// The epochs whose records the workers have read, up to the one that takes records now. `None` unless they run.
+    pub fn uncommitted_epochs(&self) -> Option<RangeInclusive<Epoch>> {
+        let Phase::Running(run) = &self.phase else { return None };
+        let open = match run.step {
+            Step::Restoring { .. } => return None,
+            Step::Open { .. } => run.epoch,
+            Step::Collecting(_) => run.epoch.next(),
+        };
+        Some(self.report.committed.next()..=open)
+    }
+
     pub(super) fn may_inject(&self, run: &Run, at: Moment) -> bool {
         let overlaps = self.can_overlap && run.failure.is_none() && !self.is_about_to_switch();
         let is_young = |completing: &Prepared| at <= completing.prepared_at + LONGEST_OVERLAP;
