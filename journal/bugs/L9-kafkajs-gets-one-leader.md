@@ -16,6 +16,8 @@ The client is known by its requests' versions (`log/src/api/quirks.rs`), and not
 **Wrong guesses.** By the source, the third problem needed a rare race, and the first build ignored it. Its second run "stored" 120,310 records that were never sent.
 That build also took any success to settle all partitions, and five of eight concurrent producers got stuck.
 
+An answer about all topics at first named the true leaders. An independent test showed that kafkajs produces by that if a broker hangs during its first call, and lost records again.
+
 **Measured.** kafkajs 2.2.4 with the manual's settings, three machines, eight topics of eight partitions. Eight producers sent 3 to 20 keyed records a call, six of them eight calls at a time.
 The faults were two of `weir restart`, six kills and two pauses of a broker. One run of each build, side by side on a loaded computer:
 

@@ -35,9 +35,8 @@ pub(super) async fn describe(
     let view = broker.view.borrow();
     ensure!(view.is_up(), "the catalog takes this broker for down");
     let response = tell_deployment(&request, broker.meta.realm().deployment());
-    // No client produces by an answer about all topics.
-    let needs_one = guest.quirks.needs_one_leader(version) && request.topics.as_ref().is_some_and(|it| !it.is_empty());
-    let only_leader = needs_one.then_some(only_leader(&request));
+    // kafkajs also produces by its first answer, which is about all topics, if its next question fails.
+    let only_leader = guest.quirks.needs_one_leader(version).then_some(only_leader(&request));
     let names: BTreeSet<_> = match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
         Some(topics) => topics.into_iter().map(|topic| topic.name).collect(),
         None => view.layout.topics.keys().map(|name| Some(TopicName(text(name)))).collect(),

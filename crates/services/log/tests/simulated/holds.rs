@@ -95,12 +95,8 @@ fn a_hold_takes_members_before_the_clusters_version_is_raised_and_then_has_them_
         let member = connection.call(&request).await.unwrap();
         assert_eq!(member.error_code, 0);
 
-        world
-            .cluster
-            .meta
-            .execute(weir_catalog::plan::ChangePlan(weir_catalog::plan::Change::RaiseVersion))
-            .await
-            .unwrap();
+        // A founding raises it.
+        world.cluster.found(Default::default()).await;
         simulation.sleep(seconds(2)).await;
         let beat = kafka_protocol::messages::HeartbeatRequest::default().with_group_id(request.group_id);
         let beat = beat.with_member_id(member.member_id).with_generation_id(member.generation_id);

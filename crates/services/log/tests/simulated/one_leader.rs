@@ -51,6 +51,16 @@ async fn expect_in_both(world: &World, values: &[&str]) {
 }
 
 #[test]
+fn an_answer_about_all_topics_names_the_one_leader_too() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let answer = world.connect().await.call_in(6, &who_leads().with_topics(None)).await.unwrap();
+        let [first, second] = [0, 1].map(|number| answer.topics[0].partitions[number].leader_id);
+        assert_eq!(first, second);
+    });
+}
+
+#[test]
 fn the_one_leader_keeps_its_id_when_another_broker_takes_over() {
     check_seeds(0..2, async |simulation| {
         let world = World::start(&simulation, 2, |_| {}).await;
