@@ -44,6 +44,12 @@ enum Flaw {
     )]
     Changed(&'static str),
     #[error(
+        "`{0}` does not come back as it was encoded, so a job cannot keep it or send it. Weir stores no names or kinds, \
+         and a part of it asks for them, as with `deserialize_any`. Do without serde's `tag`, `untagged` and `flatten`, \
+         and keep JSON as text. Put a `Decimal` in a field with `#[serde(with = \"rust_decimal::serde::str\")]`"
+    )]
+    AsksForKinds(&'static str),
+    #[error(
         "`{0}` does not come back as it was, since its `Serialize` or a `serialize_with` rounds, sorts or tidies a \
          field. A crash would change results. Do that when the value is made, or only if the serializer \
          `is_human_readable`"
@@ -138,6 +144,7 @@ fn try_type<T: Serialize + DeserializeOwned>() -> Known {
         write_and_read(value, &mut written, || lists).is_ok().then_some(written)
     };
     let verdict = match trial {
+        _ if trial.is_unsupported && trial.asks_for_kinds => Err(Unfit(Flaw::AsksForKinds(type_name::<T>()))),
         _ if trial.is_unsupported => Err(Unfit::changed::<T>()),
         _ if !is_standard::<T>() && !writes_what_it_has(write) => Err(Unfit(Flaw::Lossy(type_name::<T>()))),
         _ if trial.has_gaps || !shape.is_plain() => Ok(Assurance::Partial),

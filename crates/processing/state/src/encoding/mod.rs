@@ -9,6 +9,8 @@ mod decoder;
 mod digest;
 mod drift;
 mod encoder;
+#[cfg(test)]
+mod known_issues;
 mod packing;
 mod seal;
 #[cfg(test)]

@@ -1,5 +1,6 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::fmt::Debug;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -166,6 +167,14 @@ fn so_must_one_beside_a_set_wherever_it_lies() {
 
 #[test]
 fn a_type_that_loses_something_as_it_is_written_is_refused() {
+    #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    enum Step {
+        #[serde(alias = "Look")]
+        Browse,
+        Pay,
+        #[serde(other)]
+        Other,
+    }
     macro_rules! is_refused {
         ($type:ty, $tidy:expr) => {{
             #[derive(Serialize, Deserialize)]
@@ -189,6 +198,10 @@ fn a_type_that_loses_something_as_it_is_written_is_refused() {
     assert!(is_refused!(String, |name| name.trim().to_owned()));
     assert!(is_refused!(Vec<u64>, |list| Vec::from_iter(std::collections::BTreeSet::from_iter(list))));
     assert!(is_refused!(Vec<u64>, |list| list.into_iter().take(10).collect()));
+    assert!(is_refused!(Duration, |time| Duration::from_secs(time.as_secs())));
+    assert!(is_refused!(Vec<Step>, |steps| BinaryHeap::from(steps).into_sorted_vec()));
+    assert!(!is_refused!((Vec<Step>, BinaryHeap<Step>, Vec<Result<Duration, Step>>, Option<SystemTime>), |same| same));
+    assert!(!is_refused!((Vec<std::net::SocketAddr>, Vec<std::ops::Bound<u8>>, std::ffi::OsString), |same| same));
     assert!(!is_refused!((f32, f64, char, Vec<String>, std::collections::HashSet<i8>, std::net::IpAddr), |same| same));
 }
 
@@ -200,4 +213,15 @@ fn a_type_may_refuse_to_write_a_value_that_was_made_up() {
         if code == "EUR" { out.serialize_str(code) } else { Err(serde::ser::Error::custom("unknown currency")) }
     }
     assert_eq!(check_type::<Currency>().ok(), Some(Assurance::Partial));
+}
+
+#[test]
+fn a_type_that_asks_what_comes_next_is_told_so_with_the_remedy() {
+    #[derive(Serialize, Deserialize)]
+    struct Decimal(#[serde(deserialize_with = "any")] String);
+    fn any<'de, D: serde::Deserializer<'de>>(input: D) -> Result<String, D::Error> {
+        input.deserialize_any(serde::de::IgnoredAny).map(|_| String::new())
+    }
+    let refusal = check_type::<Vec<Decimal>>().unwrap_err().to_string();
+    assert!(refusal.contains("`deserialize_any`") && refusal.contains("rust_decimal::serde::str"), "{refusal}");
 }

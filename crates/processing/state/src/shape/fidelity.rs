@@ -11,7 +11,7 @@ use super::spelling::has_in_turn;
 use super::tracer::{Node, Walk};
 use super::walks::{self, SAMPLES, sample_walk};
 
-/// Whether `T` writes every number and text that derived code has read, in its place.
+/// Whether `T` writes every number, text and variant that derived code has read, in its place.
 ///
 /// Only the values count that `write` gives bytes for. A real one that it refuses stops the job anyway.
 pub(crate) fn writes_what_it_has<T: DeserializeOwned>(write: impl Fn(&T) -> Option<Vec<u8>>) -> bool {

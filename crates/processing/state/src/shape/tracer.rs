@@ -4,8 +4,9 @@ use std::any::type_name;
 use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
 
-use serde::de::value::{U32Deserializer, U64Deserializer};
+use serde::de::value::{SeqDeserializer, U32Deserializer, U64Deserializer};
 use serde::de::{self, DeserializeSeed, IgnoredAny, Visitor};
 use weir_catalog::Tokenizer;
 
@@ -203,6 +204,12 @@ impl Walk {
     fn narrow_float(&self, number: u64) -> f32 {
         let wide = self.float(number) as f32;
         if self.is_awkward { wide } else { (number as f32).copysign(wide) }
+    }
+
+    /// Seconds, and too few nanoseconds to be carried over.
+    fn awkward_duration(&mut self) -> [u32; 2] {
+        self.is_awkward = true;
+        [self.draw(), self.draw()].map(|number| self.give((number % 1_000_000_000) as u32))
     }
 
     fn give<T: Leaf>(&mut self, value: T) -> T {
@@ -509,6 +516,10 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
         visitor: V,
     ) -> Made<V::Value> {
         self.compose::<V>();
+        let is_duration = type_name::<V::Value>() == type_name::<Duration>() && self.node.wanted.is_none();
+        if is_duration && self.is_kept && self.walk.awkward.is_some() {
+            return visitor.visit_seq(SeqDeserializer::new(self.walk.awkward_duration().into_iter()));
+        }
         self.named(name, |mut tracer| {
             tracer.note(&format!("struct {name}"), fields);
             tracer.fields(fields.len(), visitor)
@@ -526,6 +537,10 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
             tracer.note(&format!("{ENUM} {name}"), variants);
             let ending = tracer.walk.endings.get(type_name::<V::Value>()).filter(|_| tracer.walk.is_cut_short());
             let place = ending.copied().filter(|_| tracer.walk.repeats > 0).unwrap_or_else(|| tracer.next_variant());
+            let is_kept = tracer.keeps_its_parts();
+            if let Some(all) = tracer.walk.awkward.as_mut().filter(|_| is_kept) {
+                encode(&place, all.push_mut(Vec::new()));
+            }
             let value = visitor.visit_enum(Variant { place, tracer: tracer.part(place)? })?;
             tracer.walk.endings.entry(type_name::<V::Value>()).or_insert(place);
             Ok(value)

@@ -72,6 +72,8 @@ pub(super) fn keeps_order<T: Serialize + DeserializeOwned>(hints: Option<Hints>)
 pub(crate) struct Trial {
     /// The type, or the test of a value, said [`EncodingError::Unsupported`].
     pub is_unsupported: bool,
+    /// It asked what kind of value comes next, which the bytes do not say.
+    pub asks_for_kinds: bool,
     /// Some part of the type may have been in no value that passed, or may be left out of other values in silence.
     pub has_gaps: bool,
     /// Some part was never reached, so the shape says nothing of it.
@@ -83,8 +85,10 @@ pub(crate) struct Trial {
 /// Gives `test` values that have every part of `T` between them, as far as `T` lets them be made.
 pub(crate) fn try_out<T: DeserializeOwned>(test: impl Fn(T) -> Made<()>) -> Trial {
     let (mut is_unsupported, mut has_gaps, mut has_panicked) = (false, false, false);
+    let mut asks_for_kinds = false;
     // Each panic is logged, and one says enough.
     let mut judge = |made: Made<T>| {
+        asks_for_kinds |= matches!(made, Err(EncodingError::Unsupported));
         let outcome = (!has_panicked).then(|| catch_unwind(AssertUnwindSafe(|| made.and_then(&test))).ok()).flatten();
         has_panicked = outcome.is_none();
         is_unsupported |= outcome == Some(Err(EncodingError::Unsupported));
@@ -94,6 +98,7 @@ pub(crate) fn try_out<T: DeserializeOwned>(test: impl Fn(T) -> Made<()>) -> Tria
     random_walks(&hints).map_while(|mut walk| make(&mut Node::default(), &mut walk)).for_each(|made| _ = judge(made));
     Trial {
         is_unsupported,
+        asks_for_kinds,
         has_gaps: has_gaps || !root.is_seen() || root.has_unnamed_fields(),
         has_hidden_parts: root.has_hidden_parts(),
         has_enum: root.has_enum(),
