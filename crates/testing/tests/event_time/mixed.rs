@@ -51,6 +51,8 @@ enum Borrowed {
     RecentValue,
     /// One of a table that the next operator reads too.
     SharedValue,
+    /// The same, with an exchange between the two.
+    SharedAcrossStages,
 }
 
 struct Mixed {
@@ -113,7 +115,7 @@ impl Operator for Mixed {
     }
 
     fn end_epoch(&mut self, out: &mut Output<Self>) -> weir::Result<()> {
-        let is_shared = self.borrowed == Borrowed::SharedValue;
+        let is_shared = matches!(self.borrowed, Borrowed::SharedValue | Borrowed::SharedAcrossStages);
         let mut kept = (0..NAMES).take_while(|_| is_shared).find_map(|name| self.names.get_recent(&name));
         self.open.for_each_changed(|key, ids| {
             for id in ids.drain(..) {
@@ -171,8 +173,13 @@ fn job(pipeline: &Pipeline, simulation: &Simulation, borrowed: Borrowed) {
         let (timers, names, ticks) = (setup.timers(), setup.read_spilling(&names), setup.read(&ticks));
         Mixed { simulation: simulation.clone(), borrowed, histories, open, queue, timers, names, ticks }
     });
+    let is_apart = borrowed == Borrowed::SharedAcrossStages;
+    let mixed = if is_apart { mixed.into_stream().key_by(|pair| pair) } else { mixed };
     let lines = mixed.process("follower", |setup| {
-        Follower(setup.state("histories"), (borrowed == Borrowed::SharedValue).then(|| setup.read_spilling(&names)))
+        Follower(
+            setup.state("histories"),
+            (is_apart || borrowed == Borrowed::SharedValue).then(|| setup.read_spilling(&names)),
+        )
     });
     write(pipeline, [lines.into_stream().map(|(_, line)| line), rejected]);
 }
@@ -202,7 +209,8 @@ impl Model {
 async fn story(simulation: Simulation, borrowed: Borrowed) {
     SCALE.set(if matches!(borrowed, Borrowed::OwnValue | Borrowed::BroadcastValue) { 30 } else { 1 });
     let memory_budget = simulation.pick(&[100_000, 400_000]) * SCALE.get() as u64;
-    let (settings, busy) = (Settings { workers: 3, memory_budget, ..settings() }, simulation.clone());
+    let queue_bound = (borrowed == Borrowed::SharedAcrossStages).then_some(weir::QueueBound::Bytes(4096));
+    let (settings, busy) = (Settings { workers: 3, memory_budget, queue_bound, ..settings() }, simulation.clone());
     let cluster = TestCluster::on_with(simulation.clone(), settings, move |it| job(it, &busy, borrowed)).await;
     cluster.send_all("names", (0..NAMES).map(|name| ("", name.to_string()))).await;
     cluster.commit().await;
@@ -248,6 +256,11 @@ fn an_operator_may_wait_with_a_broadcast_value_borrowed() {
 #[test]
 fn also_if_the_next_operator_needs_a_page_of_that_table() {
     check_seeds(0..4, async |simulation| story(simulation, Borrowed::SharedValue).await);
+}
+
+#[test]
+fn also_if_that_operator_comes_after_an_exchange() {
+    check_seeds(0..4, async |simulation| story(simulation, Borrowed::SharedAcrossStages).await);
 }
 
 #[test]

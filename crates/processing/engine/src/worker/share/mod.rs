@@ -289,8 +289,8 @@ impl Share {
     fn advance(&self, dataflow: &Dataflow, place: usize) -> bool {
         let (placed, later) = (&dataflow.nodes[place], &dataflow.nodes[place + 1..]);
         let has_room = self.exchange.borrow().has_room_after(placed.stage)
-            && (!later.iter().any(|it| it.stage >= placed.stage && it.node.is_full())
-                || placed.node.keeps_shared_pages_out())
+            && !later.iter().any(|it| it.stage >= placed.stage && it.node.is_full())
+            || placed.node.keeps_shared_pages_out()
             || self.holds_up_snapshot(dataflow)
             || faults::planted("waiting-records-go-on-without-room");
         let (is_closing, mut has_worked) = (self.closing.get().is_some(), false);
