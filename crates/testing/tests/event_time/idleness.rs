@@ -91,6 +91,23 @@ fn a_partition_whose_first_record_was_late_is_waited_for_from_then_on() {
     });
 }
 
+#[test]
+fn a_marked_partition_that_has_had_only_late_records_is_woken_by_more_in_order() {
+    for (time, expected) in [(0, 159_000), (1000, 159_000), (2000, 74_000)] {
+        run_with(settings(), by_default(), async move |cluster| {
+            tick(cluster, &[0], 0..70).await;
+            send_times(cluster, &[(1, 1000)]).await;
+            tick(cluster, &[0], 70..75).await;
+            assert_eq!(cluster.mark_idle("events").await, [1]);
+            assert_eq!(watermark(cluster).await, Some(74_000));
+            send_times(cluster, &[(1, time)]).await;
+            cluster.commit().await;
+            tick(cluster, &[0], 75..160).await;
+            assert_eq!(watermark(cluster).await, Some(expected), "{time}");
+        });
+    }
+}
+
 /// The first record of each other partition comes half a minute after `fault`. The last partition stays unused.
 fn check_first_records_outlast(fault: impl AsyncFnOnce(&TestCluster) + 'static) {
     run_with(settings(), by_default(), async move |cluster| {
@@ -133,6 +150,18 @@ fn and_after_the_log_has_refused_producers_for_lack_of_room() {
         let sending = send_times(cluster, &[(0, 39_000)]);
         assert!(cluster.simulation().host().timeout(60 * SECOND, sending).await.is_err());
         set_capacity(None);
+    });
+}
+
+#[test]
+fn and_after_a_write_to_another_partition_has_waited_for_the_stores() {
+    check_first_records_outlast(async |cluster| {
+        cluster.machines().iter().for_each(|machine| machine.process("store").pause());
+        let resuming = async {
+            cluster.simulation().sleep(45 * SECOND).await;
+            cluster.machines().iter().for_each(|machine| machine.process("store").resume());
+        };
+        futures::join!(send_times(cluster, &[(0, 39_000)]), resuming);
     });
 }
 

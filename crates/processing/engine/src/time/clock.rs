@@ -47,6 +47,8 @@ pub(crate) struct Reading {
     pub(super) has_begun: bool,
     /// Those of the sources that lead to a `dedup_by`.
     pub(super) appended: AppendTimes,
+    /// For how long all partitions have been [writable](crate::Reader::writable_for).
+    pub(super) writable_for: Option<std::time::Duration>,
 }
 
 /// What a partition offers on the word of its first record alone. One bad record must not take the watermark away, so
@@ -113,6 +115,7 @@ impl Reading {
             behind_at: self.behind_at.into_iter().chain(other.behind_at).min(),
             has_begun: self.has_begun || other.has_begun,
             appended: self.appended.merge(other.appended),
+            writable_for: self.writable_for.into_iter().chain(other.writable_for).min(),
         }
     }
 

@@ -34,6 +34,8 @@ struct Presence {
     ahead_since: Option<i64>,
     /// Whether it has had records before it had any progress.
     is_in_use: bool,
+    /// The highest time among those, which tells whether more of them are in order.
+    highest_late: Option<i64>,
     /// How often records have woken it without raising its highest time.
     wakings: u32,
     mark: Option<Mark>,
@@ -87,7 +89,11 @@ impl Partition {
     pub fn note_late(&mut self, time: i64, lateness: i64) {
         let highest = self.progress.highest;
         self.presence.is_in_use |= !self.has_begun();
-        self.news.has_producer |= highest > -FURTHEST && time >= highest - lateness;
+        if highest > -FURTHEST {
+            self.news.has_producer |= time >= highest - lateness;
+        } else if self.presence.highest_late < Some(time) {
+            self.news.has_producer |= self.presence.highest_late.replace(time).is_some();
+        }
     }
 
     /// Whether it has had a record that was counted or late.

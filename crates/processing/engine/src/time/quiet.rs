@@ -36,9 +36,13 @@ impl Quiet {
     }
 
     /// For how long the partition has not been active, though it could have been.
-    pub fn quiet_for(&mut self, now: Moment, is_active: bool, writable_for: Duration) -> Duration {
+    ///
+    /// A producer that waits for one partition sends nothing to the others. So it also counts for how long `all` had
+    /// been writable at the last barrier.
+    pub fn quiet_for(&mut self, now: Moment, is_active: bool, writable_for: Duration, all: Duration) -> Duration {
         let (before, quiet_for) = self.seen;
-        self.seen = (now, if is_active { Duration::ZERO } else { writable_for.min(quiet_for + (now - before)) });
+        let quiet_for = writable_for.min(quiet_for.min(all) + (now - before));
+        self.seen = (now, if is_active || all.is_zero() { Duration::ZERO } else { quiet_for });
         self.seen.1
     }
 

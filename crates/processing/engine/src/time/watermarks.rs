@@ -233,6 +233,7 @@ impl SourceTimes {
         if idle_after.is_none() && !self.context.clock.last_reading().has_begun {
             quiet.clear();
         }
+        let all_writable_for = self.context.clock.last_reading().writable_for.unwrap_or(Duration::MAX);
         let offers = offsets.into_iter().map(|(partition, offset)| {
             let known = partitions.entry(partition).or_default();
             let (progress, has_begun, news) = (known.progress, known.has_begun(), std::mem::take(&mut known.news));
@@ -244,7 +245,8 @@ impl SourceTimes {
             // Any record ends a silence, since a producer that comes back begins with its oldest. But more of the kind
             // that offer nothing must not hold the watermark for ever.
             let is_back = quiet.ends_silence(now, news.has_records, patience.min(PATIENCE));
-            let is_quiet = quiet.quiet_for(now, news.is_active || is_back, input.writable_for(partition)) >= patience;
+            let writable_for = input.writable_for(partition);
+            let is_quiet = quiet.quiet_for(now, news.is_active || is_back, writable_for, all_writable_for) >= patience;
             let may_be_marked = known.is_marked() || standing.is_some() || news.has_producer && !news.is_active;
             if may_be_marked && (is_back || news.has_producer) {
                 known.wake();
@@ -261,7 +263,8 @@ impl SourceTimes {
             let (most_ahead, origin) = (milliseconds(self.watermarks.most_ahead), (self.input, partition));
             let claim = progress.is_in_doubt().then_some(Claim { offer, most_ahead, is_idle, origin });
             let (slowest, fastest) = ((!is_idle).then_some(offer), claim.is_none().then_some(offer));
-            Reading { slowest, fastest, claims: [claim, None], has_begun, ..Reading::default() }
+            let writable_for = Some(writable_for);
+            Reading { slowest, fastest, claims: [claim, None], has_begun, writable_for, ..Reading::default() }
         });
         offers.fold(Reading::default(), Reading::merge)
     }
