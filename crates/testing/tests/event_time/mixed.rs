@@ -174,7 +174,7 @@ fn job(pipeline: &Pipeline, simulation: &Simulation, borrowed: Borrowed) {
         Mixed { simulation: simulation.clone(), borrowed, histories, open, queue, timers, names, ticks }
     });
     let is_apart = borrowed == Borrowed::SharedAcrossStages;
-    let mixed = if is_apart { mixed.into_stream().key_by(|pair| pair) } else { mixed };
+    let mixed = if is_apart { mixed.into_stream().key_by_unordered(|pair| pair) } else { mixed };
     let lines = mixed.process("follower", |setup| {
         Follower(
             setup.state("histories"),

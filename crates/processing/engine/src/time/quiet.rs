@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use weir_runtime::Moment;
 
+/// A longer gap between barriers may be an outage that only another worker has seen. It counts once that has had its say.
+const MOST_UNCONFIRMED: Duration = Duration::from_secs(5);
+
 /// What barriers have seen of one partition. It measures lengths of time only, which setting a clock does not change.
 ///
 /// None of it is saved: a recovery is a fault, after which every wait begins anew.
@@ -41,9 +44,10 @@ impl Quiet {
     /// been writable at the last barrier.
     pub fn quiet_for(&mut self, now: Moment, is_active: bool, writable_for: Duration, all: Duration) -> Duration {
         let (before, quiet_for) = self.seen;
-        let quiet_for = writable_for.min(quiet_for.min(all) + (now - before));
+        let confirmed = quiet_for.min(all);
+        let quiet_for = writable_for.min(confirmed + (now - before));
         self.seen = (now, if is_active || all.is_zero() { Duration::ZERO } else { quiet_for });
-        self.seen.1
+        self.seen.1.min(confirmed + MOST_UNCONFIRMED)
     }
 
     /// For how long the partition's highest event time has been `highest`.

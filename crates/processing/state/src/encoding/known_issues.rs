@@ -67,6 +67,23 @@ fn rounding_a_field_that_its_own_code_reads_is_refused() {
 
 #[test]
 #[should_panic(expected = "it is accepted")]
+fn sorting_variants_that_have_aliases_is_refused() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    enum Step {
+        #[serde(alias = "Look", alias = "View")]
+        Browse,
+        Pay,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Steps(#[serde(serialize_with = "sorted")] Vec<Step>);
+    fn sorted<S: Serializer>(all: &[Step], out: S) -> Result<S::Ok, S::Error> {
+        out.collect_seq(std::collections::BinaryHeap::from_iter(all).into_sorted_vec())
+    }
+    assert_refused::<Steps>();
+}
+
+#[test]
+#[should_panic(expected = "it is accepted")]
 fn trimming_a_map_is_refused() {
     #[derive(Serialize, Deserialize)]
     struct Top(#[serde(serialize_with = "first_three")] BTreeMap<i64, i64>);

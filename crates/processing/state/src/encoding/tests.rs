@@ -169,7 +169,6 @@ fn so_must_one_beside_a_set_wherever_it_lies() {
 fn a_type_that_loses_something_as_it_is_written_is_refused() {
     #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
     enum Step {
-        #[serde(alias = "Look")]
         Browse,
         Pay,
         #[serde(other)]
