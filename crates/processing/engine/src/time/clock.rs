@@ -47,7 +47,7 @@ pub(crate) struct Reading {
     pub(super) has_begun: bool,
     /// Those of the sources that lead to a `dedup_by`.
     pub(super) appended: AppendTimes,
-    /// For how long all partitions have been [writable](crate::Reader::writable_for).
+    /// For how long all have been [writable](crate::Reader::writable_for), if one may just have held producers up.
     pub(super) writable_for: Option<std::time::Duration>,
 }
 

@@ -38,6 +38,13 @@ impl Quiet {
         self.is_silent
     }
 
+    /// Whether its last fault may have kept producers from other partitions too: it lasts, or no barrier has come to see
+    /// how long it did. A mere move of its leader does not.
+    pub fn may_hold_up_others(&self, now: Moment, writable_for: Duration) -> bool {
+        let gap = now - self.seen.0;
+        writable_for.is_zero() || gap.saturating_sub(writable_for) > MOST_UNCONFIRMED
+    }
+
     /// For how long the partition has not been active, though it could have been.
     ///
     /// A producer that waits for one partition sends nothing to the others. So it also counts for how long `all` had

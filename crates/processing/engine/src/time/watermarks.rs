@@ -246,6 +246,7 @@ impl SourceTimes {
             // that offer nothing must not hold the watermark for ever.
             let is_back = quiet.ends_silence(now, news.has_records, patience.min(PATIENCE));
             let writable_for = input.writable_for(partition);
+            let may_hold_up_others = quiet.may_hold_up_others(now, writable_for);
             let is_quiet = quiet.quiet_for(now, news.is_active || is_back, writable_for, all_writable_for) >= patience;
             let may_be_marked = known.is_marked() || standing.is_some() || news.has_producer && !news.is_active;
             if may_be_marked && (is_back || news.has_producer) {
@@ -263,7 +264,7 @@ impl SourceTimes {
             let (most_ahead, origin) = (milliseconds(self.watermarks.most_ahead), (self.input, partition));
             let claim = progress.is_in_doubt().then_some(Claim { offer, most_ahead, is_idle, origin });
             let (slowest, fastest) = ((!is_idle).then_some(offer), claim.is_none().then_some(offer));
-            let writable_for = Some(writable_for);
+            let writable_for = may_hold_up_others.then_some(writable_for);
             Reading { slowest, fastest, claims: [claim, None], has_begun, writable_for, ..Reading::default() }
         });
         offers.fold(Reading::default(), Reading::merge)
