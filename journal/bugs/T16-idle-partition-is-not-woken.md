@@ -18,3 +18,9 @@ Amid noise, so does a record that counts, or that is late only because its parti
 **Cost.** A producer that is in order but far behind holds the watermark until it has caught up, whatever is marked.
 
 **Tests.** In `testing/tests/event_time/idleness.rs`: `a_rejected_record_wakes_a_marked_partition_for_good_even_between_two_recoveries`, and the two after it.
+
+## One that had had only late records
+
+An independent test of the fix found that such a partition, once marked, slept through a backlog in order: it has no highest time to judge order by.
+It now keeps the highest of its late times, and a record above that wakes it. Taking every late record for a producer, or an equal one, would let a stuck clock hold the watermark for ever.
+It costs one more field in a partition's saved presence. The test is `a_marked_partition_that_has_had_only_late_records_is_woken_by_more_in_order`.

@@ -20,3 +20,11 @@ and while Apache Kafka's leader is unconfirmed or has at most half of its replic
 **Left.** A producer that reaches no broker leaves no trace. A partition that is idle already stays so for the few seconds that it takes to see a fault. Apache Kafka's `min.insync.replicas` is not read, so one that demands more than a majority is not seen to refuse.
 
 **Tests.** `the_minute_of_a_partition_without_records_begins_anew_after_the_log_was_down` and the three after it in `testing/tests/event_time/idleness.rs`, and `kafka/src/consumer/leader_tests/outages.rs`. The one that pauses the whole cluster passed before too.
+
+## A fault that only another partition's leader saw
+
+An independent test of the fix paused all stores. A producer waited for partition 0, so it never tried partition 1, whose leader had no waiting write to report. Partition 1 went idle, and its records were late.
+
+Barriers now carry the shortest `writable_for` of the partitions whose fault lasts, or has ended in a long gap between barriers, and no partition has been quiet for longer. Sharing every restart failed `and_after_its_leader_was_replaced`, since leaders are balanced a minute later. Sharing it within a reader would miss the partitions of other workers. Brokers that probe the stores would write while nothing happens, and miss a fault of one leader.
+The cost is a few bytes in a barrier, and that such a fault of any partition, in any source, delays idleness for all. The news is one barrier old, which the first attempt overlooked: it failed the test. So of the time since the last barrier only 5 s count at once, and with a longer interval idleness may come one barrier later. An outage during which nobody writes to a partition of the job is still not seen, and a leader that is out of reach while barriers go on restarts only its own partitions.
+The test is `and_after_a_write_to_another_partition_has_waited_for_the_stores`.

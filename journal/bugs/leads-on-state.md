@@ -24,3 +24,5 @@ An operator kept a value of a spilling broadcast while `for_each_changed` waited
 
 An operator that waits with such a table borrowed now goes on, though later ones are full. Doing so only while a page of the table was being read was tried first, and the job still stalled.
 The cost is that what it emits until it lets go may exceed the memory budget. The test is `also_if_the_next_operator_needs_a_page_of_that_table` in `testing/tests/event_time/mixed.rs`.
+
+An independent test of that fix put a `key_by` between the two, and the job hung again: now the exchange filled. Such an operator goes on without room there too. The test is `also_if_that_operator_comes_after_an_exchange`.
