@@ -27,4 +27,5 @@ An independent test of the fix paused all stores. A producer waited for partitio
 
 Barriers now carry the shortest `writable_for` of the partitions whose fault lasts, or has ended in a long gap between barriers, and no partition has been quiet for longer. Sharing every restart failed `and_after_its_leader_was_replaced`, since leaders are balanced a minute later. Sharing it within a reader would miss the partitions of other workers. Brokers that probe the stores would write while nothing happens, and miss a fault of one leader.
 The cost is a few bytes in a barrier, and that such a fault of any partition, in any source, delays idleness for all. The news is one barrier old, which the first attempt overlooked: it failed the test. So of the time since the last barrier only 5 s count at once, and with a longer interval idleness may come one barrier later. An outage during which nobody writes to a partition of the job is still not seen, and a leader that is out of reach while barriers go on restarts only its own partitions.
+The test still failed, since its producer got no metadata and so wrote nothing. A broker now also reports that the voters keep their answers back for lack of stores.
 The test is `and_after_a_write_to_another_partition_has_waited_for_the_stores`.

@@ -275,6 +275,7 @@ impl Broker {
         let now = self.host.now();
         self.intake.is_closed()
             || !self.intake.delay(now).is_zero()
+            || self.is_held_up()
             || self.waiting_since().is_some_and(|since| now - since >= LONG_WRITE)
     }
 
