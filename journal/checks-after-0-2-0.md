@@ -38,3 +38,29 @@ It also asked to check that the halt is for a change that was really lost, which
 | `ff96ad79` | 568,700; 675,019; 651,293 | 651,293 | 936; 778; 816 | 10.9 |
 
 The ratio of 1.06 is within the runs' own spread of 15%, so no cost shows, and one of a few percent would not. Jobs in SQL and recoveries were not timed.
+
+## A second set of tests
+
+Three more looked at `7975f10f` for 45 to 55 minutes each. Four then tried the next fixes, for 15 to 30 minutes each. The computer's load was about 100 on 32 cores, so again none judged lag.
+
+| test | finds | of those, caused by a fix | still open, wholly or in part |
+| --- | --- | --- | --- |
+| a record of clients in 14 runs with faults. It judged 122 of 242 promises, 46 of them in part | 3 | 2 | 0 |
+| clients and connectors, with 388 random upgrades beside PostgreSQL | 5 | not known | 1 |
+| the operator's tools | 5 | 4 | 1 |
+| the fixes of PostgreSQL, savepoints and going back | 5 | 4 | 2 |
+| the fixes of compaction, copies and queries | 5 | 3 | 1 |
+| the fixes for Kafka's clients | 4 | 2 | 1 |
+| the fixes of event time and types | 7 | 0 | 4 |
+
+**What it taught.** A mechanism that guards by refusing, such as a limit on room or a sign of a copy, was again wrong mostly in what it refused. Checks that try a type with made-up values were wrong in what they missed.
+
+**Stories that rest on their seeds.**
+
+| story | what it showed |
+| --- | --- |
+| `the_second_machine_of_a_zone_is_found_as_soon_as_the_first` | It failed in 24 of 120 seeds, in which that machine's worker had no keys, and so held nobody up. It now has more input |
+| `a_limping_leader_of_the_voters_is_replaced` | An election can depose the leader before the verdict that the story demanded. It now takes either |
+| `a_missing_object_is_reported_and_holds_up_no_recoding_and_can_come_back` | Recoding [no longer waits for a copy](bugs/S15-a-copy-held-up-recoding-and-retention.md), so its planted bug needed an assertion of its own |
+| `a_job_recovers_and_sweeps_beside_listings_that_take_minutes` | It failed in 1 of 12 seeds. No cause was found |
+| `a_leader_is_elected_though_a_round_trip_takes_a_second` | Seed 8 had no leader for 40 s at `20af3649`. No cause was found |

@@ -258,44 +258,59 @@ Independent attempts to break those fixes:
 
 ## The bugs of 0.2.0
 
-L is the log, T state, U upgrades, R copies, Q answers and S stalls. V are [later finds](../checks-after-0-2-0.md). L7, U5 and S11 are open, and several files say what is left of their kind.
+L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the project had recorded by itself. V, and those without a letter, are [later finds](../checks-after-0-2-0.md). Each file says what is left of its kind.
 
-- [L1: A deletion that had timed out destroyed the topic that was made later](L1-late-deletion.md)
-- [L2: A broker that was cut off brought an old retention back](L2-late-command-from-a-broker.md)
-- [L3: A late deletion or reset of a group undid a confirmed commit](L3-late-deletion-of-a-group.md)
+- [L1: a deletion that had timed out destroyed the topic that was made later](L1-late-deletion.md)
+- [L1: After L1's fix, plain requests were refused as late](L1-plain-use-was-taken-for-late.md)
+- [L2: a broker that was cut off brought an old retention back](L2-late-command-from-a-broker.md)
+- [L3: a late deletion or reset of a group undid a confirmed commit](L3-late-deletion-of-a-group.md)
 - [L4: Retention and searches believed a page of the index that had been cut](L4-cut-page-of-the-index.md)
-- [L5: A late commit made a consumer skip the start of a topic that was made again](L5-late-commit-into-a-new-topic.md)
-- [L6: A confirmed commit went to the deleted topic](L6-commit-to-a-deleted-topic.md)
-- [L7: An idempotent producer dies when one of its topics was made again](L7-producer-outlives-its-topic.md)
+- [L5, the rest: a consumer that outlived its topic committed its old offset into the next](L5-consumer-outlives-its-topic.md)
+- [L5: a late commit made a consumer skip the start of a topic that was made again](L5-late-commit-into-a-new-topic.md)
+- [L6: a confirmed commit went to the deleted topic](L6-commit-to-a-deleted-topic.md)
+- [L7: an idempotent producer dies when one of its topics was made again](L7-producer-outlives-its-topic.md)
+- [L8 and K7: librdkafka stores a batch twice (open)](L8-new-epochs.md)
+- [L9 and K4: kafkajs lost and doubled records when a broker failed](L9-kafkajs-gets-one-leader.md)
 - [L10: A write got two replicas although three stores were up](L10-two-replicas-after-a-power-cut.md)
-- [L13: A coordinator that came back fenced a group's live static members](L13-coordinator-returns-with-old-members.md)
-- [T1: Checkpoints completed that no program could read](T1-unreadable-checkpoints.md)
-- [T2: A value changed at each recovery](T2-values-change.md)
-- [T3: Payer and payee changed places between workers](T3-fields-change-places.md)
-- [T4: A skipped field was lost in a recovery](T4-skipped-fields.md)
-- [T5: An upgrade changed every tariff that lay behind a date](T5-hidden-parts.md)
-- [T6: An expression tree kept a job from starting](T6-recursive-enum.md)
-- [T7: Equal keys were two keys in archives, ordered maps and `dedup_by`](T7-equal-keys.md)
+- [L11: A deleted key came back after a block had been unreadable](L11-a-deleted-key-came-back.md)
+- [L12: Nothing looked for damage in the bucket, and a backup mishandled it](L12-nothing-scrubbed-the-bucket.md)
+- [L13: a coordinator that came back fenced a group's live static members](L13-coordinator-returns-with-old-members.md)
+- [L13: A coordinator that came back took a former member's commit](L13-former-coordinator-takes-a-commit.md)
+- [L14: groups of static members skipped a round that they needed](L14-static-members-skip-a-round.md)
+- [L15: kafka-go read a compacted topic again and again](L15-kafka-go-rereads.md)
+- [L16: a tool cannot reset a group after a consumer that is no member has committed (open)](L16-reset-after-a-lone-consumer.md)
+- [T1: checkpoints completed that no program could read](T1-unreadable-checkpoints.md)
+- [T2: a value changed at each recovery](T2-values-change.md)
+- [T3: payer and payee changed places between workers](T3-fields-change-places.md)
+- [T4: a skipped field was lost in a recovery](T4-skipped-fields.md)
+- [T5: an upgrade changed every tariff that lay behind a date](T5-hidden-parts.md)
+- [T6: an expression tree kept a job from starting](T6-recursive-enum.md)
+- [T7: equal keys were two keys in archives, ordered maps and `dedup_by`](T7-equal-keys.md)
 - [T8: `weir lookup` denied a key that it had](T8-lookup-denies-a-key.md)
 - [T9: Two outputs to one table or topic lost their order](T9-two-outputs-lose-their-order.md)
 - [T10: Two streams into one table of PostgreSQL stopped the job](T10-two-streams-into-postgres.md)
 - [T11: A range over deleted entries stopped all commits, in silence](T11-range-waits-for-ever.md)
 - [T12: A record that got several large values of an ordered map never finished](T12-get-waits-for-ever.md)
+- [T13: after a crash, a partition that had had records went idle](T13-crash-makes-a-partition-idle.md)
+- [T14: an import forgot that a partition had had records](T14-import-forgets-partitions.md)
 - [T15: Repeats counted twice after an import](T15-repeats-after-an-import.md)
+- [T16: records did not wake a partition after `weir idle`](T16-idle-partition-is-not-woken.md)
+- [T17: a partition whose first record was held up missed its windows](T17-first-record-is-held-up.md)
 - [T18: A move by savepoint made a second stage charge twice, or left its table empty](T18-restated-rows-count-twice.md)
-- [U1: A source that returned to a new topic of its name skipped records](U1-topic-made-anew.md)
-- [U2: A changed view read a compacted topic again, and its totals fell](U2-view-rereads-compacted-topic.md)
-- [U3: A returning source skipped what had been compacted](U3-returning-source-skips-compacted.md)
-- [U4: An upgrade that never committed lifted a topic's guards](U4-failed-upgrade-lifts-guards.md)
-- [U5: Apache Kafka's retention passes a changed view that is catching up (open)](U5-retention-during-a-replay.md)
+- [U1: a source that returned to a new topic of its name skipped records](U1-topic-made-anew.md)
+- [U2: a changed view read a compacted topic again, and its totals fell](U2-view-rereads-compacted-topic.md)
+- [U3: a returning source skipped what had been compacted](U3-returning-source-skips-compacted.md)
+- [U4: an upgrade that never committed lifted a topic's guards](U4-failed-upgrade-lifts-guards.md)
+- [U5: Apache Kafka's retention passed a changed view that was catching up](U5-retention-during-a-replay.md)
 - [U6: Apache Kafka lost a whole partition, and the job went on](U6-lost-partition.md)
 - [U7: Deleted rows stayed, if a primary key lay in two partitions](U7-key-in-two-partitions.md)
 - [U8: Old and deleted rows came back, once a topic of Apache Kafka had grown](U8-replay-after-growth.md)
-- [U9: A loss in Apache Kafka went unnoticed while a view caught up](U9-loss-during-a-replay.md)
-- [U10: After a dropped fingerprint, a crash made a new view count twice](U10-dropped-fingerprint-restarts-replay.md)
-- [U11: After an upgrade from SQL to Rust, the workers panicked at every start](U11-from-sql-to-rust.md)
+- [U9: a loss in Apache Kafka went unnoticed while a view caught up](U9-loss-during-a-replay.md)
+- [U10: after a dropped fingerprint, a crash made a new view count twice](U10-dropped-fingerprint-restarts-replay.md)
+- [U11: after an upgrade from SQL to Rust, the workers panicked at every start](U11-from-sql-to-rust.md)
 - [U12: A view of a new source appeared from part of its backlog](U12-view-of-a-new-source.md)
 - [U13: A reader of `_changes` missed what an upgrade did to the view](U13-follower-of-a-changed-view.md)
+- [U14: Open connections misread columns after an upgrade](U14-open-connections-misread-columns.md)
 - [U15: An upgrade kept the old query, since two statements printed alike](U15-statements-that-print-alike.md)
 - [U16: A dropped view hid a Rust job's table of its name](U16-dropped-view-hides-a-table.md)
 - [R1: A restore of a copy's backup took the original's bucket or database](R1-a-copys-backup-took-the-originals-systems.md)
@@ -304,24 +319,93 @@ L is the log, T state, U upgrades, R copies, Q answers and S stalls. V are [late
 - [R4: A rehearsal shared the original's groups in Apache Kafka](R4-a-rehearsal-shared-the-originals-kafka-groups.md)
 - [R5: `weir set` accepted another incarnation's bucket or database](R5-set-accepted-another-incarnations-system.md)
 - [R6: Copied folders passed for the original](R6-copied-folders-passed-for-the-original.md)
+- [R7: Images of whole disks passed for the original](R7-images-of-disks-passed-for-the-original.md)
 - [R8: A restore of an older backup went below offsets in use](R8-an-older-backup-went-below-used-offsets.md)
 - [R9: A final backup stayed final after its cluster was opened again](R9-a-final-backup-stayed-final.md)
+- [R10: After a restore, adding the PostgreSQL sink again doubled its rows](R10-a-sink-from-the-lost-future.md)
+- [R11: With Apache Kafka as input, `log_gaps` did not show a restore](R11-no-gap-without-a-topic.md)
 - [R12: The status said "whole" beside a machine that it had just found down](R12-whole-too-soon.md)
+- [R13: A savepoint lacked acknowledged records, and one more epoch followed it](R13-a-savepoint-lacked-records.md)
 - [R14: A restore that was killed used up the final backup](R14-a-killed-restore-used-up-a-final-backup.md)
+- [R15: A named epoch gained rows in `log_gaps` after a restore](R15-a-named-epoch-gained-gaps.md)
 - [Q1: A cursor went on after a `FETCH` that had timed out](Q1-cursor-skips-rows.md)
 - [Q2: A query of a topic ended well without the records that had expired under it](Q2-topic-is-cut-short.md)
 - [Q3: A damaged temporary file gave wrong bills](Q3-damaged-temporary-file.md)
 - [Q4: One statement saw two ends of a topic](Q4-two-ends-of-a-topic.md)
 - [Q5: A `LATERAL` over a topic kept giving its first answer](Q5-stale-subquery.md)
+- [Q6: An epoch's offsets were matched to topics by name](Q6-an-epoch-knew-topics-by-name.md)
+- [Q7: A partitioned table in PostgreSQL lost most of its rows](Q7-altered-tables-in-postgres.md)
+- [Q8: A topic's long name read another topic](Q8-long-topic-names.md)
 - [Q9: A view was keyed by an aggregate](Q9-view-keyed-by-an-aggregate.md)
+- [Q10: The sizes of tables were `NULL`](Q10-sizes-were-null.md)
+- [Q11: One record failed a view that PostgreSQL answers](Q11-one-record-fails-a-view.md)
+- [Q12: One reading broke the query that explains a bill](Q12-one-reading-broke-every-explanation.md)
+- [Q13: A join on two computed keys failed](Q13-join-on-two-computed-keys.md)
+- [Q14: `pg_dump` failed after two hours, and a dump with a `NULL` group did not load](Q14-pg-dump.md)
+- [Q15: `count(DISTINCT text)` of many small groups ran out of memory](Q15-distinct-texts-of-many-groups.md)
+- [Q16: a long record of Apache Kafka counted only if it was not compressed](Q16-long-record-and-its-codec.md)
+- [Q16: Nesting was refused far below its limit](Q16-nesting.md)
+- [S1: A removed user's running query went on](S1-a-removed-users-query-went-on.md)
+- [S2: any reader could expel another user's consumers](S2-reader-expels-anothers-consumers.md)
+- [S3: Results went to another computer's PostgreSQL in clear text, unasked](S3-clear-text-unasked.md)
+- [S4: securing a cluster locked its consumers out of their groups](S4-securing-locks-consumers-out.md)
+- [S5: The cure for a full disk filled it](S5-shorter-retention-filled-the-disks.md)
+- [S6: one batch of valid `JSONB` records aborted a worker at each replay](S6-records-that-grow.md)
+- [S7: nine long ids stopped the job](S7-long-ids-in-a-checkpoint.md)
+- [S8: A reader's sorts shut out producers](S8-sorts-shut-out-producers.md)
+- [S9: A reader's savepoints aborted a ledger node](S9-savepoints-took-a-nodes-memory.md)
+- [S10: After a crash, a job in SQL took a round trip for each bucket of each view](S10-a-round-trip-for-each-bucket.md)
 - [S11: A job beyond its memory put a minute's work in front of a barrier](S11-a-minute-in-front-of-a-barrier.md)
-- [V1: Commands reached a rehearsal on a retired host](V1-commands-reached-a-rehearsal.md)
-- [V2: A rehearsal on a retired host stopped the original](V2-a-rehearsal-stopped-the-original.md)
-- [V3: A machine that was left from a rehearsal halted the moved cluster](V3-a-rehearsals-machine-halted-the-move.md)
-- [V4: A following backup lost a cluster whose votes had moved](V4-a-following-backup-lost-the-cluster.md)
-- [V5: A restore with the old file waited for a removed voter](V5-a-restore-waited-for-a-removed-voter.md)
-- [V6: A final restore ignored `--take-over`](V6-a-final-restore-ignored-take-over.md)
-- [V8: A hold lost the records of a partition in which it had no offset](V8-hold-misses-a-partition.md)
-- [V9: V9 and K84: one wrong clock decided the log's time](V9-one-wrong-clock-of-two.md)
-- [V10: Clients that had vanished shut a broker for ever](V10-vanished-clients.md)
+- [S12: A broker that reached no store led for ever while no job ran](S12-a-broker-without-stores-led-for-ever.md)
+- [S13: A worker's wait for storage began anew (K33)](S13-a-wait-for-storage-began-anew.md)
+- [S14: Blame followed a blocking key (K37), and a worker that hardly ran was found late (K36)](S14-blame-followed-a-blocking-key.md)
+- [S14: Short waits among prompt ones convicted sound machines (K34)](S14-short-waits-convicted-sound-machines.md)
+- [S15: One topic's copy held up all recoding and retention](S15-a-copy-held-up-recoding-and-retention.md)
+- [S17: The status said "All is well" beside a view that had failed](S17-all-was-well-beside-a-failed-view.md)
+- [S18: The console's links found nothing, and a group's lag was too small](S18-links-that-found-nothing.md)
+- [S19: The console showed old figures as current](S19-old-figures-shown-as-current.md)
+- [K27: A revoked grant came back with a dropped view](K27-revoked-grants-come-back.md)
+- [K52: Through a partial cut, `57P03` comes after up to 30 s (open)](K52-late-error-through-a-partial-cut.md)
+- [K53: A fetch from a silent bucket got no `KAFKA_STORAGE_ERROR`](K53-no-error-from-a-silent-bucket.md)
+- [K54: The status said that nothing could be written, when only its own computer lost the leader](K54-outage-of-the-operators-link.md)
+- [K58: The status called a small disk full, and did not mention a bucket that waits for `weir take-over`](K58-full-disks-and-a-waiting-bucket.md)
+- [K83: a producer whose first batch was overtaken was called unknown](K83-first-batch-is-overtaken.md)
+- [V1: commands reached a rehearsal on a retired host](V1-commands-reached-a-rehearsal.md)
+- [V2: a rehearsal on a retired host stopped the original](V2-a-rehearsal-stopped-the-original.md)
+- [V3: a machine that was left from a rehearsal halted the moved cluster](V3-a-rehearsals-machine-halted-the-move.md)
+- [V4: a following backup lost a cluster whose votes had moved](V4-a-following-backup-lost-the-cluster.md)
+- [V5: a restore with the old file waited for a removed voter](V5-a-restore-waited-for-a-removed-voter.md)
+- [V6: a final restore ignored `--take-over`](V6-a-final-restore-ignored-take-over.md)
+- [V8: a hold lost the records of a partition in which it had no offset](V8-hold-misses-a-partition.md)
+- [V8, the rest: a hold held nothing in a topic in which it had never committed](V8-hold-misses-a-topic.md)
+- [V9 and K84: one wrong clock decided the log's time](V9-one-wrong-clock-of-two.md)
+- [V10: clients that had vanished shut a broker for ever](V10-vanished-clients.md)
+- [V11: `set_config` in a `WITH` was dropped](V11-set-config-was-dropped.md)
+- [V12: An array of times stopped matching in a temporary table](V12-temporary-arrays-of-times.md)
+- [V13: A query of the last hour failed once yesterday's records had expired](V13-a-bounded-query-of-a-topic-failed.md)
+- [V14: A broker without the time kept its partitions, and refused all writes](V14-a-broker-without-the-time-kept-leading.md)
+- [V15: Copies of a restored folder began the same incarnation](V15-copies-shared-a-reserved-number.md)
+- [V16: A restore got new ports because the cluster had once been moved](V16-a-restore-got-new-ports-after-a-move.md)
+- [V17: A disk that was lost while a vote moved closed the cluster as a copy](V17-a-moving-vote-made-a-copy.md)
+- [V18: After a vote had moved, a restored cluster started no machine from an empty folder](V18-a-restored-cluster-took-no-empty-folder.md)
+- [V19: A closed copy sent consumers back](V19-a-closed-copy-sent-consumers-back.md)
+- [V30: a stuck former leader never sent producers on](V30-stuck-former-leader.md)
+- [V40: With PostgreSQL, `--drop 'column …'` was offered and then refused](V40-a-column-that-cannot-be-dropped.md)
+- [V45: A drop excused records that expired later](V45-a-drop-excused-a-later-expiry.md)
+- [V46: Weir's log expired under a view that was catching up](V46-the-log-expired-under-a-replay.md)
+- [V47: A sink stayed empty after an upgrade was given up](V47-a-returning-sink-stayed-empty.md)
+- [V48: A view and its sink had different pasts](V48-a-view-and-its-sink-had-different-pasts.md)
+- [V49: A follower was not told when SQL and Rust changed places](V49-a-follower-missed-a-change-of-language.md)
+- [V50: Raising the cluster version under load failed a view](V50-raising-the-version-failed-a-view.md)
+- [V51: The way back ended while a changed view failed](V51-the-way-back-ended-while-a-view-failed.md)
+- [V60: A call of over three minutes was rolled back](V60-a-long-call-was-rolled-back.md)
+- [A changed source forgot the order that the job had seen](a-changed-source-forgot-the-order.md)
 - [A deposed leader passed a given-up move on to a restored cluster](a-deposed-leader-passed-on-a-move.md)
+- [A primary key on a distant Apache Kafka made output late](a-distant-kafka-made-output-late.md)
+- [Two faults in the check of an upgrade](checks-of-an-upgrade-asked-too-much.md)
+- [Leads on answers](leads-on-answers.md)
+- [Leads on producers](leads-on-producers.md)
+- [Leads from the independent tests of state](leads-on-state.md)
+- [State that an import had loaded counted restated records again](loaded-state-counted-restated-records.md)
+- [The old `AlterConfigs` dropped the retention that a job had set](old-alter-configs-drops-retention.md)
+- [Four stories that fail on some seeds](stories-that-fail-on-other-seeds.md)
