@@ -39,7 +39,8 @@ fn a_machine_outlives_a_deep_setting() {
 fn a_cluster_starts_though_its_description_is_too_long_for_the_environment() {
     let brokers = Vec::from_iter((1..=1000).map(|port| Address::new("b".repeat(200), port)));
     let mut layout: Layout = one_machine(false);
-    layout.connections.kafka = Some(OutsideKafka { brokers, ..OutsideKafka::at(Address::new("b", 1)) });
+    layout.connections.kafka =
+        Some(OutsideKafka { brokers, clear_text: true, ..OutsideKafka::at(Address::new("b", 1)) });
     let cluster = LocalCluster::temporary(WEIR, &layout).unwrap();
     // Only now do its processes start from the plan, and not from the file.
     cluster.down().unwrap();
