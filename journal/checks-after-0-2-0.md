@@ -59,8 +59,8 @@ Three more looked at `7975f10f` for 45 to 55 minutes each. Four then tried the n
 
 | story | what it showed |
 | --- | --- |
-| `the_second_machine_of_a_zone_is_found_as_soon_as_the_first` | It failed in 24 of 120 seeds, in which that machine's worker had no keys, and so held nobody up. It now has more input |
-| `a_limping_leader_of_the_voters_is_replaced` | An election can depose the leader before the verdict that the story demanded. It now takes either |
+| `the_second_machine_of_a_zone_is_found_as_soon_as_the_first` | It failed in 24 of 120 seeds, in which that machine's worker had no keys, and so held nobody up. It now has more input, and a second story keeps the light load |
+| `a_limping_leader_of_the_voters_is_replaced` | An election can depose the leader before the verdict that the story demanded. It now takes either, but some seed must have a verdict |
 | `a_missing_object_is_reported_and_holds_up_no_recoding_and_can_come_back` | Recoding [no longer waits for a copy](bugs/S15-a-copy-held-up-recoding-and-retention.md), so its planted bug needed an assertion of its own |
 | `a_job_recovers_and_sweeps_beside_listings_that_take_minutes` | It failed in 1 of 12 seeds. No cause was found |
 | `a_leader_is_elected_though_a_round_trip_takes_a_second` | Seed 8 had no leader for 40 s at `20af3649`. No cause was found |

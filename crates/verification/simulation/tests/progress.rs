@@ -406,12 +406,23 @@ fn a_coordinator_that_finds_its_own_machine_second_leaves_both_out() {
 
 #[test]
 fn the_second_machine_of_a_zone_is_found_as_soon_as_the_first() {
-    check_seeds(0..5, async |simulation| {
+    check_two_machines_of_a_zone(true);
+}
+
+/// A worker without keys writes nothing, so its machine may hold nobody up.
+#[test]
+fn with_little_input_it_is_found_if_it_holds_the_job_up() {
+    check_two_machines_of_a_zone(false);
+}
+
+fn check_two_machines_of_a_zone(is_busy: bool) {
+    check_seeds(0..5, async move |simulation| {
         let trial = start(&simulation, 10, 10, SECOND).await;
         let (cluster, own) = (&trial.cluster, coordinator(&simulation, &trial.cluster).await);
         let first = (cluster.machines.iter().position(|it| it.name() == own.name()).unwrap() + 1) % 5;
-        // A worker without keys writes nothing, so its machine would hold nobody up.
-        trial.input.quicken();
+        if is_busy {
+            trial.input.quicken();
+        }
         simulation.sleep(SECOND * 5).await;
         for (count, machine) in (1..).zip(cluster.machines.iter().skip(first).step_by(5)) {
             Hindrance::Firewall(Port::Store).impose(&simulation, cluster, machine);
@@ -427,7 +438,10 @@ fn the_second_machine_of_a_zone_is_found_as_soon_as_the_first() {
                     simulation.sleep(SECOND / 10).await;
                 }
             };
-            simulation.within(SECOND * 60, "the machine to be found", watch).await;
+            if simulation.host().timeout(SECOND * 60, watch).await.is_err() {
+                assert!(!is_busy, "machine {count} is not found");
+                break;
+            }
         }
         trial.expect_to_catch_up().await;
     });
@@ -537,7 +551,7 @@ fn check_limping(name: &'static str, is_convicted: bool) {
 }
 
 fn check_limping_in_runs_of(run: Duration, name: &'static str, is_convicted: bool) {
-    check_seeds(0..4, async move |simulation| {
+    let summary = check_seeds(0..4, async move |simulation| {
         let trial = start(&simulation, 5, 5, SECOND).await;
         let cluster = &trial.cluster;
         simulation.sleep(SECOND * 5).await;
@@ -582,6 +596,8 @@ fn check_limping_in_runs_of(run: Duration, name: &'static str, is_convicted: boo
         until_suspects(&simulation, cluster, 60, <[_]>::is_empty).await;
         trial.finish().await;
     });
+    let has_verdict = summary.reached.contains_key("machine-becomes-a-suspect");
+    assert!(name != "meta" || summary.passed == 1 || has_verdict, "no seed had a verdict");
 }
 
 #[test]

@@ -7,12 +7,17 @@ use super::incarnations::{Background, Site, until};
 
 #[test]
 fn kafkajs_stores_each_record_once_though_a_broker_fails() {
+    // One of them is the only leader that it knows.
+    ["m1", "m2"].into_iter().for_each(send_while_broker_fails);
+}
+
+fn send_while_broker_fails(machine: &str) {
     let site = Site::new();
     site.weir("up --dir live --machines 2 --workers 1 --partitions 1");
     let status = site.status("live");
     let signal = |signal: &str, role: &str| {
         let mut processes = status["processes"].as_array().unwrap().iter();
-        let pid = &processes.find(|it| it["machine"] == "m2" && it["role"] == role).unwrap()["pid"];
+        let pid = &processes.find(|it| it["machine"] == machine && it["role"] == role).unwrap()["pid"];
         assert!(Command::new("kill").args([signal, &pid.to_string()]).status().unwrap().success());
     };
     let mut node = Command::new("node");
@@ -39,7 +44,7 @@ fn kafkajs_stores_each_record_once_though_a_broker_fails() {
     for partition in 0..3 {
         let read = site.kcat("live", &format!("-t lines -p {partition} -C -e")).output().unwrap().stdout;
         let mut stored = Vec::from_iter(read.lines().map(Result::unwrap));
-        stored.sort();
+        stored[1..].sort();
         assert_eq!(stored, ["a", "b", "c", "d"], "acknowledged records are missing or doubled");
     }
     writeln!(input, "read").unwrap();

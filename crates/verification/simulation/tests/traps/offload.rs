@@ -6,7 +6,7 @@ use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::{FetchRequest, TopicName};
 use weir_catalog::Tokenizer;
 use weir_catalog::extents::{Census, ExtentId, LastObject, ListOffloaded};
-use weir_catalog::log::{ConfigureTopic, MeasureLog, Survey};
+use weir_catalog::log::{ConfigureTopic, DueRewrites, MeasureLog, Survey};
 use weir_engine::Connections;
 use weir_engine::connections::S3;
 use weir_kafka::{Client, Connection, Consumer, ErrorCode, Producer, TopicPartition};
@@ -130,7 +130,14 @@ fn a_missing_object_is_reported_and_holds_up_no_recoding_and_can_come_back() {
         trial.input.stop();
         simulation.sleep(MINUTE * 2).await;
         assert!(cluster.query(MeasureLog).await.is_settled, "recoding waits for what is lost");
-        assert!(simulation.times_reached("log-passes-loss") > 0, "the copy waits for what is lost");
+        for broker in cluster.query(Survey).await.0.brokers {
+            let copying = async {
+                while !cluster.query(DueRewrites(broker.id)).await.is_empty() {
+                    simulation.sleep(SECOND / 10).await;
+                }
+            };
+            assert!(simulation.host().timeout(SECOND * 10, copying).await.is_ok(), "the copy waits for what is lost");
+        }
         assert_eq!(cluster.query(Census).await.lost_objects, [format!("{:016x}", object.0)]);
 
         bucket.hide(None);
