@@ -13,7 +13,7 @@ async function read(kafka, admin, topic) {
 
 async function main([address, topic]) {
   const kafka = new Kafka({ clientId: "lines", brokers: address.split(","), logLevel: logLevel.NOTHING });
-  const [admin, producer] = [kafka.admin(), kafka.producer({ idempotent: true, retry: { retries: 100, maxRetryTime: 1000 } })];
+  const [admin, producer] = [kafka.admin(), kafka.producer({ idempotent: true, retry: { retries: 30, maxRetryTime: 1000 } })];
   await Promise.all([admin.connect(), producer.connect()]);
   await admin.createTopics({ topics: [{ topic, numPartitions: 3 }] });
   await admin.disconnect();
