@@ -57,7 +57,7 @@ pub enum Role<'a> {
     Source(&'a Source),
     /// Emit these rows once, on one worker.
     Constant(&'a Changes),
-    /// Call [`Node::apply`] for each batch of each input.
+    /// Call [`Node::apply_in_pieces`] for each batch of each input.
     Stateless,
     /// Connect each input's [`Node::sender`] on each worker to the [`Node::receiver`] on the worker that owns the key.
     Keyed,
