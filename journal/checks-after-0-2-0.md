@@ -64,3 +64,14 @@ Three more looked at `7975f10f` for 45 to 55 minutes each. Four then tried the n
 | `a_missing_object_is_reported_and_holds_up_no_recoding_and_can_come_back` | Recoding [no longer waits for a copy](bugs/S15-a-copy-held-up-recoding-and-retention.md), so its planted bug needed an assertion of its own |
 | `a_job_recovers_and_sweeps_beside_listings_that_take_minutes` | It failed in 1 of 12 seeds. No cause was found |
 | `a_leader_is_elected_though_a_round_trip_takes_a_second` | Seed 8 had no leader for 40 s at `20af3649`. No cause was found |
+
+An independent review found the first three changes weaker at first, and they were tightened as it asked.
+
+**The cost so far,** by the same method, with seed 7523. The bills' verdict and the lag were not kept.
+
+| build | readings a CPU-second | median | workers, ns a reading |
+| --- | --- | --- | --- |
+| `55a3911d` | 613,700; 663,200; 691,700 | 663,200 | 870; 768; 745 |
+| `3517c178` | 582,200; 578,800; 618,100 | 582,200 | 898; 905; 853 |
+
+The ratio is 0.88, and the new build was worse in each pair. The ranges just overlap. No fix was timed by itself.

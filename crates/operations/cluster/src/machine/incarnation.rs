@@ -143,7 +143,7 @@ fn paths_in(dir: &Path) -> Result<Vec<PathBuf>> {
 /// A number that a voter's `folder` keeps when it is renamed or mounted elsewhere, and that no copy of its files has.
 ///
 /// Old files may also be copied into the very same folder. So each call makes a new note, which has the time of its own
-/// birth. One that was put back has another's, and the number then changes. So it does in an [image](super::images).
+/// birth. One that was put back has another's, and the number then changes. So it does in an image of its disk.
 pub fn id_of_folder(folder: &Path) -> Result<u64> {
     let renew = || {
         let turn = File::open(folder)?;
