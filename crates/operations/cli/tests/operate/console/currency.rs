@@ -39,7 +39,8 @@ fn a_link_keeps_the_focus() {
         std::thread::sleep(Duration::from_millis(500));
         listings += browser.requests().iter().filter(|url| url.ends_with("/api/topics")).count();
     }
-    assert_eq!(browser.text(".action:focus"), "contracts");
+    // Unlike `:focus`, this does not depend on whether the page or the address bar has the keyboard.
+    assert_eq!(browser.evaluate("document.activeElement.textContent"), "contracts");
 }
 
 #[test]
