@@ -20,4 +20,5 @@ Five older tests slowed or failed publishing by a constraint or trigger on `epoc
 **Left.** A trigger after each row that edits Weir's tables is found only by the background check. An index or a generated column whose expression fails holds up a decided epoch until it is dropped.
 
 **The check stopped two sound jobs,** as an independent test of it found: one whose server has `quote_all_identifiers`, and one whose administrator had used the name of a dropped table for a view.
-The test is `a_former_tables_name_is_free_and_the_server_may_quote_all_names`. It also saw a column that was added to a `_changes` table stop the job, which is open.
+The test is `a_former_tables_name_is_free_and_the_server_may_quote_all_names`. It also saw a column that was added to a `_changes` table stop the job with "row field count is 8, expected 9".
+Naming the columns in the `COPY` would not do, since each row's digest covers the new column too, and the background check would stop the job instead. So that change is refused by name. The test of harmful changes failed before.

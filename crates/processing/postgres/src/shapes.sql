@@ -75,19 +75,22 @@ BEGIN
                         IS DISTINCT FROM (attname::text, replace(format_type(atttypid, atttypmod), '"', ''))
                     OR EXISTS (SELECT FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic)
                 ) AS differs,
-                attnotnull AND CASE WHEN field IS NULL THEN NOT atthasdef AND attidentity = '' ELSE field[3] IS NULL END AS is_strict
+                attnotnull AND CASE WHEN field IS NULL THEN NOT atthasdef AND attidentity = '' ELSE field[3] IS NULL END AS is_strict,
+                field IS NULL AND attgenerated = '' AND own.relation ~ '_changes$' AS is_added
             FROM regexp_matches(
                 own.fields, '(?:^|, )"?([^" ]+)"? (double precision|numeric[(]38, [0-9]+[)]|[^ ,]+)( NOT NULL)?', 'g'
             ) WITH ORDINALITY AS wanted (field, position)
             FULL JOIN (
                 SELECT row_number() OVER (ORDER BY attnum) AS position, attname, atttypid, atttypmod, attcollation, attnotnull,
-                    atthasdef, attidentity
+                    atthasdef, attidentity, attgenerated
                 FROM pg_attribute WHERE attrelid = own.oid AND attnum > 0 AND NOT attisdropped
             ) AS present USING (position)
-        ) AS compared WHERE differs OR is_strict ORDER BY position LIMIT 1;
+        ) AS compared WHERE differs OR is_added OR is_strict ORDER BY position LIMIT 1;
         IF odd.differs THEN
             RAISE 'the column `%` does not exist in `%` as it was made: make it column % again, of type % and with a '
                 'deterministic collation, if any', odd.name, own.relation, odd.position, odd.type;
+        ELSIF odd.is_added THEN
+            RAISE 'the column `%` was added to `%`, whose rows are written and counted whole: drop it', odd.name, own.relation;
         ELSIF odd.is_strict THEN
             RAISE 'NOT NULL was added to the column `%` of `%`, and could refuse rows: drop it', odd.name, own.relation;
         END IF;

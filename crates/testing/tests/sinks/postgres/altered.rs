@@ -57,6 +57,7 @@ fn no_epoch_is_prepared_for_a_table_that_could_lose_change_or_refuse_its_rows() 
              ALTER TABLE prices_changes ALTER name TYPE text COLLATE loose",
             "`name`",
         ),
+        ("ALTER TABLE prices_changes ADD note text", "`note` was added"),
         ("UPDATE prices_rows SET share = 0; ALTER TABLE prices_rows ALTER share SET NOT NULL", "NOT NULL"),
         (
             "ALTER TABLE epochs ADD note text NOT NULL DEFAULT ''; ALTER TABLE epochs ALTER note DROP DEFAULT",
