@@ -89,3 +89,14 @@ fn a_new_reader_of_a_plain_view_uses_the_groups_that_the_job_keeps() {
     assert_eq!(state(&Plan::after(&earlier, &job(&format!("{one} {all}"))).unwrap()), state(&earlier));
     assert_eq!(state(&Plan::after(&earlier, &job(one)).unwrap()), state(&Plan::new(&job(one)).unwrap()));
 }
+
+#[test]
+fn counting_json_needs_nothing_of_its_value() {
+    let postgres = Postgres::start();
+    let mut pair =
+        postgres.pair(&["SELECT count(t::jsonb) AS a, count(t::json) AS b, count(DISTINCT t::jsonb) FROM a"]);
+    for (id, text) in ["'null'", "NULL", "'[1]'", "'[1.0]'"].into_iter().enumerate() {
+        pair.put("a", &format!("{id}, 1, 0, 0, {text}")).check();
+    }
+    assert_eq!(pair.delete("a", 0).check(), 1);
+}

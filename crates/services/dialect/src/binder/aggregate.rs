@@ -110,7 +110,10 @@ impl Binder<'_> {
         if let ("count", [value]) = (call.name.as_str(), &mut arguments[..])
             && value.is_held_as_text()
         {
-            *value = if call.distinct { value.clone().key() } else { value.clone().stored() };
+            *value = match call.distinct {
+                true => value.clone().key(),
+                false => Typed::constant(true).only_if(value.expr.clone().is_not_null())?,
+            };
         }
         let (name, reducer, result, piece) =
             match LISTED.into_iter().find(|name| *name == call.name && form == Form::Aggregate) {
