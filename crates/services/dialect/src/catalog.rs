@@ -35,8 +35,8 @@ pub enum Found {
     Table(String),
     /// Rows, with the type of each column. A last column `tableoid` is read only by queries that name it.
     Rows(Arc<dyn TableProvider>, Vec<TypeName>),
-    /// A query, with the names of its columns.
-    View(Box<Query>, Vec<String>),
+    /// A query, with the names of its columns. Of the tables that are listed, it sees only the columns that are named.
+    View(Box<Query>, Vec<String>, Vec<(String, Vec<String>)>),
 }
 
 /// A function of a [`Catalog`].

@@ -360,6 +360,28 @@ fn a_setting_that_a_query_makes_in_passing_is_made_or_refused() {
 }
 
 #[test]
+fn a_second_setting_is_not_computed_in_the_zone_that_the_first_has_replaced() {
+    let pair = Pair::start();
+    let mut clients = pair.connect("TimeZone\0UTC");
+    let zone = "set_config('TimeZone', 'Asia/Tokyo', true)";
+    let day = "set_config('my.day', to_timestamp(1800050000)::date::text, true)";
+    assert_refused(&mut clients, &format!("SELECT {zone}, {day}"), "a statement of its own");
+    assert_alike(&mut clients, &format!("SELECT {day}, {zone}, set_config('my.own', 'a'::text, true)"));
+}
+
+#[test]
+fn prepared_lists_count_by_the_memory_that_they_take() {
+    let pair = Pair::start();
+    let [mut client, _] = pair.connect("TimeZone\0UTC");
+    // Their texts have 0.4 MB in all, and their names take over 10.
+    let names = vec!["a"; 2000].join(",");
+    for number in 0..100 {
+        client.send('P', format!("s{number}\0DROP TABLE {names}\0\0\0").as_bytes());
+    }
+    assert_eq!(client.pipeline(&[]).state(), "54000");
+}
+
+#[test]
 fn an_array_of_times_is_the_same_in_a_temporary_table_whatever_the_zone() {
     let pair = Pair::start();
     let mut clients = pair.connect("TimeZone\0Europe/Berlin");

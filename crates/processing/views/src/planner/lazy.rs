@@ -40,7 +40,7 @@ impl Planner<'_> {
         let views = &|name: &str| {
             let (query, columns) = self.fallible_views.get(name)?.clone();
             left.set(left.get().checked_sub(1)?);
-            Some(Found::View(query, columns))
+            Some(Found::View(query, columns, Vec::new()))
         };
         Ok(weir_dialect::bind(query, &Context { views, ..Context::new(&self.tables) })?.plan)
     }

@@ -222,6 +222,10 @@ impl Binder<'_> {
                 let missing = || SqlState::UNKNOWN_TABLE.error(format!("relation \"{name}\" does not exist"));
                 let mut relation = self.scan(&name, table.ok_or_else(missing)?)?;
                 relation.values.iter_mut().for_each(|column| column.declared = Declared::of_column(&column.data_type));
+                if let Some((_, known)) = self.known_columns.iter().find(|(table, _)| *table == name) {
+                    let columns = relation.names.into_iter().zip(relation.values);
+                    (relation.names, relation.values) = columns.filter(|(name, _)| known.contains(name)).unzip();
+                }
                 Ok((relation, None))
             }
             Found::Rows(rows, types) => {
@@ -230,12 +234,13 @@ impl Binder<'_> {
                 let hidden = relation.names.pop_if(|name| name == "tableoid").and_then(|_| relation.values.pop());
                 Ok((relation, hidden))
             }
-            Found::View(query, names) => {
+            Found::View(query, names, known_columns) => {
                 let outer = (std::mem::take(&mut self.scopes), std::mem::take(&mut self.common_tables));
+                let outer_columns = std::mem::replace(&mut self.known_columns, known_columns);
                 let relation = self.query(&query);
-                (self.scopes, self.common_tables) = outer;
+                ((self.scopes, self.common_tables), self.known_columns) = (outer, outer_columns);
                 let mut relation = relation?;
-                // An upgrade may have added to what its `*` stands for.
+                // A name in it may now stand for another table.
                 refuse_if(relation.values.len() != names.len(), "a view of a table that has changed since")?;
                 relation.names = names;
                 Ok((self.finish(relation)?, None))

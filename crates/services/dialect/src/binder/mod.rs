@@ -143,6 +143,8 @@ struct Binder<'a> {
     level: Level,
     /// The `WITH` queries that can be named, innermost last.
     common_tables: Vec<CommonTable>,
+    /// Within a view: the columns that its tables had when it was made.
+    known_columns: Vec<(String, Vec<String>)>,
     dependents: Vec<Rc<Dependent>>,
     parameters: Vec<Rc<Cell<Option<Type>>>>,
     /// The types that they get if nothing but the definition of a window gives them one.
@@ -194,6 +196,7 @@ impl<'a> Binder<'a> {
             scopes: Vec::new(),
             level: Level::default(),
             common_tables: Vec::new(),
+            known_columns: Vec::new(),
             dependents: Vec::new(),
             parameters: Vec::new(),
             parameters_in_windows: BTreeMap::new(),

@@ -95,7 +95,7 @@ pub(super) fn parameter_count(statement: &Statement) -> usize {
 }
 
 /// Whether its expressions do nothing but pass values to `set_config` and `current_setting`.
-pub(super) fn only_handles_settings(statement: &Statement) -> bool {
+pub(super) fn only_handles_settings(statement: &impl ast::Visit) -> bool {
     let is_about_settings = |expression: &Expr| match expression {
         Expr::Value(_) | Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Nested(_) => true,
         Expr::Cast { data_type, .. } => {
@@ -110,15 +110,29 @@ pub(super) fn only_handles_settings(statement: &Statement) -> bool {
     visit_expressions(statement, visit).is_continue()
 }
 
-/// Whether each column of its result is a call of `set_config`. All else then comes before those.
+/// Whether each column of its result is a call of `set_config`, and nothing is computed after one that could change it.
 pub(super) fn only_gives_settings(statement: &Statement) -> bool {
     let Statement::Query(query) = statement else { return false };
+    let mut may_have_changed = false;
     query.body.as_select().is_some_and(|select| {
         select.projection.iter().all(|item| match item {
-            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => is_call_of(expr, "set_config"),
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+                let is_unaffected = !may_have_changed || only_handles_settings(expr);
+                may_have_changed |= !sets_a_users_own(expr);
+                is_call_of(expr, "set_config") && is_unaffected
+            }
             _ => false,
         })
     })
+}
+
+/// Whether the first argument of `call` names a setting such as `my.tenant`, on which no plan depends.
+fn sets_a_users_own(call: &Expr) -> bool {
+    let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) = call else { return false };
+    let Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(Expr::Value(name)))) = list.args.first() else {
+        return false;
+    };
+    name.value.clone().into_string().is_some_and(|it| it.contains('.') && !it.to_ascii_lowercase().starts_with("weir."))
 }
 
 fn is_call_of(expression: &Expr, function: &str) -> bool {

@@ -51,6 +51,7 @@ impl Connection {
             (types, columns) = self.describe(statement, types).await?;
         }
         let shape = columns.as_deref().map(shape_of);
+        let text_bytes = text_bytes + statement.as_ref().map_or(0, Statement::list_bytes);
         self.named.add_statement(name, Prepared { statement, types, text_bytes, shape }, &self.quota)?;
         self.link.wire.send(ParseComplete::new());
         Ok(())

@@ -26,6 +26,9 @@ const MAX_CONTROL_BYTES: usize = 1024;
 
 const MAX_STATEMENTS: usize = 1000;
 
+/// A `String`, and the least that an allocator gives for it.
+const ITEM_BYTES: usize = 56;
+
 /// A longer text would keep the Host's thread from its heartbeats, if many clients sent one.
 const MAX_INLINE_BYTES: usize = 4096;
 
@@ -99,6 +102,19 @@ pub(crate) enum Statement {
 }
 
 impl Statement {
+    /// What its lists take beyond their text.
+    pub fn list_bytes(&self) -> usize {
+        let list = match self {
+            Self::Prepare { types: list, .. }
+            | Self::Execute { arguments: list, .. }
+            | Self::Drop { names: list, .. }
+            | Self::Create(Creation { columns: list, .. }) => Some(list),
+            Self::Copy { form: Copy::Delimited(form), .. } => form.always_quoted.as_ref(),
+            _ => None,
+        };
+        list.map_or(0, |list| list.capacity() * ITEM_BYTES)
+    }
+
     /// Like [`Statement::split`], but on another thread if the text is long.
     pub async fn split_in_turn(text: Vec<u8>, quota: &Quota) -> Result<Vec<Statement>> {
         if text.len() <= MAX_INLINE_BYTES {

@@ -103,15 +103,10 @@ impl Catalog {
         schema.iter().flat_map(|it| it.fields()).map(|field| field.name().clone()).collect()
     }
 
-    /// Whether a `*` of `table` may no longer stand for the columns that it had `before`. Added ones change their number.
+    /// Whether a `*` of `table` may no longer stand for the columns that it had `before`. A view sees no added ones.
     fn has_moved_columns(&self, (table, before): &(String, Vec<String>)) -> bool {
-        let mut now = self.column_names(table);
-        // An upgrade adds its columns before these.
-        let own = before.iter().rev().take_while(|name| ["epoch", "deleted"].contains(&name.as_str())).count();
-        if now.len() > before.len() {
-            now.drain(before.len() - own..now.len() - own);
-        }
-        !now.is_empty() && now != *before
+        let now = self.column_names(table);
+        !now.is_empty() && now.iter().filter(|name| before.contains(name)).ne(before)
     }
 
     fn temporary(&self, Temporary { name, columns, definition }: &Temporary) -> Result<Found> {
@@ -127,8 +122,10 @@ impl Catalog {
                 let message = format!("an upgrade has changed the columns that the view {name} reads; make it again");
                 Err(SqlState::NOT_SUPPORTED.error(message))
             }
-            Definition::View { query, .. } => match super::syntax::parse(&String::from_utf8_lossy(query))? {
-                Statement::Query(query) => Ok(Found::View(query, columns.iter().map(|it| it.name.clone()).collect())),
+            Definition::View { query, shapes, .. } => match super::syntax::parse(&String::from_utf8_lossy(query))? {
+                Statement::Query(query) => {
+                    Ok(Found::View(query, columns.iter().map(|it| it.name.clone()).collect(), shapes.clone()))
+                }
                 _ => unreachable!("a view is a query"),
             },
         }
