@@ -58,6 +58,9 @@ pub struct Replica {
     leaderless_ticks: usize,
     /// The latest term in which it has seen a leader commit.
     settled_term: u64,
+    /// The term in which it last gave up its campaign for a rival's, and for how much longer it keeps out.
+    deferred_in: Option<u64>,
+    deferring_ticks: usize,
     /// For how long it has led in this term.
     leading_ticks: usize,
     download: Option<Download>,
@@ -115,6 +118,8 @@ impl Replica {
         log.commit_to(reaches[owner.slot].index.min(log.last_index()));
         Ok(Replica {
             settled_term: ballot.term,
+            deferred_in: None,
+            deferring_ticks: 0,
             leading_ticks: 0,
             owner,
             gate,

@@ -124,8 +124,12 @@ impl Replica {
     fn step(&mut self, from: usize, end: u64, message: RaftMessage) {
         let Some(message) = message.open(raft_id(from), self.node.raft.id, self.node.store()) else { return };
         let asks_support = matches!(message.msg_type, MessageType::MsgRequestVote | MessageType::MsgRequestPreVote);
-        if asks_support && !self.gate.allows(LogId { term: message.log_term, index: message.index }) {
+        let last = LogId { term: message.log_term, index: message.index };
+        if asks_support && !self.gate.allows(last) {
             return reached("voter-refuses-below-floor");
+        }
+        if message.msg_type == MessageType::MsgRequestPreVote && message.term > self.term() {
+            self.meet_rival(from, last);
         }
         let leads = matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat);
         let lacks_commits = end < self.node.raft.raft_log.committed && message.term >= self.term();

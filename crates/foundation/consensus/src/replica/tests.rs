@@ -120,3 +120,17 @@ fn a_leader_that_has_made_way_lets_the_reluctant_voters_campaign_first() {
     let first = (0..600).find(campaigns);
     assert!(first.is_some_and(|tick| (70..90).contains(&tick)), "it campaigned at {first:?}");
 }
+
+#[test]
+fn a_rival_that_hears_no_answers_is_deferred_to_only_once() {
+    let mut replica = open();
+    let question = Message { from: raft_id(1), to: raft_id(0), term: 1, log_term: 1, index: 1, ..Message::default() };
+    let question = Letter::raft(&Message { msg_type: MessageType::MsgRequestPreVote, ..question });
+    let defers = |_: &u64| {
+        replica.tick(0);
+        replica.receive(envelope(1, [1, 1, 1], question.clone()));
+        sent(&mut replica);
+        replica.node.raft.state == StateRole::Follower
+    };
+    assert_eq!(Vec::from_iter((0..100).filter(defers)), Vec::from_iter(0..20));
+}

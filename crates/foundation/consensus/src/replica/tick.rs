@@ -8,7 +8,7 @@ use weir_runtime::faults::reached;
 
 use super::{LOYAL_TICKS, Replica};
 use crate::outbox::Letter;
-use crate::raft_id;
+use crate::{LogId, raft_id};
 
 /// How long a follower waits for its leader. It starts after the others' loyalty has run out.
 const PATIENCE_TICKS: Range<usize> = LOYAL_TICKS + 1..13;
@@ -22,6 +22,8 @@ const RELUCTANT_TICKS: usize = 40;
 const RETIREMENT_TICKS: usize = 2 * RELUCTANT_TICKS;
 /// The patience of a candidate and of a new leader grows with each term in which no leader commits, up to this factor.
 const MOST_PATIENCE: u64 = 6;
+/// A voter that defers to a rival gives it this long to ask for its vote.
+const DEFERENCE_TICKS: usize = 20;
 /// After a resignation each voter in turn has this long to be elected.
 const SUCCESSOR_TICKS: u8 = 2;
 
@@ -35,6 +37,7 @@ impl Replica {
         }
         self.tick_transfers();
         self.keep_patience();
+        self.deferring_ticks = self.deferring_ticks.saturating_sub(1);
         self.node.tick();
         self.leaderless_ticks = match self.node.raft.state {
             StateRole::Leader => 0,
@@ -105,6 +108,19 @@ impl Replica {
         }
     }
 
+    /// `rival`, whose log ends at `last`, has asked whether it would win. If this voter has asked too, one of them stops.
+    ///
+    /// On slow links all begin before they hear of each other, so chance alone would split the votes term after term.
+    /// It defers only once in a term, since the rival may hear no answers.
+    pub(super) fn meet_rival(&mut self, rival: usize, last: LogId) {
+        let is_outranked = (last, Reverse(rival)) > (self.last(), Reverse(self.owner.slot));
+        if self.node.raft.state == StateRole::PreCandidate && is_outranked && self.deferred_in != Some(self.term()) {
+            reached("voter-defers-to-a-rival");
+            self.step_down();
+            (self.deferred_in, self.deferring_ticks) = (Some(self.term()), DEFERENCE_TICKS);
+        }
+    }
+
     /// Says whether this voter should lead only if no other can.
     pub fn set_reluctant(&mut self, is_reluctant: bool) {
         self.is_reluctant = is_reluctant && self.owner.voters > 1;
@@ -121,7 +137,8 @@ impl Replica {
     fn should_campaign(&self) -> bool {
         // The library insists that a new leader's log is already durable.
         let is_settled = self.writes.is_idle() && !self.node.has_ready();
-        let is_willing = !self.is_reluctant || self.leaderless_ticks >= RELUCTANT_TICKS;
+        let is_deferring = self.deferring_ticks > 0 && self.deferred_in == Some(self.term());
+        let is_willing = !is_deferring && (!self.is_reluctant || self.leaderless_ticks >= RELUCTANT_TICKS);
         // Only a candidate waits longer. A follower's campaign begins by asking, and disturbs no election that is won.
         let is_candidate = self.node.raft.state == StateRole::Candidate;
         let patience = self.patience * if is_candidate { self.patience_factor() } else { 1 };

@@ -1,6 +1,6 @@
 //! Replicas joined by a network that moves only what a story tells it to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use weir_consensus::{Envelope, Event, LogId, Owner, Replica, Write, founding_journal, journal_head};
@@ -69,6 +69,27 @@ impl Cluster {
                 self.exchange(side);
             }
         }
+    }
+
+    /// The same while each envelope takes `delay` ticks, until one of them leads. Says after how many ticks, up to 1,000.
+    pub fn elect_from_afar(&mut self, side: &[usize], delay: usize, seed: u64) -> usize {
+        let mut under_way = VecDeque::from(vec![Vec::new(); delay]);
+        self.draws = seed.wrapping_mul(0x2545_f491_4f6c_dd1d) >> 1;
+        let has_leader = |_: &usize| {
+            // Draws that follow each other would be spread more evenly than chance spreads them.
+            for &slot in side {
+                self.draws = self.draw();
+                self.tick(slot);
+            }
+            for (from, to, envelope) in under_way.pop_front().unwrap() {
+                if side.contains(&from) && side.contains(&to) {
+                    self.deliver(to, vec![envelope]);
+                }
+            }
+            under_way.push_back(std::mem::take(&mut self.in_flight));
+            self.leader_among(side).is_some()
+        };
+        (0..1000).find(has_leader).unwrap_or(1000)
     }
 
     /// Runs all voters until each has caught up and a new entry has committed.

@@ -224,3 +224,17 @@ fn another_voters_journal_is_refused() {
     let cluster = Cluster::founded(3);
     assert!(Replica::boot(owner(3, A), &cluster.journals[B], 0).is_err());
 }
+
+/// Their campaigns begin closer together than an envelope takes, so none hears of the others' in time.
+#[test]
+fn far_voters_do_not_split_their_votes_again_and_again() {
+    for (delay, side) in [4, 6].into_iter().flat_map(|delay| [(delay, &[B, C, D, E][..]), (delay, &[B, C, D])]) {
+        for seed in 0..500 {
+            let mut cluster = Cluster::led(5);
+            // Three that have restarted would rightly wait at the gate for a fourth.
+            side.iter().filter(|_| seed % 2 == 0 && side.len() > 3).for_each(|&slot| cluster.restart(slot));
+            let ticks = cluster.elect_from_afar(side, delay, seed);
+            assert!(ticks < 150, "{side:?} took {ticks} ticks, at a delay of {delay} and with seed {seed}");
+        }
+    }
+}
