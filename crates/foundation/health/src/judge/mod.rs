@@ -1,5 +1,6 @@
 //! Reports in, changes of the catalog out.
 
+mod harm;
 mod probation;
 #[cfg(test)]
 mod tests;
@@ -127,7 +128,7 @@ impl Judge {
     pub fn take_report(&mut self, catalog: &Catalog, session: SessionId, report: &Report) -> Orders {
         self.presence.allow(session, report.longest_silence);
         let machine = self.machine_of(catalog, session);
-        machine.inspect(|&id| self.weigh(catalog, id, report));
+        machine.inspect(|&id| self.weigh(catalog, id, session, report));
         let is_prober = catalog.sessions.get(session).is_some_and(|session| session.node.role == Role::Prober);
         let transfer = machine.filter(|_| is_prober).and_then(|id| self.hear_prober(id));
         let (late_after, is_alert) = (self.late_after(Network), self.presence.now < self.alert_until);
@@ -139,7 +140,7 @@ impl Judge {
         let Some(&id) = self.ids.get(&self.own_machine) else { return };
         // Where all machines are short of processor time, it hears of its write only after much other work.
         let disk_wait = (!disk_wait.is_zero()).then(|| disk_wait.saturating_sub(self.usual_stall * 2 * FACTOR));
-        self.weigh_own_waits(id, stall, disk_wait);
+        self.weigh_own_waits(id, None, stall, disk_wait);
     }
 
     /// Lets one [`TICK`] pass, which `took` so long, and gives the changes that would bring `catalog` up to date.

@@ -140,9 +140,8 @@ fn nobody_is_slow_for_being_the_unluckiest() {
     }
 }
 
-/// As when their hosts withhold the processor now and then. A known bug: such waits weigh as much as long ones.
+/// As when their hosts withhold the processor now and then.
 #[test]
-#[should_panic(expected = "a sound machine was blamed")]
 fn a_job_that_is_behind_loses_no_machine_for_short_waits_among_prompt_ones() {
     let draws = std::cell::Cell::new(1_u64);
     let wait = |is_noisy: bool| {
@@ -169,6 +168,14 @@ fn a_job_that_is_behind_loses_a_machine_whose_waits_are_short_but_never_prompt()
         assert_eq!(cluster.run(10.0, world), []);
         assert_eq!(cluster.run(2.2, World { is_hurried: true, ..world }), [(2, ailment)]);
     }
+}
+
+/// A known bug: the judge knows how long the stops are, but not how little runs between them.
+#[test]
+#[should_panic(expected = "it is missed")]
+fn a_job_that_is_behind_loses_a_machine_that_is_starved_in_very_short_stops() {
+    let stall = |machine| if machine == 2 { Duration::from_millis(25) } else { Duration::ZERO };
+    assert_eq!(Cluster::new(5).run(30.0, World { stall: &stall, is_hurried: true, ..SOUND }).len(), 1, "it is missed");
 }
 
 #[test]

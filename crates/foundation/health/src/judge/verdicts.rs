@@ -68,7 +68,8 @@ impl Judge {
             self.be_curious(if resource == Disk { Disk } else { Network });
         }
         // One that has been late for long enough takes the others with it, so that a zone costs one recovery.
-        let is_proven = culprits.len() <= room && culprits.values().any(|account| account.is_proof());
+        let does_harm = |id: MachineId| self.machines[id].gauges[resource].harm.is_proven(self.presence.now);
+        let is_proven = culprits.len() <= room && culprits.iter().any(|(id, it)| it.is_proof() && does_harm(*id));
         let comparison = &mut self.comparisons[resource];
         comparison.culprits = culprits.keys().copied().collect();
         // A machine that came upon the same cut a little later would cost a recovery of its own.

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use weir_catalog::Catalog;
-use weir_catalog::sessions::Role;
+use weir_catalog::sessions::{Role, SessionId};
 
+use super::harm::{Harm, Waiter};
 use super::{Comparison, Judge, Machine, MachineId, quantile};
 use crate::Resource::{Disk, Network, Processor};
 use crate::timeouts::{
@@ -28,6 +29,7 @@ pub(super) struct Gauge {
     /// Its latest wait that was late, and the tick until which that counts.
     pub late: Duration,
     late_until: u64,
+    pub harm: Harm,
     /// Its bytes in this slot, its bytes a second, and the peak of those. A full link counts its bytes in rare lumps.
     bytes: u64,
     rate: f64,
@@ -46,18 +48,18 @@ pub(super) struct Transfer {
 }
 
 impl Judge {
-    pub(super) fn weigh(&mut self, catalog: &Catalog, id: MachineId, report: &Report) {
+    pub(super) fn weigh(&mut self, catalog: &Catalog, id: MachineId, session: SessionId, report: &Report) {
         let now = self.presence.now;
         if report.is_hurried {
             self.hurried_until = now + ticks(SLOW_MACHINE);
         }
         self.machines[id].gauges[Network].bytes += report.network_bytes;
         self.machines[id].gauges[Disk].bytes += report.disk_bytes;
-        self.weigh_own_waits(id, report.stall, report.disk_wait);
+        self.weigh_own_waits(id, Some(session), report.stall, report.disk_wait);
         let quickest = report.pings.iter().map(|ping| ping.waited).min().unwrap_or_default();
         for ping in &report.pings {
             let peer = self.machine_of(catalog, ping.to).filter(|peer| self.machines[*peer].is_peer(Network));
-            peer.inspect(|&peer| self.weigh_wait(Network, [id, peer], ping.waited, quickest));
+            peer.inspect(|&peer| self.weigh_wait(Network, [id, peer], None, ping.waited, quickest));
         }
         if let Some((resource, took, stall)) = report.transfer {
             self.weigh_transfer(id, resource, Transfer { by: id, took, stall, tick: now });
@@ -68,14 +70,20 @@ impl Judge {
         }
     }
 
-    pub(super) fn weigh_own_waits(&mut self, id: MachineId, stall: Duration, disk_wait: Option<Duration>) {
+    pub(super) fn weigh_own_waits(
+        &mut self,
+        id: MachineId,
+        waiter: Waiter,
+        stall: Duration,
+        disk_wait: Option<Duration>,
+    ) {
         // One long pause of the whole cluster must not blind the judge for long.
         let machine = &mut self.machines[id];
         machine.timer = machine.timer.max(stall.min(TRANSFER));
         machine.stall = machine.stall.max(machine.timer);
-        self.weigh_wait(Processor, [id, id], stall, stall);
+        self.weigh_wait(Processor, [id, id], waiter, stall, stall);
         if let Some(waited) = disk_wait.filter(|_| self.machines[id].is_peer(Disk)) {
-            self.weigh_wait(Disk, [id, id], waited, waited);
+            self.weigh_wait(Disk, [id, id], None, waited, waited);
         }
     }
 
@@ -84,6 +92,7 @@ impl Judge {
         &mut self,
         resource: Resource,
         ends @ [id, peer]: [MachineId; 2],
+        waiter: Waiter,
         waited: Duration,
         quickest: Duration,
     ) {
@@ -102,6 +111,10 @@ impl Judge {
             || was_hurried && quickest > HARMLESS_IN_A_HURRY.max(self.ordinary_wait(resource) * allowance);
         let is_peer = machine.is_peer(resource);
         self.comparisons[resource].latest.insert(ends, waited);
+        self.machines[id].gauges[resource].harm.note(now, waiter, waited);
+        if is_peer && peer != id {
+            self.machines[peer].gauges[resource].harm.note(now, waiter, waited);
+        }
         // What only the leader is allowed is not prompt either.
         (is_late || waited <= self.late_after(resource) + excused).then(|| self.note(resource, ends, is_late));
         if is_late {
