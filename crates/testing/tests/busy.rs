@@ -186,10 +186,19 @@ async fn run_with_a_blocking_key(simulation: &Simulation) -> usize {
     recoveries.iter().filter(|recovery| recovery.is_failure).count()
 }
 
-/// A known bug: its worker is taken for starved.
+#[test]
+fn an_operator_that_blocks_for_one_key_gets_no_machine_quarantined() {
+    check_seeds(0..4, async |simulation| {
+        let recoveries = run_with_a_blocking_key(&simulation).await;
+        assert_eq!(simulation.times_reached("machine-is-left-out"), 0, "a sound machine was quarantined");
+        assert!(recoveries <= 1, "it cost {recoveries} recoveries");
+    });
+}
+
+/// A known bug: only a try without its worker tells it from code that blocks on one machine.
 #[test]
 #[should_panic(expected = "a sound machine was blamed")]
-fn an_operator_that_blocks_for_one_key_costs_no_machine() {
+fn an_operator_that_blocks_for_one_key_costs_no_recovery() {
     check_seeds(0..1, async |it| assert_eq!(run_with_a_blocking_key(&it).await, 0, "a sound machine was blamed"));
 }
 

@@ -447,9 +447,8 @@ fn check_two_machines_of_a_zone(is_busy: bool) {
     });
 }
 
-/// As on an overloaded computer. A known bug.
+/// As on an overloaded computer.
 #[test]
-#[should_panic(expected = "the machine is never found")]
 fn a_worker_that_reaches_no_store_is_found_though_it_is_often_busy_for_a_moment() {
     let story = async |simulation: Simulation| {
         let trial = start(&simulation, 5, 5, SECOND).await;

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use weir_health::FACTOR;
+use weir_health::timeouts::HARMLESS_WAIT;
 
 use super::machine::push_bounded;
 use crate::protocol::{Gauges, StageTimes, WorkerIndex};
@@ -19,6 +20,10 @@ const KEPT_ANSWERS: usize = 24;
 const UNEVEN_ANSWERS: Duration = Duration::from_millis(10);
 /// A worker that gets less than one part in so many of a processor does not compute.
 const LITTLE: u32 = 8;
+/// Timers that are late for less than this share of the time are so on any machine.
+const USUAL_STALLS: f64 = 0.01;
+/// Those that are late for more speak for themselves.
+const PLAIN_STALLS: f64 = 1.0 / 16.0;
 const KEPT_UPLOADS: usize = 2;
 const MOST_HOT_KEYS: usize = 10;
 
@@ -99,10 +104,18 @@ impl History {
     }
 }
 
+/// A worker that is slow, and hardly computes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Starved {
+    pub worker: WorkerIndex,
+    /// Whether its timers are far later than the others'. If not, the job's code may block, or all hosts be crowded.
+    pub is_machines_fault: bool,
+}
+
 /// The workers that are slow for want of a processor: they are far slower to answer than the others, and not because
 /// they compute. Nor is it because an operator blocks, which would take the others as long for each record.
 /// One that hardly works must have late timers too, since an uneven network delays its answers just the same.
-pub(super) fn starved(workers: &[History]) -> impl Iterator<Item = WorkerIndex> {
+pub(super) fn starved(workers: &[History]) -> impl Iterator<Item = Starved> {
     let mut speeds = Vec::from_iter(workers.iter().filter_map(History::speed));
     let mut answers = Vec::from_iter(workers.iter().map(|worker| worker.answer_times().0));
     let mut stalls = Vec::from_iter(workers.iter().map(History::stalls));
@@ -112,15 +125,23 @@ pub(super) fn starved(workers: &[History]) -> impl Iterator<Item = WorkerIndex> 
     let usual_speed = speeds.get(speeds.len() / 2).copied().unwrap_or(0.0);
     let usual_answer = answers.get(answers.len().saturating_sub(1) / 2).copied().unwrap_or_default();
     let usual_stalls = stalls.get(stalls.len().saturating_sub(1) / 2).copied().unwrap_or(0.0);
-    let is_starved = move |worker: &History| {
+    workers.iter().enumerate().filter_map(move |(index, worker)| {
         let (slow, quickest) = worker.answer_times();
         let is_slow_at_work = f64::from(FACTOR) * worker.speed().unwrap_or(0.0) < usual_speed;
         let is_kept_from_running = worker.stalls() > f64::from(FACTOR) * usual_stalls;
-        slow > (usual_answer * FACTOR).max(quickest + UNEVEN_ANSWERS)
-            && worker.has_little(|gauges| gauges.computed)
-            && if worker.has_little(|gauges| gauges.worked) { is_kept_from_running } else { is_slow_at_work }
-    };
-    (0..workers.len()).filter(move |index| is_starved(&workers[*index])).map(WorkerIndex)
+        let stands_out = slow > (usual_answer * FACTOR).max(quickest + UNEVEN_ANSWERS)
+            && if worker.has_little(|gauges| gauges.worked) { is_kept_from_running } else { is_slow_at_work };
+        // The less a worker runs, the longer it would take to give enough slow answers. And an only one has no peers.
+        let latest = worker.answer_times.iter().rev().take(2).max().copied().unwrap_or_default();
+        let is_plain = worker.stalls() > PLAIN_STALLS
+            && match workers.len() {
+                1 => slow > HARMLESS_WAIT,
+                _ => is_kept_from_running && latest > HARMLESS_WAIT.max(usual_answer * FACTOR),
+            };
+        let is_machines_fault = is_kept_from_running && worker.stalls() > USUAL_STALLS;
+        ((stands_out || is_plain) && worker.has_little(|gauges| gauges.computed))
+            .then_some(Starved { worker: WorkerIndex(index), is_machines_fault })
+    })
 }
 
 /// The graph of `parts`, with the rates and loads of all workers.
@@ -193,16 +214,28 @@ mod tests {
         for records in [0, 100] {
             let starved_beside_two = |worker| {
                 let workers = [idle_worker(0, 4, 100), idle_worker(0, 4, 100), worker];
-                Vec::from_iter(starved(&workers).map(|worker| worker.0))
+                Vec::from_iter(starved(&workers).map(|it| it.worker.0))
             };
             assert_eq!(starved_beside_two(idle_worker(16, 4, records)), [0; 0]);
             assert_eq!(starved_beside_two(idle_worker(16, 40, records)), [2]);
         }
     }
 
-    /// A known bug: workers are only compared with each other.
     #[test]
-    #[should_panic(expected = "it is missed")]
+    fn a_worker_that_hardly_runs_is_found_by_its_second_answer() {
+        let mut worker = idle_worker(2000, 900, 1);
+        worker.gauges.truncate(2);
+        worker.answer_times.truncate(2);
+        let workers = [idle_worker(0, 4, 100), worker];
+        assert_eq!(Vec::from_iter(starved(&workers).map(|it| (it.worker.0, it.is_machines_fault))), [(1, true)]);
+    }
+
+    #[test]
+    fn workers_that_are_all_starved_alike_accuse_nobody() {
+        assert_eq!(starved(&vec![idle_worker(200, 100, 100); 3]).count(), 0);
+    }
+
+    #[test]
     fn a_starved_worker_is_found_though_it_is_the_only_one() {
         assert_eq!(starved(&[idle_worker(200, 100, 100)]).count(), 1, "it is missed");
     }

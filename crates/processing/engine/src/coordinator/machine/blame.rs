@@ -10,6 +10,7 @@ use weir_health::timeouts::{PROBATION_AFTER_SILENCE, SESSION, STALL};
 use weir_health::{Account, Evidence};
 use weir_runtime::{Moment, faults};
 
+use super::sidelining::Sidelining;
 use super::{Coordinator, Effect, Phase};
 use crate::coordinator::roster::machines;
 
@@ -37,6 +38,7 @@ pub(super) struct Blame {
     strikes: BTreeMap<String, usize>,
     /// The machines without which the job then committed, with the commits that would redeem them.
     cures: BTreeMap<String, usize>,
+    pub sidelining: Sidelining,
 }
 
 impl Coordinator {
@@ -147,7 +149,8 @@ impl Coordinator {
             let members = self.roster.members().filter(|it| machines.contains(&it.node.machine));
             &self.stalls.hung | &members.map(|it| it.session).collect()
         };
-        let mut suspects = &self.blame.suspects | &with(self.blame.tried_without().collect());
+        let passed_over = self.blame.tried_without().chain(self.blame.sidelining.machines(now));
+        let mut suspects = &self.blame.suspects | &with(passed_over.collect());
         let lost = self
             .blame
             .lost

@@ -10,6 +10,7 @@ mod notices;
 mod recovery;
 mod reporting;
 mod savepoints;
+mod sidelining;
 mod stalls;
 mod switch;
 #[cfg(test)]

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::health::Quarantine;
+use weir_catalog::job::Epoch;
 use weir_catalog::sessions::SessionId;
 use weir_health::timeouts::{BLOCKED_OPERATOR, STALL, STALL_FACTOR};
 use weir_runtime::{Moment, faults};
@@ -38,8 +39,8 @@ pub(in crate::coordinator) struct Stalls {
     /// The workers whose threads hang.
     pub hung: BTreeSet<SessionId>,
     waits: BTreeMap<(Work, Link), Wait>,
-    /// The steps of each worker that a checkpoint or a restore awaits.
-    steps: BTreeMap<WorkerIndex, u64>,
+    /// The steps of each worker that a checkpoint or a restore awaits. In another epoch, the same count is progress.
+    steps: BTreeMap<WorkerIndex, (Epoch, u64)>,
     /// How often the limits have doubled: for the workers, for the coordinator's own steps, and for single reads.
     doublings: u32,
     pub own_doublings: u32,
@@ -82,7 +83,10 @@ impl Coordinator {
         let (waits, mut before) = (self.present_waits(now), std::mem::take(&mut self.stalls.waits));
         let own = (Work::Own, [(); 2].map(|()| self.stalls.own_machine.clone()));
         self.stalls.waits.extend(before.get(&own).filter(|_| self.stalls.has_own_step_failed).map(|it| (own, *it)));
+        let was_any_busy = self.was_any_awaited_busy(now, passed);
         for (stall, limit) in waits {
+            // That time does not count. But if it began the wait anew, a worker that is often busy would never be found.
+            let passed = if was_any_busy && stall.0 == Work::Storage { Duration::ZERO } else { passed };
             let wait = before.remove(&stall).map(|wait| Wait { lasted: wait.lasted + passed, ..wait });
             self.stalls.waits.insert(stall, Wait { limit, ..wait.unwrap_or_default() });
         }
@@ -91,6 +95,12 @@ impl Coordinator {
         due.sort_by_key(|((work, _), wait)| (work.kind(), wait.limit.saturating_sub(wait.lasted)));
         due.dedup_by_key(|((work, _), _)| work.kind());
         Vec::from_iter(due.into_iter().map(|(stall, _)| stall.clone())).iter().for_each(|it| self.weigh(now, it));
+    }
+
+    /// Whether a worker that a checkpoint or a restore awaits has been busy in the time that has `passed`.
+    fn was_any_awaited_busy(&self, now: Moment, passed: Duration) -> bool {
+        let Phase::Running(run) = &self.phase else { return false };
+        run.awaited().iter().filter_map(|it| self.busy.heard_at(run.members[it.0].session)).any(|at| now - at < passed)
     }
 
     /// Each with its limit.
@@ -114,8 +124,10 @@ impl Coordinator {
         let is_busy = |worker: &WorkerIndex| self.busy.contains(now, run.members[worker.0].session);
 
         // One that finishes does not excuse the others.
-        let steps = BTreeMap::from_iter(run.awaited().into_iter().map(|it| (it, run.activities[it.0].headway.steps)));
-        let has_moved = steps.iter().any(|(worker, steps)| is_busy(worker) || stalls.steps.get(worker) != Some(steps));
+        let steps = BTreeMap::from_iter(
+            run.awaited().into_iter().map(|it| (it, (run.epoch, run.activities[it.0].headway.steps))),
+        );
+        let has_moved = steps.iter().any(|(worker, steps)| stalls.steps.get(worker) != Some(steps));
         // A neighbour of one that was just blamed is likelier to share its fault than to show that the limit was too short.
         let is_blamed = |member: &&Member| self.blame.blamed.contains_key(&member.node.machine);
         let blamed_zones = BTreeSet::from_iter(self.roster.members().filter(is_blamed).map(|it| &it.zone));
@@ -131,7 +143,9 @@ impl Coordinator {
 
         // A worker may be as slow as it likes while output is on time.
         let limit = if lag.now > interval * 3 / 2 + LOOK { doubled(GRACE, stalls.doublings) } else { Duration::MAX };
-        waits.extend(loads::starved(&run.histories).map(|worker| ((Work::Computing, run.link([worker; 2])), limit)));
+        let starved =
+            loads::starved(&run.histories).filter(|it| it.is_machines_fault || !self.blame.sidelining.excuses(now));
+        waits.extend(starved.map(|it| ((Work::Computing, run.link([it.worker; 2])), limit)));
 
         for worker in (0..run.members.len()).map(WorkerIndex).filter(|worker| !is_busy(worker)) {
             for (source, partition, offset) in &run.activities[worker.0].headway.unanswered {
@@ -180,6 +194,9 @@ impl Coordinator {
         let cause = work.describe(link, wait.lasted);
         self.stalls.waits.retain(|(other, _), _| other.kind() != work.kind());
         if let Some(quarantine) = quarantine {
+            if *work == Work::Computing && !self.is_any_kept_from_running(&links) {
+                return self.try_without(now, links.into_iter().flatten().collect(), cause);
+            }
             if let Work::Read(..) = work {
                 faults::reached("partition-is-starved");
                 let tries = |work: Work| (work.clone(), self.stalls.tries.get(&work).unwrap_or(&0) + 1);
@@ -198,6 +215,23 @@ impl Coordinator {
         }
         if *work == Work::Storage {
             self.try_with_everyone(now);
+        }
+    }
+
+    fn is_any_kept_from_running(&self, links: &BTreeSet<Link>) -> bool {
+        let Phase::Running(run) = &self.phase else { return false };
+        loads::starved(&run.histories).any(|it| it.is_machines_fault && links.contains(&run.link([it.worker; 2])))
+    }
+
+    /// Passes over the workers of `slow`, whose machines keep all their other roles. Or ends a try that has not helped.
+    fn try_without(&mut self, now: Moment, slow: BTreeSet<String>, cause: String) {
+        let is_tried = self.blame.sidelining.should_try_without(now, slow);
+        self.update_suspects(now);
+        if is_tried {
+            faults::reached("job-tries-without-a-slow-worker");
+            self.fail(now, Setback { cause, fault: Fault::Cluster });
+        } else {
+            tracing::warn!("workers are slow wherever the job runs: an operator blocks, or all hosts are crowded");
         }
     }
 
