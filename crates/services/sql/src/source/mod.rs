@@ -162,7 +162,9 @@ impl View {
         let work = async {
             let _turn = quota.read_turn().await;
             // No read may hang while others keep the statement's patience up.
-            self.host.timeout(patience::MOST, self.run(errand)).await.ok()
+            let began = self.host.now();
+            let outcome = self.host.timeout(patience::MOST, self.run(errand)).await.ok()?;
+            Some((outcome, self.host.now() - began))
         };
         self.patience.borrow_mut().begin_wait(self.age());
         let outcome = tokio::select! {
@@ -170,12 +172,12 @@ impl View {
             outcome = work => outcome,
             () = self.lose_patience() => None,
         };
-        let outcome = outcome.ok_or_else(|| unavailable("reach the ledger's files"))?;
+        let (outcome, took) = outcome.ok_or_else(|| unavailable("reach the ledger's files"))?;
         let bytes = match &outcome {
             Ok(Fetched::Files(files) | Fetched::Records(files, _)) => files.iter().map(Bytes::len).sum(),
             _ => 0,
         };
-        self.patience.borrow_mut().end_wait(self.age(), bytes);
+        self.patience.borrow_mut().end_wait(self.age(), took, bytes);
         Ok(outcome)
     }
 

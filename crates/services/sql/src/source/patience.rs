@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// How long a statement waits for a few megabytes. Enough to give up on two silent stores and ask the third.
 pub(super) const MOST: Duration = Duration::from_secs(20);
-/// What it has left after any rows have arrived, however few and however late.
+/// What it has left after any rows have arrived, however few, unless a read has itself taken longer than this.
 const LEAST: Duration = Duration::from_secs(10);
 /// What each byte earns: a second for 100 kB.
 const FOR_A_BYTE: Duration = Duration::from_micros(10);
@@ -18,11 +18,13 @@ pub(super) struct Patience {
     left: Duration,
     since: Duration,
     waits: usize,
+    /// What rows bring `left` back to. A read that was nearly out of reach lowers it, and only bytes raise it again.
+    floor: Duration,
 }
 
 impl Patience {
     pub fn new() -> Self {
-        Self { left: MOST, since: Duration::ZERO, waits: 0 }
+        Self { left: MOST, since: Duration::ZERO, waits: 0, floor: LEAST }
     }
 
     pub fn left(&self, now: Duration) -> Duration {
@@ -30,14 +32,18 @@ impl Patience {
     }
 
     pub fn begin_wait(&mut self, now: Duration) {
-        *self = Self { left: self.left(now), since: now, waits: self.waits + 1 };
+        *self = Self { left: self.left(now), since: now, waits: self.waits + 1, ..*self };
     }
 
     /// A wait that brings no `bytes` earns nothing. A plan may come from a cache, while no store can be reached.
-    pub fn end_wait(&mut self, now: Duration, bytes: usize) {
-        let least = if bytes > 0 { LEAST } else { Duration::ZERO };
+    ///
+    /// The read itself `took` only a part of the wait, if it had to wait for its turn.
+    pub fn end_wait(&mut self, now: Duration, took: Duration, bytes: usize) {
         let earned = FOR_A_BYTE * u32::try_from(bytes).unwrap_or(u32::MAX);
-        *self = Self { left: (self.left(now) + earned).clamp(least, MOST), since: now, waits: self.waits - 1 };
+        let left = self.left(now) + earned;
+        let floor = LEAST.min(if took > LEAST { left } else { self.floor + earned });
+        let least = if bytes > 0 { floor } else { Duration::ZERO };
+        *self = Self { left: left.clamp(least, MOST), since: now, waits: self.waits - 1, floor };
     }
 }
 
@@ -51,7 +57,7 @@ mod tests {
         for (begin, end, bytes) in reads {
             patience.begin_wait(Duration::from_secs(begin));
             assert!(!patience.left(Duration::from_secs(end)).is_zero(), "it gave up before second {end}");
-            patience.end_wait(Duration::from_secs(end), bytes);
+            patience.end_wait(Duration::from_secs(end), Duration::from_secs(end - begin), bytes);
         }
         patience.left(Duration::MAX).as_secs()
     }
@@ -64,6 +70,27 @@ mod tests {
     #[test]
     fn an_answer_without_rows_is_no_progress() {
         assert_eq!(left_after([(0, 19, 0)]), 1);
+    }
+
+    #[test]
+    fn a_few_bytes_that_get_through_very_late_do_not_put_off_the_error() {
+        assert_eq!(left_after([(0, 18, 111)]), 2);
+        assert_eq!(left_after([(0, 18, 111), (18, 18, 111)]), 2);
+    }
+
+    #[test]
+    fn a_statement_goes_on_after_such_a_read_if_the_next_are_sound() {
+        let sound = |bytes| (18..1000).map(move |second| (second, second + 1, bytes));
+        assert_eq!(left_after([(0, 18, 111)].into_iter().chain(sound(1))), 2);
+        assert_eq!(left_after([(0, 18, 111)].into_iter().chain(sound(10_000))), 10);
+    }
+
+    #[test]
+    fn a_long_wait_for_a_turn_is_made_up_for() {
+        let mut patience = Patience::new();
+        patience.begin_wait(Duration::ZERO);
+        patience.end_wait(Duration::from_secs(18), Duration::from_secs(1), 111);
+        assert_eq!(patience.left(Duration::MAX), LEAST);
     }
 
     #[test]
