@@ -44,11 +44,11 @@ impl LocalCluster {
         self.kill_families(self.processes_of(machine)?)
     }
 
-    /// Freezes all of a machine's processes. Their connections stay open.
+    /// Freezes all threads of a machine's processes. Their connections stay open.
     pub fn pause(&self, machine: &str) -> Result<()> {
         let stopped = crate::wait_for(PATIENCE, || {
             let processes = self.processes_of(machine);
-            let awake: Vec<_> = processes.iter().flatten().filter(|process| !process.paused).collect();
+            let awake: Vec<_> = processes.iter().flatten().filter(|process| !process.is_still()).collect();
             awake.iter().for_each(|process| process.pause());
             awake.is_empty().then(|| processes.map(drop))
         });
@@ -74,10 +74,7 @@ impl LocalCluster {
     pub fn back_up(&self, machine: &str) -> Result<Backup> {
         let copy = tempfile::Builder::new().prefix("backup-").tempdir_in(&self.dir)?;
         self.pause(machine)?;
-        let processes = self.processes_of(machine)?;
-        let still = crate::wait_for(PATIENCE, || processes.iter().all(Process::is_still).then_some(()));
-        let still = still.context("it does not stop");
-        let copied = still.and_then(|()| Ok(copy_folder(&self.dir.join(machine), copy.path())?));
+        let copied = copy_folder(&self.dir.join(machine), copy.path());
         self.resume(machine)?;
         copied.with_context(|| format!("cannot copy the folder of {machine}"))?;
         Ok(Backup { machine: machine.to_owned(), copy })

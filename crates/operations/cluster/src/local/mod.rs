@@ -183,7 +183,8 @@ impl LocalCluster {
 
     /// Gives a machine that is to be added its ports and, in a secured cluster, its certificate.
     pub fn equip(&self, machine: &mut Machine) -> Result<()> {
-        ports::assign(&self.dir, machine, &self.current_config().machines)?;
+        // The file still names the machines that were removed, and one that returns has its ports from there.
+        ports::assign(&self.dir, machine, &[self.current_config().machines, self.file.machines.clone()].concat())?;
         if self.config.security.is_some() {
             self.config.authority()?.issue_to_machine(&machine.name, &machine.host)?;
         }

@@ -132,6 +132,24 @@ fn usable_blocks(outgoing: &str) -> Range<u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::local::remember_plan;
+    use crate::{Config, LocalCluster};
+
+    #[test]
+    fn a_new_machine_does_not_get_the_ports_of_a_removed_one_that_the_file_still_names() {
+        let dir = tempfile::tempdir().unwrap();
+        let text = "id = '0123456789abcdef0123456789abcdef'\n\
+                    [[machine]]\nname = 'm1'\nhost = '127.0.0.1'\nroles = ['meta', 'store', 'log', 'ledger']";
+        let mut file: Config = text.parse().unwrap();
+        fs::create_dir(dir.path().join("m1")).unwrap();
+        remember_plan(&dir.path().join("m1"), &file.founding().unwrap().into_plan()).unwrap();
+        let mut new = Machine { name: "m3".into(), ..file.machines[0].clone() };
+        // It had all that there are.
+        let (ports, most_workers) = (Ports::starting_at(10_000), Some(55_500));
+        file.machines.push(Machine { name: "m2".into(), ports, most_workers, ..new.clone() });
+        let error = LocalCluster::described_by(file, "weir", dir.path()).unwrap().equip(&mut new).unwrap_err();
+        assert!(error.to_string().contains("free ports"), "{error}");
+    }
 
     #[test]
     fn ports_avoid_those_of_outgoing_connections_wherever_the_system_puts_them() {
