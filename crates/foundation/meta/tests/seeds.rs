@@ -15,10 +15,13 @@ const fn milliseconds(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
+/// The sound run has as many as the planted bugs may take, or a real bug as rare as those could pass it.
+const SEEDS: u64 = 10_000;
+
 /// `WEIR_META_SEEDS` asks for a longer campaign.
 #[test]
 fn every_command_applies_once_and_no_read_is_stale() {
-    let seeds = std::env::var("WEIR_META_SEEDS").map_or(1000, |count| count.parse().expect("a number of seeds"));
+    let seeds = std::env::var("WEIR_META_SEEDS").map_or(SEEDS, |count| count.parse().expect("a number of seeds"));
     let summary = check_seeds(0..seeds, story);
     println!("{summary:#?}");
     let rare_states = [
@@ -49,7 +52,7 @@ fn planted_bugs_are_caught() {
         ("voter-takes-piece-out-of-turn", "another version of Weir"),
         ("voter-applies-while-restoring", "applied in order"),
     ] {
-        PlantedBug::new(bug, symptom).assert_caught(0..10_000, story);
+        PlantedBug::new(bug, symptom).assert_caught(0..SEEDS, story);
     }
 }
 

@@ -32,6 +32,7 @@ pub struct SimulatedBucket {
     /// The chance of each kind of mishap in a request.
     mishaps: Rc<Cell<f64>>,
     is_away: Rc<Cell<bool>>,
+    refusals: Rc<Cell<u32>>,
     /// The machine that does not reach it.
     cut_off: Rc<RefCell<Option<String>>>,
     refuses_deletes: Rc<Cell<bool>>,
@@ -85,6 +86,7 @@ impl SimulatedBucket {
             contents,
             mishaps,
             is_away,
+            refusals: Rc::default(),
             cut_off: Rc::default(),
             refuses_deletes: Rc::default(),
             denies_objects,
@@ -104,6 +106,11 @@ impl SimulatedBucket {
     /// Makes it refuse every request, or stop that.
     pub fn set_away(&self, is_away: bool) {
         self.is_away.set(is_away);
+    }
+
+    /// Makes it refuse the next `count` requests.
+    pub fn refuse_next(&self, count: u32) {
+        self.refusals.set(count);
     }
 
     /// Has it answer no request from `machine`.
@@ -189,7 +196,8 @@ impl SimulatedBucket {
             let SimulatedBucket { simulation, contents, .. } = &bucket;
             let longest = if bucket.has_mishap() { SECOND * 30 } else { SECOND / 20 };
             simulation.sleep(simulation.duration(Duration::ZERO..longest)).await;
-            if bucket.is_away.get() || bucket.has_mishap() {
+            let is_refused = bucket.refusals.replace(bucket.refusals.get().saturating_sub(1)) > 0;
+            if is_refused || bucket.is_away.get() || bucket.has_mishap() {
                 return;
             }
             let outcome = request(&mut contents.borrow_mut());

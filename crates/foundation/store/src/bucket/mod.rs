@@ -140,9 +140,23 @@ impl Bucket {
         Written { span, hold }
     }
 
-    /// Whether the bucket exists, lets this process look into it, and is no newer than the catalog. This tries only once.
+    /// Whether the bucket exists, lets this process look into it, and is no newer than the catalog.
+    ///
+    /// This gets past a refusal or two, but does not wait for a bucket that is away.
     pub async fn check(&self) -> Result<(), ObjectError> {
         let after = self.name_of(self.meta.query(LastObject).await);
+        let (began, mut retries) = (self.host.now(), retry::RETRIES);
+        let mut names = self.list_once(after.clone()).await;
+        for _ in 1..retry::FAILURES_WORTH_TELLING {
+            if names.is_err() && self.host.now() - began < retry::LEAST_PATIENCE {
+                self.host.sleep(retries.next_pause()).await;
+                names = self.list_once(after.clone()).await;
+            }
+        }
+        self.check_none_newer(&names?).await
+    }
+
+    async fn list_once(&self, after: String) -> Result<Vec<String>, ObjectError> {
         let (began, patience) = (self.host.now(), self.check_patience.get());
         let (objects, folder, mut straggler) = (self.objects.clone(), self.folder.clone(), self.check_straggler.take());
         let listing = Box::pin(async move { objects.list(&folder, Some(&after), PAGE).await });
@@ -153,7 +167,7 @@ impl Bucket {
         if self.host.now() - began >= patience {
             self.check_patience.set((patience * 2).min(retry::MOST_PATIENCE));
         }
-        self.check_none_newer(&names?).await
+        names
     }
 
     /// Fails if the catalog has never named one of these objects. It may have named more since they were listed.

@@ -17,9 +17,9 @@ pub const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 const MOST_DOUBLINGS: u32 = 4;
 pub const MOST_PATIENCE: Duration = LEAST_PATIENCE.saturating_mul(1 << MOST_DOUBLINGS);
 const BYTES_PER_SECOND_OF_PATIENCE: u64 = 2 << 20;
-const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(4));
+pub const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(4));
 /// Buckets refuse a request now and then, which is nobody's business.
-const FAILURES_WORTH_TELLING: u32 = 3;
+pub const FAILURES_WORTH_TELLING: u32 = 3;
 /// Whoever needs a lost object asks again sooner than this.
 const LOSS_IS_TOLD_FOR: Duration = Duration::from_secs(15);
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::extents::{AbandonRepair, BLOCK_BYTES, CanRepair, ClaimRepairs, FinishRepair, Repair, Span};
 use weir_runtime::Backoff;
-use weir_runtime::faults::crash_point;
+use weir_runtime::faults::{crash_point, reached};
 
 use super::Server;
 use super::pace::Pace;
@@ -69,7 +69,13 @@ impl Server {
         let fetch = async |repair: Repair| {
             let names = (repair.span.extent, repair.copy);
             let outcome = self.fetch(repair, purpose, pace).await;
-            (names, outcome.inspect_err(|error| tracing::warn!("cannot copy {} for now: {error}", names.0)).is_ok())
+            match &outcome {
+                // Its extent has died meanwhile, or the store that it was to stand in for is back.
+                Err(_) if self.inventory.borrow().is_dropped(names.1) => reached("repair-is-no-longer-needed"),
+                Err(error) => tracing::warn!("cannot copy {} for now: {error}", names.0),
+                Ok(()) => {}
+            }
+            (names, outcome.is_ok())
         };
         let outcomes: Vec<_> = stream::iter(repairs).map(fetch).buffer_unordered(PARALLEL_REPAIRS).collect().await;
         let those =

@@ -35,6 +35,24 @@ fn the_copies_of_a_lost_machine_are_replaced_unasked() {
 }
 
 #[test]
+fn repairs_are_dropped_half_way_when_the_lost_machine_returns() {
+    check_seeds(0..4, async |simulation| {
+        let settings = Settings { repair_bytes_per_second: 1 << 20, ..Settings::new(5, 5) };
+        let cluster = SimulatedCluster::start_with(&simulation, settings).await;
+        let written = write_alone(&cluster.store, pattern(0, 30 << 20)).await;
+        let lost = simulation.machine(&replicas(&cluster, written.span.extent).await[0].machine);
+        lost.cut_power();
+        simulation.sleep(25 * SECOND).await;
+        lost.start();
+        let is_dropped = || simulation.times_reached("repair-is-no-longer-needed") > 0;
+        simulation.until(20 * SECOND, "the repair to end", is_dropped).await;
+        assert!(simulation.times_reached("append-came-too-late") > 0);
+        simulation.within(10 * SECOND, "deleting its half", cluster.tidy()).await;
+        assert_copies_alike(&simulation, &cluster, &written).await;
+    });
+}
+
+#[test]
 fn a_store_that_returns_with_an_old_disk_is_made_whole() {
     check_seeds(0..20, old_disk);
     assert_caught("store-skips-inventory", "differ", old_disk);

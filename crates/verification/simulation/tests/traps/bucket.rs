@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::extents::{ExtentId, LastObject, Span};
+use weir_catalog::extents::{DeadObjects, ExtentId, LastObject, Span};
 use weir_catalog::job::JobState;
 use weir_meta::Meta;
 use weir_simulation::{Administrator, Shape, Trial, story_with_bucket};
@@ -418,6 +418,21 @@ fn an_idle_job_does_not_go_on_from_a_copy_of_the_bucket_that_is_a_little_older()
     });
 }
 
+/// Buckets refuse a request now and then.
+#[test]
+fn one_refused_listing_does_not_fail_the_check_of_a_bucket() {
+    check_seeds(0..4, async |simulation| {
+        let trial = running(&simulation, false).await;
+        let (host, objects) = (simulation.host(), &trial.cluster.bucket);
+        let meta = Meta::join(&host, trial.cluster.tool()).await;
+        let bucket = Bucket::new(host.clone(), meta.clone(), Store::new(host, meta), Rc::new(objects.clone()));
+        objects.refuse_next(1);
+        bucket.check().await.unwrap();
+        objects.set_away(true);
+        assert!(simulation.within(SECOND, "the verdict", bucket.check()).await.is_err());
+    });
+}
+
 #[test]
 fn a_job_recovers_beside_slow_listings() {
     check_seeds(0..2, async |simulation| {
@@ -439,11 +454,18 @@ fn a_job_recovers_and_sweeps_beside_listings_that_take_minutes() {
         bucket.set_listing_time(SECOND * 200);
         restart(&trial);
         simulation.sleep(SECOND * 100).await;
-        let (before, objects) = (trial.cluster.query(JobState).await.latest, bucket.ids());
-        while trial.cluster.query(JobState).await.latest == before || objects.iter().all(|it| bucket.ids().contains(it))
-        {
+        let wait = async || {
             assert!(simulation.host().now().since_start() < SECOND * 1500, "the listings never succeed");
             simulation.sleep(SECOND * 10).await;
+        };
+        // An idle job may need all objects from before the restart for ever, so only the catalog can say which must go.
+        let (before, mut dead) = (trial.cluster.query(JobState).await.latest, Vec::new());
+        while trial.cluster.query(JobState).await.latest == before || dead.is_empty() {
+            wait().await;
+            dead = Vec::from_iter(trial.cluster.query(DeadObjects(bucket.ids())).await);
+        }
+        while bucket.ids().iter().any(|it| dead.contains(it)) {
+            wait().await;
         }
     });
 }

@@ -31,6 +31,15 @@ fn stores_that_are_gone_are_not_taken_for_full_ones() {
 }
 
 #[test]
+fn a_store_that_never_reported_its_room_lifts_the_limit_only_until_it_is_given_up() {
+    let mut fixture = Fixture::new(5, 5);
+    fixture.stores.clone().into_iter().take(4).for_each(|store| fixture.execute(store, ReportRoom(0)));
+    fixture.lose(4);
+    fixture.change(Change::Tick);
+    assert_eq!(InputLimit.answer(&fixture.catalog), Some(0));
+}
+
+#[test]
 fn a_store_keeps_the_room_that_it_has_set_aside_while_others_have_more() {
     let mut fixture = Fixture::new(5, 5);
     let writer = fixture.register(0, 0, Role::Worker, 0);
