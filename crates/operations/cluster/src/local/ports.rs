@@ -132,7 +132,7 @@ fn usable_blocks(outgoing: &str) -> Range<u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::local::remember_plan;
+    use crate::config::remember_plan;
     use crate::{Config, LocalCluster};
 
     #[test]
