@@ -172,15 +172,31 @@ impl<S: Source> Source for WithoutId<S> {
 }
 
 /// The simulated log stands in for Apache Kafka. Its batches have their brokers' time of day, as with `LogAppendTime`.
+fn on_apache_kafka(pipeline: &Pipeline) {
+    let (host, kafka) = (&pipeline.environment().host, Kafka::at(pipeline.environment().kafka[0].clone()));
+    let events = pipeline.source("events", WithoutId(Topic::outside(host, &kafka, "events", decode)));
+    events.dedup_by(|it| it.1.clone(), HORIZON).map(Line).write_to(Ledger::new(pipeline).table());
+}
+
+// Expected to fail: these records are just what a repeat after a jump of Kafka's clock would leave.
+#[test]
+#[should_panic(expected = "the second use is dropped")]
+fn on_apache_kafka_an_id_that_is_used_again_within_one_backlog_counts_again() {
+    run(on_apache_kafka, async |cluster| {
+        cluster.commit().await;
+        set_workers_running(cluster, false);
+        send(cluster, &["a 1 first"]).await;
+        let_hours_pass(cluster, 25).await;
+        send(cluster, &["a 1 later"]).await;
+        set_workers_running(cluster, true);
+        assert_eq!(cluster.rows("lines").await, ["a 1 first", "a 1 later"], "the second use is dropped");
+    });
+}
+
 #[test]
 fn on_apache_kafka_neither_a_jump_of_its_clock_nor_a_late_reading_makes_a_repeat_count_and_ids_still_expire() {
-    let job = |pipeline: &Pipeline| {
-        let (host, kafka) = (&pipeline.environment().host, Kafka::at(pipeline.environment().kafka[0].clone()));
-        let events = pipeline.source("events", WithoutId(Topic::outside(host, &kafka, "events", decode)));
-        events.dedup_by(|it| it.1.clone(), HORIZON).map(Line).write_to(Ledger::new(pipeline).table());
-    };
     let story = async move |simulation: Simulation| {
-        let cluster = &TestCluster::on(simulation, job).await;
+        let cluster = &TestCluster::on(simulation, on_apache_kafka).await;
         send(cluster, &["a 1 first"]).await;
         cluster.commit().await;
         jump_clocks(cluster, YEAR_MS);
@@ -265,6 +281,39 @@ fn an_id_that_is_used_again_after_the_horizon_counts_again_though_that_is_read_f
         send(cluster, &["a 1 first", "a 1 again"]).await;
         set_workers_running(cluster, true);
         assert_eq!(cluster.rows("lines").await, ["a 1 first", "b 0 filler", "b 1 first"]);
+    });
+}
+
+/// The hours of those copies of an id that count, if there are some at 0, 23 and 25, and the second is read first.
+async fn counted_if_the_middle_copy_is_read_first(cluster: &TestCluster) -> Vec<u32> {
+    cluster.commit().await;
+    set_workers_running(cluster, false);
+    cluster.send_all("others", (0..20_000).map(|_| ("b", "b 0 filler")).chain([("b", "a 1 0")])).await;
+    let_hours_pass(cluster, 23).await;
+    send(cluster, &["a 1 23"]).await;
+    let_hours_pass(cluster, 2).await;
+    cluster.send("others", "b", "a 1 25").await;
+    set_workers_running(cluster, true);
+    cluster.rows("lines").await.iter().filter_map(|line| line.strip_prefix("a 1 ")?.parse().ok()).collect()
+}
+
+#[test]
+fn in_any_order_of_reading_just_those_copies_are_dropped_that_lie_within_the_horizon_of_one_that_counts() {
+    run(across_keys, async |cluster| {
+        let counted = counted_if_the_middle_copy_is_read_first(cluster).await;
+        for hour in [0, 23, 25] {
+            let is_repeat = counted.iter().any(|other| (1..=24).contains(&other.abs_diff(hour)));
+            assert_eq!(counted.contains(&hour), !is_repeat, "those of hours {counted:?} count");
+        }
+    });
+}
+
+// Expected to fail: the copy that is read first may be committed before the others are known.
+#[test]
+#[should_panic(expected = "the order of reading decides")]
+fn the_copy_that_was_appended_first_counts_in_any_order_of_reading() {
+    run(across_keys, async |cluster| {
+        assert_eq!(counted_if_the_middle_copy_is_read_first(cluster).await, [0, 25], "the order of reading decides");
     });
 }
 
