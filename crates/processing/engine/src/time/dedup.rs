@@ -201,21 +201,7 @@ impl<K: Key, I: Key, V> Dedup<K, I, V> {
             _ => time.max(other) == NEVER || time.abs_diff(other) <= horizon_ms as u64,
         };
         if all.iter().any(|&other| self.is_timed_by_reading || is_near(other)) {
-            if self.is_timed_by_reading || time == NEVER || all.contains(&EVER_SINCE) || all.contains(&time) {
-                return Ok(false);
-            }
-            // It passes if one more would count, had all been read in the order of their times.
-            let count = |all: &mut Vec<i64>| {
-                all.sort_unstable();
-                let mut counted = all.clone();
-                counted.dedup_by(|later, kept| later.abs_diff(*kept) <= horizon_ms as u64);
-                counted.len()
-            };
-            let before = count(&mut all);
-            all.push(time);
-            let passes = count(&mut all) > before;
-            self.ids.put(id, 0, &Kept { last: all[all.len() - 1], all });
-            return Ok(passes);
+            return Ok(false);
         }
         let expired_ms = self.ids.cold.archive.borrow().now();
         all.retain(|&other| other > expired_ms);
