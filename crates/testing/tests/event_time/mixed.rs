@@ -264,8 +264,7 @@ fn also_if_that_operator_comes_after_an_exchange() {
 }
 
 #[test]
-#[should_panic(expected = "while it has another value borrowed")]
-fn one_that_needs_a_page_of_the_very_table_that_it_has_borrowed_is_told_so() {
+fn also_if_it_needs_another_page_of_that_very_table() {
     check_seeds(0..4, async |simulation| story(simulation, Borrowed::RecentValue).await);
 }
 

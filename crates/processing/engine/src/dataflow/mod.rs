@@ -41,7 +41,7 @@ pub(crate) use self::keyed::{Alarm, Fetch, KeyedNode, PageFetch, Prefetch, Resta
 pub(crate) use self::pipe::{Flush, Pipe};
 pub(crate) use self::restating::Imported;
 pub(crate) use self::saved::{Durable, Saved, SavedState, Snapshot, States, decode_all, encode, save};
-pub(crate) use self::values::{Kind, Values, are_released, bring_key};
+pub(crate) use self::values::{Copies, Kind, Values, are_released};
 use crate::Environment;
 use crate::layout::{Layout, Leeway, StateLayout};
 use crate::pipeline::{Partitions, Sink};

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::DerefMut;
 use std::rc::Rc;
+use std::task::Poll;
 
 use weir_catalog::{Key, TokenRange};
 use weir_state::{PageId, RecordCodec};
 
 use super::{Current, Data, Emitter, Interrupt, Keyed, Operator, Output, Setup, State};
-use crate::dataflow::{KeyedNode, Kind, Values, bring_key};
+use crate::dataflow::{Copies, KeyedNode, Kind, Values};
 use crate::protocol::Stage;
 
 /// Says how much memory a value takes. Of a [`State`], Weir estimates that from what serde shows.
@@ -133,9 +134,14 @@ pub struct SpillingReplica<K, V> {
     copy: Rc<Copied<K, V>>,
     /// The pages that were asked for while they were not in memory.
     misses: Rc<RefCell<Vec<PageId>>>,
+    lent: Copies<V>,
 }
 
 impl<K: Key, V: Data + HeapSize> SpillingReplica<K, V> {
+    fn of(copy: &Rc<Copied<K, V>>) -> Self {
+        SpillingReplica { copy: copy.clone(), misses: Rc::default(), lent: Copies::with_room(1) }
+    }
+
     /// The value of any `key`. It may have to wait, as [`Archive::get`](super::Archive::get) does.
     #[inline]
     pub fn get(&mut self, key: &K) -> Result<Option<Ref<'_, V>>, Interrupt> {
@@ -149,8 +155,8 @@ impl<K: Key, V: Data + HeapSize> SpillingReplica<K, V> {
     }
 
     /// The value of a `key` that has changed in this epoch, or that [`get`](Self::get) was asked for in it. It may
-    /// not find any other key. If the key has left memory since, the whole operator waits for it. That stops the job if
-    /// another value of this table is borrowed, so copy what you need of one before you ask for the next.
+    /// not find any other key. If the key has left memory since, the whole operator waits for it. While another value
+    /// of this table is borrowed, the key does not come back into memory, so each call waits again.
     ///
     /// Of a table that [spills early](SpillingBroadcast::spilling_early), it gives only what this epoch has added.
     #[inline]
@@ -161,7 +167,14 @@ impl<K: Key, V: Data + HeapSize> SpillingReplica<K, V> {
             return Ref::filter_map(news, |(epoch, news)| news.get(key).filter(|_| *epoch == now)).ok();
         }
         let page = pages.locate(key).page;
-        (pages.is_in_memory(page) || pages.was_used(page)).then(|| bring_key(context, pages, key))?;
+        (pages.is_in_memory(page) || pages.was_used(page)).then_some(())?;
+        let is_in_memory = context.wait_for(|| match pages.bring(pages.locate(key).page) {
+            false if !pages.is_borrowed() => Poll::Pending,
+            is_in_memory => Poll::Ready(is_in_memory),
+        });
+        if !is_in_memory {
+            return self.lent.read(&self.copy.values, key);
+        }
         Ref::filter_map(table.borrow(), |table| table.get(key)).ok()
     }
 
@@ -183,7 +196,7 @@ impl<O: Operator> Setup<O> {
         from: &SpillingBroadcast<K, V>,
     ) -> SpillingReplica<K, V> {
         self.come_after(from.stage, from.part);
-        let replica = SpillingReplica { copy: from.copy.clone(), misses: Rc::default() };
+        let replica = SpillingReplica::of(&from.copy);
         let (pages, misses) = (from.copy.values.pages.clone(), replica.misses.clone());
         self.shared_pages.push(pages.clone());
         self.page_fetches.push(Box::new(move || Box::pin(pages.fetch(misses.take()))));
@@ -201,7 +214,7 @@ impl<O: Operator> Setup<O> {
         is_affected: impl Fn(&V, &SpillingReplica<K, W>) -> bool + 'static,
         _end: impl FnMut(Current<'_, O::Key>, V, &SpillingReplica<K, W>, &mut Output<O>) -> Option<V> + 'static,
     ) {
-        let (state, table) = (state.0.0.clone(), SpillingReplica { copy: table.copy.clone(), misses: Rc::default() });
+        let (state, table) = (state.0.0.clone(), SpillingReplica::of(&table.copy));
         self.before_end.push(Box::new(move || {
             if table.has_changed() {
                 state.change_if(|_, value| is_affected(value, &table));

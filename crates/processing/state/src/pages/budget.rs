@@ -254,7 +254,7 @@ impl Budget {
         }
     }
 
-    pub(super) fn wake(&self) {
+    pub(crate) fn wake(&self) {
         self.waker.wake();
         self.arrivals.notify_waiters();
     }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::{Key, Tokenizer};
+use weir_runtime::Task;
 use weir_runtime::faults::planted;
 
 use super::Table;
@@ -137,6 +138,31 @@ impl<K: Key, V> Paged for Table<K, V> {
 
     fn load(&mut self, page: PageId, range: Addresses, read: &mut &[Bytes]) -> bool {
         self.try_load(page, range, read).map_err(|error| self.pages.budget.fail(&self.name, error)).is_ok()
+    }
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned + 'static> Table<K, V> {
+    /// Reads a copy of the value of `key`, whose page is not in memory, and leaves the table as it is. The budget wakes
+    /// the worker once that is done, or has failed.
+    pub fn read_copy(&self, key: &K) -> Task<Option<V>> {
+        let page = self.pages.locate(key).page;
+        let (sheet, blobs) = (&self.sheets[page.index()], self.blobs(page));
+        let absent = sheet.absent.as_ref().filter(|absent| absent.later.is_empty());
+        let (len, key_blobs) = (absent.expect("the store has all of the page").len, sheet.keys.blobs().len());
+        let (budget, name, key) = (self.pages.budget.clone(), self.name.clone(), key.clone());
+        self.pages.budget.storage.host.spawn(async move {
+            let read = budget.blobs.read(&blobs).await;
+            match read.and_then(|read| Codecs::<K, V>::new().read(len, read.split_at(key_blobs))) {
+                Ok(Unpacked { keys, values, .. }) => {
+                    budget.wake();
+                    keys.0.iter().zip(values.0).find_map(|(other, value)| (*other == key).then_some(value))
+                }
+                Err(error) => {
+                    budget.fail(&name, error);
+                    std::future::pending().await
+                }
+            }
+        })
     }
 }
 

@@ -1,15 +1,16 @@
 //! One value for each key: what every table of a job is, whichever type lends it to the job's code.
 
+mod copies;
 mod released;
 mod saved;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::task::Poll;
 
 use weir_catalog::{Key, TokenRange};
 use weir_state::{PageHold, PageId, Pages, Residency, Sweep, Table, heap_bytes};
 
+pub(crate) use self::copies::Copies;
 pub(crate) use self::saved::are_released;
 use super::Context;
 use crate::Data;
@@ -138,13 +139,3 @@ impl<K: Key, V> Values<K, V> {
 }
 
 const BORROWED: &str = "it needs state that is not in memory while it has another value borrowed. Let go of that first";
-
-/// Waits until `key` is in memory in all tables of `pages`.
-pub(crate) fn bring_key<K: Key>(context: &Context, pages: &Rc<Pages>, key: &K) {
-    let page = context.wait_for(|| {
-        let page = pages.locate(key).page;
-        assert!(pages.is_in_memory(page) || !pages.is_borrowed(), "{BORROWED}");
-        if pages.bring(page) { Poll::Ready(page) } else { Poll::Pending }
-    });
-    pages.set_current(Some(page));
-}
