@@ -29,3 +29,9 @@ Barriers now carry the shortest `writable_for` of the partitions whose fault las
 The cost is a few bytes in a barrier, and that such a fault of any partition, in any source, delays idleness for all. The news is one barrier old, which the first attempt overlooked: it failed the test. So of the time since the last barrier only 5 s count at once, and with a longer interval idleness may come one barrier later. An outage during which nobody writes to a partition of the job is still not seen, and a leader that is out of reach while barriers go on restarts only its own partitions.
 The test still failed, since its producer got no metadata and so wrote nothing. A broker now also reports that the voters keep their answers back for lack of stores.
 The test is `and_after_a_write_to_another_partition_has_waited_for_the_stores`.
+
+## Why the rest has no fix
+
+Take two runs. In one a partition is unused. In the other its first producer reaches no broker. The cluster gets the same messages in both, and must close its windows in the first, so it does in the second.
+The same holds for a fault that has begun, but has not yet delayed any answer. Only the job's author can tell the runs apart, with `idle_after(Duration::MAX)`.
+`a_partition_is_waited_for_whose_first_producer_reaches_no_broker` is expected to fail.

@@ -200,6 +200,38 @@ fn an_import_that_reads_on_in_the_same_source_knows_how_far_each_partition_had_c
     }
 }
 
+#[test]
+fn a_job_that_moves_to_another_log_waits_for_the_partitions_that_had_records_and_for_no_others() {
+    let job = |pipeline: &Pipeline| by_default()(pipeline);
+    for has_entries in [true, false] {
+        let moved = Rc::new(Cell::new(None));
+        let slot = moved.clone();
+        run_with(settings(), job, async move |cluster| {
+            tick(cluster, &[0, 1], 0..2).await;
+            slot.set(Some(export(cluster, job).await));
+        });
+        run_with(Settings { awaits_import: true, ..settings() }, job, async move |cluster| {
+            let (origin, mut entries) = moved.take().unwrap();
+            entries.retain(|_| has_entries);
+            import(cluster, job, &(origin, entries)).await;
+            tick(cluster, &[0], 2..160).await;
+            send_times(cluster, &[(1, 2000), (1, 3000)]).await;
+            assert_eq!((watermark(cluster).await, late(cluster).await), (Some(3000), 0));
+        });
+    }
+}
+
+// Expected to fail: until its record comes, the partition is just like those that are unused, which must go idle.
+#[test]
+#[should_panic(expected = "its record is late")]
+fn a_partition_is_waited_for_whose_first_producer_reaches_no_broker() {
+    run_with(settings(), by_default(), async |cluster| {
+        tick(cluster, &[0], 0..160).await;
+        send_times(cluster, &[(1, 0)]).await;
+        assert_eq!(late(cluster).await, 0, "its record is late");
+    });
+}
+
 thread_local! {
     /// The records of each partition of an input that outlives clusters.
     static TIMES: RefCell<[Vec<i64>; 3]> = RefCell::default();

@@ -64,6 +64,11 @@ impl Partition {
         Partition { presence: Presence { is_in_use, ..Presence::default() }, ..Partition::default() }
     }
 
+    /// The one that takes its place in another input. Its producers are awaited there, unless they were given up.
+    pub fn successor(&self) -> Partition {
+        Partition::new(self.has_begun() && !self.is_marked())
+    }
+
     /// Notes a record that is not late, and was `appended` then.
     #[inline]
     pub fn note(&mut self, time: i64, timestamp: i64, appended: i64, limits: Limits) {

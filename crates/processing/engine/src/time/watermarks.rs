@@ -185,6 +185,8 @@ pub(crate) struct SourceTimes {
     marks: OnceCell<(Rc<RefCell<IdleMarks>>, Task)>,
     /// Those of the last barrier, each with its offer.
     holdups: RefCell<Vec<(i64, Holdup)>>,
+    /// In an import: whether its entries are about the partitions of another input.
+    is_new_input: Cell<bool>,
 }
 
 impl SourceTimes {
@@ -206,6 +208,7 @@ impl SourceTimes {
             founded_at_ms,
             marks,
             holdups,
+            is_new_input: Cell::new(false),
         });
         pipeline.add_state(&watermarks_part(source), times.clone());
         pipeline.dataflow().timed_sources.push(times.clone());
@@ -280,13 +283,19 @@ impl SourceTimes {
         self.holdups.take().into_iter().map(with_distance).collect()
     }
 
-    /// For an import: if this is of the `source`, its partitions are those of the savepoint, which go on at `offsets`.
+    /// For an import: its partitions stand for those that the savepoint has read up to `offsets`. They are the very
+    /// same, unless it `is_new_input`.
     ///
     /// An export of 0.2.0 says no more of them. So until an entry does, each that was read from counts as in use.
-    pub fn carry_on(&self, source: &str, offsets: &BTreeMap<u32, i64>) {
-        if *self.source == *source && self.context.here.0 == 0 {
+    pub fn carry_on(&self, offsets: &BTreeMap<u32, i64>, is_new_input: bool) {
+        if self.context.here.0 == 0 {
             self.partitions.replace(offsets.iter().map(|(&number, &at)| (number, Partition::new(at > 0))).collect());
+            self.is_new_input.set(is_new_input);
         }
+    }
+
+    pub fn is_of(&self, source: &str) -> bool {
+        *self.source == *source
     }
 
     fn is_marked_idle(&self, partition: u32, place: i64) -> bool {
@@ -358,7 +367,8 @@ impl Contents for SourceTimes {
 
     fn load(&self, entry: Entry<'_>) -> anyhow::Result<()> {
         if let Some(partition) = self.partitions.borrow_mut().get_mut(&postcard::from_bytes(entry.key)?) {
-            *partition = postcard::from_bytes(entry.value)?;
+            let saved: Partition = postcard::from_bytes(entry.value)?;
+            *partition = if self.is_new_input.get() { saved.successor() } else { saved };
         }
         Ok(())
     }
