@@ -36,6 +36,6 @@ Such a struct has the size, alignment and niches of one without the field, and s
 
 **Cost.** Nothing at run time. A job is refused though its real values may all be round already.
 
-**Left.** A field that the type's own code reads too. Cents that are saved as euros look just like euros that are rounded.
+**Left.** [Some fields](V35-types-that-still-change.md#open) that the type's own code reads too.
 
 **Test.** `a_type_that_loses_something_as_it_is_written_is_refused` in `state/src/encoding/tests.rs`.

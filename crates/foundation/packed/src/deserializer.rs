@@ -7,7 +7,7 @@ use serde::de::{self, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
 
 use crate::layout::Place;
 use crate::serializer::{BYTE_LIST_ARM, BYTE_LIST_TAG};
-use crate::{Error, StackLimit, join_wide, narrow};
+use crate::{Error, ScopedAddress, StackLimit, join_wide, may_ask_for_text, narrow};
 
 type Result<T> = std::result::Result<T, Error>;
 
@@ -146,7 +146,15 @@ impl<'de, S: Source> Deserializer<'de> for Joiner<'_, S> {
         deserialize_unit() => visit_unit();
         deserialize_unit_struct(&'static str) => visit_unit();
         deserialize_newtype_struct(&'static str) => visit_newtype_struct(self);
-        deserialize_enum(&'static str, &'static [&'static str]) => visit_enum(self);
+    }
+
+    #[inline(always)]
+    fn deserialize_enum<V: Visitor<'de>>(self, name: &str, _: &[&str], visitor: V) -> Result<V::Value> {
+        let index = narrow(self.0.cell()?)?;
+        if name == ScopedAddress::ENUM && index == ScopedAddress::VARIANT {
+            return self.within(index, |Joiner(source)| ScopedAddress::visit(text(source.bytes()?)?, visitor));
+        }
+        visitor.visit_enum(Variant(self, index))
     }
 
     #[inline(always)]
@@ -186,11 +194,17 @@ impl<'de, S: Source> Deserializer<'de> for Joiner<'_, S> {
         self.deserialize_tuple(fields.len(), visitor)
     }
 
-    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value> {
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        if may_ask_for_text::<V::Value>() { self.deserialize_str(visitor) } else { Err(Error::Unsupported) }
+    }
+
+    fn deserialize_identifier<V: Visitor<'de>>(self, _: V) -> Result<V::Value> {
         Err(Error::Unsupported)
     }
 
-    serde::forward_to_deserialize_any!(identifier ignored_any);
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value> {
+        Err(Error::Unsupported)
+    }
 
     fn is_human_readable(&self) -> bool {
         false
@@ -268,14 +282,13 @@ impl<'de, S: Source> de::MapAccess<'de> for Items<'_, S> {
 
 pub(crate) struct Variant<'a, S>(Joiner<'a, S>, u32);
 
-impl<'a, 'de, S: Source> de::EnumAccess<'de> for Joiner<'a, S> {
+impl<'a, 'de, S: Source> de::EnumAccess<'de> for Variant<'a, S> {
     type Error = Error;
     type Variant = Variant<'a, S>;
 
     #[inline]
     fn variant_seed<V: DeserializeSeed<'de>>(self, seed: V) -> Result<(V::Value, Variant<'a, S>)> {
-        let index: u32 = narrow(self.0.cell()?)?;
-        Ok((seed.deserialize(index.into_deserializer())?, Variant(self, index)))
+        Ok((seed.deserialize(self.1.into_deserializer())?, self))
     }
 }
 

@@ -29,6 +29,7 @@ mod serializer;
 mod stack;
 #[cfg(test)]
 mod tests;
+mod texts;
 mod unpacker;
 mod varint;
 mod vectors;
@@ -42,6 +43,7 @@ pub use self::multiples::Multiples;
 pub use self::packer::Packer;
 pub use self::prefetch::{prefetch, prefetch_growth};
 pub use self::stack::StackLimit;
+pub use self::texts::{ScopedAddress, may_ask_for_text};
 pub use self::unpacker::Unpacker;
 pub use self::varint::{put_signed, put_varint, take_signed, take_varint};
 

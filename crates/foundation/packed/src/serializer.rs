@@ -4,8 +4,8 @@ use std::any::type_name;
 
 use serde::ser::{self, Serialize, SerializeSeq, Serializer};
 
-use crate::Error;
 use crate::layout::{Place, ROOT};
+use crate::{Error, ScopedAddress};
 
 type Done = Result<(), Error>;
 
@@ -162,8 +162,11 @@ impl<'a, T: Target> Serializer for Splitter<'a, T> {
     }
 
     #[inline(always)]
-    fn serialize_newtype_variant<V: Serialize + ?Sized>(self, _: &str, index: u32, _: &str, value: &V) -> Done {
-        self.wrapped(index, value)
+    fn serialize_newtype_variant<V: Serialize + ?Sized>(self, name: &str, index: u32, _: &str, value: &V) -> Done {
+        match ScopedAddress::text(name, index, value) {
+            Some(text) => self.wrapped(ScopedAddress::VARIANT, &text),
+            None => self.wrapped(index, value),
+        }
     }
 
     #[inline(always)]

@@ -27,7 +27,7 @@ pub use archive::{
 pub use depot::{Depot, DepotWriter};
 pub use encoding::{
     Assurance, EncodingError, Given, Proofreader, Unfit, check_noted, check_type, check_value, decode, encode,
-    encode_checked, needs_seals, seal_entry, skipping_structs, try_decode,
+    encode_checked, needs_seals, seal_entry, skipping_structs, tolerate_skipped_fields, try_decode,
 };
 pub use memory::{MemoryFiles, Traffic};
 pub use pages::{

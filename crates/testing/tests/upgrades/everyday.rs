@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -73,6 +73,8 @@ enum Formula {
 struct Everyday {
     number: u64,
     amount: Decimal,
+    price: rust_decimal::Decimal,
+    rates: Vec<Option<rust_decimal::Decimal>>,
     at: DateTime<Utc>,
     #[serde(with = "chrono::serde::ts_seconds_option")]
     seen: Option<DateTime<Utc>>,
@@ -88,6 +90,7 @@ struct Everyday {
     by_place: HashMap<(i8, char), f64>,
     recent: VecDeque<Result<i128, Duration>>,
     address: IpAddr,
+    peers: Vec<SocketAddr>,
 }
 
 /// Without a part that reads itself by hand, a record travels as columns.
@@ -97,6 +100,7 @@ struct Derived {
     by_name: HashMap<String, HashSet<u32>>,
     recent: VecDeque<Result<i128, Duration>>,
     receipt: Vec<u8>,
+    peers: Vec<SocketAddr>,
 }
 
 fn as_pairs<S: Serializer>(map: &HashMap<(i8, char), f64>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -119,6 +123,17 @@ fn decimal(random: &mut StdRng) -> Decimal {
     Decimal(BigDecimal::new(random.random::<i32>().into(), random.random_range(0..5)))
 }
 
+fn plain_decimal(random: &mut StdRng) -> rust_decimal::Decimal {
+    rust_decimal::Decimal::new(random.random(), random.random_range(0..=28))
+}
+
+fn peer(random: &mut StdRng) -> SocketAddr {
+    match random.random_range(0..4) {
+        3 => (random.random::<[u8; 4]>(), random.random()).into(),
+        scope => SocketAddrV6::new(random.random::<u128>().into(), random.random(), 0, scope).into(),
+    }
+}
+
 fn formula(random: &mut StdRng) -> Formula {
     match random.random_range(0..8) {
         0 => Formula::Sum(formula(random).into(), formula(random).into()),
@@ -133,6 +148,8 @@ fn everyday(number: u64) -> Everyday {
     Everyday {
         number,
         amount: decimal(random),
+        price: plain_decimal(random),
+        rates: some(random, |random| random.random_bool(0.5).then(|| plain_decimal(random))),
         at: time(random) + Duration::from_nanos(random.random::<u32>().into()),
         seen: random.random_bool(0.5).then(|| time(random)),
         uuid: random.random(),
@@ -143,12 +160,13 @@ fn everyday(number: u64) -> Everyday {
         by_place: some(random, Rng::random::<((i8, char), f64)>),
         recent: some(random, |it| if it.random() { Ok(it.random()) } else { Err(Duration::from_nanos(it.random())) }),
         address: random.random::<[u8; 16]>().into(),
+        peers: some(random, peer),
     }
 }
 
 fn derived(number: u64) -> Derived {
-    let Everyday { by_name, recent, receipt, .. } = everyday(number);
-    Derived { number, by_name, recent, receipt }
+    let Everyday { by_name, recent, receipt, peers, .. } = everyday(number);
+    Derived { number, by_name, recent, receipt, peers }
 }
 
 /// A record's number has its key, its round, and the seed.

@@ -33,6 +33,12 @@ fn check_stops(job: impl Fn(&Pipeline) + 'static, words: [&'static str; 2]) {
     });
 }
 
+fn check_stops_everywhere<V: weir::Data + Default>(words: [&'static str; 2]) {
+    check_stops(in_state::<V>(), words);
+    check_stops(in_archive::<V>(), words);
+    check_stops(in_exchange::<V>(), words);
+}
+
 #[derive(Serialize, Deserialize)]
 struct Account {
     #[serde(serialize_with = "in_one_piece")]
@@ -138,14 +144,9 @@ impl Default for History {
 
 #[test]
 fn a_value_that_only_writing_changes_is_neither_saved_nor_sent() {
-    fn check<V: weir::Data + Default>(name: &'static str) {
-        check_stops(in_state::<V>(), [name, "does not come back"]);
-        check_stops(in_archive::<V>(), [name, "does not come back"]);
-        check_stops(in_exchange::<V>(), [name, "does not come back"]);
-    }
-    check::<Customer>("Customer");
-    check::<Energy>("Energy");
-    check::<History>("History");
+    check_stops_everywhere::<Customer>(["Customer", "does not come back"]);
+    check_stops_everywhere::<Energy>(["Energy", "does not come back"]);
+    check_stops_everywhere::<History>(["History", "does not come back"]);
 }
 
 #[derive(Default, Deserialize)]
@@ -213,5 +214,53 @@ fn a_skipped_field_is_refused_unless_the_job_can_do_without_it() {
         cluster.upgrade(tolerant, &[]).await.unwrap();
         send_round(cluster).await;
         expect_rounds(cluster, 1).await;
+    });
+}
+
+/// It refuses every text that is made up.
+#[derive(Serialize, Deserialize)]
+#[serde(try_from = "String")]
+struct Sku(String);
+
+impl TryFrom<String> for Sku {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Sku, &'static str> {
+        text.starts_with("SKU-").then_some(Sku(text)).ok_or("no SKU")
+    }
+}
+
+impl Default for Sku {
+    fn default() -> Sku {
+        Sku("SKU-7".into())
+    }
+}
+
+#[test]
+fn rounding_beside_a_checked_id_stops_the_job_at_its_first_value() {
+    #[derive(Default, Serialize, Deserialize)]
+    struct Sale {
+        sku: Sku,
+        #[serde(serialize_with = "rounded")]
+        euros: f64,
+    }
+    fn rounded<S: Serializer>(euros: &f64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_f64(euros.round())
+    }
+    check_stops_everywhere::<Sale>(["Sale", "rounds, sorts or tidies"]);
+}
+
+#[test]
+fn so_does_a_skipped_field_after_one_unless_the_job_can_do_without_it() {
+    #[derive(Default, Serialize, Deserialize)]
+    struct Cached {
+        all: Vec<i64>,
+        #[serde(skip)]
+        _sum: i64,
+    }
+    check_stops_everywhere::<(Sku, Cached)>(["serde(skip)", "tolerate_skipped_fields(\"Cached\")"]);
+    check_survives_a_crash(|pipeline| {
+        in_state::<(Sku, Cached)>()(pipeline);
+        pipeline.tolerate_skipped_fields("Cached");
     });
 }

@@ -58,6 +58,7 @@ impl<T: Data> Checker<T> {
 
     pub fn add_row(&self, record: &T, parcel: &mut Vec<u8>) -> Result<(), Unfit> {
         let read = [encode_checked(record, parcel)];
+        self.proofreader.check_type_by(record)?;
         let is_same = (self.hash_keys)(&read) == (self.hash_keys)(std::slice::from_ref(record));
         is_same.then_some(()).ok_or_else(Unfit::key::<T>)
     }

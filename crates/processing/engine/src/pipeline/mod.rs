@@ -142,6 +142,7 @@ impl Pipeline {
     /// Those may be back at their defaults at any record, so the job is refused otherwise.
     pub fn tolerate_skipped_fields(&self, name: &str) {
         self.dataflow().may_skip_fields.push(name.to_owned());
+        weir_state::tolerate_skipped_fields(name);
     }
 
     /// Says that the job's results are right in spite of `hazard` in the topic that `source` reads. Weir's log refuses it
@@ -241,11 +242,7 @@ impl Pipeline {
 
     fn require_tolerance(&self, skipping_structs: Vec<&'static str>) {
         for name in skipping_structs {
-            let complaint = format!(
-                "`{name}` has a field or a variant with `serde(skip)`, which does not come back after a crash or on \
-                 another worker. Save the field. Or, if no result depends on it, say so with \
-                 `pipeline.tolerate_skipped_fields({name:?})`"
-            );
+            let complaint = weir_state::Unfit::skipping(name).to_string();
             self.require(complaint, move |dataflow| dataflow.may_skip_fields.iter().any(|it| it == name));
         }
     }

@@ -14,6 +14,7 @@ use weir_catalog::Key;
 use weir_packed::prefetch_growth;
 
 use super::digest::{Lists, Place, digest, varies};
+use super::real_values::check_type_by;
 use super::{EncodingError, encode_whole, take, try_encode};
 use crate::Shape;
 use crate::shape::{try_out, writes_what_it_has};
@@ -45,8 +46,8 @@ enum Flaw {
     Changed(&'static str),
     #[error(
         "`{0}` does not come back as it was encoded, so a job cannot keep it or send it. Weir stores no names or kinds, \
-         and a part of it asks for them, as with `deserialize_any`. Do without serde's `tag`, `untagged` and `flatten`, \
-         and keep JSON as text. Put a `Decimal` in a field with `#[serde(with = \"rust_decimal::serde::str\")]`"
+         and a part of it asks for them. Do without serde's `tag`, `untagged` and `flatten`, and keep JSON as text. A \
+         type that calls `deserialize_any` must be written as text"
     )]
     AsksForKinds(&'static str),
     #[error(
@@ -55,6 +56,11 @@ enum Flaw {
          `is_human_readable`"
     )]
     Lossy(&'static str),
+    #[error(
+        "`{0}` has a field or a variant with `serde(skip)`, which does not come back after a crash or on another \
+         worker. Save the field. Or, if no result depends on it, say so with `pipeline.tolerate_skipped_fields({0:?})`"
+    )]
+    Skipping(&'static str),
     #[error(
         "a key of `{0}` does not come back as it was encoded, so a job cannot keep state under it. Tidy keys when they \
          are made, and not as they are read"
@@ -79,6 +85,15 @@ impl Unfit {
         Unfit(Flaw::Key(type_name::<T>()))
     }
 
+    /// The type with this `name` has a field with `serde(skip)`, which the job does not tolerate.
+    pub fn skipping(name: &'static str) -> Unfit {
+        Unfit(Flaw::Skipping(name))
+    }
+
+    pub(super) fn lossy<T>() -> Unfit {
+        Unfit(Flaw::Lossy(type_name::<T>()))
+    }
+
     pub(super) fn changed<T>() -> Unfit {
         Unfit(Flaw::Changed(type_name::<T>()))
     }
@@ -89,12 +104,24 @@ pub fn check_type<T: Serialize + DeserializeOwned + 'static>() -> Result<Assuran
     known::<T>().verdict
 }
 
-/// Whether a value of `T` may rightly come back with a list in another order.
-pub(super) fn lists_of<T: Serialize + DeserializeOwned + 'static>() -> Lists {
-    known::<T>().lists
+/// In what a value may rightly differ from what it comes back as.
+#[derive(Clone, Copy)]
+pub(super) struct Leeway {
+    pub lists: Lists,
+    /// Whether other calls may write the same bytes. Not so if a part may have been given a text in place of a number.
+    has_other_calls: bool,
 }
 
-/// Whether it may come back with the bytes of a text in another order.
+pub(super) fn leeway_of<T: Serialize + DeserializeOwned + 'static>() -> Leeway {
+    known::<T>().leeway
+}
+
+/// Whether a part of `T` takes no made-up value, so that it has to be [checked by real ones](check_type_by).
+pub(super) fn has_refusing_parts<T: Serialize + DeserializeOwned + 'static>() -> bool {
+    known::<T>().has_refusing_parts
+}
+
+/// Whether a value of `T` may come back with the bytes of a text in another order.
 pub(super) fn may_scramble<T: Serialize + DeserializeOwned + 'static>() -> bool {
     known::<T>().may_scramble
 }
@@ -113,8 +140,9 @@ pub fn skipping_structs<T: Serialize + DeserializeOwned + 'static>() -> &'static
 #[derive(Clone, Copy)]
 struct Known {
     verdict: Result<Assurance, Unfit>,
-    lists: Lists,
+    leeway: Leeway,
     may_scramble: bool,
+    has_refusing_parts: bool,
     has_hidden_parts: bool,
     skipping_structs: &'static [&'static str],
 }
@@ -134,19 +162,24 @@ fn try_type<T: Serialize + DeserializeOwned>() -> Known {
     } else {
         Lists::IN_ORDER
     };
-    let trial = try_out(|value: T| {
-        // Its own code may well refuse a value that was made up.
-        try_encode(&value, &mut Vec::new())?;
-        write_and_read(&value, &mut Vec::new(), || lists).map(drop).or(Err(EncodingError::Unsupported))
-    });
-    let write = |value: &T| {
-        let mut written = Vec::new();
-        write_and_read(value, &mut written, || lists).is_ok().then_some(written)
+    let try_with = |leeway: Leeway| {
+        try_out(|value: T| {
+            // Its own code may well refuse a value that was made up.
+            try_encode(&value, &mut Vec::new())?;
+            bytes_that_come_back(&value, leeway).map(drop).ok_or(EncodingError::Unsupported)
+        })
     };
+    let mut leeway = Leeway { lists, has_other_calls: true };
+    let mut trial = try_with(leeway);
+    if trial.has_open_kinds || trial.has_hidden_parts {
+        leeway.has_other_calls = false;
+        trial = try_with(leeway);
+    }
+    let write = |value: &T| bytes_that_come_back(value, leeway);
     let verdict = match trial {
         _ if trial.is_unsupported && trial.asks_for_kinds => Err(Unfit(Flaw::AsksForKinds(type_name::<T>()))),
         _ if trial.is_unsupported => Err(Unfit::changed::<T>()),
-        _ if !is_standard::<T>() && !writes_what_it_has(write) => Err(Unfit(Flaw::Lossy(type_name::<T>()))),
+        _ if !is_standard::<T>() && !writes_what_it_has(&write) => Err(Unfit::lossy::<T>()),
         _ if trial.has_gaps || !shape.is_plain() => Ok(Assurance::Partial),
         _ if trial.has_enum => Ok(Assurance::NeverMisread),
         _ => Ok(Assurance::Full),
@@ -154,8 +187,9 @@ fn try_type<T: Serialize + DeserializeOwned>() -> Known {
     tracing::debug!(name = type_name::<T>(), assurance = ?verdict.ok(), "a type was tried on made-up values");
     Known {
         verdict,
-        lists,
+        leeway,
         may_scramble: shape.may_scramble(),
+        has_refusing_parts: trial.has_refusing_parts,
         has_hidden_parts: trial.has_hidden_parts,
         skipping_structs: trial.skipping_structs.leak(),
     }
@@ -168,12 +202,18 @@ fn try_type<T: Serialize + DeserializeOwned>() -> Known {
 #[inline]
 pub fn encode_checked<T: Serialize + DeserializeOwned + 'static>(value: &T, out: &mut Vec<u8>) -> T {
     prefetch_growth(out, 192);
-    write_and_read(value, out, lists_of::<T>).unwrap_or_else(|cause| panic!("{}", Unfit::of::<T>(cause)))
+    write_and_read(value, out, leeway_of::<T>).unwrap_or_else(|cause| panic!("{}", Unfit::of::<T>(cause)))
 }
 
 /// A value that is read as another would make results depend on whether there was a recovery. So none is saved.
 pub(crate) fn encoder_for_values<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
-    if is_standard::<T>() { encode_whole } else { |value, out| drop(encode_checked(value, out)) }
+    if is_standard::<T>() {
+        encode_whole
+    } else if has_refusing_parts::<T>() {
+        |value, out| check_type_by(&encode_checked(value, out)).unwrap_or_else(|unfit| panic!("{unfit}"))
+    } else {
+        |value, out| drop(encode_checked(value, out))
+    }
 }
 
 /// A key can also be compared with what it is read as, which shows what serde does not.
@@ -182,7 +222,7 @@ pub(crate) fn encoder_for_keys<K: Key>() -> fn(&K, &mut Vec<u8>) {
 }
 
 fn encode_key<K: Key>(key: &K, out: &mut Vec<u8>) {
-    let is_same = write_and_read(key, out, lists_of::<K>).is_ok_and(|read| read == *key);
+    let is_same = write_and_read(key, out, leeway_of::<K>).is_ok_and(|read| read == *key);
     assert!(is_same, "{}", Unfit::key::<K>());
 }
 
@@ -198,12 +238,17 @@ pub(crate) fn is_standard<T>() -> bool {
         && !type_name::<T>().contains("::Weak<")
 }
 
+pub(super) fn bytes_that_come_back<T: Serialize + DeserializeOwned>(value: &T, leeway: Leeway) -> Option<Vec<u8>> {
+    let mut written = Vec::new();
+    write_and_read(value, &mut written, || leeway).is_ok().then_some(written)
+}
+
 /// Appends `value` to `out`, and gives what those bytes are read as, if serde shows that to be the same.
 #[inline(always)]
 fn write_and_read<T: Serialize + DeserializeOwned>(
     value: &T,
     out: &mut Vec<u8>,
-    lists: impl FnOnce() -> Lists,
+    leeway: impl FnOnce() -> Leeway,
 ) -> Result<T, EncodingError> {
     let start = out.len();
     try_encode(value, out)?;
@@ -212,7 +257,7 @@ fn write_and_read<T: Serialize + DeserializeOwned>(
     if !rest.is_empty() {
         return Err(EncodingError::Invalid);
     }
-    let is_same = are_same(value, &read, Lists::IN_ORDER)? || is_same_anyway(value, &read, &out[start..], lists())?;
+    let is_same = are_same(value, &read, Lists::IN_ORDER)? || is_same_anyway(value, &read, &out[start..], leeway())?;
     if is_same { Ok(read) } else { Err(EncodingError::Invalid) }
 }
 
@@ -227,10 +272,10 @@ fn is_same_anyway<T: Serialize + DeserializeOwned>(
     value: &T,
     read: &T,
     written: &[u8],
-    lists: Lists,
+    Leeway { lists, has_other_calls }: Leeway,
 ) -> Result<bool, EncodingError> {
     let mut again = Vec::new();
     Ok(are_same(value, read, lists)?
-        || try_encode(read, &mut again).is_ok() && again == written
+        || has_other_calls && try_encode(read, &mut again).is_ok() && again == written
         || are_same(value, read, lists.scrambled())? && varies(|| digest(0, [&take::<T>(&mut { written })?], lists))?)
 }

@@ -1,5 +1,5 @@
 use serde::de::{self, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
-use weir_packed::StackLimit;
+use weir_packed::{ScopedAddress, StackLimit, may_ask_for_text};
 
 use super::{DOUBLE_WIDTH, EncodingError, FULL_WIDTH};
 
@@ -137,7 +137,12 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     #[inline(always)]
-    fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value> {
+    fn deserialize_enum<V: Visitor<'de>>(self, name: &str, _: &[&str], visitor: V) -> Result<V::Value> {
+        let mut ahead = Decoder(self.0, self.1);
+        if name == ScopedAddress::ENUM && ahead.unsigned()? == u64::from(ScopedAddress::VARIANT) {
+            self.0 = ahead.0;
+            return ScopedAddress::visit(self.text()?, visitor);
+        }
         self.deeper(|decoder| visitor.visit_enum(decoder))
     }
 
@@ -161,11 +166,17 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         self.deserialize_tuple(fields.len(), visitor)
     }
 
-    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value> {
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        if may_ask_for_text::<V::Value>() { self.deserialize_str(visitor) } else { Err(EncodingError::Unsupported) }
+    }
+
+    fn deserialize_identifier<V: Visitor<'de>>(self, _: V) -> Result<V::Value> {
         Err(EncodingError::Unsupported)
     }
 
-    serde::forward_to_deserialize_any!(identifier ignored_any);
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value> {
+        Err(EncodingError::Unsupported)
+    }
 
     fn is_human_readable(&self) -> bool {
         false

@@ -160,6 +160,12 @@ impl<const HAS_NAMES: bool> Digest<HAS_NAMES> {
         if HAS_NAMES { self.bytes(name.as_bytes()) } else { self }
     }
 
+    /// Bytes that come back as text have changed. Names show that anyway.
+    #[inline(always)]
+    fn unlike_text(&mut self) -> &mut Self {
+        if HAS_NAMES { self } else { self.word(1) }
+    }
+
     #[inline(always)]
     fn variant(&mut self, name: Name, index: u32, variant: Name) -> Done<&mut Self> {
         self.place = self.place.variant(index);
@@ -184,10 +190,10 @@ impl<const HAS_NAMES: bool> Digest<HAS_NAMES> {
 }
 
 macro_rules! leaves {
-    ($($method:ident($value:ident: $type:ty) => $($add:ident($part:expr)).*;)*) => {$(
+    ($($method:ident($value:ident: $type:ty) => $($add:ident($($part:expr)?)).*;)*) => {$(
         #[inline(always)]
         fn $method(self, $value: $type) -> Done {
-            self.name(stringify!($method))$(.$add($part))*;
+            self.name(stringify!($method))$(.$add($($part)?))*;
             Ok(())
         }
     )*};
@@ -220,7 +226,7 @@ impl<'a, const HAS_NAMES: bool> Serializer for &'a mut Digest<HAS_NAMES> {
         serialize_f64(value: f64) => word(value.to_bits());
         serialize_char(value: char) => word(value.into());
         serialize_str(value: &str) => bytes(value.as_bytes());
-        serialize_bytes(value: &[u8]) => bytes(value);
+        serialize_bytes(value: &[u8]) => unlike_text().bytes(value);
         serialize_unit_struct(value: Name) => name(value);
     }
 

@@ -1,5 +1,5 @@
 use serde::ser::{self, Serialize, Serializer};
-use weir_packed::StackLimit;
+use weir_packed::{ScopedAddress, StackLimit};
 
 use super::{DOUBLE_WIDTH, EncodingError, FULL_WIDTH};
 
@@ -119,7 +119,10 @@ impl Serializer for &mut Encoder<'_> {
     }
 
     #[inline(always)]
-    fn serialize_newtype_variant<T: Serialize + ?Sized>(self, _: &str, index: u32, _: &str, value: &T) -> Done {
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(self, name: &str, index: u32, _: &str, value: &T) -> Done {
+        if let Some(text) = ScopedAddress::text(name, index, value) {
+            return (ScopedAddress::VARIANT, text).serialize(self);
+        }
         self.serialize_u32(index)?;
         value.serialize(self.deeper()?)
     }

@@ -10,8 +10,9 @@ mod digest;
 mod drift;
 mod encoder;
 #[cfg(test)]
-mod known_issues;
+mod loss_tests;
 mod packing;
+mod real_values;
 mod seal;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ pub use self::drift::check_noted;
 pub(crate) use self::drift::{Drift, expect_end_or_note, fingerprint};
 use self::encoder::Encoder;
 pub use self::packing::{Given, Proofreader};
+pub use self::real_values::tolerate_skipped_fields;
 pub(crate) use self::seal::{SEAL_BYTES, seal_of};
 pub use self::seal::{check_value, needs_seals, seal_entry};
 use crate::StateError;

@@ -5,8 +5,9 @@ use serde::de::DeserializeOwned;
 use weir_packed::{Packer, Unpacker};
 
 use super::EncodingError;
-use super::check::{Unfit, is_standard, lists_of, may_scramble};
+use super::check::{Unfit, has_refusing_parts, is_standard, leeway_of, may_scramble};
 use super::digest::{Lists, digest, varies};
+use super::real_values::check_type_by;
 
 /// So many values are read back at a time, which stay in the processor's nearest cache.
 const VALUES_AT_A_TIME: usize = 128;
@@ -16,6 +17,7 @@ pub struct Proofreader<T> {
     /// `None` if no code of a job's own has a part in writing or reading a `T`.
     lists: Option<Lists>,
     may_scramble: bool,
+    has_refusing_parts: bool,
     unpacker: Unpacker,
     read: Vec<T>,
 }
@@ -30,8 +32,9 @@ pub struct Given {
 impl<T: Serialize + DeserializeOwned + 'static> Default for Proofreader<T> {
     fn default() -> Proofreader<T> {
         Proofreader {
-            lists: (!is_standard::<T>()).then(lists_of::<T>),
+            lists: (!is_standard::<T>()).then(|| leeway_of::<T>().lists),
             may_scramble: !is_standard::<T>() && may_scramble::<T>(),
+            has_refusing_parts: !is_standard::<T>() && has_refusing_parts::<T>(),
             unpacker: Unpacker::default(),
             read: Vec::new(),
         }
@@ -39,11 +42,18 @@ impl<T: Serialize + DeserializeOwned + 'static> Default for Proofreader<T> {
 }
 
 impl<T: Serialize + DeserializeOwned + 'static> Proofreader<T> {
+    /// Fails if `value` shows a flaw of its type that made-up values could not.
+    #[inline]
+    pub fn check_type_by(&self, value: &T) -> Result<(), Unfit> {
+        if self.has_refusing_parts { check_type_by(value) } else { Ok(()) }
+    }
+
     /// Adds `values` to those that were `given`.
     #[inline]
     pub fn note<'a>(&self, values: impl IntoIterator<Item = &'a T>, given: &mut Given) -> Result<(), Unfit> {
         if let Some(lists) = self.lists {
             for value in values {
+                self.check_type_by(value)?;
                 given.exact = digest(given.exact, [value], lists).map_err(Unfit::of::<T>)?;
                 if self.may_scramble {
                     given.scrambled = digest(given.scrambled, [value], lists.scrambled()).map_err(Unfit::of::<T>)?;

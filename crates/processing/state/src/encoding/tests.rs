@@ -222,5 +222,52 @@ fn a_type_that_asks_what_comes_next_is_told_so_with_the_remedy() {
         input.deserialize_any(serde::de::IgnoredAny).map(|_| String::new())
     }
     let refusal = check_type::<Vec<Decimal>>().unwrap_err().to_string();
-    assert!(refusal.contains("`deserialize_any`") && refusal.contains("rust_decimal::serde::str"), "{refusal}");
+    assert!(refusal.contains("`deserialize_any`") && refusal.contains("must be written as text"), "{refusal}");
+}
+
+/// It takes any kind of value, and writes each as its own kind.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Loose<const IS_ALL_TEXT: bool> {
+    Text(String),
+    Number(u64),
+    Bytes(bytes::Bytes),
+}
+
+impl<'de, const IS_ALL_TEXT: bool> Deserialize<'de> for Loose<IS_ALL_TEXT> {
+    fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_any(Loose::Number(0))
+    }
+}
+
+impl<const IS_ALL_TEXT: bool> serde::de::Visitor<'_> for Loose<IS_ALL_TEXT> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a text or a number")
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<Self, E> {
+        Ok(Loose::Text(text.into()))
+    }
+
+    fn visit_u64<E>(self, number: u64) -> Result<Self, E> {
+        Ok(if IS_ALL_TEXT { Loose::Text(number.to_string()) } else { Loose::Number(number) })
+    }
+}
+
+#[test]
+fn a_type_may_ask_what_comes_next_if_that_is_always_text() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Contact {
+        Mail(String),
+        Phone(String),
+    }
+    assert!(check_type::<Vec<Loose<true>>>().is_ok());
+    assert!(check_type::<Vec<Loose<false>>>().is_err() && check_type::<Contact>().is_err());
+    assert_eq!(passes(Loose::<true>::Text("1.50".into())), [true; 2]);
+    // These are written with the very bytes of a text.
+    assert_eq!(passes(Loose::<true>::Number(0)), [false; 2]);
+    assert_eq!(passes(Loose::<true>::Bytes("1".into())), [false; 2]);
 }

@@ -54,8 +54,8 @@ pub(super) enum Hint {
 }
 
 impl Hint {
-    /// What to try once a part of this `kind` has refused what it got `before`.
-    pub fn after(before: Option<Hint>, kind: &str, has_parts: bool) -> Hint {
+    /// What to try once a part of this `kind` has refused what it got `before`. So many `real_texts` come last.
+    pub fn after(before: Option<Hint>, kind: &str, has_parts: bool, real_texts: usize) -> Hint {
         let next = match before {
             None => 0,
             Some(Hint::Single(last) | Hint::Compound(last)) => last + 1,
@@ -63,7 +63,7 @@ impl Hint {
         };
         let count = match kind {
             BYTES => LONGEST_BYTES + 1,
-            _ if has_parts || kind == "text" => TEXTS.len(),
+            _ if has_parts || kind == "text" => TEXTS.len() + real_texts,
             _ => SMALL_NUMBERS + LARGE_NUMBERS.len(),
         };
         match next {
@@ -87,23 +87,35 @@ impl Hint {
         })
     }
 
-    pub fn text(self) -> Option<&'static str> {
-        TEXTS.get(self.candidate()?).copied()
-    }
-
     pub fn bytes(self) -> Option<Vec<u8>> {
         if let Hint::Single(length) = self { Some(vec![b'1'; length]) } else { None }
     }
 }
 
-/// The hints for one type, by each part's [`Path`].
+/// The hints for one type.
 #[derive(Clone, Default)]
-pub(super) struct Hints(pub BTreeMap<Path, Hint>);
+pub(super) struct Hints {
+    pub by_path: BTreeMap<Path, Hint>,
+    /// More candidates, from the job's own values. No layout rests on these.
+    pub real_texts: Vec<String>,
+}
 
 impl Hints {
+    pub fn text(&self, hint: Hint) -> Option<&str> {
+        TEXTS.get(hint.candidate()?).copied().or_else(|| self.real_text(hint))
+    }
+
+    pub fn real_text(&self, hint: Hint) -> Option<&str> {
+        self.real_texts.get(hint.candidate()?.checked_sub(TEXTS.len())?).map(String::as_str)
+    }
+
+    pub fn has_refusing_parts(&self) -> bool {
+        self.by_path.values().any(|&hint| hint == Hint::TakesNone)
+    }
+
     /// Types of one shape that agree in this are given the same values. It is the same in every build, unlike a path.
     pub fn checksum(&self) -> u64 {
-        let (mut hints, mut bytes) = (Vec::from_iter(self.0.values()), Vec::new());
+        let (mut hints, mut bytes) = (Vec::from_iter(self.by_path.values()), Vec::new());
         hints.sort_unstable();
         encode(&hints, &mut bytes);
         Tokenizer::new(0).bytes(&bytes).0

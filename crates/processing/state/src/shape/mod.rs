@@ -6,11 +6,13 @@
 
 mod fidelity;
 mod hints;
+mod retrial;
 mod skipped;
 mod spelling;
 #[cfg(test)]
 mod tests;
 mod tracer;
+mod walk;
 mod walks;
 
 use std::collections::BTreeMap;
@@ -22,6 +24,7 @@ use weir_catalog::Tokenizer;
 
 pub(crate) use self::fidelity::writes_what_it_has;
 use self::hints::Hints;
+pub(crate) use self::retrial::Retrial;
 pub use self::spelling::may_have_spellings;
 pub(crate) use self::walks::try_out;
 use crate::encoding::Place;
@@ -56,7 +59,7 @@ impl Shape {
 
     /// A few made-up values that `T` accepts, the same in every build. Their parts differ, and some are large.
     pub fn samples<T: DeserializeOwned>() -> impl Iterator<Item = T> {
-        let hints = Some(walks::trace::<T>().1).filter(|hints| !hints.0.is_empty());
+        let hints = Some(walks::trace::<T>().1).filter(|hints| !hints.by_path.is_empty());
         walks::samples(None).chain(hints.into_iter().flat_map(|hints| walks::samples(Some(hints)))).flatten()
     }
 
@@ -87,7 +90,7 @@ impl Shape {
             BTreeMap::from_iter(echoes.chain(orders).filter_map(|(number, echo)| Some((number, echo?))))
         };
         let (mut echoes, (root, hints)) = (series(0, None), walks::trace::<T>());
-        if !hints.0.is_empty() || root.into_shape() != Shape::at_first_sight::<T>() {
+        if !hints.by_path.is_empty() || root.into_shape() != Shape::at_first_sight::<T>() {
             echoes.insert(HINTS, hints.checksum());
             echoes.extend(series(HINTED, Some(hints)));
         }

@@ -6,7 +6,7 @@ use super::ENUM;
 use super::tracer::{Node, short_name};
 
 /// What the compiler tells of a type.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Memory {
     layout: Layout,
     /// Whether some bits are no value of it, as with a `bool` or an enum. Padding never counts.
@@ -16,6 +16,11 @@ pub(super) struct Memory {
 impl Memory {
     pub fn of<T>() -> Memory {
         Memory { layout: Layout::new::<T>(), has_niche: size_of::<Option<T>>() == size_of::<T>() }
+    }
+
+    /// Whether it is that of a number so wide that no two are the same by chance.
+    pub fn is_like_a_number(self) -> bool {
+        self.layout.size() == self.layout.align() && self.layout.size() >= 4 && !self.has_niche
     }
 }
 

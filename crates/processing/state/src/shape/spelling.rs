@@ -8,7 +8,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use weir_catalog::Key;
 
-use super::tracer::{Node, Walk};
+use super::tracer::Node;
+use super::walk::Walk;
 use super::walks::{self, SAMPLES, random_walks, sample_walk};
 use crate::encoding::{encode, is_standard};
 
@@ -72,7 +73,7 @@ fn has_one_spelling<K: Key>() -> bool {
         }
         Some(())
     };
-    if try_all().is_none() || hints.0.values().any(|hint| hint.candidate().is_none()) {
+    if try_all().is_none() || hints.by_path.values().any(|hint| hint.candidate().is_none()) {
         return false;
     }
     let mut spellings = BTreeMap::new();

@@ -1,30 +1,27 @@
 //! A deserializer that makes a value up, and notes what it is asked for.
 
 use std::any::type_name;
-use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use serde::de::value::{SeqDeserializer, U32Deserializer, U64Deserializer};
 use serde::de::{self, DeserializeSeed, IgnoredAny, Visitor};
-use weir_catalog::Tokenizer;
+use weir_packed::may_ask_for_text;
 
-use super::fidelity::{awkward_float, awkward_text};
-use super::hints::{Hint, Hints, Path};
+use super::fidelity::{Probe, number_in};
+use super::hints::{Hint, Path};
 use super::skipped::Memory;
-use super::spelling::{Leaf, LookAlike};
+use super::spelling::Leaf;
+use super::walk::Walk;
 use super::{BYTES, ENUM, Shape};
+use crate::encoding::is_standard;
 use crate::{EncodingError, encode};
 
 /// How far a type that contains itself is followed, in search of a value that ends.
 const DEEPEST_REPEAT: usize = 16;
-/// Once a value has so many parts that lie within their own types, it is brought to an end.
-const MOST_REPEATS: usize = 64;
 /// Ends a type that contains itself under no name. An export's JSON can hold a shape of this depth.
 const DEEPEST_PART: usize = 32;
-/// The first samples have small numbers, for types that refuse large ones.
-pub(super) const SMALL_SAMPLES: usize = 4;
 /// So many that no hash set keeps their order by chance.
 const LONG_LIST: usize = 16;
 
@@ -49,6 +46,8 @@ pub(super) struct Node {
     is_refusing: bool,
     /// Whether it only stands for an alias, which serde lists among the names.
     pub is_spare: bool,
+    /// Whether it calls `deserialize_any`.
+    takes_any_kind: bool,
     /// The part that has ended the last walk for good.
     stuck_at: Option<usize>,
     /// How often a walk has gone straight here, past such a part.
@@ -66,6 +65,10 @@ impl Node {
 
     pub fn has_enum(&self) -> bool {
         self.kind.starts_with(ENUM) || self.parts.iter().any(|(_, part)| part.has_enum())
+    }
+
+    pub fn has_open_kinds(&self) -> bool {
+        self.takes_any_kind || self.parts.iter().any(|(_, part)| part.has_open_kinds())
     }
 
     /// So many passes of a sample take each variant of each enum in turn.
@@ -125,124 +128,6 @@ fn kind_of_list(name: &str) -> &'static str {
     }
 }
 
-#[derive(Default)]
-pub(super) struct Walk {
-    pub pass: usize,
-    /// In sample 0 every number is 1. A shape is traced with that.
-    pub sample: usize,
-    /// Whether chance picks the variants and what is left empty. The numbers are then 0 or 1.
-    pub is_random: bool,
-    /// How many numbers have been made up.
-    pub drawn: u64,
-    /// The named types that are being deserialized, outermost first.
-    pub within: Vec<&'static str>,
-    /// How many of them lie within themselves, and how many such there have been.
-    pub repeats: usize,
-    pub all_repeats: usize,
-    /// The first variant of each enum that has come to an end.
-    pub endings: BTreeMap<&'static str, usize>,
-    /// The encoded numbers and texts so far, in a walk that makes long lists.
-    pub given: Option<Vec<u8>>,
-    /// Each of them as a hasher gets it, if that is wanted.
-    pub leaves: Option<Vec<Vec<u8>>>,
-    /// The encoded numbers and texts that no code of the type's own has got, in a walk that makes those awkward.
-    pub awkward: Option<Vec<Vec<u8>>>,
-    /// Whether the one in hand is such.
-    pub is_awkward: bool,
-    /// What is given in place of the number or text with this count.
-    pub odd: Option<(u64, LookAlike)>,
-    /// Without these, the walk is as Weir 0.2.0 made it.
-    pub hints: Option<Hints>,
-    /// The one that holds for the part in hand.
-    pub hint: Option<Hint>,
-    /// Whether a refusal leads to a new hint, or to a leap past the part.
-    pub is_searching: bool,
-    /// Whether the cause of the error that is on its way out has been dealt with.
-    pub is_explained: bool,
-    pub has_new_hint: bool,
-}
-
-impl Walk {
-    pub fn is_cut_short(&self) -> bool {
-        self.all_repeats > MOST_REPEATS
-    }
-
-    /// Ends the walk, through no fault of the type's.
-    fn give_up<T>(&mut self) -> Made<T> {
-        self.is_explained = true;
-        Err(EncodingError::Invalid)
-    }
-
-    /// Digits are the likeliest to be accepted, and only letters show whether case matters.
-    fn text(&self, number: u64) -> String {
-        match self.odd().map(|odd| odd.text).or(self.hint.and_then(Hint::text)) {
-            _ if self.is_awkward => awkward_text(number),
-            Some(text) => text.to_owned(),
-            None if number <= u32::MAX.into() => number.to_string(),
-            None => format!("{number:X}-key"),
-        }
-    }
-
-    fn bytes(&self, number: u64) -> Vec<u8> {
-        let chosen = self.odd().map(|odd| odd.text.into()).or(self.hint.and_then(Hint::bytes));
-        chosen.unwrap_or_else(|| number.to_le_bytes().repeat(2))
-    }
-
-    fn odd(&self) -> Option<LookAlike> {
-        self.odd.filter(|(part, _)| *part == self.drawn).map(|(_, odd)| odd)
-    }
-
-    /// A zero that is odd has a sign.
-    fn float(&self, number: u64) -> f64 {
-        match number {
-            _ if self.is_awkward => awkward_float(number),
-            0 if self.odd().is_some() => -0.0,
-            _ => number as f64,
-        }
-    }
-
-    fn narrow_float(&self, number: u64) -> f32 {
-        let wide = self.float(number) as f32;
-        if self.is_awkward { wide } else { (number as f32).copysign(wide) }
-    }
-
-    /// Seconds, and too few nanoseconds to be carried over.
-    fn awkward_duration(&mut self) -> [u32; 2] {
-        self.is_awkward = true;
-        [self.draw(), self.draw()].map(|number| self.give((number % 1_000_000_000) as u32))
-    }
-
-    fn give<T: Leaf>(&mut self, value: T) -> T {
-        self.leaves.iter_mut().for_each(|leaves| leaves.push(value.hashed()));
-        self.given.iter_mut().for_each(|given| encode(&value, given));
-        if let Some(all) = self.awkward.as_mut().filter(|_| self.is_awkward) {
-            encode(&value, all.push_mut(Vec::new()));
-        }
-        value
-    }
-
-    fn draw(&mut self) -> u64 {
-        let chance = self.chance();
-        if self.is_awkward {
-            return chance | 1;
-        }
-        if let Some(number) = self.odd().map(|odd| odd.number).or(self.hint.and_then(|hint| hint.number(self.drawn))) {
-            return number;
-        }
-        match self.sample {
-            _ if self.is_random => chance % 2,
-            0 => 1,
-            small @ ..SMALL_SAMPLES => small as u64 + self.drawn,
-            _ => chance,
-        }
-    }
-
-    fn chance(&mut self) -> u64 {
-        self.drawn += 1;
-        Tokenizer::new(self.sample as _).integer(self.drawn).0
-    }
-}
-
 pub(super) struct Tracer<'a> {
     node: &'a mut Node,
     walk: &'a mut Walk,
@@ -274,7 +159,32 @@ impl<'a> Tracer<'a> {
         // A weak pointer keeps nothing of what it reads.
         self.is_kept &= !type_name::<S::Value>().contains("::Weak<");
         self.node.wanted_memory = Some(Memory::of::<S::Value>());
-        self.attempt(|tracer| seed.deserialize(tracer))
+        let value = self.again().attempt(|tracer| seed.deserialize(tracer))?;
+        if let Some([given, encoded]) = self.walk.wrapped.take()
+            && number_in(&value) == Some(given)
+        {
+            self.walk.awkward.get_or_insert_default().push(encoded);
+        }
+        Ok(value)
+    }
+
+    /// Makes up a number, a text or bytes.
+    fn leaf<T: Leaf>(self, value: impl FnOnce(u64, &Walk) -> T) -> T {
+        let is_wrapped = self.walk.probe == Probe::Wrappers
+            && self.is_kept
+            && self.node.is_converted()
+            && self.walk.hint.is_none()
+            && self.node.wanted_memory.is_some_and(|memory| memory == Memory::of::<T>() && memory.is_like_a_number());
+        let is_kept = self.walk.awkward.is_some() && self.keeps_its_parts();
+        self.walk.is_awkward = is_kept || is_wrapped;
+        let value = value(self.walk.draw(), self.walk);
+        self.walk.is_awkward = is_kept;
+        self.walk.wrapped = is_wrapped.then(|| {
+            let mut encoded = Vec::new();
+            encode(&value, &mut encoded);
+            [value.hashed(), encoded]
+        });
+        self.walk.give(value)
     }
 
     /// Runs the code of this part's type, on what its hint says.
@@ -286,7 +196,7 @@ impl<'a> Tracer<'a> {
 
     /// This is compiled once, and not for each part of each type.
     fn attempt_any(mut self, make: &mut dyn FnMut(Tracer<'_>) -> Made<()>) -> Made<()> {
-        let Some(hint) = self.walk.hints.as_ref().map(|hints| hints.0.get(&self.path).copied()) else {
+        let Some(hint) = self.walk.hints.as_ref().map(|hints| hints.by_path.get(&self.path).copied()) else {
             return make(self);
         };
         self.node.is_refusing = false;
@@ -305,7 +215,8 @@ impl<'a> Tracer<'a> {
         match made {
             None => self.learn(hint, Hint::Panics),
             Some(Err(EncodingError::Invalid)) if self.walk.is_searching && !self.walk.is_explained => {
-                let next = Hint::after(hint, &self.node.kind, !self.node.parts.is_empty());
+                let real_texts = self.walk.hints.as_ref().map_or(0, |hints| hints.real_texts.len());
+                let next = Hint::after(hint, &self.node.kind, !self.node.parts.is_empty(), real_texts);
                 self.learn(hint, next)
             }
             Some(made) => made,
@@ -315,7 +226,7 @@ impl<'a> Tracer<'a> {
     fn learn<T>(self, before: Option<Hint>, hint: Hint) -> Made<T> {
         self.node.is_refusing = hint.candidate().is_some();
         self.walk.has_new_hint |= before != Some(hint);
-        self.walk.hints.get_or_insert_default().0.insert(self.path, hint);
+        self.walk.hints.get_or_insert_default().by_path.insert(self.path, hint);
         self.walk.give_up()
     }
 
@@ -412,11 +323,10 @@ macro_rules! plain {
         fn $method<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
             let is_non_zero = type_name::<V::Value>().starts_with("core::num::nonzero::");
             self.note(&[if is_non_zero { "non-zero " } else { "" }, $kind].concat(), NO_PARTS);
-            self.walk.is_awkward = self.walk.awkward.is_some() && self.keeps_its_parts();
-            let $number = self.walk.draw();
-            $(let $walk = &*self.walk;)?
-            let value = $value;
-            visitor.$visit(self.walk.give(value))
+            visitor.$visit(self.leaf(|$number, _walk| {
+                $(let $walk = _walk;)?
+                $value
+            }))
         }
     )*};
 }
@@ -471,8 +381,9 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
 
     fn deserialize_map<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
         self.note("map", ["key", "value"]);
-        let count = 2 * usize::from(self.is_filled());
-        visitor.visit_map(self.elements(count))
+        let is_long = self.walk.probe == Probe::Maps && self.keeps_its_parts() && self.node.visits == 1;
+        let count = usize::from(self.is_filled()) * if is_long { LONG_LIST } else { 1 };
+        visitor.visit_map(Elements { tracer: self, places: [0, 1].repeat(count).into_iter() })
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(mut self, length: usize, visitor: V) -> Made<V::Value> {
@@ -537,6 +448,7 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
             tracer.note(&format!("{ENUM} {name}"), variants);
             let ending = tracer.walk.endings.get(type_name::<V::Value>()).filter(|_| tracer.walk.is_cut_short());
             let place = ending.copied().filter(|_| tracer.walk.repeats > 0).unwrap_or_else(|| tracer.next_variant());
+            let place = tracer.walk.variant_counts.get(type_name::<V::Value>()).map_or(place, |count| place % count);
             let is_kept = tracer.keeps_its_parts();
             if let Some(all) = tracer.walk.awkward.as_mut().filter(|_| is_kept) {
                 encode(&place, all.push_mut(Vec::new()));
@@ -547,11 +459,27 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
         })
     }
 
-    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Made<V::Value> {
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Made<V::Value> {
+        let hint = self.walk.hints.as_ref().and_then(|hints| hints.by_path.get(&self.path));
+        if !may_ask_for_text::<V::Value>() || hint == Some(&Hint::TakesNone) {
+            return Err(EncodingError::Unsupported);
+        }
+        self.node.takes_any_kind = true;
+        // Whatever it makes of a number must be written as text too.
+        if self.walk.is_random && self.walk.pass % 2 == 1 {
+            visitor.visit_u64(0)
+        } else {
+            self.deserialize_str(visitor)
+        }
+    }
+
+    fn deserialize_identifier<V: Visitor<'de>>(self, _: V) -> Made<V::Value> {
         Err(EncodingError::Unsupported)
     }
 
-    serde::forward_to_deserialize_any!(identifier ignored_any);
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, _: V) -> Made<V::Value> {
+        Err(EncodingError::Unsupported)
+    }
 
     fn is_human_readable(&self) -> bool {
         false
@@ -594,14 +522,23 @@ impl<'de> de::MapAccess<'de> for Elements<'_> {
         K: DeserializeSeed<'de>,
         V: DeserializeSeed<'de>,
     {
-        match self.next_key_seed(key) {
+        let noted = |walk: &Walk| walk.awkward.as_ref().map_or(0, Vec::len);
+        let before = noted(self.tracer.walk);
+        let key = self.next_key_seed(key);
+        // A later entry may have an equal key. Of this one only the key is then left, and only if equal keys look alike.
+        let sure_to_stay = if is_standard::<K::Value>() { noted(self.tracer.walk) } else { before };
+        let entry = match key {
             Err(error) if self.tracer.walk.is_searching => {
                 self.next_value_seed(value)?;
                 self.tracer.walk.is_explained = true;
                 Err(error)
             }
             key => key?.map(|key| Ok((key, self.next_value_seed(value)?))).transpose(),
+        };
+        if let Walk { probe: Probe::Maps, awkward: Some(noted), .. } = self.tracer.walk {
+            noted.truncate(sure_to_stay);
         }
+        entry
     }
 }
 

@@ -7,7 +7,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::hints::Hints;
-use super::tracer::{Made, Node, SMALL_SAMPLES, Tracer, Walk};
+use super::tracer::{Made, Node, Tracer};
+use super::walk::{SMALL_SAMPLES, Walk};
 use crate::{EncodingError, encode};
 
 /// A search ends after so many walks in a row that have led to no new hint.
@@ -78,7 +79,11 @@ pub(crate) struct Trial {
     pub has_gaps: bool,
     /// Some part was never reached, so the shape says nothing of it.
     pub has_hidden_parts: bool,
+    /// Some part takes no value that is made up.
+    pub has_refusing_parts: bool,
     pub has_enum: bool,
+    /// Some part was given a text where it would take any kind of value.
+    pub has_open_kinds: bool,
     pub skipping_structs: Vec<&'static str>,
 }
 
@@ -101,7 +106,9 @@ pub(crate) fn try_out<T: DeserializeOwned>(test: impl Fn(T) -> Made<()>) -> Tria
         asks_for_kinds,
         has_gaps: has_gaps || !root.is_seen() || root.has_unnamed_fields(),
         has_hidden_parts: root.has_hidden_parts(),
+        has_refusing_parts: hints.has_refusing_parts(),
         has_enum: root.has_enum(),
+        has_open_kinds: root.has_open_kinds(),
         skipping_structs: root.skipping_structs(),
     }
 }
