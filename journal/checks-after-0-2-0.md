@@ -75,3 +75,8 @@ An independent review found the first three changes weaker at first, and they we
 | `3517c178` | 582,200; 578,800; 618,100 | 582,200 | 898; 905; 853 |
 
 The ratio is 0.88, and the new build was worse in each pair. The ranges just overlap. No fix was timed by itself.
+
+**Where the workers' time goes.** One `perf` profile of two workers of billing, with 200,000 meters of `town`, had 4,318 samples. The computer was overloaded, and no profile of 0.2.0 was taken beside it.
+`Partition::note` and `dedup_by` had no samples: billing uses neither. Digests and their `Place` are inlined, and so have no figure of their own.
+The functions that hold [the reading back of values](bugs/T2-values-change.md) had 12%: 4.4 in saving tables, 3.6 in unpacking, 2.3 in `Serialize`, and 1.4 in encoding for exchanges.
+Part of that is work which 0.2.0 did too. So reading back is the likely cost, but the profile does not prove it. No plain waste showed.

@@ -4,6 +4,8 @@
 
 **Cause.** A worker's receipt listed the table once for each buffer, each time with the digest of all its rows. The books then had that digest twice.
 
-**Fix.** That of [T9](T9-two-outputs-lose-their-order.md): a table has one buffer. Books that are wrong already need `recount()` once. It costs nothing.
+**Fix.** That of [T9](T9-two-outputs-lose-their-order.md): a table has one buffer.
+
+**Cost.** Books that are wrong already need `recount()` once. Nothing at run time.
 
 **Test.** `a_table_has_one_buffer_however_often_it_is_asked_for`.

@@ -7,8 +7,8 @@
 | Timers and windows with decimals and dates | `everyday_types_come_back_equal_by_every_way_and_equal_keys_are_one` takes both through crashes, an upgrade and an export |
 | Refusing a type takes `weir up` two minutes, and may not name it | Fixed, see below |
 | K10: an upgrade gives the same bytes another meaning | No fix is possible. Both programs make the same calls with the same values. Only `declare_version` can say it |
-| K16: copies of an id at hours 0, 23 and 25, in different partitions, count once or twice | Open. If the second is read first, it is passed on before the others are known. Only reading all partitions in the order of their append times would settle that, and then one partition's outage would stop all. No two copies that count are within a horizon of each other, and each that is dropped is within one of a copy that counts |
-| K41: two values of `get_recent` at once | Open. It stops the job with the remedy, and gives no wrong result. A value borrows its whole table, so a fix needs a cell for each page, on every record's path |
+| K16: copies of an id at hours 0, 23 and 25, in different partitions, count once or twice | Reproduced, and [open after an attempt](K16-copies-by-order-of-reading.md) |
+| K41: two values of `get_recent` at once | [Fixed](K41-two-recent-values.md) |
 | K82: a wait with a broadcast's value in hand | Reproduced and fixed, see below |
 | K95: an `Expiring` value whose time has passed goes before `end_epoch` | Ruled out by reading. It is promised until the first barrier that has reached its time, and until the timers have fired, whose alarm comes first. No fault changes that |
 

@@ -183,13 +183,14 @@ fn on_apache_kafka(pipeline: &Pipeline) {
 #[should_panic(expected = "the second use is dropped")]
 fn on_apache_kafka_an_id_that_is_used_again_within_one_backlog_counts_again() {
     run(on_apache_kafka, async |cluster| {
+        send(cluster, &["a 0 filler"]).await;
         cluster.commit().await;
         set_workers_running(cluster, false);
         send(cluster, &["a 1 first"]).await;
         let_hours_pass(cluster, 25).await;
         send(cluster, &["a 1 later"]).await;
         set_workers_running(cluster, true);
-        assert_eq!(cluster.rows("lines").await, ["a 1 first", "a 1 later"], "the second use is dropped");
+        assert_eq!(cluster.rows("lines").await[1..], ["a 1 first", "a 1 later"], "the second use is dropped");
     });
 }
 
