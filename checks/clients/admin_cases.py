@@ -45,11 +45,11 @@ def confluent_python_empties_a_topic_that_it_made_again(t: str) -> None:
         admin.delete_topics([t])[t].result(20)
 
 
-def make_again(admin: AdminClient, topic: str) -> None:
-    """With the 100 records of `LINES`."""
+def make_again(admin: AdminClient, topic: str, partitions: int = 1) -> None:
+    """With the 100 records of `LINES` in partition 0."""
     admin.delete_topics([topic])[topic].exception(20)
-    admin.create_topics([NewTopic(topic, 1)])[topic].result(20)
-    sh("kcat", "-b", KAFKA, "-P", "-t", topic, stdin=LINES)
+    admin.create_topics([NewTopic(topic, partitions)])[topic].result(20)
+    sh("kcat", "-b", KAFKA, "-P", "-t", topic, "-p", "0", stdin=LINES)
 
 
 def offset_of(admin: AdminClient, group: str, topic: str) -> int:
@@ -70,6 +70,29 @@ def confluent_python_consumers_outlive_their_topic(t: str) -> None:
     for reader in readers:
         reader.close()
     same([offset_of(admin, group, t) for group in groups], [ck.OFFSET_INVALID] * 2)
+
+
+@case
+def confluent_python_reads_all_of_a_topic_that_was_made_again(t: str) -> None:
+    admin, own = AdminClient(BASE), [ck.TopicPartition(t, 0)]
+    reader = ck.Consumer({**BASE, "group.id": t, "auto.offset.reset": "earliest"})
+    make_again(admin, t)
+    reader.assign(own)
+    for partitions in 1, 4, 1:
+        same(len(reader.consume(100, 30)), 100)
+        reader.pause(own)
+        make_again(admin, t, partitions)
+        reader.resume(own)
+    same([record.offset() for record in reader.consume(100, 30)], list(range(100)))
+
+
+@case
+def kafka_python_reads_all_of_a_topic_that_was_made_again(t: str) -> None:
+    admin, reader = AdminClient(BASE), kafka.KafkaConsumer(bootstrap_servers=KAFKA, auto_offset_reset="earliest")
+    reader.assign([kafka.TopicPartition(t, 0)])
+    for _ in range(3):
+        make_again(admin, t)
+        same([next(reader).offset for _ in range(100)], list(range(100)))
 
 
 @case

@@ -16,7 +16,7 @@
 | answer with a retriable error | librdkafka repeats no admin request |
 | close the connections that have trimmed the topic, when their broker hears of it | the first fix. It missed all others, and raced with the client's next request: that was the one time in eight |
 | close every tool's connection at each deletion | it would fail other clients' requests that are under way |
-| **close only idle ones, and answer the creation after that** | chosen (`log/src/habits.rs`) |
+| **close only idle ones, and answer the creation after that** | chosen (`log/src/habits/outdating.rs`) |
 
 A client that waits for the answer uses none of its connections meanwhile, so all of them are closed. One that is busy is somebody else's, and stays. This rests on time, but only a refusal depends on it.
 A connection that has carried records or a member's requests is never closed. Nor is sarama's, which would not notice. Those of other clients than librdkafka and aiokafka are closed only if they have deleted records.

@@ -17,3 +17,6 @@ Closing each new connection too would put a tool that only watches at risk at ev
 **Rejected: let a commit with a leader's epoch count as a member's,** which a tool may undo. Then a late commit without an epoch could undo a later one, which is refused today.
 
 **Test.** `a_tool_resets_a_group_although_a_consumer_that_is_no_member_has_committed_since_it_connected` in `log/tests/simulated/punctual.rs` is expected to fail.
+
+**Rejected later: know a tool by its requests.** librdkafka's consumers commit on a connection of their own, so one that has described a group is a tool's, and could pass. But its reset may really have been held up, and would then undo a confirmed commit.
+That trades a second call for a broken promise. The same holds for any admin request after another client's change: the broker gets the same bytes at the same times in both histories, and must refuse one.

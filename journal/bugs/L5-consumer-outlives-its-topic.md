@@ -21,7 +21,7 @@ A commit whose epoch names a former partition gets the same (`api/epochs.rs`). W
 A member that keeps running reads again whatever it had not committed, even what it has read of the new topic since its last heartbeat.
 The epochs disturbed no client in a run with two brokers killed: librdkafka (2.1.1, 2.3.0 and the newest, with pauses and seeks), Java's and kafka-python each read 2,000 of 2,000 records once, from partitions that they had picked.
 
-**Left.** A consumer that picks its own partitions, and sends no epoch, cannot be told from a tool that sets an offset. One that keeps running fetches from its old position, as on Apache Kafka.
+**Left.** A consumer that picks its own partitions, and sends no epoch, cannot be told from a tool that sets an offset. One that keeps running fetches from its old position, as on Apache Kafka. See [V80](V80-kafka-go-commits-into-a-topic-made-again.md) and [V81](V81-a-position-outlived-its-topic.md) for what was done later.
 
 **Tests.** In `log/tests/simulated/members.rs`: `a_member_commits_nothing_in_a_topic_that_was_made_again_until_it_has_dropped_its_positions` and `a_consumer_that_is_no_member_commits_only_what_it_read_in_the_present_topic`.
 In checks/clients: `confluent-python-consumers-outlive-their-topic`.

@@ -27,3 +27,6 @@ It needs cluster version 2, for a field of the catalog and the query `FormerPart
 
 **Tests.** In `log/tests/simulated/late.rs`, `a_producer_carries_on_in_order_in_a_topic_that_was_made_again` was an expected failure, and passes. Beside it are `many_producers_carry_on_long_after_their_topic_was_made_again_twice`, which also relays,
 and `no_batch_passes_a_late_or_refused_one_in_a_topic_that_was_made_again`. With librdkafka, the first script now passes, and so do all four forms of the one that found the loss.
+
+**P114 holds all the same,** though the manual had dropped its word on sequence numbers. Those that are kept belong to the deleted topic, and can only let a batch in.
+`the_new_topic_has_none_of_the_former_ones_sequence_numbers` in `outliving.rs` sends what the deleted topic would have taken for a retry, a used number and an old epoch. All three are stored, as they were before that test.

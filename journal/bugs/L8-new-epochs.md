@@ -27,3 +27,5 @@ With `--new` no answer is lost, and the application sends an equal record after 
 One run must store one record and the other two, and they differ only in what reached the client. So any rule that drops the copy loses a record that is new.
 
 **What helps.** [The manual's settings](../../docs/log.md#set-these-in-your-producers) remove the first two triggers, and `dedup_by` covers all.
+
+**A later review** saw no way past that pair of runs, and built nothing.

@@ -5,7 +5,7 @@
 **Cause.** One call makes a request to each leader. [A retry skips the brokers that have answered](kafkajs-skips-a-broker-on-retry.md), whatever they lead by then, and asks again those that have yet to, under new numbers.
 
 **Fix.** kafkajs is shown one leader for all partitions, so a call is one request. That broker relays the batches, and serves fetches of any partition, since a consumer's metadata request looks just like a producer's.
-The client is known by its requests' versions (`log/src/api/quirks.rs`), and not by its `clientId`, which users set. Three more things were needed.
+The client is known by its requests' versions (`log/src/habits/`), and not by its `clientId`, which users set. Three more things were needed.
 
 | problem | remedy |
 | --- | --- |
@@ -40,3 +40,12 @@ Weir's own client now always fetches in version 12, so as not to be among them. 
 
 **Tests.** `kafkajs_stores_each_record_once_though_a_broker_fails` in `cli/tests/operate/kafkajs.rs` runs the real client. It was an expected failure that waited for one of two brokers to answer, which no longer happens.
 It now makes three calls at once, and also looks for doubles and reads with kafkajs. `log/tests/simulated/one_leader.rs` has each mechanism.
+
+## An attempt at records without a key
+
+kafkajs deals those only to partitions whose leader's id is not negative. So partition 0 was given the id 0, and the others -2, for the same broker. This was tried with kafkajs 2.2.4 on a real cluster, by rewriting the metadata as it reached the client.
+
+A record without a key was then stored once, though its answer was lost. But a call is two requests again. With one answer lost and the other 2 s late, a record that *named* its partition was stored twice.
+And all records without a key go to one partition. So it was not built.
+
+No broker can recognise the retry either. It has the next partition, that partition's next number, a new timestamp and a new connection. So has an equal record that the application sends after a reset, if the first answer had arrived.

@@ -10,6 +10,6 @@ From cluster version 2, other topics' records expire without waiting for the cop
 
 **Rejected.** Two loops side by side: each recoding would void the step of a copy of that partition, and small topics would still queue behind the large one.
 
-**Left.** A compaction takes no break, because it would have to begin again. In an outage, each round waits up to two minutes for the bucket.
+**Left.** A compaction took no break, which was [mended later](V84-a-compaction-held-up-recoding.md). In an outage, each round waits up to two minutes for the bucket.
 
 **Tests.** `a_copy_that_waits_for_the_bucket_holds_up_no_recoding`, which catches the old behaviour as the planted bug `log-waits-for-old-copies`. The expiry is in the tests of [S5](S5-shorter-retention-filled-the-disks.md).

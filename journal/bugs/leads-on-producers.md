@@ -9,6 +9,7 @@ These came from independent tests of 0.2.0, and from earlier readings of the cod
 | K84: a broker goes by its own clock at first | [Fixed already](V9-one-wrong-clock-of-two.md) |
 | K83 | [Fixed](K83-first-batch-is-overtaken.md) for a first batch that failed on the same connection |
 | K20: a new record with the number, key, value and headers of a stored one passes for its retry | **No fix is possible.** kafkajs stamps each try with the present time, so a true retry has the very bytes of such a record. To refuse those would stop kafkajs at its first lost answer. kafkajs reuses a number only after the first call has failed. So either that call is sent again and stored as new, or it is reported as failed: the count is right, and only the timestamp is the other's. This is from its source |
-| A retry with a new timestamp only times out, once retention or compaction has taken its record | **Open, and no fix was built.** Tests in `log/tests/simulated/repeats.rs` show it, and expect it. Nothing is left to compare with: to acknowledge could lose a record, and to refuse could double one. A fix needs a second checksum, without timestamps, of every batch. It takes a client that restamps, and that is in doubt for five minutes or the whole retention |
+| A retry with a new timestamp only times out, once retention or compaction has taken its record | [Fixed](V83-a-restamped-retry-timed-out.md) for the last five batches |
+| The old `AlterConfigs` drops the retention of `keep_for_ever` | [Fixed](old-alter-configs-drops-retention.md) |
 | K90: a lost block refuses 128 producers, a stranded merge has no bound on its memory, and one user's flood delays another's new producers | **Not tried.** The first needs all replicas to be lost, and is what the manual says happens then |
 | K92: a block of columns is not read back before it is stored | **Not tried.** No wrong block has been seen, so there is nothing to reproduce. [The check](../columns.md) would lie on every record's path |

@@ -316,6 +316,8 @@ queries! {
     log::ReadSequences = 60,
     log::DueMerges = 61,
     log::FormerPartitions = 560 since 2,
+    log::IsCommitted = 640 since 2,
+    log::DueCopies = 641 since 2,
 
     // The ledger.
     ledger::Head = 17,

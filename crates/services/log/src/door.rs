@@ -27,7 +27,8 @@ pub(crate) struct Guest {
     pub allowance: Rc<Allowance>,
     pub memory: Memory,
     pub doubt: RefCell<Doubt>,
-    pub quirks: api::Quirks,
+    pub settled: Cell<api::Settled>,
+    pub positions: api::Positions,
     /// By how many times the batches of its last fetch could grow, from columns to what it was sent.
     pub growth: Cell<usize>,
     pub habits: Habits,
@@ -43,7 +44,8 @@ impl Guest {
             memory: allowance.memory.join(),
             allowance,
             doubt: RefCell::default(),
-            quirks: Default::default(),
+            settled: Cell::default(),
+            positions: Default::default(),
             growth: Cell::new(1),
             habits: Default::default(),
             greeted_after: Cell::new(None),
@@ -106,13 +108,11 @@ impl Reception {
     async fn admit(&self, link: &mut Connection) -> Result<(Guest, u64)> {
         link.receiver.limit_frames(LARGEST_LOGIN_FRAME);
         let (date, habits) = (Line::present_date(&self.broker).await, Habits::default());
-        let quirks = api::Quirks::default();
-        let login =
-            self.broker.host.timeout(LOGIN_PATIENCE, api::log_in(link, &self.users, &habits, &quirks)).await??;
+        let login = self.broker.host.timeout(LOGIN_PATIENCE, api::log_in(link, &self.users, &habits)).await??;
         link.receiver.limit_frames(self.broker.settings.max_batch_bytes);
         let allowance = self.allowance(&login)?;
         let seat = self.seats.clone().try_acquire_owned().context("the users have too many connections")?;
-        Ok((Guest { habits, quirks, ..Guest::new(Caller::User(self.users.clone(), login), allowance, seat) }, date))
+        Ok((Guest { habits, ..Guest::new(Caller::User(self.users.clone(), login), allowance, seat) }, date))
     }
 
     /// One user may take half of the users' seats.

@@ -1,9 +1,10 @@
 //! Reads records from the stores, by way of the index.
 
-use std::{cell::Cell, pin::pin, rc::Rc, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, pin::pin, rc::Rc, time::Duration};
 
 use bytes::Bytes;
-use weir_catalog::log::{Entry, FindRecords, Page, StagedPage, Want};
+use futures::{StreamExt, stream};
+use weir_catalog::log::{Entry, FindRecords, Page, PartitionId, StagedPage, Want};
 use weir_kafka::ErrorCode;
 use weir_runtime::faults::reached;
 use weir_runtime::version::ClusterVersion;
@@ -19,6 +20,10 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const LIMITS_REMEMBERED: u32 = 4;
 /// How often an overdue read looks whether the bucket still fails.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
+/// After a read has failed, so many of its partitions are tried at a time, for so long.
+const READS_APART: (usize, Duration) = (8, Duration::from_secs(2));
+
+pub(crate) type Outcomes = BTreeMap<PartitionId, Result<Stretch, ErrorCode>>;
 
 /// How long a read may take. It doubles when it runs out, or stores that are only slow would never give a large batch.
 #[derive(Default)]
@@ -63,6 +68,40 @@ pub(crate) async fn read<'a>(
     };
     let held = memory.hold(stretches.iter().map(Stretch::memory_bytes).sum());
     Ok((stretches, held))
+}
+
+/// Like [`read`], but a partition whose records are lost or out of reach fails no other.
+pub(crate) async fn read_each<'a>(
+    broker: &Rc<Broker>,
+    guest: &'a Guest,
+    mut wants: Vec<Want>,
+    most_bytes: u64,
+) -> (Outcomes, Vec<Held<'a>>) {
+    let partitions = wants.iter().map(|want| want.partition);
+    let code = match read(broker, guest, &wants, most_bytes).await {
+        Ok((stretches, held)) => return (partitions.zip(stretches.into_iter().map(Ok)).collect(), vec![held]),
+        Err(code) => code,
+    };
+    let (mut outcomes, mut all_held) = (Outcomes::from_iter(partitions.map(|it| (it, Err(code)))), Vec::new());
+    if code == ErrorCode::KafkaStorageError && wants.len() > 1 {
+        let (count, (at_once, patience)) = (wants.len() as u64, READS_APART);
+        // There may not be time for all, and the next fetch names them in the same order.
+        wants.rotate_left((broker.host.random() % count) as usize);
+        let read_one = async |want: Want| (want, read(broker, guest, &[want], most_bytes.div_ceil(count)).await);
+        let reads = stream::iter(wants).map(read_one).buffer_unordered(at_once);
+        let mut reads = pin!(reads.take_until(broker.host.sleep(patience)));
+        let mut bytes = 0;
+        while bytes < most_bytes
+            && let Some((want, outcome)) = reads.next().await
+        {
+            if let Ok((mut stretches, held)) = outcome {
+                outcomes.insert(want.partition, Ok(stretches.remove(0)));
+                bytes += held.bytes() as u64;
+                all_held.push(held);
+            }
+        }
+    }
+    (outcomes, all_held)
 }
 
 async fn read_in(slot: Slot, broker: Rc<Broker>, wants: Vec<Want>, most_bytes: u64) -> Result<Vec<Stretch>, ErrorCode> {

@@ -610,6 +610,19 @@ impl Query for CommittedOffsets {
     }
 }
 
+/// Asks whether any group with members has just this offset in the partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IsCommitted(pub PartitionId, pub i64);
+
+impl Query for IsCommitted {
+    type Reply = bool;
+
+    fn answer(&self, catalog: &Catalog) -> bool {
+        let mut live = catalog.log.groups.by_id.values().filter(|group| group.presence.is_some());
+        live.any(|group| group.offsets.get(&self.0).is_some_and(|it| it.committed.offset == self.1))
+    }
+}
+
 /// Asks for the ids of the groups, in order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListGroups {

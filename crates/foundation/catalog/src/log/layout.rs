@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 
-use super::index::Partition;
 use super::{Bounds, Log, LogLimits, Rules, TopicConfig, Write};
+use super::{forerunners::Forerunners, index::Partition};
 use crate::plan::Blueprint;
 use crate::sessions::{Session, SessionId, Sessions};
 use crate::{Catalog, Event, Query};
@@ -83,6 +83,8 @@ pub struct Topic {
     pub is_output: bool,
     #[serde(default)]
     pub(super) epochs: super::coverage::Epochs,
+    #[serde(default)]
+    pub(super) forerunners: Option<Forerunners>,
 }
 
 impl Topic {
@@ -99,6 +101,16 @@ impl Topic {
     /// That of its first partition, which tells it from every other topic that has had its name.
     pub fn first(&self) -> PartitionId {
         self.id(0)
+    }
+
+    /// Whether a deleted topic has had its name.
+    pub fn was_made_again(&self) -> bool {
+        self.forerunners.is_some()
+    }
+
+    /// The highest position that a consumer can have brought along from partition `number` of a deleted topic of its name.
+    pub fn former_end(&self, number: i32) -> i64 {
+        self.forerunners.as_ref().and_then(|it| it.ends.get(number as usize)).copied().unwrap_or(0)
     }
 
     pub(super) fn has_any(&self, ids: &BTreeSet<PartitionId>) -> bool {
@@ -129,7 +141,8 @@ impl Layout {
             return leaders;
         }
         for topic in self.topics.values() {
-            let (first, count, homes) = (topic.id(0).0 as usize, topic.partitions as usize, self.homes());
+            let first = topic.forerunners.as_ref().map_or(topic.first(), |it| it.first);
+            let (first, count, homes) = (first.0 as usize, topic.partitions as usize, self.homes());
             for number in 0..count {
                 // Small topics take turns, or all would start at the first broker.
                 let home = &self.brokers[if count < homes { (first + number) % homes } else { number * homes / count }];
@@ -204,10 +217,11 @@ impl Log {
 
     /// Gives the topic `count` partitions in all.
     pub(super) fn grow_topic(&mut self, name: String, count: u32) {
+        let forerunners = self.forerunners_of(&name);
         let (topic, first) = (self.layout.topics.entry(name).or_default(), self.partitions.len());
         self.partitions.resize(first + (count - topic.partitions) as usize, Partition::beginning_at(self.first_offset));
         topic.runs.push((topic.partitions, PartitionId(first as u32)));
-        topic.partitions = count;
+        (topic.partitions, topic.forerunners) = (count, forerunners);
         self.layout_changed();
     }
 

@@ -9,6 +9,7 @@ mod append;
 mod clock_errors;
 mod config;
 mod coverage;
+mod forerunners;
 mod gaps;
 mod groups;
 mod holds;
@@ -44,9 +45,10 @@ pub use append::{Append, Appended, StagedPage, StagedPiece, StagedRange};
 pub use clock_errors::{ClockErrors, ReadClockErrors, TakeLogTime};
 pub use config::{LEAST_COMPACTION_LAG_MS, TopicConfig};
 pub use coverage::Coverage;
+pub use forerunners::FormerPartitions;
 pub use groups::{
-    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, ListGroups,
-    Origin, Sender, SubscribeHold,
+    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, IsCommitted,
+    ListGroups, Origin, Sender, SubscribeHold,
 };
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};
@@ -62,10 +64,10 @@ pub use recoding::{DueRecodings, LogSize, MeasureLog, Recode, RecodedRange, Reco
 pub(crate) use retention::LastWrite;
 pub use retention::Retention;
 pub use rules::{CountRefusals, DeclareInputs, Hazard, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS};
-pub use segments::{Compaction, CountCompactions, DueRewrites, FULL_SEGMENT_BYTES, Rewrite, Rewriting};
+pub use segments::{Compaction, CountCompactions, DueCopies, DueRewrites, FULL_SEGMENT_BYTES, Rewrite, Rewriting};
 pub use sequences::{
-    DueMerges, FormerPartitions, MOST_INLINE_STREAMS, Merge, MergeSequences, MergedInto, ReadSequences, RecentBatch,
-    Run, Sequences, Stream, StreamId,
+    DueMerges, MOST_INLINE_STREAMS, Merge, MergeSequences, MergedInto, ReadSequences, RecentBatch, Run, Sequences,
+    Stream, StreamId,
 };
 pub use spread::SpreadLeaders;
 pub use topic_requests::{ChangeTopic, CheckTopicChanges, TopicChange};
@@ -86,7 +88,7 @@ pub struct Log {
     partitions: Vec<index::Partition>,
     producers: Producers,
     #[serde(default)]
-    deleted_topics: sequences::DeletedTopics,
+    deleted_topics: forerunners::DeletedTopics,
     groups: groups::Groups,
     /// The topics that an upgrade adds to the job. They are kept whole until the new program has a checkpoint.
     promised_topics: BTreeSet<String>,

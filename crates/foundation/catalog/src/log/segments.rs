@@ -146,6 +146,35 @@ impl Query for DueRewrites {
     }
 }
 
+/// Asks for the plain copies that a broker's partitions need, even where a compaction is due. Recoding waits for those.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DueCopies {
+    /// The broker.
+    pub leader: BrokerId,
+    /// The compaction that it has under way. No copy touches its records.
+    pub beside: Rewriting,
+}
+
+impl Query for DueCopies {
+    type Reply = Vec<Rewriting>;
+
+    fn answer(&self, catalog @ Catalog { log, extents, .. }: &Catalog) -> Vec<Rewriting> {
+        let leeway = log.leeway(extents, &catalog.held_offsets());
+        let due = log.configured_partitions().filter_map(|(_, config, id)| {
+            // One with recoded records reaches the goal by recoding.
+            let is_wanted = |it: &&Partition| it.leader == Some(self.leader) && !it.has_recoded_records();
+            let partition = Some(&log.partitions[id.0 as usize]).filter(is_wanted)?;
+            let copy = partition.due_copy(extents, id, log.end_to_copy(id, config)?.min(log.copy_limit(id, leeway)))?;
+            if id != self.beside.partition {
+                return Some(copy);
+            }
+            let from = partition.start_of_shared();
+            (self.beside.to <= from && self.beside.version == copy.version).then_some(Rewriting { from, ..copy })
+        });
+        due.collect()
+    }
+}
+
 impl Log {
     /// Those of the topics that have settings of their own.
     pub(super) fn configured_partitions(&self) -> impl Iterator<Item = (&String, &TopicConfig, PartitionId)> {

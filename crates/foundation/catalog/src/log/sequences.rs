@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::{BrokerId, Log, PartitionId, ProducerId, Producers, Topic, UserId};
+use super::{BrokerId, Log, PartitionId, ProducerId, Producers, UserId};
 use crate::extents::{ExtentId, Extents, Refusal, Span};
 use crate::{Catalog, Command, Context, Query};
 
@@ -22,8 +22,6 @@ use crate::{Catalog, Command, Context, Query};
 pub const MOST_INLINE_STREAMS: usize = 8;
 /// The runs in a sealed extent are written again once it has this many times their bytes.
 const SPARSENESS: u64 = 4;
-/// So many deleted topics of one name keep their streams.
-const MOST_DELETED_TOPICS: usize = 16;
 
 /// One partition's streams. The newest word on a stream is in `notes`, or else `inline`, or else the last run that has it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,7 +67,7 @@ pub struct RecentBatch {
     /// The offset of the first.
     #[serde(rename = "o")]
     pub offset: i64,
-    /// Its CRC as it was sent. Weir 0.1.0 kept none.
+    /// A CRC of it as it was sent, which its retries share. Weir 0.1.0 kept none.
     #[serde(rename = "c")]
     pub checksum: Option<u32>,
 }
@@ -210,32 +208,6 @@ impl Query for ReadSequences {
     fn answer(&self, Catalog { log, .. }: &Catalog) -> Self::Reply {
         let read = |id: &PartitionId| log.partitions.get(id.0 as usize).map(|it| (it.bounds.end, it.sequences.clone()));
         (log.producers.clone(), self.0.iter().map(|id| read(id).unwrap_or_default()).collect())
-    }
-}
-
-/// The deleted topics whose streams are kept, by name and oldest first. Their producers count on in a later one of that name.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct DeletedTopics(BTreeMap<String, Vec<Topic>>);
-
-impl DeletedTopics {
-    /// Gives the partitions whose streams are no longer to be kept.
-    pub fn add(&mut self, name: &str, topic: &Topic) -> Vec<PartitionId> {
-        let topics = self.0.entry(name.to_owned()).or_default();
-        topics.push(topic.clone());
-        if topics.len() > MOST_DELETED_TOPICS { topics.remove(0).ids().collect() } else { Vec::new() }
-    }
-}
-
-/// Asks for the partitions of deleted topics that had the name and the number of this one, and still have their streams.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct FormerPartitions(pub PartitionId);
-
-impl Query for FormerPartitions {
-    type Reply = Vec<PartitionId>;
-
-    fn answer(&self, Catalog { log, .. }: &Catalog) -> Vec<PartitionId> {
-        let Some((name, number)) = log.layout.name_of(self.0) else { return Vec::new() };
-        log.deleted_topics.0.get(name).into_iter().flatten().filter_map(|topic| topic.partition(number)).collect()
     }
 }
 

@@ -181,6 +181,12 @@ impl Batch {
         u32::from_be_bytes(field(&self.0, CHECKSUM))
     }
 
+    /// A CRC that stays the same if its producer stamps all its records anew for a retry, as kafkajs does.
+    pub fn timeless_checksum(&self) -> u32 {
+        let has_one_time = self.0[BASE_TIMESTAMP..MAX_TIMESTAMP] == self.0[MAX_TIMESTAMP..PRODUCER_ID];
+        if has_one_time { crc_fast::crc32_iscsi(&self.0[PRODUCER_ID..]) } else { self.checksum() }
+    }
+
     /// Its CRC, unless compaction has rewritten it. That takes records out or sets a flag, and keeps its offsets.
     pub(crate) fn original_checksum(&self) -> Option<u32> {
         let is_whole = i64::from(self.record_count()) == i64::from(self.last_offset_delta()) + 1;

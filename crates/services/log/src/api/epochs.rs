@@ -2,8 +2,15 @@
 //!
 //! A commit names its topic only by name. But most clients send the leader's epoch of the last batch that they read with
 //! it. Weir's leaders need no epochs, so a batch has its partition's id there, which no later topic shares.
+//!
+//! The metadata of a topic that was made again has that epoch too. Such clients then ask where their last one [ended](ends).
 
+use anyhow::Result;
+use kafka_protocol::messages::offset_for_leader_epoch_response::{EpochEndOffset, OffsetForLeaderTopicResult};
+use kafka_protocol::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse};
 use weir_catalog::log::PartitionId;
+
+use crate::broker::Broker;
 
 /// Above any of Apache Kafka's, which may come with offsets that are copied from there.
 const FIRST: i32 = 1 << 30;
@@ -14,4 +21,33 @@ pub(super) fn epoch_of(partition: PartitionId) -> i32 {
 
 pub(super) fn is_of_former_topic(epoch: i32, partition: PartitionId) -> bool {
     (FIRST..epoch_of(partition)).contains(&epoch)
+}
+
+/// A former topic's epoch ends at 0, which sends the client there. No other ever ends, since the log takes nothing back.
+pub(super) async fn ends(
+    broker: &Broker,
+    request: OffsetForLeaderEpochRequest,
+) -> Result<OffsetForLeaderEpochResponse> {
+    broker.refresh_layout().await?;
+    Ok(answer_each(&request, |topic, number, epoch| match broker.view.borrow().find(topic, number) {
+        Ok(partition) if is_of_former_topic(epoch, partition) => {
+            EpochEndOffset::default().with_leader_epoch(epoch_of(partition)).with_end_offset(0)
+        }
+        Ok(_) => EpochEndOffset::default().with_leader_epoch(epoch).with_end_offset(i64::MAX),
+        Err(code) => EpochEndOffset::default().with_error_code(code.code()),
+    }))
+}
+
+/// `answer` gets the topic, the partition's number and the epoch.
+pub(super) fn answer_each(
+    request: &OffsetForLeaderEpochRequest,
+    answer: impl Fn(&str, i32, i32) -> EpochEndOffset,
+) -> OffsetForLeaderEpochResponse {
+    let topics = request.topics.iter().map(|asked| {
+        let answers = asked.partitions.iter();
+        let answers =
+            answers.map(|it| answer(&asked.topic, it.partition, it.leader_epoch).with_partition(it.partition));
+        OffsetForLeaderTopicResult::default().with_topic(asked.topic.clone()).with_partitions(answers.collect())
+    });
+    OffsetForLeaderEpochResponse::default().with_topics(topics.collect())
 }

@@ -14,7 +14,7 @@ use weir_health::timeouts::BEAT;
 use weir_kafka::{Batch, BatchBuilder, COLUMNS_TAG, Compression, ErrorCode, HINDERED_TAG, MOST_FOOTPRINT};
 use weir_runtime::faults::{planted, reached};
 
-use super::epochs::epoch_of;
+use super::{epochs::epoch_of, outliving::Place};
 use crate::allowance::{Allowance, LOOKUP_WORK};
 use crate::{broker::Broker, door::Guest, history, restoring::restore, stretch::Stretch, view::Reach};
 
@@ -50,7 +50,7 @@ pub(super) async fn fetch(
     } else if broker.hinders_producers() {
         response.unknown_tagged_fields.insert(HINDERED_TAG, Default::default());
     }
-    if guest.quirks.rewinds_on_empty_batch(version) && cut_after_empty_batches(&mut response) {
+    if guest.habits.rewinds_on_empty_batch(version) && cut_after_empty_batches(&mut response) {
         // It stays where it is until a record follows, and asks again at once.
         broker.host.sleep(POLL_INTERVAL).await;
     }
@@ -115,6 +115,15 @@ async fn fetch_as_stored(
         allowance.take_turn().await;
         cursors = resolve(broker, reach, &request);
     }
+    if guest.habits.is_foreign() {
+        for ((topic, number), cursor) in named_in(&request).into_iter().zip(&mut cursors) {
+            if let Ok(Cursor { partition, offset, .. }) = *cursor
+                && let Err(code) = guest.positions.check(broker, Place::of(topic, number), partition, offset).await
+            {
+                *cursor = Err(code);
+            }
+        }
+    }
     let max_bytes = (request.max_bytes.max(1) as usize).min(LARGEST_RESPONSE);
     broker.tail.borrow_mut().evict(broker.host.now());
     broker.surplus.borrow_mut().evict(broker.host.now());
@@ -122,11 +131,7 @@ async fn fetch_as_stored(
     if wants.is_empty() {
         return Ok(respond(broker, guest, request, cursors, BTreeMap::new(), max_bytes));
     }
-    let partitions = wants.iter().map(|want| want.partition);
-    let (stretches, _held) = match history::read(broker, guest, &wants, 2 * max_bytes as u64).await {
-        Ok((stretches, held)) => (partitions.zip(stretches.into_iter().map(Ok)).collect(), Some(held)),
-        Err(code) => (partitions.map(|partition| (partition, Err(code))).collect(), None),
-    };
+    let (stretches, _held) = history::read_each(broker, guest, wants, 2 * max_bytes as u64).await;
     // Many waits can end at once. Connections that one answer gets evicted must be gone before the next is made.
     allowance.take_turn().await;
     Ok(respond(broker, guest, request, cursors, stretches, max_bytes))
@@ -138,15 +143,21 @@ fn respond(
     guest @ Guest { growth, .. }: &Guest,
     request: FetchRequest,
     cursors: Cursors,
-    mut stretches: BTreeMap<PartitionId, Result<Stretch, ErrorCode>>,
+    mut stretches: history::Outcomes,
     max_bytes: usize,
 ) -> FetchResponse {
     let mut room = Room { bytes: max_bytes, footprint: MOST_FOOTPRINT, is_untouched: true, taken: (0, 0) };
-    let mut answers = cursors.into_iter().map(|cursor| {
+    // Weir's own client knows its topics in another way, and would take an epoch for one of Apache Kafka's.
+    let place_of = |(topic, number)| guest.habits.is_foreign().then(|| Place::of(topic, number));
+    let places = Vec::from_iter(named_in(&request).into_iter().map(place_of));
+    let mut answers = cursors.into_iter().zip(places).map(|(cursor, place)| {
         let answered = cursor.and_then(|cursor| {
             let stretch = stretches.remove(&cursor.partition).transpose()?;
-            answer(broker, guest, &cursor, stretch, &mut room)
+            answer(broker, guest, &cursor, place, stretch, &mut room)
         });
+        if let (Some(place), Err(ErrorCode::OffsetOutOfRange)) = (place, &answered) {
+            guest.positions.forget(place);
+        }
         answered.unwrap_or_else(|code| PartitionData::default().with_error_code(code.code()).with_high_watermark(-1))
     });
     let topics = request.topics.into_iter().map(|topic| {
@@ -310,8 +321,9 @@ impl Room {
 /// Answers from `stretch` if the stores were read for this cursor, or else from the tail or from an earlier read.
 fn answer(
     broker: &Broker,
-    Guest { allowance, habits, .. }: &Guest,
+    Guest { allowance, positions, .. }: &Guest,
     cursor @ &Cursor { partition, offset, .. }: &Cursor,
+    place: Option<Place>,
     stretch: Option<Stretch>,
     room: &mut Room,
 ) -> Result<PartitionData, ErrorCode> {
@@ -334,8 +346,10 @@ fn answer(
         }
     };
     allowance.charge(LOOKUP_WORK * batches.len());
-    // Weir's own client would take an epoch for one of Apache Kafka's. It knows its topics in another way.
-    let epoch = habits.is_foreign().then(|| epoch_of(partition));
+    if let Some(place) = place {
+        positions.note(place, partition, offset..=batches.last().map_or(offset, Batch::next_offset));
+    }
+    let epoch = place.map(|_| epoch_of(partition));
     Ok(PartitionData::default()
         .with_high_watermark(bounds.end)
         .with_last_stable_offset(bounds.end)

@@ -221,6 +221,7 @@ pub(super) async fn sync(
     broker: &Broker,
     guest: &Guest,
     request: SyncGroupRequest,
+    version: i16,
 ) -> anyhow::Result<SyncGroupResponse> {
     refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let assignments = request.assignments.iter().map(|one| (one.member_id.to_string(), copy(&one.assignment)));
@@ -230,12 +231,20 @@ pub(super) async fn sync(
         // Otherwise the members would seem to have outlived a topic that was made again just before.
         broker.confirm_layout().await?;
     }
+    let commits_across_rounds = guest.habits.commits_across_rounds(version);
     let sync = |group: &mut Group, now| {
         group.check_not_fenced(&request.member_id, request.group_instance_id.as_deref())?;
-        group.sync(&request.member_id, request.generation_id, &assignments, &broker.view.borrow().layout, now)
+        let layout = &broker.view.borrow().layout;
+        let assignment = group.sync(&request.member_id, request.generation_id, &assignments, layout, now)?;
+        if commits_across_rounds
+            && let Some((readings, own)) = group.readings_of(&request.member_id).zip(assignment.as_ref())
+        {
+            readings.begin(layout, own);
+        }
+        Ok(assignment)
     };
     let outcome = wait_for(broker, &request.group_id, sync).await;
-    if !assignments.is_empty() {
+    if !assignments.is_empty() || commits_across_rounds {
         make_room(broker, guest);
     }
     Ok(SyncGroupResponse::default().with_error_code(code_of(&outcome)).with_assignment(outcome.unwrap_or_default()))

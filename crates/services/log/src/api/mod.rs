@@ -13,8 +13,8 @@ mod listing;
 mod login;
 mod offsets;
 mod options;
+mod outliving;
 mod produce;
-mod quirks;
 mod rationed;
 mod rights;
 mod rules;
@@ -34,7 +34,7 @@ use kafka_protocol::protocol::{Encodable, HeaderVersion, Request, StrBytes};
 use weir_kafka::ErrorCode;
 use weir_security::Rights;
 
-pub(crate) use self::{line::Line, login::log_in, quirks::Quirks};
+pub(crate) use self::{line::Line, login::log_in, outliving::Positions, whole_requests::Settled};
 use self::{rationed::Rationed, rights::Guarded, rights::rights_of};
 use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace, stall};
 
@@ -49,6 +49,7 @@ const VERSIONS: &[(ApiKey, i16, i16)] = &[
     (ApiKey::Produce, 0, 9),
     (ApiKey::Fetch, 4, 12),
     (ApiKey::ListOffsets, 1, 6),
+    (ApiKey::OffsetForLeaderEpoch, 2, 4),
     (ApiKey::Metadata, 0, 12),
     (ApiKey::OffsetCommit, 2, 8),
     (ApiKey::OffsetFetch, 1, 7),
@@ -88,8 +89,11 @@ pub(crate) async fn begin<'a>(
 ) -> Result<Answer<'a>> {
     let rights = rights_of(guest)?;
     let (key, call) = Call::read(&frame)?;
-    guest.habits.note_request(key);
-    guest.quirks.note(key, call);
+    // A producer's connection may carry nothing else.
+    if key == ApiKey::Produce && !guest.habits.has_worked() {
+        guest.habits.note_name(&client_id(&frame)?);
+    }
+    guest.habits.note_request(key, call.version);
     if !call.is_served(key) {
         ensure!(key == ApiKey::ApiVersions, "version {} of {key:?} is not supported", call.version);
         return Ok(ready(call.offer_older(versions(VERSIONS))).boxed_local());
@@ -104,13 +108,14 @@ pub(crate) async fn begin<'a>(
 
 async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>) -> Result<Option<Bytes>> {
     let (guest, version) = (asked.guest, asked.call.version);
-    let client_id = asked.client_id()?;
+    let client_id = client_id(&asked.frame)?;
     let line = line.of_client(guest, &client_id);
-    let reach = guest.quirks.reach(key, version);
+    let reach = guest.habits.reach(key, version);
     match key {
         ApiKey::ApiVersions => asked.serve(async |it| Ok(greet(broker, guest, it).await)).await,
         ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, guest, reach, it, version).await).await,
         ApiKey::ListOffsets => asked.serve(async |it| list_offsets::list(broker, guest, it).await).await,
+        ApiKey::OffsetForLeaderEpoch => asked.serve(async |it| epochs::ends(broker, it).await).await,
         ApiKey::Metadata => asked.serve(async |it| topics::describe(broker, guest, it, version).await).await,
         ApiKey::CreateTopics => asked.serve(async |it| topics::create(broker, guest, line, it).await).await,
         ApiKey::CreatePartitions => asked.serve(async |it| topics::grow(broker, guest, line, it).await).await,
@@ -121,7 +126,7 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
         ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, guest, line, it).await).await,
         ApiKey::OffsetDelete => asked.serve(async |it| offsets::delete(broker, guest, line, it).await).await,
         ApiKey::JoinGroup => asked.serve(async |it| groups::join(broker, guest, line, &client_id, it).await).await,
-        ApiKey::SyncGroup => asked.serve(async |it| groups::sync(broker, guest, it).await).await,
+        ApiKey::SyncGroup => asked.serve(async |it| groups::sync(broker, guest, it, version).await).await,
         ApiKey::Heartbeat => asked.serve(async |it| groups::heartbeat(broker, guest, line, it).await).await,
         ApiKey::LeaveGroup => asked.serve(async |it| Ok(groups::leave(broker, guest, line, it, version).await)).await,
         ApiKey::ConsumerGroupHeartbeat => asked.serve(async |it| Ok(groups::refuse_new_protocol(it))).await,
@@ -145,13 +150,13 @@ struct Asked<'a> {
     frame: Bytes,
 }
 
-impl Asked<'_> {
-    fn client_id(&self) -> Result<String> {
-        // Later versions of the header only add to its end.
-        let header: RequestHeader = Rationed::new(self.frame.clone()).decode(1)?;
-        Ok(header.client_id.unwrap_or_default().chars().take(groups::LONGEST_NAME).collect())
-    }
+fn client_id(frame: &Bytes) -> Result<String> {
+    // Later versions of the header only add to its end.
+    let header: RequestHeader = Rationed::new(frame.clone()).decode(1)?;
+    Ok(header.client_id.unwrap_or_default().chars().take(groups::LONGEST_NAME).collect())
+}
 
+impl Asked<'_> {
     async fn serve<R: Guarded>(self, work: impl AsyncFnOnce(R) -> Result<R::Response>) -> Result<Option<Bytes>> {
         self.guest.allowance.take_turn().await;
         let (request, _held) = self.call.decode_for::<R>(self.guest, self.frame)?;

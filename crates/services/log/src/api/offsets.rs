@@ -21,9 +21,9 @@ use weir_runtime::version::ClusterVersion;
 
 use super::epochs::is_of_former_topic;
 use super::groups::{START_OVER, member, outsider, refresh_before_fencing, with_group};
-use super::{Line, check_commands, code_of, rights, text};
+use super::{Line, check_commands, code_of, outliving, rights, text};
 use crate::allowance::Work;
-use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
+use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, group::Group, memory::Held};
 
 const LONGEST_GROUP_ID: usize = 255;
 const LONGEST_NOTE: usize = 4096;
@@ -115,6 +115,7 @@ async fn try_commit(
     if asked.clone().any(|(topic, asked)| broker.view.borrow().find(topic, asked.partition_index).is_err()) {
         broker.refresh_layout().await?;
     }
+    outliving::refresh_ends(broker, request).await?;
     let mut offsets = Vec::new();
     let outlived = with_group(broker, &request.group_id, |group, _| {
         Ok(group.outlived_topics(&request.member_id, &broker.view.borrow().layout))
@@ -122,7 +123,7 @@ async fn try_commit(
     let outlived = outlived.unwrap_or_default();
     let checks = Vec::from_iter(asked.map(|(topic, asked)| match outlived.contains(topic.as_str()) {
         true => Err(START_OVER),
-        false => check(broker, topic, asked).map(|it| offsets.push(it)),
+        false => check(broker, request, topic, asked).map(|it| offsets.push(it)),
     }));
     let group = request.group_id.to_string();
     let bytes: usize = offsets.iter().map(|(_, committed)| OFFSET_BYTES + committed.note.len()).sum();
@@ -182,11 +183,19 @@ fn check_committer(broker: &Broker, request: &OffsetCommitRequest) -> Result<(Se
 
 fn check(
     broker: &Broker,
+    request: &OffsetCommitRequest,
     topic: &str,
     asked: &OffsetCommitRequestPartition,
 ) -> Result<(PartitionId, Committed), ErrorCode> {
-    let partition = broker.view.borrow().find(topic, asked.partition_index)?;
-    if is_of_former_topic(asked.committed_leader_epoch, partition) {
+    let (view, number, offset) = (broker.view.borrow(), asked.partition_index, asked.committed_offset);
+    let partition = view.find(topic, number)?;
+    let admit = |group: &mut Group, _| {
+        Ok(group.readings_of(&request.member_id).is_none_or(|it| it.admit(&view.layout, topic, number, offset)))
+    };
+    if is_of_former_topic(asked.committed_leader_epoch, partition)
+        || outliving::is_only_former(&view, topic, number, offset)
+        || with_group(broker, &request.group_id, admit) == Ok(false)
+    {
         return Err(START_OVER);
     }
     let note = asked.committed_metadata.as_deref().unwrap_or_default();

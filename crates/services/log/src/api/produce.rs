@@ -12,7 +12,7 @@ use kafka_protocol::messages::{
 use tokio::sync::oneshot;
 use weir_catalog::log::{NewProducer, PartitionId, ProducerId, StreamId};
 use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
-use weir_runtime::faults::reached;
+use weir_runtime::{faults::reached, version::ClusterVersion};
 use weir_security::Rights;
 
 use super::whole_requests::{self, Settled};
@@ -38,12 +38,12 @@ pub(super) async fn begin<'a>(
     let (host, frame_bytes) = (&broker.host, frame.len());
     broker.load.add_request(frame_bytes);
     let (request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
-    if guest.quirks.fails_requests_whole(call.version) && request.topic_data.is_empty() && request.acks != 0 {
+    if guest.habits.fails_requests_whole(call.version) && request.topic_data.is_empty() && request.acks != 0 {
         return Ok(ready(call.encode(&whole_requests::refuse_empty(guest))).boxed_local());
     }
     let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
     let (asked_at, streams) = (host.now(), doubt::streams_of(&request));
-    let route = match (relay::user_of(&request, guest), guest.quirks.reach(ApiKey::Produce, call.version)) {
+    let route = match (relay::user_of(&request, guest), guest.habits.reach(ApiKey::Produce, call.version)) {
         (Some(user), _) => Route::Relayed(user),
         (None, Reach::Led) => Route::AfterMove,
         (None, Reach::All) => Route::Always,
@@ -51,7 +51,7 @@ pub(super) async fn begin<'a>(
     let (mut valid, mut checks) = check_all(broker, guest, rights, &request, route, frame_bytes, timeout / 2).await;
     let valid_streams = streams.iter().zip(&checks).filter_map(|(stream, check)| check.is_ok().then_some(stream));
     carryover::mark(broker, guest, valid.batches.iter_mut().zip(valid_streams)).await;
-    let mut settled = guest.quirks.fails_requests_whole(call.version).then(|| Settled::take(broker, guest));
+    let mut settled = guest.habits.fails_requests_whole(call.version).then(|| Settled::take(broker, guest));
     if let Some(settled) = &mut settled
         && streams.iter().flatten().count() > 1
         && let Err(failure) = Box::pin(settled.try_out(broker, guest, &request, &valid.batches, &checks)).await
@@ -99,7 +99,7 @@ pub(super) async fn begin<'a>(
         let mut response = response(broker, request, checks, fates).with_throttle_time_ms(slowing.as_millis() as i32);
         let mut answers = response.responses.iter().flat_map(|topic| &topic.partition_responses);
         if let Some(settled) = settled.filter(|_| answers.all(|it| it.error_code == 0)) {
-            guest.quirks.settled.set(settled);
+            guest.settled.set(settled);
         }
         // Only the broker to which a client talks knows what it may be in doubt about.
         if streams.iter().any(Option::is_some) && !is_relayed {
@@ -287,7 +287,9 @@ async fn accept<'a>(
     let claim = batch.sequence().map(|sent| {
         let stream =
             StreamId { user: route.relayed_for().unwrap_or(guest.allowance.user), producer: ProducerId(sent.producer) };
-        Claim { stream, epoch: sent.epoch, first: sent.first as u32, records, checksum: batch.checksum() }
+        let is_second = broker.meta.version() >= ClusterVersion::SECOND;
+        let checksum = if is_second { batch.timeless_checksum() } else { batch.checksum() };
+        Claim { stream, epoch: sent.epoch, first: sent.first as u32, records, checksum }
     });
     let batch = ValidBatch {
         partition,

@@ -14,7 +14,7 @@ use weir_catalog::log::{AddPartitions, CreateTopic, TopicChange, TopicConfig, To
 use weir_kafka::{ErrorCode, tell_deployment};
 
 use super::configs::{checked, current_options};
-use super::{Failure, Line, changes::submit, check_commands, text};
+use super::{Failure, Line, changes::submit, check_commands, epochs::epoch_of, text};
 use crate::{broker::Broker, door::Guest, view::View};
 
 const COPIES: i16 = 3;
@@ -36,7 +36,7 @@ pub(super) async fn describe(
     ensure!(view.is_up(), "the catalog takes this broker for down");
     let response = tell_deployment(&request, broker.meta.realm().deployment());
     // kafkajs also produces by its first answer, which is about all topics, if its next question fails.
-    let only_leader = guest.quirks.needs_one_leader(version).then_some(only_leader(&request));
+    let only_leader = guest.habits.needs_one_leader(version).then_some(only_leader(&request));
     let names: BTreeSet<_> = match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
         Some(topics) => topics.into_iter().map(|topic| topic.name).collect(),
         None => view.layout.topics.keys().map(|name| Some(TopicName(text(name)))).collect(),
@@ -47,7 +47,7 @@ pub(super) async fn describe(
     let brokers = serving().chain(alias).map(|(id, up)| {
         // kafkajs takes a broker in another rack for a new one.
         let rack =
-            (Some(id) == only_leader && guest.quirks.has_mixed_up_ids.take()).then(|| text(broker.host.random()));
+            (Some(id) == only_leader && guest.habits.has_mixed_up_ids.take()).then(|| text(broker.host.random()));
         let described = MetadataResponseBroker::default().with_node_id(id).with_rack(rack);
         described.with_host(text(&up.address.host)).with_port(up.address.port.into())
     });
@@ -55,7 +55,7 @@ pub(super) async fn describe(
         .with_cluster_id(Some(text(broker.meta.cluster().log_id())))
         .with_controller_id(BrokerId(view.layout.serving().next().map_or(-1, |first| first.id.0)))
         .with_brokers(brokers.collect())
-        .with_topics(names.into_iter().map(|name| describe_topic(&view, name, only_leader)).collect()))
+        .with_topics(names.into_iter().map(|name| describe_topic(&view, guest, name, only_leader)).collect()))
 }
 
 /// The id under which the first broker that serves passes for the leader of all partitions.
@@ -67,18 +67,27 @@ fn only_leader(request: &MetadataRequest) -> BrokerId {
     BrokerId(if request.allow_auto_topic_creation { 0 } else { 1 })
 }
 
-fn describe_topic(view: &View, name: Option<TopicName>, only_leader: Option<BrokerId>) -> MetadataResponseTopic {
+fn describe_topic(
+    view: &View,
+    guest: &Guest,
+    name: Option<TopicName>,
+    only_leader: Option<BrokerId>,
+) -> MetadataResponseTopic {
     let Some(topic) = name.as_ref().and_then(|name| view.layout.topics.get(name.as_str())) else {
         let code = if name.is_some() { ErrorCode::UnknownTopicOrPartition } else { ErrorCode::UnknownTopicId };
         return MetadataResponseTopic::default().with_name(name).with_error_code(code.code());
     };
+    // A client ignores metadata whose epoch has gone back, as it may in a restore. So only those that need one have one.
+    let has_epochs = topic.was_made_again() && guest.habits.is_foreign();
     let partitions = (0..).map_while(|number| {
-        let leader = view.leader(topic.partition(number)?).map(|id| only_leader.unwrap_or(BrokerId(id.0)));
+        let partition = topic.partition(number)?;
+        let leader = view.leader(partition).map(|id| only_leader.unwrap_or(BrokerId(id.0)));
         // The copies are in the stores, so the leader is the only broker to name.
         let described = MetadataResponsePartition::default()
             .with_partition_index(number)
             .with_error_code(if leader.is_some() { 0 } else { ErrorCode::LeaderNotAvailable.code() })
             .with_leader_id(leader.unwrap_or(BrokerId(-1)))
+            .with_leader_epoch(if has_epochs { epoch_of(partition) } else { -1 })
             .with_replica_nodes(Vec::from_iter(leader))
             .with_isr_nodes(Vec::from_iter(leader));
         Some(described)

@@ -1,4 +1,4 @@
-//! Serves the producers for which a request [fails as a whole](super::Quirks::fails_requests_whole).
+//! Serves the producers for which a request [fails as a whole](crate::habits::Habits::fails_requests_whole).
 
 use std::{collections::BTreeSet, rc::Rc};
 
@@ -16,7 +16,7 @@ const MOST_SETTLED: usize = 4096;
 
 /// The partitions in which none of a connection's failed requests can have stored a batch, since a later one has succeeded.
 #[derive(Default)]
-pub(super) struct Settled {
+pub(crate) struct Settled {
     /// With another layout, the client may have been to another broker.
     layout_version: u64,
     partitions: BTreeSet<PartitionId>,
@@ -25,7 +25,7 @@ pub(super) struct Settled {
 impl Settled {
     /// To be given back only if the whole request succeeds.
     pub fn take(broker: &Broker, guest: &Guest) -> Settled {
-        let (settled, layout_version) = (guest.quirks.settled.take(), broker.view.borrow().layout.version);
+        let (settled, layout_version) = (guest.settled.take(), broker.view.borrow().layout.version);
         let holds = settled.layout_version == layout_version && settled.partitions.len() <= MOST_SETTLED;
         if holds { settled } else { Settled { layout_version, partitions: BTreeSet::new() } }
     }
@@ -34,7 +34,7 @@ impl Settled {
     ///
     /// Otherwise two calls could each get the next number of one partition. Neither could then ever succeed, nor could any
     /// later one. Only progress depends on this: each leader still judges its batches.
-    pub async fn try_out(
+    pub(super) async fn try_out(
         &mut self,
         broker: &Rc<Broker>,
         guest: &Guest,
@@ -68,7 +68,7 @@ impl Settled {
 /// kafkajs can come to know its one leader by that broker's other id. It then finds no records for it, sends a request
 /// without any, and would report them as stored. This answer has it ask who leads.
 pub(super) fn refuse_empty(guest: &Guest) -> ProduceResponse {
-    guest.quirks.has_mixed_up_ids.set(true);
+    guest.habits.has_mixed_up_ids.set(true);
     let refusal = PartitionProduceResponse::default().with_error_code(ErrorCode::NotLeaderOrFollower.code());
     ProduceResponse::default()
         .with_responses(vec![TopicProduceResponse::default().with_partition_responses(vec![refusal])])

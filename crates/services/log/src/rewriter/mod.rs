@@ -54,7 +54,7 @@ async fn rewrite_some(broker: &Broker, mut due: Vec<Rewriting>, slow: &mut BTree
         if slow.get(&work.partition).is_some_and(|&until| broker.host.now() < until) {
             continue;
         }
-        let break_at = broker.host.now() + broker.settings.rewrite_interval * TURN_INTERVALS;
+        let break_at = end_of_turn(broker);
         if let Err(error) = segments::rewrite(broker, work, break_at).await {
             tracing::warn!("the records of {:?} stay as they are for now: {error}", work.partition);
             // Finding that out takes a reading of all its new records.
@@ -69,6 +69,10 @@ async fn rewrite_some(broker: &Broker, mut due: Vec<Rewriting>, slow: &mut BTree
         }
     }
     false
+}
+
+fn end_of_turn(broker: &Broker) -> Moment {
+    broker.host.now() + broker.settings.rewrite_interval * TURN_INTERVALS
 }
 
 async fn encode(broker: &Broker, draft: Draft, mut keys: Keys) -> anyhow::Result<(Encoded, Keys)> {

@@ -3,27 +3,35 @@
 //! A segment has its own dictionary, pieces and page, all in one extent.
 
 use anyhow::Result;
-use weir_catalog::log::{Compaction, Rewrite, Rewriting};
+use weir_catalog::log::{Compaction, DueCopies, DueRecodings, Rewrite, Rewriting};
 use weir_columns::recoded::LARGEST_DICTIONARY;
 use weir_kafka::{Batch, BatchError, BatchReader, Progress, Sieve};
-use weir_runtime::{Moment, faults::reached};
+use weir_runtime::{
+    Moment,
+    faults::{planted, reached},
+    version::ClusterVersion,
+};
 use weir_store::AppenderOptions;
 
 use super::draft::{Draft, Keys};
 use super::output::{self, Output};
-use super::{latest::Latest, source::Source};
+use super::source::{Found, Source};
+use super::{end_of_turn, latest::Latest, recoding::recode};
 use crate::broker::Broker;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the disks lack the room for what a compaction would leave")]
 pub(super) struct LacksRoom;
 
-/// A plain copy loses nothing by a break, so it ends with the first step after `break_at`.
-pub(super) async fn rewrite(broker: &Broker, mut work: Rewriting, break_at: Moment) -> Result<()> {
-    let mut walker = Walker { broker, source: Source::new(broker), reader: BatchReader::default() };
+/// Gives the partition's [version](Rewriting::version) afterwards.
+///
+/// A plain copy loses nothing by stopping, so it ends with the first step after `break_at`. A compaction would have to
+/// begin again, so it [takes a break](Walker::take_break) instead.
+pub(super) async fn rewrite(broker: &Broker, mut work: Rewriting, break_at: Moment) -> Result<u64> {
+    let mut walker = Walker { broker, source: Source::new(broker), reader: BatchReader::default(), break_at };
     let mut latest = Latest::default();
     if let Some(compaction) = work.compaction {
-        walker.find_stale_tombstones(work, compaction, &mut latest).await?;
+        walker.find_stale_tombstones(&mut work, compaction, &mut latest).await?;
         let found = walker.find_latest(&mut work, compaction, &mut latest).await?;
         let share = (found.end - found.clean_end) as f64 / (compaction.end - compaction.clean_end).max(1) as f64;
         anyhow::ensure!(
@@ -35,7 +43,7 @@ pub(super) async fn rewrite(broker: &Broker, mut work: Rewriting, break_at: Mome
     let (mut draft, mut sieve, mut offset) = (Draft::default(), Sieve::default(), work.from);
     while offset < work.to {
         let end = work.to;
-        let (pieces, next) = walker.source.read(&mut work, offset, end).await?;
+        let (pieces, next) = walker.read(&mut work, offset, end).await?;
         for (entry, piece) in &pieces {
             let mut batches = piece.iter().flat_map(|piece| piece.batches()).peekable();
             while let Some(compaction) = work.compaction
@@ -75,7 +83,7 @@ pub(super) async fn rewrite(broker: &Broker, mut work: Rewriting, break_at: Mome
             }
         }
     }
-    Ok(())
+    Ok(work.version)
 }
 
 async fn commit(broker: &Broker, step: Rewriting, draft: Draft, leaves_tombstones: Option<bool>) -> Result<()> {
@@ -101,20 +109,52 @@ struct Walker<'a> {
     broker: &'a Broker,
     source: Source<'a>,
     reader: BatchReader,
+    break_at: Moment,
 }
 
 impl Walker<'_> {
+    async fn read(&mut self, work: &mut Rewriting, offset: i64, end: i64) -> Result<(Vec<Found>, i64)> {
+        if work.compaction.is_some()
+            && self.broker.host.now() >= self.break_at
+            && !planted("log-compacts-without-a-break")
+        {
+            Box::pin(self.take_break(work)).await;
+            self.break_at = end_of_turn(self.broker);
+        }
+        self.source.read(work, offset, end).await
+    }
+
+    /// Takes the broker's partitions towards the goal of recoding. The next is set only once all are there, this one too.
+    async fn take_break(&self, work: &mut Rewriting) {
+        let broker = self.broker;
+        let Some(leader) = broker.view.borrow().id_if_leader() else { return };
+        let mut due = broker.meta.query(DueRecodings(leader)).await;
+        due.retain(|it| it.work.partition != work.partition);
+        recode(broker, due).await;
+        if broker.meta.version() < ClusterVersion::SECOND {
+            return;
+        }
+        let (copies, end) = (broker.meta.query(DueCopies { leader, beside: *work }).await, end_of_turn(broker));
+        for copy in copies.into_iter().take_while(|_| broker.host.now() < end) {
+            match rewrite(broker, copy, end).await {
+                Ok(version) if copy.partition == work.partition => work.version = version,
+                Ok(_) => {}
+                Err(error) => tracing::warn!("the records of {:?} are not copied for now: {error}", copy.partition),
+            }
+        }
+    }
+
     /// Notes the tombstones that are due to go, as far as half of the memory allows.
     async fn find_stale_tombstones(
         &mut self,
-        mut work: Rewriting,
+        work: &mut Rewriting,
         compaction: Compaction,
         latest: &mut Latest,
     ) -> Result<()> {
         let (mut offset, stale) =
             (work.from, Compaction { end: compaction.tombstones_end.min(compaction.clean_end), ..compaction });
         while offset < stale.end {
-            let (pieces, next) = self.source.read(&mut work, offset, stale.end).await?;
+            let (pieces, next) = self.read(work, offset, stale.end).await?;
             for batch in pieces.iter().flat_map(|(_, piece)| piece).flat_map(|piece| piece.batches()) {
                 if latest.bytes >= self.broker.settings.compaction_bytes / 2 {
                     return Ok(());
@@ -135,7 +175,7 @@ impl Walker<'_> {
     ) -> Result<Compaction> {
         let (mut offset, bytes_before) = (compaction.clean_end, latest.bytes);
         while offset < compaction.end {
-            let (pieces, next) = self.source.read(work, offset, compaction.end).await?;
+            let (pieces, next) = self.read(work, offset, compaction.end).await?;
             let batches = pieces.iter().flat_map(|(_, piece)| piece).flat_map(|piece| piece.batches());
             for batch in batches.filter(|it| it.next_offset() > compaction.clean_end) {
                 if batch.base_offset() >= compaction.end {

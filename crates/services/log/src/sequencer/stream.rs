@@ -38,7 +38,7 @@ pub(crate) struct Claim {
     /// The sequence number of its first record.
     pub first: u32,
     pub records: u32,
-    /// The batch's CRC, as it was sent.
+    /// A CRC of the batch as it was sent, which its retries share.
     pub checksum: u32,
 }
 

@@ -20,6 +20,7 @@ mod members;
 mod moves;
 mod new_epochs;
 mod one_leader;
+mod outliving;
 mod prices;
 mod punctual;
 mod reading;

@@ -38,13 +38,21 @@ pub fn assignment(numbers: &[i32]) -> Bytes {
 }
 
 /// Joins as the only member, and takes partition 0.
-async fn join_alone(connection: &mut Connection, request: JoinGroupRequest) -> JoinGroupResponse {
+pub async fn join_alone(connection: &mut Connection, request: JoinGroupRequest) -> JoinGroupResponse {
+    join_alone_syncing_in(3, connection, request).await
+}
+
+pub async fn join_alone_syncing_in(
+    version: i16,
+    connection: &mut Connection,
+    request: JoinGroupRequest,
+) -> JoinGroupResponse {
     let member = connection.call(&request).await.unwrap();
     let own = SyncGroupRequestAssignment::default().with_member_id(member.member_id.clone());
     let request = SyncGroupRequest::default().with_group_id(request.group_id);
     let request = request.with_member_id(member.member_id.clone()).with_generation_id(member.generation_id);
     let request = request.with_assignments(vec![own.with_assignment(assignment(&[0]))]);
-    assert_eq!(connection.call(&request).await.unwrap().error_code, 0);
+    assert_eq!(connection.call_in(version, &request).await.unwrap().error_code, 0);
     member
 }
 

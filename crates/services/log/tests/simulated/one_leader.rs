@@ -1,7 +1,9 @@
 //! A client that speaks like kafkajs is served by one broker for all partitions.
 
+use bytes::BytesMut;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use kafka_protocol::messages::{ApiVersionsRequest, MetadataRequest, ProduceRequest};
+use kafka_protocol::messages::{ApiVersionsRequest, MetadataRequest, ProduceRequest, RequestHeader};
+use kafka_protocol::protocol::{Decodable, Encodable, Request};
 use weir_kafka::ErrorCode::{MessageTooLarge, NotEnoughReplicas, NotLeaderOrFollower, RequestTimedOut};
 use weir_kafka::{Batch, Connection, ErrorCode, Sequence};
 use weir_simulator::{Machine, check_seeds};
@@ -30,17 +32,21 @@ async fn send(connection: &mut Connection, values: [&str; 2], sequence: Sequence
     send_to(TOPIC, connection, values, sequence).await
 }
 
-/// Sends a value to each partition in one request.
+/// One request with a value for each partition.
+fn to_both(topic: &'static str, values: [&str; 2], sequence: Sequence) -> ProduceRequest {
+    let [mut request, second] = values.map(|value| produce(batch(value, 0, Some(sequence))));
+    request.topic_data[0].partition_data.push(second.topic_data[0].partition_data[0].clone().with_index(1));
+    request.topic_data[0].name = topic_name(topic);
+    request
+}
+
 async fn send_to(
     topic: &'static str,
     connection: &mut Connection,
     values: [&str; 2],
     sequence: Sequence,
 ) -> [Option<ErrorCode>; 2] {
-    let [mut request, second] = values.map(|value| produce(batch(value, 0, Some(sequence))));
-    request.topic_data[0].partition_data.push(second.topic_data[0].partition_data[0].clone().with_index(1));
-    request.topic_data[0].name = topic_name(topic);
-    let answer = connection.call_in(7, &request).await.unwrap();
+    let answer = connection.call_in(7, &to_both(topic, values, sequence)).await.unwrap();
     [0, 1].map(|number| ErrorCode::try_from_code(answer.responses[0].partition_responses[number].error_code))
 }
 
@@ -141,4 +147,27 @@ fn a_fetch_waits_for_the_records_of_another_leader() {
         let answer = reader.call_in(11, &request).await.unwrap();
         assert_eq!(answer.responses[0].partitions[0].error_code, NotLeaderOrFollower.code());
     });
+}
+
+/// Set to an old version of Kafka, it sends no greeting, and its requests have the versions of kafkajs's.
+#[test]
+fn sarama_is_shown_the_true_leaders_and_its_batches_fail_one_by_one() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let partitions = call_as_sarama(&world, 6, who_leads()).await.topics.remove(0).partitions;
+        assert_ne!(partitions[0].leader_id, partitions[1].leader_id);
+        let request = to_both(TOPIC, ["small", &"x".repeat(2 << 20)], world.new_producer().await);
+        assert_eq!(call_as_sarama(&world, 7, request).await.responses[0].partition_responses[0].error_code, 0);
+    });
+}
+
+async fn call_as_sarama<R: Request>(world: &World, version: i16, request: R) -> R::Response {
+    let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
+    let mut frame = BytesMut::new();
+    header.with_client_id(Some("sarama".into())).encode(&mut frame, R::header_version(version)).unwrap();
+    request.encode(&mut frame, version).unwrap();
+    let address = world.leader().await.address(weir_log::SimulatedBrokers::PORT);
+    let mut link = world.simulation.host().connect(&address, 1 << 20).await.unwrap();
+    link.sender.send(vec![vec![frame.freeze()]]).await.unwrap();
+    R::Response::decode(&mut link.receiver.receive().await.unwrap().slice(4..), version).unwrap()
 }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use kafka_protocol::messages::{DeleteGroupsRequest, GroupId};
-use weir_kafka::{Consumer, ConsumerSettings, Error, Position};
+use weir_kafka::{Consumer, ConsumerSettings, Error, ErrorCode, Position};
 use weir_log::{LogLimits, LogPolicy, Retention, Settings};
 use weir_simulator::{Limp, PlantedBug, Simulation, check_seeds};
 
@@ -154,5 +154,26 @@ fn a_client_takes_nothing_from_the_brokers_of_another_cluster() {
         };
         assert_eq!(count(&world.cluster.meta.cluster().log_id()).await, Ok(1));
         assert!(count("another").await.unwrap_err().contains("of another cluster"));
+    });
+}
+
+#[test]
+fn a_partition_that_cannot_be_read_fails_no_other_of_its_fetch() {
+    check_seeds(0..2, async |simulation| {
+        let world = World::start(&simulation, 4, |settings| settings.tail_bytes = 0).await;
+        let (mut connection, mut both) = (world.connect().await, fetch(0));
+        for (number, value) in [(0, b"doomed"), (1, b"spared")] {
+            let mut builder = weir_kafka::BatchBuilder::default();
+            builder.push(0, None, Some(value));
+            let mut request = produce(builder.finish(weir_kafka::Compression::None, None).bytes().clone());
+            request.topic_data[0].partition_data[0].index = number;
+            write(&mut connection, request).await.unwrap();
+        }
+        world.replace_on_disks(b"doomed", b"DOOMED");
+        let second = both.topics[0].partitions[0].clone().with_partition(1);
+        both.topics[0].partitions.push(second);
+        let answers = connection.call(&both).await.unwrap().responses.remove(0).partitions;
+        assert_eq!([answers[0].error_code, answers[1].error_code], [ErrorCode::KafkaStorageError.code(), 0]);
+        assert!(answers[1].records.as_ref().is_some_and(|records| !records.is_empty()));
     });
 }

@@ -357,3 +357,47 @@ fn a_long_rewrite_does_not_delay_the_pages_of_the_jobs_topics() {
         assert!(simulation.times_reached("log-copies") < 300);
     });
 }
+
+#[test]
+fn a_long_compaction_holds_up_no_recoding_and_loses_nothing_that_is_copied_meanwhile() {
+    let story = async |simulation: Simulation| {
+        let policy = LogPolicy { recode_ms: 1_000, ..LogPolicy::default() };
+        let adjust =
+            |it: &mut Settings| (it.segment_bytes, it.tail_bytes, it.rewrite_interval) = (1, 0, seconds(1) / 4);
+        let world = World::start_with(&simulation, 1, policy, LogLimits::default(), adjust).await;
+        configure(&world, &[("cleanup.policy", "compact"), ("min.cleanable.dirty.ratio", "0")]).await.unwrap();
+        // It keeps the compaction back until all records are old enough.
+        commit(&world, "hold:reader", 0).await;
+        world.client.create_topic("other", 2).await.unwrap();
+        let (mut connection, mut sent) = (world.connect().await, Vec::new());
+        let mut add = async |key: usize, topic| {
+            // A large one ends a step of the compaction.
+            let value = vec![b'v'; if key.is_multiple_of(40) { 256 << 10 } else { 5 }];
+            let record = [(sent.len() as i64, Some(key.to_string().into_bytes()), Some(value))];
+            let mut request = request(&record, Compression::Lz4, None);
+            request.topic_data[0].name = topic_name(topic);
+            write(&mut connection, request).await.unwrap();
+            sent.extend(record.into_iter().filter(|_| topic == TOPIC));
+        };
+        for number in 0..600 {
+            add(number % 450, TOPIC).await;
+        }
+        simulation.sleep(seconds(360)).await;
+        commit(&world, "hold:reader", -1).await;
+        let count = || ["log-compacts", "log-recodes"].map(|it| simulation.times_reached(it));
+        let mut counts = Vec::new();
+        for key in 600..660 {
+            counts.push(count());
+            add(key, TOPIC).await;
+            add(key, "other").await;
+            simulation.sleep(seconds(1) / 4).await;
+        }
+        simulation.sleep(seconds(30)).await;
+        let [_, recodings] = *counts.iter().rfind(|[steps, _]| *steps < count()[0]).unwrap();
+        assert!(recodings >= 3, "recoding waits for the compaction: {counts:?}");
+        assert_eq!(simulation.times_reached("log-refuses-rewrite"), 0, "the compaction had to begin again");
+        assert_eq!(read(&world, &sent).await, survivors(&sent, true));
+    };
+    check_seeds(0..1, story);
+    PlantedBug::new("log-compacts-without-a-break", "recoding waits").assert_caught(0..1, story);
+}

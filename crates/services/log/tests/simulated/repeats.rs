@@ -139,7 +139,7 @@ fn a_retry_gets_its_offset_after_its_records_have_been_copied_to_a_segment() {
 }
 
 #[test]
-fn an_old_number_whose_records_were_compacted_is_neither_acknowledged_nor_refused() {
+fn an_old_number_whose_records_were_compacted_is_acknowledged_only_if_its_checksum_shows_a_retry() {
     check_seeds(0..1, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
         configure(&world, &[("cleanup.policy", "compact"), ("min.cleanable.dirty.ratio", "0")]).await.unwrap();
@@ -149,7 +149,11 @@ fn an_old_number_whose_records_were_compacted_is_neither_acknowledged_nor_refuse
         }
         simulation.sleep(seconds(340)).await;
         for number in 0..8 {
-            assert_eq!(write(&mut world.connect().await, many(producer, 3 * number, 3, 1)).await, Err(RequestTimedOut));
+            // The last five are known, whatever time they are stamped with.
+            let expected = if number < 3 { Err(RequestTimedOut) } else { Ok(i64::from(3 * number)) };
+            assert_eq!(write(&mut world.connect().await, many(producer, 3 * number, 3, 1)).await, expected);
+            let others = many(producer.after(3 * number), 0, 3, 1);
+            assert_eq!(write(&mut world.connect().await, others).await, Err(RequestTimedOut));
         }
     });
 }

@@ -3,6 +3,8 @@
 //! It is kept only in the coordinating broker's memory. When that broker fails, the members are told that they are
 //! unknown, and join again at the next. Their offsets are in the catalog.
 
+mod readings;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
@@ -12,6 +14,7 @@ use weir_catalog::log::{Layout, PartitionId, UserId};
 use weir_kafka::ErrorCode;
 use weir_runtime::Moment;
 
+pub(crate) use self::readings::Readings;
 use crate::consumer_protocol::{self, Subscription};
 
 /// How long a new group waits for more members, as in Apache Kafka.
@@ -75,6 +78,7 @@ struct Member {
     assigned_bytes: usize,
     /// The topics in which it may have positions, each with the first partition that it had when it was assigned.
     positions_in: BTreeMap<String, PartitionId>,
+    readings: Readings,
 }
 
 /// The end of a round of joining, for one member.
@@ -195,6 +199,7 @@ impl Group {
             self.members.get(id).or(self.members.get(&former)).map(|it| it.positions_in.clone()).unwrap_or_default();
         let kept = BTreeSet::from_iter(applicant.subscriptions().flat_map(|it| it.kept));
         positions_in.retain(|topic, _| kept.contains(topic.as_str()));
+        let readings = self.readings_of(id).map(std::mem::take).unwrap_or_default();
         let mut member = Member {
             applicant,
             last_heard: now,
@@ -203,6 +208,7 @@ impl Group {
             assignment: Bytes::new(),
             assigned_bytes: 0,
             positions_in,
+            readings,
         };
         let former = self.members.remove_entry(&former).filter(|(former, _)| former != id && !self.has_member(id));
         let may_skip_round = self.phase == Phase::Stable && !self.is_empty();
@@ -285,6 +291,10 @@ impl Group {
         outlived.map(|(name, _)| name.clone()).collect()
     }
 
+    pub fn readings_of(&mut self, id: &str) -> Option<&mut Readings> {
+        self.members.get_mut(id).map(|member| &mut member.readings)
+    }
+
     pub fn heartbeat(&mut self, id: &str, generation: i32, now: Moment) -> Result<(), ErrorCode> {
         self.hear_from(id, generation, now)?;
         if let Phase::Joining { .. } = self.phase { Err(ErrorCode::RebalanceInProgress) } else { Ok(()) }
@@ -360,7 +370,12 @@ impl Member {
         let subscribers = self.welcome.iter().flat_map(|welcome| &welcome.subscribers);
         let welcome_bytes: usize = subscribers.map(|it| size_of::<Subscriber>() + it.subscription.len()).sum();
         let topic_bytes: usize = self.positions_in.keys().map(|it| size_of::<(String, PartitionId)>() + it.len()).sum();
-        MEMBER_BYTES + size(&self.applicant.protocols) + welcome_bytes + self.assigned_bytes + topic_bytes
+        MEMBER_BYTES
+            + size(&self.applicant.protocols)
+            + welcome_bytes
+            + self.assigned_bytes
+            + topic_bytes
+            + self.readings.bytes()
     }
 }
 

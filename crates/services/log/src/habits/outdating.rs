@@ -10,10 +10,9 @@
 use std::{cell::Cell, time::Duration};
 
 use futures::future::OptionFuture;
-use kafka_protocol::messages::ApiKey;
-use tokio::sync::Notify;
 use weir_runtime::{Host, Moment};
 
+use super::{Habits, Purpose, Software};
 use crate::{api::Line, broker::Broker};
 
 /// No round number, which a client that polls might have as its period.
@@ -21,78 +20,7 @@ const QUIET: Duration = Duration::from_millis(270);
 /// By then the other brokers have heard that a topic was made again, and have closed what that outdates.
 pub(crate) const CLOSED_EVERYWHERE: Duration = Duration::from_millis(700);
 
-/// Clients that send no change a second time, by how their software's name or their default id begins.
-const CLIENTS: [(&str, Software); 6] = [
-    ("confluent-kafka", Software::Confluent),
-    ("librdkafka", Software::Librdkafka),
-    ("rdkafka", Software::Librdkafka),
-    ("aiokafka", Software::Aiokafka),
-    ("kafka-python", Software::KafkaPython),
-    ("sarama", Software::Sarama),
-];
-
-#[derive(Clone, Copy, PartialEq)]
-enum Software {
-    /// librdkafka, in Confluent's bindings for other languages.
-    Confluent,
-    Librdkafka,
-    Aiokafka,
-    KafkaPython,
-    Sarama,
-}
-
-/// What a connection has been used for. Each outweighs those before it.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Purpose {
-    #[default]
-    Greeting,
-    FindingBrokers,
-    Administering,
-    Trimming,
-    /// Carrying records, or keeping a member in its group.
-    Working,
-}
-
-impl Purpose {
-    fn of(key: ApiKey) -> Purpose {
-        match key {
-            ApiKey::ApiVersions => Purpose::Greeting,
-            ApiKey::Metadata | ApiKey::FindCoordinator => Purpose::FindingBrokers,
-            ApiKey::DeleteRecords => Purpose::Trimming,
-            ApiKey::Produce | ApiKey::InitProducerId | ApiKey::Fetch => Purpose::Working,
-            ApiKey::JoinGroup | ApiKey::SyncGroup | ApiKey::Heartbeat => Purpose::Working,
-            _ => Purpose::Administering,
-        }
-    }
-}
-
-/// What the broker knows of the client of one connection.
-#[derive(Default)]
-pub(crate) struct Habits {
-    software: Cell<Option<Software>>,
-    is_foreign: Cell<bool>,
-    purpose: Cell<Purpose>,
-    /// The same since it was last idle.
-    latest_purpose: Cell<Purpose>,
-    idle_since: Cell<Option<Moment>>,
-    is_outdated: Cell<bool>,
-    /// Tells that it may have become both outdated and idle.
-    news: Notify,
-}
-
 impl Habits {
-    /// `name` is that of the client's software, or its id.
-    pub fn note_name(&self, name: &str) {
-        self.is_foreign.update(|known| known || !["", weir_kafka::CLIENT_ID].contains(&name));
-        self.software.update(|known| known.or_else(|| Some(CLIENTS.iter().find(|(it, _)| name.starts_with(it))?.1)));
-    }
-
-    pub fn note_request(&self, key: ApiKey) {
-        self.latest_purpose.update(|purpose| purpose.max(Purpose::of(key)));
-        self.purpose.update(|purpose| purpose.max(Purpose::of(key)));
-        self.idle_since.set(None);
-    }
-
     pub fn note_all_answered(&self, host: &Host) {
         if self.latest_purpose.take() > Purpose::FindingBrokers {
             self.is_outdated.set(false);
@@ -101,26 +29,6 @@ impl Habits {
             self.idle_since.set(Some(host.now()));
             self.news.notify_one();
         }
-    }
-
-    /// Whether it is another client than Weir's own.
-    pub fn is_foreign(&self) -> bool {
-        self.is_foreign.get()
-    }
-
-    /// Whether it has asked for nothing but the broker's versions.
-    pub fn has_only_greeted(&self) -> bool {
-        self.purpose.get() == Purpose::Greeting
-    }
-
-    /// Whether it sends each change of a topic's settings to any broker.
-    pub fn scatters_settings(&self) -> bool {
-        matches!(self.software.get(), Some(Software::Sarama | Software::KafkaPython | Software::Aiokafka))
-    }
-
-    /// Whether it would report the refusal of a request on an outdated connection.
-    pub fn asks_only_once(&self) -> bool {
-        self.software.get().is_some()
     }
 
     fn may_be_closed(&self) -> bool {
@@ -138,7 +46,7 @@ impl Habits {
     /// Waits until the connection is to be closed.
     pub async fn outdating(&self, broker: &Broker, line: &Cell<Line>) {
         let mut known = None;
-        while self.purpose.get() != Purpose::Working {
+        while !self.has_worked() {
             let remaking = broker.view.borrow().layout.last_remaking;
             if std::mem::replace(&mut known, remaking) != remaking && remaking.is_some_and(|it| line.get().precedes(it))
             {
