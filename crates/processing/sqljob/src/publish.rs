@@ -25,11 +25,7 @@ use crate::sink;
 
 /// The ledger holds no longer text.
 const LONGEST_ROW_BYTES: usize = 4 << 20;
-/// Rows are worked on so many at once, or as many as take about so many bytes.
 const ROWS_AT_ONCE: usize = 1024;
-const BYTES_AT_ONCE: usize = 1 << 20;
-/// So many are read before their size is known.
-const FIRST_ROWS: usize = 16;
 /// An entry's name is one of these, and then a change that is held back, or a row whose copies it counts.
 const HELD: u8 = 0;
 const COPIES: u8 = 1;
@@ -169,13 +165,6 @@ struct Showing {
     may_hold_any: bool,
 }
 
-/// Netted [`Change`]s that are about to be emitted.
-#[derive(Default)]
-struct Ready {
-    changes: Vec<(Bytes, i64)>,
-    bytes: usize,
-}
-
 impl BatchOperator for Showing {
     type Input = Bytes;
     type Output = Edits;
@@ -205,7 +194,7 @@ impl BatchOperator for Showing {
         } else if self.catch_up.parts[self.part].is_former || !(self.has_answer)() {
             return self.hold_back();
         }
-        let mut ready = Ready::default();
+        let mut ready = Vec::new();
         if self.may_hold_any {
             self.hold_back()?;
             self.release(&mut ready, output)?;
@@ -246,7 +235,7 @@ impl Showing {
     }
 
     /// Makes ready all that was held back.
-    fn release(&mut self, ready: &mut Ready, output: &BatchOutput<Edits>) -> Result<()> {
+    fn release(&mut self, ready: &mut Vec<(Bytes, i64)>, output: &BatchOutput<Edits>) -> Result<()> {
         self.take_all(HELD, |showing, bucket, change, weight| {
             showing.add_ready(([&bucket.to_be_bytes()[..], &[HELD], change].concat().into(), weight), ready, output)
         })?;
@@ -257,10 +246,7 @@ impl Showing {
     /// Removes the entries of one `kind`, in order. Gives `each` the bucket, the rest of the name, and the count.
     fn take_all(&mut self, kind: u8, mut each: impl FnMut(&mut Self, u16, &[u8], i64) -> Result<()>) -> Result<()> {
         let mut sweep = self.maps.sweep(0..BUCKETS, (Bound::Excluded(&[kind]), Bound::Excluded(&[kind + 1])));
-        let mut most = FIRST_ROWS;
-        while let Some(entries) = sweep.take_some(&mut self.maps, most) {
-            let longest = entries.iter().map(|(_, name, _)| name.len()).max();
-            most = longest.map_or(most, |bytes| (BYTES_AT_ONCE / bytes).clamp(FIRST_ROWS, ROWS_AT_ONCE));
+        while let Some(entries) = sweep.take_some(&mut self.maps, ROWS_AT_ONCE) {
             for (bucket, name, count) in entries {
                 self.maps.set(&bucket, &name, None);
                 each(self, bucket, &name[1..], postcard::from_bytes(&count)?)?;
@@ -270,18 +256,20 @@ impl Showing {
     }
 
     /// Changes come in order, and those of one key are emitted together.
-    fn add_ready(&mut self, change: (Bytes, i64), ready: &mut Ready, output: &BatchOutput<Edits>) -> Result<()> {
-        let is_full = ready.changes.len() >= ROWS_AT_ONCE || ready.bytes >= BYTES_AT_ONCE;
-        if is_full && !(self.has_key && ready.changes.last().is_some_and(|last| have_one_key(last, &change))) {
+    fn add_ready(
+        &mut self,
+        change: (Bytes, i64),
+        ready: &mut Vec<(Bytes, i64)>,
+        output: &BatchOutput<Edits>,
+    ) -> Result<()> {
+        if ready.len() >= ROWS_AT_ONCE && !(self.has_key && have_one_key(&ready[ready.len() - 1], &change)) {
             self.emit(ready, output)?;
         }
-        ready.bytes += change.0.len();
-        ready.changes.push(change);
+        ready.push(change);
         Ok(())
     }
 
-    fn emit(&mut self, ready: &mut Ready, output: &BatchOutput<Edits>) -> Result<()> {
-        let ready = std::mem::take(ready).changes;
+    fn emit(&mut self, ready: &mut Vec<(Bytes, i64)>, output: &BatchOutput<Edits>) -> Result<()> {
         let (mut edits, types) = (Vec::new(), &self.types);
         // With `None`, it emits what is left.
         let mut edit = |edit| {
@@ -311,6 +299,7 @@ impl Showing {
             }
         }
         edit(None);
+        ready.clear();
         Ok(())
     }
 }

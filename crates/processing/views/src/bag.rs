@@ -8,9 +8,6 @@ use std::ops::Bound::{Excluded, Included};
 use crate::entries::Entries;
 use crate::rows::{put_integer, put_sized, take_integer, take_sized};
 
-/// Pages grow until they take about so many bytes.
-const PAGE_BYTES: usize = 1 << 20;
-
 pub(crate) struct Bag<'a> {
     key: &'a [u8],
     /// Tells it from the key's other bags. An item's entry is named by the tag, a zero and the item.
@@ -152,8 +149,7 @@ impl<'a> Bag<'a> {
             put_sized(&mut page, &name[2..]);
             page.extend_from_slice(held);
         }
-        let fitting = (most * PAGE_BYTES).div_ceil(page.len().max(1));
-        *cursor = Cursor { most: fitting.min(4 * most), after: found.pop().map(|(name, _)| (name, left - most)) };
+        *cursor = Cursor { most: 4 * most, after: found.pop().map(|(name, _)| (name, left - most)) };
         Some(Page(page))
     }
 
