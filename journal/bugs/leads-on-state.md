@@ -9,6 +9,8 @@
 | K10: an upgrade gives the same bytes another meaning | No fix is possible. Both programs make the same calls with the same values. Only `declare_version` can say it |
 | K16: copies of an id at hours 0, 23 and 25, in different partitions, count once or twice | Reproduced, and [open after an attempt](K16-copies-by-order-of-reading.md) |
 | K41: two values of `get_recent` at once | [Fixed](K41-two-recent-values.md) |
+| K39: a budget of 64 MiB and rows of 50 kB | Reproduced, and [open after an attempt](K39-wide-rows-in-a-view.md) |
+| One update that fans out to 700,000 rows takes 45 to 90 s | Seen in part: 22 s in one run, with one worker of 64 MiB on an overloaded computer. It took 238 MiB, and all rows changed. An epoch must hold all that a record causes, so it cannot end sooner. No fix was tried |
 | K82: a wait with a broadcast's value in hand | Reproduced and fixed, see below |
 | K95: an `Expiring` value whose time has passed goes before `end_epoch` | Ruled out by reading. It is promised until the first barrier that has reached its time, and until the timers have fired, whose alarm comes first. No fault changes that |
 
