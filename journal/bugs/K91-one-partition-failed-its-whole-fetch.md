@@ -10,4 +10,5 @@
 
 **Cost.** None while all can be read. The error comes up to 2 s later, and takes a query for each partition.
 
-**Test.** `a_partition_that_cannot_be_read_fails_no_other_of_its_fetch` in `log/tests/simulated/reading.rs`, seen to fail. It was not tried with a bucket.
+**Test.** `a_partition_that_cannot_be_read_fails_no_other_of_its_fetch` in `log/tests/simulated/reading.rs`, seen to fail.
+An independent test of the bucket found the same on real processes: a consumer of two topics got none of the 2,000 records that were on the stores. It now gets all, with a silent bucket and with a dead one.
