@@ -10,7 +10,7 @@ use weir_catalog::ledger::Head;
 use weir_catalog::log::Survey;
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_simulation::{Cluster, Hindrance, Port, Shape, Trial};
-use weir_simulator::{DiskFaults, Limp, Machine, Processor, Simulation, check_seeds};
+use weir_simulator::{DiskFaults, Limp, Machine, PlantedBug, Processor, Simulation, check_seeds};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -450,26 +450,34 @@ fn check_two_machines_of_a_zone(is_busy: bool) {
 /// As on an overloaded computer.
 #[test]
 fn a_worker_that_reaches_no_store_is_found_though_it_is_often_busy_for_a_moment() {
-    let story = async |simulation: Simulation| {
-        let trial = start(&simulation, 5, 5, SECOND).await;
-        let (cluster, own) = (&trial.cluster, coordinator(&simulation, &trial.cluster).await);
-        let victim = cluster.machines.iter().find(|it| it.name() != own.name()).unwrap();
-        let host = victim.processes().iter().find(|it| it.name().starts_with("worker")).unwrap().host();
-        trial.input.quicken();
-        // Its broker would give the machine away.
-        victim.process("log").stop();
-        simulation.sleep(SECOND * 5).await;
-        Hindrance::Firewall(Port::Store).impose(&simulation, cluster, victim);
-        let began = simulation.elapsed();
-        while !suspects(cluster).await.iter().any(|it| it == victim.name()) {
-            assert!(simulation.elapsed() - began < SECOND * 45, "the machine is never found");
-            let busy = simulation.clone();
-            let _moment = host.spawn(async move { busy.keep_busy(SECOND) });
-            simulation.sleep(SECOND * 8).await;
-        }
-        trial.expect_to_catch_up().await;
-    };
+    check_seeds(0..3, async |simulation| hinder_an_often_busy_worker(simulation, Port::Store).await);
+}
+
+#[test]
+fn so_is_one_that_reaches_no_broker() {
+    let story = async |simulation| hinder_an_often_busy_worker(simulation, Port::Broker).await;
     check_seeds(0..3, story);
+    PlantedBug::new("busy-reader-waits-anew", "the machine is never found").assert_caught(0..3, story);
+}
+
+async fn hinder_an_often_busy_worker(simulation: Simulation, port: Port) {
+    let trial = start(&simulation, 5, 5, SECOND).await;
+    let (cluster, own) = (&trial.cluster, coordinator(&simulation, &trial.cluster).await);
+    let victim = cluster.machines.iter().find(|it| it.name() != own.name()).unwrap();
+    let host = victim.processes().iter().find(|it| it.name().starts_with("worker")).unwrap().host();
+    trial.input.quicken();
+    // Its broker would give the machine away.
+    victim.process("log").stop();
+    simulation.sleep(SECOND * 5).await;
+    Hindrance::Firewall(port).impose(&simulation, cluster, victim);
+    let began = simulation.elapsed();
+    while !suspects(cluster).await.iter().any(|it| it == victim.name()) {
+        assert!(simulation.elapsed() - began < SECOND * 45, "the machine is never found");
+        let busy = simulation.clone();
+        let _moment = host.spawn(async move { busy.keep_busy(SECOND) });
+        simulation.sleep(SECOND * 8).await;
+    }
+    trial.expect_to_catch_up().await;
 }
 
 /// Each is hindered just as the one before it has been found, so no commit comes between.

@@ -80,13 +80,12 @@ impl Coordinator {
         }
         let passed = (now - std::mem::replace(&mut self.stalls.looked_at, now)).min(2 * LOOK);
         self.look_for_hung_threads(now);
-        let (waits, mut before) = (self.present_waits(now), std::mem::take(&mut self.stalls.waits));
+        let (waits, mut before) = (self.present_waits(now, passed), std::mem::take(&mut self.stalls.waits));
         let own = (Work::Own, [(); 2].map(|()| self.stalls.own_machine.clone()));
         self.stalls.waits.extend(before.get(&own).filter(|_| self.stalls.has_own_step_failed).map(|it| (own, *it)));
-        let was_any_busy = self.was_any_awaited_busy(now, passed);
-        for (stall, limit) in waits {
+        for (stall, (limit, was_busy)) in waits {
             // That time does not count. But if it began the wait anew, a worker that is often busy would never be found.
-            let passed = if was_any_busy && stall.0 == Work::Storage { Duration::ZERO } else { passed };
+            let passed = if was_busy { Duration::ZERO } else { passed };
             let wait = before.remove(&stall).map(|wait| Wait { lasted: wait.lasted + passed, ..wait });
             self.stalls.waits.insert(stall, Wait { limit, ..wait.unwrap_or_default() });
         }
@@ -97,14 +96,8 @@ impl Coordinator {
         Vec::from_iter(due.into_iter().map(|(stall, _)| stall.clone())).iter().for_each(|it| self.weigh(now, it));
     }
 
-    /// Whether a worker that a checkpoint or a restore awaits has been busy in the time that has `passed`.
-    fn was_any_awaited_busy(&self, now: Moment, passed: Duration) -> bool {
-        let Phase::Running(run) = &self.phase else { return false };
-        run.awaited().iter().filter_map(|it| self.busy.heard_at(run.members[it.0].session)).any(|at| now - at < passed)
-    }
-
-    /// Each with its limit.
-    fn present_waits(&mut self, now: Moment) -> BTreeMap<(Work, Link), Duration> {
+    /// Each with its limit, and whether a busy worker explains the time that has `passed`.
+    fn present_waits(&mut self, now: Moment, passed: Duration) -> BTreeMap<(Work, Link), (Duration, bool)> {
         let slowest = self.report.checkpoints.iter().rev().take(4).map(|it| it.total).max().unwrap_or_default();
         let (lag, interval) = (self.freshness.lag(self.wall_clock_ms(now)), self.settings.interval);
         let (stalls, mut waits) = (&mut self.stalls, BTreeMap::new());
@@ -115,13 +108,14 @@ impl Coordinator {
             phase => matches!(phase, Phase::Running(run) if run.is_completing()),
         };
         let own = (Work::Own, [(); 2].map(|()| stalls.own_machine.clone()));
-        waits.extend(is_own_step.then_some((own, doubled(STALL, stalls.own_doublings))));
+        waits.extend(is_own_step.then_some((own, (doubled(STALL, stalls.own_doublings), false))));
         let Phase::Running(run) = &self.phase else { return waits };
         // The workers may well wait for the one that has failed.
         if run.failure.is_some() {
             return waits;
         }
-        let is_busy = |worker: &WorkerIndex| self.busy.contains(now, run.members[worker.0].session);
+        let was_busy =
+            |it: &WorkerIndex| self.busy.heard_at(run.members[it.0].session).is_some_and(|at| now - at < passed);
 
         // One that finishes does not excuse the others.
         let steps = BTreeMap::from_iter(
@@ -138,16 +132,22 @@ impl Coordinator {
                 .max((2 * slowest).min(LONGEST_ALLOWANCE))
         };
         let stuck = steps.keys().filter(|it| !has_moved && run.activities[it.0].headway.waits_for_storage);
-        waits.extend(stuck.map(|&worker| ((Work::Storage, run.link([worker; 2])), limit(worker) - LOOK)));
+        let was_any_busy = steps.keys().any(was_busy);
+        waits.extend(
+            stuck.map(|&worker| ((Work::Storage, run.link([worker; 2])), (limit(worker) - LOOK, was_any_busy))),
+        );
         stalls.steps = steps;
 
         // A worker may be as slow as it likes while output is on time.
         let limit = if lag.now > interval * 3 / 2 + LOOK { doubled(GRACE, stalls.doublings) } else { Duration::MAX };
         let starved =
             loads::starved(&run.histories).filter(|it| it.is_machines_fault || !self.blame.sidelining.excuses(now));
-        waits.extend(starved.map(|it| ((Work::Computing, run.link([it.worker; 2])), limit)));
+        waits.extend(starved.map(|it| ((Work::Computing, run.link([it.worker; 2])), (limit, false))));
 
-        for worker in (0..run.members.len()).map(WorkerIndex).filter(|worker| !is_busy(worker)) {
+        for worker in (0..run.members.len()).map(WorkerIndex) {
+            if was_busy(&worker) && faults::planted("busy-reader-waits-anew") {
+                continue;
+            }
             for (source, partition, offset) in &run.activities[worker.0].headway.unanswered {
                 let [reader, own] = run.link([worker; 2]);
                 let (server, limit) = match stalls.brokers.server_of(source, *partition) {
@@ -160,7 +160,7 @@ impl Coordinator {
                 // Once both ends have been tried, the read may just take long.
                 let work = Work::Read(source.clone(), *partition, *offset);
                 let limit = doubled(limit, stalls.tries.get(&work).map_or(0, |tries| tries - 1));
-                waits.insert((work, [reader, server]), limit);
+                waits.insert((work, [reader, server]), (limit, was_busy(&worker)));
             }
         }
         waits
