@@ -154,8 +154,9 @@ fn readers_that_outlive_two_restores_from_one_copy_skip_nothing_in_silence() {
     site.weir("down --dir live");
     site.copy("live", "backup");
     site.weir("up --dir live");
-    let output = File::create(site.path("read")).unwrap();
-    let consumer = Background(site.kcat("live", "-C -u -E -o beginning").stdout(output).spawn().unwrap());
+    let [output, errors] = ["read", "errors"].map(|name| File::create(site.path(name)).unwrap());
+    let consumer =
+        Background(site.kcat("live", "-C -u -E -o beginning").stdout(output).stderr(errors).spawn().unwrap());
     let read = |word| fs::read_to_string(site.path("read")).unwrap().lines().filter(|line| *line == word).count();
     site.send("live", "lost", 50);
     site.bill("live");
@@ -174,7 +175,10 @@ fn readers_that_outlive_two_restores_from_one_copy_skip_nothing_in_silence() {
         assert!(to_the_end.0.wait().unwrap().success());
         site.send("live", word, count);
         consumer.signal("-CONT");
-        until("all new records", || read(word) == count);
+        until("all new records", || {
+            println!("{} of {count} are read, and kcat says {:?}", read(word), fs::read_to_string(site.path("errors")));
+            read(word) == count
+        });
         site.bill("live");
 
         site.assert_expired("live", &format!("epoch > {seen}"));
