@@ -176,7 +176,8 @@ impl Settings {
         self.reserve_bytes.min(capacity / 10)
     }
 
-    fn full_at(&self, capacity: u64) -> u64 {
+    /// With no more than this free, the store says that it is full.
+    pub fn full_at(&self, capacity: u64) -> u64 {
         self.reserve(capacity) + self.reserve(capacity) / 2
     }
 

@@ -79,7 +79,11 @@ impl Status {
     /// Its store decides, since it keeps a reserve that depends on the disk. Without a quorum, only the free bytes are known.
     pub(crate) fn is_disk_full(&self, machine: &str) -> bool {
         let is_said = self.stores.iter().flat_map(|stores| &stores.full_machines).any(|it| it == machine);
-        self.disks.get(machine).is_some_and(|disk| is_said || disk.is_exhausted())
+        self.disks.get(machine).is_some_and(|disk| {
+            // A store says the same if its folder is gone.
+            let most_free = weir_store::Settings::default().full_at(disk.used_bytes + disk.free_bytes);
+            is_said && disk.free_bytes <= most_free || disk.is_exhausted()
+        })
     }
 
     pub(super) fn examine_stores(&mut self, health: &Health) {
@@ -235,7 +239,7 @@ mod tests {
     fn diagnosis(free_mib: u64, stores: Health) -> Diagnosis {
         let config = Config::spread(&["a".into()], 0, Default::default(), Default::default()).unwrap();
         let machine = config.machines[0].name.clone();
-        let disk = DiskReading { used_bytes: 1 << 20, free_bytes: free_mib << 20, sync_time: None };
+        let disk = DiskReading { used_bytes: 100 << 30, free_bytes: free_mib << 20, sync_time: None };
         let process = serde_json::json!({"machine": machine, "role": "machine", "pid": 1, "dir": "", "leader": false, "paused": false});
         let mut status = Status {
             missing_copies: Some(0),
@@ -255,6 +259,13 @@ mod tests {
         for Diagnosis { sentence, .. } in [diagnosis(0, Health::default()), diagnosis(1400, said)] {
             assert!(sentence.contains("the disk is full on m1"), "{sentence}");
         }
+    }
+
+    #[test]
+    fn a_disk_with_room_is_not_called_full_for_a_store_that_has_lost_its_folder() {
+        let said = Health { full_stores: 1, full_machines: vec!["m1".into()], ..Health::default() };
+        let sentence = diagnosis(9000, said).sentence;
+        assert!(sentence.contains("their folders"), "{sentence}");
     }
 
     #[test]
