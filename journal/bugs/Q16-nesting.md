@@ -12,3 +12,5 @@ It also showed that DataFusion's checks of a plan take twice as long with each s
 **Cost.** None.
 
 **Test.** `a_statement_may_be_a_hundred_deep`.
+
+**The fix overshot.** It let 200 parentheses pass, beyond the stated limit. The promise check's probe of P19 showed that in six scenarios. Parentheses now have a count of their own.

@@ -220,4 +220,5 @@ fn a_statement_may_be_a_hundred_deep() {
         let state = if open.starts_with("CASE") { "0A000" } else { "54001" };
         client.fails(&format!("SELECT {}1{}", open.repeat(500), close.repeat(500)), state);
     }
+    client.fails(&format!("SELECT {}1{}", "(".repeat(101), ")".repeat(101)), "54001");
 }

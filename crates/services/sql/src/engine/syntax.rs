@@ -34,11 +34,12 @@ pub(super) fn parse(text: &str) -> Result<Statement> {
         Ok(_) => return Err(weir_dialect::refusal(text, format_args!("this form of {}", verb.to_uppercase()))),
         Err(error) => return Err(error),
     };
-    Visit::visit(&statement, &mut Checker { depth: 0 }).break_value().map_or(Ok(statement), Err)
+    Visit::visit(&statement, &mut Checker { depth: 0, parentheses: 0 }).break_value().map_or(Ok(statement), Err)
 }
 
 struct Checker {
     depth: usize,
+    parentheses: usize,
 }
 
 impl Visitor for Checker {
@@ -61,9 +62,10 @@ impl Visitor for Checker {
 
     fn pre_visit_expr(&mut self, expression: &Expr) -> ControlFlow<SqlError> {
         self.depth += nesting(expression);
-        if self.depth > MAX_DEPTH {
+        self.parentheses += usize::from(matches!(expression, Expr::Nested(_)));
+        if self.depth.max(self.parentheses) > MAX_DEPTH {
             return ControlFlow::Break(
-                SqlState::TOO_COMPLEX.error(format!("an expression may be {MAX_DEPTH} operators deep")),
+                SqlState::TOO_COMPLEX.error(format!("an expression may be {MAX_DEPTH} operators or parentheses deep")),
             );
         }
         ControlFlow::Continue(())
@@ -71,11 +73,12 @@ impl Visitor for Checker {
 
     fn post_visit_expr(&mut self, expression: &Expr) -> ControlFlow<SqlError> {
         self.depth -= nesting(expression);
+        self.parentheses -= usize::from(matches!(expression, Expr::Nested(_)));
         ControlFlow::Continue(())
     }
 }
 
-/// Long chains of conditions are common, and cheaper to plan. Only the parser limits parentheses.
+/// Long chains of conditions are common, and cheaper to plan. Parentheses are counted apart.
 fn nesting(expression: &Expr) -> usize {
     match expression {
         Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } | Expr::Nested(_) | Expr::Subquery(_) => 0,
