@@ -58,6 +58,10 @@ fn shortcut(name: &str, arguments: &[DataType], result: &DataType) -> Option<(&'
     fixed::shortcut(name, arguments).filter(|(.., gives)| gives == result).map(|(name, kernel, _)| (name, kernel))
 }
 
+fn json_step(name: &str, arguments: &[DataType], _: &DataType) -> Option<(&'static str, Kernel)> {
+    crate::json::stored_step(name).filter(|_| arguments == [Type::Json.data_type(), DataType::Utf8])
+}
+
 fn admitted(name: &str, arguments: &[DataType], result: &DataType) -> Option<(&'static str, Kernel)> {
     let (types, cast) = (arguments.iter().map(Type::of).collect::<Option<Vec<_>>>()?, name.strip_prefix("::"));
     let fits = |it: &&Signature| match it.form {
@@ -72,7 +76,7 @@ fn admitted(name: &str, arguments: &[DataType], result: &DataType) -> Option<(&'
 
 /// The kernel that was stored as `name`, and its name in plans.
 pub(crate) fn find(name: &str, arguments: &[DataType], result: &DataType) -> Option<(&'static str, Kernel)> {
-    [admitted, shortcut, helper].into_iter().find_map(|find| find(name, arguments, result))
+    [json_step, admitted, shortcut, helper].into_iter().find_map(|find| find(name, arguments, result))
 }
 
 /// The name by which [`find`] gives the kernel of `function`.

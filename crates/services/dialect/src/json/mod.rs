@@ -8,6 +8,7 @@ use self::value::{Value, array, checked, member_of, object, string};
 pub(crate) use self::value::{canonical, canonical_within, key};
 use crate::array::Items;
 use crate::error::{Result, SqlError, SqlState};
+use crate::kernel::{IntoKernel, Kernel};
 use crate::signatures::Coercion::Explicit;
 use crate::signatures::Form::{Cast, Function, Operator};
 use crate::signatures::Signatures;
@@ -53,10 +54,7 @@ pub(crate) fn register(table: &mut Signatures) {
 
 fn register_parts(table: &mut Signatures, kind: Type) {
     for (step, path, result) in [("->", "#>", kind), ("->>", "#>>", Text)] {
-        let give = move |part: Option<&str>| match part {
-            Some(part) if result == Text => as_text(part),
-            _ => Ok(part.map(|it| it.trim_ascii().to_owned())),
-        };
+        let give = move |part: Option<&str>| part_as(result, part);
         let by_key = move |it: &str, key: &str| give(member_of(it, key)?);
         let by_index = move |it: &str, index: i32| match Value::of(it)? {
             Value::Array(elements) => give(nth(&elements, index)),
@@ -69,6 +67,22 @@ fn register_parts(table: &mut Signatures, kind: Type) {
         table
             .on_text(path, Operator, &[kind, TEXTS], result, move |it: &str, path: &str| give(follow(it, path)?))
             .samples(1, PATHS);
+    }
+}
+
+/// The kernel of `json -> text` or `->>` in a view. As in PostgreSQL, any key that is no possible text fails it.
+///
+/// A stored kernel must go on failing for the rows for which it once did, or their failures could never be taken back.
+pub(crate) fn stored_step(name: &str) -> Option<(&'static str, Kernel)> {
+    let name = ["->", "->>"].into_iter().find(|it| *it == name)?;
+    let step = move |it: &str, key: &str| part_as(if name == "->" { Json } else { Text }, Value::of(it)?.member(key));
+    Some((name, crate::held::on_text(step.into_kernel().2)))
+}
+
+fn part_as(result: Type, part: Option<&str>) -> Result<Option<String>> {
+    match part {
+        Some(part) if result == Text => as_text(part),
+        _ => Ok(part.map(|it| it.trim_ascii().to_owned())),
     }
 }
 
