@@ -11,6 +11,6 @@
 A new coordinator lists every view as unknown until its first checkpoint, so a restart does not bring "All is well" back. A failed view is critical, and one that catches up is a warning.
 Late output still comes first in the sentence, and the view is then among the problems.
 
-**Cost.** The protocol between one program's processes is now `WENA`. The coordinator's report has a new field, which older builds skip, with up to 4 kB for each failed view.
+**Cost.** At first it changed the engine's protocol, which [was a bug](V136-two-releases-could-not-share-a-job.md). The coordinator's report has a new field, which older builds skip, with up to 4 kB for each failed view.
 
 **Test.** `a_view_that_fails_is_named_through_a_restart_and_until_its_row_is_corrected`, in a real browser.

@@ -116,6 +116,8 @@ pub(crate) struct WorkerSnapshot {
     pub holdups: Vec<Holdup>,
     /// The latest change of the catalog that it had been told of, once all of this was durable.
     pub seen: timelines::Position,
+    /// They travel as the [payload](crate::protocol::Notice::payload).
+    #[serde(skip)]
     pub stopped_views: Vec<StoppedView>,
 }
 

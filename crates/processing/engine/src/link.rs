@@ -14,8 +14,8 @@ use weir_runtime::{Address, Connection, Frame, FrameReceiver, Host, Task, faults
 /// The largest message on any link.
 pub(crate) const LARGEST_MESSAGE: usize = 256 << 20;
 
-/// Names this protocol and its version. Only the processes of one program speak it, so any release may raise that.
-pub(crate) const TAG: [u8; 4] = *b"WENA";
+/// Names this protocol and its version. While Weir is upgraded, two releases share a job in SQL and speak it to each other.
+pub(crate) const TAG: [u8; 4] = *b"WEN9";
 
 /// Credit and polls keep far fewer messages than this in flight, unless the other end has stopped reading.
 const SEND_QUEUE: usize = 4096;

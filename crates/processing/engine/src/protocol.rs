@@ -220,6 +220,27 @@ pub(crate) enum PeerMessage {
     Piece,
 }
 
+impl Notice {
+    /// What follows it on the link. 0.2.0 sends none, and ignores it.
+    pub fn payload(&self) -> Vec<bytes::Bytes> {
+        match self {
+            Notice::About(_, Progress::Prepared(_, snapshot, _)) if !snapshot.stopped_views.is_empty() => {
+                vec![postcard::to_stdvec(&snapshot.stopped_views).expect("a vector takes every write").into()]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn with_payload(mut self, payload: &[u8]) -> postcard::Result<Notice> {
+        if let Notice::About(_, Progress::Prepared(_, snapshot, _)) = &mut self
+            && !payload.is_empty()
+        {
+            snapshot.stopped_views = postcard::from_bytes(payload)?;
+        }
+        Ok(self)
+    }
+}
+
 impl Stage {
     pub const SOURCES: Stage = Stage(0);
 
@@ -231,5 +252,24 @@ impl Stage {
 impl fmt::Display for WorkerIndex {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "worker #{}", self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::report::{Stoppage, StoppedView};
+
+    #[test]
+    fn a_snapshot_is_announced_as_0_2_0_does_it_whatever_views_have_stopped() {
+        let notice = |stopped_views| {
+            let snapshot = WorkerSnapshot { stopped_views, ..WorkerSnapshot::default() };
+            Notice::About(Generation(1), Progress::Prepared(Epoch(2), snapshot.into(), SnapshotCost::default()))
+        };
+        let stopped = notice(vec![StoppedView { name: "owed".into(), cause: Stoppage::CatchingUp }]);
+        assert_eq!(crate::link::TAG, *b"WEN9");
+        assert_eq!(postcard::to_stdvec(&stopped), postcard::to_stdvec(&notice(Vec::new())));
+        let received = notice(Vec::new()).with_payload(&stopped.payload().concat()).unwrap();
+        assert_eq!(format!("{received:?}"), format!("{stopped:?}"));
     }
 }

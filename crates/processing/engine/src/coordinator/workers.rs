@@ -139,7 +139,8 @@ impl Workers {
                 received = receiver.receive() => {
                     is_spared |= unanswered == 1 && host.now() - polled_at <= timeouts::HARMLESS_IN_A_HURRY;
                     (missed, unanswered) = (0, 0);
-                    self.events.send(Event::Heard(member.session, received?.0)).await?;
+                    let (notice, payload): (Notice, _) = received?;
+                    self.events.send(Event::Heard(member.session, notice.with_payload(&payload)?)).await?;
                 }
                 () = host.sleep_until(next_poll) => {
                     if std::mem::replace(&mut busy_at, self.busy_at(member)) < busy_at {

@@ -81,7 +81,8 @@ struct Reporter {
 impl Reporter {
     fn report(&self, progress: Progress) {
         if let Some(coordinator) = self.coordinator.upgrade() {
-            coordinator.send(&Notice::About(self.generation, progress));
+            let notice = Notice::About(self.generation, progress);
+            coordinator.send_with(&notice, notice.payload());
         }
     }
 }
