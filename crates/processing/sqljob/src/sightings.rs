@@ -2,9 +2,10 @@
 //!
 //! Once all workers have read an epoch's records, the job asks where the partitions end. Whatever lies beyond was appended
 //! later than those records. So each record came after the end of one epoch, and before the end of that which read it.
-//! Records that were read while nobody asked came before a generation's first question, which is put twice for that.
+//! Records that were read while nobody asked came before a generation's [opening](Opening) question.
 //! Both are kept for as long as the record is, so that a source which reads it again finds the same order.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::ops::Range;
@@ -32,6 +33,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const ENTRIES_AT_ONCE: usize = 256;
 
 type Ignoring = fn(Record<'_>);
+type Question = Shared<Task<Option<Sighting>>>;
 
 /// Entries that lead from a number to an epoch.
 #[derive(Clone, Copy)]
@@ -46,18 +48,26 @@ enum Series {
     Identity,
 }
 
-/// Where each partition began and ended, at some time after the end of `epoch`.
+/// Where each partition began and ended, at some time after the end of `epoch`. For an [`Opening`], before it.
 #[derive(Clone)]
 struct Sighting {
     epoch: i64,
     bounds: Vec<Range<i64>>,
-    /// The same at some time before that, unless an earlier sighting has had it.
-    earlier: Vec<Range<i64>>,
 }
 
 pub(crate) fn place(graph: &Graph<'_>, parts: &[usize], topic: &str, rows: Stream<Row>) -> Stream<Placed> {
     let (environment, name) = (graph.pipeline.environment().clone(), state_of(topic));
     let groups = Vec::from_iter((0..GROUPS).map(|group| group.token(&environment.meta.tokenizer())));
+    let (located, opening) = (Rc::new(weir::log::locate(&environment, topic, (|_| ()) as Ignoring)), Rc::default());
+    let (epoch, is_wanted) = (graph.pipeline.first_epoch().0 as i64, Rc::<Cell<bool>>::default());
+    let rows = rows.process_batches(&format!("{}, opening", graph.label(parts[0])), |_| Opening {
+        epoch,
+        host: environment.host.clone(),
+        topic: located.clone(),
+        is_wanted: is_wanted.clone(),
+        asking: None,
+        answer: Rc::clone(&opening),
+    });
     let parcels = send(
         graph,
         rows,
@@ -68,15 +78,16 @@ pub(crate) fn place(graph: &Graph<'_>, parts: &[usize], topic: &str, rows: Strea
     );
     parcels.process_batches(&graph.label(parts[0]), |setup| Sightings {
         epochs: setup.minor_maps(&name),
-        epoch: graph.pipeline.first_epoch().0 as i64,
-        topic: Rc::new(weir::log::locate(&environment, topic, (|_| ()) as Ignoring)),
+        epoch,
+        topic: located,
+        wants_opening: is_wanted,
         host: environment.host.clone(),
         tagging: Tagging::of(parts),
         in_hand: BTreeMap::new(),
         newly_read: BTreeMap::new(),
         identity: graph.pipeline.identity_of(topic),
         has_to_ask: true,
-        has_heard: false,
+        opening,
         asking: None,
     })
 }
@@ -88,6 +99,53 @@ pub(crate) fn remember(graph: &Graph<'_>, topic: &str) {
 
 fn state_of(topic: &str) -> String {
     format!("order of {topic}")
+}
+
+/// Asks once, ahead of the exchange. No worker asks after an epoch until this one has passed that epoch's barrier on.
+struct Opening {
+    epoch: i64,
+    host: Host,
+    topic: Rc<Topic<Ignoring>>,
+    is_wanted: Rc<Cell<bool>>,
+    asking: Option<Question>,
+    answer: Rc<Cell<Option<Sighting>>>,
+}
+
+impl BatchOperator for Opening {
+    type Input = Row;
+    type Output = Row;
+
+    fn process(&mut self, rows: Vec<Row>, output: &BatchOutput<Row>) -> Result<()> {
+        rows.into_iter().for_each(|row| output.emit(row));
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, output: &BatchOutput<Row>) -> Result<()> {
+        if self.is_wanted.get() && self.asking.is_none() {
+            self.asking = Some(ask(&self.host, &self.topic, self.epoch, output));
+        }
+        if let Some(Some(sighting)) = take_answer(&mut self.asking) {
+            let epoch = if planted("late-answer-counts-as-prompt") { sighting.epoch } else { self.epoch };
+            self.answer.set(Some(Sighting { epoch, ..sighting }));
+            self.is_wanted.set(false);
+        }
+        self.epoch += 1;
+        Ok(())
+    }
+}
+
+/// Waits a while for the answer.
+fn ask<T>(host: &Host, topic: &Rc<Topic<Ignoring>>, epoch: i64, output: &BatchOutput<T>) -> Question {
+    let (host, topic) = (host.clone(), topic.clone());
+    // Its reader reports a topic that cannot be reached.
+    let question = host.spawn(async move { Some(Sighting { epoch, bounds: topic.bounds().await.ok()? }) }).shared();
+    let answer = question.clone();
+    output.wait(async move { drop(host.timeout(PATIENCE, answer).await) });
+    question
+}
+
+fn take_answer(question: &mut Option<Question>) -> Option<Option<Sighting>> {
+    question.clone()?.now_or_never().inspect(|_| *question = None)
 }
 
 struct Sightings {
@@ -105,8 +163,9 @@ struct Sightings {
     newly_read: BTreeMap<u32, i64>,
     /// Whether any worker may have read a record since the last question.
     has_to_ask: bool,
-    has_heard: bool,
-    asking: Option<Shared<Task<Option<Sighting>>>>,
+    opening: Rc<Cell<Option<Sighting>>>,
+    wants_opening: Rc<Cell<bool>>,
+    asking: Option<Question>,
 }
 
 impl BatchOperator for Sightings {
@@ -116,6 +175,7 @@ impl BatchOperator for Sightings {
     /// The topic may have been made anew while the job did not read it.
     fn start(&mut self, _: &BatchOutput<Placed>) -> Result<()> {
         let groups = Vec::from_iter((0..GROUPS).filter(|group| self.epochs.owns(group)));
+        self.wants_opening.set(!groups.is_empty() && !planted("old-records-count-as-newly-read"));
         let (name, identity) = (Series::Identity.name(0), postcard::to_stdvec(&self.identity)?);
         if groups.iter().any(|group| self.epochs.get(group, &name).is_some_and(|known| known != identity)) {
             self.epochs.clear();
@@ -137,12 +197,11 @@ impl BatchOperator for Sightings {
         for (partition, offset) in std::mem::take(&mut self.newly_read) {
             self.set(partition % GROUPS, Series::Read(partition), offset, self.epoch)?;
         }
+        self.note_opening()?;
         self.note_answer()?;
         let owns_any = (0..GROUPS).any(|group| self.epochs.owns(&group));
         if owns_any && self.asking.is_none() && std::mem::take(&mut self.has_to_ask) {
-            let (host, asking) = (self.host.clone(), self.ask().shared());
-            self.asking = Some(asking.clone());
-            output.wait(async move { drop(host.timeout(PATIENCE, asking).await) });
+            self.asking = Some(ask(&self.host, &self.topic, self.epoch, output));
             self.note_answer()?;
         }
         self.in_hand.clear();
@@ -176,28 +235,21 @@ impl Sightings {
         Ok((offset..next_end.min(read_end), lacked_it.map_or(0, |(_, epoch)| epoch), before))
     }
 
-    fn ask(&self) -> Task<Option<Sighting>> {
-        let (topic, epoch, has_heard) = (self.topic.clone(), self.epoch, self.has_heard);
-        // Its reader reports a topic that cannot be reached.
-        self.host.spawn(async move {
-            let earlier = if has_heard { Vec::new() } else { topic.bounds().await.ok()? };
-            Some(Sighting { epoch, bounds: topic.bounds().await.ok()?, earlier })
-        })
-    }
-
-    fn note_answer(&mut self) -> Result<()> {
-        let Some(answer) = self.asking.clone().and_then(FutureExt::now_or_never) else { return Ok(()) };
-        self.asking = None;
-        self.has_to_ask |= answer.is_none();
-        let Some(Sighting { epoch, bounds, earlier }) = answer else { return Ok(()) };
-        self.has_heard = true;
-        for (partition, Range { end, .. }) in (0..).zip(earlier).filter(|_| !planted("old-records-count-as-newly-read"))
-        {
+    fn note_opening(&mut self) -> Result<()> {
+        let Some(Sighting { epoch, bounds }) = self.opening.take() else { return Ok(()) };
+        for (partition, Range { end, .. }) in (0..).zip(bounds) {
             let (group, read) = (partition % GROUPS, Series::Read(partition));
             if end > 0 && self.epochs.owns(&group) && self.find(group, read, end - 1..i64::MAX, false)?.is_none() {
                 self.set(group, read, end - 1, epoch)?;
             }
         }
+        Ok(())
+    }
+
+    fn note_answer(&mut self) -> Result<()> {
+        let Some(answer) = take_answer(&mut self.asking) else { return Ok(()) };
+        self.has_to_ask |= answer.is_none();
+        let Some(Sighting { epoch, bounds }) = answer else { return Ok(()) };
         for group in Vec::from_iter((0..GROUPS).filter(|group| self.epochs.owns(group))) {
             self.set(group, Series::Count, bounds.len() as i64, epoch)?;
             for (partition, offsets) in (0..).zip(&bounds).filter(|(partition, _)| *partition % GROUPS == group) {

@@ -162,6 +162,39 @@ fn without_stamps_what_was_read_at_cluster_version_1_comes_before_all_that_is_se
 }
 
 #[test]
+fn without_stamps_a_late_answer_after_a_recovery_lets_no_earlier_record_win() {
+    let story = async |simulation: Simulation| {
+        let trial = Story::start(&simulation, Some(Order::Sightings)).await.trial;
+        let machines = trial.cluster.machines();
+        let cut_from_log = async |is_cut: &dyn Fn(usize) -> bool, seconds| {
+            simulation.heal();
+            for (_, from) in machines.iter().enumerate().filter(|(place, _)| is_cut(*place)) {
+                machines.iter().for_each(|to| simulation.block_port(from, to, 9092));
+            }
+            simulation.sleep(Duration::from_secs(seconds)).await;
+        };
+        let send = async |price| trial.send("plans", [record(simulation.number(0..=99), 1, Some(price))]).await;
+        let slow = simulation.number(0..=3) as usize;
+        trial.rescale(4);
+        cut_from_log(&|place| place == slow, simulation.number(1..=8)).await;
+        trial.send("plans", (0..9).map(|key| record(key, 100 + key, None))).await;
+        simulation.sleep(Duration::from_secs(2)).await;
+        send(1).await;
+        simulation.sleep(Duration::from_secs(2)).await;
+        cut_from_log(&|_| true, 0).await;
+        send(2).await;
+        cut_from_log(&|place| place != slow, 12).await;
+        simulation.heal();
+        match trial.view("prices").await {
+            Ok(rows) => assert_eq!(rows, ["1|2"], "a row is not the latest"),
+            Err(error) => assert!(error.message.contains("two records of one primary key"), "{error}"),
+        }
+    };
+    check_seeds(0..120, story);
+    PlantedBug::new("late-answer-counts-as-prompt", "a row is not the latest").assert_caught(0..120, story);
+}
+
+#[test]
 fn without_stamps_a_source_that_comes_back_has_the_order_that_the_job_once_saw() {
     check_seeds(0..2, async |simulation| {
         let mut story = Story::start(&simulation, Some(Order::Sightings)).await;
