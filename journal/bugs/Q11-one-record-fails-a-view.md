@@ -20,9 +20,9 @@
 - Letting the stored kernel pass -0 would mend running views. But a row that had failed before the upgrade would not fail when it is taken back, so its view would never recover.
 - Expanding every plain view would cost the state that its readers share. It would also break the promise that a new view gets its past from groups that the job has.
 
-So each view is first planned as in 0.2.0. That plan identifies it, and an unchanged view keeps its stored nodes. It is also the one that runs if it uses state which the job keeps anyway and the new plan does not.
+So each view is first planned as in 0.2.0. That plan identifies it, and an unchanged view keeps its stored nodes. It also runs [on top of existing state](V134-going-back-planned-a-view-otherwise.md), if the new plan would need old records.
 
-**Cost.** No format changes. A job is planned twice, and an upgrade four times. Readers that need different parts of a plain view each keep their own state. A join holds the inputs of a postponed value, which may be wider. A subquery's value is computed for each row that chooses it.
+**Cost.** No format changes. A job is planned twice. Readers that need different parts of a plain view each keep their own state. A join holds the inputs of a postponed value, which may be wider. A subquery's value is computed for each row that chooses it.
 
 **Left.** A running view keeps its old plan until its statement is reworded. An error in the conditions or the aggregates' arguments of a subquery that no row chooses still fails the view (`checks/known/unchosen-subquerys-condition-fails-a-view.py`). So does a subquery that is compared in a `WHERE` with no rows.
 Conditions with calls are tested in the order written, where PostgreSQL takes the cheapest first. Only 64 plain views are expanded in one statement.

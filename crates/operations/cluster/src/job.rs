@@ -24,6 +24,7 @@ pub use weir_catalog::job::{Program, Release, Savepoint};
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::ListSessions;
 use weir_catalog::settings::Settings;
+use weir_engine::report::Stoppage;
 use weir_engine::stored;
 use weir_meta::{Identity, Meta};
 use weir_runtime::version::Versions;
@@ -91,7 +92,8 @@ pub async fn upgrade(
     let (program, views) = match statements {
         Some(statements) => {
             let release = release(site).await?;
-            let running = (query(site, ReadPlan).await?.version, parts_of(site, &release).await);
+            let running =
+                (query(site, ReadPlan).await?.version, parts_of(site, &release).await, failed_views(site).await);
             let planned = sql::plan(path, statements, release, drops, running).await;
             planned.map(|(program, views)| (program, Some(views))).context("nothing was changed")?
         }
@@ -128,6 +130,14 @@ async fn parts_of(site: &Site, release: &Release) -> Option<String> {
     let found =
         look_up(site, Lookup { name: sql::PARTS.into(), key: "0".into(), savepoint: None, most: 1 }).await.ok()?;
     Some(found.states.first()?.entries.first()?.value.get().to_owned())
+}
+
+/// Lets a plan do without their state, if a changed query leaves the failing row out.
+async fn failed_views(site: &Site) -> BTreeSet<String> {
+    let config = site.config();
+    let report = crate::status::ask_coordinators(&site.host, &config).await;
+    let stopped = report.into_iter().flat_map(|(_, report)| report.stopped_views);
+    stopped.filter(|view| matches!(view.cause, Stoppage::Failed(_))).map(|view| view.name).collect()
 }
 
 async fn prepare_and_ask(

@@ -69,6 +69,11 @@ impl Reserve {
         Ok(next)
     }
 
+    /// As they are stored, newest first.
+    pub fn plans(&self) -> impl Iterator<Item = &[u8]> {
+        self.jobs.iter().rev().map(|job| &job.plan[..])
+    }
+
     /// Adds it to the job's own `plan` and `outputs`.
     pub fn beside(&self, mut plan: Plan, mut outputs: Vec<Output>) -> Result<Parts> {
         let (own_nodes, mut changed) = (plan.nodes.len(), BTreeSet::new());

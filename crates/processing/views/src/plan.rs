@@ -3,6 +3,7 @@
 //! The stored form is the JSON of these types and of the operators'. With the encoding of rows and of each operator's
 //! entries, it is what [`FORMAT`] names. `tests/views/stored.rs` has a sample of all three.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,7 +59,13 @@ pub struct Relation {
     pub key: Option<Vec<usize>>,
     /// A hash of its statement, and of the definitions of the relations that it reads.
     pub(crate) definition: u128,
+    /// What its nodes may compute of plain views. A later plan looks for state by these.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) excerpts: BTreeSet<Excerpt>,
 }
+
+/// A plain view, and some of its columns.
+pub(crate) type Excerpt = (String, BTreeSet<String>);
 
 /// The statement that made a [`Relation`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,34 +13,38 @@ use datafusion::sql::sqlparser::ast;
 use weir_dialect::{Context, Found, Result, Type};
 
 use super::Planner;
-use crate::operators::Role;
+use super::sharing::{Choice, View};
 
 /// Views that join views with themselves double each time. Beyond this, a plain view's own nodes are read.
 const MOST_EXPANSIONS: usize = 64;
 
 impl Planner<'_> {
-    /// The node that is to run `query`, whose eager plan ends in the node `eager`.
-    pub(super) fn lazily(&mut self, query: &ast::Query, eager: usize) -> usize {
-        self.is_lazy = true;
-        let lazy = self.expanded(query).and_then(|plan| self.query(&plan));
-        self.is_lazy = false;
+    /// The node that is to run `view`, whose eager plan ends in the node `eager`.
+    pub(super) fn choose_plan(&mut self, view: &View, eager: usize) -> Choice {
+        let lazy = self.while_lazy(|planner| planner.expanded(&view.query).and_then(|plan| planner.query(&plan)));
         // Some queries are accepted only apart, such as a `LIMIT` and the sorted view that it reads.
-        let Ok(lazy) = lazy else { return eager };
-        let plan = &self.graph.plan;
-        let [before, after] = [eager, lazy].map(|node| plan.needed_by([node]));
-        // A new view gets its past from such state, though the records may have expired.
-        let loses_state = plan.nodes.iter().enumerate().any(|(at, node)| {
-            before[at] && !after[at] && matches!(node.role(), Role::Keyed) && self.lasting.contains(&node.id)
-        });
-        if loses_state || plan.nodes[lazy].types != plan.nodes[eager].types { eager } else { lazy }
+        let nodes = &self.graph.plan.nodes;
+        let lazy = lazy.ok().filter(|&lazy| lazy != eager && nodes[lazy].types == nodes[eager].types);
+        let own = lazy.map_or((eager, Default::default()), |lazy| (lazy, view.reads.clone().into_iter().collect()));
+        if self.sound.is_empty() || self.needs(own.0).is_empty() {
+            return own;
+        }
+        self.on_existing_state(view, own.0).unwrap_or(own)
     }
 
-    fn expanded(&self, query: &ast::Query) -> Result<LogicalPlan> {
+    pub(super) fn while_lazy(&mut self, plan: impl FnOnce(&mut Self) -> Result<usize>) -> Result<usize> {
+        self.is_lazy = true;
+        let node = plan(self);
+        self.is_lazy = false;
+        node
+    }
+
+    pub(super) fn expanded(&self, query: &ast::Query) -> Result<LogicalPlan> {
         let left = Cell::new(MOST_EXPANSIONS);
         let views = &|name: &str| {
-            let (query, columns) = self.fallible_views.get(name)?.clone();
+            let view = self.fallible_views.get(name)?;
             left.set(left.get().checked_sub(1)?);
-            Some(Found::View(query, columns, Vec::new()))
+            Some(Found::View(view.query.clone(), view.columns.clone(), Vec::new()))
         };
         Ok(weir_dialect::bind(query, &Context { views, ..Context::new(&self.tables) })?.plan)
     }

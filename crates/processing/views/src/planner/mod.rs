@@ -5,6 +5,7 @@ mod facts;
 mod graph;
 mod lazy;
 mod query;
+mod sharing;
 mod source;
 mod statements;
 mod subqueries;
@@ -23,62 +24,64 @@ use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, CreateView, Iden
 use weir_dialect::{Bound, Context, Result, SqlError, SqlState};
 
 use self::graph::Graph;
+use self::sharing::{Choice, Reads, View};
 use self::statements::Statement;
-use crate::plan::{Plan, Relation, RelationKind, fingerprint};
+use crate::plan::{Excerpt, Plan, Relation, RelationKind, fingerprint};
 
 /// Planning recurses as deeply as expressions nest. Untouched stack costs no memory.
 const STACK_BYTES: usize = 256 << 20;
 
 struct Planner<'a> {
     graph: Graph,
-    /// The plan that the new one is to replace.
-    earlier: Option<&'a Plan>,
+    /// The plan that the new one is to replace, and then those that the job keeps in reserve.
+    earlier: &'a [Plan],
+    /// The ids of their nodes that have all of their past, and on which no row is known to fail.
+    sound: &'a BTreeSet<u128>,
     /// The relations so far, for the binder. They have no rows.
     tables: MemorySchemaProvider,
     /// The one that optimizes eager plans, and the one for [`lazy`] plans.
     sessions: [SessionState; 2],
     is_lazy: bool,
-    /// The plain views that some row could fail, each with its query and the names of its columns.
-    fallible_views: BTreeMap<String, (Box<ast::Query>, Vec<String>)>,
-    /// The ids of the earlier plan's nodes that the new one has in any case.
-    lasting: BTreeSet<u128>,
+    /// The plain views that some row could fail.
+    fallible_views: BTreeMap<String, View>,
+    /// What the current query reads in place of the own nodes of plain views.
+    stand_ins: BTreeMap<String, usize>,
+    found_stand_ins: BTreeMap<Excerpt, Option<Choice>>,
     /// The parts of queries that the binder reads in several places, and their nodes.
     kept: Vec<(Arc<dyn TableProvider>, usize)>,
     /// Of the query that is being planned. See [`tested`].
     read_exactly: HashSet<Column>,
     /// The definitions of the relations that the current statement reads.
     read_relations: BTreeSet<u128>,
+    read_columns: Reads,
 }
 
 impl Plan {
     /// Plans the statements in `text`, or says which of them cannot be kept up to date, and why.
     pub fn new(text: &str) -> Result<Plan> {
-        plan(text, None)
+        Self::on_state(&[], &BTreeSet::new(), text)
     }
 
     /// The same, for a job that replaces `earlier`. A view whose statement has not changed, nor any that it depends on,
     /// keeps its nodes, even if this release would plan it otherwise.
     pub fn after(earlier: &Plan, text: &str) -> Result<Plan> {
-        plan(text, Some(earlier))
+        Self::on_state(std::slice::from_ref(earlier), &earlier.nodes.iter().map(|node| node.id).collect(), text)
+    }
+
+    /// The same after the first of `earlier`, whose job has the others in reserve. New views build on the nodes whose ids
+    /// are `sound`, if they would otherwise need old records.
+    pub fn on_state(earlier: &[Plan], sound: &BTreeSet<u128>, text: &str) -> Result<Plan> {
+        let work = || plan_here(text, earlier, sound);
+        thread::scope(|scope| {
+            let planning = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
+            let planning =
+                planning.map_err(|cause| SqlState::OUT_OF_MEMORY.error(format!("cannot start to plan: {cause}")))?;
+            planning.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
     }
 }
 
-fn plan(text: &str, earlier: Option<&Plan>) -> Result<Plan> {
-    let work = || {
-        let draft = plan_here(text, earlier, BTreeSet::new())?;
-        let Some(old) = earlier else { return Ok(draft) };
-        let [old, new] = [old, &draft].map(|plan| BTreeSet::from_iter(plan.nodes.iter().map(|node| node.id)));
-        plan_here(text, earlier, &old & &new)
-    };
-    thread::scope(|scope| {
-        let planning = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
-        let planning =
-            planning.map_err(|cause| SqlState::OUT_OF_MEMORY.error(format!("cannot start to plan: {cause}")))?;
-        planning.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    })
-}
-
-fn plan_here(text: &str, earlier: Option<&Plan>, lasting: BTreeSet<u128>) -> Result<Plan> {
+fn plan_here(text: &str, earlier: &[Plan], sound: &BTreeSet<u128>) -> Result<Plan> {
     let mut planner = Planner {
         graph: Graph::new(),
         earlier,
@@ -86,7 +89,10 @@ fn plan_here(text: &str, earlier: Option<&Plan>, lasting: BTreeSet<u128>) -> Res
         sessions: [false, true].map(weir_dialect::planning_session),
         is_lazy: false,
         fallible_views: BTreeMap::new(),
-        lasting,
+        sound,
+        stand_ins: BTreeMap::new(),
+        found_stand_ins: BTreeMap::new(),
+        read_columns: Reads::new(),
         kept: Vec::new(),
         read_exactly: HashSet::new(),
         read_relations: BTreeSet::new(),
@@ -130,12 +136,15 @@ impl Planner<'_> {
             return Err(SqlState::SYNTAX.error("the view has more names than its query has columns"));
         }
         names.iter_mut().zip(&view.columns).for_each(|(name, column)| *name = folded(&column.name));
+        self.read_columns.clear();
         let node = self.query(&plan)?;
         let kind = if view.materialized { RelationKind::MaterializedView } else { RelationKind::View };
-        if !view.materialized && self.may_fail(&plan)? {
-            self.fallible_views.insert(self.graph.owner.clone(), (view.query.clone(), names.clone()));
+        let reads = std::mem::take(&mut self.read_columns);
+        let planned = View { query: view.query.clone(), columns: names.clone(), eager: plan, reads };
+        if !view.materialized && self.may_fail(&planned.eager)? {
+            self.fallible_views.insert(self.graph.owner.clone(), planned.clone());
         }
-        self.declare([wording, &view.to_string()], &names, kind, node, view.materialized.then_some(&view.query))
+        self.declare([wording, &view.to_string()], &names, kind, node, view.materialized.then_some(&planned))
     }
 
     /// For an eager plan.
@@ -166,7 +175,7 @@ impl Planner<'_> {
         columns: &[String],
         kind: RelationKind,
         mut node: usize,
-        materialized: Option<&ast::Query>,
+        materialized: Option<&View>,
     ) -> Result<()> {
         if let Some((_, twice)) = columns.iter().enumerate().find(|(at, column)| columns[..*at].contains(column)) {
             let message = format!("column \"{twice}\" specified more than once. Give each a name of its own");
@@ -174,23 +183,26 @@ impl Planner<'_> {
         }
         let [mut definition, printed] = wording_and_print.map(|text| fingerprint(&(text, &self.read_relations)));
         let (name, id) = (self.graph.owner.clone(), self.graph.plan.nodes[node].id);
-        let mut key = self.graph.facts[node].key();
-        if let Some(earlier) = self.earlier
-            && let Some(same) = earlier.relation(&name)
+        let (mut key, mut excerpts) = (self.graph.facts[node].key(), BTreeSet::new());
+        let unchanged = self.earlier.iter().enumerate().find_map(|(age, earlier)| {
+            let same = earlier.relation(&name)?;
             // 0.2.0 stored the hash of a print, which two statements can share. Their plans tell those apart.
-            && (same.definition == definition || same.definition == printed && earlier.nodes[same.node].id == id)
-        {
-            definition = same.definition;
+            let is_same =
+                same.definition == definition || same.definition == printed && earlier.nodes[same.node].id == id;
+            (is_same && (age == 0 || self.sound.contains(&earlier.nodes[same.node].id))).then_some((earlier, same))
+        });
+        if let Some((earlier, same)) = unchanged {
+            (definition, excerpts) = (same.definition, same.excerpts.clone());
             (node, key) = (self.graph.import(earlier, same.node)?, same.key.clone());
-        } else if let Some(query) = materialized {
-            // Both plans give the same rows, so a key of either will do.
-            node = self.lazily(query, node);
+        } else if let Some(view) = materialized {
+            // All plans give the same rows, so a key of any will do.
+            (node, excerpts) = self.choose_plan(view, node);
             key = key.or_else(|| self.graph.facts[node].key());
         }
         let fields = columns.iter().zip(&self.graph.plan.nodes[node].types);
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.map(|(name, it)| Field::new(name, it.clone(), true)))));
         self.tables.register_table(name.clone(), Arc::new(EmptyTable::new(schema.clone())))?;
-        self.graph.plan.relations.push(Relation { name, schema, kind, node, key, definition });
+        self.graph.plan.relations.push(Relation { name, schema, kind, node, key, definition, excerpts });
         Ok(())
     }
 }

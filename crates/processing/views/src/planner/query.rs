@@ -118,7 +118,9 @@ impl Planner<'_> {
         let relation = self.graph.plan.relation(scan.table_name.table());
         let node = if let (Some(relation), true) = (relation, table.is::<EmptyTable>()) {
             self.read_relations.insert(relation.definition);
-            relation.node
+            let columns = scan.projected_schema.fields().iter().map(|field| field.name().clone());
+            self.read_columns.entry(relation.name.clone()).or_default().extend(columns);
+            self.stand_ins.get(&relation.name).copied().unwrap_or(relation.node)
         } else if let Some((_, node)) = self.kept.iter().find(|(known, _)| Arc::ptr_eq(known, &table)) {
             *node
         } else if let Some(plan) = weir_dialect::kept_plan(&*table) {

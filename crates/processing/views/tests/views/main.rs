@@ -6,6 +6,7 @@ mod drawn;
 mod growth;
 mod pair;
 mod records;
+mod sharing;
 mod stored;
 mod tpch;
 mod tpch_files;

@@ -87,7 +87,10 @@ fn a_new_reader_of_a_plain_view_uses_the_groups_that_the_job_keeps() {
     );
     let earlier = Plan::new(&job(all)).unwrap();
     assert_eq!(state(&Plan::after(&earlier, &job(&format!("{one} {all}"))).unwrap()), state(&earlier));
-    assert_eq!(state(&Plan::after(&earlier, &job(one)).unwrap()), state(&Plan::new(&job(one)).unwrap()));
+    assert_eq!(state(&Plan::after(&earlier, &job(one)).unwrap()), state(&earlier));
+    // Unless a row fails on them, which the new condition may be meant to leave out.
+    let cured = Plan::on_state(std::slice::from_ref(&earlier), &[earlier.nodes[0].id].into(), &job(one)).unwrap();
+    assert_eq!(state(&cured), state(&Plan::new(&job(one)).unwrap()));
 }
 
 #[test]
@@ -99,4 +102,13 @@ fn counting_json_needs_nothing_of_its_value() {
         pair.put("a", &format!("{id}, 1, 0, 0, {text}")).check();
     }
     assert_eq!(pair.delete("a", 0).check(), 1);
+}
+
+/// If it passed now, a row that has failed under 0.2.0 would not take its failure back.
+#[test]
+fn a_key_that_is_no_text_fails_its_object_as_in_postgresql() {
+    let postgres = Postgres::start();
+    let mut pair = postgres.pair(&["SELECT id, t::json->>'b' AS b FROM a", "SELECT (t::json->'b')::text FROM a"]);
+    assert_eq!(pair.put("a", r#"1, 1, 0, 0, '{"a\u0000":1}'"#).check(), 0);
+    assert_eq!(pair.put("a", r#"1, 1, 0, 0, '{"b":2}'"#).check(), 2);
 }

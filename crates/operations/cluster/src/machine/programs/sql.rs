@@ -33,6 +33,8 @@ pub struct PlanRequest {
     pub version: ClusterVersion,
     /// The latest checkpoint's value of the state [`PARTS`], as JSON.
     pub parts: Option<String>,
+    /// The views on which a row is known to fail.
+    pub failed: BTreeSet<String>,
 }
 
 /// What `weir plan-sql` prints, unless it refuses.
@@ -62,11 +64,12 @@ pub(crate) async fn plan(
     statements: String,
     release: Release,
     mut drops: BTreeSet<String>,
-    (version, parts): (ClusterVersion, Option<String>),
+    (version, parts, failed): (ClusterVersion, Option<String>, BTreeSet<String>),
 ) -> Result<(Program, Changes)> {
     let (digest, previous) = (digest_of_text(&statements), release.next.or(release.program).and_then(|it| it.plan));
     drops.extend(previous.as_ref().map(|_| Changes::ANY_PART.to_owned()));
-    let request = PlanRequest { statements, previous, release: release.id.0 + 1, drops: drops.clone(), version, parts };
+    let request =
+        PlanRequest { statements, previous, release: release.id.0 + 1, drops: drops.clone(), version, parts, failed };
     let request = serde_json::to_vec(&request)?;
     let ask = async {
         let mut command = tokio::process::Command::new(OWN_IMAGE);
