@@ -81,7 +81,7 @@ impl Status {
         let is_said = self.stores.iter().flat_map(|stores| &stores.full_machines).any(|it| it == machine);
         self.disks.get(machine).is_some_and(|disk| {
             // A store says the same if its folder is gone.
-            let most_free = weir_store::Settings::default().full_at(disk.used_bytes + disk.free_bytes);
+            let most_free = weir_store::Settings::new(1, 1).full_at(disk.used_bytes + disk.free_bytes);
             is_said && disk.free_bytes <= most_free || disk.is_exhausted()
         })
     }
