@@ -166,24 +166,25 @@ fn without_stamps_a_late_answer_after_a_recovery_lets_no_earlier_record_win() {
     let story = async |simulation: Simulation| {
         let trial = Story::start(&simulation, Some(Order::Sightings)).await.trial;
         let machines = trial.cluster.machines();
-        let cut_from_log = async |is_cut: &dyn Fn(usize) -> bool, seconds| {
+        let cut_from_log = async |is_cut: &dyn Fn([usize; 2]) -> bool, seconds| {
             simulation.heal();
-            for (_, from) in machines.iter().enumerate().filter(|(place, _)| is_cut(*place)) {
-                machines.iter().for_each(|to| simulation.block_port(from, to, 9092));
+            let pairs = (0..machines.len()).flat_map(|from| (0..machines.len()).map(move |to| [from, to]));
+            for [from, to] in pairs.filter(|pair| is_cut(*pair)) {
+                simulation.block_port(&machines[from], &machines[to], 9092);
             }
             simulation.sleep(Duration::from_secs(seconds)).await;
         };
         let send = async |price| trial.send("plans", [record(simulation.number(0..=99), 1, Some(price))]).await;
         let slow = simulation.number(0..=3) as usize;
         trial.rescale(4);
-        cut_from_log(&|place| place == slow, simulation.number(1..=8)).await;
+        cut_from_log(&|pair| pair.contains(&slow), simulation.number(1..=8)).await;
         trial.send("plans", (0..9).map(|key| record(key, 100 + key, None))).await;
         simulation.sleep(Duration::from_secs(2)).await;
         send(1).await;
         simulation.sleep(Duration::from_secs(2)).await;
         cut_from_log(&|_| true, 0).await;
         send(2).await;
-        cut_from_log(&|place| place != slow, 12).await;
+        cut_from_log(&|pair| !pair.contains(&slow), 12).await;
         simulation.heal();
         match trial.view("prices").await {
             Ok(rows) => assert_eq!(rows, ["1|2"], "a row is not the latest"),
