@@ -1,7 +1,6 @@
 //! PostgreSQL, from the system's package.
 
 use std::fs;
-use std::net::TcpListener;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -34,7 +33,7 @@ impl Server {
         }
         let options = ["-D", "data", "-U", "postgres", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync"];
         succeed(as_owner(folder.path(), program("initdb")).args(options));
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let port = crate::reserved_address().port();
         // With `mmap`, a server that is killed leaves nothing in /dev/shm.
         let settings = format!(
             "port = {port}\nlisten_addresses = '127.0.0.1'\nunix_socket_directories = ''

@@ -1,6 +1,6 @@
 //! An S3-compatible server: s3s-fs, which keeps its objects in a folder and checks signatures.
 
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -23,7 +23,7 @@ impl S3Server {
 
     /// Starts one, and waits until it answers.
     pub fn start() -> S3Server {
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let address = crate::reserved_address();
         let mut server = S3Server { address, process: None, folder: tempfile::tempdir().unwrap() };
         std::fs::create_dir_all(server.bucket_folder()).unwrap();
         server.write_credentials(S3Server::SECRET);

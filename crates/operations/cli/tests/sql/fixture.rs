@@ -1,6 +1,6 @@
 //! A cluster without a job, into which the test writes the billing job's tables.
 
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use weir_cluster::{Layout, LocalCluster, Role, Settings};
@@ -86,7 +86,7 @@ impl Fixture {
         &self,
         adjust: impl FnOnce(weir_sql::Settings) -> weir_sql::Settings,
     ) -> (String, tokio::sync::oneshot::Sender<()>) {
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let address = weir_servers::reserved_address();
         let (stop, stopped) = tokio::sync::oneshot::channel();
         let (config, folder) = (self.cluster.config().clone(), self.cluster.dir().to_owned());
         let backend_program = env!("CARGO_BIN_EXE_weir").into();

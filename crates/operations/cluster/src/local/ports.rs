@@ -47,8 +47,8 @@ fn claim(dir: &Path, count: u32, taken: &BTreeSet<u32>) -> Result<u16> {
     // A random start makes it rare that clients of a deleted cluster reach a new one.
     let usable = usable_blocks(&fs::read_to_string(OUTGOING_PORTS).unwrap_or_default());
     let start = rand::random_range(usable.clone());
-    let blocks = (start..usable.end)
-        .chain(usable.start..start)
+    let blocks = claims
+        .oldest_first((start..usable.end).chain(usable.start..start))
         .map(|first| first..first + count.div_ceil(BLOCK_PORTS))
         .find(|run| run.end <= usable.end && run.clone().all(|block| is_unclaimed(block) && is_unused(block)))
         .with_context(|| {
@@ -95,6 +95,13 @@ impl Claims {
 
     fn owner(&self, block: u32) -> Option<PathBuf> {
         self.link(block).canonicalize().ok()
+    }
+
+    /// A claim that has just lapsed may be that of a cluster whose folder is being moved.
+    fn oldest_first(&self, blocks: impl Iterator<Item = u32>) -> std::vec::IntoIter<u32> {
+        let mut blocks = Vec::from_iter(blocks);
+        blocks.sort_by_cached_key(|&block| self.link(block).symlink_metadata().and_then(|it| it.modified()).ok());
+        blocks.into_iter()
     }
 
     fn give(&self, block: u32, dir: &Path) -> std::io::Result<()> {
@@ -149,6 +156,15 @@ mod tests {
         file.machines.push(Machine { name: "m2".into(), ports, most_workers, ..new.clone() });
         let error = LocalCluster::described_by(file, "weir", dir.path()).unwrap().equip(&mut new).unwrap_err();
         assert!(error.to_string().contains("free ports"), "{error}");
+    }
+
+    #[test]
+    fn the_ports_of_a_cluster_that_has_just_moved_are_the_last_to_be_given_away() {
+        let folder = tempfile::tempdir().unwrap();
+        let claims = Claims { folder: folder.path().into(), _lock: File::open(&folder).unwrap() };
+        claims.give(200, &folder.path().join("moved")).unwrap();
+        assert_eq!(claims.owner(200), None);
+        assert_eq!(Vec::from_iter(claims.oldest_first(200..203)), [201, 202, 200]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 mod certificates;
 mod java;
 
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -38,9 +38,9 @@ impl Broker {
     /// The same, with `more` lines in its settings.
     pub fn start_with(more: &str) -> Broker {
         let folder = tempfile::tempdir().unwrap();
-        let free = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let free = [(); 4].map(|()| crate::reserved_address());
         let [address, with_sasl, with_client_certificate, controller] =
-            free.map(|free| Address::new("127.0.0.1", free.local_addr().unwrap().port()));
+            free.map(|free| Address::new("127.0.0.1", free.port()));
         let class_path = fetch(folder.path());
         let mut broker = Broker { address, with_sasl, with_client_certificate, process: None, class_path, folder };
         certificates::issue(broker.folder.path());
