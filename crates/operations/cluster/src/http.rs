@@ -1,6 +1,7 @@
 //! Asking machines' consoles.
 
 use std::net::Ipv6Addr;
+use std::time::Duration;
 use std::{fmt, io};
 
 use anyhow::{Context, Result, ensure};
@@ -11,6 +12,7 @@ use reqwest::{Body, Method, RequestBuilder, Response};
 use rustls::ClientConfig;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use weir_runtime::real::secret;
 use weir_runtime::{Address, Credentials, Host, Realm};
@@ -19,6 +21,8 @@ use crate::{Machine, Role};
 
 /// Names the deployment that a request is for, and in a refusal that of the machine.
 pub const DEPLOYMENT_HEADER: &str = "weir-deployment";
+/// A caller that waits sends nothing. So only a probe shows that the machine has lost the connection, if the reset was lost too.
+const KEEPALIVE: Duration = Duration::from_secs(5);
 const LARGEST_RESPONSE_BYTES: u64 = 16 << 20;
 
 /// Asks a cluster's machines for what only they know. It keeps no connection open.
@@ -117,10 +121,7 @@ async fn send_within(request: RequestBuilder, realm: Realm, machine: &Machine) -
         return Ok(client.execute(request).await?);
     }
     let address = machine.address(Role::Machine);
-    let mut stream = TcpStream::connect((address.host.as_str(), address.port))
-        .await
-        .with_context(|| format!("cannot connect to {address}"))?;
-    stream.set_nodelay(true)?;
+    let mut stream = connect(&address).await.with_context(|| format!("cannot connect to {address}"))?;
     let proving = secret::call(&mut stream, realm).await;
     proving.with_context(|| format!("what listens on {address} has not proved to be of this cluster"))?;
 
@@ -132,6 +133,13 @@ async fn send_within(request: RequestBuilder, realm: Realm, machine: &Machine) -
     // It ends when the answer has been read, or is no longer wanted.
     tokio::spawn(connection);
     Ok(sender.send_request(request).await?.map(Body::wrap).into())
+}
+
+async fn connect(address: &Address) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
+    stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
+    Ok(stream)
 }
 
 /// A client that trusts only whom `tls` trusts, and that no proxy or redirection leads elsewhere. It is cheap to make.

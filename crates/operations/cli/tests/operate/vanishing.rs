@@ -1,6 +1,6 @@
 //! A caller that vanishes without a word must not keep its place at any port.
 
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use weir_cluster::{Layout, LocalCluster, Role};
@@ -34,4 +34,19 @@ fn every_port_probes_a_caller_that_has_been_silent_for_a_minute() {
             assert!(is_probed, "{address} would keep a vanished caller");
         }
     }
+}
+
+/// It sends nothing while it waits, so nothing else tells it of a reset that was lost on the way.
+#[test]
+fn a_command_probes_the_machine_whose_answer_it_awaits() {
+    let cluster = LocalCluster::create_temporary(WEIR, &Layout::default()).unwrap();
+    let (machine, realm) = (cluster.config().machines[0].clone(), cluster.config().realm());
+    let address = machine.address(Role::Machine);
+    let listener = TcpListener::bind((address.host.as_str(), address.port)).unwrap();
+    std::thread::spawn(move || {
+        let request = weir_cluster::console_client(None).get(machine.console_url(false));
+        weir_clients::block_on(async |_| weir_cluster::send_with_proof(request, realm, &machine).await.is_ok())
+    });
+    let (stream, _) = listener.accept().unwrap();
+    super::incarnations::until("a probe", || next_keepalive(&stream).is_some_and(|seconds| seconds <= 5));
 }
