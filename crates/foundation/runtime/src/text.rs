@@ -3,14 +3,28 @@
 //! Each error names the file.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
+/// How files begin that people give in place of text.
+const OTHER_KINDS: [(&[u8], &str); 6] = [
+    (b"\x1f\x8b", "compressed with gzip: unpack it first"),
+    (b"\x28\xb5\x2f\xfd", "compressed with zstd: unpack it first"),
+    (b"\xfd7zXZ\0", "compressed with xz: unpack it first"),
+    (b"BZh91AY&SY", "compressed with bzip2: unpack it first"),
+    (b"PK\x03\x04", "a ZIP archive or a workbook: unpack it, or save it as text"),
+    (b"PAR1\x15", "in Parquet: export it as CSV"),
+];
+
 /// Gives the file as UTF-8. Bytes that are neither that nor UTF-16 come as they are.
 pub fn open(path: &Path) -> io::Result<impl Read + use<>> {
-    let file = File::open(path).map_err(|cause| unreadable(path, cause))?;
+    let mut file = BufReader::new(File::open(path).map_err(|cause| unreadable(path, cause))?);
+    let start = file.fill_buf().map_err(|cause| unreadable(path, cause))?;
+    if let Some((_, kind)) = OTHER_KINDS.iter().find(|(mark, _)| start.starts_with(mark)) {
+        return Err(unreadable(path, io::Error::new(io::ErrorKind::InvalidData, format!("it is {kind}"))));
+    }
     Ok(DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file))
 }
 

@@ -31,7 +31,11 @@ pub struct Configure {
 }
 
 impl Configure {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        // The list may have been pasted together from a file, with all that an editor leaves there.
+        let hosts = self.hosts.iter().map(|host| host.trim_start_matches('\u{feff}').trim().to_owned());
+        self.hosts = hosts.filter(|host| !host.is_empty()).collect();
+        anyhow::ensure!(!self.hosts.is_empty(), "--hosts names no machine");
         // The job's path is that on the machines, which this computer may not be one of.
         if self.options.job.as_ref().is_some_and(|job| job.exists()) {
             self.options.check_statements()?;

@@ -47,3 +47,18 @@ fn a_cluster_starts_though_its_description_is_too_long_for_the_environment() {
     cluster.up().unwrap();
     assert!(toml::to_string(&cluster.current_config()).unwrap().len() > 128 << 10);
 }
+
+#[test]
+fn hosts_may_come_from_a_file_of_windows_and_a_file_that_is_no_text_is_called_what_it_is() {
+    let dir = tempfile::tempdir().unwrap();
+    let hosts = "\u{feff}127.0.0.1\r,127.0.0.2\r,127.0.0.3\r,\r,";
+    let said =
+        std::process::Command::new(WEIR).args(["configure", "--hosts", hosts]).current_dir(&dir).output().unwrap();
+    assert!(String::from_utf8_lossy(&said.stdout).contains("3 machines"), "{said:?}");
+    for (start, kind) in [(&b"\x1f\x8b\x08\0"[..], "compressed with gzip"), (b"PAR1\x15\x04", "in Parquet")] {
+        std::fs::write(dir.path().join("meters"), start).unwrap();
+        let verify =
+            "verify --kafka 127.0.0.1:1 --ledger 127.0.0.1:1 --imported 7,1796082300,2 --history-meters meters";
+        fail(&dir, verify, kind);
+    }
+}
