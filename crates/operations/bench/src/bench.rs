@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use weir_clients::load::{Acknowledged, Load, Workload};
-use weir_clients::verify::{Progress, Verdict, carry_on};
+use weir_clients::verify::{Progress, Reach, Verdict, carry_on};
 use weir_clients::{Ledger, Target, block_on, offsets_by_epoch};
 use weir_cluster::{LocalCluster, LogSize, Process, Role, Usage, UsageMeter};
 use weir_engine::report::{CheckpointReport, RecoveryReport};
@@ -70,8 +70,10 @@ fn verify(target: &Target, options: &Options, imported_meters: &[i64]) -> Result
     for part in Part::WHOLE.split(options.verify_parts) {
         eprintln!("Verifying every epoch: part {} of {}.", part.index() + 1, part.count());
         let oracle = options.history().map(|history| Oracle::with_history(history, imported_meters.iter().copied()));
-        let verdict =
-            carry_on(target, part, Progress::new(oracle.unwrap_or_default()), |_, _| {})?.verdict().clone().passed()?;
+        let verdict = carry_on(target, part, Reach::Log, Progress::new(oracle.unwrap_or_default()), |_, _| {})?
+            .verdict()
+            .clone()
+            .passed()?;
         whole = Verdict {
             bill_changes: whole.bill_changes + verdict.bill_changes,
             bills: whole.bills + verdict.bills,

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use weir_clients::load::{self, Plan, Town, Workload};
-use weir_clients::verify::{Progress, carry_on};
+use weir_clients::verify::{Progress, Reach, carry_on};
 use weir_clients::{Access, Target};
 use weir_cluster::{Config, LocalCluster, Role};
 use weir_oracle::{History, Oracle, Part};
@@ -178,7 +178,9 @@ impl Verify {
             Some(file) => Progress::new(oracle).or_saved(file, &target)?,
             None => Progress::new(oracle),
         };
-        let checked = carry_on(&target, self.part, checked, progress);
+        let is_closed = config.is_some_and(|config| weir_cluster::Status::of(&config).closed.is_some());
+        let reach = if is_closed { Reach::Ledger } else { Reach::Log };
+        let checked = carry_on(&target, self.part, reach, checked, progress);
         show_progress("");
         let checked = checked?;
         let verdict = checked.verdict().clone();
@@ -188,6 +190,9 @@ impl Verify {
             "{verdict}\nThat holds only if the job started from no import. If it did, this says nothing against the ledger"
         );
         say!("{}", verdict.passed()?)?;
+        if is_closed {
+            say!("The cluster is closed, so its log may have records that no epoch covers. Those were not checked.")?;
+        }
         file.map_or(Ok(()), |file| checked.save(&file))
     }
 }

@@ -318,3 +318,16 @@ fn a_job_on_apache_kafka_reads_again_what_came_after_its_backup() {
     site.weir("restore --dir new --from backup");
     await_rejects("new", "0\n1\n2");
 }
+
+#[test]
+fn the_ledger_of_a_closed_cluster_is_verified_as_far_as_it_has_got() {
+    let site = Site::new();
+    site.weir("up --dir old --machines 1 --workers 1 --partitions 1 --interval 300ms");
+    site.bill("old");
+    site.weir("set interval 1h --dir old");
+    site.weir("savepoint take last --dir old");
+    site.send("old", "unread", 5);
+    site.weir("backup --dir old --to backup --final");
+    let verdict = site.weir("verify --dir old --patience 20s");
+    assert!(verdict.starts_with("Every bill is right") && verdict.contains("is closed"), "{verdict}");
+}

@@ -87,3 +87,15 @@ fn verify(cluster: &LocalCluster) -> [u64; 4] {
 fn is_in_folder(path: &Path, names: &[&str]) -> bool {
     path.parent().is_some_and(|folder| names.iter().any(|name| folder.ends_with(name)))
 }
+
+#[test]
+fn verify_syncs_the_folder_of_its_progress() {
+    let layout = weir_cluster::Layout { machines: 1, workers: 1, ..Default::default() };
+    let (cluster, scratch) = (LocalCluster::temporary(WEIR, &layout).unwrap(), tempfile::tempdir().unwrap());
+    let mut strace = Command::new("strace");
+    strace.args(["-y", "-e", "trace=fsync,/^rename", WEIR, "verify", "--progress", "progress", "--dir"]);
+    let calls = String::from_utf8(strace.arg(cluster.dir()).current_dir(&scratch).output().unwrap().stderr).unwrap();
+    let folder = format!("<{}>)", scratch.path().canonicalize().unwrap().display());
+    let mut later = calls.lines().skip_while(|call| !call.starts_with("rename"));
+    assert!(later.any(|call| call.starts_with("fsync(") && call.contains(&folder)), "{calls}");
+}

@@ -38,6 +38,15 @@ const MOST_LOG_READERS: usize = 8;
 /// Each holds a whole epoch's rows.
 const MOST_LEDGER_READERS: u32 = 7;
 
+/// How far a check goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// It waits for an epoch that covers the log as it is now.
+    Log,
+    /// It ends with the newest epoch, since no other will come.
+    Ledger,
+}
+
 /// What was compared, and what differed. The three counts of rows add up over the parts of a check.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
@@ -68,7 +77,7 @@ pub struct Verdict {
 /// `oracle` must be new. `progress` hears how many epochs are done, and of how many. An error means that the check
 /// could not be finished, or that the epochs themselves make no sense.
 pub fn verify(target: &Target, oracle: Oracle, progress: impl FnMut(usize, usize)) -> Result<Verdict> {
-    Ok(carry_on(target, Part::WHOLE, Progress::new(oracle), progress)?.verdict)
+    Ok(carry_on(target, Part::WHOLE, Reach::Log, Progress::new(oracle), progress)?.verdict)
 }
 
 /// Like [`verify`], for the epochs after those that are `checked`, or for one part of the rows.
@@ -78,6 +87,7 @@ pub fn verify(target: &Target, oracle: Oracle, progress: impl FnMut(usize, usize
 pub fn carry_on(
     target: &Target,
     part: Part,
+    reach: Reach,
     checked: Progress,
     mut progress: impl FnMut(usize, usize),
 ) -> Result<Progress> {
@@ -87,7 +97,10 @@ pub fn carry_on(
     let (log_readers, ledger_readers) = (cores.min(MOST_LOG_READERS), (cores as u32).min(MOST_LEDGER_READERS));
     let drained = block_on(async |host| {
         check_log_is_whole(&host, target, &starts).await?;
-        target.drain(&host).await
+        match reach {
+            Reach::Log => target.drain(&host).await,
+            Reach::Ledger => Ledger::new(target, 0).newest_epoch().await,
+        }
     })?;
     let mut pieces: Vec<Piece> = thread::scope(|scope| {
         let parts: Vec<_> = part.split(ledger_readers).collect();

@@ -79,14 +79,15 @@ impl Progress {
     pub fn save(&self, file: &Path) -> Result<()> {
         assert!(self.verdict.differences.is_empty());
         let save = || {
-            let mut new = tempfile::NamedTempFile::new_in(std::path::absolute(file)?.with_file_name(""))?;
+            let folder = std::path::absolute(file)?.with_file_name("");
+            let mut new = tempfile::NamedTempFile::new_in(&folder)?;
             new.write_all(HEADER)?;
             let mut frame = zstd::Encoder::new(&mut new, 1)?;
             frame.include_checksum(true)?;
             postcard::to_io(self, BufWriter::new(&mut frame))?.flush()?;
             frame.finish()?.as_file().sync_all()?;
             new.persist(file)?;
-            anyhow::Ok(())
+            anyhow::Ok(std::fs::File::open(folder)?.sync_all()?)
         };
         save().with_context(|| format!("the ledger is right, but {} cannot be written", file.display()))
     }
