@@ -9,7 +9,8 @@ Nothing reported that a bucket's older objects were shared.
 
 The bucket gets a line in the status and the console, and `awaits_take_over` in their JSON. It is not among the problems: beside an original that may return, that is how it should stay.
 
-**Not changed.** "Whole" speaks of copies and votes. Machines that have yet to start are listed as problems, and corruption is unknown until it is read.
+**"Whole" at a founding.** The manual has the operator wait for that word, and it came while most machines had yet to start. The census now names those whose stores have never joined, and the sentence says so.
+The two counts in the JSON keep their meaning. The test is `a_cluster_is_not_called_whole_before_each_machine_has_started`. Corruption stays unknown until it is read.
 
 **Cost.** Two fields in a reply, which older builds skip.
 

@@ -11,7 +11,7 @@
 - The first broker reads every object in use, the job's too (`store/src/bucket/scrub.rs`). It reports as any reader does, so a second machine confirms, and the status names the object.
 - A backup compares each object of the log with its length in the catalog. A short one that 0.2.0 has copied is copied again.
 - If the object is lost, but the backup had copied all of its extent from the stores, it makes the object from that. The operator can put that file back.
-- Otherwise, once two machines have confirmed the loss, the backup goes on without it. `weir backup` and `--check` then fail with its name, and a restore says so, but works.
+- Otherwise, once two machines have confirmed the loss, the backup goes on without it. `weir backup` and `--check` then fail with its name, and a restore [needs the operator's word](V100-a-backup-waited-for-a-broker-to-miss-an-object.md).
 
 **A wrong first idea** was only to go on without the object. The same pass would then have deleted the pieces of its extent, which were the last copy. Those now stay while the object is lacking.
 A lost object of the job's state still fails the pass, since a point without it could not run, and would replace one that can.

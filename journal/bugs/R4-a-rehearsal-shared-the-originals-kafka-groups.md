@@ -13,10 +13,10 @@ A restore keeps `kafka.group` only if the original is replaced. Otherwise it app
 | --- | --- |
 | Refuse, as for a bucket | A plain restore of such a job is documented, and nothing needs to be taken from anybody |
 | Only another `group` | A reincarnated copy of the folders would still share the witnesses |
-| Only the incarnation | A backup of 0.2.0 brings a program that does not know of it. So a cluster of version 1 with no `group` gets one |
+| Only the incarnation | A backup of 0.2.0 brings a program that does not know of it. So a cluster with no `group` gets one. At first only one of version 1 did, and an independent test then hid a loss again, since the program outlives `weir raise-version` |
 
 **Cost.** Two more groups for each incarnation. After a real loss on real machines, the old `group` moves only with `--take-over`, or once it is set again. The restore says so.
 
-**Test.** `a_rehearsal_commits_to_none_of_the_originals_groups_in_kafka`, in `cli/tests/operate/rehearsals.rs`.
+**Test.** `a_rehearsal_commits_to_none_of_the_originals_groups_in_kafka`, in `cli/tests/operate/rehearsals.rs`. `a_restored_job_does_not_pass_a_deletion_that_compaction_has_removed` has a cluster with no `group`.
 
-**Left.** A program that was built with 0.2.0 shares the witnesses after `weir reincarnate`, or with no `group` at cluster version 2.
+**Left.** A program that was built with 0.2.0 shares the witnesses after `weir reincarnate`.

@@ -27,3 +27,23 @@ The number goes into the file with the operator's word, and the leader takes the
 
 **Left.** If A is restored on computers none of which saw B's restore, within 11.6 days for each incarnation between them, it is still lower. So it is after restores that 0.2.0 made.
 `with_no_record_an_older_backup_goes_on_above_the_restore_of_a_later_one` is expected to fail.
+
+## A second attempt
+
+**The job's bucket is now a record too.** A restore lists it anyway, and the ids of its objects show each incarnation that has written there. It reserves a stride above the highest.
+The test is `with_no_other_record_an_older_backup_goes_on_above_what_its_bucket_has`. A database with later epochs [closes the cluster](R7-images-of-disks-passed-for-the-original.md#whole-computers), and the next jump passes them.
+
+**With no record at all, four formulas were tried** in a model of the property test: 300 trees of 30 restores, with right clocks.
+
+| number | trees with a restore below an earlier one | trees with a jump of less than a stride |
+| --- | --- | --- |
+| The clock, and a stride for each incarnation (today) | 300 | 0 |
+| The clock, or a stride above the catalog if that is more | 300 | 0 |
+| The clock, and a stride only if it is seen to be behind | 0 | 300 |
+| The second, with a clock that counts four times as fast | 255 | 0 |
+
+**No formula can have 0 in both.** Let f(t) be the number of a restore of A at time t that finds no record. Restore A at t, back that up, and restore the backup at once: it needs f(t) + a stride, without trusting a clock.
+A minute later, A is restored elsewhere, and sees just what it would have seen had none of this happened. So f rises by a stride a minute, and passes 2^53 offsets, and the counter of objects, within five days of any date.
+The third row gives up the stride instead. Then a clock that is behind lets a cluster reuse its *own* offsets, and readers skip in silence, where today they get an error.
+
+`with_no_record_right_clocks_order_any_tree` is the property for this case, and is expected to fail.

@@ -15,6 +15,7 @@ use weir_runtime::version::ClusterVersion;
 
 use crate::changes::{Change, Outcome, Registration};
 use crate::extents::{ExtentId, JoinAsStore, Layout, Ownership, Span};
+use crate::incarnations::Trace;
 use crate::job::Epoch;
 use crate::plan::{Blueprint, Member};
 use crate::sessions::{NodeId, Role, SessionId};
@@ -85,6 +86,12 @@ pub enum Closure {
          copied, and never will"
     )]
     Copy,
+    /// An outside system has what the catalog lacks, with the same danger. It is new in cluster version 2.
+    #[error(
+        "the cluster was rolled back, or a copy has gone on in its place: {0}. Stop it, and put the newest disks back. \
+         If those are gone for good, run `weir reincarnate`"
+    )]
+    WentBack(Trace),
 }
 
 /// Why a backup's command changed nothing.
@@ -252,7 +259,12 @@ impl Catalog {
     }
 
     fn closure(&self) -> Option<Closure> {
-        self.incarnations.is_copy.then_some(Closure::Copy).or_else(|| self.backups.closing.clone().map(Closure::Final))
+        let went_back = self.incarnations.outside.newer.map(Closure::WentBack);
+        self.incarnations
+            .is_copy
+            .then_some(Closure::Copy)
+            .or(went_back)
+            .or_else(|| self.backups.closing.clone().map(Closure::Final))
     }
 
     /// Whether `command` must wait. A closed cluster still repairs its extents, and serves its readers.
@@ -262,9 +274,11 @@ impl Catalog {
             Doubt(_) | AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) | JoinAsStore(_) | StoreReady(_) => false,
             GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_) | FinishRepair(_) | AbandonRepair(_) => false,
             ClaimMoves(_) | Unpin(_) | SpareExtents(_) | CloseCluster(_) | ReopenCluster(_) => false,
-            NoteBackup(_) | AnnouncePoint(_) | ReportRoom(_) | ReportObject(_) => false,
+            NoteBackup(_) | AnnouncePoint(_) | ReportRoom(_) | ReportObject(_) | ReportSystem(_) => false,
             // A copy's newest epoch may be older than one that its readers have seen.
-            Pin(_) => self.incarnations.is_copy,
+            Pin(_) => self.incarnations.may_be_behind() || self.incarnations.awaits_outside(),
+            // A new object would hide the sign that is being looked for.
+            Append(_) | NewProducer(_) | AllocateObject(_) if self.incarnations.awaits_outside() => true,
             Append(_) if planted("closed-cluster-takes-records") => false,
             _ => self.closure().is_some(),
         }

@@ -231,7 +231,10 @@ impl Catalog {
             Change::MarkUp(session) => self.mark(true, Context { session, ..context }),
             Change::End(session) => self.end(Context { session, ..context }),
             Change::Judge(verdicts) => self.enter_verdicts(verdicts, context),
-            Change::Tick => self.announce(Event::Tick, &context),
+            Change::Tick => {
+                self.incarnations.outside.pass_time_to(context.running_ms);
+                self.announce(Event::Tick, &context);
+            }
             Change::BeginTimeline(runs) => self.begin_timeline(previous, runs),
             Change::Reincarnate(Reincarnation { succession, runs, folders }) => {
                 self.begin_timeline(previous, runs);
@@ -254,6 +257,9 @@ impl Catalog {
     /// A history that was lost has counted on from the same numbers, and its files and processes may still be about. So
     /// the ids by which they would pass for this one's skip ahead, by a random step.
     fn begin_timeline(&mut self, previous: Position, runs: VoterRuns) {
+        if 2 * runs.restarts_since(self.history.timelines.runs()) > runs.0.len() {
+            self.incarnations.outside.ask_again(self.history.running_ms);
+        }
         self.history.timelines.begin(previous, runs);
         let step = self.history.timelines.latest().timeline as u32;
         self.extents.skip_ids(step);

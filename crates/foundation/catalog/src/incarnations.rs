@@ -8,21 +8,24 @@
 //! Nor can it know of other incarnations that were made from its copies. The operator's commands
 //! [keep a record](Reservation) of those. Where there is none, the time of day puts them in order.
 
+mod gaps;
+mod outside;
 mod reservations;
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
+pub use self::gaps::{EpochGap, FormerGaps, Gaps, ListGaps, LogGap};
+pub use self::outside::{IsSystemHeard, ReportSystem, System, Trace};
 pub use self::reservations::Reservation;
 use crate::extents::Ownership;
 use crate::job::{Epoch, Generation};
 use crate::plan::Membership;
 use crate::sessions::Role;
 use crate::timelines::VoterRuns;
-use crate::{Catalog, Context, Query};
+use crate::{Catalog, Context};
 
 /// Epochs jump by at least this: 30 years of one a second.
 pub(crate) const STRIDE: u64 = 1_000_000_000;
@@ -49,6 +52,10 @@ pub struct Incarnations {
     /// The outside systems that forerunners had, and that restores have left to them. Only a restore reads or writes it.
     #[serde(default)]
     pub left_systems: BTreeSet<String>,
+    #[serde(default)]
+    pub(crate) outside: outside::Outside,
+    #[serde(default)]
+    former_gaps: Vec<FormerGaps>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +95,8 @@ impl Catalog {
         let number = self.next_number(context.now_ms, self.history.timelines.latest().timeline);
         let incarnations = &mut self.incarnations;
         (incarnations.count, incarnations.folders, incarnations.is_copy) = (incarnations.count + 1, folders, false);
+        incarnations.outside.newer = None;
+        incarnations.outside.ask_again(context.running_ms);
         let kept = self.decided_epoch();
         let ends = self.log.ends();
         self.incarnations.number = number;
@@ -122,7 +131,8 @@ impl Catalog {
         let by_offsets = self.log.ends().into_iter().max().map_or(0, |end| end as u64 / OFFSETS_PER_EPOCH);
         let by_objects = self.extents.objects_named() * EPOCHS_PER_OBJECT;
         let by_job = self.decided_epoch().0.max(self.job.generation.0);
-        let least = by_job.max(self.incarnations.number).max(by_offsets).max(by_objects) + STRIDE;
+        let by_outside = self.incarnations.outside.newer.map_or(0, Trace::number).min(2 * LATEST_TIME_MS);
+        let least = by_job.max(self.incarnations.number).max(by_offsets).max(by_objects).max(by_outside) + STRIDE;
         let by_clock = believed(now_ms) + self.incarnations.lead();
         if believed(now_ms) > 0 && by_clock >= least { by_clock } else { least + random % STRIDE }
     }
@@ -143,26 +153,6 @@ impl Catalog {
         let following = self.job.latest.map_or(Epoch(0), |latest| latest.epoch).next();
         self.incarnations.losses.last().map_or(following, |loss| loss.epochs.next.max(following))
     }
-
-    pub(crate) fn gaps(&self) -> Gaps {
-        let (losses, mut offsets) = (&self.incarnations.losses, Vec::new());
-        for (index, Loss { epochs, ends }) in losses.iter().enumerate() {
-            let existed = losses.get(index + 1).map_or(usize::MAX, |later| later.ends.len());
-            let partitions = self.log.partition_names().filter(|(id, ..)| (id.0 as usize) < existed);
-            offsets.extend(partitions.map(|(id, topic, partition)| LogGap {
-                topic: topic.to_owned(),
-                partition,
-                first_offset: ends.get(id.0 as usize).copied().unwrap_or(0),
-                next_offset: first_offset(epochs.next),
-                epoch: epochs.next,
-            }));
-            // Readers look here for the epoch, also where the input is in Apache Kafka.
-            if offsets.last().is_none_or(|gap| gap.epoch != epochs.next) {
-                offsets.push(LogGap { epoch: epochs.next, ..LogGap::default() });
-            }
-        }
-        Gaps { epochs: losses.iter().map(|loss| loss.epochs).collect(), offsets }
-    }
 }
 
 /// The time of day, or 0 if it cannot be right.
@@ -180,9 +170,14 @@ impl Incarnations {
         self.number
     }
 
-    /// Whether the cluster is [closed as a copy](crate::backups::Closure::Copy).
-    pub fn is_copy(&self) -> bool {
-        self.is_copy
+    /// Whether the cluster is [closed](crate::backups::Closure) because readers may have seen more than it has.
+    pub fn may_be_behind(&self) -> bool {
+        self.is_copy || self.outside.newer.is_some()
+    }
+
+    /// Whether its bucket or its database has yet to say if that is so.
+    pub fn awaits_outside(&self) -> bool {
+        self.outside.is_awaited()
     }
 
     /// How far the next one's number is ahead of the clock.
@@ -229,70 +224,6 @@ impl Incarnations {
         }
         heard.iter_mut().zip(known).for_each(|(heard, known)| *heard = heard.or(*known));
         self.folders = Folders(heard);
-    }
-}
-
-/// Asks for the [`Gaps`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListGaps;
-
-impl Query for ListGaps {
-    type Reply = Gaps;
-
-    fn answer(&self, catalog: &Catalog) -> Gaps {
-        catalog.gaps()
-    }
-}
-
-/// The numbers that were passed over because a former incarnation may have used them, oldest first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gaps {
-    /// One for each loss. If no checkpoint came between two, the later includes the earlier.
-    pub epochs: Vec<EpochGap>,
-    /// The rows of `log_gaps`.
-    pub offsets: Vec<LogGap>,
-}
-
-/// The epochs between these two were lost, or never existed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EpochGap {
-    /// The last that was kept.
-    pub after: Epoch,
-    /// The first of the new incarnation.
-    pub next: Epoch,
-}
-
-/// Offsets of one partition that hold no record. A loss that concerns no partition has one without topic or offsets.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogGap {
-    /// The topic.
-    pub topic: String,
-    /// The partition.
-    pub partition: i32,
-    /// The first of them.
-    pub first_offset: i64,
-    /// The offset after the last.
-    pub next_offset: i64,
-    /// The first epoch of the incarnation that passed over them.
-    pub epoch: Epoch,
-}
-
-impl EpochGap {
-    /// Whether `epoch` lies in it.
-    pub fn contains(self, epoch: Epoch) -> bool {
-        self.after < epoch && epoch < self.next
-    }
-
-    /// Whether a reader that goes on `from` there has seen a lost epoch.
-    pub fn has_misled(self, from: Epoch) -> bool {
-        self.contains(from) && from > self.after.next()
-    }
-
-    /// The epochs from 1 to `last` that lie in none of `gaps`.
-    pub fn outside(gaps: &[EpochGap], last: Epoch) -> Vec<RangeInclusive<u64>> {
-        let firsts = std::iter::once(1).chain(gaps.iter().map(|gap| gap.next.0));
-        let lasts = gaps.iter().map(|gap| gap.after.min(last).0).chain([last.0]);
-        firsts.zip(lasts).map(|(first, last)| first..=last).filter(|range| !range.is_empty()).collect()
     }
 }
 

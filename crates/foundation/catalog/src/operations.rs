@@ -259,6 +259,9 @@ commands! {
     health::Quarantine = 54,
     job::GiveWay = 56,
 
+    // Incarnations.
+    incarnations::ReportSystem = 660 since 2,
+
     // Backups.
     backups::SpareExtents = 190,
     backups::CloseCluster = 191,
@@ -372,6 +375,7 @@ queries! {
 
     // Incarnations.
     incarnations::ListGaps = 81,
+    incarnations::IsSystemHeard = 660 since 2,
 
     // Backups.
     backups::ReadClosure = 191,

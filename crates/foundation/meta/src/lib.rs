@@ -8,6 +8,7 @@ mod client;
 mod crowd;
 mod identity;
 mod names;
+mod outside;
 mod prober;
 mod protocol;
 mod server;

@@ -1,11 +1,13 @@
 //! Copying the objects of the cluster's bucket, which may have lost or cut some.
 
+use std::cell::RefCell;
+
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use weir_catalog::extents::{BLOCK_BYTES, LossOf, Span};
 use weir_catalog::sessions::ClusterId;
 use weir_catalog::{Catalog, Query};
-use weir_runtime::faults::reached;
+use weir_runtime::faults::{planted, reached};
 use weir_store::blocks;
 
 use crate::Place;
@@ -19,10 +21,12 @@ pub(crate) struct ObjectSource<'a> {
     pub bucket: Option<&'a Place>,
     pub place: &'a Place,
     pub listing: &'a Listing,
+    /// The objects of the log that it could not read, and that the catalog does not know to be lost.
+    pub unread: RefCell<Vec<(Span, anyhow::Error)>>,
 }
 
 impl ObjectSource<'_> {
-    /// All of an object. The answer is nothing only if that is [lost for the cluster too](is_lost).
+    /// All of an object. The answer is nothing only if that is [lost for the cluster too](is_lost), or `unread`.
     pub async fn read(&self, object: Span) -> Result<Option<(Piece, Vec<Bytes>)>> {
         let (bucket, extent) = (self.bucket, object.extent);
         let bucket = bucket.context("the cluster has data in a bucket, but its settings name none")?;
@@ -40,7 +44,12 @@ impl ObjectSource<'_> {
                 return Ok(None);
             }
         }
-        Err(error.context(format!("cannot copy from {}", bucket.location())))
+        let error = error.context(format!("cannot copy from {}", bucket.location()));
+        if !error.is::<Flaw>() || object.length == 0 || planted("backup-reports-no-loss") {
+            return Err(error);
+        }
+        self.unread.borrow_mut().push((object, error));
+        Ok(None)
     }
 
     /// Makes an object of the log from the pieces that were copied before its extent left the stores, if they are all there.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::Catalog;
 use weir_catalog::backups::{AnnouncePoint, NoteBackup, SpareExtents};
-use weir_catalog::extents::{BLOCK_BYTES, ExtentId, Span};
+use weir_catalog::extents::{BLOCK_BYTES, ExtentId, LossOf, ReportObject, Span};
 use weir_catalog::timelines::Position;
 use weir_meta::Meta;
 use weir_runtime::Moment;
@@ -26,6 +26,7 @@ use crate::{Backup, Copier, Place, Refused, Summary, sha256};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How often a long pass lets go of the extents that it has copied.
 const RELEASE_PERIOD: Duration = Duration::from_secs(5);
+const CONFIRMATION_POLL: Duration = Duration::from_millis(500);
 /// However large the backup is, listing it costs about a request a second at most.
 const REST_PER_PAGE: Duration = Duration::from_secs(1);
 /// How many messages of one piece are asked of the stores at once.
@@ -56,6 +57,8 @@ pub(crate) struct Passes<'a> {
     position: Option<Position>,
     copied_bytes: u64,
     is_first: bool,
+    /// The objects that it has reported as lost.
+    reported: BTreeSet<ExtentId>,
 }
 
 impl<'a> Passes<'a> {
@@ -70,6 +73,7 @@ impl<'a> Passes<'a> {
             position: None,
             copied_bytes: 0,
             is_first: true,
+            reported: BTreeSet::new(),
         };
         passes.survey().await?;
         Ok(passes)
@@ -104,7 +108,12 @@ impl<'a> Passes<'a> {
         }
         catalog.end_sessions();
         let programs = self.copy_programs(&catalog).await?;
-        self.copy_extents(&catalog).await?;
+        let unread = self.copy_extents(&catalog).await?;
+        if !unread.is_empty() {
+            // The point's own catalog must say what is lost.
+            self.have_losses_confirmed(unread).await?;
+            return Box::pin(self.next()).await;
+        }
         self.spare(SpareExtents::Nothing).await?;
 
         let (cluster, version, circumstances) = (self.meta.cluster().0, catalog.plan.version, origin.circumstances());
@@ -245,14 +254,16 @@ impl<'a> Passes<'a> {
     }
 
     /// They go in the order of their ids, so the oldest log, which retention is about to delete, is let go first.
-    async fn copy_extents(&mut self, catalog: &Catalog) -> Result<()> {
+    /// Gives the objects that are [unread](ObjectSource::unread).
+    async fn copy_extents(&mut self, catalog: &Catalog) -> Result<Vec<(Span, anyhow::Error)>> {
         let Copier { host, origin, place, .. } = self.copier;
         let objects = origin.bucket(&catalog.plan);
         let bucket = objects.clone().map(|objects| Place::bucket(host, objects));
         // An extent may move there before it has been copied.
         self.store = self.store.clone().with_bucket(move |_| objects.clone());
         let (cluster, listing) = (self.meta.cluster(), &self.listing);
-        let objects = ObjectSource { cluster, catalog, bucket: bucket.as_ref(), place, listing };
+        let objects =
+            ObjectSource { cluster, catalog, bucket: bucket.as_ref(), place, listing, unread: Default::default() };
         let copy = async |piece @ Piece { extent, end, .. }: Piece| {
             let read = match extent.is_object() {
                 true => objects.read(Span { extent, offset: 0, length: end * BLOCK_BYTES }).await?,
@@ -274,8 +285,32 @@ impl<'a> Passes<'a> {
             }
         }
         drop(copies);
+        let unread = objects.unread.take();
         self.copied_bytes += blocks::stored_bytes(copied.iter().map(|piece| piece.end - piece.first).sum());
         self.listing.names.extend(copied.into_iter().map(Name::Piece));
+        Ok(unread)
+    }
+
+    /// Fails unless a broker misses these objects too. The bucket's name may lead this computer to another server.
+    async fn have_losses_confirmed(&mut self, unread: Vec<(Span, anyhow::Error)>) -> Result<()> {
+        let (host, meta) = (&self.copier.host, &self.meta);
+        for &(span, _) in &unread {
+            self.ask(meta.execute(ReportObject { span, is_sound: false })).await?;
+        }
+        for (Span { extent, .. }, error) in unread {
+            let is_confirmed = async {
+                loop {
+                    match meta.query(LossOf(extent)).await {
+                        Some(loss) if loss.only_finder.is_some() => host.sleep(CONFIRMATION_POLL).await,
+                        loss => return loss.is_some(),
+                    }
+                }
+            };
+            // The catalog has room for only so many losses, so a second try would go round in a circle.
+            if !self.reported.insert(extent) || !host.timeout(PATIENCE, is_confirmed).await.unwrap_or(false) {
+                return Err(error);
+            }
+        }
         Ok(())
     }
 

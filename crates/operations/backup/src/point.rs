@@ -87,7 +87,8 @@ impl Summary {
         let (count, Some(first)) = (self.lost_objects.len(), self.lost_objects.first()) else { return Ok(()) };
         bail!(
             "the backup lacks {count} of the log's objects, such as {first}, because the cluster's bucket has lost or cut \
-             them. All else can be restored. Put them back into the bucket, and run `weir backup` again"
+             them. Put them back into the bucket, and run `weir backup` again. `weir restore --without-lost-objects` \
+             restores all else"
         )
     }
 }

@@ -19,7 +19,7 @@ impl Register {
     ///
     /// It `supersedes` final backups if it jumps, and the original's clients may follow it.
     pub async fn reserve(&self, host: &Host, catalog: &Catalog, supersedes: bool) -> Reservation {
-        self.reserve_as((0, 0), host, catalog, supersedes).await
+        self.reserve_as((0, 0), host, catalog, None, supersedes).await
     }
 
     /// The machines of one restore begin one incarnation, and so need no room between them.
@@ -28,11 +28,12 @@ impl Register {
         author: (u64, u64),
         host: &Host,
         catalog: &Catalog,
+        seen_elsewhere: Option<Reservation>,
         supersedes: bool,
     ) -> Reservation {
         let is_fellow = |entry: &Entry| entry.author.0 == author.0 && entry.author != author;
         let (fellows, others): (Vec<_>, Vec<_>) = self.entries().await.into_iter().partition(is_fellow);
-        let known = Vec::from_iter(others.iter().map(|entry| entry.reservation));
+        let known = Vec::from_iter(others.iter().map(|entry| entry.reservation).chain(seen_elsewhere));
         let mut reservation = catalog.reserve(&known, host.wall_clock_ms(), host.random());
         reservation.number = fellows.iter().map(|it| it.reservation.number).fold(reservation.number, u64::max);
         let outdated = Vec::from_iter(others.into_iter().filter(|it| supersedes || !it.supersedes).map(Name::Entry));

@@ -3,6 +3,7 @@
 //! Every machine works out the same catalog, and so which copies are its own. So each reads only those, all at once, and
 //! the cluster starts whole.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -10,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::extents::{ExtentId, ForeignObjects, ListCopies, Ownership, Span};
-use weir_catalog::incarnations::{Reservation, Succession};
+use weir_catalog::incarnations::{Reservation, Succession, Trace};
 use weir_catalog::plan::Plan;
 use weir_catalog::settings::Found;
 use weir_catalog::{Catalog, Query};
@@ -39,6 +40,8 @@ pub struct Heir {
     pub jumps: bool,
     /// A copy of a final backup is taken for that itself.
     pub trusts_copy: bool,
+    /// The backup may lack objects that the original's bucket had lost.
+    pub accepts_lost_objects: bool,
     /// The same for all runs of an unfinished restore into one folder, and for no other. With 0, each run is another.
     pub attempt: u64,
     /// Where incarnations are recorded, besides the backup's place.
@@ -69,6 +72,8 @@ pub struct Restore<'a> {
     backup: &'a Backup,
     catalog: Catalog,
     heir: Heir,
+    /// The highest number of which the bucket that it fills has shown a sign.
+    in_bucket: Cell<Option<u64>>,
 }
 
 impl Restore<'_> {
@@ -86,11 +91,14 @@ impl Restore<'_> {
         if let Some(flaw) = backup.missing().next() {
             return Err(explain_flaw(&backup.place, anyhow!(flaw)));
         }
+        if !heir.accepts_lost_objects {
+            backup.summary().check_whole().context("nothing was changed")?;
+        }
         let mut catalog = backup.catalog.clone();
         catalog.incarnations.left_systems = left_systems;
         let ownership = if heir.takes_over { Ownership::TakenOver } else { Ownership::Restored };
         catalog.move_to(cluster, stores, ownership, heir.jumps && backup.closing().is_some());
-        Ok(Restore { backup, catalog, heir })
+        Ok(Restore { backup, catalog, heir, in_bucket: Cell::new(None) })
     }
 
     /// Names the backup's point and the new cluster's description. All of its machines must have the same.
@@ -154,7 +162,8 @@ impl Restore<'_> {
         let (place, mut register) = (&self.backup.place, self.heir.register.clone());
         register.0.push(place.clone());
         let supersedes = self.heir.replaces && given == Succession::AfterLoss;
-        register.reserve_as((self.mark(), slot as u64), &place.host, &self.catalog, supersedes).await
+        let seen = self.in_bucket.get().map(|number| Reservation { number, at_ms: 0 });
+        register.reserve_as((self.mark(), slot as u64), &place.host, &self.catalog, seen, supersedes).await
     }
 
     /// Fills the empty folders of the stores of these machines. Each piece is read once for all of them.
@@ -193,6 +202,7 @@ impl Restore<'_> {
     /// Fails unless the cluster's folder in `bucket` is shown to be no other cluster's, or the operator has said so.
     pub async fn check_bucket(&self, bucket: &Place, succession: Succession) -> Result<()> {
         let (listed, extents) = (bucket.objects_of(self.backup.cluster()).await?, &self.catalog.extents);
+        self.in_bucket.set(listed.iter().filter(|id| id.is_object()).map(|&id| Trace::Object(id).number()).max());
         // An original that has stood still has the same objects as an interrupted restore, but not its flag.
         let is_begun = listed.contains(&RESTORING) && listed.iter().all(|&id| id == RESTORING || extents.contains(id));
         let is_inherited = succession == Succession::NothingLost && extents.sign_of_another(&listed).is_none();

@@ -130,6 +130,9 @@ pub struct Restore {
     /// This is a copy of a final backup, from which no cluster has gone on, and none will. Nothing jumps
     #[arg(long, conflicts_with = "jump")]
     nothing_lost: bool,
+    /// Restore even if the backup lacks objects that the original's bucket had lost. Fetches of their records fail
+    #[arg(long)]
+    without_lost_objects: bool,
 }
 
 impl Restore {
@@ -151,6 +154,7 @@ impl Restore {
             takes_over: self.take_over,
             jumps: self.jump,
             trusts_copy: self.nothing_lost,
+            accepts_lost_objects: self.without_lost_objects,
         };
         if let Some((config, name)) = self.config.zip(self.name) {
             let restored = machine::restore(&Config::load(&config)?, &name, &dir, &from, &options)?;
@@ -194,7 +198,10 @@ fn tell_outcome(Restored { summary, succession, own_group, is_doubted, .. }: &Re
 
 fn describe(summary: &Summary) -> Result<()> {
     let (size, time) = (summary.bytes as f64 / 1e6, time_of(summary));
-    say!("The backup is of {time}, and has {size:.1} MB. Its newest epoch is {}.", summary.epoch)?;
+    say!(
+        "The backup is of {time}, and has {size:.1} MB, not counting programs. Its newest epoch is {}.",
+        summary.epoch
+    )?;
     if !summary.end_offsets.is_empty() {
         say!("Its partitions end before these offsets:")?;
     }

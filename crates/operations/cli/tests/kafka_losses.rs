@@ -102,3 +102,17 @@ fn the_job_stops_if_kafka_comes_back_without_a_partition_that_it_has_read() {
     story.run("add 0 2; stops_with 'no longer has the partition t-1'; sleep 10");
     assert_eq!(story.run("ask 'SELECT sum FROM total'"), "3");
 }
+
+#[test]
+fn a_restored_job_does_not_pass_a_deletion_that_compaction_has_removed() {
+    let mut story =
+        Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0 delete.retention.ms=1");
+    story.run("add 0 1 2; wait_for 2; weir backup --dir data --to vault; weir down --dir data; mv data original");
+    story.run("echo '1|' | kcat -b $BROKER -P -t t -p 0 -K'|' -Z; sleep 0.1");
+    // Kafka removes a tombstone in a later round than the record that it deletes, and each round needs new records.
+    story.run("first() { kcat -b $BROKER -C -t t -eq -c 1 -f %o -o $1; }");
+    story.run("for try in {1..150}; do add 0 $((try + 2)); [[ $(first 2) == 3 ]] && break; sleep 0.3; done");
+    // The original may return, and a program of 0.2.0 would share its witnesses without a group of its own.
+    assert!(story.run("weir restore --dir data --from vault").contains("`weir-witness-restored-"));
+    story.run("stops_with 'compaction has removed offset 2 of partition 0'");
+}

@@ -147,6 +147,8 @@ impl Settings {
 pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> io::Result<Infallible> {
     let listener = host.listen_publicly(meta.realm(), &settings.listen, settings.max_batch_bytes).await?;
     let broker = Rc::new(Broker::new(host.clone(), meta, store, settings));
+    // It asks the bucket whether the cluster has gone back, for which the survey may wait.
+    let _offloading = host.spawn(broker.store.clone().keep_offloading(broker.settings.rewrite_interval));
     // The voters hold this back while no store can witness it, and clients must not wait in the socket for that long.
     // A view that is empty only lags: whatever relies on one refreshes it first.
     _ = broker.patiently(broker.survey()).await;
@@ -162,7 +164,6 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _minding = host.spawn(stall::watch(broker.clone()));
     let _measuring = host.spawn(load::watch(broker.clone()));
     let _reporting = host.spawn(broker.clone().keep_time_and_refusals());
-    let _offloading = host.spawn(broker.store.clone().keep_offloading(broker.settings.rewrite_interval));
     let _dismissal = broker::Dismissal(broker.clone());
     Ok(door::keep(broker.clone(), listener).await)
 }

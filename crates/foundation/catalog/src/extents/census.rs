@@ -1,10 +1,11 @@
 //! How many extents lack a copy, from counts that are kept as extents are reviewed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::{CopyState, ExtentId, Extents, Fitness, StoreId};
+use crate::sessions::Role;
 use crate::{Catalog, Query};
 
 /// Asks how the stores are doing.
@@ -47,6 +48,9 @@ pub struct Health {
     /// Whether the objects of a former incarnation stay in the bucket, if there is one, until `weir take-over`.
     #[serde(default)]
     pub shares_objects: bool,
+    /// The machines that are to serve, and whose stores have never joined.
+    #[serde(default)]
+    pub unstarted_machines: Vec<String>,
 }
 
 /// How many independent sound copies an extent had when it was last reviewed.
@@ -73,7 +77,10 @@ impl Query for Census {
         };
         let unreviewed =
             extents.pass.map(|pass| absent_by_zone.values().copied().fold(pass.has_new_zones.into(), u64::max));
+        let joined = BTreeSet::from_iter(extents.stores.iter().map(|store| &store.machine));
+        let unstarted = catalog.machines_serving_as(Role::Store).filter(|machine| !joined.contains(&machine.name));
         Health {
+            unstarted_machines: unstarted.map(|machine| machine.name.clone()).collect(),
             missing_copies: with_fewer_than(extents.layout.copies())
                 .max(unreviewed.unwrap_or(0).min(extents.extents.len() as u64)),
             unavailable: with_fewer_than(1),

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
+use weir_runtime::version::ClusterVersion;
 
 use super::{ExtentId, Span};
 use crate::sessions::Role;
@@ -46,7 +47,11 @@ impl Command for ReportObject {
     type Reply = ();
 
     fn apply(self, catalog: &mut Catalog, context: &Context) {
-        let is_enough = catalog.serving_machines(Role::Log) == 1 || planted("one-machine-confirms-a-loss");
+        // A backup runs elsewhere, so even a lone broker must agree with it.
+        let is_tool = catalog.sessions.get(context.session).is_some_and(|it| it.node.role == Role::Tool);
+        let is_outsider = is_tool && catalog.plan.version >= ClusterVersion::SECOND;
+        let is_enough =
+            catalog.serving_machines(Role::Log) == 1 && !is_outsider || planted("one-machine-confirms-a-loss");
         let (Catalog { extents, sessions, .. }, span) = (catalog, self.span);
         let is_alive = span.extent.is_object() && extents.contains(span.extent);
         let Some(machine) = sessions.get(context.session).filter(|_| is_alive).map(|it| &it.node.machine) else {

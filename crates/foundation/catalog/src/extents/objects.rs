@@ -55,6 +55,11 @@ impl ExtentId {
     pub fn is_object(self) -> bool {
         self.0 & OBJECT_MARK != 0
     }
+
+    /// The counter in an object's id.
+    pub(crate) fn count(self) -> u64 {
+        (self.0 & !OBJECT_MARK) >> RANDOM_BITS
+    }
 }
 
 impl Extents {

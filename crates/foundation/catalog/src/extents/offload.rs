@@ -14,7 +14,7 @@ use weir_runtime::faults::{planted, reached};
 
 use super::{CopyState, ExtentId, Extents, Placement, Span};
 use crate::paged::PagedMap;
-use crate::plan::Duty;
+use crate::plan::{Duty, PlannedMachine};
 use crate::sessions::{Role, Session, SessionId};
 use crate::{Catalog, Command, Context, Query};
 
@@ -115,7 +115,11 @@ impl Extents {
 
 impl Catalog {
     pub(super) fn serving_machines(&self, role: Role) -> usize {
-        self.plan.wanted.machines.iter().filter(|it| it.duty == Duty::Serving && it.roles.contains(&role)).count()
+        self.machines_serving_as(role).count()
+    }
+
+    pub(super) fn machines_serving_as(&self, role: Role) -> impl Iterator<Item = &PlannedMachine> {
+        self.plan.wanted.machines.iter().filter(move |it| it.duty == Duty::Serving && it.roles.contains(&role))
     }
 }
 

@@ -102,7 +102,11 @@ mod tests {
             catalog.apply(catalog.history.timelines.latest().index + 1, stamp_ms, Change::Reincarnate(change));
 
             let number = catalog.incarnations.first_generation().0;
-            let used = copies.iter().map(|(_, used)| *used).filter(|_| has_record).fold(used_by_ancestors, u64::max);
+            let used = copies
+                .iter()
+                .map(|(_, used)| *used)
+                .filter(|_| has_record || has_right_clocks)
+                .fold(used_by_ancestors, u64::max);
             assert!(number > used, "seed {seed}: incarnation {run} begins at {number}, and {used} is in use");
             assert!(succession == Succession::NothingLost || catalog.next_epoch().0 == number);
 
@@ -133,6 +137,13 @@ mod tests {
         let [first, second] =
             [(later, 1), (older, 2)].map(|(it, day)| it.reserve(&[], TODAY_MS + day * DAY_MS as i64, 0));
         assert!(second > first, "{second:?} is below a restore that it has no record of");
+    }
+
+    // Expected to fail: journal/bugs/R8-an-older-backup-went-below-used-offsets.md shows that no formula passes it.
+    #[test]
+    #[should_panic = "is in use"]
+    fn with_no_record_right_clocks_order_any_tree() {
+        (0..300).for_each(|seed| grow_tree(seed, true, false));
     }
 
     #[test]

@@ -4,10 +4,11 @@
 //! its past is a filter on its present.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Refusal, release_retired};
+use super::{Ledger, Refusal, release_retired};
 use crate::job::Epoch;
 use crate::{Catalog, Command, Context, Query};
 
@@ -31,6 +32,13 @@ pub fn is_epoch_name(name: &str) -> bool {
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
         && !name.bytes().all(|byte| byte.is_ascii_digit())
         && !["newest", "default"].iter().any(|word| word.eq_ignore_ascii_case(name))
+}
+
+impl Ledger {
+    /// Whether a reader may still be able to choose one of these epochs.
+    pub(crate) fn may_choose_among(&self, epochs: RangeInclusive<Epoch>) -> bool {
+        !epochs.is_empty() && *epochs.end() >= self.expired || self.names.values().any(|it| epochs.contains(&it.epoch))
+    }
 }
 
 /// Keeps the newest epoch readable under this name, until it is [dropped](DropEpoch).

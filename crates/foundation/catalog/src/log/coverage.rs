@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
-use super::{Layout, Rules};
+use super::{Layout, Log, Rules};
 use crate::Catalog;
 use crate::job::Epoch;
 use crate::ledger::{Bounds, EpochDescription};
@@ -62,6 +62,13 @@ impl Layout {
 impl Rules {
     fn may_be_input(&self, topic: &str) -> bool {
         self.is_input(topic) || !self.knows_inputs()
+    }
+}
+
+impl Log {
+    /// The newest epoch when the topic `name` was made, if that is known.
+    pub(crate) fn made_after(&self, name: &str) -> Option<Epoch> {
+        self.layout.topics.get(name)?.epochs.made_after
     }
 }
 

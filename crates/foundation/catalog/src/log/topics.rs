@@ -186,6 +186,7 @@ impl Command for DeleteTopic {
         catalog
             .check_may_delete(&name, ids.iter().map(|&id| (id, catalog.log.partitions[id.0 as usize].bounds.end)))?;
 
+        catalog.keep_gaps_of(&name);
         let Catalog { log, extents, plan, .. } = catalog;
         ids.iter().for_each(|id| log.partitions[id.0 as usize].clear(extents));
         let forgotten = match plan.version >= ClusterVersion::SECOND {

@@ -194,7 +194,7 @@ impl Leadership {
         };
         match ask {
             // The original may have gone on, so a broker would call a reader's offset out of range.
-            Ask::Query if state.catalog.incarnations.is_copy() && is_broker() => {
+            Ask::Query if state.catalog.incarnations.may_be_behind() && is_broker() => {
                 _ = responder.send(Reply::Retry(state.replica.leader()));
             }
             Ask::Beat => {
@@ -228,6 +228,9 @@ impl Leadership {
             Ask::Query => {
                 let Ok(query) = tagged::decode::<Box<AnyQuery>>(&payload) else { return };
                 let stake = Stake::of_query(&query, caller.session.is_some());
+                if stake == Stake::Telling && state.catalog.incarnations.awaits_outside() && is_broker() {
+                    return drop(responder.send(Reply::Retry(state.replica.leader())));
+                }
                 self.next_reads.push(Read::Query(query, stake, responder));
             }
             Ask::Freeze => self.next_reads.push(Read::Freeze(responder)),

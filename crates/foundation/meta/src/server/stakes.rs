@@ -32,7 +32,7 @@ impl Stake {
             | Restarted(_) | Quarantine(_) | GiveWay(_) | OpenSinks(_) | CloseSinks(_) => Stake::Housekeeping,
             DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) | Rewrite(_) | Recode(_) => Stake::Housekeeping,
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) | ChangeTopic(_) => Stake::Promise,
-            SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) => Stake::Housekeeping,
+            SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) | ReportSystem(_) => Stake::Housekeeping,
             ReportRoom(_) | KeepOrder(_) | VouchForTime(_) => Stake::Housekeeping,
             TakeLogTime(_) => Stake::Step,
             CloseCluster(_) | ReopenCluster(_) => Stake::Promise,

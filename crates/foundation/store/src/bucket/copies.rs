@@ -7,11 +7,13 @@
 //!
 //! Flags sort before all objects. So they are found at once, even if objects come faster than they can be listed.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use weir_catalog::extents::{ClaimObjects, ClaimedObjects, ExtentId, ForeignObjects};
+use weir_catalog::extents::{ClaimObjects, ClaimedObjects, ExtentId, ForeignObjects, LastObject};
+use weir_catalog::incarnations::{System, Trace};
 use weir_catalog::sessions::ClusterId;
 
 use super::{Bucket, ObjectError, PAGE, READS_IN_FLIGHT, folder_of};
@@ -32,6 +34,19 @@ impl Bucket {
     /// Fails if a sweep has met a copy of the cluster, and that has got further. So one of the two stops.
     pub async fn give_way(&self) -> Result<(), ObjectError> {
         if self.is_shared.get() { self.check().await } else { Ok(()) }
+    }
+
+    /// Tells the catalog how far the bucket has got, whenever the voters may have gone back.
+    pub async fn keep_witnessing(self) -> Infallible {
+        let list =
+            async |after: String| self.insist("list", 0, || self.objects.list(&self.folder, Some(&after), PAGE)).await;
+        let look = async || {
+            let last = self.meta.query(LastObject).await;
+            let (objects, flags) = futures::join!(list(self.name_of(last)), list(self.name_of_flag(last)));
+            let flags = flags.iter().filter_map(|name| self.flag_called(name));
+            Trace::among(objects.iter().filter_map(|name| self.object_called(name)).chain(flags), last)
+        };
+        self.meta.speak_for(&self.host, System::Bucket, look).await
     }
 
     /// Waits for the right to delete what was found dead before this call. Gives the old flags, which may go too.
@@ -100,16 +115,19 @@ impl Bucket {
     }
 
     async fn flags(&self) -> Vec<ExtentId> {
-        let flag_called = |name: &String| id_in_name(name).filter(|flag| self.name_of_flag(*flag) == *name);
         let (mut after, mut flags) = (self.name_of_flag(ExtentId(0)), Vec::new());
         loop {
             let mut names = self.insist("list", 0, || self.objects.list(&self.folder, Some(&after), PAGE)).await;
-            flags.extend(names.iter().filter_map(flag_called));
+            flags.extend(names.iter().filter_map(|name| self.flag_called(name)));
             if names.len() < PAGE || names[PAGE - 1] > self.name_of_flag(ExtentId(u64::MAX)) {
                 return flags;
             }
             after = names.swap_remove(PAGE - 1);
         }
+    }
+
+    fn flag_called(&self, name: &str) -> Option<ExtentId> {
+        id_in_name(name).filter(|flag| self.name_of_flag(*flag) == name)
     }
 
     fn name_of_flag(&self, flag: ExtentId) -> String {

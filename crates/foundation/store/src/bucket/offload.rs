@@ -55,6 +55,7 @@ impl Store {
 
 impl Bucket {
     async fn offload(self, settings_version: u64, period: Duration) -> Infallible {
+        let _witnessing = self.host.spawn(self.clone().keep_witnessing());
         let (mut from, mut sweeping, mut scrubbing) = (ExtentId(0), None, None);
         loop {
             let work = self.meta.query(DueOffloads { broker: self.meta.session(), from }).await;

@@ -41,7 +41,12 @@ impl Site {
         println!("weir up --dir {dir}: {output:?}");
     }
 
-    fn await_problem(&self, dir: &str, words: &str) {
+    pub fn in_background(&self, arguments: &str) -> Background {
+        let mut weir = Command::new(WEIR);
+        Background(weir.args(arguments.split(' ')).current_dir(&self.0).stderr(Stdio::null()).spawn().unwrap())
+    }
+
+    pub fn await_problem(&self, dir: &str, words: &str) {
         until(words, || {
             let status = self.status(dir);
             println!("the problems of {dir}: {}", status["problems"]);
@@ -433,9 +438,8 @@ fn a_machine_of_a_former_founding_is_turned_away() {
     site.weir("down --dir live");
 
     site.copy("former", "live/m5");
-    let mut up = Command::new(WEIR);
     // It waits for all machines.
-    let _up = Background(up.args(["up", "--dir"]).arg(site.path("live")).stderr(Stdio::null()).spawn().unwrap());
+    let _up = site.in_background("up --dir live");
     let log = || fs::read_to_string(site.path("live/m5/logs/store.log")).unwrap();
     until("the store to be turned away", || log().contains("of a former incarnation"));
     site.bill("live");

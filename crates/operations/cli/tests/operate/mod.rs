@@ -20,6 +20,7 @@ mod parking;
 mod programs;
 mod rehearsals;
 mod restarts;
+mod rollbacks;
 mod settings;
 mod shapes;
 mod stale_files;

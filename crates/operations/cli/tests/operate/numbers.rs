@@ -3,10 +3,12 @@
 use std::fs;
 use std::process::Command;
 
+use weir_catalog::log::{DeleteTopic, Survey};
 use weir_cluster::{LocalCluster, Process};
+use weir_servers::s3::S3Server;
 
 use super::backups::{IS_DENSE, PILOT};
-use super::incarnations::{Background, Site, until};
+use super::incarnations::{Background, Site, until, with_connections};
 use crate::command::{WEIR, fail};
 
 impl Site {
@@ -169,6 +171,20 @@ fn the_word_that_nothing_is_lost_is_not_copied_with_a_folder() {
 }
 
 #[test]
+fn nor_is_that_of_a_final_restore_which_has_never_started() {
+    let site = Site::closed();
+    site.weir("down --dir live");
+    site.copy("live", "new");
+    fs::remove_dir_all(site.path("new/m1")).unwrap();
+    let said = site.weir("restore --config new/cluster.toml --name m1 --dir new/m1 --from backup");
+    assert!(said.contains("no offset or epoch jumps"), "{said}");
+    site.copy("new", "copy");
+    fail(&site.0, "up --dir copy", "runs from a copy of its folders");
+    site.weir("down --dir copy");
+    site.weir("up --dir new");
+}
+
+#[test]
 fn a_folder_that_is_copied_with_its_reserved_number_begins_another_incarnation() {
     let site = Site::new();
     site.weir(&format!("up --dir live {PILOT}"));
@@ -213,4 +229,61 @@ fn a_closed_copy_tells_no_consumer_where_a_partition_ends() {
     let mut consumer = Background(site.kcat("copy", "-C -E -e -o 50").spawn().unwrap());
     std::thread::sleep(std::time::Duration::from_secs(15));
     assert!(consumer.0.try_wait().unwrap().is_none_or(|status| !status.success()), "it has been sent back");
+}
+
+#[test]
+fn a_named_epoch_keeps_its_gaps_while_topics_come_and_go() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {PILOT}"));
+    let cluster = LocalCluster::open(WEIR, &site.path("live")).unwrap();
+    let create = |topic: &str, partitions| {
+        let create = async |host| weir_kafka::Client::new(&host, cluster.kafka()).create_topic(topic, partitions).await;
+        weir_clients::block_on(create).unwrap();
+    };
+    create("early", 1);
+    site.weir("down --dir live");
+    site.weir("reincarnate --dir live");
+    site.weir("up --dir live");
+    site.bill("live");
+    site.weir("epoch keep month --dir live");
+    let topics_at = |epoch: &str| {
+        let topics = "SELECT topic FROM log_gaps WHERE topic IN ('early', 'late') ORDER BY 1";
+        site.ask("live", &format!("SET weir.epoch = '{epoch}'; {topics}")).unwrap()
+    };
+    assert_eq!(topics_at("month"), "early");
+
+    create("late", 1);
+    weir_clients::block_on(async |host| {
+        let meta = weir_meta::Meta::join(&host, cluster.config().tool()).await;
+        let first = meta.query(Survey).await.0.topics["early"].first();
+        meta.execute(DeleteTopic { first }).await.unwrap();
+    });
+    assert_eq!(["month", "newest"].map(topics_at), ["early", "late"]);
+    create("early", 2);
+    assert_eq!(["month", "newest"].map(topics_at), ["early", "early\nearly\nlate"]);
+}
+
+#[test]
+fn with_no_other_record_an_older_backup_goes_on_above_what_its_bucket_has() {
+    let server = S3Server::start();
+    let site = with_connections(&server.section());
+    site.weir("up --dir original");
+    site.weir("backup --dir original --to older");
+    site.copy("older", "vault");
+    let cluster = LocalCluster::open(WEIR, &site.path("original")).unwrap();
+    let user = std::os::unix::fs::MetadataExt::uid(&site.path("vault").metadata().unwrap());
+    let record = format!("/var/tmp/weir-{user}/{:016x}", cluster.config().realm().mark());
+    site.destroy("original");
+
+    let [_, second, third] = [("older", "later"), ("later", "unused"), ("vault", "last")].map(|(from, to)| {
+        // Each is restored on other computers.
+        _ = fs::remove_dir_all(&record);
+        let _restore = site.in_background(&format!("restore --dir new --from {from} --machines 1 --take-over"));
+        until("the ledger", || site.status("new")["epoch"].is_u64() && site.ask("new", "TABLE log_gaps").is_ok());
+        site.weir(&format!("backup --dir new --to {to}"));
+        let offset = site.ask("new", "SELECT max(next_offset) FROM log_gaps").unwrap().parse::<u64>().unwrap();
+        site.destroy("new");
+        offset
+    });
+    assert!(third > second, "{second}, and then {third}");
 }

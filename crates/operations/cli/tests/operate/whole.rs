@@ -24,3 +24,26 @@ fn a_store_that_has_just_stopped_is_missed_before_the_voters_miss_it() {
         assert!(!status.is_whole() && status.missing_copies != Some(0), "{status}");
     }
 }
+
+#[test]
+fn a_cluster_is_not_called_whole_before_each_machine_has_started() {
+    let cluster =
+        LocalCluster::create_temporary(WEIR, &Layout { machines: 6, workers: 1, ..Layout::default() }).unwrap();
+    ["m1", "m2", "m3", "m4", "m5"].into_iter().for_each(|machine| cluster.start(machine).unwrap());
+    let status = cluster.wait_until("all copies and votes", PATIENCE, |status| status.is_whole()).unwrap().to_string();
+    assert!(status.contains("The cluster is not whole"), "{status}");
+    cluster.wait_until("the others", PATIENCE, |it| it.to_string().contains("not whole: m6 never started.")).unwrap();
+    cluster.start("m6").unwrap();
+    assert!(cluster.wait_until_whole(PATIENCE).unwrap().to_string().contains("The cluster is whole."));
+}
+
+#[test]
+fn a_machine_that_has_just_been_brought_back_is_not_called_silent() {
+    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 1, ..Layout::default() }).unwrap();
+    cluster.wait_until_whole(PATIENCE).unwrap();
+    cluster.processes().iter().filter(|process| process.machine == "m3").for_each(|process| process.kill());
+    let verdict =
+        cluster.wait_until("a verdict", PATIENCE, |it| it.suspects.contains_key("m3")).unwrap().suspects["m3"];
+    let problems = cluster.up().unwrap().problems;
+    assert!(!problems.iter().any(|it| it.starts_with(&format!("Machine m3 {verdict}"))), "{problems:?}");
+}

@@ -31,16 +31,26 @@ pub struct RestoreOptions {
     pub jumps: bool,
     /// Nobody has gone on from the final backup that this is a copy of, and nobody will.
     pub trusts_copy: bool,
+    /// The backup may lack objects that the original's bucket had lost.
+    pub accepts_lost_objects: bool,
 }
 
 impl RestoreOptions {
     /// `is_deleted` says whether this computer has shown that the original is.
     pub(crate) fn heir(&self, backup: &Backup, attempt: u64, is_deleted: bool) -> Heir {
-        let RestoreOptions { takes_over, jumps, trusts_copy, .. } = *self;
+        let RestoreOptions { takes_over, jumps, trusts_copy, accepts_lost_objects, .. } = *self;
         let register = computer::register(backup.host(), backup.cluster().realm().mark());
         // The original's clients are still waiting for the restore that this only rehearses.
         let is_rehearsal = jumps && backup.summary().is_final || backup.is_copy_of_final() && !trusts_copy;
-        Heir { takes_over, replaces: takes_over || is_deleted && !is_rehearsal, jumps, trusts_copy, attempt, register }
+        Heir {
+            takes_over,
+            replaces: takes_over || is_deleted && !is_rehearsal,
+            jumps,
+            trusts_copy,
+            accepts_lost_objects,
+            attempt,
+            register,
+        }
     }
 }
 

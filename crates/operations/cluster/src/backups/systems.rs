@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use weir::Connections;
 use weir_catalog::Catalog;
-use weir_runtime::version::ClusterVersion;
 
 const BUCKET: &str = "bucket";
 const GROUP: &str = "group";
@@ -67,8 +66,7 @@ impl Systems<'_> {
     pub fn with_own_group(&self, mut new: Connections, mark: u64) -> Connections {
         if let Some(kafka) = &mut new.kafka {
             // A program of 0.2.0 names its witness groups alike in every incarnation, unless it has a group to go by.
-            let witnesses = (self.catalog.plan.version == ClusterVersion::FIRST).then_some("weir-witness");
-            let stem = kafka.group.as_deref().or(witnesses).and_then(|group| group.split(RESTORED).next());
+            let stem = kafka.group.as_deref().unwrap_or("weir-witness").split(RESTORED).next();
             kafka.group = stem.map(|stem| format!("{stem}{RESTORED}{:08x}", mark >> 32));
         }
         new

@@ -44,9 +44,11 @@ impl LocalCluster {
         if self.config.settings.job.is_none() {
             self.create_topics()?;
         }
-        self.wait_for_machines(&started, &mut check, |status| {
+        let mut status = self.wait_for_machines(&started, &mut check, |status| {
             !status.is_copying && (self.config.workers() == 0 || status.awaits_import || status.epoch > Some(0))
-        })
+        })?;
+        status.excuse_silence_of(&started);
+        Ok(status)
     }
 
     /// Starts one machine, which must be down, and does not wait for it to serve.

@@ -76,6 +76,16 @@ impl Status {
         verdict.into_iter().chain(ailments).collect()
     }
 
+    /// Leaves out that `machines` fell silent, which is no news to whoever has just brought them back.
+    pub(crate) fn excuse_silence_of(&mut self, machines: &[Machine]) {
+        for Machine { name, .. } in machines {
+            if self.suspects.get(name).is_some_and(|verdict| verdict.ailment == Ailment::Silent) {
+                let told = self.problems_of(name);
+                self.problems.retain(|problem| !told.contains(problem));
+            }
+        }
+    }
+
     /// Its store decides, since it keeps a reserve that depends on the disk. Without a quorum, only the free bytes are known.
     pub(crate) fn is_disk_full(&self, machine: &str) -> bool {
         let is_said = self.stores.iter().flat_map(|stores| &stores.full_machines).any(|it| it == machine);

@@ -12,6 +12,7 @@ mod giving_way;
 mod inputs;
 mod loads;
 mod machine;
+mod outside;
 mod placement;
 mod probe;
 mod roster;
@@ -64,6 +65,7 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
         || job.outline(&environment).map_err(|failure| anyhow::anyhow!("{}{failure}", crate::report::REFUSED));
     let lay_out = || anyhow::Ok(Rc::new(Committer::new(&environment, outline()?)));
     let committer = Rc::new(RefCell::new(lay_out()?));
+    let _speaking = host.spawn(outside::speak_for_systems(environment.clone(), committer.borrow().clone()));
     let address = meta.identity().address.as_ref().expect("a coordinator has an address");
     let leading = Leading::default();
     let inspections = rpc::serve::<Inspection, _, _>(host, meta.realm(), address, || {

@@ -139,7 +139,7 @@ async fn with_latest<T>(
 
 /// A copy's newest state and input may be older than what the original has shown.
 async fn refuse_copy(Environment { meta, .. }: &Environment) -> Result<()> {
-    Ok(meta.query(ReadClosure).await.filter(|closure| *closure == Closure::Copy).map_or(Ok(()), Err)?)
+    Ok(meta.query(ReadClosure).await.filter(|closure| !matches!(closure, Closure::Final(_))).map_or(Ok(()), Err)?)
 }
 
 async fn read_savepoint(environment: &Environment, name: &str) -> Result<Manifest> {

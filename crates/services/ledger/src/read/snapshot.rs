@@ -311,11 +311,11 @@ impl Snapshot {
     }
 
     /// They are facts about the log, so they show before their epoch does, and in a cluster that runs no job.
-    /// A chosen epoch must read the same after a restore, so it shows no later one.
-    fn log_gaps(&self, scan: &Scan) -> Vec<&LogGap> {
+    /// A chosen epoch must read the same whatever restores and topics come later.
+    fn log_gaps(&self, scan: &Scan) -> Vec<LogGap> {
         let wanted = scan.epochs.from.unwrap_or_default()..=scan.epochs.through.unwrap_or(Epoch(u64::MAX));
-        let shown = self.view.gaps.offsets.iter().filter(|gap| !self.is_chosen || gap.epoch <= self.epoch);
-        shown.filter(|gap| wanted.contains(&gap.epoch)).collect()
+        let shown = if self.is_chosen { self.view.gaps.as_of(self.epoch) } else { self.view.gaps.offsets.clone() };
+        shown.into_iter().filter(|gap| wanted.contains(&gap.epoch)).collect()
     }
 
     fn check_not_lost(&self, EpochFilter { from, through }: EpochFilter) -> Result<(), ReadError> {

@@ -101,7 +101,7 @@ pub(crate) fn record_columns(table: &str, records: &[Arc<EpochRecord>]) -> Optio
 }
 
 /// The stored columns of `log_gaps`.
-pub(super) fn gap_columns(gaps: &[&LogGap]) -> Vec<Column> {
+pub(super) fn gap_columns(gaps: &[LogGap]) -> Vec<Column> {
     let mut topics = Strings::default();
     gaps.iter().for_each(|gap| topics.push(gap.topic.as_bytes()));
     vec![

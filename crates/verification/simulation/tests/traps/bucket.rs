@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use weir_catalog::backups::ReadClosure;
 use weir_catalog::extents::{DeadObjects, ExtentId, LastObject, Span};
 use weir_catalog::job::JobState;
 use weir_meta::Meta;
@@ -195,9 +196,22 @@ fn a_job_does_not_start_on_a_bucket_that_knows_more_than_the_voters() {
         let newest = bucket.with_contents(|contents| contents.keys().next_back().cloned()).unwrap();
         let of_lost_future = newest.replace("/8000", "/8001");
         bucket.with_contents(|contents| contents.insert(of_lost_future.clone(), Bytes::new()));
-        expect_refusal(&simulation, &trial, "is newer than the catalog").await;
-
+        restart(&trial);
+        simulation.sleep(SECOND * 30).await;
+        let latest = trial.cluster.query(JobState).await.latest;
+        simulation.sleep(SECOND * 30).await;
+        // Readers may have seen the lost future, so it is not enough that the bucket forgets it.
         assert!(bucket.with_contents(|contents| contents.remove(&of_lost_future)).is_some());
+        simulation.sleep(SECOND * 30).await;
+        let closure = trial.cluster.query(ReadClosure).await.unwrap().to_string();
+        assert!(closure.contains("is newer than the catalog"), "{closure}");
+        assert_eq!(trial.cluster.query(JobState).await.latest, latest);
+
+        for machine in &trial.cluster.machines {
+            machine.cut_power();
+            machine.process("meta").disk().plant("take-over");
+        }
+        trial.cluster.machines.iter().for_each(Machine::start);
         trial.expect_progress().await;
         trial.finish().await;
     });

@@ -3,8 +3,9 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use weir_backup::{Backup, Place};
+use weir_backup::{Backup, Heir, Place, Restore};
 use weir_catalog::extents::{BLOCK_BYTES, Census, ExtentId, ListOffloaded, Span};
+use weir_catalog::settings::Found;
 use weir_simulation::{SimulatedBucket, Trial, copier_of};
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 use weir_store::blocks::stored_bytes;
@@ -91,4 +92,28 @@ fn a_backup_that_had_copied_their_records_from_the_stores_has_them_to_put_back()
         trial.cluster.bucket.hide(None);
         trial.finish().await;
     });
+}
+
+#[test]
+fn a_backup_that_is_the_first_to_miss_them_goes_on_and_is_restored_only_on_the_operators_word() {
+    let story = async |simulation: Simulation| {
+        let trial = offloading(&simulation).await;
+        until_all_has_moved(&simulation, &trial).await;
+        let place = Place::bucket(&simulation.host(), Rc::new(SimulatedBucket::new(&simulation)));
+        let object = objects(&trial).await.into_iter().find(|it| it.length > BLOCK_BYTES).unwrap();
+        spoil(&trial, object, simulation.seed());
+        let pass = copier_of(&trial.cluster, place.clone()).once().await.expect("nothing newer is backed up");
+        assert_eq!(pass.summary.lost_objects, [format!("{:016x}", object.extent.0)]);
+
+        let backup = Backup::open(&place).await.unwrap();
+        let plan = &backup.catalog().plan;
+        let is_restored = [false, true].map(|accepts_lost_objects| {
+            let found = Found { machines: plan.wanted.machines.clone(), settings: plan.settings.clone().unwrap() };
+            let heir = Heir { accepts_lost_objects, ..Heir::default() };
+            Restore::new(&backup, found, &Default::default(), Default::default(), heir).is_ok()
+        });
+        assert_eq!(is_restored, [false, true]);
+    };
+    check_seeds(0..3, story);
+    PlantedBug::new("backup-reports-no-loss", "nothing newer is backed up").assert_caught(0..3, story);
 }

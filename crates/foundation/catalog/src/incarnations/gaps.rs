@@ -1,0 +1,148 @@
+//! The numbers that losses have passed over, as readers are told of them.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
+
+use super::{Loss, first_offset};
+use crate::job::Epoch;
+use crate::{Catalog, Query};
+
+impl Catalog {
+    pub(crate) fn gaps(&self) -> Gaps {
+        let (losses, mut offsets) = (&self.incarnations.losses, Vec::new());
+        for (index, Loss { epochs, ends }) in losses.iter().enumerate() {
+            let existed = losses.get(index + 1).map_or(usize::MAX, |later| later.ends.len());
+            let partitions = self.log.partition_names().filter(|(id, ..)| (id.0 as usize) < existed);
+            offsets.extend(partitions.map(|(id, topic, partition)| LogGap {
+                topic: topic.to_owned(),
+                partition,
+                first_offset: ends.get(id.0 as usize).copied().unwrap_or(0),
+                next_offset: first_offset(epochs.next),
+                epoch: epochs.next,
+            }));
+            // Readers look here for the epoch, also where the input is in Apache Kafka.
+            if offsets.last().is_none_or(|gap| gap.epoch != epochs.next) {
+                offsets.push(LogGap { epoch: epochs.next, ..LogGap::default() });
+            }
+        }
+        let topics = offsets.chunk_by(|one, other| one.topic == other.topic).map(|rows| &rows[0].topic);
+        let made_after = topics.filter_map(|topic| Some((topic.clone(), self.log.made_after(topic)?))).collect();
+        let epochs = losses.iter().map(|loss| loss.epochs).collect();
+        Gaps { epochs, offsets, made_after, former: self.incarnations.former_gaps.clone() }
+    }
+
+    /// Keeps the rows of a topic that is about to be deleted, for as long as an epoch that has shown them can be chosen.
+    pub(crate) fn keep_gaps_of(&mut self, topic: &str) {
+        let rows = Vec::from_iter(self.gaps().offsets.into_iter().filter(|gap| gap.topic == topic));
+        if rows.is_empty() || self.plan.version < ClusterVersion::SECOND {
+            return;
+        }
+        let (made_after, last) = (self.log.made_after(topic).unwrap_or_default(), self.ledger.head());
+        self.incarnations.former_gaps.push(FormerGaps { rows, made_after, last });
+        self.incarnations.former_gaps.retain(|former| self.ledger.may_choose_among(former.epochs()));
+    }
+}
+
+/// Asks for the [`Gaps`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListGaps;
+
+impl Query for ListGaps {
+    type Reply = Gaps;
+
+    fn answer(&self, catalog: &Catalog) -> Gaps {
+        catalog.gaps()
+    }
+}
+
+/// The numbers that were passed over because a former incarnation may have used them, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gaps {
+    /// One for each loss. If no checkpoint came between two, the later includes the earlier.
+    pub epochs: Vec<EpochGap>,
+    /// The rows of `log_gaps`.
+    pub offsets: Vec<LogGap>,
+    /// The newest epoch when each of their topics was made. Cluster version 1 does not note that.
+    #[serde(default)]
+    pub made_after: BTreeMap<String, Epoch>,
+    /// Those of deleted topics, which cluster version 1 does not keep.
+    #[serde(default)]
+    pub former: Vec<FormerGaps>,
+}
+
+/// The rows that `log_gaps` had for a topic, until that was deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerGaps {
+    rows: Vec<LogGap>,
+    made_after: Epoch,
+    last: Epoch,
+}
+
+impl FormerGaps {
+    fn epochs(&self) -> RangeInclusive<Epoch> {
+        self.made_after.next()..=self.last
+    }
+}
+
+impl Gaps {
+    /// The rows that `log_gaps` had when `epoch` was committed.
+    pub fn as_of(&self, epoch: Epoch) -> Vec<LogGap> {
+        let existed = |gap: &&LogGap| !gap.topic.is_empty() && self.made_after.get(&gap.topic) < Some(&epoch);
+        let former = self.former.iter().filter(|it| it.epochs().contains(&epoch)).flat_map(|it| &it.rows);
+        let mut rows = Vec::from_iter(self.offsets.iter().filter(existed).chain(former).cloned());
+        for loss in &self.epochs {
+            if rows.iter().all(|gap| gap.epoch != loss.next) {
+                rows.push(LogGap { epoch: loss.next, ..LogGap::default() });
+            }
+        }
+        rows.retain(|gap| gap.epoch <= epoch);
+        rows.sort_by(|a, b| (a.epoch, &a.topic, a.partition).cmp(&(b.epoch, &b.topic, b.partition)));
+        rows
+    }
+}
+
+/// The epochs between these two were lost, or never existed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochGap {
+    /// The last that was kept.
+    pub after: Epoch,
+    /// The first of the new incarnation.
+    pub next: Epoch,
+}
+
+/// Offsets of one partition that hold no record. A loss that concerns no partition has one without topic or offsets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogGap {
+    /// The topic.
+    pub topic: String,
+    /// The partition.
+    pub partition: i32,
+    /// The first of them.
+    pub first_offset: i64,
+    /// The offset after the last.
+    pub next_offset: i64,
+    /// The first epoch of the incarnation that passed over them.
+    pub epoch: Epoch,
+}
+
+impl EpochGap {
+    /// Whether `epoch` lies in it.
+    pub fn contains(self, epoch: Epoch) -> bool {
+        self.after < epoch && epoch < self.next
+    }
+
+    /// Whether a reader that goes on `from` there has seen a lost epoch.
+    pub fn has_misled(self, from: Epoch) -> bool {
+        self.contains(from) && from > self.after.next()
+    }
+
+    /// The epochs from 1 to `last` that lie in none of `gaps`.
+    pub fn outside(gaps: &[EpochGap], last: Epoch) -> Vec<RangeInclusive<u64>> {
+        let firsts = std::iter::once(1).chain(gaps.iter().map(|gap| gap.next.0));
+        let lasts = gaps.iter().map(|gap| gap.after.min(last).0).chain([last.0]);
+        firsts.zip(lasts).map(|(first, last)| first..=last).filter(|range| !range.is_empty()).collect()
+    }
+}

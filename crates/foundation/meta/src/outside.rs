@@ -1,0 +1,37 @@
+//! Asking the cluster's bucket or database whether the voters have gone back.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use weir_catalog::incarnations::{IsSystemHeard, ReportSystem, System, Trace};
+use weir_runtime::Host;
+use weir_runtime::faults::planted;
+use weir_runtime::version::ClusterVersion;
+
+use crate::Meta;
+
+/// Producers and readers wait this long for a system that is away.
+const PATIENCE: Duration = Duration::from_secs(3);
+const VERSION_PAUSE: Duration = Duration::from_secs(1);
+
+impl Meta {
+    /// Tells the catalog what `system` has, whenever most voters have restarted. `look` tries until it has an answer.
+    pub async fn speak_for(&self, host: &Host, system: System, look: impl AsyncFn() -> Option<Trace>) -> Infallible {
+        while self.version() < ClusterVersion::SECOND || planted("outside-systems-are-not-asked") {
+            host.sleep(VERSION_PAUSE).await;
+        }
+        loop {
+            self.watch(IsSystemHeard(system), &true).await;
+            let mut looking = pin!(look());
+            let trace = match host.timeout(PATIENCE, &mut looking).await {
+                Ok(trace) => trace,
+                Err(_) => {
+                    self.execute(ReportSystem::Away(system)).await;
+                    looking.await
+                }
+            };
+            self.execute(ReportSystem::Heard(system, trace)).await;
+        }
+    }
+}

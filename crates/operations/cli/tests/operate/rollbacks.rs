@@ -1,0 +1,52 @@
+//! Whole computers that are rolled back, and started without a word. Only their database or bucket knows better.
+
+use std::process::Command;
+use std::time::Duration;
+
+use weir_servers::s3::S3Server;
+
+use super::incarnations::{Site, with_connections, with_database};
+
+/// The voters' folders stay the same ones, and lose the notes by which they could tell, as on a computer that went back.
+const ROLL_BACK: &str = "for machine in m1 m2 m3; do
+    find original/$machine -mindepth 1 ! -path original/$machine/meta -delete
+    cp -a image/$machine/. original/$machine
+    rm original/$machine/meta/birth original/$machine/meta/sighting
+done";
+
+fn stays_closed_until_it_is_reincarnated(site: &Site, contents: impl Fn() -> String) {
+    site.copy("original", "image");
+    site.weir("up --dir original");
+    site.bill("original");
+    site.weir("down --dir original");
+    assert!(Command::new("sh").args(["-ec", ROLL_BACK]).current_dir(&site.0).status().unwrap().success());
+
+    let (before, mut producer) = (contents(), site.offer("original", "new"));
+    site.start("original");
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(producer.0.try_wait().unwrap().is_none(), "an offset is used twice");
+    site.await_problem("original", "the cluster was rolled back");
+    site.weir("down --dir original");
+    assert_eq!(contents(), before);
+
+    site.weir("reincarnate --dir original");
+    // Its job waits for the database or the bucket of its own time.
+    let _up = site.in_background("up --dir original");
+    assert!(producer.0.wait().unwrap().success());
+    let last = site.kcat("original", "-C -e -o -1 -f %o").output().unwrap().stdout;
+    assert!(String::from_utf8(last).unwrap().parse::<i64>().unwrap() > 1_000_000_000_000);
+}
+
+#[test]
+fn a_newer_database_closes_them() {
+    let (server, site) = with_database();
+    stays_closed_until_it_is_reincarnated(&site, || server.query("SELECT fence FROM public_weir.job; TABLE rejects"));
+}
+
+#[test]
+fn a_newer_bucket_closes_them() {
+    let server = S3Server::start();
+    let site = with_connections(&server.section());
+    let contents = || format!("{:?}", std::collections::BTreeSet::from_iter(server.objects()));
+    stays_closed_until_it_is_reincarnated(&site, contents);
+}

@@ -1,0 +1,108 @@
+//! Whole computers that are rolled back, and started without a word. Only their bucket knows better.
+
+use std::rc::Rc;
+
+use weir_catalog::backups::{Closure, ReadClosure};
+use weir_kafka::{Client, Position, Producer, TopicPartition};
+use weir_simulation::{Cluster, Shape};
+use weir_simulator::{Machine, MachineImage, PlantedBug, Simulation, check_seeds};
+
+use super::{MINUTE, SECOND};
+
+const TOPIC: &str = "pulses";
+
+struct World {
+    simulation: Simulation,
+    cluster: Cluster,
+    client: Client,
+}
+
+impl World {
+    /// Gives images with the offset 0. The cluster, which is stopped, and its bucket have the offset 1 too.
+    async fn with_old_images(simulation: &Simulation) -> (World, Vec<MachineImage>) {
+        let mut shape = Shape::usual(2).offloading_log();
+        // So the job never runs. What judges its epochs knows of only one history.
+        shape.job.awaits_import = true;
+        let cluster = Cluster::start(simulation, shape, &Rc::default()).await;
+        let client = Client::new(&simulation.host(), cluster.brokers());
+        let (world, mut images) = (World { simulation: simulation.clone(), cluster, client }, Vec::new());
+        for end in [1, 2] {
+            world.start(&[]);
+            world.client.create_topic(TOPIC, 1).await.unwrap();
+            assert_eq!((world.acknowledges().await, world.end().await), (true, Some(end)));
+            simulation.sleep(MINUTE).await;
+            images.push(world.stop());
+        }
+        (world, images.swap_remove(0))
+    }
+
+    fn stop(&self) -> Vec<MachineImage> {
+        self.cluster.machines.iter().inspect(|machine| machine.cut_power()).map(Machine::image).collect()
+    }
+
+    fn start(&self, images: &[MachineImage]) {
+        self.cluster.machines.iter().zip(images).for_each(|(machine, image)| machine.restore(image));
+        self.cluster.machines.iter().for_each(Machine::start);
+    }
+
+    async fn acknowledges(&self) -> bool {
+        let send = async {
+            let producer = Producer::new(&self.client, Default::default(), &[TOPIC], |_| {}).await.ok()?;
+            producer.send(producer.topic(TOPIC).unwrap(), 0, None, Some(b"pulse"), 0).await;
+            producer.flush().await.ok()
+        };
+        matches!(self.simulation.host().timeout(SECOND * 30, send).await, Ok(Some(_)))
+    }
+
+    async fn end(&self) -> Option<i64> {
+        let partitions = [TopicPartition::new(TOPIC, 0)];
+        let ask = self.client.list_offsets(&partitions, Position::Latest);
+        self.simulation.host().timeout(SECOND * 30, ask).await.ok()?.ok()?.pop()
+    }
+
+    async fn assert_closed(&self) {
+        assert_eq!(futures::join!(self.acknowledges(), self.end()), (false, None), "an offset is used twice");
+        assert!(matches!(self.cluster.query(ReadClosure).await, Some(Closure::WentBack(_))));
+    }
+}
+
+#[test]
+fn they_give_out_no_offset_and_leave_the_bucket_alone_until_they_are_reincarnated() {
+    let story = async |simulation: Simulation| {
+        let (world, old) = World::with_old_images(&simulation).await;
+        let objects = world.cluster.bucket.with_contents(|contents| contents.clone());
+        for images in [&old[..], &[]] {
+            world.start(images);
+            world.assert_closed().await;
+            world.stop();
+        }
+        assert!(world.cluster.bucket.with_contents(|contents| *contents == objects));
+
+        for machine in &world.cluster.machines {
+            ["meta", "store"].into_iter().for_each(|role| machine.process(role).disk().plant("accept-loss"));
+        }
+        world.start(&[]);
+        assert!(world.acknowledges().await && world.end().await > Some(1 << 39));
+    };
+    check_seeds(0..12, story);
+    PlantedBug::new("outside-systems-are-not-asked", "an offset is used twice").assert_caught(0..2, story);
+}
+
+#[test]
+fn a_bucket_that_is_away_closes_them_once_it_is_back_and_never_the_right_disks() {
+    check_seeds(0..6, async |simulation| {
+        let (world, old) = World::with_old_images(&simulation).await;
+        for (images, is_old) in [(old, true), (world.stop(), false)] {
+            world.cluster.bucket.set_away(true);
+            world.start(&images);
+            assert!(world.acknowledges().await, "a restart waits for the bucket");
+            world.cluster.bucket.set_away(false);
+            simulation.sleep(MINUTE).await;
+            match is_old {
+                true => world.assert_closed().await,
+                false => assert_eq!((world.acknowledges().await, world.end().await), (true, Some(4))),
+            }
+            world.stop();
+        }
+    });
+}
