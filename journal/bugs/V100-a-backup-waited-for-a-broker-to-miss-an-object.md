@@ -10,3 +10,4 @@
 A restore refuses such a backup, and changes nothing. `--without-lost-objects` overrules that, since the rest may be all that the operator has. The pass that finds a loss takes about one round of the brokers longer, which is 10 s.
 
 **Test.** `a_backup_that_is_the_first_to_miss_them_goes_on_and_is_restored_only_on_the_operators_word`, with the old behaviour as the planted bug `backup-reports-no-loss`.
+The older story's backup now reports the loss before the scrub does, so `bucket-is-not-scrubbed` is caught by a story of its own, with no backup.

@@ -9,3 +9,5 @@
 **Fix.** `--hosts` drops the mark, white space and blank entries. The one reader of text names gzip, zstd, xz, bzip2, ZIP and Parquet by their first bytes, for every file that a user writes.
 
 **Test.** `hosts_may_come_from_a_file_of_windows_and_a_file_that_is_no_text_is_called_what_it_is`.
+
+**Other spellings** of a hosts file and of a file of connections were tried too, 28 in all. None was misread. A hosts file whose lines end in a carriage return alone is refused as one bad host.

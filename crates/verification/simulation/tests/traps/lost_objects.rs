@@ -64,6 +64,18 @@ fn they_are_reported_and_a_backup_goes_on_and_says_what_it_lacks() {
     };
     check_seeds(0..6, story);
     PlantedBug::new("backup-takes-cut-objects", "passes for whole").assert_caught(0..3, story);
+}
+
+#[test]
+fn they_are_reported_though_not_even_a_backup_reads_them() {
+    let story = async |simulation: Simulation| {
+        let trial = offloading(&simulation).await;
+        until_all_has_moved(&simulation, &trial).await;
+        let object = objects(&trial).await.into_iter().find(|it| it.length > BLOCK_BYTES).unwrap();
+        spoil(&trial, object, simulation.seed());
+        until_reported(&simulation, &trial, &[format!("{:016x}", object.extent.0)]).await;
+    };
+    check_seeds(0..6, story);
     PlantedBug::new("bucket-is-not-scrubbed", "the status to be true").assert_caught(0..3, story);
 }
 
