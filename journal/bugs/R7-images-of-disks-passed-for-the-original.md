@@ -44,6 +44,7 @@ Anything newer closes the cluster as a copy is closed. Only `weir reincarnate` o
 
 **Tests.** `traps::rollbacks` in the simulation, with the old behaviour as the planted bug `outside-systems-are-not-asked`, and `operate::rollbacks` on real processes, with PostgreSQL and with S3.
 `a_job_does_not_start_on_a_bucket_that_knows_more_than_the_voters` demanded that the cluster go on once the newer object was deleted. It now demands that it stay closed, and go on after the operator's word.
+`nothing_moves_to_a_bucket_that_knows_more_than_the_voters` demanded the same. Its object is now a later incarnation's, which closes nothing, so it still tests the uploads' own check.
 
 **Left.** All four expected failures stay, since in none does anything outside differ from a power cut: [two](snapshots-give-out-numbers-again.md) have no bucket or database, and in those of [A25](A25-old-copy-rolls-back-epoch.md) and [A26](A26-sweep-with-old-disks.md) the clone is as new as they are.
 Records that are acknowledged while the system is away, or by machines that are resumed with their memory, still get used offsets.

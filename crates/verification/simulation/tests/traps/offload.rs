@@ -297,7 +297,8 @@ fn nothing_moves_to_a_bucket_that_knows_more_than_the_voters() {
         let last = cluster.query(LastObject).await;
         cluster.machines.iter().for_each(Machine::cut_power);
         simulation.sleep(SECOND).await;
-        let of_lost_future = weir_store::object_name(cluster.tool().cluster, ExtentId(last.0 + 1));
+        // It is a later incarnation's. Any other closes the cluster, which would hide an upload that skips its check.
+        let of_lost_future = weir_store::object_name(cluster.tool().cluster, ExtentId(last.0 + (1 << 51)));
         bucket.with_contents(|contents| contents.insert(of_lost_future.clone(), Bytes::new()));
         let before = bucket.ids();
         bucket.set_away(false);
