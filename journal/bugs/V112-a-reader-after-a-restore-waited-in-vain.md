@@ -9,4 +9,4 @@ So we do not know whether the reader stood still, skipped records, or got some t
 
 **Only read.** A fetch is out of range only after the broker has asked the catalog again, and a second restore reserves numbers above the first. So we found no way to a skip.
 
-**Next.** The test now prints the count and kcat's errors when it fails.
+**Next.** The test now prints the count and kcat's errors when it fails. It has since passed over 30 more runs.
