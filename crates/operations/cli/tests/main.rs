@@ -20,3 +20,4 @@ mod s3;
 mod sql;
 mod sql_jobs;
 mod tutorial;
+mod upgrade_chains;

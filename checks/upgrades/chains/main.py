@@ -1,0 +1,34 @@
+"""Runs one seed, and prints the first finding of each kind."""
+
+import argparse
+import sys
+import tempfile
+from pathlib import Path
+
+import psycopg
+
+from .cluster import Cluster
+from .story import Story
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser()
+    parser.add_argument("weir", type=Path, help="the program")
+    parser.add_argument("seed", type=int)
+    parser.add_argument("--postgres", required=True, help="the URL of a database, which gets only temporary tables")
+    parser.add_argument("--kafka", help="HOST:PORT of the only broker of an Apache Kafka, to read in place of the log")
+    parser.add_argument("--steps", type=int, default=12)
+    options = parser.parse_args()
+    with (
+        tempfile.TemporaryDirectory(prefix="weir-chain-") as folder,
+        psycopg.connect(options.postgres, autocommit=True, prepare_threshold=None) as postgres,
+    ):
+        cluster = Cluster(options.weir.resolve(), Path(folder))
+        try:
+            story = Story(options.seed, cluster, postgres, options.kafka)
+            story.run(options.steps)
+        finally:
+            cluster.weir("down")
+    print(f"seed {options.seed}: {', '.join(f'{count} {what}' for what, count in sorted(story.seen.items()))}")
+    first = {finding.split(":")[0]: finding for finding in reversed(story.findings)}
+    sys.exit("\n".join(f"seed {options.seed}: {finding}" for finding in first.values()) or None)

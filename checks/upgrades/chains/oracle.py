@@ -1,0 +1,128 @@
+"""Compares every epoch with what PostgreSQL makes of the records that the epoch covers."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from decimal import Decimal
+
+import psycopg
+
+from .cluster import Connection
+from .jobs import Job, Source
+from .topics import PARTITIONS, Record, Topic
+
+CATCHING_UP, NO_SUCH_TABLE = "55000", "42P01"
+Row = tuple[Decimal | None, ...]
+# Rows, or the code of an error.
+Answer = Counter[Row] | str
+Offsets = dict[str, tuple[int, ...]]
+
+
+@dataclass
+class Release:
+    """A job that the cluster has accepted."""
+
+    job: Job
+    topics: dict[str, Topic]
+    # For each source that the job before it lacked, where the topic ended by then.
+    backlogs: Offsets
+
+
+def row_of(values: Iterable[object]) -> Row:
+    return tuple(None if value is None else Decimal(str(value)) for value in values)
+
+
+def answer(connection: Connection, query: str, prepare: bool = False) -> Answer:
+    try:
+        return Counter(map(row_of, connection.execute(query, prepare=prepare)))
+    except psycopg.Error as error:
+        if connection.broken or not error.sqlstate:
+            raise
+        return str(error.sqlstate)
+
+
+def difference(found: Answer, right: Answer) -> str:
+    def show(one: Answer, other: Answer) -> str:
+        rows = one if isinstance(one, str) or isinstance(other, str) else one - other
+        return rows if isinstance(rows, str) else str([" ".join(map(str, row)) for row in rows.elements()][:4])
+
+    return f"has {show(found, right)} in place of {show(right, found)}"
+
+
+def covered(ledger: Connection, release: Release, epoch: int) -> Offsets:
+    rows = ledger.execute(f"SELECT topic, log_partition, next_offset FROM epoch_offsets WHERE epoch = {epoch}")
+    offsets = {(topic, partition): offset for topic, partition, offset in rows}
+    return {
+        name: tuple(offsets.get((topic.name, partition), 0) for partition in range(PARTITIONS))
+        for name, topic in release.topics.items()
+    }
+
+
+def fits(record: Record, name: str, source: Source) -> bool:
+    return source.takes_fractions or record.value[1] % 1 == 0 if record.value else name == "plans"
+
+
+def rows_of(name: str, source: Source, topic: Topic, ends: tuple[int, ...]) -> list[tuple[int, int, float]]:
+    records = [record for partition, end in zip(topic.partitions, ends, strict=True) for record in partition[:end]]
+    records = [it for it in records if fits(it, name, source) and it.number not in source.lacks]
+    if name == "plans":
+        records = list({it.key: it for it in sorted(records, key=lambda it: it.number)}.values())
+    rows = [(it.key, *it.value) for it in records if it.value]
+    # All records of an id are alike.
+    return list(set(rows)) if source.drops_repeats else rows
+
+
+def right_answers(postgres: Connection, release: Release, offsets: Offsets) -> dict[str, Answer]:
+    postgres.execute("DISCARD TEMP")
+    for name, source in release.job.sources.items():
+        postgres.execute(f"CREATE TEMP TABLE {name} ({source.columns(name)})")
+        with postgres.cursor().copy(f"COPY {name} (k, id, n) FROM STDIN") as copy:
+            for row in rows_of(name, source, release.topics[name], offsets[name]):
+                copy.write_row(row)
+    views = release.job.views.items()
+    return {name: answer(postgres, f"SELECT k, a, b FROM ({view.select()}) v") for name, view in views}
+
+
+def judge_epochs(
+    ledger: Connection, postgres: Connection, releases: list[Release], seen: Counter[str]
+) -> Iterator[str]:
+    number, known = 0, {}
+    for (epoch,) in ledger.execute("SELECT epoch FROM epochs WHERE epoch > 0 ORDER BY 1").fetchall():
+        ledger.execute(f"SET weir.epoch = {epoch}")
+        while answer(ledger, f"SELECT one FROM job_{number}") == NO_SUCH_TABLE:
+            number += 1
+        release = releases[number]
+        offsets = covered(ledger, release, epoch)
+        if (state := (number, *offsets.values())) not in known:
+            known[state] = right_answers(postgres, release, offsets)
+        unread = {name for name, ends in release.backlogs.items() if any(map(int.__lt__, offsets[name], ends))}
+        for name, view in release.job.views.items():
+            found, place = answer(ledger, f"SELECT k, a, b FROM {name}"), f"{name} of job {number}, in epoch {epoch},"
+            seen["answers" if isinstance(found, Counter) else f"errors {found}"] += 1
+            if found == CATCHING_UP and number > 0:
+                continue
+            if found != known[state][name]:
+                yield f"wrong view: {place} {difference(found, known[state][name])}"
+            elif unread & set(view.sources):
+                yield f"partial view: {place} lacks records from before its upgrade"
+    ledger.execute("RESET weir.epoch")
+
+
+def judge_rejects(ledger: Connection, releases: list[Release]) -> Iterator[str]:
+    """A record is listed if the last job rejects it, and at most once for each form of its source that does."""
+
+    def rejects(release: Release) -> set[tuple[tuple[str, int, int], Source, Topic]]:
+        return {
+            ((topic.name, partition, offset), source, topic)
+            for name, source in release.job.sources.items()
+            for topic in [release.topics[name]]
+            for partition, records in enumerate(topic.partitions)
+            for offset, record in enumerate(records)
+            if not fits(record, name, source) and record.number not in source.lacks
+        }
+
+    listed = Counter(ledger.execute("SELECT topic, log_partition, log_offset FROM rejects"))
+    if missing := {place for place, *_ in rejects(releases[-1])} - listed.keys():
+        yield f"missing reject: {min(missing)}"
+    if surplus := listed - Counter(place for place, *_ in set().union(*map(rejects, releases))):
+        yield f"repeated reject: {min(surplus)}"

@@ -1,0 +1,131 @@
+"""Sends records to a topic, remembers them, and has the topic lose some."""
+
+import itertools
+import json
+import socket
+import subprocess
+from dataclasses import dataclass
+from random import Random
+from typing import Any
+
+from checker.kafka import CREATE_TOPICS, Link, array, pack, text
+
+from .cluster import PATIENCE_S, wait_until
+
+PARTITIONS = 2
+DELETE_TOPICS, DELETE_RECORDS, ALTER_SETTINGS = 20, 21, 44
+ALREADY_EXISTS = 36
+NUMBERS = itertools.count()
+
+
+@dataclass(frozen=True)
+class Record:
+    # It rises in the order of sending.
+    number: int
+    key: int
+    # An id and a number, unless it is a deletion.
+    value: tuple[int, float] | None
+
+    def line(self) -> str:
+        value = json.dumps({"k": self.key, "id": self.value[0], "n": self.value[1]}) if self.value else ""
+        return f"{json.dumps({'k': self.key})}|{value}\n"
+
+
+def kcat(broker: str, topic: str, *options: str, lines: str = "") -> list[str]:
+    command = ["kcat", "-qZ", "-m", "60", "-b", broker, "-t", topic, *options]
+    done = subprocess.run(command, input=lines, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+    if done.returncode:
+        raise OSError(f"{command}: {done.stderr}")
+    return done.stdout.splitlines()
+
+
+def consume(broker: str, topic: str, form: str) -> list[str]:
+    return kcat(broker, topic, "-Ce", "-X", "fetch.wait.max.ms=20", "-f", form + "\n")
+
+
+class Topic:
+    """A topic from its creation to its deletion."""
+
+    def __init__(self, broker: str, name: str) -> None:
+        self.broker, self.name = broker, name
+        self.partitions: list[list[Record]] = [[] for _ in range(PARTITIONS)]
+        # The numbers of the records that it no longer has.
+        self.lost: frozenset[int] = frozenset()
+        request = array([text(name) + pack("ihii", PARTITIONS, -1, 0, 0)]) + pack("ib", 30_000, 0)
+        wait_until(f"{name} is made", lambda: self.manage(CREATE_TOPICS, 4, request) in (0, ALREADY_EXISTS))
+        wait_until(f"{name} can be read", lambda: not consume(broker, name, "%o"))
+
+    def ends(self) -> tuple[int, ...]:
+        return tuple(map(len, self.partitions))
+
+    def send(self, partition: int, records: list[Record]) -> None:
+        lines = "".join(record.line() for record in records)
+        kcat(self.broker, self.name, "-P", "-K|", f"-p{partition}", "-X", "enable.idempotence=true", lines=lines)
+        self.partitions[partition] += records
+
+    def send_some(self, chance: Random, scatters_keys: bool) -> None:
+        """Among them are deletions, repeats and fractions, which only some sources take."""
+        for partition in chance.sample(range(PARTITIONS), PARTITIONS):
+            records: list[Record] = []
+            for _ in range(chance.choice([2, 10, 30])):
+                key = chance.randrange(12) if scatters_keys else chance.randrange(partition, 12, PARTITIONS)
+                number, earlier, dice = next(NUMBERS), self.partitions[partition] + records, chance.random()
+                if dice < 0.15 and earlier:
+                    first = chance.choice(earlier)
+                    records.append(Record(number, first.key, first.value))
+                else:
+                    value = (number, chance.choice([*range(10), 1.5]))
+                    records.append(Record(number, key, None if dice > 0.85 else value))
+            self.send(partition, records)
+
+    def delete(self) -> None:
+        request = array([text(self.name)]) + pack("i", 30_000)
+        wait_until(f"{self.name} is deleted", lambda: self.manage(DELETE_TOPICS, 1, request) == 0)
+
+    def expire(self, partition: int) -> None:
+        """Deletes the older half of a partition, unless Weir's log still holds that for the job."""
+        offsets = array([pack("iq", partition, len(self.partitions[partition]) // 2)])
+        with self.link() as link:
+            link.call(DELETE_RECORDS, 1, array([text(self.name) + offsets]) + pack("i", 30_000))
+        self.lost = self.find_lost()
+
+    def compact(self) -> None:
+        """Has Apache Kafka compact all records so far, and no later ones."""
+        doomed: set[int] = set()
+        for records in self.partitions:
+            doomed |= {it.number for it in records} - set({it.key: it.number for it in records}.values())
+        self.configure({"cleanup.policy": "compact", "segment.ms": "50", "min.cleanable.dirty.ratio": "0"})
+
+        def is_compacted() -> bool:
+            for partition in range(PARTITIONS):
+                self.end_segment(partition)
+            return self.find_lost() >= doomed
+
+        wait_until(f"{self.name} is compacted", is_compacted)
+        self.configure({"cleanup.policy": "delete", "segment.ms": "86400000"})
+        self.lost = self.find_lost()
+
+    def end_segment(self, partition: int) -> None:
+        """The record that does so has a key of its own, so it takes no other's place."""
+        number = next(NUMBERS)
+        self.send(partition, [Record(number, 100 + number, (number, 1))])
+
+    def find_lost(self) -> frozenset[int]:
+        places = (map(int, line.split()) for line in consume(self.broker, self.name, "%p %o"))
+        left = {self.partitions[partition][offset].number for partition, offset in places}
+        return frozenset(it.number for records in self.partitions for it in records) - left
+
+    def configure(self, settings: dict[str, str]) -> None:
+        changes = array(text(name) + b"\0" + text(value) for name, value in settings.items())
+        with self.link() as link:
+            reply = link.call(ALTER_SETTINGS, 0, array([b"\2" + text(self.name) + changes]) + b"\0")
+        assert reply.take("iih")[2] == 0
+
+    def manage(self, key: int, version: int, request: bytes) -> int:
+        with self.link() as link:
+            return int(link.manage(key, version, request))
+
+    def link(self) -> Any:
+        (host, port), link = self.broker.split(":"), Link.__new__(Link)
+        link.socket = socket.create_connection((host, int(port)), PATIENCE_S)
+        return link
