@@ -16,6 +16,6 @@
 
 **Cost.** One note, and no new format. A replay that falls behind Kafka's retention now stops.
 
-**Open: `--drop 'compacted records'`.** It is bounded by offsets, and so also excuses what compaction removes below them during the replay. That was read in the code, and not reproduced. A gap does not say when it arose. Listing the gaps beforehand is itself a whole reading. Comparing with a second reading would stop every replay during which the cleaner runs. Neither was built.
+`--drop 'compacted records'` had the same fault: see [V90](V90-a-drop-excused-a-later-compaction.md).
 
 **Test.** `a_drop_of_expired_records_excuses_none_that_expire_during_the_replay` in `sqljob/tests/replays.rs`.

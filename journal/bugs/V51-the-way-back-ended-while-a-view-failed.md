@@ -6,10 +6,10 @@
 
 **Cause.** The reserve waited only for the successors of the views that it held. The failing view's old form needed no reserve.
 
-**Options.** Storing the names of all changed views would be exact, but needs a new format.
+**First fix.** The reserve also waited for every part that the latest upgrade had added. That avoided a new format, but a further upgrade that left the failing view as it was ended the wait.
 
-**Fix.** The reserve also waits for every part that the latest upgrade has added (`CatchUp::end_epoch`).
+**Fix.** Each job in reserve notes the last release that changed it. The reserve waits for every view and sink whose table is younger than the oldest of those (`is_on_trial` in `sqljob/src/catch_up/mod.rs`).
 
-**Cost.** A view that is only added, and fails, keeps the reserve too. If a further upgrade adds parts and leaves the failing view as it is, the reserve no longer waits for that view.
+**Cost.** One more number in the stored job of cluster version 2. A view that is only added, and fails, keeps the reserve too.
 
-**Test.** `the_way_back_stays_open_while_a_changed_view_fails_whose_old_form_needs_no_record` in `sqljob/tests/way_back.rs`.
+**Tests.** The two that begin with `the_way_back_stays_open` in `sqljob/tests/way_back.rs`. The second was seen to fail with the first fix.

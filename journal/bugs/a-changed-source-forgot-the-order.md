@@ -8,10 +8,16 @@
 | --- | --- | --- |
 | 0.2.0 had read the rows from Apache Kafka | A record of which nothing was noted counted as first read by the replay | A generation's first question is put twice. All below the first answer came before all beyond the second |
 | The source was dropped, and came back | What the job had seen went with it | That state stays. It notes the topic's id, and is cleared for another |
-| The source got its key in the upgrade, or 0.2.0 had read both records | Nobody had noted their order | The view still fails and names the records, but [the old file brings the old view back](U5-retention-during-a-replay.md) |
+| The source got its key in the upgrade, or 0.2.0 had read both records | Nobody had noted their order | The upgrade is refused if its check finds such a key. Otherwise the view fails and names the records, but [the old file brings the old view back](U5-retention-during-a-replay.md) |
 
-**Rejected.** Noting the order of every topic would make each barrier of each job on Apache Kafka wait for the brokers. Refusing the upgrade would refuse it also where each key has one partition, which is the usual case.
+**Rejected.** Noting the order of every topic would make each barrier of each job on Apache Kafka wait for the brokers. Refusing every such upgrade would refuse it also where each key has one partition, which is the usual case.
 
-**Cost.** One more question in each generation. The notes on a dropped topic stay for ever.
+**The check.** No job can find an order that nobody noted: two runs that differ only in it leave the same topic and the same state. So the check reads the topic through the source's own operator (`sqljob/src/order_trial.rs`), for ten seconds or 256 MiB.
+On Apache Kafka, sending a row again does not help until the source has its key, so the refusal needs a way past it: `--drop 'known order of TOPIC'`.
 
-**Tests.** The last two in `crates/processing/sqljob/tests/keys.rs`.
+**Open.** The check misses a key beyond its limits. It also passes over a topic in Apache Kafka that has ever had a primary key, since the notes on that are in a state which only workers can read. Taking such a topic's order for unknown would refuse the upgrades that the notes exist for.
+`checks/known/replay-fails-where-the-order-was-never-noted.py` shows it.
+
+**Cost.** One more question in each generation. The notes on a dropped topic stay for ever. Each check of an upgrade that changes a source with a primary key takes up to ten seconds.
+
+**Tests.** Those that begin with `without_stamps` in `crates/processing/sqljob/tests/keys.rs`, and `a_changed_source_is_refused_if_nobody_has_noted_the_order_of_a_keys_records`, which was seen to fail.

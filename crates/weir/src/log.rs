@@ -1,5 +1,6 @@
 //! Topics as sources, read over the Kafka protocol.
 
+mod census;
 mod clock_errors;
 mod decode;
 mod gaps;
@@ -233,6 +234,10 @@ impl<Decode: Decoder> Source for Topic<Decode> {
 
     fn insist_on_all_but(&self, excused: BTreeMap<u32, Range<i64>>) {
         self.excused.set(Some(excused));
+    }
+
+    fn insist_on_census(&self, census: &str) {
+        self.census.set(Some(census.to_owned()));
     }
 
     /// Weir cannot tell a jump of Apache Kafka's clock from a silence.

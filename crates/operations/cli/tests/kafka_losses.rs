@@ -80,6 +80,24 @@ fn neither_a_new_view_nor_a_job_that_was_down_passes_compacted_records_unless_to
 }
 
 #[test]
+fn a_drop_of_compacted_records_excuses_none_that_are_compacted_while_the_view_catches_up() {
+    let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
+    // The new view is slow for a record with 1, and quick for one with 0.
+    story.run(
+        r#"fill() { seq $1 $2 | sed "s/.*/&|{\"n\": $3}$(printf %$4s)/" | kcat -b "$BROKER" -P -t t -K'|'; sleep 0.1; }
+        slow='SELECT count(*), max(length(replace(repeat(n::text, n * 5000), n::text, 22::text))) FROM s'
+        (cat job.sql; echo "CREATE MATERIALIZED VIEW slow AS $slow") > next.sql
+        fill 1 60000 1 1000; fill 1 10 0 1; fill 50001 50010 0 1; add 0 0; wait_for 60021; compacted_to 60001
+        upgrade next.sql --drop 'compacted records of t'; weir down --dir data
+        fill 11 60000 0 1; add 0 -1; compacted_to 60002; timeout 10 weir up --dir data || true"#,
+    );
+    story.run("stops_with 'compaction has removed'");
+    assert!(story.run("ask 'SELECT count FROM slow'").contains("catching up"));
+    story.run("upgrade next.sql --drop 'compacted records of t'; wait_for 120012");
+    assert_eq!(story.run("caught_up 'SELECT sum, count >= 60002 FROM total, slow'"), "59999|t");
+}
+
+#[test]
 fn a_view_that_catches_up_does_not_hide_that_kafka_has_other_records_at_the_jobs_offsets() {
     let mut story = Story::begin("1");
     story.run("add 0 1; wait_for 1");

@@ -233,8 +233,8 @@ fn a_reader_of_changes_is_told_when_a_view_and_a_table_change_places() {
         let seen = run("ask 'SELECT max(epoch) FROM epochs'");
         run(&format!(
             r#"upgrade() {{ weir upgrade --dir data --job {job} "$@" 2>&1; }}
-            mapfile -t drops < <( (upgrade || true) | grep -oP -- "--drop '\K.*?(?='\x60)" || true)
-            if (( ${{#drops[@]}} )); then upgrade "${{drops[@]/#/--drop=}}"; fi
+            advice=$( (upgrade || true) | grep -oP -- "--drop '.*?'(?=\x60)" | tr '\n' ' ' || true)
+            if [[ $advice ]]; then eval "upgrade $advice"; fi
             commit() {{
                 local last=$(ask 'SELECT max(epoch) FROM epochs')
                 for try in {{1..900}}; do [[ $(ask "SELECT max(epoch) > $last FROM epochs") == t ]] && return; sleep 0.2; done; false

@@ -84,6 +84,7 @@ pub async fn upgrade(
         Path::new(&path).is_absolute(),
         "give the program's absolute path, which must be the same on every machine"
     );
+    drops.append(&mut drops.iter().map(|value| weir_engine::dropped_name(value)).collect());
     if !drops.is_empty() {
         // Drops apply once. This tells them from the same ones of an earlier upgrade to the same program.
         drops.insert(format!("as of release {}", release(site).await?.id.0));

@@ -89,7 +89,8 @@ impl Layout {
             let caveat = if name.starts_with(SINK) { ", and a sink cannot be dropped unasked" } else { "" };
             format!(
                 "it holds `{name}`, which this job does not have{caveat}: give that its old name and parameters \
-                 back, or let it go with `weir upgrade --drop '{name}'`"
+                 back, or let it go with `weir upgrade {}`",
+                drop_option(name)
             )
         });
         let tables = self.tables.iter().filter_map(|(name, old)| {
@@ -140,6 +141,19 @@ fn added_columns<'a>(narrow: &str, wide: &'a str) -> Option<Vec<&'a str>> {
     let (narrow, wide) = narrow.strip_suffix(DELETES).zip(wide.strip_suffix(DELETES)).unwrap_or((narrow, wide));
     let added = wide.strip_prefix(narrow)?.strip_prefix(", ")?.split(", ");
     added.map(|column| Some(column.strip_suffix(" nullable")?.split_once(' ')?.0)).collect()
+}
+
+/// Stands for an apostrophe in an advised option, whose quotes a plain one would end.
+const APOSTROPHE: &str = "’";
+
+/// The option that gives up `name`. It means the same to a shell, and to a program that takes what is between its quotes.
+pub fn drop_option(name: &str) -> String {
+    format!("--drop '{}'", name.replace('\'', APOSTROPHE))
+}
+
+/// The name for which a [`drop_option`] has this `value`.
+pub fn dropped_name(value: &str) -> String {
+    value.replace(APOSTROPHE, "'")
 }
 
 const SINK: &str = "sink ";

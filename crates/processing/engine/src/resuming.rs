@@ -3,7 +3,7 @@
 //! An input may have been replaced, cut or compacted since the job last read it. Each such loss has a name, and the job
 //! goes on only if an upgrade drops that.
 //!
-//! This needs four *notes* in a checkpoint. They lie among its identities, which every release hands on untouched.
+//! This needs some *notes* in a checkpoint. They lie among its identities, which every release hands on untouched.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use weir_catalog::job::Program;
 
 use crate::checkpoint::{FormerSource, Identities, Manifest, Offsets};
-use crate::layout::{compacted_part, expired_part, fingerprint_part, former_part, identity_part};
+use crate::layout::{compacted_part, drop_option, expired_part, fingerprint_part, former_part, identity_part};
 use crate::{Edition, Partitions};
 
 type ByPartition = BTreeMap<u32, i64>;
@@ -25,7 +25,7 @@ pub type Replays = BTreeMap<String, BTreeMap<u32, Range<i64>>>;
 const SPENT_DROPS: &str = "spent drops";
 
 /// The note of the [edition](Partitions::edition) that the offsets of the source `name` point into.
-fn edition_note(name: &str) -> String {
+pub(crate) fn edition_note(name: &str) -> String {
     format!("edition of {name}")
 }
 
@@ -37,6 +37,16 @@ fn excuse_note(name: &str) -> String {
 /// The note of its [`excused_starts`], in the same form.
 fn start_note(name: &str) -> String {
     format!("excused start of {name}")
+}
+
+/// The note of its [census](Partitions::take_census), from when an upgrade last dropped its compacted records.
+pub(crate) fn census_note(name: &str) -> String {
+    format!("census of {name}")
+}
+
+/// An empty note: a source that can replay goes on from an earlier checkpoint's offsets, whichever program took that.
+pub(crate) fn resumption_note(name: &str) -> String {
+    format!("resumption of {name}")
 }
 
 /// For partitions of the source `name`, the offset before which the job does without what compaction removes.
@@ -161,6 +171,26 @@ impl Resuming<'_> {
             let starts = source.would_start().await.with_context(|| self.failure())?;
             write_offsets(&mut checkpoint.identities, start_note(name), starts.into_iter());
         }
+        checkpoint.identities.remove(&resumption_note(name));
+        checkpoint.identities.extend((was_read && source.can_replay()).then(|| (resumption_note(name), String::new())));
+        self.renew_census(checkpoint, was_read).await
+    }
+
+    /// Takes one for a drop of compacted records, and keeps that for as long as a reader has any use for the drop.
+    async fn renew_census(&self, checkpoint: &mut Manifest, was_read: bool) -> Result<()> {
+        let Resuming { name, source, drops } = *self;
+        let (former, offsets) = (checkpoint.identities.remove(&census_note(name)), &checkpoint.offsets[name]);
+        let census = if !was_read {
+            None
+        } else if drops.contains(&compacted_part(name)) {
+            source.take_census(offsets, source.can_replay()).await.with_context(|| self.failure())?
+        } else {
+            let is_replaying = checkpoint.fingerprints.get(name).into_iter().flatten().any(|(partition, kept)| {
+                offsets.get(partition).is_some_and(|&offset| source.still_needs(offset, kept) < offset)
+            });
+            former.filter(|_| is_replaying || checkpoint.identities.contains_key(&excuse_note(name)))
+        };
+        checkpoint.identities.extend(census.map(|census| (census_note(name), census)));
         Ok(())
     }
 
@@ -200,8 +230,8 @@ impl Resuming<'_> {
         ensure!(
             is_same || drops.contains(&former_part(name)),
             "the source `{name}` is not the one that the job read before it was dropped, so the job would read it from \
-             its beginning. If it holds no record that the job has counted, use `weir upgrade --drop '{}'`",
-            former_part(name)
+             its beginning. If it holds no record that the job has counted, use `weir upgrade {}`",
+            drop_option(&former_part(name))
         );
         Ok(is_same.then_some(former))
     }
@@ -217,8 +247,10 @@ impl Resuming<'_> {
         ensure!(
             self.drops.contains(&same) != self.drops.contains(&other),
             "an earlier release of Weir last read the source `{name}`, and did not note which topic that was. If it has \
-             not been deleted since, go on where the job stopped with `weir upgrade --drop '{same}'`. If it was made \
-             anew, and holds no record that the job has counted, use `--drop '{other}'` instead"
+             not been deleted since, go on where the job stopped with `weir upgrade {}`. If it was made \
+             anew, and holds no record that the job has counted, use `{}` instead",
+            drop_option(&same),
+            drop_option(&other)
         );
         Ok(self.drops.contains(&same))
     }
@@ -234,9 +266,9 @@ impl Resuming<'_> {
             ensure!(
                 unread >= *oldest || self.drops.contains(&expired_part(name)),
                 "offsets {unread} to {} of partition {partition} expired while the job did without the source \
-                 `{name}`. To carry on without all such records, use `weir upgrade --drop '{}'`",
+                 `{name}`. To carry on without all such records, use `weir upgrade {}`",
                 *oldest - 1,
-                expired_part(name)
+                drop_option(&expired_part(name))
             );
             *oldest = unread.max(*oldest);
         }

@@ -40,7 +40,7 @@ pub(crate) fn lay_out(
     order: Order,
 ) {
     let (ledger, rejects) = (Ledger::new(pipeline), pipeline.side_output());
-    let catch_up = CatchUp::new(pipeline, &parts, partial_topics, order != Order::Arrival);
+    let catch_up = CatchUp::new(pipeline, &parts, partial_topics, once_keyed, order);
     let (plan, outputs) = (Rc::new(parts.plan), parts.outputs);
     let buffers = outputs.len() + plan.nodes.iter().filter(|node| matches!(node.role(), Role::Keyed)).count();
     // A view's changes all wait for the barrier anyway, and the ledger's share of the memory is free until then.

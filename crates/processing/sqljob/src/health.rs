@@ -215,7 +215,8 @@ impl BatchOperator for Judging {
         let views = &mut self.views;
         if let Some(lineage) = self.lineage.take() {
             let is_new = self.catch_up.round() == 1 && self.catch_up.duty(0).is_new;
-            lineage.trace(views.iter_mut().map(|(_, view)| view).collect(), is_new, output);
+            let has_new_table = |part| self.catch_up.duty(part).is_new || self.catch_up.duty(part).refills;
+            lineage.trace(views.iter_mut().map(|(part, view)| (view, has_new_table(*part))).collect(), is_new, output);
         }
         let stopped = views.iter().filter(|_| self.writes_directory).filter_map(|(part, view)| {
             let problem = problems[*part].as_ref()?;

@@ -14,6 +14,7 @@ use weir_views::{Plan, Relation, RelationKind, Role};
 
 use crate::catch_up::{EXPIRED_RECORDS_OF, name_of, whole_parts};
 use crate::order::{Order, keyed_topics};
+use crate::order_trial::KNOWN_ORDER_OF;
 use crate::rejects::REJECTS;
 use crate::reserve::{Reserve, WAY_BACK};
 
@@ -26,7 +27,7 @@ const MOST_STORED_BYTES: usize = 120 << 10;
 /// The engine numbers a job's stages with one byte.
 const MOST_EXCHANGES_IN_A_ROW: usize = 200;
 /// Followed by a topic, it is what an upgrade drops in order to give that to a sink again.
-const EARLIER_RECORDS_OF: &str = "earlier records of ";
+pub(crate) const EARLIER_RECORDS_OF: &str = "earlier records of ";
 
 /// A job in SQL that has been planned, and can run.
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,7 +40,7 @@ pub struct SqlJob {
     names: BTreeMap<String, String>,
     names_made: u64,
     views: BTreeSet<String>,
-    /// What its new views may do without: a topic stands for its expired records, and compacted ones have their full name.
+    /// What its new views may do without: a topic stands for its expired records, and all else has its full name.
     partial_topics: BTreeSet<String>,
     /// The topics of its sinks.
     sinks: BTreeSet<String>,
@@ -152,8 +153,9 @@ impl SqlJob {
         }
         let former_sinks = &self.former_sinks - &self.sinks;
         let topics = drops.iter().filter_map(|name| name.strip_prefix(EXPIRED_RECORDS_OF));
-        let compacted = drops.iter().filter(|name| name.starts_with(&compacted_part(""))).cloned();
-        Ok(SqlJob { partial_topics: topics.map(String::from).chain(compacted).collect(), former_sinks, ..self })
+        let kinds = [&compacted_part(""), EARLIER_RECORDS_OF, KNOWN_ORDER_OF];
+        let others = drops.iter().filter(|name| kinds.iter().any(|kind| name.starts_with(kind))).cloned();
+        Ok(SqlJob { partial_topics: topics.map(String::from).chain(others).collect(), former_sinks, ..self })
     }
 
     /// Has it keep a way back to the `previous` job, unless the upgrade `drops` that. It then needs cluster version 2.

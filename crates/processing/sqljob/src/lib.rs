@@ -21,6 +21,7 @@ mod health;
 mod job;
 mod lineage;
 mod order;
+mod order_trial;
 mod publish;
 mod rejects;
 mod repeats;

@@ -33,20 +33,23 @@ impl Lineage {
 
     /// Says in each of `views` when it was last changed. Call it at the end of a generation's first epoch.
     ///
-    /// The job `is_new` unless it goes on from a checkpoint of a job in SQL.
-    pub fn trace<T>(self, views: Vec<&mut StoredView>, is_new: bool, output: &BatchOutput<T>) {
+    /// The job `is_new` unless it goes on from a checkpoint of a job in SQL. Each view comes with whether its table is new.
+    pub fn trace<T>(self, views: Vec<(&mut StoredView, bool)>, is_new: bool, output: &BatchOutput<T>) {
         let (mut known, now, meta) = (self.views.get(), Some(self.first_epoch), self.environment.meta);
         let mut tables = BTreeMap::new();
-        if self.first_epoch > 1 && views.iter().any(|view| !known.contains_key(&view.name)) {
+        if self.first_epoch > 1 && views.iter().any(|(view, _)| !known.contains_key(&view.name)) {
             tables = output.wait(async move { meta.query(CountRuns).await });
         }
         if self.first_epoch > 1 && is_new {
             known.insert(FORGOTTEN.to_owned(), Incarnation { changed_in: now, ..Incarnation::default() });
         }
-        for view in views {
+        // A checkpoint of cluster version 1 does not say which names have been in use.
+        let is_untraced = self.first_epoch > 1 && known.is_empty();
+        for (view, has_new_table) in views {
             let (table, columns) = (view.table.clone(), Vec::from_iter(view.columns.iter().map(|it| it.name.clone())));
             view.changed_in = match known.get(&view.name) {
                 Some(old) if old.table == table && old.columns == columns => old.changed_in,
+                None if is_untraced && has_new_table => now,
                 None if !tables.contains_key(&view.name) => known.get(FORGOTTEN).and_then(|it| it.changed_in),
                 _ => now,
             };

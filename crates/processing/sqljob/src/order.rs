@@ -90,10 +90,10 @@ impl BatchOperator for Stamps {
     fn process(&mut self, rows: Vec<Row>, output: &BatchOutput<Placed>) -> Result<()> {
         let mut placed = Vec::with_capacity(rows.len());
         for row in rows {
-            let position = self.position(row.about).or_else(|| {
+            let position = stamped_position(&self.partitions, row.about).or_else(|| {
                 let (meta, query) = (self.environment.meta.clone(), ReadChronicles(self.topic.clone()));
                 self.partitions = output.wait(async move { meta.query(query).await });
-                self.position(row.about)
+                stamped_position(&self.partitions, row.about)
             });
             placed.push((row, position.with_context(|| format!("the topic '{}' has been deleted", self.topic))?));
         }
@@ -106,11 +106,13 @@ impl BatchOperator for Stamps {
     }
 }
 
-impl Stamps {
-    fn position(&self, About { partition, offset, appended_ms, .. }: About) -> Option<Position> {
-        let chronicle = self.partitions.get(partition as usize).filter(|it| offset < it.end)?;
-        let (after, before) = chronicle.bounds_ms(offset, appended_ms?);
-        let stamp = chronicle.stamp(offset, appended_ms?).map(|it| (it.era, it.appended_ms));
-        Some(Position { partition, offset, after, before, stamp })
-    }
+/// That of a record in Weir's log, unless it came after these chronicles of its topic's `partitions`.
+pub(crate) fn stamped_position(
+    partitions: &[Chronicle],
+    About { partition, offset, appended_ms, .. }: About,
+) -> Option<Position> {
+    let chronicle = partitions.get(partition as usize).filter(|it| offset < it.end)?;
+    let (after, before) = chronicle.bounds_ms(offset, appended_ms?);
+    let stamp = chronicle.stamp(offset, appended_ms?).map(|it| (it.era, it.appended_ms));
+    Some(Position { partition, offset, after, before, stamp })
 }

@@ -1,8 +1,10 @@
 //! The records that do not fit their sources.
 //!
 //! What a source in [reserve](crate::reserve) rejects may count in all views that are shown. So it is listed only if that
-//! source comes back.
+//! source comes back. A source that comes back and reads its topic again does not list again what it has listed before.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::rc::Rc;
 
@@ -12,13 +14,16 @@ use weir::Stream;
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Row, TableSchema};
 use weir_engine::{BatchOperator, BatchOutput, Maps};
-use weir_views::Role;
 
 use crate::catch_up::CatchUp;
+use crate::exchange::deliver;
 use crate::graph::Graph;
+use crate::order::Order;
 
 pub(crate) const REJECTS: &str = "rejects";
 const ENTRIES_AT_ONCE: usize = 256;
+/// Begins the name of a source's mark, which so comes before that of any reject.
+const MARK: u8 = 0;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Reject {
@@ -41,70 +46,111 @@ impl Row for Reject {
 
 /// Takes each reject with the part that is its source, and gives those that are to be listed.
 pub(crate) fn listed(graph: &Graph<'_>, rejects: Stream<(usize, Reject)>) -> Stream<Reject> {
-    let mut nodes = graph.plan.nodes.iter().zip(graph.catch_up.parts.iter());
-    if !nodes.any(|(node, part)| part.is_former && matches!(node.role(), Role::Source(_))) {
+    // Workers of cluster version 1 have no such state, and no reserve.
+    if graph.order == Order::Arrival {
         return rejects.map(|(_, reject)| reject);
     }
-    rejects.process_batches("rejects of former sources", |setup| Unlisted {
+    let marks = graph.catch_up.parts.iter().enumerate().filter_map(|(place, part)| {
+        let input = (graph.pipeline.identity_of(part.topic()?), graph.pipeline.edition_of(part.topic()?));
+        Some((place, postcard::to_stdvec(&(MARK, &part.name, input)).expect("a vector takes every write")))
+    });
+    deliver(rejects.map(|it| (it.1.partition, it))).process_batches("rejects to list", |setup| Listing {
         kept: setup.minor_maps("unlisted rejects"),
-        key: 0,
+        marks: marks.collect(),
+        in_hand: BTreeMap::new(),
+        may_have_unlisted: false,
         catch_up: graph.catch_up.clone(),
     })
 }
 
-struct Unlisted {
-    /// Each is named by its source, partition and offset.
+struct Listing {
+    /// By partition. A source's *mark* has the last offset that it has listed. A reject that has yet to be listed is named
+    /// by its source, partition and offset.
     kept: Maps<u32>,
-    /// Any that this worker owns.
-    key: u32,
+    /// The name of each source's.
+    marks: BTreeMap<usize, Vec<u8>>,
+    /// For a source and a partition, the mark as this generation found it, and as it is now.
+    in_hand: BTreeMap<(usize, u32), (i64, i64)>,
+    may_have_unlisted: bool,
     catch_up: Rc<CatchUp>,
 }
 
-impl BatchOperator for Unlisted {
-    type Input = (usize, Reject);
+impl BatchOperator for Listing {
+    type Input = (u32, (usize, Reject));
     type Output = Reject;
 
     fn start(&mut self, output: &BatchOutput<Reject>) -> Result<()> {
-        self.key = (0..=u32::MAX).find(|key| self.kept.owns(key)).expect("every worker owns some");
-        let own = (0..self.catch_up.parts.len()).filter(|&part| !self.catch_up.parts[part].is_former);
-        let (own, mut all) = (Vec::from_iter(own.map(|part| self.catch_up.key_of(part))), self.kept.keys());
-        while let Some(keys) = all.take_some()? {
-            keys.into_iter().try_for_each(|key| self.list(key, &own, output))?;
-        }
-        Ok(())
+        self.settle(output)
     }
 
-    fn process(&mut self, rejects: Vec<(usize, Reject)>, output: &BatchOutput<Reject>) -> Result<()> {
-        for (part, reject) in rejects {
+    fn process(&mut self, rejects: Vec<Self::Input>, output: &BatchOutput<Reject>) -> Result<()> {
+        for (partition, (part, reject)) in rejects {
             if !self.catch_up.parts[part].is_former {
-                output.emit(reject);
+                self.list(part, reject, output)?;
             } else if !self.catch_up.is_retired(part) {
-                let name = postcard::to_stdvec(&(self.catch_up.key_of(part), reject.partition, reject.offset))?;
-                self.kept.set(&self.key, &name, Some(&postcard::to_stdvec(&reject)?));
+                let name = postcard::to_stdvec(&(self.catch_up.key_of(part), partition, reject.offset))?;
+                self.kept.set(&partition, &name, Some(&postcard::to_stdvec(&reject)?));
             }
         }
         Ok(())
     }
 
-    fn end_epoch(&mut self, _: &BatchOutput<Reject>) -> Result<()> {
-        if !self.catch_up.needs_reserve() {
-            self.kept.clear();
-        }
-        Ok(())
+    fn end_epoch(&mut self, output: &BatchOutput<Reject>) -> Result<()> {
+        if self.may_have_unlisted && !self.catch_up.has_reserve() { self.settle(output) } else { Ok(()) }
     }
 }
 
-impl Unlisted {
-    /// Lists what `key` has of any of `sources`.
-    fn list(&mut self, key: u32, sources: &[String], output: &BatchOutput<Reject>) -> Result<()> {
-        let mut after = Some(Vec::new());
+impl Listing {
+    fn list(&mut self, part: usize, reject: Reject, output: &BatchOutput<Reject>) -> Result<()> {
+        let (partition, name) = (reject.partition, &self.marks[&part]);
+        let (found, last) = match self.in_hand.entry((part, partition)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let mark = self.kept.get(&partition, name).map_or(Ok(-1), |it| postcard::from_bytes(&it))?;
+                entry.insert((mark, mark))
+            }
+        };
+        if reject.offset > *last {
+            *last = reject.offset;
+            self.kept.set(&partition, name, Some(&postcard::to_stdvec(last)?));
+        }
+        // One generation meets no reject twice, but not all in order.
+        if reject.offset > *found {
+            output.emit(reject);
+        }
+        Ok(())
+    }
+
+    /// Lists the unlisted rejects of sources that have come back, and forgets those of sources that are gone.
+    fn settle(&mut self, output: &BatchOutput<Reject>) -> Result<()> {
+        self.may_have_unlisted = self.catch_up.has_reserve();
+        let running = self.marks.keys().filter(|&&part| !self.catch_up.is_retired(part));
+        let sources = BTreeMap::from_iter(running.map(|&part| (self.catch_up.key_of(part), part)));
+        let mut all = self.kept.keys();
+        while let Some(partitions) = all.take_some()? {
+            partitions.into_iter().try_for_each(|partition| self.settle_partition(partition, &sources, output))?;
+        }
+        Ok(())
+    }
+
+    fn settle_partition(
+        &mut self,
+        partition: u32,
+        sources: &BTreeMap<String, usize>,
+        output: &BatchOutput<Reject>,
+    ) -> Result<()> {
+        let mut after = Some(vec![MARK + 1]);
         while let Some(name) = after {
-            let entries = self.kept.scan(&key, (Excluded(&name), Unbounded), false, ENTRIES_AT_ONCE);
+            let entries = self.kept.scan(&partition, (Excluded(&name), Unbounded), false, ENTRIES_AT_ONCE);
             after = entries.get(ENTRIES_AT_ONCE - 1).map(|(name, _)| name.clone());
             for (name, reject) in entries {
-                if sources.contains(&postcard::take_from_bytes(&name)?.0) {
-                    self.kept.set(&key, &name, None);
-                    output.emit(postcard::from_bytes(&reject)?);
+                let source = sources.get(postcard::take_from_bytes::<&str>(&name)?.0).copied();
+                if source.is_some_and(|part| self.catch_up.parts[part].is_former) {
+                    continue;
+                }
+                self.kept.set(&partition, &name, None);
+                if let Some(part) = source {
+                    self.list(part, postcard::from_bytes(&reject)?, output)?;
                 }
             }
             output.pause();

@@ -93,6 +93,10 @@ impl<D: Decoder> Partitions for Replayable<D> {
     async fn look_for_gaps(&self, offsets: &Offsets) -> Result<()> {
         self.topic.look_for_gaps(offsets).await
     }
+
+    async fn take_census(&self, offsets: &Offsets, with_past: bool) -> Result<Option<String>> {
+        self.topic.take_census(offsets, with_past).await
+    }
 }
 
 impl<D: Decoder<Output = Read>> Source for Replayable<D> {
@@ -116,6 +120,10 @@ impl<D: Decoder<Output = Read>> Source for Replayable<D> {
 
     fn insist_on_all_but(&self, excused: Excused) {
         self.excused.set(excused);
+    }
+
+    fn insist_on_census(&self, census: &str) {
+        self.topic.insist_on_census(census);
     }
 
     fn excuse_before(&self, starts: Offsets) {
@@ -147,7 +155,9 @@ pub(crate) struct ReplayingReader<D> {
 impl<D: Decoder<Output = Read>> ReplayingReader<D> {
     /// Where this generation begins to read `partition`.
     fn beginning(&self, partition: u32) -> i64 {
-        let replay = self.kept(partition).replay.filter(|replay| replay.round == self.catch_up.round());
+        // Rounds are counted anew after a job in Rust, so what a new source finds may be of another with the same number.
+        let replay = self.kept(partition).replay.filter(|_| !self.catch_up.duty(self.part).is_new);
+        let replay = replay.filter(|replay| replay.round == self.catch_up.round());
         let start = self.starts.get(&partition).map_or(0, |&start| start.min(self.offsets[&partition]));
         match self.catch_up.duty(self.part).replays {
             true => replay.map_or(0, |replay| replay.position).max(start),

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use weir_views::{Plan, Relation, RelationKind, Role};
 
 use crate::catch_up::name_of;
-use crate::job::{Output, outputs};
+use crate::job::{Output, outputs, release_in};
 
 /// What an upgrade drops in order to keep no reserve.
 pub(crate) const WAY_BACK: &str = "way back";
@@ -31,6 +31,8 @@ pub(crate) struct FormerJob {
     plan: Vec<u8>,
     /// The state of each output, by its signature.
     states: BTreeMap<String, String>,
+    /// The last release that had added or changed any of its outputs.
+    release: u64,
 }
 
 /// A job's own parts, each kind followed by those that it has in reserve.
@@ -40,6 +42,8 @@ pub(crate) struct Parts {
     pub outputs: Vec<Output>,
     /// The names of the sources and views that are in reserve.
     pub changed: BTreeSet<String>,
+    /// The reserve leads back to the outputs as this release left them.
+    pub oldest_release: Option<u64>,
 }
 
 impl Reserve {
@@ -53,7 +57,8 @@ impl Reserve {
         whole: Option<&BTreeSet<String>>,
     ) -> Result<Reserve> {
         let states = previous.1.iter().map(|it| (it.signature.clone(), it.state.clone())).collect();
-        let newest = FormerJob { plan: previous.0.to_bytes(), states };
+        let release = previous.1.iter().map(|it| release_in(&it.view.table)).max().unwrap_or(0);
+        let newest = FormerJob { plan: previous.0.to_bytes(), states, release };
         let jobs = Vec::from_iter(self.jobs.iter().map(|job| (job, whole)).chain([(&newest, None)]));
 
         let (mut next, mut own) = (Reserve::default(), BTreeSet::from_iter(plan.nodes.iter().map(name_of)));
@@ -96,7 +101,7 @@ impl Reserve {
             }
             changed.extend(former.relations.into_iter().map(|it| it.name));
         }
-        Ok(Parts { plan, own_nodes, outputs, changed })
+        Ok(Parts { plan, own_nodes, outputs, changed, oldest_release: self.jobs.iter().map(|job| job.release).min() })
     }
 }
 
@@ -139,7 +144,7 @@ impl FormerJob {
             .into_iter()
             .filter(|it| has_successor(it) && plan.relations.iter().any(|view| view.name == it.view.name));
         let states = kept.map(|it| (it.signature, it.state)).collect();
-        Ok((!plan.relations.is_empty()).then(|| FormerJob { plan: plan.to_bytes(), states }))
+        Ok((!plan.relations.is_empty()).then(|| FormerJob { plan: plan.to_bytes(), states, release: self.release }))
     }
 }
 

@@ -215,6 +215,35 @@ fn without_stamps_a_source_that_comes_back_has_the_order_that_the_job_once_saw()
     });
 }
 
+#[test]
+fn a_changed_source_is_refused_if_nobody_has_noted_the_order_of_a_keys_records() {
+    let without_key = prices("").replace("PRIMARY KEY", "");
+    let cases =
+        [(prices(""), Some(Order::Arrival), None), (without_key, Some(Order::Sightings), Some(Order::Sightings))];
+    for (first, before, after) in cases {
+        check_seeds(0..1, async move |simulation| {
+            let (statements, job) = plan(&first, &[]);
+            let trial = Trial::running(&simulation, settings(), statements, job, before).await;
+            let mut story = Story { trial, latest: BTreeMap::new() };
+            for _ in 0..2 {
+                story.change(1.0).await;
+                story.trial.settle().await;
+            }
+            story.trial.order.set(after);
+            story.trial.upgrade(&first).await.unwrap();
+            story.trial.settle().await;
+            let refusal = story.trial.upgrade(&prices(", note TEXT")).await.unwrap_err();
+            assert!(refusal.contains("--drop 'known order of plans'"), "{refusal}");
+
+            story.trial.upgrade_dropping(&prices(", note TEXT"), "known order of plans").await.unwrap();
+            story.trial.view("prices").await.unwrap_err();
+            simulation.sleep(Duration::from_secs(21)).await;
+            story.change(1.0).await;
+            story.check().await;
+        });
+    }
+}
+
 /// Records from before the raise to version 2 have no stamps, so that version could not order them.
 #[test]
 fn what_was_read_before_the_cluster_version_is_raised_is_not_read_again() {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use kafka_protocol::messages::{DeleteTopicsRequest, TopicName};
 use weir::ask::Changes;
 use weir::ledger::Ledger;
 use weir_kafka::{Position, TopicPartition};
@@ -95,11 +94,7 @@ fn checking_a_source_that_would_come_back_does_not_make_its_deleted_topic_again(
         let trial = Trial::start(&simulation, settings(), TOTAL).await;
         trial.upgrade(&TOTAL.replace("'events'", "'others'")).await.unwrap();
         trial.settle().await;
-        simulation.sleep(Duration::from_secs(30)).await;
-        let broker = trial.cluster.log().metadata(&[]).await.unwrap().brokers.remove(0);
-        let deletion = DeleteTopicsRequest::default().with_topic_names(vec![TopicName("events".into())]);
-        let mut connection = weir_kafka::Connection::open(&simulation.host(), &broker).await.unwrap();
-        assert_eq!(connection.call(&deletion.with_timeout_ms(30_000)).await.unwrap().responses[0].error_code, 0);
+        trial.delete_topic("events").await;
         let job = weir::Job::new(lay_out(plan(TOTAL, &trial.jobs.borrow()).1, None));
         let drops = [Changes::ANY_PART, "former input of events"].map(String::from).into();
         weir_engine::stored::check_fit(&trial.cluster.tool(), &job, &drops).await.unwrap();

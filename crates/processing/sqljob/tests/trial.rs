@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kafka_protocol::messages::{DeleteTopicsRequest, TopicName};
 use weir::{Job, Pipeline, Settings};
 use weir_catalog::job::{Epoch, JobRelease};
 use weir_dialect::SqlError;
@@ -111,6 +112,17 @@ impl Trial {
             self.sent.borrow_mut().entry((topic.to_owned(), partition.into())).or_default().push((key, value));
         }
         producer.flush().await.unwrap();
+    }
+
+    /// Gives the job the time to let go of it first.
+    pub async fn delete_topic(&self, topic: &'static str) {
+        let simulation = self.cluster.simulation();
+        simulation.sleep(Duration::from_secs(30)).await;
+        let broker = self.cluster.log().metadata(&[]).await.unwrap().brokers.remove(0);
+        let deletion = DeleteTopicsRequest::default().with_topic_names(vec![TopicName(topic.into())]);
+        let mut connection = weir_kafka::Connection::open(&simulation.host(), &broker).await.unwrap();
+        assert_eq!(connection.call(&deletion.with_timeout_ms(30_000)).await.unwrap().responses[0].error_code, 0);
+        self.sent.borrow_mut().retain(|(name, _), _| name != topic);
     }
 
     /// Stops or starts workers until there are so many.

@@ -21,6 +21,9 @@ const OLD: &str = "
     CREATE MATERIALIZED VIEW halves AS SELECT (id + 0) / 2 AS half FROM events;
     CREATE MATERIALIZED VIEW planned AS SELECT id + 0 AS id FROM plans;
     CREATE SINK halves_out FROM halves WITH (topic = 'halves')";
+/// Its view can be changed without any record.
+const SHARES: &str = "CREATE VIEW counts AS SELECT id, count(*) AS n FROM events GROUP BY id;
+    CREATE MATERIALIZED VIEW shares AS SELECT id, n + id AS share FROM counts";
 
 fn event(id: u64) -> Record {
     (id.to_string(), Some(format!(r#"{{"id":{id}}}"#)))
@@ -174,10 +177,7 @@ fn a_view_that_is_retired_with_the_last_checkpoint_before_it_comes_back_starts_a
 #[test]
 fn the_way_back_stays_open_while_a_changed_view_fails_whose_old_form_needs_no_record() {
     let story = async |simulation: Simulation| {
-        let old = format!(
-            "{TOTAL}; CREATE VIEW counts AS SELECT id, count(*) AS n FROM events GROUP BY id;
-            CREATE MATERIALIZED VIEW shares AS SELECT id, n + id AS share FROM counts"
-        );
+        let old = format!("{TOTAL}; {SHARES}");
         let trial = Trial::start(&simulation, settings(), &old).await;
         trial.send("events", (0..10).map(event)).await;
         trial.settle().await;
@@ -189,4 +189,21 @@ fn the_way_back_stays_open_while_a_changed_view_fails_whose_old_form_needs_no_re
     };
     check_seeds(0..1, story);
     PlantedBug::new("reserve-waits-only-for-its-successors", "there is no way back").assert_caught(0..1, story);
+}
+
+#[test]
+fn the_way_back_stays_open_through_an_upgrade_that_leaves_the_failing_view_as_it_is() {
+    check_seeds(0..1, async |simulation| {
+        let old = format!("{TOTAL}; {SHARES}");
+        let trial = Trial::start(&simulation, settings(), &old).await;
+        trial.send("events", (0..10).map(event)).await;
+        trial.settle().await;
+        for total in ["max(id)", "min(id)"] {
+            trial.upgrade(&old.replace("sum(id)", total).replace("n + id", "n / id")).await.unwrap();
+            trial.view("shares").await.unwrap_err();
+        }
+        expire(&trial).await;
+        trial.upgrade(&old).await.expect("there is no way back");
+        assert_eq!(trial.view("total").await.unwrap(), ["45"]);
+    });
 }

@@ -2,17 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use weir_catalog::incarnations::ListGaps;
-use weir_engine::compacted_part;
+use weir_engine::{compacted_part, drop_option};
 use weir_kafka::{Consumer, Fetched};
 use weir_meta::Meta;
 
 use super::Topic;
+use super::census::Recount;
 
 /// For how long an upgrade's check reads a topic that may be set to be compacted.
 const LONG_LOOK: Duration = Duration::from_secs(10);
@@ -25,13 +27,17 @@ pub(super) struct Gaps {
     pub excused: BTreeMap<u32, Range<i64>>,
     /// Where to ask which offsets a restore of Weir's own log has passed over.
     pub catalog: Option<Meta>,
+    /// Narrows what is excused to what was missing at an upgrade.
+    pub recount: Option<Rc<Recount>>,
 }
 
 impl Gaps {
     /// `None` if `fetched` plainly has all of its records. Otherwise the future fails if it lacks any.
     pub fn check(&self, partition: u32, fetched: &Fetched) -> Option<LocalBoxFuture<'static, Result<()>>> {
         let excused = self.excused.get(&partition).cloned();
-        fetched.first_missing(excused.as_slice())?;
+        if fetched.first_missing(excused.as_slice()).is_none() {
+            return self.recount.as_ref()?.check(partition, fetched);
+        }
         let (topic, catalog, fetched) = (self.topic.clone(), self.catalog.clone(), fetched.clone());
         let judge = async move {
             let mut excused = Vec::from_iter(excused);
@@ -44,8 +50,8 @@ impl Gaps {
             bail!(
                 "compaction has removed offset {offset} of partition {partition} from the topic `{topic}`, and the job \
                  needs that record. Nothing was skipped. To carry on without all such records, give `weir upgrade` the \
-                 option `--drop '{}'`",
-                compacted_part(&topic)
+                 option `{}`",
+                drop_option(&compacted_part(&topic))
             )
         };
         Some(judge.boxed_local())

@@ -33,6 +33,8 @@ pub struct Topic<Decode> {
     pub(super) read_before: Cell<BTreeMap<u32, i64>>,
     /// The only offsets that it may pass without their records, if it has been told.
     pub(super) excused: Cell<Option<BTreeMap<u32, Range<i64>>>>,
+    /// Which of those it may pass, if not all.
+    pub(super) census: Cell<Option<String>>,
     pub(super) witness_group: Option<String>,
     /// Where to ask which topic has the name, and by how much the log's clock and offsets have jumped.
     pub(super) catalog: Option<Meta>,
@@ -67,6 +69,12 @@ impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
         Topic { witness_group: Some(group), ..self }
     }
 
+    /// For a reader that is not the job's, and so must not vouch for what that has read.
+    #[doc(hidden)]
+    pub fn without_witness(self) -> Self {
+        Topic { witness_group: None, ..self }
+    }
+
     /// Has it share with `client` what it knows of the brokers.
     pub(super) fn sharing_brokers_with(self, client: &Client) -> Self {
         Topic { client: self.client.sharing_brokers_with(client), ..self }
@@ -77,18 +85,29 @@ impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
     }
 
     fn new(client: Client, name: &str, home: Home, decode: Decode) -> Self {
-        let (id, fingerprints, read_before, excused, witness_group, catalog) = Default::default();
+        let (id, fingerprints, read_before, excused, census, witness_group, catalog) = Default::default();
         let (name, decode) = (name.to_owned(), Rc::new(decode));
-        Topic { client, name, home, id, fingerprints, read_before, excused, witness_group, catalog, decode }
+        Topic { client, name, home, id, fingerprints, read_before, excused, census, witness_group, catalog, decode }
     }
 }
 
 impl<Decode> Topic<Decode> {
     pub(super) fn decoded_by<Other>(self, decode: Other) -> Topic<Other> {
-        let Topic { client, name, home, id, fingerprints, read_before, excused, witness_group, catalog, decode: _ } =
-            self;
+        let Topic {
+            client,
+            name,
+            home,
+            id,
+            fingerprints,
+            read_before,
+            excused,
+            census,
+            witness_group,
+            catalog,
+            decode: _,
+        } = self;
         let decode = Rc::new(decode);
-        Topic { client, name, home, id, fingerprints, read_before, excused, witness_group, catalog, decode }
+        Topic { client, name, home, id, fingerprints, read_before, excused, census, witness_group, catalog, decode }
     }
 
     /// Says that the next reader's fingerprints go with `offsets`, though it may begin before them.
@@ -100,7 +119,8 @@ impl<Decode> Topic<Decode> {
     /// Without the catalog, a gap in Weir's own log cannot be told from the jump of a restore.
     pub(super) fn gaps(&self, excused: BTreeMap<u32, Range<i64>>) -> Option<Gaps> {
         let can_tell = !self.is_built_in() || self.catalog.is_some();
-        can_tell.then(|| Gaps { topic: self.name.clone(), excused, catalog: self.catalog.clone() })
+        let recount = self.census.take().map(|census| self.recount(&census));
+        can_tell.then(|| Gaps { topic: self.name.clone(), excused, catalog: self.catalog.clone(), recount })
     }
 
     pub(super) fn locate<T: Copy>(&self, by_number: &BTreeMap<u32, T>) -> Vec<(TopicPartition, T)> {
@@ -177,7 +197,11 @@ impl<Decode> Topic<Decode> {
         Ok(new_below(leaders.len() as u32, known))
     }
 
-    async fn list(&self, numbers: &BTreeMap<u32, i64>, position: Position) -> anyhow::Result<BTreeMap<u32, i64>> {
+    pub(super) async fn list(
+        &self,
+        numbers: &BTreeMap<u32, i64>,
+        position: Position,
+    ) -> anyhow::Result<BTreeMap<u32, i64>> {
         let partitions: Vec<_> = self.locate(numbers).into_iter().map(|(partition, _)| partition).collect();
         Ok(numbers.keys().copied().zip(self.ask(self.client.list_offsets(&partitions, position)).await?).collect())
     }
@@ -257,6 +281,11 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
 
     async fn look_for_gaps(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
         self.read_on_trial(offsets).await
+    }
+
+    /// Weir's own log compacts no topic that the job reads.
+    async fn take_census(&self, offsets: &BTreeMap<u32, i64>, with_past: bool) -> anyhow::Result<Option<String>> {
+        if self.is_built_in() { Ok(None) } else { self.count_missing(offsets, with_past).await.map(Some) }
     }
 
     fn held_topic(&self) -> Option<String> {

@@ -44,7 +44,8 @@ pub enum TopicRefusal {
     NoGrowth(u32),
     #[error(
         "the topic feeds a job, and more partitions would reorder a key's records. Stop its producers, let the job catch \
-         up, and upgrade to one that tolerates `Hazard::Reordering`: see \"Adding partitions\" in docs/log.md"
+         up, and upgrade to one that tolerates `Hazard::Reordering`. A job in SQL needs a second topic instead: see \
+         \"Adding partitions\" in docs/log.md"
     )]
     FeedsJob,
     #[error("the job has yet to start, and to say what it needs of its topics; try again once it has")]

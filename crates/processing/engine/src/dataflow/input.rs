@@ -8,7 +8,7 @@ use weir_runtime::{Moment, faults};
 use super::Pipe;
 use crate::checkpoint::Identities;
 use crate::pipeline::{Reader, Source};
-use crate::resuming::{excused_ends, excused_starts};
+use crate::resuming::{census_note, excused_ends, excused_starts};
 use crate::time::{AppendTimes, ReadingClock};
 
 /// A source of any type, as a worker reads it.
@@ -94,6 +94,7 @@ impl<S: Source> Input for SourceInput<S> {
         identities.get(name).inspect(|identity| self.source.insist_on(identity));
         let excused = excused_ends(identities, name).into_iter();
         self.source.insist_on_all_but(excused.map(|(partition, end)| (partition, 0..end)).collect());
+        identities.get(&census_note(name)).inspect(|census| self.source.insist_on_census(census));
         self.source.excuse_before(excused_starts(identities, name));
         self.reader = (!offsets.is_empty()).then(|| self.source.open(offsets));
         let context = self.context.as_ref().filter(|_| self.is_timed_by_reading());

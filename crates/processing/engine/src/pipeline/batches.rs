@@ -15,6 +15,7 @@ use crate::Replays;
 use crate::dataflow::{BatchNode, UpgradeCheck, Values};
 use crate::protocol::Stage;
 use crate::report::{PartKind, StoppedView};
+use crate::resuming::{edition_note, resumption_note};
 
 /// A step that gets records as they come, whatever their keys. It may touch only the state of keys that its worker owns.
 ///
@@ -153,6 +154,16 @@ impl Pipeline {
     /// The [identity](crate::Partitions::identity) of the input that a worker reads as `source`.
     pub fn identity_of(&self, source: &str) -> Option<String> {
         self.context().identities.borrow().get(source).cloned()
+    }
+
+    /// Its [edition](crate::Partitions::edition).
+    pub fn edition_of(&self, source: &str) -> Option<String> {
+        self.identity_of(&edition_note(source))
+    }
+
+    /// Whether a `source` that can replay goes on where this program or any earlier one has stopped.
+    pub fn is_resumed(&self, source: &str) -> bool {
+        self.identity_of(&resumption_note(source)).is_some()
     }
 
     /// Hands the [`Maps`] called `name` on from checkpoint to checkpoint, though no operator has them.

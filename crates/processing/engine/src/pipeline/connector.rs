@@ -35,6 +35,11 @@ pub trait Source: Partitions {
     /// rather than pass a record that has been removed, unless its offset is among the `excused` of its partition.
     fn insist_on_all_but(&self, _excused: BTreeMap<u32, Range<i64>>) {}
 
+    /// Before [`Source::open`]: of the excused records, a reader may do without only those that this
+    /// [census](Partitions::take_census) has found missing.
+    #[doc(hidden)]
+    fn insist_on_census(&self, _census: &str) {}
+
     /// For a source that [can replay](Partitions::can_replay), before [`Source::open`]: an upgrade has given up the
     /// records before these offsets, and no others.
     #[doc(hidden)]
@@ -124,6 +129,13 @@ pub trait Partitions: 'static {
     /// has been removed. It need not find all, since the reader does.
     async fn look_for_gaps(&self, _offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
         Ok(())
+    }
+
+    /// Describes which records have been removed by now, from `offsets` on or also in their past. `None` if no more can
+    /// be while the job reads the input.
+    #[doc(hidden)]
+    async fn take_census(&self, _offsets: &BTreeMap<u32, i64>, _with_past: bool) -> anyhow::Result<Option<String>> {
+        Ok(None)
     }
 
     /// The topic of Weir's own log that it keeps from expiring, if that is not named like the source. The job lets go

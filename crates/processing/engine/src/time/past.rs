@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::Position;
 use crate::checkpoint::FormerSources;
-use crate::layout::Layout;
+use crate::layout::{Layout, drop_option};
 
 /// What a checkpoint knows of earlier programs than the one that took it.
 #[derive(Clone, Copy)]
@@ -50,7 +50,7 @@ impl Past<'_> {
             (!drops.contains(&past)).then(|| {
                 format!(
                     "{problem}: run this program in a new cluster, from the beginning of its input. Or have it leave out \
-                     the results that begin before the upgrade, and say so with `weir upgrade --drop '{past}'`"
+                     the results that begin before the upgrade, and say so with `weir upgrade {}`", drop_option(&past)
                 )
             })
         };

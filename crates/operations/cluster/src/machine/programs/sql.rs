@@ -82,7 +82,9 @@ pub(crate) async fn plan(
     let answer = answer.filter(|answer| answer.status.success()).context("the statements are too complex to plan")?;
     let Planned { plan, views } = Question::answer_in(&answer.stdout).with_context(|| format!("in {path}"))?;
     if let Some(view) = views.dropped.difference(&drops).next() {
-        anyhow::bail!("{path} lacks the materialized view \"{view}\". Put it back, or let it go with `--drop {view}`");
+        let is_word = view.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
+        let option = if is_word { format!("--drop {view}") } else { weir_engine::drop_option(view) };
+        anyhow::bail!("{path} lacks the materialized view \"{view}\". Put it back, or let it go with `{option}`");
     }
     Ok((Program { path, digest, drops, plan: Some(plan) }, views))
 }

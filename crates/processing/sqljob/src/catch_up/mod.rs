@@ -11,19 +11,22 @@
 //! A *former* part is one of the [reserve](crate::reserve). It runs only if the checkpoint knows it as whole. Once it has
 //! been *retired*, none does, so it can come back only as a new part.
 
+mod admission;
+
 use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use weir::log::Record;
-use weir::{Environment, Partitions, Pipeline};
-use weir_engine::{Common, Replays, compacted_part};
+use weir::Pipeline;
+use weir_engine::{Common, compacted_part};
 use weir_runtime::faults::planted;
 use weir_views::{Changes, Node, Role};
 
-use crate::job::Output;
+use self::admission::Admission;
+use crate::job::{Output, release_in};
+use crate::order::Order;
 use crate::reserve::Parts;
 
 /// Followed by a topic, it is what an upgrade drops in order to read only what is left of that.
@@ -48,8 +51,8 @@ pub(crate) struct Part {
     /// It is a sink of this part, which has no answer while a row fails here.
     pub view: Option<usize>,
     pub is_former: bool,
-    /// It has taken the place of a former part, which stays until this has an answer.
-    pub is_successor: bool,
+    /// It may be the reason to go back, so the former parts stay until it has an answer.
+    is_on_trial: bool,
     /// It is an output, and can take its rows from the state of any of these.
     twins: Vec<usize>,
     kind: Kind,
@@ -104,6 +107,8 @@ pub(crate) struct Duty {
 pub(crate) struct CatchUp {
     pub parts: Rc<[Part]>,
     known: Common<Known>,
+    /// The topics in which the engine goes on. A job in Rust hands that on, but not what is `known`.
+    resumed: BTreeSet<String>,
     duties: OnceCell<Duties>,
     /// For each source, whether at the latest barrier this worker had yet to read some of the topic's past.
     pub is_replaying: Vec<Cell<bool>>,
@@ -123,9 +128,16 @@ pub(crate) fn whole_parts(known: &str) -> Result<BTreeSet<String>> {
 }
 
 impl CatchUp {
-    /// Only workers of cluster version 2 `can_copy` an output.
-    pub fn new(pipeline: &Pipeline, parts: &Parts, partial_topics: &BTreeSet<String>, can_copy: bool) -> Rc<CatchUp> {
-        let Parts { plan, own_nodes, outputs, changed } = parts;
+    pub fn new(
+        pipeline: &Pipeline,
+        parts: &Parts,
+        partial_topics: &BTreeSet<String>,
+        once_keyed: &BTreeSet<String>,
+        order: Order,
+    ) -> Rc<CatchUp> {
+        let Parts { plan, own_nodes, outputs, changed, oldest_release } = parts;
+        // Only workers of cluster version 2 can.
+        let can_copy = order != Order::Arrival;
         let nodes = plan.nodes.iter().enumerate().map(|(place, node)| Part {
             name: name_of(node),
             inputs: node.inputs.clone(),
@@ -133,7 +145,7 @@ impl CatchUp {
             may_lack_compacted: matches!(node.role(), Role::Source(it) if partial_topics.contains(&compacted_part(&it.topic))),
             view: None,
             is_former: place >= *own_nodes,
-            is_successor: plan.relations.iter().any(|it| it.node == place && changed.contains(&it.name)),
+            is_on_trial: plan.relations.iter().any(|it| it.node == place && changed.contains(&it.name)),
             twins: Vec::new(),
             kind: match node.role() {
                 Role::Source(source) => Kind::Source { topic: source.topic.clone() },
@@ -154,6 +166,11 @@ impl CatchUp {
             Vec::from_iter((plan.nodes.len()..).zip(outputs).filter(|(_, it)| is_twin(it)).map(|(part, _)| part))
         };
         let inseparable = Vec::from_iter(outputs.iter().filter(|_| !can_copy).map(twins));
+        // A view whose old form needs no reserve may still be the reason to go back.
+        let is_recent = |output: &Output| {
+            oldest_release.is_some_and(|it| it < release_in(&output.view.table))
+                && !planted("reserve-waits-only-for-its-successors")
+        };
         // A view comes before its sinks.
         let view_of = |sink: &Output| outputs.iter().position(|it| it.view.name == sink.view.name);
         let outputs = outputs.iter().map(|output| Part {
@@ -165,19 +182,25 @@ impl CatchUp {
                 .filter(|_| output.topic.is_some() && !output.is_former)
                 .map(|it| plan.nodes.len() + it),
             is_former: output.is_former,
-            is_successor: !output.is_former && changed.contains(&output.view.name),
+            is_on_trial: !output.is_former && (changed.contains(&output.view.name) || is_recent(output)),
             twins: if can_copy { twins(output) } else { Vec::new() },
             kind: Kind::Output { label: output.label(), table: output.view.table.clone() },
         });
         let parts: Rc<[Part]> = nodes.into_iter().chain(outputs).collect();
-        let (environment, checked) = (pipeline.environment().clone(), parts.clone());
-        let known = pipeline.common("the job's parts", async move |known, read| {
-            inseparable.iter().try_for_each(|twins| check_one_past(&checked, twins, &known))?;
-            check(&environment, &checked, known, read).await
-        });
+        let admission = Admission {
+            environment: pipeline.environment().clone(),
+            plan: plan.clone(),
+            parts: parts.clone(),
+            inseparable,
+            drops: partial_topics.clone(),
+            once_keyed: once_keyed.clone(),
+            order,
+        };
+        let known = pipeline.common("the job's parts", async move |known, read| admission.check(known, read).await);
+        let resumed = parts.iter().filter_map(Part::topic).filter(|it| pipeline.is_resumed(it)).cloned().collect();
         let is_replaying = vec![Cell::new(false); parts.len()];
         let (is_over, needs_reserve) = (Cell::new(false), Cell::new(true));
-        Rc::new(CatchUp { parts, known, duties: OnceCell::new(), is_replaying, is_over, needs_reserve })
+        Rc::new(CatchUp { parts, known, resumed, duties: OnceCell::new(), is_replaying, is_over, needs_reserve })
     }
 
     /// This and what follows may be called only once the state has been restored.
@@ -222,12 +245,7 @@ impl CatchUp {
     /// Notes at the end of an epoch whether any worker `is_replaying`, and for each part whether it `has_answer`.
     pub fn end_epoch(&self, is_replaying: bool, has_answer: impl Fn(usize) -> bool) {
         self.is_over.set(!is_replaying);
-        // A view whose old form needs no reserve may still be the reason to go back.
-        let is_on_trial = |part: usize| {
-            let is_latest = !self.parts[part].is_former && self.duty(part).added == self.round();
-            self.parts[part].is_successor || is_latest && !planted("reserve-waits-only-for-its-successors")
-        };
-        if (0..self.parts.len()).all(|part| !is_on_trial(part) || has_answer(part)) {
+        if (0..self.parts.len()).all(|part| !self.parts[part].is_on_trial || has_answer(part)) {
             self.needs_reserve.set(false);
         }
         let Duties { round, parts, topics } = self.duties();
@@ -245,25 +263,32 @@ impl CatchUp {
     }
 
     fn duties(&self) -> &Duties {
-        self.duties.get_or_init(|| Duties::new(&self.parts, self.known.get()).unwrap_or_else(|error| panic!("{error}")))
+        self.duties.get_or_init(|| {
+            Duties::new(&self.parts, self.known.get(), &self.resumed).unwrap_or_else(|error| panic!("{error}"))
+        })
     }
 }
 
 impl Part {
+    /// The one that it reads, if it is a source.
+    pub fn topic(&self) -> Option<&String> {
+        if let Kind::Source { topic } = &self.kind { Some(topic) } else { None }
+    }
+
     fn names(&self) -> impl Iterator<Item = &String> {
         [&self.name].into_iter().chain(if let Kind::Output { table, .. } = &self.kind { Some(table) } else { None })
     }
 }
 
 impl Duties {
-    fn new(parts: &[Part], known: Known) -> Result<Duties> {
+    fn new(parts: &[Part], known: Known, resumed: &BTreeSet<String>) -> Result<Duties> {
         let own = || parts.iter().filter(|part| !part.is_former);
         let has_new = own().any(|part| !known.added.contains_key(&part.name));
         ensure!(
             !has_new || !own().any(|part| known.behind.contains(&part.name)),
             "the views of the last upgrade are still catching up. Wait until they can be read, or leave them out"
         );
-        let (round, mut topics) = (known.round + u64::from(has_new), known.topics.clone());
+        let (round, mut topics) = (known.round + u64::from(has_new), &known.topics | resumed);
         let (mut duties, mut is_wanted) = (Vec::new(), vec![false; parts.len()]);
         for (place, part) in parts.iter().enumerate().rev() {
             let added = known.added.get(&part.name).copied();
@@ -295,67 +320,4 @@ impl Duties {
         duties.reverse();
         Ok(Duties { round, parts: duties, topics })
     }
-}
-
-/// Refuses to keep only some of a view and its sinks, which are these `twins`.
-fn check_one_past(parts: &[Part], twins: &[usize], known: &Known) -> Result<()> {
-    let (kept, new): (Vec<_>, Vec<_>) =
-        twins.iter().map(|&it| &parts[it]).partition(|it| known.added.contains_key(&it.name));
-    if let [Some(Kind::Output { label: kept, .. }), Some(Kind::Output { label: new, .. })] =
-        [kept, new].map(|parts| parts.first().map(|it| &it.kind))
-    {
-        bail!(
-            "the {new} would lack rows that the {kept} has. Run `weir raise-version` first, and it gets them from there"
-        );
-    }
-    Ok(())
-}
-
-/// Refuses an upgrade whose new parts could not get all of their history. Gives the topics that it will read again.
-async fn check(environment: &Environment, parts: &[Part], known: Known, read: Replays) -> Result<BTreeSet<String>> {
-    let read_by_others = &BTreeSet::from_iter(read.keys().cloned()) - &known.topics;
-    let (last_round, mut replayed) = (known.round, BTreeSet::new());
-    let Duties { round, parts: duties, .. } = Duties::new(parts, known)?;
-    let mut trials = Vec::new();
-    for (place, part) in parts.iter().enumerate() {
-        let Kind::Source { topic } = &part.kind else { continue };
-        ensure!(!read_by_others.contains(topic), "a job in Rust has read the topic '{topic}'. Use a new cluster");
-        if duties[place].replays {
-            let source = weir::log::locate(environment, topic, |_: Record<'_>| ());
-            let mut beginnings = source.would_start().await?;
-            // An upgrade that adds nothing lets the reader go on where it is.
-            let needed = |partition: &u32| match round == last_round {
-                true => Some(read.get(topic)?.get(partition)?.start),
-                false => Some(0),
-            };
-            if let Some((partition, offset)) = beginnings
-                .iter()
-                .find(|&(partition, &offset)| needed(partition).is_some_and(|it| it < offset) && !part.may_lack_expired)
-            {
-                bail!(
-                    "{} needs all records of the topic '{topic}', and those before offset {offset} of partition \
-                     {partition} have expired. Leave the source as it was, and build on a view that groups or joins it. \
-                     Or let new and changed views lack those records, with `--drop '{EXPIRED_RECORDS_OF}{topic}'`",
-                    needing(parts, &duties, place).map_or("the new job".into(), |label| format!("the {label}"))
-                );
-            }
-            beginnings.retain(|partition, offset| needed(partition).map(|it| *offset = it.max(*offset)).is_some());
-            if !part.may_lack_compacted && !beginnings.is_empty() {
-                trials.push(async move { source.look_for_gaps(&beginnings).await });
-            }
-            replayed.insert(topic.clone());
-        }
-    }
-    futures::future::try_join_all(trials).await?;
-    Ok(replayed)
-}
-
-/// An output that the history of `source` has to reach.
-fn needing<'a>(parts: &'a [Part], duties: &[Duty], source: usize) -> Option<&'a String> {
-    let mut reached = BTreeSet::from([source]);
-    parts.iter().zip(duties).enumerate().find_map(|(place, (part, duty))| {
-        let takes_history = duty.is_behind || duty.gives_history && part.kind == Kind::Stateless;
-        (takes_history && part.inputs.iter().any(|input| reached.contains(input))).then(|| reached.insert(place))?;
-        if let Kind::Output { label, .. } = &part.kind { Some(label) } else { None }
-    })
 }
