@@ -41,6 +41,7 @@ CASES = {
     "offloaded": Case(6720, partial(billing.prepare_bucket, moves_log=True), billing.resume_bucket, since=(0, 2, 0)),
     "maps": Case(6784, jobs.prepare_maps, jobs.resume_maps, since=(0, 2, 0)),
     "sql": Case(6848, jobs.prepare_sql, jobs.resume_sql, since=(0, 2, 0)),
+    "replaying": Case(6976, jobs.prepare_replaying, jobs.resume_replaying, since=(0, 2, 0)),
     "backup": Case(
         6912, partial(jobs.prepare_sql, is_backup=True), partial(jobs.resume_sql, is_backup=True), since=(0, 2, 0)
     ),

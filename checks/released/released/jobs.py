@@ -26,6 +26,16 @@ CREATE MATERIALIZED VIEW busiest AS SELECT customer, hour, units FROM usage ORDE
 CREATE MATERIALIZED VIEW shares AS
     SELECT customer, avg(units) AS part FROM usage WHERE customer IN (SELECT customer FROM credits) GROUP BY 1;
 """
+FIRST_TOTALS = """
+CREATE SOURCE events (id INT, customer INT, units INT) WITH (topic = 'events', dedup_by = 'id', dedup_for = '35 days');
+CREATE MATERIALIZED VIEW totals AS SELECT customer, sum(units) AS units FROM events GROUP BY 1;
+"""
+# The same rows, but so slowly that catching up takes seconds.
+SLOW_TOTALS = """
+CREATE MATERIALIZED VIEW slow AS SELECT customer,
+    sum(length(replace(repeat('a', units * 1000), 'a', 'bb')) / 2000) AS units FROM events GROUP BY 1;
+CREATE SINK news FROM slow WITH (topic = 'news');
+"""
 # No younger record is compacted.
 COMPACTION_LAG_S = 300
 
@@ -161,6 +171,37 @@ def resume_sql(site: Site, is_backup: bool = False) -> None:
         send(site, [topic], f"later-{topic}.tsv")
         look(site, f"with later {topic}", USAGE_TOPICS, USAGE_TABLES)
     site.note("the sink", site.run("$KCAT -C -e -Z -t alerts -f '%k\\t%s\\n' | sort -s -t $'\\t' -k1,1"))
+
+
+def prepare_replaying(site: Site) -> None:
+    """A view has read some of its topic again, which has repeats and rejects."""
+    events = [{"id": it, "customer": it % 50, "units": it % 9 if it % 500 else "none"} for it in range(41_000)]
+    lines = [f"{event['id']}\t{json.dumps(event)}" for event in events]
+    write_input(site, {"first.tsv": lines[:40_000] + lines[:40_000:7], "later.tsv": lines[40_000:] * 2})
+    (site.folder / "job.sql").write_text(FIRST_TOTALS)
+    site.found("--machines 1 --workers 2 --interval 200ms --job job.sql")
+    send(site, ["events"], "first.tsv")
+    site.settle(["events"])
+    (site.folder / "job.sql").write_text(FIRST_TOTALS + SLOW_TOTALS)
+    site.weir("upgrade --job job.sql")
+    assert is_catching_up(site)
+    stop(site)
+
+
+def is_catching_up(site: Site) -> bool:
+    return "catching up" in site.run("psql -Xc 'SELECT * FROM slow' 2>&1 || true")
+
+
+def resume_replaying(site: Site) -> None:
+    """A later release also has the cluster version raised, which lays the job out again."""
+    site.weir("up")
+    site.weir("raise-version")
+    wait_until("the view to catch up", lambda: not is_catching_up(site))
+    tables = ["customer, units FROM totals", "customer, units FROM slow", "log_partition, log_offset FROM rejects"]
+    go_on(site, ["events"], tables, "totals_changes")
+    assert site.seen[f"later: {tables[0]}"] == site.seen[f"later: {tables[1]}"]
+    latest = dict(line.split("\t") for line in site.run("$KCAT -C -e -Z -t news -f '%k\\t%s\\n'").splitlines())
+    site.note("the sink", "\n".join(sorted(latest.values())))
 
 
 def prepare_compacted(site: Site) -> None:

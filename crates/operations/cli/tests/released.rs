@@ -52,5 +52,5 @@ macro_rules! cases {
 
 cases! {
     billing spilled export upgraded secured bucket postgres timers windows join sessions
-    recoded offloaded compacted maps sql backup
+    recoded offloaded compacted maps sql backup replaying
 }
