@@ -20,6 +20,7 @@ So it needs no saved count, and what was compacted before it got to the block st
 A new source still takes a topic as it finds it, since stopping would refuse any new job on a busy compacted topic.
 
 **Cost.** Only with that drop, on Apache Kafka. The whole job waits while the coordinator fetches the topic once, and readers fetch blocks with gaps twice. Checkpoints are up to some 50 kB larger, until the first recovery after the reading.
+A census of over ten seconds looks like a stalled coordinator, so others begin it again, each with twice the patience.
 A replay stops whenever the cleaner overtakes it. The same drop lets it go on where it is.
 
 **Test.** `a_drop_of_compacted_records_excuses_none_that_are_compacted_while_the_view_catches_up` in `cli/tests/kafka_losses.rs`. Without the fix, the job did not stop.
