@@ -1,8 +1,10 @@
 //! An operator takes the next zone's disks away once the status says "whole", so it must never say that too soon.
 
+use std::fs;
+use std::io::ErrorKind;
 use std::time::Duration;
 
-use weir_cluster::{Layout, LocalCluster, Role};
+use weir_cluster::{Layout, LocalCluster, Role, Status};
 
 use crate::command::WEIR;
 
@@ -46,4 +48,19 @@ fn a_machine_that_has_just_been_brought_back_is_not_called_silent() {
         cluster.wait_until("a verdict", PATIENCE, |it| it.suspects.contains_key("m3")).unwrap().suspects["m3"];
     let problems = cluster.up().unwrap().problems;
     assert!(!problems.iter().any(|it| it.starts_with(&format!("Machine m3 {verdict}"))), "{problems:?}");
+}
+
+#[test]
+fn a_disk_that_refuses_writes_is_named_and_leaves_the_cluster_not_whole() {
+    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 4, ..Layout::default() }).unwrap();
+    cluster.wait_until_whole(PATIENCE).unwrap();
+    // Only root can make a file system fail. With a folder in its file's place, the machine's trial write fails as well.
+    let trial = cluster.process("m4", Role::Machine).unwrap().dir.join("disk-trial");
+    while fs::create_dir(&trial).is_err_and(|error| error.kind() == ErrorKind::AlreadyExists) {
+        _ = fs::remove_file(&trial);
+    }
+    let is_told = |status: &Status| status.health.sentence.contains("the disk of m4 fails") && !status.is_whole();
+    cluster.wait_until("told of the disk", PATIENCE, is_told).unwrap();
+    fs::remove_dir(&trial).unwrap();
+    cluster.wait_until_whole(PATIENCE).unwrap();
 }

@@ -122,9 +122,11 @@ impl Status {
         Status::with_processes(config, Vec::new())
     }
 
-    /// Whether every file has all its copies, every voter may vote, and the shape survives what its size promises.
+    /// Whether every file has all its copies, every voter may vote, no disk fails, and the shape survives what its size
+    /// promises.
     pub fn is_whole(&self) -> bool {
-        self.missing_copies == Some(0) && self.catching_up == 0 && self.flaws.is_empty()
+        let disks_work = self.disks.values().all(|disk| disk.failure().is_none());
+        self.missing_copies == Some(0) && self.catching_up == 0 && disks_work && self.flaws.is_empty()
     }
 
     /// The process that leads `role`, which is `meta` or `coordinator`. For `log`, the first that leads a partition.

@@ -59,7 +59,9 @@ impl Status {
             Some(process) if process.paused => vec![format!("Machine {name} is paused.")],
             Some(_) => {
                 let describe = |node: Node| Some(format!("On {name}, {} {}.", node.name(), ailment(node)?));
-                machine.nodes().filter_map(describe).collect()
+                let failure = self.disks.get(name).and_then(|disk| disk.failure());
+                let failure = failure.map(|error| format!("The disk of {name} fails: {error}."));
+                failure.into_iter().chain(machine.nodes().filter_map(describe)).collect()
             }
         };
         self.ailments.extend((!problems.is_empty()).then(|| (name.clone(), problems)));
@@ -249,7 +251,8 @@ mod tests {
     fn diagnosis(free_mib: u64, stores: Health) -> Diagnosis {
         let config = Config::spread(&["a".into()], 0, Default::default(), Default::default()).unwrap();
         let machine = config.machines[0].name.clone();
-        let disk = DiskReading { used_bytes: 100 << 30, free_bytes: free_mib << 20, sync_time: None };
+        let disk =
+            DiskReading { used_bytes: 100 << 30, free_bytes: free_mib << 20, sync_time: None, write_error: None };
         let process = serde_json::json!({"machine": machine, "role": "machine", "pid": 1, "dir": "", "leader": false, "paused": false});
         let mut status = Status {
             missing_copies: Some(0),

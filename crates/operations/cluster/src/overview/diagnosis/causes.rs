@@ -60,6 +60,9 @@ pub(super) fn no_quorum(overview: &Overview) -> Option<Finding> {
     if !away.is_empty() {
         return Finding::new(format!("the voters have no quorum: {}", are_down(&away)), START_MACHINES);
     }
+    if let Some(finding) = failed_disk(overview) {
+        return Some(Finding { clause: format!("the voters have no quorum, and {}", finding.clause), ..finding });
+    }
     let full = names(overview, is_full);
     if !full.is_empty() {
         return Finding::new(
@@ -108,6 +111,13 @@ pub(super) fn full_disk(overview: &Overview) -> Option<Finding> {
         },
         full => Finding::blaming(full[0], format!("the disk is full on {}", list(full)), free_space(overview)),
     }
+}
+
+pub(super) fn failed_disk(overview: &Overview) -> Option<Finding> {
+    let (name, error) = overview.machines.iter().find_map(|it| Some((&it.name, it.disk?.failure()?)))?;
+    let advice =
+        "Stop that machine, and start it again with a sound disk, even an empty one. Touch no other zone meanwhile.";
+    Finding::blaming(name, format!("the disk of {name} fails: {error}"), advice)
 }
 
 pub(super) fn no_room_for_input(overview: &Overview) -> Option<Finding> {

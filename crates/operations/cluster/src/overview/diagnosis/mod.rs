@@ -50,6 +50,7 @@ type Check = fn(&Overview) -> Option<Finding>;
 
 /// What stops or slows the output. A cause comes before anything that it could bring about.
 const HINDRANCES: &[Check] = &[
+    causes::failed_disk,
     causes::full_disk,
     causes::unsound_program,
     causes::no_coordinator,

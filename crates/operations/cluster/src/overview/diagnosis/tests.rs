@@ -21,7 +21,12 @@ fn sound() -> Overview {
         roles: vec![Role::Meta, Role::Store, Role::Coordinator],
         workers: 1,
         is_up: true,
-        disk: Some(DiskReading { used_bytes: 1 << 36, free_bytes: 1 << 36, sync_time: Some(milliseconds(4)) }),
+        disk: Some(DiskReading {
+            used_bytes: 1 << 36,
+            free_bytes: 1 << 36,
+            sync_time: Some(milliseconds(4)),
+            write_error: None,
+        }),
         ..MachineOverview::default()
     };
     let (answer_time, quickest_answer, upload) = (milliseconds(2), milliseconds(1), milliseconds(300));
