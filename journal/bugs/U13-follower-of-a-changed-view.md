@@ -15,6 +15,6 @@
 
 **Fix.** That epoch is in the directory of views (`sqljob/src/lineage.rs`). A query that leaves out the first epoch, but may want one up to the change, fails with `72000`. A view gets a new table if a name moves to another column.
 
-**Cost.** A small state, and so cluster version 2. A bound that comes from a join is not seen. Names that swap over two upgrades give the error, but keep the table.
+**Cost.** A small state, and so cluster version 2. A bound that comes from a join was not seen until [V142](V142-a-follower-with-a-join-was-not-told.md). Names that swap over two upgrades give the error, but keep the table.
 
 **Test.** `a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view` in `cli/tests/sql_jobs.rs`.

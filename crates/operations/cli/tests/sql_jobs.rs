@@ -211,6 +211,26 @@ fn a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view() {
         assert_eq!(run("caught_up 'SELECT a, b FROM v'"), rows);
         let answer = run(&follow("v", &seen));
         assert!(answer.contains("an upgrade changed this view"), "{query}: {answer}");
+        for hidden in [
+            format!(
+                "JOIN epochs USING (epoch) WHERE committed_at > (SELECT committed_at FROM epochs WHERE epoch = {seen})"
+            ),
+            format!("WHERE epoch IN (SELECT epoch + 1 FROM epochs WHERE epoch >= {seen})"),
+            format!("c WHERE EXISTS (SELECT 1 FROM epochs e WHERE e.epoch >= {seen} AND e.epoch < c.epoch)"),
+            format!("WHERE epoch > {seen} OR a = -1"),
+            format!("GROUP BY a, b HAVING max(epoch) > {seen}"),
+        ] {
+            let answer = run(&format!("ask 'SELECT a, b FROM v_changes {hidden}'"));
+            assert!(answer.contains("an upgrade changed this view"), "{hidden}: {answer}");
+            assert_eq!(run(&format!("ask 'SELECT a, b FROM w_changes {hidden}'")), "", "{hidden}");
+        }
+        for whole in [
+            "WHERE NOT deleted ORDER BY epoch LIMIT 5",
+            "WHERE epoch <= (SELECT max(epoch) FROM v_changes)",
+            "JOIN epochs USING (epoch) WHERE epoch > 0",
+        ] {
+            assert_eq!(run(&format!("ask 'SELECT a, b FROM v_changes {whole}'")), rows, "{whole}");
+        }
         assert_eq!([run(&follow("v", "0")), run(&follow("w", &seen))], [rows, ""]);
     }
 }

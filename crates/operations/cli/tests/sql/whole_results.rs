@@ -72,6 +72,28 @@ fn a_transaction_sees_one_state_of_a_topic_or_an_error() {
 }
 
 #[test]
+fn a_dump_goes_on_past_records_that_expire_under_it_but_not_past_a_deleted_topic() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    add_events(&fixture, 10);
+    // What `pg_dump --inserts` sends.
+    client.rows("SELECT set_config('search_path', '', false); BEGIN; SELECT 1; LOCK log.events IN ACCESS SHARE MODE");
+    let declare = "DECLARE _pg_dump_cursor CURSOR FOR SELECT value FROM ONLY log.events";
+    change_events(&fixture, async |meta, partition| {
+        _ = meta.execute(DeleteRecords { partition, before: 5 }).await.unwrap()
+    });
+    client.rows(declare);
+    assert_eq!(client.rows("FETCH 100 FROM _pg_dump_cursor").len(), 25);
+    let comment = client.row("SELECT obj_description('log.events'::regclass, 'pg_class')");
+    assert!(comment.contains("lacks the records that expire"), "{comment}");
+
+    client.rows("CLOSE ALL; SAVEPOINT start");
+    client.fails("SELECT count(value) FROM log.events", "72000");
+    change_events(&fixture, async |meta, first| meta.execute(DeleteTopic { first }).await.unwrap());
+    client.fails(&format!("ROLLBACK TO start; {declare}; FETCH 100 FROM _pg_dump_cursor"), "72000");
+}
+
+#[test]
 fn a_transaction_reads_recent_records_though_older_ones_have_expired_since_it_began() {
     let fixture = Fixture::small();
     produce(&fixture, "events", (0..30).map(|it| (0, 1000 * it, None, Some(&b"on"[..]))));

@@ -41,6 +41,8 @@ pub(crate) struct Tables {
     pub schema: Arc<dyn SchemaProvider>,
     /// By each table's name, the positions of its key's columns, and whether it is a primary key.
     pub keys: HashMap<String, (Vec<usize>, bool)>,
+    /// By the names of the tables that have one.
+    pub comments: HashMap<String, String>,
     pub size: Size,
     /// The time at which they are read.
     pub now: SystemTime,
@@ -68,6 +70,8 @@ pub(crate) struct Request {
     pub formats: Vec<Format>,
     /// Whether the rows are for `COPY`, and in which form.
     pub copy: Option<Copy>,
+    /// Whether it reads a whole table for `pg_dump`.
+    pub is_dump: bool,
     pub profile: Profile,
 }
 

@@ -32,7 +32,13 @@ async fn count_rows(engine: &Engine, text: &str, partitions: usize) -> Result<us
     tables.register_table("broken".into(), Arc::new(StreamingTable::try_new(schema, partitions)?))?;
     let mut running = engine.run(
         Request { text: text.into(), ..Request::default() },
-        Tables { schema: Arc::new(tables), keys: HashMap::new(), size: Box::new(|_| Ok(None)), now: SystemTime::now() },
+        Tables {
+            schema: Arc::new(tables),
+            keys: HashMap::new(),
+            comments: HashMap::new(),
+            size: Box::new(|_| Ok(None)),
+            now: SystemTime::now(),
+        },
     );
     let mut count = 0;
     loop {
@@ -95,6 +101,7 @@ async fn every_backend_gives_a_table_the_same_number() {
             Tables {
                 schema: Arc::new(tables),
                 keys: HashMap::new(),
+                comments: HashMap::new(),
                 size: Box::new(|_| Ok(None)),
                 now: SystemTime::now(),
             },
@@ -123,6 +130,7 @@ async fn a_table_keeps_its_number_when_others_come() {
             Tables {
                 schema: Arc::new(tables),
                 keys: HashMap::new(),
+                comments: HashMap::new(),
                 size: Box::new(|_| Ok(None)),
                 now: SystemTime::now(),
             },
@@ -150,6 +158,7 @@ async fn a_new_table_whose_name_has_the_same_hash_does_not_take_over_a_number() 
             Tables {
                 schema: Arc::new(tables),
                 keys: HashMap::new(),
+                comments: HashMap::new(),
                 size: Box::new(|_| Ok(None)),
                 now: SystemTime::now(),
             },

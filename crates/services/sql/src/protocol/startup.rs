@@ -117,10 +117,6 @@ fn agree_on_version(wire: &mut Wire, startup: &Startup) -> Result<()> {
 
 pub(crate) fn initial_variables(parameters: &BTreeMap<String, String>) -> Result<Variables> {
     let mut variables = Variables::default();
-    // A dump is of what the ledger holds, and follows nothing.
-    if parameters.get("application_name").is_some_and(|name| name == "pg_dump") {
-        variables.set_at_start(crate::variables::EXPIRED_CHANGES, "skip")?;
-    }
     // As in PostgreSQL, a parameter of its own overrides one among the options.
     for option in parameters.get("options").into_iter().flat_map(|options| split_options(options)) {
         let option = option.trim_start_matches("-c").trim_start_matches("--");

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use pgwire::messages::Message;
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use pgwire::messages::response::{ErrorResponse, SslResponse};
+use pgwire::messages::response::{ErrorResponse, NoticeResponse, SslResponse};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
@@ -132,13 +132,14 @@ impl Wire {
         self.send_report("ERROR", error);
     }
 
+    pub fn send_warning(&mut self, warning: &SqlError) {
+        self.send(NoticeResponse::new(fields("WARNING", warning).into()));
+    }
+
     fn send_report(&mut self, severity: &str, error: &SqlError) {
-        let message = error.message.chars().filter(|character| *character != '\0').collect();
-        let fields =
-            [(b'S', severity), (b'V', severity), (b'C', error.state.code())].map(|(code, text)| (code, text.into()));
         // Drivers go by the name of PostgreSQL's routine, and then prepare the statement again.
         let routine = (error.message == CHANGED_RESULT).then(|| (b'R', "RevalidateCachedQuery".into()));
-        self.send(ErrorResponse::new(fields.into_iter().chain([(b'M', message)]).chain(routine).collect()));
+        self.send(ErrorResponse::new(fields(severity, error).into_iter().chain(routine).collect()));
     }
 
     pub fn send_columns(&mut self, columns: &[Column], formats: &[Format]) {
@@ -205,4 +206,9 @@ pub(super) async fn passed(deadline: Option<Instant>) {
         Some(deadline) => tokio::time::sleep_until(deadline).await,
         None => std::future::pending().await,
     }
+}
+
+fn fields(severity: &str, report: &SqlError) -> [(u8, String); 4] {
+    let texts = [(b'S', severity), (b'V', severity), (b'C', report.state.code()), (b'M', &*report.message)];
+    texts.map(|(code, text)| (code, text.replace('\0', "")))
 }

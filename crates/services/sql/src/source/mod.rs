@@ -3,6 +3,7 @@
 //! A snapshot stays in the node. A query borrows it: it asks for plans and for bytes, and decodes them in its backend.
 
 pub(crate) mod columns;
+mod conditions;
 mod expiry;
 mod filters;
 mod log;
@@ -27,6 +28,7 @@ use weir_ledger::{Epoch, Piece, ReadError, Reader, Relation, Scan, Snapshot};
 use weir_meta::Meta;
 use weir_runtime::{Host, Moment};
 
+pub(crate) use self::conditions::mark_informed_scans;
 pub(crate) use self::log::LogSnapshot;
 use self::log::{Log, Stretch};
 use self::patience::Patience;
@@ -128,6 +130,12 @@ impl Source {
 }
 
 impl View {
+    /// A dump is of what is still kept. It follows nothing, and cannot bound its queries.
+    pub fn for_dump(mut self) -> View {
+        (self.skips_expired, self.log.skips_expired) = (true, true);
+        self
+    }
+
     pub fn version(&self) -> Version {
         Version {
             catalog: self.snapshot.version(),
@@ -234,6 +242,16 @@ impl Contents {
     pub fn keys(&self) -> std::collections::HashMap<String, (Vec<usize>, bool)> {
         let tables = self.tables().map(|relation| (relation.name.clone(), (relation.key.clone(), true)));
         tables.chain(self.views("").map(|view| (view.name, (view.key, !view.key_may_be_null)))).collect()
+    }
+
+    /// By each table's name, what expiry takes from it. A dump carries these, since `pg_dump` hides a server's warnings.
+    pub fn comments(&self) -> std::collections::HashMap<String, String> {
+        let tables = self.tables().filter(|it| it.expires()).map(|it| it.name.clone());
+        let changes = tables.chain(self.views("").filter(|it| it.stored.expires()).map(|it| it.name));
+        let of_changes = format!("The changes through epoch {} have expired.", self.expired.0);
+        let of_topics = "A dump lacks the records that expire before it has read them.";
+        let topics = self.topics.iter().map(|topic| (table::name_of_topic(topic), of_topics.to_owned()));
+        changes.filter(|_| self.expired > Epoch(0)).map(|name| (name, of_changes.clone())).chain(topics).collect()
     }
 
     /// The relations that are shown as they are stored.

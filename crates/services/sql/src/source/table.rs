@@ -1,6 +1,7 @@
 //! The ledger's relations, as DataFusion plans them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::SchemaRef;
@@ -31,6 +32,11 @@ pub(crate) fn table_of_topic(topic: &str) -> String {
     }
     // No topic's own name has a tilde.
     format!("{}~{:016x}", &topic[..topic.floor_char_boundary(46)], SipHasher13::new().hash(topic.as_bytes()))
+}
+
+/// A topic's name among the ledger's tables.
+pub(super) fn name_of_topic(topic: &str) -> String {
+    format!("{TOPIC_PREFIX}{}", table_of_topic(topic))
 }
 
 #[derive(Debug)]
@@ -73,7 +79,7 @@ impl LedgerTables {
 #[async_trait]
 impl SchemaProvider for LedgerTables {
     fn table_names(&self) -> Vec<String> {
-        let topics = self.contents.topics.iter().map(|topic| format!("{TOPIC_PREFIX}{}", table_of_topic(topic)));
+        let topics = self.contents.topics.iter().map(|topic| name_of_topic(topic));
         let tables = self.contents.tables().map(|it| it.name.clone()).filter(|name| self.view(name).is_none());
         tables.chain(self.contents.views("").map(|view| view.name)).chain(topics).collect()
     }
@@ -99,6 +105,7 @@ impl SchemaProvider for LedgerTables {
             shown,
             problem,
             changed_in,
+            is_informed: AtomicBool::new(false),
             contents: self.contents.clone(),
             loan: self.loan.clone(),
         })))
@@ -106,19 +113,36 @@ impl SchemaProvider for LedgerTables {
 }
 
 #[derive(Debug)]
-struct Table {
+pub(super) struct Table {
     relation: Relation,
     /// For a materialized view: how it is shown, and why it has no answer.
     shown: Option<Shown>,
     problem: Option<SqlError>,
     /// When an upgrade changed it, or put it in the place of another.
     changed_in: Option<Epoch>,
+    /// Whether its scan is shown all the conditions on its rows.
+    is_informed: AtomicBool,
     contents: Arc<Contents>,
     schema: SchemaRef,
     loan: Loan,
 }
 
 impl Table {
+    pub fn note_informed(&self) {
+        self.is_informed.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether the query shows no first epoch, but may choose one where the scan cannot see it, as in a join.
+    fn may_hide_bound(&self, projection: Option<&Vec<usize>>, conditions: &[Expr]) -> bool {
+        let reads_epoch = projection.is_none_or(|all| all.iter().any(|&at| self.schema.field(at).name() == "epoch"));
+        let is_mixed = |condition: &Expr| {
+            let columns = condition.column_refs();
+            columns.len() > 1 && columns.iter().any(|column| column.name == "epoch")
+        };
+        conditions.iter().all(|condition| filters::epochs(condition).from.is_none())
+            && (conditions.iter().any(is_mixed) || reads_epoch && !self.is_informed.load(Ordering::Relaxed))
+    }
+
     /// A scan that gives at least the rows that meet `conditions`.
     fn narrowest_scan(&self, projection: Option<&Vec<usize>>, conditions: &[Expr], session: &dyn Session) -> Scan {
         let relation = &self.relation;
@@ -130,15 +154,22 @@ impl Table {
     }
 
     /// Refuses a reader that goes on from an epoch of a predecessor, whose rows nothing deletes.
-    fn check_continuity(&self, conditions: &[Expr], session: &dyn Session) -> Result<(), SqlError> {
+    fn check_continuity(
+        &self,
+        projection: Option<&Vec<usize>>,
+        conditions: &[Expr],
+        session: &dyn Session,
+    ) -> Result<(), SqlError> {
         let Contents { gaps, skips_expired, .. } = &*self.contents;
         let changed_in = self.changed_in.filter(|_| self.relation.expires() && !skips_expired);
-        let Some((epoch, condition)) = changed_in.zip(conjunction(conditions.iter().cloned())) else { return Ok(()) };
+        let Some(epoch) = changed_in else { return Ok(()) };
+        let condition = conjunction(conditions.iter().cloned()).unwrap_or_else(|| lit(true));
         let wants_none_through = |last| {
             filters::epochs(&condition).from > Some(last)
                 || expiry::rules_out(&condition, &EpochGap::outside(gaps, last), session)
         };
-        if !wants_none_through(Epoch(1)) || wants_none_through(epoch) {
+        let may_follow = self.may_hide_bound(projection, conditions) || wants_none_through(Epoch(1));
+        if !may_follow || wants_none_through(epoch) {
             return Ok(());
         }
         let kind = if self.shown.is_some() { "view" } else { "table" };
@@ -201,7 +232,7 @@ impl TableProvider for Table {
         _: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         self.problem.clone().map_or(Ok(()), Err)?;
-        self.check_continuity(conditions, session)?;
+        self.check_continuity(projection, conditions, session)?;
         let shown = self.shown.as_ref().map(|shown| shown.project(projection)).transpose()?;
         let scan = self.narrowest_scan(shown.as_ref().map(Shown::cells).as_ref().or(projection), conditions, session);
         let schema = datafusion::common::project_schema(&self.schema, projection)?;

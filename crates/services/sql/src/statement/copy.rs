@@ -12,7 +12,9 @@ type Setting = (String, Vec<String>);
 /// `None` for any other `COPY`.
 pub(super) fn copy(words: &mut Words) -> Option<Result<Statement>> {
     let mut options = Vec::from_iter(words.take("binary").then(|| ("format".into(), vec!["binary".into()])));
-    let query = match words.parenthesized() {
+    let inside = words.parenthesized();
+    let is_of_table = inside.is_none();
+    let query = match inside {
         Some(mut inside) => query(&mut inside)?,
         None => {
             let table = words.table()?;
@@ -33,7 +35,7 @@ pub(super) fn copy(words: &mut Words) -> Option<Result<Statement>> {
             options.push(older_option(words)?);
         }
     }
-    Some(form(&options).map(|form| Statement::Copy { query, form }))
+    Some(form(&options).map(|form| Statement::Copy { query, form, is_of_table }))
 }
 
 fn option(words: &mut Words) -> Option<Setting> {

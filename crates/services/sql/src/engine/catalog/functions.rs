@@ -12,7 +12,7 @@ use crate::variables::{Assignment, DATABASE};
 /// Its arguments are not `NULL`, but for those whose type has a `?`, which are then [`fixed::NULL`].
 type Body = fn(&Catalog, &[&str]) -> Result<Option<String>>;
 
-/// For what no object of the ledger has, such as a default, a trigger or a comment, or what is not known of it.
+/// For what no object of the ledger has, such as a default or a trigger, or what is not known of it.
 const NOTHING: Body = |_, _| Ok(None);
 
 /// Each is a name, the result's type, and the parameters' types. Those after a `/` may be left out.
@@ -84,7 +84,13 @@ static FUNCTIONS: &[(&str, Body)] = &[
     ("pg_get_serial_sequence text text text", |it, a| it.number_or_fail(Reg::Class, a[0]).map(|_| None)),
     ("pg_relation_is_publishable bool regclass", |it, a| Ok(it.is_visible(oid(a[0])).map(|_| false.to_string()))),
     ("pg_tablespace_location text oid", |_, _| give("")),
-    ("obj_description text oid / name", NOTHING),
+    ("obj_description text oid / name", |it, a| {
+        let table = it.relations().iter().find(|table| table.oid == oid(a[0]));
+        Ok(table
+            .filter(|_| a.get(1).is_none_or(|kind| *kind == "pg_class"))
+            .and_then(|table| it.comment(table))
+            .cloned())
+    }),
     ("shobj_description text oid name", NOTHING),
     ("col_description text oid int4", NOTHING),
     ("pg_relation_size int8 regclass / text", |it, a| match a.get(1) {

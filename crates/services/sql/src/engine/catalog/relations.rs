@@ -70,6 +70,10 @@ impl Catalog {
         all
     }
 
+    pub(super) fn comment(&self, relation: &Relation) -> Option<&String> {
+        self.tables.comments.get(&relation.ledger_name())
+    }
+
     fn ledger_relation(&self, name: &str, oid: u32) -> Option<Relation> {
         let schema =
             self.tables.schema.table(name).now_or_never().expect("looking up a table does not wait").ok()??.schema();
