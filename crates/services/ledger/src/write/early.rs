@@ -46,10 +46,27 @@ impl Ledger {
     pub(super) async fn check_early(&self, appends: &[Span]) -> Result<(), Refusal> {
         for &span in appends {
             let confirmed = self.meta.execute(ConfirmSpan(span)).await;
-            confirmed.map_err(|cause| Refusal::Files(format!("rows that were written early are gone: {cause}")))?;
+            confirmed.map_err(gone)?;
         }
         Ok(())
     }
+
+    /// Fails if no store has one of the early `appends` any more, though the catalog would still take it.
+    pub(super) async fn find_early(&self, appends: &[Span]) -> Result<(), Refusal> {
+        let lasts = appends.chunk_by(|one, next| one.extent == next.extent).filter_map(<[Span]>::last);
+        for span in lasts {
+            let length = span.length.min(1);
+            self.store
+                .read(Span { offset: span.offset + (span.length - length), length, ..*span })
+                .await
+                .map_err(gone)?;
+        }
+        Ok(())
+    }
+}
+
+fn gone(cause: impl std::fmt::Display) -> Refusal {
+    Refusal::Files(format!("rows that were written early are gone: {cause}"))
 }
 
 /// The appends that hold the early files of `buffers`.

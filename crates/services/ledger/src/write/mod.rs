@@ -40,6 +40,7 @@ use crate::file::{Contents, FILE_ROWS, FileSink, Listed};
 pub struct Ledger {
     host: Host,
     meta: Meta,
+    store: Store,
     extents: Rc<Extents>,
     /// Of the last transaction that it has prepared.
     chains: Rc<RefCell<Chains>>,
@@ -51,7 +52,7 @@ type Chains = BTreeMap<String, ChainEnds>;
 impl Ledger {
     /// The ledger of the cluster that `meta` belongs to.
     pub fn new(host: Host, meta: Meta, store: Store) -> Self {
-        Self { host, meta, extents: Rc::new(Extents::new(&store)), chains: Rc::default() }
+        Self { host, meta, extents: Rc::new(Extents::new(&store)), store, chains: Rc::default() }
     }
 
     /// Creates a table, unless the same one exists.
@@ -79,6 +80,7 @@ impl Ledger {
             let staged = self.stage(&buffers, &mut sink).await;
             let (tables, chains) =
                 staged.map_err(|error| Refusal::Files(format!("parked rows cannot be read: {error}")))?;
+            self.find_early(&early).await?;
             let written = [early.clone(), sink.written()].concat();
             let last_extent = written.last().map(|span| span.extent);
 

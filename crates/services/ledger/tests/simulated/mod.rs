@@ -3,6 +3,7 @@
 mod cluster;
 mod columns;
 mod commits;
+mod early;
 mod model;
 mod overlap;
 mod planted;
