@@ -5,6 +5,7 @@
 
 mod bookmark;
 mod client;
+mod clocks;
 mod crowd;
 mod identity;
 mod names;
@@ -19,6 +20,7 @@ mod voters;
 
 pub use bookmark::{bookmark_name, is_bookmark};
 pub use client::{Ended, Meta, Overtaken};
+pub use clocks::ClockSetting;
 pub use crowd::Crowd;
 pub use identity::Identity;
 pub use names::{CheckedNames, is_of_another_store, mark_of_store};

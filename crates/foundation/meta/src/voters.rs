@@ -182,7 +182,7 @@ impl Voters {
     }
 
     /// What each voter's clock says, in milliseconds since 1970, as soon as it answers. `None` for one that takes over `limit`.
-    pub fn clocks(&self, limit: Duration) -> impl Stream<Item = Option<i64>> + Unpin {
+    pub(crate) fn clocks(&self, limit: Duration) -> impl Stream<Item = Option<i64>> + Unpin {
         FuturesUnordered::from_iter((0..self.clients.len()).map(move |slot| async move {
             let Reply::Clock(now_ms) = self.call(slot, &Request::Clock, Vec::new(), limit).await?.reply else {
                 return None;

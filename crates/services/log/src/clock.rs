@@ -9,10 +9,9 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use futures::StreamExt;
 use tokio::sync::Mutex;
 use weir_catalog::log::{ReadVouchedTime, VouchForTime, VouchedTime};
-use weir_meta::{Meta, Voters};
+use weir_meta::{ClockSetting, Meta, Voters};
 use weir_runtime::version::ClusterVersion;
 use weir_runtime::{Host, Moment};
 
@@ -143,19 +142,9 @@ impl Clock {
         Some(middle.narrowed_by(&memories))
     }
 
-    /// The median of their answers. An even number of them has two in the middle.
     async fn ask_voters(&self) -> Option<Start> {
-        let (mut answers, mut starts) = (self.voters.clocks(self.patience.get()), Vec::new());
-        let majority = self.meta.identity().voters.len() / 2 + 1;
-        while let Some(answer) = answers.next().await {
-            starts.extend(answer.map(|now_ms| start_by(&self.host, now_ms)));
-            starts.sort_unstable();
-            if starts.windows(majority).any(|most| most[majority - 1].abs_diff(most[0]) <= TOLERANCE_MS) {
-                break;
-            }
-        }
-        let count = starts.len();
-        (count >= majority).then(|| Start { earliest_ms: starts[(count - 1) / 2], latest_ms: starts[count / 2] })
+        let [earliest, latest] = ClockSetting::middle_of(&self.host, &self.voters, self.patience.get()).await?;
+        Some(Start { earliest_ms: earliest.start_ms, latest_ms: latest.start_ms })
     }
 
     /// Tells the catalog the time, unless it has that from this broker already.

@@ -3,14 +3,15 @@
 use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use weir_catalog::ledger::{Head, SurveyWaiting, Waiting};
 use weir_catalog::plan::Plan;
 use weir_meta::Voters;
-use weir_runtime::Host;
 use weir_runtime::real::Redirections;
+use weir_runtime::{Host, Moment};
 
 use super::disk::{DiskGauge, DiskReading};
 use super::folder::Folder;
@@ -81,8 +82,8 @@ pub struct Site {
     pids: RefCell<Vec<u32>>,
     gauge: RefCell<Gauge>,
     disk: Rc<DiskGauge>,
-    /// How far the output was last known to cover the input, so that lag goes on growing without a quorum.
-    covers_ms: Cell<Option<i64>>,
+    /// The last lag that was known, and when, so that it goes on growing without a quorum.
+    lag: Cell<Option<(Duration, Moment)>>,
 }
 
 impl Site {
@@ -116,7 +117,7 @@ impl Site {
             pids: RefCell::default(),
             gauge: RefCell::new(Gauge::new()),
             disk: Rc::default(),
-            covers_ms: Cell::new(None),
+            lag: Cell::new(None),
         })
     }
 
@@ -191,9 +192,11 @@ impl Site {
     /// The status as the console shows it.
     pub async fn overview(&self) -> Overview {
         let mut status = self.status().await;
-        status.diary.covers_ms = status.diary.covers_ms.or(self.covers_ms.get());
-        let overview = Overview::new(&self.config(), &status, self.host.wall_clock_ms());
-        self.covers_ms.set(overview.lag.map(|lag| overview.at_ms - lag.as_millis() as i64));
+        let now = self.host.now();
+        let remembered_ms = self.lag.get().map(|(lag, at)| status.at_ms - (lag + (now - at)).as_millis() as i64);
+        status.diary.covers_ms = status.diary.covers_ms.or(remembered_ms);
+        let overview = Overview::new(&self.config(), &status, status.at_ms);
+        self.lag.set(overview.lag.map(|lag| (lag, now)));
         overview
     }
 

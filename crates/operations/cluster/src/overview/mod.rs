@@ -18,6 +18,8 @@ use crate::{Config, Machine, Outlook, Role, Status};
 const SHOWN_CHECKPOINTS: usize = 60;
 /// Output lags input by at most this many intervals, unless something has failed.
 const PROMISED_INTERVALS: u32 = 2;
+/// Two clocks that both agree with the voters' may differ by this much.
+const CLOCKS_TOLERANCE_MS: i64 = 2000;
 
 /// A cluster at one moment. It takes about 340 bytes of JSON for each worker, and 240 for each machine.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -29,6 +31,8 @@ pub struct Overview {
     /// How far the output is behind the input. It goes on growing without a coordinator. Unknown before the job has
     /// started, and without a quorum unless this machine has seen it before.
     pub lag: Option<Duration>,
+    /// Whether `lag` may be too short by any amount, because the clocks were set back to before the latest commit.
+    pub is_lag_in_doubt: bool,
     /// What `lag` should never pass.
     pub promise: Duration,
     /// Whether the catalog answers.
@@ -104,6 +108,8 @@ impl Overview {
             health: Diagnosis::default(),
             at_ms,
             lag: job.as_ref().map(|job| job.lag.now).or(status.diary.covers_ms.map(age)),
+            is_lag_in_doubt: status.diary.covers_ms > Some(at_ms + CLOCKS_TOLERANCE_MS)
+                && job.as_ref().is_none_or(|job| job.checkpoints.is_empty()),
             promise: job.as_ref().map_or(config.settings.interval, |job| job.interval) * PROMISED_INTERVALS,
             has_quorum: status.stores.is_some(),
             has_job: config.workers() > 0,

@@ -22,7 +22,7 @@ use weir_catalog::job::{Diary, ImportProgress, Program};
 use weir_catalog::log::Refusals;
 use weir_catalog::plan::{Flaw, ReadPlan, Survival};
 use weir_engine::report::{JobReport, inspect};
-use weir_meta::{VoterStatus, Voters};
+use weir_meta::{ClockSetting, VoterStatus, Voters};
 use weir_runtime::{Address, Host};
 
 use self::catalog::read_catalog;
@@ -109,6 +109,9 @@ pub struct Status {
     pub(crate) flaws: Vec<Flaw>,
     #[serde(skip)]
     pub(crate) diary: Diary,
+    /// When it was gathered, in milliseconds since 1970. Like the diary, it goes by the voters' clocks if they answer.
+    #[serde(skip)]
+    pub(crate) at_ms: i64,
     #[serde(skip)]
     pub(crate) unready_stores: usize,
     /// Whether a machine has yet to make its first copy of the job's program.
@@ -143,7 +146,7 @@ impl Status {
         let mut status = weir_runtime::real::run_as(".".as_ref(), credentials, gather);
         if let Some(refusal) = refusal {
             status.problems.insert(0, refusal);
-            status.health = Overview::new(config, &status, 0).health;
+            status.health = Overview::new(config, &status, status.at_ms).health;
         }
         status
     }
@@ -153,7 +156,14 @@ impl Status {
         let voters = Voters::of(host, &config.tool());
         let peers = Peers::new(host, config.realm());
         let lists = join_all(config.machines.iter().map(|machine| processes_of(host, &peers, machine, &known)));
-        let (lists, votes, job) = tokio::join!(lists, voters.status(PROBE_PATIENCE), ask_coordinators(host, config));
+        // A call that is given up ends all others on its connection.
+        let clocks = Voters::of(host, &config.tool());
+        let (lists, votes, job, clock) = tokio::join!(
+            lists,
+            voters.status(PROBE_PATIENCE),
+            ask_coordinators(host, config),
+            ClockSetting::own(host).checked(host, &clocks, PROBE_PATIENCE)
+        );
         let asked: BTreeMap<_, _> = config.machines.iter().map(|machine| machine.name.clone()).zip(lists).collect();
         let may_have_quorum = votes.iter().flatten().filter(|vote| !vote.is_gated).count() > votes.len() / 2;
         // Voters that wait for the stores tell only the plan, and only the plan may know of the machines that they lack.
@@ -277,7 +287,8 @@ impl Status {
         }
         status.outlook = Outlook::new(catalog.as_ref().and_then(|catalog| catalog.room), status.job.as_ref());
         status.problems.extend(status.outlook.problems());
-        status.health = Overview::new(config, &status, host.wall_clock_ms()).health;
+        status.at_ms = clock.now_ms(host);
+        status.health = Overview::new(config, &status, status.at_ms).health;
         status
     }
 

@@ -1,11 +1,13 @@
 //! What a leading coordinator does only so that people can see how the job fares. No decision depends on it.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
 use weir_catalog::job::{Epoch, WriteDiary};
+use weir_meta::{ClockSetting, Voters};
 
 use super::Leading;
 use super::commit::Committer;
@@ -16,24 +18,68 @@ const SHORTEST_PERIOD: Duration = Duration::from_millis(500);
 const LONGEST_PERIOD: Duration = Duration::from_secs(5);
 /// A crash loses the news since the last entry.
 const DIARY_PERIOD: Duration = Duration::from_secs(1);
+const CLOCKS_PERIOD: Duration = Duration::from_secs(5);
+/// A new coordinator waits for the voters' clocks, so this is short.
+const CLOCKS_PATIENCE: Duration = Duration::from_millis(500);
 
-/// Keeps the catalog's diary, and asks the sources where they end.
-pub(super) async fn keep(environment: Environment, committer: Rc<Committer>, leading: Leading) -> Infallible {
-    tokio::select! {
-        biased;
-        never = keep_writing(&environment, &leading) => never,
-        never = keep_marking(&environment, &committer, &leading) => never,
+/// Other machines read the diary, so it is kept by the voters' clocks.
+pub(super) struct Clock {
+    /// They have connections of their own, since a call that runs out of time ends all others on its connection.
+    voters: Voters,
+    /// What the coordinator goes by for as long as it leads.
+    pub first: ClockSetting,
+    present: Cell<ClockSetting>,
+}
+
+impl Clock {
+    pub async fn set(Environment { host, meta, .. }: &Environment) -> Clock {
+        let voters = Voters::of(host, meta.identity());
+        voters.learn(&meta.voters().membership());
+        let first = ClockSetting::own(host).checked(host, &voters, CLOCKS_PATIENCE).await;
+        Clock { voters, first, present: Cell::new(first) }
+    }
+
+    /// Follows a jump of the clocks once it has lasted.
+    async fn keep_set(&self, Environment { host, .. }: &Environment) -> Infallible {
+        let mut last = self.first;
+        loop {
+            host.sleep(CLOCKS_PERIOD).await;
+            let setting = self.present.get().checked(host, &self.voters, CLOCKS_PATIENCE).await;
+            if std::mem::replace(&mut last, setting).agrees_with(setting) {
+                self.present.set(setting);
+            }
+        }
+    }
+
+    fn jump_ms(&self) -> i64 {
+        self.present.get().start_ms.saturating_sub(self.first.start_ms)
     }
 }
 
-async fn keep_writing(Environment { host, meta, .. }: &Environment, leading: &Leading) -> Infallible {
-    let (mut written_epoch, mut written_recoveries) = (Epoch(0), VecDeque::new());
+/// Keeps the catalog's diary, and asks the sources where they end.
+pub(super) async fn keep(
+    environment: Environment,
+    committer: Rc<Committer>,
+    leading: Leading,
+    clock: Clock,
+) -> Infallible {
+    tokio::select! {
+        biased;
+        never = keep_writing(&environment, &leading, &clock) => never,
+        never = keep_marking(&environment, &committer, &leading) => never,
+        never = clock.keep_set(&environment) => never,
+    }
+}
+
+async fn keep_writing(Environment { host, meta, .. }: &Environment, leading: &Leading, clock: &Clock) -> Infallible {
+    let (mut written, mut written_recoveries) = ((Epoch(0), 0), VecDeque::new());
     loop {
+        let jump_ms = clock.jump_ms();
         let (epoch, covers_ms, recoveries) = with(leading, |machine| {
-            let (report, covers_ms) = (machine.history(), machine.freshness.covers_ms());
+            let (report, covers_ms) = (machine.history(), machine.freshness.handed_on_ms().saturating_add(jump_ms));
             (report.committed, covers_ms, (report.recoveries != written_recoveries).then(|| report.recoveries.clone()))
         });
-        if std::mem::replace(&mut written_epoch, epoch) != epoch || recoveries.is_some() {
+        if std::mem::replace(&mut written, (epoch, jump_ms)) != (epoch, jump_ms) || recoveries.is_some() {
             meta.execute(WriteDiary { covers_ms, recoveries: recoveries.clone() }).await;
             written_recoveries = recoveries.unwrap_or(written_recoveries);
         }

@@ -175,11 +175,16 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
             }
         };
         last_seen = None;
-        let (assignment, diary, in_vain) =
-            futures::join!(meta.query(AssignmentOf(meta.session())), meta.query(ReadDiary), giving_way.note_turn(meta));
+        let (assignment, diary, in_vain, clock) = futures::join!(
+            meta.query(AssignmentOf(meta.session())),
+            meta.query(ReadDiary),
+            giving_way.note_turn(meta),
+            diary::Clock::set(environment)
+        );
         let news = (assignment.revision, assignment.should_hand_over);
         let (settings, parts) = (settings.clone(), committer.job.parts());
-        let mut machine = Coordinator::new(host.now(), host.wall_clock_ms(), settings, parts, generation, assignment);
+        let mut machine =
+            Coordinator::new(host.now(), clock.first.now_ms(host), settings, parts, generation, assignment);
         machine.recall(diary);
         machine.can_overlap = committer.job.sinks.values().all(|sink| sink.can_overlap());
         leading.replace(Some(machine.on(&meta.identity().machine, in_vain)));
@@ -193,7 +198,7 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
         tokio::select! {
             biased;
             () = replaced => tracing::warn!("the catalog no longer takes this process for the coordinator"),
-            never = lead(environment, committer, leading, news, &giving_way) => return never,
+            never = lead(environment, committer, leading, news, &giving_way, clock) => return never,
         }
         leading.take();
     }
@@ -237,6 +242,7 @@ async fn lead(
     leading: &Leading,
     news: (Revision, bool),
     giving_way: &GivingWay,
+    clock: diary::Clock,
 ) -> Infallible {
     let host = &environment.host;
     let (events, mut inbox) = mpsc::channel(EVENT_QUEUE);
@@ -247,7 +253,7 @@ async fn lead(
     let _locating = has_own_log.then(|| host.spawn(brokers::follow(environment.meta.clone(), events.clone())));
     let workers = Workers::new(environment, leading.clone(), events.clone());
     let _following = host.spawn(workers.clone().follow());
-    let _noting = host.spawn(diary::keep(environment.clone(), committer.clone(), leading.clone()));
+    let _noting = host.spawn(diary::keep(environment.clone(), committer.clone(), leading.clone(), clock));
     let mut shell = Shell {
         environment,
         committer,

@@ -119,6 +119,12 @@ impl Diagnosis {
         if let Some(finding) = causes::failed_views(overview) {
             return finding.and_ill_machines(overview).after(Level::Critical, "Some output has stopped, because");
         }
+        if overview.is_lag_in_doubt {
+            let opening = "It is not known whether output is on time, because the clocks were set back, and";
+            let (clause, advice) = ("nothing has committed since".into(), "The next commit tells. Check the clocks.");
+            let finding = first(&[HINDRANCES, WEAKNESSES]).unwrap_or(Finding { clause, advice, suspect: None });
+            return finding.and_ill_machines(overview).after(Level::Warning, opening);
+        }
         let (opening, all_well) = match lag {
             Some(lag) => {
                 ("Output is on time, but", format!("output is {} behind at most, of {promise} promised", show(lag)))

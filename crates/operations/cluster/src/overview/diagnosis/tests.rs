@@ -455,3 +455,18 @@ fn a_job_that_is_beyond_its_budget_says_so() {
         &format!("Output is late (45 s, promised 20 s) because {clause}"),
     );
 }
+
+#[test]
+fn output_is_not_called_on_time_between_clocks_being_set_back_and_the_next_commit() {
+    let config = crate::Config::spread(&["a".into()], 0, Default::default(), Default::default()).unwrap();
+    let sentence = |covers_ms, commits| {
+        let job = JobReport { checkpoints: vec![CheckpointReport::default(); commits].into(), ..JobReport::default() };
+        let diary = weir_catalog::job::Diary { covers_ms: Some(covers_ms), ..Default::default() };
+        let status = crate::Status { job: Some(job), diary, ..Default::default() };
+        let is_lag_in_doubt = Overview::new(&config, &status, 1_000_000).is_lag_in_doubt;
+        Diagnosis::of(&Overview { is_lag_in_doubt, ..sound() }).sentence
+    };
+    assert!(sentence(5_000_000, 0).starts_with("It is not known whether output is on time"));
+    assert!(sentence(5_000_000, 1).starts_with("All is well"));
+    assert!(sentence(1_000_500, 0).starts_with("All is well"));
+}

@@ -31,6 +31,8 @@ pub(super) struct Freshness {
     /// Whether the latest commit had no input.
     pub is_idle: bool,
     covers_ms: i64,
+    /// What an earlier coordinator covered, if clocks have been set back to before that. It lasts until a commit.
+    future_covers_ms: Option<i64>,
     peak: Duration,
     /// For how long the oldest input had waited at the barriers of the last two commits.
     delays: [Duration; 2],
@@ -53,6 +55,7 @@ impl Freshness {
             completing: Offsets::new(),
             is_idle: true,
             covers_ms: now_ms,
+            future_covers_ms: None,
             peak: Duration::ZERO,
             delays: Default::default(),
         }
@@ -60,6 +63,7 @@ impl Freshness {
 
     /// Goes on from where an earlier coordinator had got. It must come before any mark.
     pub fn recall(&mut self, covers_ms: i64) {
+        self.future_covers_ms = Some(covers_ms).filter(|it| *it > self.covers_ms);
         let covers_ms = covers_ms.min(self.covers_ms);
         (self.marks[0].at_ms, self.barrier_ms, self.covers_ms) = (covers_ms, covers_ms, covers_ms);
         self.next_mark_ms = covers_ms;
@@ -85,6 +89,7 @@ impl Freshness {
 
     /// Notes that the checkpoint whose barrier was injected at `barrier_ms` is visible.
     pub fn commit(&mut self, now_ms: i64, barrier_ms: i64) {
+        self.future_covers_ms = None;
         self.peak = between(self.covers_ms, now_ms);
         self.is_idle = self.committed == self.completing;
         (self.committed, self.barrier_ms) = (std::mem::take(&mut self.completing), barrier_ms);
@@ -104,6 +109,11 @@ impl Freshness {
     /// All input that had arrived by then is committed.
     pub fn covers_ms(&self) -> i64 {
         self.covers_ms
+    }
+
+    /// The same for the diary. A time in the future stays there, since it tells readers that the lag is not known.
+    pub fn handed_on_ms(&self) -> i64 {
+        self.future_covers_ms.unwrap_or(self.covers_ms)
     }
 
     pub fn lag(&self, now_ms: i64) -> Lag {

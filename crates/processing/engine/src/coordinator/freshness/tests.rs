@@ -92,3 +92,14 @@ fn a_partition_that_the_job_does_not_know_counts_as_lag() {
     let lag = freshness.lag(60_000);
     assert_eq!((seconds(lag.now), lag.uncommitted_records), (54, 7));
 }
+
+#[test]
+fn a_time_from_the_future_is_handed_on_until_the_first_commit() {
+    let mut freshness = Freshness::new(100_000);
+    freshness.resume(&at([0, 0]));
+    freshness.recall(4_000_000);
+    assert_eq!((seconds(freshness.lag(103_000).now), freshness.handed_on_ms()), (3, 4_000_000));
+    freshness.mark(103_000, at([0, 0]), PERIOD);
+    commit(&mut freshness, 104_000, [0, 0]);
+    assert_eq!(freshness.handed_on_ms(), 104_000);
+}
