@@ -273,3 +273,26 @@ fn a_batch_that_follows_a_missing_one_is_refused() {
     assert_eq!([load(0), load(2)], [Ok(98), Err(Error::Invalid)]);
     assert_eq!(unpack_values::<i64>(&mut &batches[0][..]), Err(Error::Invalid));
 }
+
+#[test]
+fn a_batch_is_refused_after_a_missing_one_though_the_table_has_its_slots() {
+    let (mut sent, mut received) = (Dictionary::within(0), Dictionary::default());
+    let batches = [7, 7, 8, 8].map(|key| {
+        let mut bytes = Vec::new();
+        sent.pack(&mut [key << 40], &mut bytes);
+        bytes
+    });
+    let mut load = |batch: usize| received.unpack(&mut &batches[batch][..], 1, &mut Vec::new());
+    assert_eq!([load(0), load(1), load(3)], [Ok(()), Ok(()), Err(Error::Invalid)]);
+}
+
+#[test]
+fn a_batch_cannot_make_its_receivers_table_larger_than_its_keys_need() {
+    let load = |groups: u64| {
+        let mut bytes = Vec::new();
+        [1, groups].into_iter().for_each(|number| put_varint(number, &mut bytes));
+        [0, 7 << 40].into_iter().for_each(|cell| pack(&[cell], &mut bytes));
+        Dictionary::default().unpack(&mut &bytes[..], 1, &mut Vec::new())
+    };
+    assert_eq!([load(64), load(1 << 30)], [Ok(()), Err(Error::Invalid)]);
+}

@@ -1,5 +1,6 @@
 //! Watermarks, timers, windows and joins on the simulated cluster.
 
+mod ahead;
 mod budget;
 mod clocks;
 mod edges;

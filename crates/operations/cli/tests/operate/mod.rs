@@ -16,6 +16,7 @@ mod moves;
 mod next_release;
 mod numbers;
 mod odd_input;
+mod old_files;
 mod parking;
 mod programs;
 mod rehearsals;

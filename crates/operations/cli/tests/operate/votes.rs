@@ -157,6 +157,33 @@ fn a_move_is_given_up_with_the_journals_that_the_operator_takes_out() {
 }
 
 #[test]
+fn journals_from_before_a_move_are_reincarnated_with_the_successors() {
+    reincarnate_with_later_folders(&["m4"]);
+}
+
+#[test]
+fn journals_from_before_a_move_are_reincarnated_with_a_later_one_of_another_voter() {
+    reincarnate_with_later_folders(&["m3"]);
+}
+
+#[test]
+fn journals_from_after_a_move_are_reincarnated_with_the_predecessors() {
+    reincarnate_with_later_folders(&["m3", "m4"]);
+}
+
+/// The `later` machines' folders are from after the vote of m1 moved to m4, and the others' from before.
+fn reincarnate_with_later_folders(later: &[&str]) {
+    let (site, _) = copied_before_a_move();
+    site.await_voters();
+    site.weir("down --dir a");
+    later.iter().for_each(|machine| site.copy(&format!("a/{machine}"), &format!("old/{machine}")));
+    site.weir("reincarnate --dir old");
+    site.weir("up --dir old");
+    until("every voter to have caught up", || site.status("old")["catching_up"] == 0);
+    site.bill("old");
+}
+
+#[test]
 fn a_successor_that_a_restore_overlooks_does_not_pass_on_its_move() {
     restore_beside("m4");
 }

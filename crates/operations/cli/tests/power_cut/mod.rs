@@ -8,7 +8,7 @@ mod trace;
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use weir_cluster::{LocalCluster, Role};
@@ -27,14 +27,8 @@ fn a_power_cut_everywhere_takes_nothing_that_was_acknowledged() {
     let (log, root) = (scratch.path().join("calls"), scratch.path().canonicalize().unwrap().join("disk"));
     std::fs::create_dir(&root).unwrap();
 
-    // The shell says when `up` has ended, since strace goes on for as long as the machines do.
-    let up = format!("'{WEIR}' up --dir cluster --machines 3 --workers 2 --partitions 2 --interval 1s --secure >&2");
-    let mut strace = trace::traced("sh", &log);
-    strace.args(["-c", &format!("{up}; echo $?")]).current_dir(&root).stdout(Stdio::piped());
-    let mut strace = strace.spawn().expect("cannot run strace: see scripts/install-test-tools");
-    let status = BufReader::new(strace.stdout.take().unwrap()).lines().next().map(Result::unwrap);
-    let cluster = LocalCluster::open(WEIR, &root.join("cluster")).unwrap().stopping_on_drop().unwrap();
-    assert_eq!(status.as_deref(), Some("0"), "the cluster did not start");
+    let (mut strace, cluster) =
+        start_traced(&root, &log, &["up --machines 3 --workers 2 --partitions 2 --interval 1s --secure"]);
 
     succeed(cluster.dir(), "interval 500ms --dir .");
     succeed(cluster.dir(), "load --dir . --meters 500 --seconds 40 --speed 20");
@@ -63,17 +57,67 @@ fn a_power_cut_everywhere_takes_nothing_that_was_acknowledged() {
         }
         disk.apply(event);
     }
-    let mut harmed = disk.cut_power();
-    // Voters and stores were cut off in the middle of writing. Whether they lost too much shows below.
-    harmed.retain(|path| !is_in_folder(path, &["meta", "store"]));
-    // Nothing depends on these.
-    harmed.retain(|path| !is_in_folder(path, &["logs"]) && !path.ends_with("disk-trial"));
-    assert!(harmed.is_empty(), "these were never synced: {harmed:?}");
+    cut_power(&disk);
 
     cluster.up().unwrap();
     let after = verify(&cluster);
     assert_eq!(after[..3], [bills, rejects + 1, records + 1], "acknowledged records were lost");
     assert!(bills > 0 && after[3] > epochs);
+}
+
+#[test]
+fn a_power_cut_takes_neither_a_copied_program_nor_an_export() {
+    let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [log, root, next] = ["calls", "disk", "next"].map(|name| scratch.path().canonicalize().unwrap().join(name));
+    std::fs::create_dir(&root).unwrap();
+    let make_next = format!("cp '{WEIR}' next && echo >>next");
+    assert!(Command::new("sh").args(["-c", &make_next]).current_dir(&scratch).status().unwrap().success());
+    let commands = [
+        "up --machines 1 --workers 2 --partitions 2 --interval 1s",
+        "load --meters 500 --seconds 40 --speed 20",
+        "upgrade --job ../next",
+        "savepoint take last",
+        "savepoint export last exported",
+    ];
+    let (mut strace, cluster) = start_traced(&root, &log, &commands);
+    let before = verify(&cluster);
+    cluster.kill("m1").unwrap();
+    strace.wait().unwrap();
+
+    let mut disk = Disk::new(&root);
+    trace::events(&std::fs::read_to_string(log).unwrap(), &root).iter().for_each(|event| disk.apply(event));
+    cut_power(&disk);
+    assert!(["savepoint.json", "state-0"].iter().all(|name| root.join("exported").join(name).exists()));
+
+    // Only the machine's copy is left to run the job.
+    std::fs::remove_file(next).unwrap();
+    cluster.up().unwrap();
+    assert!(cluster.status().program.unwrap().path.ends_with("next"));
+    let after = verify(&cluster);
+    assert!(before[0] > 0 && after[..3] == before[..3], "{before:?} became {after:?}");
+}
+
+/// Runs `commands` of `weir` on the cluster in `root`, which the first of them starts. Gives strace, and the cluster.
+fn start_traced(root: &Path, log: &Path, commands: &[&str]) -> (Child, LocalCluster) {
+    // The shell says when they have ended, since strace goes on for as long as the machines do.
+    let commands = Vec::from_iter(commands.iter().map(|it| format!("'{WEIR}' {it} --dir cluster >&2"))).join(" && ");
+    let mut strace = trace::traced("sh", log);
+    strace.args(["-c", &format!("{commands}; echo $?")]).current_dir(root).stdout(Stdio::piped());
+    let mut strace = strace.spawn().expect("cannot run strace: see scripts/install-test-tools");
+    let status = BufReader::new(strace.stdout.take().unwrap()).lines().next().map(Result::unwrap);
+    let cluster = LocalCluster::open(WEIR, &root.join("cluster")).unwrap().stopping_on_drop().unwrap();
+    assert_eq!(status.as_deref(), Some("0"), "the cluster did not start");
+    (strace, cluster)
+}
+
+/// Takes all that was not synced, which must be nothing that matters.
+fn cut_power(disk: &Disk) {
+    let mut harmed = disk.cut_power();
+    // Voters and stores were cut off in the middle of writing. Whether they lost too much shows when they start.
+    harmed.retain(|path| !is_in_folder(path, &["meta", "store"]));
+    // Nothing depends on these.
+    harmed.retain(|path| !is_in_folder(path, &["logs"]) && !path.ends_with("disk-trial"));
+    assert!(harmed.is_empty(), "these were never synced: {harmed:?}");
 }
 
 /// Checks every bill, and counts the bills, rejects, records and epochs.
