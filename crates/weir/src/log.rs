@@ -3,6 +3,7 @@
 mod census;
 mod clock_errors;
 mod decode;
+mod gap_list;
 mod gaps;
 mod kept;
 mod topic;

@@ -2,8 +2,9 @@
 //!
 //! A gap does not say when it arose, and a checkpoint has no room to list all gaps. But no record ever comes back. So
 //! a census counts the missing ones in each of a few blocks, and a block that still lacks so many lacks the very same.
+//! A reader lists those as it enters the block, and passes no others.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
@@ -15,6 +16,7 @@ use weir_engine::{compacted_part, drop_option};
 use weir_kafka::{Client, Consumer, ConsumerSettings, Fetched, Position, TopicPartition};
 
 use super::Topic;
+use super::gap_list::GapList;
 
 /// About so many for a topic's past, and as many for the rest. Each takes some 25 bytes in every checkpoint.
 const BLOCKS: usize = 1024;
@@ -94,16 +96,13 @@ pub(super) struct Recount {
 #[derive(Default)]
 struct Tally {
     blocks: Vec<Block>,
-    /// Where the reader began.
-    beginning: OnceCell<i64>,
-    /// The number of the block in which it last met a gap, and how many offsets that has lacked so far.
-    latest: Cell<Option<(usize, i64)>>,
+    /// The number of the block in which the reader last met a gap, and the gaps that the census has counted there.
+    latest: Cell<Option<(usize, GapList)>>,
 }
 
 impl Recount {
     /// Like [`Gaps::check`](super::gaps::Gaps::check). It must be given all that is fetched, in order.
     pub fn check(self: &Rc<Self>, partition: u32, fetched: &Fetched) -> Option<LocalBoxFuture<'static, Result<()>>> {
-        self.partitions.get(&partition).inspect(|tally| _ = tally.beginning.set(fetched.from_offset));
         let (this, gaps) = (self.clone(), Some(fetched.missing()).filter(|gaps| !gaps.is_empty())?);
         let judge = async move {
             for gap in gaps {
@@ -130,24 +129,19 @@ impl Recount {
             let number = tally.blocks.partition_point(|&(_, end, _)| end <= gap.start);
             let block = tally.blocks.get(number).filter(|(start, ..)| *start <= gap.start);
             let &(start, end, excused) = block.ok_or_else(|| loss(gap.start, gap.end))?;
-            let mut passed = 0;
-            match tally.latest.get() {
-                Some((latest, count)) if latest == number => passed = count,
-                // Looking ahead finds a loss before any of it is passed. Looking back finds what an earlier reader has.
-                _ if excused < end - start => {
-                    let (mut missing, beginning) = (0, *tally.beginning.get().expect("it has fetched"));
-                    let note = |gap: Range<i64>| {
-                        missing += gap.end - gap.start;
-                        passed += gap.end.min(beginning) - gap.start.min(beginning);
-                    };
-                    self.surveyor.visit_gaps(partition, start..end, note).await?;
-                    ensure!(missing <= excused, loss(start, end));
-                }
-                _ => {}
+            if excused < end - start {
+                let mut gaps = match tally.latest.take() {
+                    Some((latest, gaps)) if latest == number => gaps,
+                    _ => {
+                        let mut gaps = GapList::default();
+                        self.surveyor.visit_gaps(partition, start..end, |gap| gaps.push(gap)).await?;
+                        ensure!(gaps.missing() <= excused, loss(start, end));
+                        gaps
+                    }
+                };
+                ensure!(gaps.covers(gap.start..gap.end.min(end)), loss(start, end));
+                tally.latest.set(Some((number, gaps)));
             }
-            passed += gap.end.min(end) - gap.start;
-            ensure!(passed <= excused, loss(start, end));
-            tally.latest.set(Some((number, passed)));
             gap.start = end;
         }
         Ok(())
