@@ -50,3 +50,6 @@ pub use self::time::{writer_in_zone, zone_name};
 pub use self::type_name::{Reg, TypeName};
 pub use self::typed::{from_own_text, from_text, jsonb_within, to_text};
 pub use self::types::{Date, Declared, Interval, Time, Timestamp, TimestampTz, Type};
+
+/// Begins the name of the column in which a plan numbers the copies of a row, for `EXCEPT ALL` and `INTERSECT ALL`.
+pub const COPY_NUMBER: &str = "copy_number";

@@ -202,6 +202,12 @@ impl Planner<'_> {
         let most = wanted.ceilings.iter().filter(|(column, _)| *column == number).map(|(_, most)| *most).min();
         // One new row could renumber all the others.
         let most = most.ok_or_else(|| {
+            if number.name.starts_with(weir_dialect::COPY_NUMBER) {
+                return refuse(
+                    "EXCEPT ALL or INTERSECT ALL",
+                    "Leave out ALL, or count each side with GROUP BY and join them",
+                );
+            }
             refuse(&format!("{}() for all rows", call.fun.name()), "Keep the first few, as with WHERE number <= 10")
         })?;
         let input = self.rows(&window.input, Wanted::default())?;

@@ -143,6 +143,8 @@ fn what_cannot_be_kept_exactly_is_refused_with_its_line_and_a_way_round() {
         ("SELECT string_agg(t, ',') FROM a", "string_agg"),
         ("SELECT row_number() OVER (ORDER BY id) FROM a", "Keep the first few"),
         ("SELECT * FROM (SELECT row_number() OVER (ORDER BY id) AS r FROM a) AS q WHERE r < 3 OR r > 9", "Keep the"),
+        ("SELECT k FROM a EXCEPT ALL SELECT id FROM a", "EXCEPT ALL or INTERSECT ALL. Leave out ALL"),
+        ("SELECT k FROM a INTERSECT ALL SELECT id FROM a", "EXCEPT ALL or INTERSECT ALL. Leave out ALL"),
         ("SELECT sum(k) OVER (ORDER BY id) FROM a", "Use GROUP BY"),
         ("SELECT id FROM a ORDER BY id OFFSET 1 LIMIT 1", "Use row_number"),
         ("SELECT k, k FROM a", "specified more than once"),

@@ -171,7 +171,7 @@ impl Binder<'_> {
         plan = self.extend(plan, shown.chain(order.iter_mut().map(|item| &mut item.value)))?;
         plan = self.provide(plan, values.iter().map(|value| &value.expr))?;
         if !distinct_on.is_empty() {
-            let (numbered, number) = self.number_rows(plan, &distinct_on, &order)?;
+            let (numbered, number) = self.number_rows(plan, &distinct_on, &order, "row_number")?;
             plan = self.filter(numbered, [number.expr.eq(lit(1i64))])?;
         }
         Ok(Relation { plan: self.sort(plan, &order)?, names, values })

@@ -50,7 +50,7 @@ impl Binder<'_> {
             for (index, side) in [&mut left, &mut right].into_iter().enumerate() {
                 // With ALL, the nth copy of a row on one side meets the nth on the other.
                 if all {
-                    let (plan, copy) = self.number_rows(side.plan.clone(), &side.values, &[])?;
+                    let (plan, copy) = self.number_rows(side.plan.clone(), &side.values, &[], crate::COPY_NUMBER)?;
                     side.plan = plan;
                     side.values.push(copy);
                 }

@@ -254,8 +254,9 @@ impl Binder<'_> {
         plan: LogicalPlan,
         keys: &[Typed],
         order: &[Ordered],
+        name: &str,
     ) -> Result<(LogicalPlan, Typed)> {
-        let output = self.new_column("row_number", &DataType::UInt64);
+        let output = self.new_column(name, &DataType::UInt64);
         let call = WindowCall {
             function: row_number_udwf().into(),
             arguments: Vec::new(),
