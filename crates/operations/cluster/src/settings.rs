@@ -18,7 +18,7 @@ use weir_catalog::plan::ReadPlan;
 use weir_catalog::{Catalog, Query, settings};
 use weir_engine::stored;
 use weir_meta::Meta;
-use weir_store::{Bucket, Store};
+use weir_store::Store;
 
 use crate::backups::systems::{Shared, Systems};
 pub use crate::config::show_setting;
@@ -125,10 +125,7 @@ async fn check_log(site: &Site, meta: &Meta, new: &settings::Settings) -> Result
 async fn check_unshared(site: &Site, meta: &Meta, old: &settings::Settings, new: &settings::Settings) -> Result<()> {
     let Some(s3) = Settings::from_catalog(new).1.s3 else { return Ok(()) };
     let objects = Rc::new(S3Objects::new(&s3));
-    // This fails at once if the bucket is out of reach.
-    Bucket::new(site.host.clone(), meta.clone(), Store::new(site.host.clone(), meta.clone()), objects.clone())
-        .check()
-        .await?;
+    crate::bucket::check(site, meta, objects.clone()).await?;
     let bucket = Place::bucket(&site.host, objects);
     let listed = bucket.objects_of(meta.cluster()).await?;
     if listed.is_empty() {

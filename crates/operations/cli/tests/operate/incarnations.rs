@@ -417,6 +417,7 @@ fn a_reincarnated_copy_deletes_only_its_own_objects_and_the_original_can_go_on_w
 
     site.start("original");
     site.await_problem("original", "is newer than the catalog");
+    fail(&site.0, "take-over --dir original", "is newer than the catalog");
     of_copy().into_iter().for_each(|object| _ = fs::remove_file(object));
     site.bill("original");
 }
