@@ -98,6 +98,47 @@ fn a_drop_of_compacted_records_excuses_none_that_are_compacted_while_the_view_ca
 }
 
 #[test]
+fn no_epoch_passes_a_record_that_is_compacted_in_the_block_of_the_census_that_the_job_is_reading() {
+    let mut story = Story::begin("64 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
+    // With so many partitions, and a long gap at its end, all records with 1 lie in one block.
+    story.run(
+        r#"put() { kcat -b "$BROKER" -P -t t -p 0 -K'|'; sleep 0.1; }
+        zero() { echo "$1|{\"n\": 0}" | put; }
+        slow='repeat(n::text, n * 5000)'; for round in {1..8}; do slow="replace($slow, n::text, n::text)"; done
+        (cat job.sql; echo "CREATE MATERIALIZED VIEW slow AS SELECT max(length($slow)) FROM s") > next.sql
+        upgrade next.sql; weir down --dir data
+        seq 60000 | sed "s/.*/&|{\"n\": 1}$(printf %1000s)/" | put; seq 1000000 | sed 's/.*/1|{"n": 0}/' | put
+        zero a; compacted_to 60001; timeout 10 weir up --dir data || true; stops_with 'compaction has removed offset 0'
+        upgrade next.sql --drop 'compacted records of t'; zero 40000; zero b"#,
+    );
+    // If the job outruns the cleaner, it has all records.
+    story.run(
+        r#"is_over() { [[ $(weir status --dir data 2>&1) == *'removed more'* || $(ask 'SELECT sum FROM total') == 5999? ]]; }
+        for try in {1..900}; do is_over && break; sleep 0.2; done; is_over"#,
+    );
+    let covered = "SELECT sum(next_offset) FROM epoch_offsets WHERE epoch = (SELECT max(epoch) FROM epochs)";
+    let passed = story.run(&format!("ask 'SELECT least(({covered}), 60000) - coalesce(sum, 0) FROM total'"));
+    assert!(matches!(&*passed, "0" | "1"), "one record was given up, and the job has passed {passed}");
+}
+
+#[test]
+fn a_source_whose_ids_may_have_been_used_again_is_changed_only_with_a_drop() {
+    let mut story = Story::begin("1");
+    story.run(
+        r#"ids() { sed "s/n INT/n INT${3-}/; s/'t'/'t', dedup_by = 'n', dedup_for = '$2'/" $1 > ids.sql; }
+        add 0 1 1 2; wait_for 3; ids job.sql '1 day'; upgrade ids.sql
+        ids job.sql '1 day' ', note TEXT'; upgrade ids.sql
+        ids job.sql '1 millisecond'; upgrade ids.sql --drop 'reused ids of t'; caught_up 'SELECT sum FROM total'
+        ids next.sql '1 millisecond'; upgrade ids.sql"#,
+    );
+    assert_eq!(story.run(BOTH), "3|5");
+    let refusal = story.run("ids next.sql '1 millisecond' ', note TEXT'; upgrade ids.sql || true");
+    assert!(refusal.contains("nothing was changed") && refusal.contains("--drop 'reused ids of t'"), "{refusal}");
+    story.run("upgrade ids.sql --drop 'reused ids of t'; add 0 3; wait_for 4");
+    assert_eq!(story.run(BOTH), "6|14");
+}
+
+#[test]
 fn a_view_that_catches_up_does_not_hide_that_kafka_has_other_records_at_the_jobs_offsets() {
     let mut story = Story::begin("1");
     story.run("add 0 1; wait_for 1");

@@ -12,7 +12,7 @@ use weir_engine::compacted_part;
 use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
 use weir_views::{Plan, Relation, RelationKind, Role};
 
-use crate::catch_up::{EXPIRED_RECORDS_OF, name_of, whole_parts};
+use crate::catch_up::{EXPIRED_RECORDS_OF, REUSED_IDS_OF, name_of, whole_parts};
 use crate::order::{Order, keyed_topics};
 use crate::order_trial::KNOWN_ORDER_OF;
 use crate::rejects::REJECTS;
@@ -153,7 +153,7 @@ impl SqlJob {
         }
         let former_sinks = &self.former_sinks - &self.sinks;
         let topics = drops.iter().filter_map(|name| name.strip_prefix(EXPIRED_RECORDS_OF));
-        let kinds = [&compacted_part(""), EARLIER_RECORDS_OF, KNOWN_ORDER_OF];
+        let kinds = [&compacted_part(""), EARLIER_RECORDS_OF, KNOWN_ORDER_OF, REUSED_IDS_OF];
         let others = drops.iter().filter(|name| kinds.iter().any(|kind| name.starts_with(kind))).cloned();
         Ok(SqlJob { partial_topics: topics.map(String::from).chain(others).collect(), former_sinks, ..self })
     }

@@ -5,12 +5,13 @@ use std::rc::Rc;
 
 use anyhow::{Result, bail, ensure};
 use weir::log::Record;
-use weir::{Environment, Partitions};
+use weir::{Environment, Partitions, Source};
+use weir_catalog::job::RunningTime;
 use weir_catalog::log::Survey;
 use weir_engine::Replays;
-use weir_views::Plan;
+use weir_views::{Plan, Role};
 
-use super::{Duties, Duty, EXPIRED_RECORDS_OF, Kind, Known, Part};
+use super::{Duties, Duty, EXPIRED_RECORDS_OF, Kind, Known, Part, REUSED_IDS_OF};
 use crate::job::EARLIER_RECORDS_OF;
 use crate::order::Order;
 use crate::order_trial::{self, KNOWN_ORDER_OF};
@@ -45,6 +46,9 @@ impl Admission {
         let (last_round, duties) = (known.round, Duties::new(&self.parts, known, &read.keys().cloned().collect())?);
         let replayed = check_history(&self.environment, &self.parts, &duties.parts, duties.round > last_round, &read);
         let changed = duties.parts.iter().enumerate().filter(|(_, duty)| duty.is_new && duty.replays);
+        for (source, _) in changed.clone() {
+            self.check_ids(source).await?;
+        }
         let orders = futures::future::try_join_all(changed.map(|(source, _)| self.check_order(source)));
         let (replayed, orders) = futures::future::join(replayed, orders).await;
         replayed.and_then(|replayed| orders.map(|_| replayed))
@@ -62,6 +66,23 @@ impl Admission {
                  Use another topic, or give `--drop '{EARLIER_RECORDS_OF}{topic}'`"
             );
         }
+        Ok(())
+    }
+
+    /// A changed source reads all of its past at once. Where ids are timed by reading, it then counts each only once.
+    async fn check_ids(&self, source: usize) -> Result<()> {
+        let Role::Source(weir_views::Source { topic, dedup: Some(dedup), .. }) = self.plan.nodes[source].role() else {
+            return Ok(());
+        };
+        // Ids expire by the running time, and ten minutes late, which leaves the upgrade that long to take over.
+        ensure!(
+            !weir::log::locate(&self.environment, topic, |_: Record<'_>| ()).is_timed_by_reading()
+                || self.drops.contains(&format!("{REUSED_IDS_OF}{topic}"))
+                || self.environment.meta.query(RunningTime).await <= dedup.horizon,
+            "the changed source would read the topic '{topic}' again, and on Apache Kafka it would then count each id \
+             only once. So totals would fall if an id was used again after `dedup_for`. Leave the source as it was. Or, \
+             if no id was or the views can do without those records, give `--drop '{REUSED_IDS_OF}{topic}'`"
+        );
         Ok(())
     }
 

@@ -31,6 +31,8 @@ use crate::reserve::Parts;
 
 /// Followed by a topic, it is what an upgrade drops in order to read only what is left of that.
 pub(crate) const EXPIRED_RECORDS_OF: &str = "expired records of ";
+/// And this, in order to take all later uses of an id in that for repeats, however late they came.
+pub(crate) const REUSED_IDS_OF: &str = "reused ids of ";
 
 /// What flows from one part to the next.
 #[derive(Clone)]
