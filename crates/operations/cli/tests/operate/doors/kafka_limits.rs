@@ -63,7 +63,7 @@ fn no_user_can_take_all_memory() {
         }
         let mut waiting = pin!(late.is_served());
         let mut producer = Wire::user(&cluster, "producer").await;
-        assert!(timeout(Duration::from_millis(500), &mut waiting).await.is_err());
+        assert_eq!(timeout(Duration::from_millis(500), &mut waiting).await.ok(), None, "it was served, or sent away");
         for _ in 0..16 {
             assert_eq!(producer.produce(&vec![7; 1_000_000]).await.unwrap(), 0);
         }
