@@ -1,6 +1,7 @@
 //! Whatever is wrong with one machine, every partition is billed within a minute, and a mended machine returns.
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use weir_catalog::extents::{Census, Confirmed};
@@ -416,7 +417,8 @@ fn with_little_input_it_is_found_if_it_holds_the_job_up() {
 }
 
 fn check_two_machines_of_a_zone(is_busy: bool) {
-    check_seeds(0..5, async move |simulation| {
+    static QUIET_PAIRS_FOUND: AtomicU32 = AtomicU32::new(0);
+    let summary = check_seeds(0..5, async move |simulation| {
         let trial = start(&simulation, 10, 10, SECOND).await;
         let (cluster, own) = (&trial.cluster, coordinator(&simulation, &trial.cluster).await);
         let first = (cluster.machines.iter().position(|it| it.name() == own.name()).unwrap() + 1) % 5;
@@ -424,12 +426,20 @@ fn check_two_machines_of_a_zone(is_busy: bool) {
             trial.input.quicken();
         }
         simulation.sleep(SECOND * 5).await;
-        for (count, machine) in (1..).zip(cluster.machines.iter().skip(first).step_by(5)) {
+        let zone = Vec::from_iter(cluster.machines.iter().skip(first).step_by(5));
+        let mut found = 0;
+        for (count, machine) in (1..).zip(&zone) {
             Hindrance::Firewall(Port::Store).impose(&simulation, cluster, machine);
             // The job may go on committing for some seconds, and nobody is blamed for that.
             let (mut head, mut since) = (cluster.query(Head).await, simulation.elapsed());
             let watch = async {
-                while suspects(cluster).await.len() != count {
+                loop {
+                    let suspects = suspects(cluster).await;
+                    assert!(suspects.iter().all(|name| zone.iter().any(|it| it.name() == name)), "{suspects:?}");
+                    if suspects.len() > found && suspects.iter().any(|name| name == machine.name()) {
+                        found = suspects.len();
+                        break;
+                    }
                     let newest = cluster.query(Head).await;
                     if newest != head {
                         (head, since) = (newest, simulation.elapsed());
@@ -440,11 +450,12 @@ fn check_two_machines_of_a_zone(is_busy: bool) {
             };
             if simulation.host().timeout(SECOND * 60, watch).await.is_err() {
                 assert!(!is_busy, "machine {count} is not found");
-                break;
             }
         }
+        QUIET_PAIRS_FOUND.fetch_add((!is_busy && found == 2).into(), Relaxed);
         trial.expect_to_catch_up().await;
     });
+    assert!(is_busy || summary.passed == 1 || QUIET_PAIRS_FOUND.load(Relaxed) > 0, "no seed has found both");
 }
 
 /// As on an overloaded computer.
@@ -558,7 +569,8 @@ fn check_limping(name: &'static str, is_convicted: bool) {
 }
 
 fn check_limping_in_runs_of(run: Duration, name: &'static str, is_convicted: bool) {
-    let summary = check_seeds(0..4, async move |simulation| {
+    static CONVICTED_VOTERS: AtomicU32 = AtomicU32::new(0);
+    let summary = check_seeds(0..if name == "meta" { 16 } else { 4 }, async move |simulation| {
         let trial = start(&simulation, 5, 5, SECOND).await;
         let cluster = &trial.cluster;
         simulation.sleep(SECOND * 5).await;
@@ -590,6 +602,9 @@ fn check_limping_in_runs_of(run: Duration, name: &'static str, is_convicted: boo
                 }
             };
             simulation.within(SECOND * 30, "the suspects to change", conviction).await;
+            if name == "meta" && suspects(cluster).await == [victim.name()] {
+                CONVICTED_VOTERS.fetch_add(1, Relaxed);
+            }
         }
         expect_to_keep_up(&simulation, &trial).await;
         match name {
@@ -603,8 +618,10 @@ fn check_limping_in_runs_of(run: Duration, name: &'static str, is_convicted: boo
         until_suspects(&simulation, cluster, 60, <[_]>::is_empty).await;
         trial.finish().await;
     });
-    let has_verdict = summary.reached.contains_key("machine-becomes-a-suspect");
-    assert!(name != "meta" || summary.passed == 1 || has_verdict, "no seed had a verdict");
+    assert!(
+        name != "meta" || summary.passed == 1 || CONVICTED_VOTERS.load(Relaxed) >= 4,
+        "too few seeds had a verdict"
+    );
 }
 
 #[test]

@@ -8,10 +8,11 @@ use super::incarnations::{Background, Site, until};
 #[test]
 fn kafkajs_stores_each_record_once_though_a_broker_fails() {
     // One of them is the only leader that it knows.
-    ["m1", "m2"].into_iter().for_each(send_while_broker_fails);
+    assert!(["m1", "m2"].map(send_while_broker_fails).contains(&true), "no broker has died with a request");
 }
 
-fn send_while_broker_fails(machine: &str) {
+/// Gives whether the broker had a request unread when it died.
+fn send_while_broker_fails(machine: &str) -> bool {
     let site = Site::new();
     site.weir("up --dir live --machines 2 --workers 1 --partitions 1");
     let status = site.status("live");
@@ -34,9 +35,19 @@ fn send_while_broker_fails(machine: &str) {
     ["machine", "log"].into_iter().for_each(|role| signal("-STOP", role));
     writeln!(input, "b c d").unwrap();
     assert_eq!(output.next().unwrap(), "sending");
-    std::thread::sleep(std::time::Duration::from_millis(500));
-    signal("-KILL", "log");
-    let outcome = output.next();
+    let address = status["kafka"].as_str().unwrap().split(',').nth(usize::from(machine == "m2")).unwrap();
+    let has_request = || {
+        let sockets = Command::new("ss").args(["-tnH", "state", "established", "src", address]).output().unwrap();
+        sockets.stdout.lines().any(|line| !line.unwrap().starts_with("0 "))
+    };
+    let (had_request, outcome) = std::thread::scope(|scope| {
+        let outcome = scope.spawn(|| output.next());
+        until("the request to arrive", || outcome.is_finished() || has_request());
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        let had_request = has_request();
+        signal("-KILL", "log");
+        (had_request, outcome.join().unwrap())
+    });
     signal("-CONT", "machine");
     assert_eq!(outcome.unwrap(), "stored");
 
@@ -49,4 +60,5 @@ fn send_while_broker_fails(machine: &str) {
     }
     writeln!(input, "read").unwrap();
     assert_eq!(output.next().unwrap(), "a a a b b b c c c d d d");
+    had_request
 }

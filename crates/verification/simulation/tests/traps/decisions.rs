@@ -278,14 +278,13 @@ async fn decide_after_a_pre_commit_is_lost(simulation: Simulation) -> bool {
     of_roles(&["meta", "store"]).iter().for_each(Process::start);
     let decisions = simulation.times_reached("coordinator-after-decision");
     coordinator.resume();
-    for _ in 0..10_000 {
-        if simulation.times_reached("meta-finds-itself-rewound") > 0 {
-            assert_eq!(simulation.times_reached("coordinator-after-decision"), decisions, "a decision was accepted");
-            return false;
-        }
-        simulation.sleep(SECOND / 1000).await;
-    }
+    simulation.sleep(10 * SECOND).await;
     others.iter().for_each(Process::start);
+    if simulation.times_reached("meta-finds-itself-rewound") > 0 {
+        simulation.sleep(20 * SECOND).await;
+        assert_eq!(simulation.times_reached("coordinator-after-decision"), decisions, "a decision was accepted");
+        return false;
+    }
 
     let epoch = decided(&trial).await;
     simulation.sleep(20 * SECOND).await;
