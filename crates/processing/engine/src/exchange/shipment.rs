@@ -84,6 +84,14 @@ impl Parcel {
 }
 
 impl Shipment {
+    /// What each barrier says of held-up producers. The encoded message is that of 0.2.0, which has no place for it.
+    pub fn waits(&mut self) -> impl Iterator<Item = &mut Option<std::time::Duration>> {
+        self.items.iter_mut().filter_map(|(_, item)| match item {
+            Item::Barrier { reading, .. } => Some(&mut reading.writable_for),
+            Item::Parcel(_) => None,
+        })
+    }
+
     /// The records of each parcel, which are not part of the encoded message.
     pub fn payloads(&mut self) -> impl Iterator<Item = &mut Bytes> {
         self.items.iter_mut().filter_map(|(_, item)| match item {

@@ -48,7 +48,9 @@ pub(crate) struct Reading {
     /// Those of the sources that lead to a `dedup_by`.
     pub(super) appended: AppendTimes,
     /// For how long all have been [writable](crate::Reader::writable_for), if one may just have held producers up.
-    pub(super) writable_for: Option<std::time::Duration>,
+    /// It travels [behind the records](crate::exchange::Shipment::waits).
+    #[serde(skip)]
+    pub writable_for: Option<std::time::Duration>,
 }
 
 /// What a partition offers on the word of its first record alone. One bad record must not take the watermark away, so

@@ -106,8 +106,13 @@ impl Peers {
     }
 
     pub fn send(&self, peer: WorkerIndex, mut shipment: Shipment) {
-        let payload: Vec<Bytes> = shipment.payloads().map(std::mem::take).collect();
-        let message = PeerMessage::Shipment(shipment, payload.iter().map(Bytes::len).collect());
+        let mut payload: Vec<Bytes> = shipment.payloads().map(std::mem::take).collect();
+        let lengths = payload.iter().map(Bytes::len).collect();
+        if shipment.waits().any(|wait| wait.is_some()) {
+            let waits = postcard::to_stdvec(&Vec::from_iter(shipment.waits()));
+            payload.push(waits.expect("a vector takes every write").into());
+        }
+        let message = PeerMessage::Shipment(shipment, lengths);
         let sender = &self.peers[&peer].0.sender;
         if payload.iter().map(Bytes::len).sum::<usize>() <= PIECE_BYTES {
             return sender.send_with(&message, payload);
@@ -214,6 +219,10 @@ pub(super) fn fill(shipment: &mut Shipment, lengths: &[usize], mut payload: Byte
     let mut lengths = lengths.iter().copied();
     for records in shipment.payloads() {
         *records = payload.split_to(lengths.next().filter(|length| (1..=payload.len()).contains(length))?);
+    }
+    if !payload.is_empty() {
+        let waits: Vec<_> = postcard::from_bytes(&std::mem::take(&mut payload)).ok()?;
+        shipment.waits().zip(waits).for_each(|(own, wait)| *own = wait);
     }
     payload.is_empty().then_some(())
 }
