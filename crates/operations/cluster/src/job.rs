@@ -24,7 +24,6 @@ pub use weir_catalog::job::{Program, Release, Savepoint};
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::ListSessions;
 use weir_catalog::settings::Settings;
-use weir_engine::report::Stoppage;
 use weir_engine::stored;
 use weir_meta::{Identity, Meta};
 use weir_runtime::version::Versions;
@@ -92,10 +91,7 @@ pub async fn upgrade(
     let here = site.machine().name;
     let (program, views) = match statements {
         Some(statements) => {
-            let release = release(site).await?;
-            let running =
-                (query(site, ReadPlan).await?.version, parts_of(site, &release).await, failed_views(site).await);
-            let planned = sql::plan(path, statements, release, drops, running).await;
+            let planned = plan_sql(site, &path, &statements, &drops).await;
             planned.map(|(program, views)| (program, Some(views))).context("nothing was changed")?
         }
         None => {
@@ -133,12 +129,17 @@ async fn parts_of(site: &Site, release: &Release) -> Option<String> {
     Some(found.states.first()?.entries.first()?.value.get().to_owned())
 }
 
-/// Lets a plan do without their state, if a changed query leaves the failing row out.
-async fn failed_views(site: &Site) -> BTreeSet<String> {
-    let config = site.config();
-    let report = crate::status::ask_coordinators(&site.host, &config).await;
-    let stopped = report.into_iter().flat_map(|(_, report)| report.stopped_views);
-    stopped.filter(|view| matches!(view.cause, Stoppage::Failed(_))).map(|view| view.name).collect()
+/// Views compute only what they need, unless the log no longer has their past. Then they build on others' state.
+async fn plan_sql(site: &Site, path: &str, statements: &str, drops: &BTreeSet<String>) -> Result<(Program, Changes)> {
+    let release = release(site).await?;
+    let (version, parts) = (query(site, ReadPlan).await?.version, parts_of(site, &release).await);
+    let plan = |spares_the_log| {
+        let running = (version, parts.clone(), spares_the_log);
+        sql::plan(path.into(), statements.into(), release.clone(), drops.clone(), running)
+    };
+    let (own, sparing) = futures::future::try_join(plan(false), plan(true)).await?;
+    let will_do = own.0.plan == sparing.0.plan || prepare_and_ask(site, None, &own.0, true).await.is_ok();
+    Ok(if will_do { own } else { sparing })
 }
 
 async fn prepare_and_ask(

@@ -10,7 +10,7 @@ use weir::ledger::{ColumnType, TableSchema};
 use weir_catalog::log::check_topic_name;
 use weir_engine::compacted_part;
 use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
-use weir_views::{Plan, Relation, RelationKind, Role};
+use weir_views::{Past, Plan, Relation, RelationKind, Role};
 
 use crate::catch_up::{EXPIRED_RECORDS_OF, REUSED_IDS_OF, name_of, whole_parts};
 use crate::order::{Order, keyed_topics};
@@ -84,35 +84,34 @@ impl Output {
     }
 }
 
-/// The ids of those nodes of a job's own plan and then its reserve's that are `whole`, and not only for views that have `failed`.
-fn sound_nodes(plans: &[Plan], whole: Option<&BTreeSet<String>>, failed: &BTreeSet<String>) -> BTreeSet<u128> {
-    let needed = plans.iter().enumerate().flat_map(|(age, plan)| {
-        let shown = plan.relations.iter().filter(|it| it.kind != RelationKind::View);
-        let needed = plan.needed_by(shown.filter(|it| age > 0 || !failed.contains(&it.name)).map(|it| it.node));
-        plan.nodes.iter().zip(needed).filter_map(|(node, is_needed)| is_needed.then_some(node))
-    });
-    needed.filter(|node| whole.is_none_or(|it| it.contains(&name_of(node)))).map(|node| node.id).collect()
-}
-
 impl SqlJob {
     /// Plans `statements`, or says what is wrong with them. The job takes over from `previous` as the cluster's `release`.
     pub fn plan(statements: &str, previous: Option<&SqlJob>, release: u64) -> Result<SqlJob> {
-        Self::plan_knowing(statements, previous, release, None, &BTreeSet::new())
+        Self::plan_knowing(statements, previous, release, None, &BTreeSet::new(), false)
     }
 
-    /// The same, given the state `the job's parts` as JSON, and the views that have `failed`. New views build only on state
-    /// that has all of its past and that some view with an answer reads.
+    /// The same, given the state `the job's parts` as JSON, what the upgrade `drops`, and whether it [`Past::spares_the_log`].
     pub fn plan_knowing(
         statements: &str,
         previous: Option<&SqlJob>,
         release: u64,
         parts: Option<&str>,
-        failed: &BTreeSet<String>,
+        drops: &BTreeSet<String>,
+        spares_the_log: bool,
     ) -> Result<SqlJob> {
         let plans = previous.iter().flat_map(|it| [&it.plan[..]].into_iter().chain(it.inheritance.reserve.plans()));
         let plans = plans.map(Plan::from_bytes).collect::<Result<Vec<_>, _>>()?;
-        let sound = sound_nodes(&plans, parts.map(whole_parts).transpose()?.as_ref(), failed);
-        let (earlier, plan) = (plans.first(), Plan::on_state(&plans, &sound, statements)?);
+        let mut past = Past { spares_the_log, ..Past::of(plans) };
+        if let Some(whole) = parts.map(whole_parts).transpose()? {
+            let nodes = past.plans.iter().flat_map(|plan| &plan.nodes);
+            past.whole = nodes.filter(|node| whole.contains(&name_of(node))).map(|node| node.id).collect();
+        }
+        for kind in [EXPIRED_RECORDS_OF, &compacted_part("")] {
+            past.partial_topics.extend(drops.iter().filter_map(|name| Some(name.strip_prefix(kind)?.to_owned())));
+        }
+        // Such a drop must cost no view a past that the job has.
+        past.spares_the_log |= !past.partial_topics.is_empty();
+        let (earlier, plan) = (past.plans.first(), Plan::on_state(&past, statements)?);
         check_shape(&plan)?;
         let (mut names, mut names_made) = (BTreeMap::new(), previous.map_or(0, |it| it.names_made));
         let outputs = outputs(&plan, |view, signature| {

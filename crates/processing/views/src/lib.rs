@@ -29,6 +29,7 @@ pub use self::entries::{Entries, Names};
 pub use self::failures::{Failure, Failures};
 pub use self::operators::{Receiver, Role, Sender};
 pub use self::plan::{Dedup, Node, Plan, Relation, RelationKind, Sink, Source};
+pub use self::planner::Past;
 pub use self::position::Position;
 pub use self::rows::Rows;
 pub use self::runner::{Message, Runner};

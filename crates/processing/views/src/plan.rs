@@ -62,6 +62,9 @@ pub struct Relation {
     /// What its nodes may compute of plain views. A later plan looks for state by these.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) excerpts: BTreeSet<Excerpt>,
+    /// Whether an upgrade has let it do without some records.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_partial: bool,
 }
 
 /// A plain view, and some of its columns.

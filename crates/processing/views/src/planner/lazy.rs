@@ -26,10 +26,7 @@ impl Planner<'_> {
         let nodes = &self.graph.plan.nodes;
         let lazy = lazy.ok().filter(|&lazy| lazy != eager && nodes[lazy].types == nodes[eager].types);
         let own = lazy.map_or((eager, Default::default()), |lazy| (lazy, view.reads.clone().into_iter().collect()));
-        if self.sound.is_empty() || self.needs(own.0).is_empty() {
-            return own;
-        }
-        self.on_existing_state(view, own.0).unwrap_or(own)
+        self.shared(view, own.0).unwrap_or(own)
     }
 
     pub(super) fn while_lazy(&mut self, plan: impl FnOnce(&mut Self) -> Result<usize>) -> Result<usize> {

@@ -24,6 +24,7 @@ use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, CreateView, Iden
 use weir_dialect::{Bound, Context, Result, SqlError, SqlState};
 
 use self::graph::Graph;
+pub use self::sharing::Past;
 use self::sharing::{Choice, Reads, View};
 use self::statements::Statement;
 use crate::plan::{Excerpt, Plan, Relation, RelationKind, fingerprint};
@@ -33,10 +34,12 @@ const STACK_BYTES: usize = 256 << 20;
 
 struct Planner<'a> {
     graph: Graph,
-    /// The plan that the new one is to replace, and then those that the job keeps in reserve.
-    earlier: &'a [Plan],
-    /// The ids of their nodes that have all of their past, and on which no row is known to fail.
-    sound: &'a BTreeSet<u128>,
+    past: &'a Past,
+    /// The ids of the nodes that new views may build on, and of those on which the current one is being tried.
+    offered: BTreeSet<u128>,
+    usable: BTreeSet<u128>,
+    /// Those that only [partial](Relation::is_partial) views read.
+    partial: BTreeSet<u128>,
     /// The relations so far, for the binder. They have no rows.
     tables: MemorySchemaProvider,
     /// The one that optimizes eager plans, and the one for [`lazy`] plans.
@@ -59,19 +62,24 @@ struct Planner<'a> {
 impl Plan {
     /// Plans the statements in `text`, or says which of them cannot be kept up to date, and why.
     pub fn new(text: &str) -> Result<Plan> {
-        Self::on_state(&[], &BTreeSet::new(), text)
+        Self::on_state(&Past::default(), text)
     }
 
     /// The same, for a job that replaces `earlier`. A view whose statement has not changed, nor any that it depends on,
     /// keeps its nodes, even if this release would plan it otherwise.
     pub fn after(earlier: &Plan, text: &str) -> Result<Plan> {
-        Self::on_state(std::slice::from_ref(earlier), &earlier.nodes.iter().map(|node| node.id).collect(), text)
+        Self::on_state(&Past::of(vec![earlier.clone()]), text)
     }
 
-    /// The same after the first of `earlier`, whose job has the others in reserve. New views build on the nodes whose ids
-    /// are `sound`, if they would otherwise need old records.
-    pub fn on_state(earlier: &[Plan], sound: &BTreeSet<u128>, text: &str) -> Result<Plan> {
-        let work = || plan_here(text, earlier, sound);
+    /// The same, with all that is known of the job's `past`.
+    pub fn on_state(past: &Past, text: &str) -> Result<Plan> {
+        let work = || {
+            if past.spares_the_log || past.whole.is_empty() {
+                return plan_here(text, past, past.whole.clone());
+            }
+            let kept = plan_here(text, past, BTreeSet::new())?.nodes.iter().map(|node| node.id).collect();
+            plan_here(text, past, &past.whole & &kept)
+        };
         thread::scope(|scope| {
             let planning = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
             let planning =
@@ -81,15 +89,17 @@ impl Plan {
     }
 }
 
-fn plan_here(text: &str, earlier: &[Plan], sound: &BTreeSet<u128>) -> Result<Plan> {
+fn plan_here(text: &str, past: &Past, offered: BTreeSet<u128>) -> Result<Plan> {
     let mut planner = Planner {
         graph: Graph::new(),
-        earlier,
+        past,
         tables: MemorySchemaProvider::new(),
         sessions: [false, true].map(weir_dialect::planning_session),
         is_lazy: false,
         fallible_views: BTreeMap::new(),
-        sound,
+        offered,
+        usable: BTreeSet::new(),
+        partial: past.partial_nodes(),
         stand_ins: BTreeMap::new(),
         found_stand_ins: BTreeMap::new(),
         read_columns: Reads::new(),
@@ -184,25 +194,27 @@ impl Planner<'_> {
         let [mut definition, printed] = wording_and_print.map(|text| fingerprint(&(text, &self.read_relations)));
         let (name, id) = (self.graph.owner.clone(), self.graph.plan.nodes[node].id);
         let (mut key, mut excerpts) = (self.graph.facts[node].key(), BTreeSet::new());
-        let unchanged = self.earlier.iter().enumerate().find_map(|(age, earlier)| {
+        let unchanged = self.past.plans.iter().enumerate().find_map(|(age, earlier)| {
             let same = earlier.relation(&name)?;
             // 0.2.0 stored the hash of a print, which two statements can share. Their plans tell those apart.
             let is_same =
                 same.definition == definition || same.definition == printed && earlier.nodes[same.node].id == id;
-            (is_same && (age == 0 || self.sound.contains(&earlier.nodes[same.node].id))).then_some((earlier, same))
+            (is_same && (age == 0 || self.past.whole.contains(&earlier.nodes[same.node].id))).then_some((earlier, same))
         });
+        let mut is_partial = unchanged.is_some_and(|(_, same)| same.is_partial);
         if let Some((earlier, same)) = unchanged {
             (definition, excerpts) = (same.definition, same.excerpts.clone());
             (node, key) = (self.graph.import(earlier, same.node)?, same.key.clone());
         } else if let Some(view) = materialized {
             // All plans give the same rows, so a key of any will do.
             (node, excerpts) = self.choose_plan(view, node);
+            is_partial = self.will_be_partial(node);
             key = key.or_else(|| self.graph.facts[node].key());
         }
         let fields = columns.iter().zip(&self.graph.plan.nodes[node].types);
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.map(|(name, it)| Field::new(name, it.clone(), true)))));
         self.tables.register_table(name.clone(), Arc::new(EmptyTable::new(schema.clone())))?;
-        self.graph.plan.relations.push(Relation { name, schema, kind, node, key, definition, excerpts });
+        self.graph.plan.relations.push(Relation { name, schema, kind, node, key, definition, excerpts, is_partial });
         Ok(())
     }
 }

@@ -12,7 +12,7 @@ use weir_dialect::Result;
 
 use super::Planner;
 use crate::operators::Role;
-use crate::plan::Excerpt;
+use crate::plan::{Excerpt, Plan, RelationKind};
 
 /// The columns that a query reads, by relation.
 pub(super) type Reads = BTreeMap<String, BTreeSet<String>>;
@@ -29,15 +29,76 @@ pub(super) struct View {
 /// A node, and what it has computed of plain views for itself.
 pub(super) type Choice = (usize, BTreeSet<Excerpt>);
 
+/// What a job has as it is upgraded.
+#[derive(Default)]
+pub struct Past {
+    /// Its own plan, and then those that it keeps in reserve.
+    pub plans: Vec<Plan>,
+    /// The ids of their nodes that have caught up.
+    pub whole: BTreeSet<u128>,
+    /// The topics of which new views may lack some records.
+    pub partial_topics: BTreeSet<String>,
+    /// Whether new views build on any state that will do, though they may then fail on rows that they do not need.
+    /// Otherwise they share only a whole plain view that the job keeps anyway.
+    pub spares_the_log: bool,
+}
+
+impl Past {
+    /// That of a job whose `plans` have all caught up.
+    pub fn of(plans: Vec<Plan>) -> Past {
+        Past {
+            whole: plans.iter().flat_map(|plan| &plan.nodes).map(|node| node.id).collect(),
+            plans,
+            ..Past::default()
+        }
+    }
+
+    pub(super) fn partial_nodes(&self) -> BTreeSet<u128> {
+        let read_by = |is_partial: bool| {
+            BTreeSet::from_iter(self.plans.iter().flat_map(|plan| {
+                let views =
+                    plan.relations.iter().filter(|it| it.kind != RelationKind::View && it.is_partial == is_partial);
+                let needed = plan.needed_by(views.map(|it| it.node));
+                plan.nodes.iter().zip(needed).filter_map(|(node, is_needed)| is_needed.then_some(node.id))
+            }))
+        };
+        &read_by(true) - &read_by(false)
+    }
+}
+
 impl Planner<'_> {
+    /// A plan for `view` that needs fewer topics than its `own`. One that had all records gets no state that lacks some.
+    pub(super) fn shared(&mut self, view: &View, own: usize) -> Option<Choice> {
+        let mut forerunners = self.past.plans.iter().filter_map(|plan| plan.relation(&self.graph.owner));
+        let may_be_partial = self.past.spares_the_log && forerunners.all(|it| it.is_partial);
+        let offers = [Some(&self.offered - &self.partial), may_be_partial.then(|| self.offered.clone())];
+        offers.into_iter().flatten().filter(|offer| !offer.is_empty()).find_map(|offer| {
+            self.usable = offer;
+            self.found_stand_ins.clear();
+            if self.needs(own).is_empty() { None } else { self.on_existing_state(view, own) }
+        })
+    }
+
+    pub(super) fn will_be_partial(&mut self, node: usize) -> bool {
+        self.usable = self.past.whole.clone();
+        let plan = &self.graph.plan;
+        let is_cut = |at: usize| matches!(plan.nodes[at].role(), Role::Source(it) if self.past.partial_topics.contains(&it.topic));
+        self.needs(node).into_iter().any(is_cut)
+            || plan
+                .nodes
+                .iter()
+                .zip(plan.needed_by([node]))
+                .any(|(node, is_read)| is_read && self.partial.contains(&node.id))
+    }
+
     /// The sources from whose topics `node` would have to read its past, for want of sound state.
-    pub(super) fn needs(&self, node: usize) -> BTreeSet<usize> {
+    fn needs(&self, node: usize) -> BTreeSet<usize> {
         let (mut pending, mut sources) = (BTreeSet::from([node]), BTreeSet::new());
         while let Some(position) = pending.pop_last() {
             let node = &self.graph.plan.nodes[position];
             match node.role() {
                 Role::Source(_) => sources.extend([position]),
-                Role::Keyed if self.sound.contains(&node.id) => {}
+                Role::Keyed if self.usable.contains(&node.id) => {}
                 _ => pending.extend(&node.inputs),
             }
         }
@@ -45,7 +106,7 @@ impl Planner<'_> {
     }
 
     /// The eager plan on top of existing nodes of the plain views that it reads, if that needs fewer topics than `own`.
-    pub(super) fn on_existing_state(&mut self, View { eager, reads, .. }: &View, own: usize) -> Option<Choice> {
+    fn on_existing_state(&mut self, View { eager, reads, .. }: &View, own: usize) -> Option<Choice> {
         let (mut stand_ins, mut excerpts) = (BTreeMap::new(), BTreeSet::new());
         for (view, columns) in reads {
             let needed = (view.clone(), columns.clone());
@@ -65,11 +126,12 @@ impl Planner<'_> {
 
     fn find_stand_in(&mut self, (name, needed): &Excerpt) -> Option<Choice> {
         let (view, own) = (self.fallible_views.get(name)?.clone(), self.graph.plan.relation(name)?.node);
-        if self.needs(own).is_empty() {
+        if self.needs(own).is_empty() || !self.past.spares_the_log {
             return None;
         }
         let whole = (name.clone(), view.columns.iter().cloned().collect());
-        let earlier = self.earlier.iter().flat_map(|plan| &plan.relations).flat_map(|it| &it.excerpts).chain([&whole]);
+        let earlier =
+            self.past.plans.iter().flat_map(|plan| &plan.relations).flat_map(|it| &it.excerpts).chain([&whole]);
         let candidates = BTreeSet::from_iter(earlier.filter(|it| it.0 == *name).map(|it| &it.1 | needed));
         let found = candidates.into_iter().find_map(|columns| {
             let node = self.while_lazy(|planner| planner.excerpt(&view, &columns)).ok()?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, Int32Array};
-use weir_views::{Changes, Plan, Role, Rows, Runner};
+use weir_views::{Changes, Past, Plan, Role, Rows, Runner};
 
 const VIEWS: &str = "CREATE SOURCE sales (customer INT, qty INT, cents INT) WITH (topic = 'sales');
     CREATE VIEW priced AS SELECT customer, qty, qty * cents AS amount FROM sales;
@@ -18,6 +18,10 @@ fn job(plain: &str, readers: &[(&str, &str)]) -> String {
     let readers = readers.iter().map(|(name, query)| format!("CREATE MATERIALIZED VIEW {name} AS {query};"));
     let few = "CREATE VIEW few AS SELECT customer, total + 1 AS more FROM PLAIN WHERE customer < 3;";
     format!("{VIEWS} {few} {}", String::from_iter(readers)).replace("PLAIN", plain)
+}
+
+fn sparing(earlier: &Plan, text: &str) -> Plan {
+    Plan::on_state(&Past { spares_the_log: true, ..Past::of(vec![earlier.clone()]) }, text).unwrap()
 }
 
 fn state(plan: &Plan) -> BTreeSet<u128> {
@@ -48,7 +52,7 @@ fn a_reader_that_needs_less_than_an_earlier_one_needs_no_new_state() {
             let before = state(&plan);
             for query in later {
                 let text = job(plain, &[("v", query)]);
-                plan = Plan::after(&plan, &text).unwrap();
+                plan = sparing(&plan, &text);
                 assert_eq!(state(&plan), before, "{query}, after {first}, of {plain}");
                 assert_eq!(rows(plan.clone(), "v"), rows(Plan::new(&text).unwrap(), "v"), "{query} of {plain}");
             }
@@ -60,7 +64,7 @@ fn a_reader_that_needs_less_than_an_earlier_one_needs_no_new_state() {
 fn a_reader_that_needs_more_gets_it() {
     let (earlier, text) =
         (job("totals", &[("v", SOME)]), job("totals", &[("v", SOME), ("w", "SELECT max FROM PLAIN")]));
-    let plan = Plan::after(&Plan::new(&earlier).unwrap(), &text).unwrap();
+    let plan = sparing(&Plan::new(&earlier).unwrap(), &text);
     assert_eq!(rows(plan, "w"), rows(Plan::new(&text).unwrap(), "w"));
 }
 
@@ -70,7 +74,17 @@ fn a_view_that_comes_back_from_the_reserve_has_the_nodes_that_it_had() {
     let text = job("totals", &[all, some]);
     let good = Plan::after(&Plan::new(&job("totals", &[all])).unwrap(), &text).unwrap();
     let plans = [Plan::after(&good, &text.replace("qty * cents", "cents / qty")).unwrap(), good];
-    let sound = plans.iter().flat_map(|plan| &plan.nodes).map(|node| node.id).collect();
-    assert_eq!(state(&Plan::on_state(&plans, &sound, &text).unwrap()), state(&plans[1]));
+    assert_eq!(state(&Plan::on_state(&Past::of(plans.to_vec()), &text).unwrap()), state(&plans[1]));
     assert_ne!(state(&Plan::after(&plans[0], &text).unwrap()), state(&plans[1]));
+}
+
+#[test]
+fn a_view_that_has_all_records_never_moves_to_groups_that_lack_some() {
+    let (first, all) = (Plan::new(&job("totals", &[("v", SOME)])).unwrap(), ("w", "SELECT * FROM PLAIN"));
+    let past = Past { partial_topics: ["sales".into()].into(), ..Past::of(vec![first.clone()]) };
+    let second = Plan::on_state(&past, &job("totals", &[("v", SOME), all])).unwrap();
+    let text = job("totals", &[("v", &format!("{SOME} WHERE customer < 3")), all]);
+    assert_eq!(state(&Plan::after(&second, &text).unwrap()).len(), 2, "it must need the log");
+    assert_eq!(state(&sparing(&second, &text)), state(&second));
+    assert!(state(&second).is_superset(&state(&first)));
 }

@@ -87,10 +87,7 @@ fn a_new_reader_of_a_plain_view_uses_the_groups_that_the_job_keeps() {
     );
     let earlier = Plan::new(&job(all)).unwrap();
     assert_eq!(state(&Plan::after(&earlier, &job(&format!("{one} {all}"))).unwrap()), state(&earlier));
-    assert_eq!(state(&Plan::after(&earlier, &job(one)).unwrap()), state(&earlier));
-    // Unless a row fails on them, which the new condition may be meant to leave out.
-    let cured = Plan::on_state(std::slice::from_ref(&earlier), &[earlier.nodes[0].id].into(), &job(one)).unwrap();
-    assert_eq!(state(&cured), state(&Plan::new(&job(one)).unwrap()));
+    assert_eq!(state(&Plan::after(&earlier, &job(one)).unwrap()), state(&Plan::new(&job(one)).unwrap()));
 }
 
 #[test]
