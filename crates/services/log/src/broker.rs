@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
 use futures::future::OptionFuture;
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::{Mutex, Notify, OnceCell};
 use weir_catalog::Command;
 use weir_catalog::log::{Glance, LayoutVersion, Survey, UserId};
 use weir_kafka::{BatchReader, Restorer};
@@ -63,6 +63,8 @@ pub(crate) struct Broker {
     pub is_sequencing: Cell<bool>,
     /// Tells that it has heard.
     pub sequenced: Notify,
+    /// The number at which the cluster went on after its latest loss, or 0. Another loss ends this broker's session.
+    pub latest_jump: OnceCell<u64>,
     surveying: Mutex<()>,
     confirming: Mutex<()>,
     /// How many times the catalog has been asked for the layout's version.
@@ -102,6 +104,7 @@ impl Broker {
             dismissal: Notify::new(),
             is_sequencing: Cell::new(false),
             sequenced: Notify::new(),
+            latest_jump: OnceCell::new(),
             surveying: Mutex::new(()),
             confirming: Mutex::new(()),
             questions_begun: Cell::new(0),

@@ -10,11 +10,11 @@ use kafka_protocol::messages::{
     create_partitions_response::CreatePartitionsTopicResult, create_topics_request::CreatableTopic,
     create_topics_response::CreatableTopicResult,
 };
-use weir_catalog::log::{AddPartitions, CreateTopic, TopicChange, TopicConfig, TopicRefusal, check_topic_name};
+use weir_catalog::log::{AddPartitions, CreateTopic, Topic, TopicChange, TopicConfig, TopicRefusal, check_topic_name};
 use weir_kafka::{ErrorCode, tell_deployment};
 
 use super::configs::{checked, current_options};
-use super::{Failure, Line, changes::submit, check_commands, epochs::epoch_of, text};
+use super::{Failure, Line, changes::submit, check_commands, epochs::Lead, text};
 use crate::{broker::Broker, door::Guest, view::View};
 
 const COPIES: i16 = 3;
@@ -32,6 +32,9 @@ pub(super) async fn describe(
 ) -> Result<MetadataResponse> {
     broker.refresh_layout().await?;
     guest.allowance.take_turn().await;
+    let needs_epochs =
+        guest.habits.is_foreign() && broker.view.borrow().layout.topics.values().any(Topic::was_made_again);
+    let lead = if needs_epochs { Some(Lead::of(broker).await?) } else { None };
     let view = broker.view.borrow();
     ensure!(view.is_up(), "the catalog takes this broker for down");
     let response = tell_deployment(&request, broker.meta.realm().deployment());
@@ -55,7 +58,7 @@ pub(super) async fn describe(
         .with_cluster_id(Some(text(broker.meta.cluster().log_id())))
         .with_controller_id(BrokerId(view.layout.serving().next().map_or(-1, |first| first.id.0)))
         .with_brokers(brokers.collect())
-        .with_topics(names.into_iter().map(|name| describe_topic(&view, guest, name, only_leader)).collect()))
+        .with_topics(names.into_iter().map(|name| describe_topic(&view, lead, name, only_leader)).collect()))
 }
 
 /// The id under which the first broker that serves passes for the leader of all partitions.
@@ -69,7 +72,7 @@ fn only_leader(request: &MetadataRequest) -> BrokerId {
 
 fn describe_topic(
     view: &View,
-    guest: &Guest,
+    lead: Option<Lead>,
     name: Option<TopicName>,
     only_leader: Option<BrokerId>,
 ) -> MetadataResponseTopic {
@@ -77,8 +80,8 @@ fn describe_topic(
         let code = if name.is_some() { ErrorCode::UnknownTopicOrPartition } else { ErrorCode::UnknownTopicId };
         return MetadataResponseTopic::default().with_name(name).with_error_code(code.code());
     };
-    // A client ignores metadata whose epoch has gone back, as it may in a restore. So only those that need one have one.
-    let has_epochs = topic.was_made_again() && guest.habits.is_foreign();
+    // A client ignores metadata whose epoch has gone back, as it may in a new cluster. So only those that need one have one.
+    let lead = lead.filter(|_| topic.was_made_again());
     let partitions = (0..).map_while(|number| {
         let partition = topic.partition(number)?;
         let leader = view.leader(partition).map(|id| only_leader.unwrap_or(BrokerId(id.0)));
@@ -87,7 +90,7 @@ fn describe_topic(
             .with_partition_index(number)
             .with_error_code(if leader.is_some() { 0 } else { ErrorCode::LeaderNotAvailable.code() })
             .with_leader_id(leader.unwrap_or(BrokerId(-1)))
-            .with_leader_epoch(if has_epochs { epoch_of(partition) } else { -1 })
+            .with_leader_epoch(lead.map_or(-1, |lead| lead.announced_epoch(partition)))
             .with_replica_nodes(Vec::from_iter(leader))
             .with_isr_nodes(Vec::from_iter(leader));
         Some(described)

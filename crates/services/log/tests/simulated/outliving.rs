@@ -5,13 +5,14 @@ use kafka_protocol::messages::offset_for_leader_epoch_request::{OffsetForLeaderP
 use kafka_protocol::messages::*;
 use weir_kafka::ErrorCode::{IllegalGeneration, OffsetOutOfRange};
 use weir_kafka::{Batch, Connection, ErrorCode, Sequence};
-use weir_simulator::simulate;
+use weir_simulator::{Machine, simulate};
 
 use crate::groups::{GROUP, commit, commit_as, committed};
 use crate::late::{make_again, tool};
 use crate::live_groups::answer;
 use crate::members::{join_alone, join_alone_syncing_in, subscribing};
 use crate::punctual::open_as;
+use crate::restores::accept_loss;
 use crate::topics::fill;
 use crate::world::*;
 
@@ -30,6 +31,20 @@ async fn read(connection: &mut Connection, offset: i64) -> Result<Batch, ErrorCo
     let answer = connection.call(&fetch(offset)).await.unwrap().responses.remove(0).partitions.remove(0);
     ErrorCode::try_from_code(answer.error_code).map_or(Ok(()), Err)?;
     Ok(Batch::all_in(answer.records.unwrap()).last().unwrap())
+}
+
+/// The epoch in the metadata.
+async fn announced(world: &World) -> i32 {
+    let topic = MetadataRequestTopic::default().with_name(Some(topic_name(TOPIC)));
+    let request = MetadataRequest::default().with_topics(Some(vec![topic]));
+    reader(world).await.call(&request).await.unwrap().topics[0].partitions[0].leader_epoch
+}
+
+async fn end_of(world: &World, epoch: i32) -> i64 {
+    let partitions = vec![OffsetForLeaderPartition::default().with_leader_epoch(epoch)];
+    let topic = OffsetForLeaderTopic::default().with_topic(topic_name(TOPIC)).with_partitions(partitions);
+    let request = OffsetForLeaderEpochRequest::default().with_topics(vec![topic]);
+    reader(world).await.call_in(4, &request).await.unwrap().topics[0].partitions[0].end_offset
 }
 
 #[test]
@@ -71,24 +86,43 @@ fn a_consumer_that_checks_its_epoch_is_sent_to_the_start_of_the_new_topic() {
     simulate(0, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
         let epoch = async || read(&mut reader(&world).await, 0).await.unwrap().leader_epoch().unwrap();
-        let announced = async || {
-            let topic = MetadataRequestTopic::default().with_name(Some(topic_name(TOPIC)));
-            let request = MetadataRequest::default().with_topics(Some(vec![topic]));
-            reader(&world).await.call(&request).await.unwrap().topics[0].partitions[0].leader_epoch
-        };
-        let end_of = async |epoch| {
-            let partitions = vec![OffsetForLeaderPartition::default().with_leader_epoch(epoch)];
-            let topic = OffsetForLeaderTopic::default().with_topic(topic_name(TOPIC)).with_partitions(partitions);
-            let request = OffsetForLeaderEpochRequest::default().with_topics(vec![topic]);
-            reader(&world).await.call_in(4, &request).await.unwrap().topics[0].partitions[0].end_offset
-        };
         fill(&world, &["old"; 3]).await;
         let former = epoch().await;
-        assert_eq!(announced().await, -1);
+        assert_eq!(announced(&world).await, -1);
         make_again_with(&world, 5).await;
         let present = epoch().await;
-        assert_eq!(announced().await, present);
-        assert_eq!([end_of(former).await, end_of(present).await], [0, i64::MAX]);
+        assert_eq!(announced(&world).await, present);
+        assert_eq!([end_of(&world, former).await, end_of(&world, present).await], [0, i64::MAX]);
+    });
+}
+
+#[test]
+fn a_restore_takes_no_announced_epoch_back() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let machines = &world.cluster.machines;
+        make_again_with(&world, 0).await;
+        let kept = announced(&world).await;
+        world.cluster.meta.clone().leave().await;
+        let backup = Vec::from_iter(machines.iter().map(Machine::image));
+        for _ in 0..3 {
+            make_again(&mut tool(&world).await).await;
+            simulation.sleep(seconds(1)).await;
+        }
+        let lost = announced(&world).await;
+
+        machines.iter().for_each(Machine::cut_power);
+        machines.iter().zip(&backup).for_each(|(machine, image)| machine.restore(image));
+        accept_loss(machines);
+        simulation.sleep(seconds(20)).await;
+        let restored = announced(&world).await;
+        assert!(kept < lost && lost < restored, "{kept}, {lost}, {restored}");
+        assert_eq!(end_of(&world, kept).await, i64::MAX, "a consumer of the restored topic reads it again");
+
+        make_again(&mut tool(&world).await).await;
+        simulation.sleep(seconds(1)).await;
+        assert!(announced(&world).await > restored);
+        assert_eq!(end_of(&world, kept).await, 0);
     });
 }
 
