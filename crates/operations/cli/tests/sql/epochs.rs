@@ -78,7 +78,7 @@ fn an_expired_epoch_is_an_error_but_not_for_who_holds_it() {
 fn changes_are_read_only_if_the_condition_rules_out_every_expired_epoch() {
     let mut fixture = Fixture::start(3, 100, Duration::from_secs(1));
     for pause_ms in [0, 0, 1100] {
-        std::thread::sleep(Duration::from_millis(pause_ms));
+        fixture.let_it_run_for(Duration::from_millis(pause_ms));
         fixture.commit();
     }
     let mut client = fixture.client();

@@ -163,11 +163,29 @@ impl Fixture {
         });
     }
 
+    /// Changes expire by the cluster's running time, which stands still while its voters do.
+    pub fn let_it_run_for(&self, duration: Duration) {
+        self.as_a_tool(async |meta, ledger| {
+            let now = async || {
+                ledger.fence(Generation(1)).await.unwrap();
+                meta.query(weir_catalog::job::RunningTime).await
+            };
+            let end = now().await + duration;
+            while now().await < end {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        });
+    }
+
     pub fn write(&self, work: impl AsyncFnOnce(Ledger)) {
+        self.as_a_tool(async |_, ledger| work(ledger).await);
+    }
+
+    fn as_a_tool(&self, work: impl AsyncFnOnce(Meta, Ledger)) {
         let config = self.cluster.config();
         weir_runtime::real::run(self.cluster.dir(), async |host| {
             let meta = Meta::join(&host, Identity::tool(config.id, config.addresses(Role::Meta))).await;
-            work(Ledger::new(host.clone(), meta.clone(), Store::new(host, meta))).await;
+            work(meta.clone(), Ledger::new(host.clone(), meta.clone(), Store::new(host, meta))).await;
         });
     }
 
