@@ -9,3 +9,5 @@
 **Fix.** Within a view, the binder shows only the columns that each table had when the view was made, as PostgreSQL does. Refusing any view of a table that has grown would have been shorter, but PostgreSQL answers there.
 
 **Test.** `a_temporary_view_does_not_see_columns_that_were_added_later`. It failed in all three ways before.
+
+An independent test of the fix saw a view follow a column's new type, so that `a / 2` went from 2 to 2.5. Such a view must now be made again.

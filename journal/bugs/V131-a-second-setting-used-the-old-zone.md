@@ -9,3 +9,5 @@
 **Fix.** The exemption ends if anything is computed after a call that could change the zone or the epoch. A user's own settings, such as `my.day`, cannot.
 
 **Test.** `a_second_setting_is_not_computed_in_the_zone_that_the_first_has_replaced`, which failed before.
+
+An independent test of the fix got past it with a column's cast to text, and with a call in `WITH`. Both are refused now.

@@ -10,6 +10,9 @@ use crate::error::{Result, SqlState};
 use crate::values::Column;
 use crate::variables::Variables;
 
+/// A table, with the name and the type of each of its columns.
+pub(crate) type Shape = (String, Vec<(String, String)>);
+
 /// Each savepoint may hold a copy of their list.
 const MAX_OBJECTS: usize = 100;
 /// They are sent along with each query.
@@ -63,7 +66,7 @@ pub(crate) enum Definition {
         /// The names in it for which a temporary relation stands, or could.
         reads: Vec<String>,
         /// The ledger's tables that it reads, each with the names that its columns had.
-        shapes: Vec<(String, Vec<String>)>,
+        shapes: Vec<Shape>,
         /// [`Variables::meaning`] when it was made.
         meaning: String,
     },

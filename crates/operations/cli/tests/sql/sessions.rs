@@ -365,7 +365,13 @@ fn a_second_setting_is_not_computed_in_the_zone_that_the_first_has_replaced() {
     let mut clients = pair.connect("TimeZone\0UTC");
     let zone = "set_config('TimeZone', 'Asia/Tokyo', true)";
     let day = "set_config('my.day', to_timestamp(1800050000)::date::text, true)";
-    assert_refused(&mut clients, &format!("SELECT {zone}, {day}"), "a statement of its own");
+    for query in [
+        format!("SELECT {zone}, {day}"),
+        format!("SELECT {zone}, set_config('my.time', t::text, true) FROM {MOMENTS}"),
+        format!("WITH s AS (SELECT {zone}) SELECT {day} FROM s"),
+    ] {
+        assert_refused(&mut clients, &query, "a statement of its own");
+    }
     assert_alike(&mut clients, &format!("SELECT {day}, {zone}, set_config('my.own', 'a'::text, true)"));
 }
 

@@ -28,6 +28,7 @@ fn what_was_prepared_before_reads_no_column_as_another() {
         client.send('P', format!("{name}\0{sql}\0\0\0").as_bytes());
     }
     assert_eq!(client.pipeline(&["CREATE TEMP VIEW mine AS SELECT * FROM usage"]).error, None);
+    client.rows("CREATE TEMP VIEW halves AS SELECT cents / 2 FROM charges");
 
     write_job("cents, wh", "cents::float8 / 8");
     succeed(&dir, "upgrade --dir data --job job.sql");
@@ -42,6 +43,7 @@ fn what_was_prepared_before_reads_no_column_as_another() {
     assert_eq!([run("moved").state(), run("retyped").state()], ["0A000"; 2]);
     assert_eq!(run("same").rows, ["120"]);
     client.fails("SELECT wh FROM mine", "0A000");
+    client.fails("TABLE halves", "0A000");
 }
 
 #[test]

@@ -82,8 +82,8 @@ pub(crate) struct Description {
     pub columns: Vec<Column>,
     /// The relations that it names without a schema, and the temporary ones.
     pub reads: Vec<String>,
-    /// The ledger's tables that it reads, each with the names of its columns.
-    pub shapes: Vec<(String, Vec<String>)>,
+    /// The ledger's tables that it reads.
+    pub shapes: Vec<crate::objects::Shape>,
 }
 
 /// Rows, as whole `DataRow` or `CopyData` messages.

@@ -101,6 +101,8 @@ pub(super) fn parameter_count(statement: &Statement) -> usize {
 pub(super) fn only_handles_settings(statement: &impl ast::Visit) -> bool {
     let is_about_settings = |expression: &Expr| match expression {
         Expr::Value(_) | Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Nested(_) => true,
+        // A column may hold times.
+        Expr::Cast { expr, .. } if !matches!(**expr, Expr::Value(_) | Expr::Function(_)) => false,
         Expr::Cast { data_type, .. } => {
             matches!(
                 data_type,
@@ -116,8 +118,12 @@ pub(super) fn only_handles_settings(statement: &impl ast::Visit) -> bool {
 /// Whether each column of its result is a call of `set_config`, and nothing is computed after one that could change it.
 pub(super) fn only_gives_settings(statement: &Statement) -> bool {
     let Statement::Query(query) = statement else { return false };
-    let mut may_have_changed = false;
-    query.body.as_select().is_some_and(|select| {
+    let (mut may_have_changed, mut calls) = (false, 0);
+    let _ = visit_expressions(statement, |it| {
+        calls += usize::from(is_call_of(it, "set_config"));
+        ControlFlow::<()>::Continue(())
+    });
+    query.body.as_select().filter(|select| select.projection.len() == calls).is_some_and(|select| {
         select.projection.iter().all(|item| match item {
             SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
                 let is_unaffected = !may_have_changed || only_handles_settings(expr);

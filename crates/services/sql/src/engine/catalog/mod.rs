@@ -92,21 +92,21 @@ impl Catalog {
         }
     }
 
-    /// The ledger's tables that the statement reads, each with the names of its columns.
-    pub fn shapes(&self) -> Vec<(String, Vec<String>)> {
-        self.effects().tables.iter().map(|table| (table.clone(), self.column_names(table))).collect()
+    /// The ledger's tables that the statement reads.
+    pub fn shapes(&self) -> Vec<crate::objects::Shape> {
+        self.effects().tables.iter().map(|table| (table.clone(), self.columns_of(table))).collect()
     }
 
-    fn column_names(&self, table: &str) -> Vec<String> {
+    fn columns_of(&self, table: &str) -> Vec<(String, String)> {
         let table = self.tables.schema.table(table).now_or_never().expect("looking up a table does not wait");
         let schema = table.ok().flatten().map(|table| table.schema());
-        schema.iter().flat_map(|it| it.fields()).map(|field| field.name().clone()).collect()
+        schema.iter().flat_map(|it| it.fields()).map(|it| (it.name().clone(), it.data_type().to_string())).collect()
     }
 
     /// Whether a `*` of `table` may no longer stand for the columns that it had `before`. A view sees no added ones.
-    fn has_moved_columns(&self, (table, before): &(String, Vec<String>)) -> bool {
-        let now = self.column_names(table);
-        !now.is_empty() && now.iter().filter(|name| before.contains(name)).ne(before)
+    fn has_moved_columns(&self, (table, before): &crate::objects::Shape) -> bool {
+        let now = self.columns_of(table);
+        !now.is_empty() && now.iter().filter(|column| before.contains(column)).ne(before)
     }
 
     fn temporary(&self, Temporary { name, columns, definition }: &Temporary) -> Result<Found> {
@@ -124,7 +124,10 @@ impl Catalog {
             }
             Definition::View { query, shapes, .. } => match super::syntax::parse(&String::from_utf8_lossy(query))? {
                 Statement::Query(query) => {
-                    Ok(Found::View(query, columns.iter().map(|it| it.name.clone()).collect(), shapes.clone()))
+                    let known = shapes
+                        .iter()
+                        .map(|(table, columns)| (table.clone(), columns.iter().map(|it| it.0.clone()).collect()));
+                    Ok(Found::View(query, columns.iter().map(|it| it.name.clone()).collect(), known.collect()))
                 }
                 _ => unreachable!("a view is a query"),
             },
