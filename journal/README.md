@@ -98,7 +98,10 @@ ones to quote.
 | [final-check](final-check.md) | the same for the finished system: every promise, at up to the full load, with changes and logins |
 | [promises-at-3655775](promises-at-3655775.md) | 88 promises, judged from what clients recorded under real faults |
 | [bugs](bugs/README.md) | every bug that independent checks then found, and what became of it |
-| [checks-after-0-2-0](checks-after-0-2-0.md) | seven independent tests of 0.2.0 and of its fixes, and what those cost |
+| [checks-after-0-2-0](checks-after-0-2-0.md) | independent tests of 0.2.0 and of its fixes, and what those cost |
+| [chains-of-upgrades](chains-of-upgrades.md) | random upgrades of jobs in SQL beside PostgreSQL |
+| [contradictions-of-0-2-0](contradictions-of-0-2-0.md) | where two pages promised different things |
+| [tests-that-were-missing](tests-that-were-missing.md) | gaps in the tests of 0.2.0, and which remain |
 | [promises-after-first-fixes](promises-after-first-fixes.md) | the same 88, once most of those bugs were fixed |
 | [promises-after-second-fixes](promises-after-second-fixes.md) | once more, now with Apache Kafka, PostgreSQL, S3 and event time |
 | [promises-after-third-fixes](promises-after-third-fixes.md) | once more, now with faults that leave a machine or a zone half working |

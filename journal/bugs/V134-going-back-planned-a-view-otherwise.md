@@ -10,14 +10,16 @@
 | --- | --- |
 | Expand only plain views without state | A bad row in a group that nobody reads would fail a view again |
 | Match aggregates and joins with supersets in the old plan | Each operator needs a rule of its own |
-| Plan for itself first, and share only if that is refused | A `--drop` for another view would then cost this one its past |
-| **Share whenever that spares a topic, unless the state serves only views that fail** | Chosen |
+| Share whenever that spares a topic, unless the state serves only views that fail | Built first. See below |
+| **Plan for itself first, and share if that is refused or the upgrade drops records** | Chosen |
 
 **Fix.** An unchanged statement is looked for in the reserve too. A view notes which columns of plain views it has computed, and a later reader tries those *excerpts* as stand-ins (`planner/sharing.rs`).
-The upgrade asks the coordinator which views fail, so that a new condition can still leave a bad row out. This replaces planning each upgrade twice.
 
-**Cost.** A plan has one more optional field, which 0.2.0 ignores. A reader that shares state shares its later failures.
+**The first fix was wrong,** as an independent test of it showed in four ways. A working view divided by zero once it shared, in a row that its own condition leaves out. Groups counted as unsound though a row failed above them, and failed ones in reserve as sound.
+Worst, a view moved in silence onto groups that a `--drop` had let lack records, and 10,100 became 100. Q11's fix had that too. A view now notes that it is partial, and one that had all records is not offered such state.
 
-**Left.** A reader that needs groups which the earlier one's condition left out needs the log, since the job does not have them.
+**Cost.** A plan has two more optional fields, which 0.2.0 ignores. An upgrade is planned both ways, and checked twice if they differ.
+
+**Left.** Once records have expired, a reader whose condition went below the groups cannot be changed without a `--drop`, since an excerpt has no condition. And a view that is changed to the very query of a partial one shares its state, as in 0.2.0.
 
 **Tests.** `views/tests/views/sharing.rs`.
