@@ -13,3 +13,5 @@
 **Left.** A compaction that reaches into records which are in no segment yet, as a topic's first may, lets the others reach the present goal, but not the next.
 
 **Test.** `a_long_compaction_holds_up_no_recoding_and_loses_nothing_that_is_copied_meanwhile` in `log/tests/simulated/recoding.rs`. It catches the old behaviour as the planted bug `log-compacts-without-a-break`. Its first form passed without the fix, because it also counted what was recoded afterwards.
+
+**That test then failed,** once another fix had moved its schedule. A plain copy first takes in small segments, and since S15 it may stop after any step. It had begun again and again, for 5,316 steps. A copy now stops only once it is past what it takes in. At the real size of segments, its first step is.
