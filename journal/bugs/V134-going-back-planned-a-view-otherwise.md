@@ -18,8 +18,11 @@
 **The first fix was wrong,** as an independent test of it showed in four ways. A working view divided by zero once it shared, in a row that its own condition leaves out. Groups counted as unsound though a row failed above them, and failed ones in reserve as sound.
 Worst, a view moved in silence onto groups that a `--drop` had let lack records, and 10,100 became 100. Q11's fix had that too. A view now notes that it is partial, and one that had all records is not offered such state.
 
+**So was the second, in part.** The next independent test moved a view that already lacked ten records onto groups that lacked a thousand. And a view that gained a column got the very nodes of a partial one.
+A view now tries its own state first, and the planner refuses to give it others' partial state without a `--drop`.
+
 **Cost.** A plan has two more optional fields, which 0.2.0 ignores. An upgrade is planned both ways, and checked twice if they differ.
 
-**Left.** Once records have expired, a reader whose condition went below the groups cannot be changed without a `--drop`, since an excerpt has no condition. And a view that is changed to the very query of a partial one shares its state, as in 0.2.0.
+**Left.** Once records have expired, a reader whose condition went below the groups cannot be changed without a `--drop`, since an excerpt has no condition. The choice to share is made for the whole job, and takes no account of failures, so a view can then fail on a row that its condition leaves out.
 
 **Tests.** `views/tests/views/sharing.rs`.

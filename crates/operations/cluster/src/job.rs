@@ -137,9 +137,13 @@ async fn plan_sql(site: &Site, path: &str, statements: &str, drops: &BTreeSet<St
         let running = (version, parts.clone(), spares_the_log);
         sql::plan(path.into(), statements.into(), release.clone(), drops.clone(), running)
     };
-    let (own, sparing) = futures::future::try_join(plan(false), plan(true)).await?;
-    let will_do = own.0.plan == sparing.0.plan || prepare_and_ask(site, None, &own.0, true).await.is_ok();
-    Ok(if will_do { own } else { sparing })
+    match futures::future::join(plan(false), plan(true)).await {
+        (Ok(own), Ok(sparing)) => {
+            let will_do = own.0.plan == sparing.0.plan || prepare_and_ask(site, None, &own.0, true).await.is_ok();
+            Ok(if will_do { own } else { sparing })
+        }
+        (own, sparing) => own.or(sparing),
+    }
 }
 
 async fn prepare_and_ask(

@@ -208,6 +208,7 @@ impl Planner<'_> {
         } else if let Some(view) = materialized {
             // All plans give the same rows, so a key of any will do.
             (node, excerpts) = self.choose_plan(view, node);
+            self.check_past(node)?;
             is_partial = self.will_be_partial(node);
             key = key.or_else(|| self.graph.facts[node].key());
         }

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::sql::sqlparser::ast;
-use weir_dialect::Result;
+use weir_dialect::{Result, SqlState};
 
 use super::Planner;
 use crate::operators::Role;
-use crate::plan::{Excerpt, Plan, RelationKind};
+use crate::plan::{Excerpt, Node, Plan, Relation, RelationKind};
 
 /// The columns that a query reads, by relation.
 pub(super) type Reads = BTreeMap<String, BTreeSet<String>>;
@@ -54,24 +54,60 @@ impl Past {
     }
 
     pub(super) fn partial_nodes(&self) -> BTreeSet<u128> {
-        let read_by = |is_partial: bool| {
-            BTreeSet::from_iter(self.plans.iter().flat_map(|plan| {
-                let views =
-                    plan.relations.iter().filter(|it| it.kind != RelationKind::View && it.is_partial == is_partial);
-                let needed = plan.needed_by(views.map(|it| it.node));
-                plan.nodes.iter().zip(needed).filter_map(|(node, is_needed)| is_needed.then_some(node.id))
-            }))
-        };
-        &read_by(true) - &read_by(false)
+        &self.nodes_read_by(|view| view.is_partial) - &self.nodes_read_by(|view| !view.is_partial)
+    }
+
+    fn nodes_read_by(&self, is_meant: impl Fn(&Relation) -> bool) -> BTreeSet<u128> {
+        BTreeSet::from_iter(self.plans.iter().flat_map(|plan| {
+            let views = plan.relations.iter().filter(|it| it.kind != RelationKind::View && is_meant(it));
+            let needed = plan.needed_by(views.map(|it| it.node));
+            plan.nodes.iter().zip(needed).filter_map(|(node, is_needed)| is_needed.then_some(node.id))
+        }))
     }
 }
 
 impl Planner<'_> {
-    /// A plan for `view` that needs fewer topics than its `own`. One that had all records gets no state that lacks some.
+    /// The ids of the nodes that earlier views of the current one's name read.
+    fn forerunners_nodes(&self) -> BTreeSet<u128> {
+        self.past.nodes_read_by(|view| view.name == self.graph.owner)
+    }
+
+    /// Refuses to move a view onto state that lacks records, unless the upgrade gives those up.
+    pub(super) fn check_past(&self, node: usize) -> Result<()> {
+        let (plan, own) = (&self.graph.plan, self.forerunners_nodes());
+        let read = |node| (0..).zip(plan.needed_by([node])).filter(|it| it.1).map(|(at, _)| (at, &plan.nodes[at]));
+        let foreign = read(node).filter(|(_, it): &(usize, &Node)| {
+            matches!(it.role(), Role::Keyed)
+                && self.partial.contains(&it.id)
+                && !own.is_empty()
+                && !own.contains(&it.id)
+        });
+        for (at, _) in foreign {
+            let owner = &self.graph.owner;
+            let topics = Vec::from_iter(read(at).filter_map(|(_, it)| match it.role() {
+                Role::Source(source) => Some(&source.topic),
+                _ => None,
+            }));
+            if let Some(topic) =
+                topics.first().filter(|_| !topics.iter().any(|it| self.past.partial_topics.contains(*it)))
+            {
+                return Err(SqlState::NOT_SUPPORTED.error(format!(
+                    "\"{owner}\" would use state that lacks records since an earlier upgrade. Leave the view as it was, or \
+                     give those up with `--drop 'expired records of {topic}'`"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// A plan for `view` that needs fewer topics than its `own`. Only a new view gets others' state that lacks records.
     pub(super) fn shared(&mut self, view: &View, own: usize) -> Option<Choice> {
-        let mut forerunners = self.past.plans.iter().filter_map(|plan| plan.relation(&self.graph.owner));
-        let may_be_partial = self.past.spares_the_log && forerunners.all(|it| it.is_partial);
-        let offers = [Some(&self.offered - &self.partial), may_be_partial.then(|| self.offered.clone())];
+        let (former, is_sparing) = (self.forerunners_nodes(), self.past.spares_the_log);
+        let offers = [
+            is_sparing.then(|| &self.offered & &former),
+            Some(&self.offered - &(&self.partial - &former)),
+            (is_sparing && former.is_empty()).then(|| self.offered.clone()),
+        ];
         offers.into_iter().flatten().filter(|offer| !offer.is_empty()).find_map(|offer| {
             self.usable = offer;
             self.found_stand_ins.clear();

@@ -87,4 +87,6 @@ fn a_view_that_has_all_records_never_moves_to_groups_that_lack_some() {
     assert_eq!(state(&Plan::after(&second, &text).unwrap()).len(), 2, "it must need the log");
     assert_eq!(state(&sparing(&second, &text)), state(&second));
     assert!(state(&second).is_superset(&state(&first)));
+    let refusal = Plan::after(&second, &job("totals", &[("v", all.1), all])).err().unwrap();
+    assert!(refusal.message.contains("--drop 'expired records of sales'"), "{refusal}");
 }
