@@ -251,8 +251,12 @@ mod tests {
     fn diagnosis(free_mib: u64, stores: Health) -> Diagnosis {
         let config = Config::spread(&["a".into()], 0, Default::default(), Default::default()).unwrap();
         let machine = config.machines[0].name.clone();
-        let disk =
-            DiskReading { used_bytes: 100 << 30, free_bytes: free_mib << 20, sync_time: None, write_error: None };
+        let disk = DiskReading {
+            used_bytes: if stores.full_stores > 0 { 100 << 30 } else { 1 << 20 },
+            free_bytes: free_mib << 20,
+            sync_time: None,
+            write_error: None,
+        };
         let process = serde_json::json!({"machine": machine, "role": "machine", "pid": 1, "dir": "", "leader": false, "paused": false});
         let mut status = Status {
             missing_copies: Some(0),
