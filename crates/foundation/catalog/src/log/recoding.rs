@@ -77,14 +77,7 @@ impl Query for DueRecodings {
                 };
                 let new = StoredDictionary { first_offset: from, began_ms: log.clock_ms, parts: Vec::new() };
                 Some(Recoding {
-                    work: Rewriting {
-                        partition: id,
-                        version: partition.segments.version,
-                        from,
-                        to,
-                        compaction: None,
-                        taken_in: 0,
-                    },
+                    work: Rewriting { partition: id, version: partition.segments.version, from, to, compaction: None },
                     bytes: partition.bytes_between(from, to),
                     dictionary: partition.recoded.dictionary.clone().filter(is_young).unwrap_or(new),
                     pages: full_pages(id, &partition.recoded.entries, log.policy.page_entries).collect(),

@@ -106,9 +106,6 @@ pub struct Rewriting {
     pub to: i64,
     /// Without this, all are kept.
     pub compaction: Option<Compaction>,
-    /// A copy that stops at or before this offset has only taken in segments, and has gained nothing.
-    #[serde(default)]
-    pub taken_in: i64,
 }
 
 /// Which records a [`Rewriting`] may leave out.
@@ -216,8 +213,7 @@ impl Partition {
             }
             (from, bytes) = (last.base_offset.max(self.bounds.start), bytes + last.bytes);
         }
-        let (version, taken_in) = (self.segments.version, self.start_of_shared());
-        Some(Rewriting { partition, version, from, to, compaction: None, taken_in })
+        Some(Rewriting { partition, version: self.segments.version, from, to, compaction: None })
     }
 
     fn due_retry(&self, partition: PartitionId, log: &Log) -> Option<Rewriting> {
@@ -226,7 +222,7 @@ impl Partition {
         let from = entries.get(entries.partition_point(|it| it.next_offset < to))?.base_offset.max(self.bounds.start);
         let has_waited = log.clock_ms - written_ms >= RETRY_MS.min(log.policy.retention.age_ms / 16);
         let is_due = has_waited && !planted("log-never-retries-copy");
-        is_due.then_some(Rewriting { partition, version: *version, from, to, compaction: None, taken_in: 0 })
+        is_due.then_some(Rewriting { partition, version: *version, from, to, compaction: None })
     }
 
     fn due_compaction(
@@ -245,14 +241,7 @@ impl Partition {
         let compaction =
             Some(Compaction { clean_end, end, tombstones_end: expired.map_or(0, |(end, _)| end), room: None });
         let to = across.map_or(end, |entry| entry.next_offset);
-        (is_due && from < end).then_some(Rewriting {
-            partition,
-            version: segments.version,
-            from,
-            to,
-            compaction,
-            taken_in: 0,
-        })
+        (is_due && from < end).then_some(Rewriting { partition, version: segments.version, from, to, compaction })
     }
 }
 
@@ -273,8 +262,7 @@ impl Command for Rewrite {
     type Reply = bool;
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> bool {
-        let (Rewriting { partition: id, version, from, to, compaction, .. }, held) =
-            (self.step, catalog.held_offsets());
+        let (Rewriting { partition: id, version, from, to, compaction }, held) = (self.step, catalog.held_offsets());
         let Catalog { log, extents, plan, .. } = catalog;
         let Some((name, _)) = log.layout.name_of(id) else { return false };
         let may_compact = |it: Compaction| log.may_compact(name) && held.allow(id, it.end);

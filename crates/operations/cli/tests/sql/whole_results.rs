@@ -123,7 +123,7 @@ fn a_compaction_under_a_transaction_is_an_error() {
         meta.execute(ConfigureTopic { name: "events".into(), changes, is_trial: false }).await.unwrap();
         // What the partition's leader would do in a few minutes.
         let compaction = Some(Compaction { clean_end: 0, end: 11, tombstones_end: 0, room: None });
-        let step = Rewriting { partition, version: 0, from: 0, to: 10, compaction, taken_in: 0 };
+        let step = Rewriting { partition, version: 0, from: 0, to: 10, compaction };
         assert!(
             meta.execute(Rewrite { step, segment: None, unmoved: Default::default(), leaves_tombstones: None }).await
         );

@@ -78,7 +78,7 @@ pub(super) async fn rewrite(broker: &Broker, mut work: Rewriting, break_at: Mome
             let leaves_tombstones = latest.leaves_tombstones().filter(|_| offset == work.to);
             commit(broker, Rewriting { to: offset, ..work }, std::mem::take(&mut draft), leaves_tombstones).await?;
             (work.from, work.version) = (offset, work.version + 1);
-            if work.compaction.is_none() && offset > work.taken_in && broker.host.now() >= break_at {
+            if work.compaction.is_none() && broker.host.now() >= break_at {
                 break;
             }
         }
