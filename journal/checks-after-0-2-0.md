@@ -80,3 +80,25 @@ The ratio is 0.88, and the new build was worse in each pair. The ranges just ove
 `Partition::note` and `dedup_by` had no samples: billing uses neither. Digests and their `Place` are inlined, and so have no figure of their own.
 The functions that hold [the reading back of values](bugs/T2-values-change.md) had 12%: 4.4 in saving tables, 3.6 in unpacking, 2.3 in `Serialize`, and 1.4 in encoding for exchanges.
 Part of that is work which 0.2.0 did too. So reading back is the likely cost, but the profile does not prove it. No plain waste showed.
+
+## A third set of tests
+
+Three looked at `e3761bf9` for about an hour each, and one read older changes. Four then tried the next fixes, for 15 to 30 minutes each.
+
+| test | finds | still open, wholly or in part |
+| --- | --- | --- |
+| a record of clients through power cuts, failing disks and jumps of clocks. Of 27 promises that had never been checked, 12 held, 13 held in part, P154 was broken, and P128 was not judged | 2 | 0 |
+| SQL and connectors | 5 | 3 |
+| the operator's tools | 5 | 1 |
+| `weir take-over` and `dedup_by` (K70) | 2 | 0 |
+| the fixes of the log and of quarantine | 2 | 1 |
+| the fixes of SQL | 8 | 4 |
+| the fixes of copies | 7 | 7 |
+| the second fixes of SQL | 4 | 2 |
+
+One run of the last, with workers of two releases, had an epoch cover an offset for which its checker had noted no acknowledgement. That is unexplained. A second run was exact.
+
+**The promise check** ran 26 scenarios on `e3761bf9`: `postgres` with seed 11001, `bucket-outages` with 10002, `kept` with 10001, and the others with 12001. It found P19 and P68 broken, both by earlier fixes, and no other.
+A review of its unreviewed changes (K69) found only P140's wording weaker, which is put back.
+
+**What it taught.** Q11 made a view's plan depend on the job's history. Each of three tests then found a way from there to a wrong total.

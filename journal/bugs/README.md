@@ -358,18 +358,27 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [S11: A job beyond its memory put a minute's work in front of a barrier](S11-a-minute-in-front-of-a-barrier.md)
 - [S12: A broker that reached no store led for ever while no job ran](S12-a-broker-without-stores-led-for-ever.md)
 - [S13: A worker's wait for storage began anew (K33)](S13-a-wait-for-storage-began-anew.md)
-- [S14: Blame followed a blocking key (K37), and a worker that hardly ran was found late (K36)](S14-blame-followed-a-blocking-key.md)
+- [S14: Blame followed a blocking key (K37), and a starved worker was found late or never (K36)](S14-blame-followed-a-blocking-key.md)
 - [S14: Short waits among prompt ones convicted sound machines (K34)](S14-short-waits-convicted-sound-machines.md)
 - [S15: One topic's copy held up all recoding and retention](S15-a-copy-held-up-recoding-and-retention.md)
 - [S17: The status said "All is well" beside a view that had failed](S17-all-was-well-beside-a-failed-view.md)
 - [S18: The console's links found nothing, and a group's lag was too small](S18-links-that-found-nothing.md)
 - [S19: The console showed old figures as current](S19-old-figures-shown-as-current.md)
+- [K16: which copies of an id count depends on the order of reading (open)](K16-copies-by-order-of-reading.md)
 - [K27: A revoked grant came back with a dropped view](K27-revoked-grants-come-back.md)
-- [K52: Through a partial cut, `57P03` comes after up to 30 s (open)](K52-late-error-through-a-partial-cut.md)
+- [K39: wide rows take a worker far beyond its memory (open)](K39-wide-rows-in-a-view.md)
+- [K41: two values of `get_recent` at once stopped the job](K41-two-recent-values.md)
+- [K44: Far voters split their votes, term after term](K44-far-voters-split-their-votes.md)
+- [K52: Through a partial cut, `57P03` came after up to 30 s](K52-late-error-through-a-partial-cut.md)
 - [K53: A fetch from a silent bucket got no `KAFKA_STORAGE_ERROR`](K53-no-error-from-a-silent-bucket.md)
 - [K54: The status said that nothing could be written, when only its own computer lost the leader](K54-outage-of-the-operators-link.md)
 - [K58: The status called a small disk full, and did not mention a bucket that waits for `weir take-over`](K58-full-disks-and-a-waiting-bucket.md)
+- [K59: Figures and words that misled](K59-figures-and-words-that-misled.md)
+- [K61: `EXCEPT ALL` in a view was refused in words about `row_number()`](K61-except-all-was-refused-in-strange-words.md)
+- [K73: tests of real processes now and then found a port taken](K73-address-already-in-use.md)
+- [K74: `no_user_can_take_all_memory` failed once at a load of 200](K74-the-test-of-memory-under-load.md)
 - [K83: a producer whose first batch was overtaken was called unknown](K83-first-batch-is-overtaken.md)
+- [K91: a partition that could not be read failed the others of its fetch](K91-one-partition-failed-its-whole-fetch.md)
 - [V1: commands reached a rehearsal on a retired host](V1-commands-reached-a-rehearsal.md)
 - [V2: a rehearsal on a retired host stopped the original](V2-a-rehearsal-stopped-the-original.md)
 - [V3: a machine that was left from a rehearsal halted the moved cluster](V3-a-rehearsals-machine-halted-the-move.md)
@@ -390,6 +399,8 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [V18: After a vote had moved, a restored cluster started no machine from an empty folder](V18-a-restored-cluster-took-no-empty-folder.md)
 - [V19: A closed copy sent consumers back](V19-a-closed-copy-sent-consumers-back.md)
 - [V30: a stuck former leader never sent producers on](V30-stuck-former-leader.md)
+- [V35: types that a crash changed (partly open)](V35-types-that-still-change.md)
+- [V36: a plain decimal was refused](V36-plain-decimal.md)
 - [V40: With PostgreSQL, `--drop 'column …'` was offered and then refused](V40-a-column-that-cannot-be-dropped.md)
 - [V45: A drop excused records that expired later](V45-a-drop-excused-a-later-expiry.md)
 - [V46: Weir's log expired under a view that was catching up](V46-the-log-expired-under-a-replay.md)
@@ -399,13 +410,56 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [V50: Raising the cluster version under load failed a view](V50-raising-the-version-failed-a-view.md)
 - [V51: The way back ended while a changed view failed](V51-the-way-back-ended-while-a-view-failed.md)
 - [V60: A call of over three minutes was rolled back](V60-a-long-call-was-rolled-back.md)
+- [V80: a member of kafka-go committed its old offset into a topic that was made again](V80-kafka-go-commits-into-a-topic-made-again.md)
+- [V81: a consumer that picks its own partitions skipped the start of a topic that was made again](V81-a-position-outlived-its-topic.md)
+- [V82: sarama was taken for kafkajs](V82-sarama-was-taken-for-kafkajs.md)
+- [V83: a retry with a new timestamp timed out for ever once its record was gone](V83-a-restamped-retry-timed-out.md)
+- [V84: a long compaction held up the recoding of other topics](V84-a-compaction-held-up-recoding.md)
+- [V90: A drop excused records that were compacted later](V90-a-drop-excused-a-later-compaction.md)
+- [V91: Going back without a way back lost rejects](V91-going-back-lost-rejects.md)
+- [V92: A source that came back listed its rejects twice](V92-a-returning-source-repeated-its-rejects.md)
+- [V93: An advised `--drop` could not be pasted into a shell](V93-advice-that-a-shell-misread.md)
+- [V94: There was no way from a job in Rust back to one in SQL](V94-no-way-from-rust-back-to-sql.md)
+- [V95: An upgrade just after `weir raise-version` misled followers](V95-an-upgrade-just-after-a-raise-misled-followers.md)
+- [V100: A backup waited for a broker to miss an object, and was then restored without it](V100-a-backup-waited-for-a-broker-to-miss-an-object.md)
+- [V101: A command missed the reset of its connection](V101-a-command-missed-a-reset.md)
+- [V102: `weir verify` waited in vain on a closed cluster](V102-verify-waited-on-a-closed-cluster.md)
+- [V103: `weir verify` forgot its run in a power cut](V103-verify-forgot-its-run.md)
+- [V104: Files were refused for a false cause](V104-files-refused-for-a-false-cause.md)
+- [V110: A sound machine was quarantined for finishing ten checkpoints last](V110-waits-of-different-epochs-added-up.md)
+- [V111: A new machine got the ports of a removed one](V111-a-new-machine-got-a-removed-ones-ports.md)
+- [V112: A reader that outlived a restore did not count all new records (open)](V112-a-reader-after-a-restore-waited-in-vain.md)
+- [V130: a temporary view saw columns that were added later](V130-a-temporary-view-saw-added-columns.md)
+- [V131: a second `set_config` was computed in the old time zone](V131-a-second-setting-used-the-old-zone.md)
+- [V132: a view could not count a column of JSON](V132-count-of-json-was-refused.md)
+- [V133: prepared statements took far more memory than was counted](V133-prepared-lists-were-not-counted.md)
+- [V134: going back was refused, and a new reader could not use the job's groups](V134-going-back-planned-a-view-otherwise.md)
+- [V135: with Apache Kafka, a row outlived its deletion after a recovery](V135-a-late-answer-let-an-earlier-record-win.md)
+- [V136: a job in SQL stopped half way through an upgrade of Weir](V136-two-releases-could-not-share-a-job.md)
+- [V137: a row that had failed a view under 0.2.0 could not be corrected](V137-a-failure-of-0-2-0-could-not-be-taken-back.md)
+- [V138: a deleted folder was called a full disk](V138-a-deleted-folder-was-called-a-full-disk.md)
+- [V140: A dead disk went unreported, and the next lost zone stopped the cluster](V140-a-dead-disk-went-unreported.md)
+- [V141: `pg_dump` failed once retention was at work on a topic](V141-pg-dump-failed-under-retention.md)
+- [V142: A follower whose bound came from a join was not told that its view had changed](V142-a-follower-with-a-join-was-not-told.md)
+- [V150: lag was handed on by one machine's clock](V150-lag-by-a-wrong-clock.md)
+- [V151: a transaction was prepared though its early files were lost](V151-lost-early-files-were-prepared.md)
+- [V160: Changing a source on Apache Kafka removed records that had counted](V160-a-changed-source-dropped-reused-ids.md)
+- [V161: `weir take-over` claimed a folder that it did not get](V161-take-over-claimed-a-folder-that-it-did-not-get.md)
+- [V162: A job in SQL lists its rejects again after a job in Rust (open)](V162-rejects-are-listed-twice-after-a-job-in-rust.md)
+- [V170: Java's clients stalled after the restore of a topic that was made again](V170-a-restore-took-announced-epochs-back.md)
+- [V171: a seek in a topic that was made again passes for a former position (open)](V171-a-seek-passes-for-a-former-position.md)
+- [V180 to V186: holes in the fixes of copies (open)](V180-holes-in-closing-a-rolled-back-cluster.md)
 - [A changed source forgot the order that the job had seen](a-changed-source-forgot-the-order.md)
 - [A deposed leader passed a given-up move on to a restored cluster](a-deposed-leader-passed-on-a-move.md)
 - [A primary key on a distant Apache Kafka made output late](a-distant-kafka-made-output-late.md)
 - [Two faults in the check of an upgrade](checks-of-an-upgrade-asked-too-much.md)
 - [Leads on answers](leads-on-answers.md)
+- [Leads on brokers](leads-on-brokers.md)
+- [Leads on copies, and on the operator's tools](leads-on-copies.md)
 - [Leads on producers](leads-on-producers.md)
+- [Leads on stalls](leads-on-stalls.md)
 - [Leads from the independent tests of state](leads-on-state.md)
+- [Leads on upgrades](leads-on-upgrades.md)
 - [State that an import had loaded counted restated records again](loaded-state-counted-restated-records.md)
 - [The old `AlterConfigs` dropped the retention that a job had set](old-alter-configs-drops-retention.md)
 - [Four stories that fail on some seeds](stories-that-fail-on-other-seeds.md)
