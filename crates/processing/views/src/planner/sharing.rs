@@ -60,8 +60,7 @@ impl Past {
     fn nodes_read_by(&self, is_meant: impl Fn(&Relation) -> bool) -> BTreeSet<u128> {
         BTreeSet::from_iter(self.plans.iter().flat_map(|plan| {
             let views = plan.relations.iter().filter(|it| it.kind != RelationKind::View && is_meant(it));
-            let needed = plan.needed_by(views.map(|it| it.node));
-            plan.nodes.iter().zip(needed).filter_map(|(node, is_needed)| is_needed.then_some(node.id))
+            with_inputs(plan, views.map(|it| it.node)).map(|(_, node)| node.id)
         }))
     }
 }
@@ -75,21 +74,14 @@ impl Planner<'_> {
     /// Refuses to move a view onto state that lacks records, unless the upgrade gives those up.
     pub(super) fn check_past(&self, node: usize) -> Result<()> {
         let (plan, own) = (&self.graph.plan, self.forerunners_nodes());
-        let read = |node| (0..).zip(plan.needed_by([node])).filter(|it| it.1).map(|(at, _)| (at, &plan.nodes[at]));
-        let foreign = read(node).filter(|(_, it): &(usize, &Node)| {
-            matches!(it.role(), Role::Keyed)
-                && self.partial.contains(&it.id)
-                && !own.is_empty()
-                && !own.contains(&it.id)
-        });
-        for (at, _) in foreign {
-            let owner = &self.graph.owner;
-            let topics = Vec::from_iter(read(at).filter_map(|(_, it)| match it.role() {
-                Role::Source(source) => Some(&source.topic),
-                _ => None,
-            }));
-            if let Some(topic) =
-                topics.first().filter(|_| !topics.iter().any(|it| self.past.partial_topics.contains(*it)))
+        let is_foreign = |id| !own.is_empty() && !own.contains(id) && self.partial.contains(id);
+        let owner = &self.graph.owner;
+        for (at, _) in
+            with_inputs(plan, [node]).filter(|(_, it)| matches!(it.role(), Role::Keyed) && is_foreign(&it.id))
+        {
+            let topics = || with_inputs(plan, [at]).filter_map(|(_, it)| topic_of(it));
+            if let Some(topic) = topics().next()
+                && !topics().any(|it| self.past.partial_topics.contains(it))
             {
                 return Err(SqlState::NOT_SUPPORTED.error(format!(
                     "\"{owner}\" would use state that lacks records since an earlier upgrade. Leave the view as it was, or \
@@ -118,13 +110,9 @@ impl Planner<'_> {
     pub(super) fn will_be_partial(&mut self, node: usize) -> bool {
         self.usable = self.past.whole.clone();
         let plan = &self.graph.plan;
-        let is_cut = |at: usize| matches!(plan.nodes[at].role(), Role::Source(it) if self.past.partial_topics.contains(&it.topic));
-        self.needs(node).into_iter().any(is_cut)
-            || plan
-                .nodes
-                .iter()
-                .zip(plan.needed_by([node]))
-                .any(|(node, is_read)| is_read && self.partial.contains(&node.id))
+        let mut topics = self.needs(node).into_iter().filter_map(|at| topic_of(&plan.nodes[at]));
+        topics.any(|it| self.past.partial_topics.contains(it))
+            || with_inputs(plan, [node]).any(|(_, it)| self.partial.contains(&it.id))
     }
 
     /// The sources from whose topics `node` would have to read its past, for want of sound state.
@@ -188,4 +176,14 @@ impl Planner<'_> {
         }
         self.query(&LogicalPlanBuilder::from(plan).project(values)?.build()?)
     }
+}
+
+/// `nodes` and all that they read, each with its position.
+fn with_inputs(plan: &Plan, nodes: impl IntoIterator<Item = usize>) -> impl Iterator<Item = (usize, &Node)> {
+    let is_needed = plan.needed_by(nodes);
+    plan.nodes.iter().enumerate().filter(move |(at, _)| is_needed[*at])
+}
+
+fn topic_of(node: &Node) -> Option<&String> {
+    if let Role::Source(source) = node.role() { Some(&source.topic) } else { None }
 }
