@@ -15,4 +15,4 @@
 **Test.** `a_long_compaction_holds_up_no_recoding_and_loses_nothing_that_is_copied_meanwhile` in `log/tests/simulated/recoding.rs`. It catches the old behaviour as the planted bug `log-compacts-without-a-break`. Its first form passed without the fix, because it also counted what was recoded afterwards.
 
 **Open again.** That test failed once other fixes had moved its schedule, though six other seeds passed. No copy was due in any break. The partition had had 5,316 steps, so a plain copy that takes in small segments seems to begin again and again.
-The commit "Let a copy stop only once it has gained something" tried to end that. The seed still failed, and so did the next, so it was taken out. The test is now an expected failure, and its later checks do not run.
+The commit "Let a copy stop only once it has gained something" tried to end that. The seed still failed, and so did the next, so it was taken out. The test is now an expected failure. Its checks against loss come first, and still run. The hunt for its planted bug does not.

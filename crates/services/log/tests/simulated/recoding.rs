@@ -394,10 +394,10 @@ fn a_long_compaction_holds_up_no_recoding_and_loses_nothing_that_is_copied_meanw
             simulation.sleep(seconds(1) / 4).await;
         }
         simulation.sleep(seconds(30)).await;
-        let [_, recodings] = *counts.iter().rfind(|[steps, _]| *steps < count()[0]).unwrap();
-        assert!(recodings >= 3, "recoding waits for the compaction: {counts:?}");
         assert_eq!(simulation.times_reached("log-refuses-rewrite"), 0, "the compaction had to begin again");
         assert_eq!(read(&world, &sent).await, survivors(&sent, true));
+        let [_, recodings] = *counts.iter().rfind(|[steps, _]| *steps < count()[0]).unwrap();
+        assert!(recodings >= 3, "recoding waits for the compaction: {counts:?}");
     };
     check_seeds(0..1, story);
     PlantedBug::new("log-compacts-without-a-break", "recoding waits").assert_caught(0..1, story);
