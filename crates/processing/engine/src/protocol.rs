@@ -225,7 +225,7 @@ impl Notice {
     pub fn payload(&self) -> Vec<bytes::Bytes> {
         match self {
             Notice::About(_, Progress::Prepared(_, snapshot, _)) if !snapshot.stopped_views.is_empty() => {
-                vec![postcard::to_stdvec(&snapshot.stopped_views).expect("a vector takes every write").into()]
+                vec![crate::dataflow::encode(&snapshot.stopped_views)]
             }
             _ => Vec::new(),
         }

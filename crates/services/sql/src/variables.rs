@@ -295,7 +295,7 @@ fn is_harmless(name: &str) -> bool {
 }
 
 /// One with a dot is the client's own, or an extension's.
-fn is_made_up(name: &str) -> bool {
+pub(crate) fn is_made_up(name: &str) -> bool {
     name.contains('.') && !name.starts_with("weir.")
 }
 

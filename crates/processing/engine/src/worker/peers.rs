@@ -109,8 +109,7 @@ impl Peers {
         let mut payload: Vec<Bytes> = shipment.payloads().map(std::mem::take).collect();
         let lengths = payload.iter().map(Bytes::len).collect();
         if shipment.waits().any(|wait| wait.is_some()) {
-            let waits = postcard::to_stdvec(&Vec::from_iter(shipment.waits()));
-            payload.push(waits.expect("a vector takes every write").into());
+            payload.push(crate::dataflow::encode(&Vec::from_iter(shipment.waits())));
         }
         let message = PeerMessage::Shipment(shipment, lengths);
         let sender = &self.peers[&peer].0.sender;

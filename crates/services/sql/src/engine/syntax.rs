@@ -141,7 +141,7 @@ fn sets_a_users_own(call: &Expr) -> bool {
     let Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(Expr::Value(name)))) = list.args.first() else {
         return false;
     };
-    name.value.clone().into_string().is_some_and(|it| it.contains('.') && !it.to_ascii_lowercase().starts_with("weir."))
+    name.value.clone().into_string().is_some_and(|it| crate::variables::is_made_up(&it.to_ascii_lowercase()))
 }
 
 fn is_call_of(expression: &Expr, function: &str) -> bool {
