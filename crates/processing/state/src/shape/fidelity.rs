@@ -43,11 +43,12 @@ pub(super) fn writes_what_it_is_given<T: DeserializeOwned>(
     hints: &Hints,
     write: &dyn Fn(&T) -> Option<Vec<u8>>,
 ) -> bool {
+    let (variant_counts, most_variants) = (root.variant_counts(), root.most_variants());
     let keeps_all = |probe: Probe, pass: usize| {
-        let (awkward, variant_counts) = (Some(Vec::new()), root.variant_counts());
+        let (awkward, variant_counts) = (Some(Vec::new()), variant_counts.clone());
         let mut walk = Walk { pass, probe, awkward, variant_counts, ..sample_walk(1, Some(hints.clone())) };
         // The later passes leave the variants to chance, so as to reach those that lie within others.
-        walk.is_random = pass >= root.most_variants();
+        walk.is_random = pass >= most_variants;
         walk.sample += if walk.is_random { pass } else { 0 };
         let Ok(value) = walks::make::<T>(&mut Node::default(), &mut walk)? else { return Some(true) };
         let Some(written) = catch_unwind(AssertUnwindSafe(|| write(&value))).ok()? else { return Some(true) };
@@ -57,9 +58,9 @@ pub(super) fn writes_what_it_is_given<T: DeserializeOwned>(
             Probe::Maps => given.all(|leaf| has_in_turn(&written, std::iter::once(leaf))),
         })
     };
-    [Probe::Fields, Probe::Wrappers, Probe::Maps].into_iter().all(|probe| {
-        (0..root.most_variants() + 2 * SAMPLES).map_while(|pass| keeps_all(probe, pass)).all(|is_kept| is_kept)
-    })
+    [Probe::Fields, Probe::Wrappers, Probe::Maps]
+        .into_iter()
+        .all(|probe| (0..most_variants + 2 * SAMPLES).map_while(|pass| keeps_all(probe, pass)).all(|is_kept| is_kept))
 }
 
 impl Node {
