@@ -11,3 +11,5 @@ So is one whose condition mixes `epoch` with other columns. Refusing every scan 
 A query that says `epoch > 0` is still taken at its word, whatever it is joined with.
 
 **Test.** `a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view`.
+
+**Also left.** All references to a `WITH` share one `is_informed`, so one without a join excuses one with it. A review of the fix found that, and one run on real processes showed it. No fix has been tried.
