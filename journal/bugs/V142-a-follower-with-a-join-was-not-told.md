@@ -4,12 +4,17 @@
 
 **Cause.** The check of [U13](U13-follower-of-a-changed-view.md) took any scan without a visible lower bound for one that reads from the beginning. A scan does not see a condition in a join, in a subquery, or above a group or a window.
 
-**Fix.** The planner marks the scans that are shown all their conditions (`sql/src/source/conditions.rs`). Any other that reads `epoch` and has no lower bound of its own is refused.
-So is one whose condition mixes `epoch` with other columns. Refusing every scan without a bound was rejected, since `SELECT * FROM v_changes` is plain use.
+**First fix, which fell short.** The planner marked the scans that are shown all their conditions, and any other without a lower bound was refused. That left two holes.
+A query that said `epoch > 0` was taken at its word, whatever it was joined with. And all references to a `WITH` shared one mark, so one without a join excused one with it.
 
-**Cost.** Some such queries that follow nothing are refused too, after their view has changed. They would fail anyway once the first epoch has expired.
-A query that says `epoch > 0` is still taken at its word, whatever it is joined with.
+**Fix.** The planner follows the column instead (`sql/src/source/conditions.rs`). If `epoch`, or anything made of it, chooses rows in a place that the scan is not shown, the table is marked, and one such reference is enough.
+A join to all of `epochs` that only dates the rows chooses nothing.
 
-**Test.** `a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view`.
+| option | verdict |
+| --- | --- |
+| Refuse every scan without a bound | `SELECT * FROM v_changes` is plain use |
+| Refuse every join | A follower that joins its changes to another table could never make its first read |
 
-**Also left.** All references to a `WITH` share one `is_informed`, so one without a join excuses one with it. A review of the fix found that, and one run on real processes showed it. No fix has been tried.
+**Cost.** Some such queries that follow nothing are refused too, after their view has changed. They would fail anyway once the first epoch has expired. Nothing on a reading's path.
+
+**Test.** `a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view`, which fails on the first fix.

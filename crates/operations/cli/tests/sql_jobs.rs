@@ -211,14 +211,26 @@ fn a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view() {
         assert_eq!(run("caught_up 'SELECT a, b FROM v'"), rows);
         let answer = run(&follow("v", &seen));
         assert!(answer.contains("an upgrade changed this view"), "{query}: {answer}");
+        let seen_at = format!("(SELECT committed_at FROM epochs WHERE epoch = {seen})");
+        let answer = run(&format!(
+            "ask 'WITH c AS (SELECT * FROM v_changes) SELECT (SELECT count(*) FROM c), a
+                  FROM c JOIN epochs USING (epoch) WHERE committed_at > {seen_at}'"
+        ));
+        assert!(answer.contains("an upgrade changed this view"), "{answer}");
         for hidden in [
-            format!(
-                "JOIN epochs USING (epoch) WHERE committed_at > (SELECT committed_at FROM epochs WHERE epoch = {seen})"
-            ),
+            format!("JOIN epochs USING (epoch) WHERE committed_at > {seen_at}"),
             format!("WHERE epoch IN (SELECT epoch + 1 FROM epochs WHERE epoch >= {seen})"),
             format!("c WHERE EXISTS (SELECT 1 FROM epochs e WHERE e.epoch >= {seen} AND e.epoch < c.epoch)"),
             format!("WHERE epoch > {seen} OR a = -1"),
             format!("GROUP BY a, b HAVING max(epoch) > {seen}"),
+            format!("JOIN epochs USING (epoch) WHERE epoch > 0 AND committed_at > {seen_at}"),
+            format!("c, epochs e WHERE c.epoch > 0 AND c.epoch = e.epoch AND committed_at > {seen_at}"),
+            format!("c JOIN (SELECT {seen} AS seen FROM w) AS place ON c.epoch > seen WHERE epoch > 0"),
+            format!("c LEFT JOIN epochs e ON e.epoch = c.epoch WHERE c.epoch > 0 AND committed_at > {seen_at}"),
+            format!("WHERE epoch > 0 AND epoch IN (SELECT epoch + 1 FROM epochs WHERE epoch >= {seen})"),
+            format!("WHERE epoch > 0 AND (epoch > {seen} OR a = -1)"),
+            format!("WHERE epoch > 0 GROUP BY a, b HAVING max(epoch) > {seen}"),
+            format!("CROSS JOIN (SELECT 1 FROM w) AS one WHERE epoch / 1 > {seen}"),
         ] {
             let answer = run(&format!("ask 'SELECT a, b FROM v_changes {hidden}'"));
             assert!(answer.contains("an upgrade changed this view"), "{hidden}: {answer}");
@@ -228,6 +240,10 @@ fn a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view() {
             "WHERE NOT deleted ORDER BY epoch LIMIT 5",
             "WHERE epoch <= (SELECT max(epoch) FROM v_changes)",
             "JOIN epochs USING (epoch) WHERE epoch > 0",
+            "JOIN epochs USING (epoch) ORDER BY committed_at",
+            "JOIN (SELECT a + 1 AS other FROM w) AS others ON a = other WHERE epoch > 0",
+            "LEFT JOIN (SELECT a AS other FROM w) AS others ON a = other WHERE epoch > 0",
+            "WHERE epoch > 0 GROUP BY a, b HAVING count(*) = 1",
         ] {
             assert_eq!(run(&format!("ask 'SELECT a, b FROM v_changes {whole}'")), rows, "{whole}");
         }

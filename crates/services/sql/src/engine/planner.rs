@@ -42,7 +42,7 @@ impl Planner {
         let parsed = Parsed::new(request, tables)?;
         let ((plan, columns, repeatable), catalog) = (parsed.plan()?, parsed.catalog.clone());
         drop(parsed);
-        crate::source::mark_informed_scans(&plan)?;
+        crate::source::mark_hidden_bounds(&plan)?;
         let session = &self.session;
         let context = TaskContext::default().with_session_config(session.config().clone());
         let context = &Arc::new(context.with_runtime(session.runtime_env().clone()));

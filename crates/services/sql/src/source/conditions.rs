@@ -1,48 +1,183 @@
-//! Which scans are shown all the conditions that choose among their rows.
+//! Which scans may have a bound on `epoch` that they are not shown.
 //!
-//! Only such a scan can tell that its query reads changes from the beginning. Any other may have a bound that it does not see.
+//! Such a scan cannot tell whether its query reads changes from the beginning.
 
-use datafusion::common::Result;
+use std::collections::HashSet;
+
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, JoinType, Result};
 use datafusion::datasource::source_as_provider;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::expr::{Exists, InSubquery};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
+use weir_catalog::ledger::EPOCHS;
 
 use super::table::Table;
 
-/// Tells each such table in `plan`. Whatever is not understood is left untold, and so costs an error, never a row.
-pub(crate) fn mark_informed_scans(plan: &LogicalPlan) -> Result<()> {
-    mark(plan, false)
+/// Tells each such table in `plan`. Whatever is not understood counts as hidden, and so costs an error, never a row.
+pub(crate) fn mark_hidden_bounds(plan: &LogicalPlan) -> Result<()> {
+    mark(plan, Choosers::default())
 }
 
-fn mark(plan: &LogicalPlan, is_filtered: bool) -> Result<()> {
-    let mut is_join = matches!(plan, LogicalPlan::Join(_));
+/// The columns of a step by which later steps choose among its rows.
+#[derive(Clone, Default)]
+struct Choosers {
+    /// Compared with a constant. That reaches a scan through a join too.
+    compared: HashSet<Column>,
+    /// In another condition on that column alone.
+    tested: HashSet<Column>,
+    /// In a condition that no scan is shown.
+    hidden: HashSet<Column>,
+}
+
+impl Choosers {
+    fn contains(&self, column: &Column) -> bool {
+        [&self.compared, &self.tested, &self.hidden].iter().any(|set| set.contains(column))
+    }
+
+    fn hide<'a>(&mut self, columns: impl IntoIterator<Item = &'a Column>) {
+        self.hidden.extend(columns.into_iter().cloned());
+    }
+
+    fn hide_all(&mut self) {
+        self.hidden.extend(self.compared.drain().chain(self.tested.drain()));
+    }
+
+    fn add(&mut self, condition: &Expr) {
+        let columns = condition.column_refs();
+        let set = match condition {
+            _ if columns.len() > 1 => &mut self.hidden,
+            Expr::BinaryExpr(BinaryExpr { left, op, right })
+                if op.swap().is_some()
+                    && [left, right].iter().all(|it| it.try_as_col().is_some() || !it.any_column_refs()) =>
+            {
+                &mut self.compared
+            }
+            _ => &mut self.tested,
+        };
+        set.extend(columns.into_iter().cloned());
+    }
+
+    /// What choosing by `column` means for the columns that its `value` is made of.
+    fn follow(&mut self, later: &Choosers, column: &Column, value: &Expr) {
+        let parts = || value.column_refs().into_iter().cloned();
+        let is_copy = value.clone().unalias().try_as_col().is_some();
+        if later.hidden.contains(column) || later.contains(column) && parts().count() > 1 {
+            self.hidden.extend(parts());
+        } else if later.tested.contains(column) || later.compared.contains(column) && !is_copy {
+            self.tested.extend(parts());
+        } else if later.compared.contains(column) {
+            self.compared.extend(parts());
+        }
+    }
+}
+
+fn mark(plan: &LogicalPlan, mut later: Choosers) -> Result<()> {
+    mark_subqueries(plan, &mut later)?;
+    let columns = plan.schema().columns();
+    let of_values = |values: &[Expr]| {
+        let mut choosers = Choosers::default();
+        columns.iter().zip(values).for_each(|(column, value)| choosers.follow(&later, column, value));
+        choosers
+    };
+    match plan {
+        LogicalPlan::TableScan(scan) => {
+            if later.hidden.iter().any(|column| column.name == "epoch")
+                && let Ok(provider) = source_as_provider(&scan.source)
+                && let Some(table) = provider.downcast_ref::<Table>()
+            {
+                table.note_hidden_bound();
+            }
+            Ok(())
+        }
+        LogicalPlan::Filter(filter) => {
+            let conditions = split_conjunction(&filter.predicate);
+            if conditions.len() > 1 || !only_dates_rows(&filter.predicate, &filter.input, &later) {
+                conditions.into_iter().for_each(|condition| later.add(condition));
+            }
+            mark(&filter.input, later)
+        }
+        LogicalPlan::Projection(projection) => {
+            let mut choosers = of_values(&projection.expr);
+            // Those that a subquery here compares are columns of the input.
+            choosers.hide(later.hidden.iter().filter(|it| projection.input.schema().has_column(it)));
+            mark(&projection.input, choosers)
+        }
+        LogicalPlan::Sort(sort) => mark(&sort.input, later),
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => plan.inputs().into_iter().try_for_each(|input| {
+            mark(input, of_values(&Vec::from_iter(input.schema().columns().into_iter().map(Expr::Column))))
+        }),
+        LogicalPlan::Join(join) => {
+            later.hidden.extend(later.tested.drain());
+            later.hide(plan.expressions().iter().flat_map(Expr::column_refs));
+            let mut behind_nulls = later.clone();
+            behind_nulls.hide_all();
+            let keeps_left = !matches!(join.join_type, JoinType::Right | JoinType::Full);
+            mark(&join.left, if keeps_left { later.clone() } else { behind_nulls.clone() })?;
+            mark(&join.right, if join.join_type == JoinType::Inner { later } else { behind_nulls })
+        }
+        // A condition may not get past a group, a window or a limit.
+        _ => {
+            later.hide_all();
+            let inputs = Vec::from_iter(plan.inputs().into_iter().flat_map(|input| input.schema().columns()));
+            if columns.iter().any(|column| later.contains(column) && !inputs.contains(column)) {
+                match plan {
+                    LogicalPlan::Aggregate(_) => later.hide(plan.expressions().iter().flat_map(Expr::column_refs)),
+                    LogicalPlan::Window(window) => later.hide(window.window_expr.iter().flat_map(arguments)),
+                    _ => later.hide(&inputs),
+                }
+            }
+            plan.inputs().into_iter().try_for_each(|input| mark(input, later.clone()))
+        }
+    }
+}
+
+/// A scalar subquery of its own becomes a constant. Any other is a join.
+fn mark_subqueries(plan: &LogicalPlan, later: &mut Choosers) -> Result<()> {
     plan.apply_expressions(|expression| {
         expression.apply(|part| {
             match part {
-                Expr::ScalarSubquery(inner) if inner.outer_ref_columns.is_empty() => mark(&inner.subquery, false)?,
-                Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_) => is_join = true,
+                Expr::ScalarSubquery(inner) if inner.outer_ref_columns.is_empty() => {
+                    mark(&inner.subquery, Choosers::default())?;
+                }
+                Expr::ScalarSubquery(inner)
+                | Expr::InSubquery(InSubquery { subquery: inner, .. })
+                | Expr::Exists(Exists { subquery: inner, .. }) => {
+                    let hidden = HashSet::from_iter(inner.subquery.schema().columns());
+                    mark(&inner.subquery, Choosers { hidden, ..Choosers::default() })?;
+                    plan.inputs().into_iter().for_each(|input| later.hide(&input.schema().columns()));
+                }
                 _ => {}
             }
             Ok(TreeNodeRecursion::Continue)
         })
     })?;
-    let mark_inputs = |is_filtered| plan.inputs().into_iter().try_for_each(|input| mark(input, is_filtered));
-    match plan {
-        _ if is_join => {}
-        LogicalPlan::TableScan(scan) => {
-            if let Ok(provider) = source_as_provider(&scan.source)
-                && let Some(table) = provider.downcast_ref::<Table>()
-            {
-                table.note_informed();
-            }
-        }
-        LogicalPlan::Filter(_) => mark_inputs(true)?,
-        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(_) | LogicalPlan::Union(_) => {
-            mark_inputs(is_filtered)?;
-        }
-        // A condition may not get past a group, a window or a limit.
-        _ if is_filtered => {}
-        _ => mark_inputs(false)?,
-    }
     Ok(())
+}
+
+/// The columns whose values a window's function can give. Those that only order or group its rows are not among them.
+fn arguments(function: &Expr) -> HashSet<&Column> {
+    match function {
+        Expr::Alias(alias) => arguments(&alias.expr),
+        Expr::WindowFunction(function) => function.params.args.iter().flat_map(Expr::column_refs).collect(),
+        other => other.column_refs(),
+    }
+}
+
+/// Whether `condition` only puts each row beside its row of `epochs`, of which nothing is asked.
+fn only_dates_rows(condition: &Expr, input: &LogicalPlan, later: &Choosers) -> bool {
+    let (LogicalPlan::Join(join), Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })) = (input, condition)
+    else {
+        return false;
+    };
+    let (Some(left), Some(right)) = (left.try_as_col(), right.try_as_col()) else { return false };
+    [&join.left, &join.right].into_iter().any(|side| {
+        let LogicalPlan::Projection(names) = &**side else { return false };
+        let columns = side.schema().columns();
+        matches!(&*names.input, LogicalPlan::TableScan(scan) if scan.table_name.table() == EPOCHS)
+            && !columns.iter().any(|column| later.contains(column))
+            && columns.iter().zip(&names.expr).any(|(column, value)| {
+                [left, right].contains(&column) && value.column_refs().iter().all(|it| it.name == "epoch")
+            })
+    })
 }

@@ -28,7 +28,7 @@ use weir_ledger::{Epoch, Piece, ReadError, Reader, Relation, Scan, Snapshot};
 use weir_meta::Meta;
 use weir_runtime::{Host, Moment};
 
-pub(crate) use self::conditions::mark_informed_scans;
+pub(crate) use self::conditions::mark_hidden_bounds;
 pub(crate) use self::log::LogSnapshot;
 use self::log::{Log, Stretch};
 use self::patience::Patience;

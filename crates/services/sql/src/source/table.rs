@@ -105,7 +105,7 @@ impl SchemaProvider for LedgerTables {
             shown,
             problem,
             changed_in,
-            is_informed: AtomicBool::new(false),
+            has_hidden_bound: AtomicBool::new(false),
             contents: self.contents.clone(),
             loan: self.loan.clone(),
         })))
@@ -120,27 +120,16 @@ pub(super) struct Table {
     problem: Option<SqlError>,
     /// When an upgrade changed it, or put it in the place of another.
     changed_in: Option<Epoch>,
-    /// Whether its scan is shown all the conditions on its rows.
-    is_informed: AtomicBool,
+    /// Whether any scan of it may have a bound on `epoch` that it is not shown, as in a join.
+    has_hidden_bound: AtomicBool,
     contents: Arc<Contents>,
     schema: SchemaRef,
     loan: Loan,
 }
 
 impl Table {
-    pub fn note_informed(&self) {
-        self.is_informed.store(true, Ordering::Relaxed);
-    }
-
-    /// Whether the query shows no first epoch, but may choose one where the scan cannot see it, as in a join.
-    fn may_hide_bound(&self, projection: Option<&Vec<usize>>, conditions: &[Expr]) -> bool {
-        let reads_epoch = projection.is_none_or(|all| all.iter().any(|&at| self.schema.field(at).name() == "epoch"));
-        let is_mixed = |condition: &Expr| {
-            let columns = condition.column_refs();
-            columns.len() > 1 && columns.iter().any(|column| column.name == "epoch")
-        };
-        conditions.iter().all(|condition| filters::epochs(condition).from.is_none())
-            && (conditions.iter().any(is_mixed) || reads_epoch && !self.is_informed.load(Ordering::Relaxed))
+    pub fn note_hidden_bound(&self) {
+        self.has_hidden_bound.store(true, Ordering::Relaxed);
     }
 
     /// A scan that gives at least the rows that meet `conditions`.
@@ -154,12 +143,7 @@ impl Table {
     }
 
     /// Refuses a reader that goes on from an epoch of a predecessor, whose rows nothing deletes.
-    fn check_continuity(
-        &self,
-        projection: Option<&Vec<usize>>,
-        conditions: &[Expr],
-        session: &dyn Session,
-    ) -> Result<(), SqlError> {
+    fn check_continuity(&self, conditions: &[Expr], session: &dyn Session) -> Result<(), SqlError> {
         let Contents { gaps, skips_expired, .. } = &*self.contents;
         let changed_in = self.changed_in.filter(|_| self.relation.expires() && !skips_expired);
         let Some(epoch) = changed_in else { return Ok(()) };
@@ -168,7 +152,7 @@ impl Table {
             filters::epochs(&condition).from > Some(last)
                 || expiry::rules_out(&condition, &EpochGap::outside(gaps, last), session)
         };
-        let may_follow = self.may_hide_bound(projection, conditions) || wants_none_through(Epoch(1));
+        let may_follow = self.has_hidden_bound.load(Ordering::Relaxed) || wants_none_through(Epoch(1));
         if !may_follow || wants_none_through(epoch) {
             return Ok(());
         }
@@ -232,7 +216,7 @@ impl TableProvider for Table {
         _: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         self.problem.clone().map_or(Ok(()), Err)?;
-        self.check_continuity(projection, conditions, session)?;
+        self.check_continuity(conditions, session)?;
         let shown = self.shown.as_ref().map(|shown| shown.project(projection)).transpose()?;
         let scan = self.narrowest_scan(shown.as_ref().map(Shown::cells).as_ref().or(projection), conditions, session);
         let schema = datafusion::common::project_schema(&self.schema, projection)?;
