@@ -7,14 +7,18 @@ from typing import Any
 
 from checker.kafka import CREATE_TOPICS, Link, array, batch, pack, text
 
-from .site import PATIENCE_S, PORTS_PER_MACHINE, Site
+from .site import PATIENCE_S, PORTS_PER_MACHINE, Site, wait_until
+
+API_VERSIONS, DELETE_TOPICS, DELETE_RECORDS = 18, 20, 21
+# The partition or the group has no leader yet, or another, or the request has timed out.
+TRY_AGAIN = (5, 6, 7, 14, 15, 16)
 
 
 def ask(site: Site, request: Callable[[Any], tuple[int, int]]) -> int:
-    """Tries the three brokers in turn until one gives the error code 0, and returns the number that came with it."""
+    """Tries the brokers in turn until one gives the error code 0, and returns the number that came with it."""
     end, answer = time.monotonic() + PATIENCE_S, None
     while time.monotonic() < end:
-        for machine in range(3):
+        for machine in range(len(list(site.folder.glob("cluster/m[0-9]")))):
             link = Link.__new__(Link)
             link.socket = socket.create_connection(("127.0.0.1", site.first_port + machine * PORTS_PER_MACHINE), 30)
             with link:
@@ -32,16 +36,45 @@ def new_producer(site: Site) -> int:
     return ask(site, lambda link: (0, link.new_producer()))
 
 
-def produce(site: Site, producer: int, sequence: int) -> int:
+def produce(site: Site, producer: int, sequence: int, topic: str = "readings") -> int:
     """Sends one record, which billing rejects, and gives its offset."""
     records = batch([f"number {sequence}"], producer, sequence)
-    return ask(site, lambda link: link.produce("readings", 0, records))
+    return ask(site, lambda link: link.produce(topic, 0, records))
 
 
 def create_topic(site: Site, name: str, settings: dict[str, str]) -> None:
     configs = array([text(setting) + text(value) for setting, value in settings.items()])
     request = array([text(name) + pack("ihi", 2, -1, 0) + configs]) + pack("ib", 30_000, 0)
     ask(site, lambda link: (link.manage(CREATE_TOPICS, 2, request), 0))
+
+
+def delete_topic(site: Site, name: str) -> None:
+    ask(site, lambda link: (link.manage(DELETE_TOPICS, 1, array([text(name)]) + pack("i", 30_000)), 0))
+
+
+def code_of(site: Site, request: Callable[[Any], int]) -> int:
+    """The first error code that does not just ask for another try. A connection's first request may always get such."""
+
+    def greet_and_ask(link: Any) -> tuple[int, int]:
+        link.call(API_VERSIONS, 0, b"")
+        code = request(link)
+        return code in TRY_AGAIN, code
+
+    return ask(site, greet_and_ask)
+
+
+def try_to_delete_records(site: Site, topic: str, partition: int, before: int) -> int:
+    def delete(link: Any) -> int:
+        partitions = array([pack("iq", partition, before)])
+        reply = link.call(DELETE_RECORDS, 0, array([text(topic) + partitions]) + pack("i", 30_000))
+        reply.take("i")
+        return int(next(reply.take("qh")[1] for _ in reply.partitions()))
+
+    return code_of(site, delete)
+
+
+def delete_records(site: Site, topic: str, partition: int, before: int) -> None:
+    wait_until("the records to be deleted", lambda: try_to_delete_records(site, topic, partition, before) == 0)
 
 
 def fill_journals(site: Site) -> None:

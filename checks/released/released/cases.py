@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from . import billing, jobs
+from . import billing, jobs, successors, upgrades
 from .site import Site
 
 
@@ -45,4 +45,9 @@ CASES = {
     "backup": Case(
         6912, partial(jobs.prepare_sql, is_backup=True), partial(jobs.resume_sql, is_backup=True), since=(0, 2, 0)
     ),
+    "idle": Case(6528, jobs.prepare_idle, jobs.resume_idle, since=(0, 3, 0)),
+    "undoable": Case(6464, upgrades.prepare_undoable, upgrades.resume_undoable, since=(0, 3, 0)),
+    "kafka": Case(6400, upgrades.prepare_kafka, upgrades.resume_kafka, since=(0, 3, 0)),
+    "remade": Case(6336, successors.prepare_remade, successors.resume_remade, since=(0, 3, 0)),
+    "restored": Case(6272, successors.prepare_restored, successors.resume_restored, since=(0, 3, 0)),
 }

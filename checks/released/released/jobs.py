@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from . import broker
 from .site import Site, wait_until
-from .steps import digest, go_on, job, look, recode, send, start, stop, write_input
+from .steps import digest, go_on, job, look, recode, send, send_to, start, stop, write_input
 
 LOTS = "examples/lots"
 USAGE_TOPICS = ["events", "prices", "credits"]
@@ -104,6 +104,48 @@ def resume_event_time(query: str, columns: str, site: Site) -> None:
     site.environment["NEXMARK_QUERY"] = query
     start(site, "weir-nexmark")
     go_on(site, ["nexmark"], [f"{columns} FROM {query}", "reason, record FROM rejected"])
+
+
+def bid(site: Site, partition: int, seconds: range) -> None:
+    fields = (
+        {"auction": it % 7, "bidder": 1, "price": it, "date_time": 1_600_000_000_000 + 1000 * it} for it in seconds
+    )
+    send_to(site, "nexmark", partition, (f"\t{json.dumps({'kind': 'bid'} | it)}" for it in fields))
+
+
+def prepare_idle(site: Site) -> None:
+    """The operator has marked a partition as idle. The checkpoint has that, and so has an exported savepoint."""
+    site.environment["NEXMARK_QUERY"] = "q5"
+    site.found(f"--machines 1 --workers 2 --interval 500ms {job(site, 'weir-nexmark')}")
+    bid(site, 0, range(30))
+    site.settle(["nexmark"])
+    bid(site, 1, range(30, 40))
+    bid(site, 0, range(40, 150))
+    site.settle(["nexmark"])
+    # That is refused for a minute.
+    wait_until("the mark", lambda: site.run("weir idle nexmark 1 --dir cluster && echo marked; true"))
+    site.settle(["nexmark"])
+    site.weir("savepoint take last --latest")
+    site.weir("savepoint export last exported --complete")
+    stop(site)
+
+
+def resume_idle(site: Site) -> None:
+    """The idle partition is woken first, so that no record is late."""
+
+    def go_on_bidding(when: str) -> None:
+        bid(site, 1, range(150, 180))
+        site.settle(["nexmark"])
+        bid(site, 0, range(150, 200))
+        look(site, when, ["nexmark"], ["window_start, auction, bids FROM q5"])
+
+    site.environment["NEXMARK_QUERY"] = "q5"
+    start(site, "weir-nexmark")
+    go_on_bidding("later")
+    site.run("weir down --dir cluster && rm -r cluster")
+    site.found(f"--machines 1 --workers 3 --interval 500ms --awaits-import {job(site, 'weir-nexmark')}")
+    site.weir("import --savepoint exported --new-input --allow-empty-tables")
+    go_on_bidding("imported")
 
 
 def prepare_maps(site: Site) -> None:

@@ -18,10 +18,11 @@ PATIENCE_S = 120
 PORTS_PER_MACHINE = 16
 # PostgreSQL refuses to run as root.
 NOBODY = 65534
+KAFKA_POM = Path(__file__).resolve().parents[3] / "crates/verification/servers/pom.xml"
 
 
 class Site:
-    """The catalog holds the addresses of PostgreSQL and the bucket, so each case has fixed ports, which it locks."""
+    """The catalog holds the addresses of PostgreSQL, Apache Kafka and the bucket, so each case has fixed ports, which it locks."""
 
     def __init__(self, first_port: int, programs: Path, release: str) -> None:
         self.is_of_first_release = release == "0.1.0"
@@ -117,6 +118,29 @@ class Site:
         keys = ["--access-key", "weir-test-key", "--secret-key", "weir-test-secret"]
         self.serve([str(program), *address, *keys, str(self.folder / "s3")], Path(tempfile.mkdtemp()), None)
 
+    def start_kafka(self, *more: str) -> None:
+        """Its records lie in the folder `kafka`. A topic is made when it is first asked for."""
+        scratch = Path(tempfile.mkdtemp(prefix="weir-kafka-"))
+        address, controller = (f"127.0.0.1:{self.server_port + number}" for number in range(2))
+        settings = ["process.roles=broker,controller", "node.id=1", f"controller.quorum.voters=1@{controller}"]
+        settings += [
+            f"listeners=PLAINTEXT://{address},CONTROLLER://{controller}",
+            "controller.listener.names=CONTROLLER",
+        ]
+        settings += [f"log.dirs={self.folder}/kafka", "log.retention.ms=-1", "num.partitions=2"]
+        # The groups that witness each partition's end must last as long as the archive.
+        settings += ["offsets.retention.minutes=100000000"]
+        settings += ["offsets.topic.replication.factor=1", "offsets.topic.num.partitions=1"]
+        (scratch / "settings").write_text("\n".join([*settings, *more]))
+        listing = f"dependency:build-classpath -Dmdep.outputFile='{scratch}/class-path'"
+        self.run(f"mvn --batch-mode --quiet --file '{KAFKA_POM}' {listing}")
+        java = ["java", "-Xmx1g", "-cp", (scratch / "class-path").read_text()]
+        if not (self.folder / "kafka").exists():
+            words = ["kafka.tools.StorageTool", "format", "-t", "AAAAAAAAAAAAAAAAAAAAQQ", "-c", "settings"]
+            subprocess.run([*java, *words], cwd=scratch, check=True, capture_output=True)
+        self.serve([*java, "kafka.Kafka", "settings"], scratch, None)
+        self.environment["KCAT"] = f"kcat -q -b {address}"
+
     def serve(self, command: list[str], folder: Path, user: int | None) -> None:
         quiet = subprocess.DEVNULL
         self.servers.append((subprocess.Popen(command, cwd=folder, user=user, stdout=quiet, stderr=quiet), folder))
@@ -130,7 +154,8 @@ class Site:
     def stop_servers(self) -> None:
         while self.servers:
             server, folder = self.servers.pop()
-            server.send_signal(signal.SIGINT)
+            # Java goes on ignoring SIGINT if it was started so, as by a script in the background.
+            server.send_signal(signal.SIGTERM if "kafka.Kafka" in str(server.args) else signal.SIGINT)
             server.wait()
             shutil.rmtree(folder)
 

@@ -24,6 +24,12 @@ def send(site: Site, topics: list[str], file: str) -> None:
         site.run(f"$KCAT -P -Z -X enable.idempotence=true -t {topics[0]} -K '\\t' -l {file}")
 
 
+def send_to(site: Site, topic: str, partition: int, lines: Iterable[str]) -> None:
+    """Each line has a key and a value."""
+    write_input(site, {"lines.tsv": lines})
+    site.run(f"$KCAT -P -Z -X enable.idempotence=true -t {topic} -p {partition} -K '\\t' -l lines.tsv && rm lines.tsv")
+
+
 def look(site: Site, when: str, topics: list[str], tables: list[str]) -> None:
     site.settle(topics)
     for table in tables:
