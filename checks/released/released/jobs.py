@@ -205,7 +205,8 @@ def prepare_sql(site: Site, is_backup: bool = False) -> None:
 def resume_sql(site: Site, is_backup: bool = False) -> None:
     """Each step only raises a customer's balance or only lowers it, so the sink's records do not depend on the epochs."""
     if is_backup:
-        site.weir("restore --from backup")
+        # Since 0.3.0 a final backup shows that it was copied, and would then jump.
+        site.weir("restore --from backup" + " --nothing-lost" * (site.release != "0.2.0"))
         site.move_to_own_ports()
     site.weir("up")
     go_on(site, USAGE_TOPICS, USAGE_TABLES, "balances_changes")
