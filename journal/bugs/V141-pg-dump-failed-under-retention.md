@@ -19,3 +19,6 @@ Such tables now have a comment, which the dump carries. That of a `_changes` nam
 **Cost.** One survey of the catalog each time that a dump finds records gone. `pg_dump` no longer obeys `weir.expired_changes = 'error'`.
 
 **Tests.** `a_dump_goes_on_past_records_that_expire_under_it_but_not_past_a_deleted_topic`, and the end of `changes_are_read_only_if_the_condition_rules_out_every_expired_epoch`.
+
+**Left,** each with an expected failure. A dump that lacks expired records or changes still ends well, which P16 forbids, but a dump that fails could never be taken (`a_dump_is_whole_or_fails`).
+A compaction fails it (`a_dump_goes_on_past_a_compaction`). Only holding the records would mend both, which is the first option above.

@@ -71,18 +71,21 @@ fn a_transaction_sees_one_state_of_a_topic_or_an_error() {
     assert_eq!(client.row(&format!("ROLLBACK; {count}")), "90");
 }
 
+/// What `pg_dump --inserts` sends.
+const BEGIN_DUMP: &str =
+    "SELECT set_config('search_path', '', false); BEGIN; SELECT 1; LOCK log.events IN ACCESS SHARE MODE";
+const DECLARE_DUMP: &str = "DECLARE _pg_dump_cursor CURSOR FOR SELECT value FROM ONLY log.events";
+
 #[test]
 fn a_dump_goes_on_past_records_that_expire_under_it_but_not_past_a_deleted_topic() {
     let fixture = Fixture::small();
     let mut client = fixture.client();
     add_events(&fixture, 10);
-    // What `pg_dump --inserts` sends.
-    client.rows("SELECT set_config('search_path', '', false); BEGIN; SELECT 1; LOCK log.events IN ACCESS SHARE MODE");
-    let declare = "DECLARE _pg_dump_cursor CURSOR FOR SELECT value FROM ONLY log.events";
+    client.rows(BEGIN_DUMP);
     change_events(&fixture, async |meta, partition| {
         _ = meta.execute(DeleteRecords { partition, before: 5 }).await.unwrap()
     });
-    client.rows(declare);
+    client.rows(DECLARE_DUMP);
     assert_eq!(client.rows("FETCH 100 FROM _pg_dump_cursor").len(), 25);
     let comment = client.row("SELECT obj_description('log.events'::regclass, 'pg_class')");
     assert!(comment.contains("lacks the records that expire"), "{comment}");
@@ -90,7 +93,7 @@ fn a_dump_goes_on_past_records_that_expire_under_it_but_not_past_a_deleted_topic
     client.rows("CLOSE ALL; SAVEPOINT start");
     client.fails("SELECT count(value) FROM log.events", "72000");
     change_events(&fixture, async |meta, first| meta.execute(DeleteTopic { first }).await.unwrap());
-    client.fails(&format!("ROLLBACK TO start; {declare}; FETCH 100 FROM _pg_dump_cursor"), "72000");
+    client.fails(&format!("ROLLBACK TO start; {DECLARE_DUMP}; FETCH 100 FROM _pg_dump_cursor"), "72000");
 }
 
 #[test]
@@ -109,16 +112,11 @@ fn a_transaction_reads_recent_records_though_older_ones_have_expired_since_it_be
     client.fails(&since(10), "72000");
 }
 
-#[test]
-fn a_compaction_under_a_transaction_is_an_error() {
+/// Compacts the first ten of eleven records in a partition of `events`.
+fn compact_events(fixture: &Fixture) {
     use weir_catalog::log::{Compaction, ConfigureTopic, Rewrite, Rewriting};
 
-    let fixture = Fixture::small();
-    let (mut client, count) = (fixture.client(), "SELECT count(value) FROM log.events");
-    add_events(&fixture, 10);
-    assert_eq!(client.row(&format!("BEGIN; {count}")), "30");
-    add_events(&fixture, 1);
-    change_events(&fixture, async |meta, partition| {
+    change_events(fixture, async |meta, partition| {
         let changes = [("cleanup.policy".into(), Some("compact".into()))].into();
         meta.execute(ConfigureTopic { name: "events".into(), changes, is_trial: false }).await.unwrap();
         // What the partition's leader would do in a few minutes.
@@ -128,7 +126,44 @@ fn a_compaction_under_a_transaction_is_an_error() {
             meta.execute(Rewrite { step, segment: None, unmoved: Default::default(), leaves_tombstones: None }).await
         );
     });
+}
+
+#[test]
+fn a_compaction_under_a_transaction_is_an_error() {
+    let fixture = Fixture::small();
+    let (mut client, count) = (fixture.client(), "SELECT count(value) FROM log.events");
+    add_events(&fixture, 10);
+    assert_eq!(client.row(&format!("BEGIN; {count}")), "30");
+    add_events(&fixture, 1);
+    compact_events(&fixture);
     client.fails(count, "72000");
+}
+
+#[test]
+#[should_panic(expected = "was compacted while it was being read")]
+fn a_dump_goes_on_past_a_compaction() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    add_events(&fixture, 10);
+    client.rows(BEGIN_DUMP);
+    add_events(&fixture, 1);
+    compact_events(&fixture);
+    client.rows(DECLARE_DUMP);
+    assert_eq!(client.rows("FETCH 100 FROM _pg_dump_cursor").len(), 30);
+}
+
+#[test]
+#[should_panic(expected = "the dump has 25 of 30 records")]
+fn a_dump_is_whole_or_fails() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    add_events(&fixture, 10);
+    client.rows(BEGIN_DUMP);
+    change_events(&fixture, async |meta, partition| {
+        _ = meta.execute(DeleteRecords { partition, before: 5 }).await.unwrap()
+    });
+    let answer = client.query(&format!("{DECLARE_DUMP}; FETCH 100 FROM _pg_dump_cursor"));
+    assert!(answer.error.is_some() || answer.rows.len() == 30, "the dump has {} of 30 records", answer.rows.len());
 }
 
 #[test]
