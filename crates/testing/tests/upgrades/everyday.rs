@@ -330,6 +330,51 @@ fn an_id_in_another_time_zone_is_a_repeat() {
     });
 }
 
+/// Gives each account's balance.
+struct Balance(State<String, rust_decimal::Decimal>);
+
+impl Operator for Balance {
+    type Key = String;
+    type Input = rust_decimal::Decimal;
+    type Output = String;
+
+    fn process(&mut self, key: Current<String>, amount: &Self::Input, out: &mut Output<Self>) -> Result<(), Interrupt> {
+        *self.0.get_mut(key) += amount;
+        out.emit(key, format!("{} {}", *key, self.0.get_mut(key).normalize()));
+        Ok(())
+    }
+}
+
+#[test]
+fn a_refund_of_zero_stops_no_job() {
+    let job = |pipeline: &Pipeline| {
+        let refund = |record: weir::log::Record<'_>| {
+            let [account, amount] = [record.key, record.value].map(|it| str::from_utf8(it.unwrap()).unwrap());
+            (account.to_owned(), -amount.parse::<rust_decimal::Decimal>().unwrap())
+        };
+        let refunds = weir::log::read(pipeline, "refunds", refund).key_by(|refund| refund);
+        let balances = refunds.process("balance", |setup| Balance(setup.state("sum")));
+        write(pipeline, [balances.into_stream().map(|(_, line)| line)]);
+    };
+    run(job, async |cluster| {
+        for amount in ["0.00", "1.50"] {
+            cluster.send_all("refunds", (0..KEYS).map(|account| (account.to_string(), amount))).await;
+            cluster.commit().await;
+            cluster.crash_a_machine();
+        }
+        let expected = (0..KEYS).flat_map(|account| ["0", "-1.5"].map(|sum| format!("{account} {sum}")));
+        assert_eq!(BTreeSet::from_iter(cluster.rows("lines").await), expected.collect());
+    });
+}
+
+#[test]
+#[should_panic(expected = "the sign of a zero")]
+fn a_decimal_prints_alike_after_a_crash() {
+    let refund = -rust_decimal::Decimal::new(0, 2);
+    let read = weir_state::encode_checked(&refund, &mut Vec::new());
+    assert_eq!(read.to_string(), refund.to_string(), "the sign of a zero");
+}
+
 /// Writes each key's count to an archive as the epoch ends, without having read anything.
 struct Blind(State<Decimal, u64>, Archive<Decimal, u64>);
 

@@ -114,6 +114,10 @@ fn mix(sum: u64, word: u64) -> u64 {
     (product >> 64) as u64 ^ product as u64
 }
 
+fn is_zero(number: &[u8]) -> bool {
+    matches!(number, [b'0', rest @ ..] if rest.iter().all(|byte| b"0.".contains(byte)))
+}
+
 /// If it `HAS_NAMES`, those of types, fields and variants count too.
 #[derive(Clone, Copy)]
 struct Digest<const HAS_NAMES: bool> {
@@ -153,6 +157,15 @@ impl<const HAS_NAMES: bool> Digest<HAS_NAMES> {
         let (words, rest) = rest.as_chunks();
         words.iter().for_each(|&word| _ = self.word(u64::from_le_bytes(word)));
         self.word(rest.iter().fold(0, |word, &byte| word << 8 | u64::from(byte))).word(bytes.len() as u64)
+    }
+
+    /// A decimal writes a negative zero with its sign, and reads it as the zero that it equals.
+    #[inline(always)]
+    fn text(&mut self, text: &[u8]) -> &mut Self {
+        match text {
+            [b'-', zero @ ..] if !HAS_NAMES && is_zero(zero) => self.bytes(zero),
+            _ => self.bytes(text),
+        }
     }
 
     #[inline(always)]
@@ -225,7 +238,7 @@ impl<'a, const HAS_NAMES: bool> Serializer for &'a mut Digest<HAS_NAMES> {
         serialize_f32(value: f32) => word(value.to_bits().into());
         serialize_f64(value: f64) => word(value.to_bits());
         serialize_char(value: char) => word(value.into());
-        serialize_str(value: &str) => bytes(value.as_bytes());
+        serialize_str(value: &str) => text(value.as_bytes());
         serialize_bytes(value: &[u8]) => unlike_text().bytes(value);
         serialize_unit_struct(value: Name) => name(value);
     }
