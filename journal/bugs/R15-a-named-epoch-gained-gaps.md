@@ -10,4 +10,4 @@
 
 **The rows of an earlier restore** were worked out from today's topics, so at a named epoch they came and went with a topic. A chosen epoch now has the rows of the topics that existed when it was committed (`catalog/src/incarnations/gaps.rs`).
 A deleted topic's rows stay in the catalog until a later deletion finds that no such epoch can be chosen. Showing them at the newest epoch too would be wrong for a topic that is made again.
-This needs cluster version 2. The test is `a_named_epoch_keeps_its_gaps_while_topics_come_and_go`.
+This needs cluster version 2. The test is `a_named_epoch_keeps_its_gaps_while_topics_come_grow_and_go`.

@@ -35,7 +35,7 @@ Anything newer closes the cluster as a copy is closed. Only `weir reincarnate` o
 | Hold, and do not only close | Producers that retry reach a broker before any listing is back |
 | Hold for at most 3 s if a system is away, and 15 s if no process speaks for it | A restart must not depend on either. A late answer still closes the cluster |
 | A system counts only until it has been heard once after a start | What appears later is a copy's work, and must not close a running original |
-| Objects of a later incarnation close nothing, and nothing closes a cluster after its final backup | The first may be a rehearsal's, with other numbers. The second must go on serving its readers |
+| Objects of a later incarnation close nothing [until it takes over](V182-a-take-over-hid-a-rollback.md), and nothing closes a cluster after its final backup | The first may be a rehearsal's, with other numbers. The second must go on serving its readers |
 | Epochs count, and fences do not | A snapshot that only raised the fence would close the right disks |
 | Deleting the newer objects does not open it | Readers have still seen the lost future |
 | Apache Kafka's witness groups are not asked | They hold how far a *worker* has fetched, which is beyond the checkpoint after any plain crash too. `kafka.group` may be reset by its user. A group that held the epoch would do, and was not tried |

@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
-pub use self::gaps::{EpochGap, FormerGaps, Gaps, ListGaps, LogGap};
+pub use self::gaps::{EpochGap, FormerGaps, Gaps, Growths, ListGaps, LogGap};
 pub use self::outside::{IsSystemHeard, ReportSystem, System, Trace};
 pub use self::reservations::Reservation;
 use crate::extents::Ownership;
@@ -56,6 +56,8 @@ pub struct Incarnations {
     pub(crate) outside: outside::Outside,
     #[serde(default)]
     former_gaps: Vec<FormerGaps>,
+    #[serde(default)]
+    growths: Growths,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -353,6 +353,7 @@ queries! {
     extents::LastObject = 37,
     extents::ClaimedObjects = 38,
     extents::ForeignObjects = 39,
+    extents::ReadTenancy = 700 since 2,
     extents::DueOffloads = 231,
     extents::ListOffloaded = 232,
     extents::LossOf = 311,

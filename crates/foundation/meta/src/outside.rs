@@ -5,14 +5,16 @@ use std::pin::pin;
 use std::time::Duration;
 
 use weir_catalog::incarnations::{IsSystemHeard, ReportSystem, System, Trace};
-use weir_runtime::Host;
+use weir_catalog::job::Epoch;
 use weir_runtime::faults::planted;
 use weir_runtime::version::ClusterVersion;
+use weir_runtime::{Backoff, Host};
 
 use crate::Meta;
 
 /// Producers and readers wait this long for a system that is away.
 const PATIENCE: Duration = Duration::from_secs(3);
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(2));
 const VERSION_PAUSE: Duration = Duration::from_secs(1);
 
 impl Meta {
@@ -33,5 +35,24 @@ impl Meta {
             };
             self.execute(ReportSystem::Heard(system, trace)).await;
         }
+    }
+
+    /// The same for a system that has epochs. `ask` tries once to get the last, and the job's recovery reports why it fails.
+    pub async fn speak_for_output<E>(
+        &self,
+        host: &Host,
+        system: System,
+        ask: impl AsyncFn() -> Result<Option<Epoch>, E>,
+    ) -> Infallible {
+        let look = async || {
+            let mut retries = RETRIES;
+            loop {
+                match ask().await {
+                    Ok(epoch) => return epoch.map(Trace::Epoch),
+                    Err(_) => host.sleep(retries.next_pause()).await,
+                }
+            }
+        };
+        self.speak_for(host, system, look).await
     }
 }

@@ -23,18 +23,26 @@ impl Register {
     }
 
     /// The machines of one restore begin one incarnation, and so need no room between them.
+    ///
+    /// Nothing tells how long the incarnation that has got to `in_bucket` has run, unless it is on record.
     pub(crate) async fn reserve_as(
         &self,
         author: (u64, u64),
         host: &Host,
         catalog: &Catalog,
-        seen_elsewhere: Option<Reservation>,
+        in_bucket: Option<u64>,
         supersedes: bool,
     ) -> Reservation {
         let is_fellow = |entry: &Entry| entry.author.0 == author.0 && entry.author != author;
         let (fellows, others): (Vec<_>, Vec<_>) = self.entries().await.into_iter().partition(is_fellow);
-        let known = Vec::from_iter(others.iter().map(|entry| entry.reservation).chain(seen_elsewhere));
-        let mut reservation = catalog.reserve(&known, host.wall_clock_ms(), host.random());
+        let (mut known, now_ms) = (Vec::from_iter(others.iter().map(|entry| entry.reservation)), host.wall_clock_ms());
+        if let Some(number) = in_bucket {
+            // A fellow has looked at the same bucket, and has then deleted the record that it went by.
+            let is_on_record = known.iter().any(|other| other.accounts_for(number, now_ms))
+                || fellows.iter().any(|fellow| fellow.reservation.number > number);
+            known.push(Reservation { number, at_ms: if is_on_record { now_ms.max(0) as u64 } else { 0 } });
+        }
+        let mut reservation = catalog.reserve(&known, now_ms, host.random());
         reservation.number = fellows.iter().map(|it| it.reservation.number).fold(reservation.number, u64::max);
         let outdated = Vec::from_iter(others.into_iter().filter(|it| supersedes || !it.supersedes).map(Name::Entry));
         for place in &self.0 {

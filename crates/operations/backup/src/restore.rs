@@ -162,7 +162,7 @@ impl Restore<'_> {
         let (place, mut register) = (&self.backup.place, self.heir.register.clone());
         register.0.push(place.clone());
         let supersedes = self.heir.replaces && given == Succession::AfterLoss;
-        let seen = self.in_bucket.get().map(|number| Reservation { number, at_ms: 0 });
+        let seen = self.in_bucket.get();
         register.reserve_as((self.mark(), slot as u64), &place.host, &self.catalog, seen, supersedes).await
     }
 

@@ -224,6 +224,11 @@ pub async fn release(site: &Site) -> Result<Release> {
 /// One key's state in a complete checkpoint. A process of its own reads it, so the job never waits.
 pub async fn look_up(site: &Site, lookup: Lookup) -> Result<Found> {
     ensure!(lookup.most <= MOST_ENTRIES, "a look-up gives at most {MOST_ENTRIES} entries of each state");
+    if lookup.savepoint.is_none() {
+        // A program that was built with 0.2.0 does not ask this.
+        let _turn = site.looking.acquire().await?;
+        site.in_session(stored::refuse_copy).await?;
+    }
     let program = site.find_program(&release(site).await?).await?;
     ask(site, &program, &launch(site), &Question::LookUp(lookup)).await
 }

@@ -21,6 +21,7 @@ pub mod bucket;
 pub mod changes;
 mod computer;
 mod config;
+pub mod database;
 pub mod epochs;
 mod http;
 pub mod idle;

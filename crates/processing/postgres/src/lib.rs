@@ -9,6 +9,7 @@
 mod copy;
 mod login;
 mod names;
+mod progress;
 mod readiness;
 mod recovery;
 mod scrub;
@@ -35,6 +36,7 @@ use weir_runtime::rpc::Realm;
 use weir_runtime::{Host, Task, faults};
 
 use crate::names::{Owner, array, quote};
+pub use crate::progress::last_epoch;
 use crate::recovery::{finish, list_prepared, making_way};
 use crate::session::{Server, Session};
 pub use crate::waiting::survey_waiting;
@@ -101,17 +103,6 @@ impl PostgresSink {
         self.buffers.borrow().iter().map(|table| table.schema().clone()).collect()
     }
 
-    /// What a `query` of the sink's own tables gives, if those exist and it gives a row.
-    async fn ask_number(&self, query: &str) -> Result<Option<u64>> {
-        let ask = async |session: &Session| {
-            if !setup::is_claimed(session, &self.server.connection.schema).await? {
-                return Ok(None);
-            }
-            Ok(session.run(query).await?.pop().map(|row| row[0].parse()).transpose()?)
-        };
-        self.server.call("weir:check", ask).await
-    }
-
     fn publication(&self, Commit { epoch, transactions, offsets }: Commit<'_>, now: Duration) -> String {
         let offsets = || offsets.iter().flat_map(|(topic, all)| all.iter().map(move |offset| (topic, offset)));
         let passed = now.saturating_sub(self.published_at.replace(Some(now)).unwrap_or(now));
@@ -173,13 +164,11 @@ impl Sink for PostgresSink {
     }
 
     async fn last_fence(&self) -> Result<Option<Generation>> {
-        Ok(self.ask_number("SELECT fence FROM job").await?.map(Generation))
+        Ok(progress::ask_number(&self.server, "SELECT fence FROM job").await?.map(Generation))
     }
 
     async fn last_epoch(&self) -> Result<Option<Epoch>> {
-        // The head also moves when epochs are skipped.
-        let last = "CASE WHEN is_decided THEN head + 1 ELSE (SELECT coalesce(max(epoch), 0) FROM epochs) END";
-        Ok(self.ask_number(&format!("SELECT {last} FROM job WHERE owner = '{}'", self.owner)).await?.map(Epoch))
+        progress::last_epoch_at(&self.server, &self.owner).await
     }
 
     async fn check_prepared(&self, transactions: &[Transaction]) -> Result<()> {

@@ -53,7 +53,7 @@ pub use fitness::{Fitness, UnfitStores};
 pub use losses::{LossOf, ObjectLoss, ReportObject};
 pub use objects::{
     AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, DeletableObjects, ForeignObjects, LastObject, Ownership,
-    TakeOverObjects,
+    ReadTenancy, TakeOverObjects, Tenancy,
 };
 pub use offload::{DueOffloads, FinishOffload, ListOffloaded, NoteUpload, Offload, OffloadWork, PauseOffloads};
 pub use placement::Layout;

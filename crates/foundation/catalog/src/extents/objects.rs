@@ -195,6 +195,30 @@ impl Command for TakeOverObjects {
     }
 }
 
+/// What an incarnation holds of its bucket's folder. Its flags tell that to the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenancy {
+    /// Its own objects come after this.
+    pub after: ExtentId,
+    /// It deletes nothing up to this one.
+    pub shared_up_to: ExtentId,
+    /// It deletes what former incarnations have written, since an operator has said that those are gone.
+    pub is_sole: bool,
+}
+
+/// Asks for the [`Tenancy`] of the present incarnation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadTenancy;
+
+impl Query for ReadTenancy {
+    type Reply = Tenancy;
+
+    fn answer(&self, Catalog { extents, .. }: &Catalog) -> Tenancy {
+        let Inherited { up_to: after, shared_up_to, ref foreign, .. } = extents.inherited;
+        Tenancy { after, shared_up_to, is_sole: !extents.shares_objects() && foreign.is_empty() }
+    }
+}
+
 /// Asks how far [`ClaimObjects`] has got. Every 900th id from there on follows, so a page after each lists them all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClaimedObjects;

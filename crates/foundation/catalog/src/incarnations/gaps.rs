@@ -31,17 +31,31 @@ impl Catalog {
         let topics = offsets.chunk_by(|one, other| one.topic == other.topic).map(|rows| &rows[0].topic);
         let made_after = topics.filter_map(|topic| Some((topic.clone(), self.log.made_after(topic)?))).collect();
         let epochs = losses.iter().map(|loss| loss.epochs).collect();
-        Gaps { epochs, offsets, made_after, former: self.incarnations.former_gaps.clone() }
+        let (former, growths) = (self.incarnations.former_gaps.clone(), self.incarnations.growths.clone());
+        Gaps { epochs, offsets, made_after, former, growths }
+    }
+
+    /// Notes that a topic has just got the partitions from `first` on. Before any loss, no epoch has rows to gain.
+    pub(crate) fn date_growth(&mut self, topic: String, first: u32) {
+        if !self.incarnations.losses.is_empty() && self.plan.version >= ClusterVersion::SECOND {
+            self.incarnations.growths.entry(topic).or_default().push((first as i32, self.ledger.head()));
+        }
     }
 
     /// Keeps the rows of a topic that is about to be deleted, for as long as an epoch that has shown them can be chosen.
     pub(crate) fn keep_gaps_of(&mut self, topic: &str) {
-        let rows = Vec::from_iter(self.gaps().offsets.into_iter().filter(|gap| gap.topic == topic));
+        let gaps = self.gaps();
+        let mut rows = BTreeMap::<Epoch, Vec<LogGap>>::new();
+        for gap in gaps.offsets.iter().filter(|gap| gap.topic == topic) {
+            rows.entry(gaps.partition_made_after(gap).unwrap_or_default()).or_default().push(gap.clone());
+        }
+        self.incarnations.growths.remove(topic);
         if rows.is_empty() || self.plan.version < ClusterVersion::SECOND {
             return;
         }
-        let (made_after, last) = (self.log.made_after(topic).unwrap_or_default(), self.ledger.head());
-        self.incarnations.former_gaps.push(FormerGaps { rows, made_after, last });
+        let last = self.ledger.head();
+        let former = rows.into_iter().map(|(made_after, rows)| FormerGaps { rows, made_after, last });
+        self.incarnations.former_gaps.extend(former);
         self.incarnations.former_gaps.retain(|former| self.ledger.may_choose_among(former.epochs()));
     }
 }
@@ -71,9 +85,15 @@ pub struct Gaps {
     /// Those of deleted topics, which cluster version 1 does not keep.
     #[serde(default)]
     pub former: Vec<FormerGaps>,
+    /// When their topics got more partitions, which cluster version 1 does not note.
+    #[serde(default)]
+    pub growths: Growths,
 }
 
-/// The rows that `log_gaps` had for a topic, until that was deleted.
+/// For each time that a topic has grown since the first loss, its first new partition and the newest epoch then.
+pub type Growths = BTreeMap<String, Vec<(i32, Epoch)>>;
+
+/// The rows that `log_gaps` had for partitions that were made together, until their topic was deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormerGaps {
     rows: Vec<LogGap>,
@@ -88,9 +108,15 @@ impl FormerGaps {
 }
 
 impl Gaps {
+    fn partition_made_after(&self, gap: &LogGap) -> Option<Epoch> {
+        let growth =
+            self.growths.get(&gap.topic).and_then(|all| all.iter().rfind(|(first, _)| *first <= gap.partition));
+        growth.map(|(_, epoch)| epoch).or(self.made_after.get(&gap.topic)).copied()
+    }
+
     /// The rows that `log_gaps` had when `epoch` was committed.
     pub fn as_of(&self, epoch: Epoch) -> Vec<LogGap> {
-        let existed = |gap: &&LogGap| !gap.topic.is_empty() && self.made_after.get(&gap.topic) < Some(&epoch);
+        let existed = |gap: &&LogGap| !gap.topic.is_empty() && self.partition_made_after(gap) < Some(epoch);
         let former = self.former.iter().filter(|it| it.epochs().contains(&epoch)).flat_map(|it| &it.rows);
         let mut rows = Vec::from_iter(self.offsets.iter().filter(existed).chain(former).cloned());
         for loss in &self.epochs {

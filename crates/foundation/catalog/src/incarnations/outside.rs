@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{EPOCHS_PER_OBJECT, STRIDE};
-use crate::extents::ExtentId;
+use crate::extents::{ExtentId, Tenancy};
 use crate::job::Epoch;
 use crate::{Catalog, Command, Context, Query};
 
@@ -23,8 +23,10 @@ const LONGEST_WAIT_MS: u64 = 15_000;
 pub enum System {
     /// The bucket of its log and its state.
     Bucket,
-    /// The database that has the job's output.
+    /// The database that has the job's output. Brokers ask it, since the job's program may be too old to.
     Database,
+    /// The sinks of a job that has a database, which may include some of its own.
+    Sinks,
 }
 
 /// What has come of asking a [`System`], since most voters last restarted.
@@ -49,10 +51,20 @@ pub enum Trace {
 impl Trace {
     /// That of a bucket with the `listed` objects, if the catalog has named up to `last`.
     ///
-    /// Those of a later incarnation are left out: it gives out other numbers, and may be only a rehearsal.
-    pub fn among(listed: impl Iterator<Item = ExtentId>, last: ExtentId) -> Option<Trace> {
+    /// Those of a later incarnation are left out: it gives out other numbers, and may be only a rehearsal. The `tenancies`
+    /// in the flags say where each begins. Without those, only one that is far ahead is known for another.
+    /// One that has taken over does count, since it deletes whatever else could show a lost future.
+    pub fn among(listed: impl Iterator<Item = ExtentId>, tenancies: &[Tenancy], last: ExtentId) -> Option<Trace> {
+        let later = || tenancies.iter().filter(|tenancy| tenancy.after > last);
         let limit = Trace::Object(last).number() + STRIDE / 2;
-        listed.filter(|&id| id.is_object() && Trace::Object(id).number() < limit).max().map(Trace::Object)
+        let is_own = |id: ExtentId| Trace::Object(id).number() < limit && later().all(|tenancy| id <= tenancy.after);
+        let is_of_heir = |id: ExtentId| later().any(|tenancy| tenancy.is_sole && id > tenancy.after);
+        listed.filter(|&id| id.is_object() && (is_own(id) || is_of_heir(id))).max().map(Trace::Object)
+    }
+
+    /// Whether `object` can only be of an incarnation that has jumped.
+    pub fn follows_a_jump(object: ExtentId) -> bool {
+        Trace::Object(object).number() >= STRIDE
     }
 
     /// The number of an incarnation that would begin with it.

@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{STRIDE, believed};
+use super::{EPOCHS_PER_OBJECT, STRIDE, believed};
 use crate::Catalog;
 
 /// The least and the most that an earlier reservation is left for its own use.
@@ -42,6 +42,11 @@ impl Reservation {
     pub fn number_at(self, now_ms: i64) -> u64 {
         let waited_ms = if self.at_ms == 0 { 0 } else { believed(now_ms).saturating_sub(self.at_ms) };
         self.number.saturating_add(waited_ms.min(ROOM.1))
+    }
+
+    /// Whether its incarnation can be the one that has got to `number`, by the objects that it has named.
+    pub fn accounts_for(self, number: u64, now_ms: i64) -> bool {
+        (self.number.saturating_sub(EPOCHS_PER_OBJECT)..self.passed(believed(now_ms))).contains(&number)
     }
 
     /// A number above all that its incarnation can have reached. A whole `STRIDE` for each would let drills use them up.

@@ -102,7 +102,8 @@ pub struct AddPartitions {
 impl Command for AddPartitions {
     type Reply = Result<(), TopicRefusal>;
 
-    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+    fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
+        let log = &mut catalog.log;
         let &Topic { partitions: present, is_output, .. } =
             log.layout.topics.get(&self.name).ok_or(TopicRefusal::Unknown)?;
         if is_output {
@@ -116,7 +117,10 @@ impl Command for AddPartitions {
         }
         match (log.layout.rules.on(&self.name, Hazard::Reordering), self.is_trial) {
             (Ruling::Allowed, true) => {}
-            (Ruling::Allowed, false) => log.grow_topic(self.name, self.partitions),
+            (Ruling::Allowed, false) => {
+                log.grow_topic(self.name.clone(), self.partitions);
+                catalog.date_growth(self.name, present);
+            }
             (Ruling::Refused, true) => return Err(TopicRefusal::FeedsJob),
             (Ruling::Refused, false) => {
                 log.count_refusals(self.name, Hazard::Reordering, 1);

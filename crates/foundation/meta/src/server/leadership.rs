@@ -228,7 +228,11 @@ impl Leadership {
             Ask::Query => {
                 let Ok(query) = tagged::decode::<Box<AnyQuery>>(&payload) else { return };
                 let stake = Stake::of_query(&query, caller.session.is_some());
-                if stake == Stake::Telling && state.catalog.incarnations.awaits_outside() && is_broker() {
+                // A process that is told that the cluster is open goes on to show its state. The status has no session.
+                let asks_if_open = matches!(*query, AnyQuery::ReadClosure(_)) && caller.session.is_some();
+                if state.catalog.incarnations.awaits_outside()
+                    && (asks_if_open || stake == Stake::Telling && is_broker())
+                {
                     return drop(responder.send(Reply::Retry(state.replica.leader())));
                 }
                 self.next_reads.push(Read::Query(query, stake, responder));

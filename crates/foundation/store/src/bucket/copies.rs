@@ -6,21 +6,28 @@
 //! deleted only once a higher one is there, and listings go upwards. So at most one of them ever deletes.
 //!
 //! Flags sort before all objects. So they are found at once, even if objects come faster than they can be listed.
+//!
+//! The flag of a later incarnation also has its [`Tenancy`], by which a cluster tells a rehearsal from its own lost future.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
-use weir_catalog::extents::{ClaimObjects, ClaimedObjects, ExtentId, ForeignObjects, LastObject};
+use weir_catalog::extents::{ClaimObjects, ClaimedObjects, ExtentId, ForeignObjects, LastObject, ReadTenancy, Tenancy};
 use weir_catalog::incarnations::{System, Trace};
 use weir_catalog::sessions::ClusterId;
+use weir_runtime::version::ClusterVersion;
 
 use super::{Bucket, ObjectError, PAGE, READS_IN_FLIGHT, folder_of};
 
 /// How often a copy's objects are looked for while they are there. They are the bucket's problem for somewhat longer.
 const PAUSE: Duration = Duration::from_secs(5);
-const FLAG: &[u8] = b"Weir wrote this before it deleted objects here. If a copy of the cluster finds it, that copy \
+/// How long to wait before listing again, if a flag was replaced before it could be read.
+const REPLACED_PAUSE: Duration = Duration::from_millis(100);
+const MOST_FLAG_BYTES: u64 = 1024;
+const FLAG: &str = "Weir wrote this before it deleted objects here. If a copy of the cluster finds it, that copy \
     deletes nothing. The next sweep replaces it.\n";
 
 /// What a look for a copy has found.
@@ -38,25 +45,42 @@ impl Bucket {
 
     /// Tells the catalog how far the bucket has got, whenever the voters may have gone back.
     pub async fn keep_witnessing(self) -> Infallible {
+        self.meta.speak_for(&self.host, System::Bucket, async || self.trace().await).await
+    }
+
+    async fn trace(&self) -> Option<Trace> {
         let list =
             async |after: String| self.insist("list", 0, || self.objects.list(&self.folder, Some(&after), PAGE)).await;
-        let look = async || {
+        let read = async |flag: &ExtentId| {
+            let name = self.name_of_flag(*flag);
+            self.insist("read from", 0, || self.objects.get(&name, 0..MOST_FLAG_BYTES)).await
+        };
+        loop {
             let last = self.meta.query(LastObject).await;
             let (objects, flags) = futures::join!(list(self.name_of(last)), list(self.name_of_flag(last)));
-            let flags = flags.iter().filter_map(|name| self.flag_called(name));
-            Trace::among(objects.iter().filter_map(|name| self.object_called(name)).chain(flags), last)
-        };
-        self.meta.speak_for(&self.host, System::Bucket, look).await
+            let flags = Vec::from_iter(flags.iter().filter_map(|name| self.flag_called(name)));
+            let texts = join_all(flags.iter().filter(|flag| Trace::follows_a_jump(**flag)).map(read)).await;
+            if texts.iter().all(Option::is_some) {
+                let tenancies = Vec::from_iter(texts.iter().flatten().filter_map(|text| tenancy_in(text)));
+                let objects = objects.iter().filter_map(|name| self.object_called(name));
+                return Trace::among(objects.chain(flags), &tenancies, last);
+            }
+            self.host.sleep(REPLACED_PAUSE).await;
+        }
     }
 
     /// Waits for the right to delete what was found dead before this call. Gives the old flags, which may go too.
     pub(super) async fn claim(&self) -> Vec<String> {
         let flag = self.store.allocate_object().await.extent();
-        let name = self.name_of_flag(flag);
-        self.insist("write to", 0, || self.objects.put(&name, vec![Bytes::from_static(FLAG)])).await;
+        let has_tenancy = Trace::follows_a_jump(flag) && self.meta.version() >= ClusterVersion::SECOND;
+        let tenancy = if has_tenancy { Some(self.meta.query(ReadTenancy).await) } else { None };
+        let (name, text) = (self.name_of_flag(flag), text_of_flag(tenancy));
+        self.insist("write to", 0, || self.objects.put(&name, vec![text.clone()])).await;
         let flags = self.until_alone().await.flags;
         self.meta.execute(ClaimObjects(flag)).await;
-        flags.into_iter().filter(|old| *old < flag).map(|old| self.name_of_flag(old)).collect()
+        // A former incarnation's flag stays for as long as its objects do, since it says whose those are.
+        let is_shared = |old: ExtentId| old.is_object() && tenancy.is_some_and(|it| old <= it.shared_up_to);
+        flags.into_iter().filter(|old| *old < flag && !is_shared(*old)).map(|old| self.name_of_flag(old)).collect()
     }
 
     /// Waits while there is a foreign object among `listed`. A flag would only hold up the other's sweeps.
@@ -133,6 +157,19 @@ impl Bucket {
     fn name_of_flag(&self, flag: ExtentId) -> String {
         flag_name(self.meta.cluster(), flag)
     }
+}
+
+fn text_of_flag(tenancy: Option<Tenancy>) -> Bytes {
+    let line = tenancy.map(|it| format!("tenancy {:x} {:x} {}\n", it.after.0, it.shared_up_to.0, it.is_sole));
+    format!("{FLAG}{}", line.unwrap_or_default()).into()
+}
+
+/// A flag that a build of 0.2.0 has written has none.
+fn tenancy_in(text: &[u8]) -> Option<Tenancy> {
+    let mut words = str::from_utf8(text).ok()?.lines().find_map(|line| line.strip_prefix("tenancy "))?.split(' ');
+    let mut id = || u64::from_str_radix(words.next()?, 16).ok().map(ExtentId);
+    let (after, shared_up_to) = (id()?, id()?);
+    Some(Tenancy { after, shared_up_to, is_sole: words.next()?.parse().ok()? })
 }
 
 /// The name of a flag of `cluster`. One whose id is no object's holds up nobody, and the next sweep replaces it.

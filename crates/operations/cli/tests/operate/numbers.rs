@@ -232,7 +232,7 @@ fn a_closed_copy_tells_no_consumer_where_a_partition_ends() {
 }
 
 #[test]
-fn a_named_epoch_keeps_its_gaps_while_topics_come_and_go() {
+fn a_named_epoch_keeps_its_gaps_while_topics_come_grow_and_go() {
     let site = Site::new();
     site.weir(&format!("up --dir live {PILOT}"));
     let cluster = LocalCluster::open(WEIR, &site.path("live")).unwrap();
@@ -252,15 +252,28 @@ fn a_named_epoch_keeps_its_gaps_while_topics_come_and_go() {
     };
     assert_eq!(topics_at("month"), "early");
 
+    let grow = |partitions| {
+        let grow = async |host| weir_kafka::Client::new(&host, cluster.kafka()).grow_topic("early", partitions).await;
+        weir_clients::block_on(grow).unwrap();
+    };
+    grow(2);
+    site.bill("live");
+    site.weir("epoch keep year --dir live");
+    grow(3);
+    // A restart drops the answers that the ledger has kept.
+    site.weir("down --dir live");
+    site.weir("up --dir live");
+    assert_eq!(["month", "year", "newest"].map(topics_at), ["early", "early\nearly", "early\nearly\nearly"]);
+
     create("late", 1);
     weir_clients::block_on(async |host| {
         let meta = weir_meta::Meta::join(&host, cluster.config().tool()).await;
         let first = meta.query(Survey).await.0.topics["early"].first();
         meta.execute(DeleteTopic { first }).await.unwrap();
     });
-    assert_eq!(["month", "newest"].map(topics_at), ["early", "late"]);
+    assert_eq!(["month", "year", "newest"].map(topics_at), ["early", "early\nearly", "late"]);
     create("early", 2);
-    assert_eq!(["month", "newest"].map(topics_at), ["early", "early\nearly\nlate"]);
+    assert_eq!(["month", "year", "newest"].map(topics_at), ["early", "early\nearly", "early\nearly\nlate"]);
 }
 
 #[test]
@@ -286,4 +299,22 @@ fn with_no_other_record_an_older_backup_goes_on_above_what_its_bucket_has() {
         offset
     });
     assert!(third > second, "{second}, and then {third}");
+}
+
+#[test]
+fn drills_that_take_over_one_prefix_go_on_above_each_other_and_use_up_no_stride() {
+    let server = S3Server::start();
+    let site = with_connections(&server.section());
+    site.weir("up --dir original");
+    site.weir("backup --dir original --to backup");
+    site.destroy("original");
+    let offsets = [(); 3].map(|()| {
+        site.weir("restore --dir drill --from backup --machines 1 --take-over");
+        site.bill("drill");
+        let offset = site.ask("drill", "SELECT max(next_offset) FROM log_gaps").unwrap().parse::<u64>().unwrap();
+        site.destroy("drill");
+        offset
+    });
+    let is_apart = |pair: &[u64]| (pair[0] + 1_000_000_000..pair[0] + 1_000_000_000_000).contains(&pair[1]);
+    assert!(offsets.windows(2).all(is_apart), "{offsets:?}");
 }

@@ -1,11 +1,14 @@
 //! Whole computers that are rolled back, and started without a word. Only their database or bucket knows better.
 
+use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
 use weir_servers::s3::S3Server;
 
 use super::incarnations::{Site, with_connections, with_database};
+use super::upgrade::install;
+use crate::command::{WEIR, fail};
 
 /// The voters' folders stay the same ones, and lose the notes by which they could tell, as on a computer that went back.
 const ROLL_BACK: &str = "for machine in m1 m2 m3; do
@@ -14,13 +17,16 @@ const ROLL_BACK: &str = "for machine in m1 m2 m3; do
     rm original/$machine/meta/birth original/$machine/meta/sighting
 done";
 
-fn stays_closed_until_it_is_reincarnated(site: &Site, contents: impl Fn() -> String) {
+fn run_and_roll_back(site: &Site) {
     site.copy("original", "image");
     site.weir("up --dir original");
     site.bill("original");
     site.weir("down --dir original");
     assert!(Command::new("sh").args(["-ec", ROLL_BACK]).current_dir(&site.0).status().unwrap().success());
+}
 
+fn stays_closed_until_it_is_reincarnated(site: &Site, contents: impl Fn() -> String) {
+    run_and_roll_back(site);
     let (before, mut producer) = (contents(), site.offer("original", "new"));
     site.start("original");
     std::thread::sleep(Duration::from_secs(3));
@@ -49,4 +55,24 @@ fn a_newer_bucket_closes_them() {
     let site = with_connections(&server.section());
     let contents = || format!("{:?}", std::collections::BTreeSet::from_iter(server.objects()));
     stays_closed_until_it_is_reincarnated(&site, contents);
+}
+
+/// A program that was built with 0.2.0 does not ask. Nor does one that is lost, which stands in for it here.
+#[test]
+fn a_newer_database_closes_them_though_the_jobs_program_does_not_ask_it() {
+    let (_server, site) = with_database();
+    install(site.0.path(), WEIR, "program", "another build");
+    site.weir("up --dir original");
+    site.weir("upgrade --dir original --job program");
+    site.weir("down --dir original");
+    run_and_roll_back(&site);
+
+    fs::remove_file(site.path("program")).unwrap();
+    ["m1", "m2", "m3"]
+        .iter()
+        .for_each(|it| fs::remove_dir_all(site.path("original").join(it).join("programs")).unwrap());
+    let (_up, mut producer) = (site.in_background("up --dir original"), site.offer("original", "new"));
+    site.await_problem("original", "the cluster was rolled back");
+    assert!(producer.0.try_wait().unwrap().is_none(), "an offset is used twice");
+    fail(&site.0, "lookup meters 1 --dir original", "the cluster was rolled back");
 }

@@ -49,7 +49,7 @@ pub struct Origin {
 impl Export {
     /// Opens the savepoint `name`, all of which `job` must be able to read.
     pub async fn open(environment: &Environment, job: &Job, name: &str) -> Result<Export> {
-        super::refuse_copy(environment).await?;
+        super::refuse_copy(&environment.meta).await?;
         let (program, manifest) = (Program::new(environment, job)?, read_savepoint(environment, name).await?);
         manifest.layout.states.keys().try_for_each(|name| program.check_reads(&manifest, name))?;
         Ok(Export { host: environment.host.clone(), program, manifest })

@@ -65,7 +65,7 @@ pub async fn look_up(environment: &Environment, job: &Job, lookup: &Lookup) -> R
     if let Some(savepoint) = &lookup.savepoint {
         return search(&program, &read_savepoint(environment, savepoint).await?, lookup).await;
     }
-    super::refuse_copy(environment).await?;
+    super::refuse_copy(&environment.meta).await?;
     let found = with_latest(environment, async |latest| {
         let (checkpoint, _) = latest.context("the job has not completed a checkpoint yet: see `weir status`")?;
         search(&program, &read(environment, checkpoint).await?, lookup).await

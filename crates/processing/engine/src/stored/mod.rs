@@ -137,8 +137,8 @@ async fn with_latest<T>(
     bail!("the latest checkpoint cannot be read just now: see `weir status`")
 }
 
-/// A copy's newest state and input may be older than what the original has shown.
-async fn refuse_copy(Environment { meta, .. }: &Environment) -> Result<()> {
+/// A copy's newest state and input may be older than what the original has shown. This waits until that is known.
+pub async fn refuse_copy(meta: &weir_meta::Meta) -> Result<()> {
     Ok(meta.query(ReadClosure).await.filter(|closure| !matches!(closure, Closure::Final(_))).map_or(Ok(()), Err)?)
 }
 

@@ -81,14 +81,14 @@ async fn join(simulation: &Simulation, cluster: &Cluster) -> (Meta, Bucket) {
     (meta.clone(), Bucket::new(host.clone(), meta.clone(), Store::new(host, meta), objects))
 }
 
-async fn leave_dead_object(simulation: &Simulation, cluster: &Cluster) {
+pub(super) async fn leave_dead_object(simulation: &Simulation, cluster: &Cluster) {
     let (meta, bucket) = join(simulation, cluster).await;
     bucket.write_parts(&[Bytes::from_static(b"dead")]).await;
     meta.leave().await;
 }
 
 /// Whether a sweep gets to its end.
-async fn sweeps(simulation: &Simulation, cluster: &Cluster, takes_over: bool) -> bool {
+pub(super) async fn sweeps(simulation: &Simulation, cluster: &Cluster, takes_over: bool) -> bool {
     let (meta, bucket) = join(simulation, cluster).await;
     if takes_over {
         meta.execute(TakeOverObjects).await;

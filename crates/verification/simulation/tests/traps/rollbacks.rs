@@ -4,9 +4,11 @@ use std::rc::Rc;
 
 use weir_catalog::backups::{Closure, ReadClosure};
 use weir_kafka::{Client, Position, Producer, TopicPartition};
+use weir_meta::Meta;
 use weir_simulation::{Cluster, Shape};
 use weir_simulator::{Machine, MachineImage, PlantedBug, Simulation, check_seeds};
 
+use super::bucket_incarnations::{leave_dead_object, sweeps};
 use super::{MINUTE, SECOND};
 
 const TOPIC: &str = "pulses";
@@ -43,6 +45,20 @@ impl World {
     fn start(&self, images: &[MachineImage]) {
         self.cluster.machines.iter().zip(images).for_each(|(machine, image)| machine.restore(image));
         self.cluster.machines.iter().for_each(Machine::start);
+    }
+
+    /// Runs a new incarnation from `images`, which writes to the bucket and sweeps it. Gives its own images.
+    async fn reincarnate(&self, images: &[MachineImage], takes_over: bool) -> Vec<MachineImage> {
+        for (machine, image) in self.cluster.machines.iter().zip(images) {
+            machine.restore(image);
+            ["meta", "store"].into_iter().for_each(|role| machine.process(role).disk().plant("accept-loss"));
+        }
+        self.start(&[]);
+        assert!(self.acknowledges().await);
+        self.simulation.sleep(MINUTE).await;
+        leave_dead_object(&self.simulation, &self.cluster).await;
+        assert!(sweeps(&self.simulation, &self.cluster, takes_over).await);
+        self.stop()
     }
 
     async fn acknowledges(&self) -> bool {
@@ -104,5 +120,53 @@ fn a_bucket_that_is_away_closes_them_once_it_is_back_and_never_the_right_disks()
             }
             world.stop();
         }
+    });
+}
+
+#[test]
+fn drills_from_the_same_snapshot_neither_close_a_sound_cluster_nor_hide_its_rollback() {
+    check_seeds(0..3, async |simulation| {
+        let (world, snapshot) = World::with_old_images(&simulation).await;
+        let old = world.reincarnate(&snapshot, false).await;
+        world.start(&[]);
+        assert!(world.acknowledges().await);
+        simulation.sleep(MINUTE).await;
+        let sound = world.stop();
+        for _ in 0..2 {
+            world.reincarnate(&snapshot, false).await;
+        }
+        world.start(&sound);
+        assert!(world.acknowledges().await, "a sound cluster is closed");
+        world.stop();
+        world.start(&old);
+        world.assert_closed().await;
+    });
+}
+
+#[test]
+fn a_later_incarnation_that_has_taken_over_and_swept_their_lost_future_closes_them() {
+    check_seeds(0..3, async |simulation| {
+        let (world, old) = World::with_old_images(&simulation).await;
+        world.reincarnate(&old, true).await;
+        world.start(&old);
+        world.assert_closed().await;
+    });
+}
+
+/// `weir lookup` and `weir export` go by this answer.
+#[test]
+fn no_process_is_told_that_they_are_open_before_the_bucket_has_been_asked() {
+    check_seeds(0..6, async |simulation| {
+        let (world, old) = World::with_old_images(&simulation).await;
+        world.start(&old);
+        let processes = Vec::from_iter(world.cluster.machines.iter().flat_map(Machine::processes));
+        let late = Vec::from_iter(processes.iter().filter(|it| ["log", "coordinator"].contains(&it.name())));
+        late.iter().for_each(|process| process.stop());
+        let meta = Meta::join(&simulation.host(), world.cluster.tool()).await;
+        let (closure, ()) = futures::join!(meta.query(ReadClosure), async {
+            simulation.sleep(SECOND * 5).await;
+            late.iter().for_each(|process| process.start());
+        });
+        assert!(matches!(closure, Some(Closure::WentBack(_))), "a rolled-back cluster passes for open");
     });
 }
