@@ -103,4 +103,4 @@ A review of its unreviewed changes (K69) found only P140's wording weaker, which
 
 **What it taught.** Q11 made a view's plan depend on the job's history. Each of three tests then found a way from there to a wrong total.
 
-`a_worker_that_is_stuck_beside_the_coordinator_is_left_out_too` fails since the latest fixes moved its schedule. No cause has been sought, and it is an expected failure.
+`a_worker_that_is_stuck_beside_the_coordinator_is_left_out_too` fails since the latest fixes moved its schedule. The cause was [a trial write that counted as progress](bugs/V230-a-trial-write-counted-as-progress.md).

@@ -606,7 +606,6 @@ async fn expect_left_out(simulation: &Simulation, trial: &Trial, victim: &Machin
 
 /// If the coordinator is stuck first, it gives way, and its successor needs another ten seconds.
 #[test]
-#[should_panic(expected = "it has held the job up for 30s")]
 fn a_worker_that_is_stuck_beside_the_coordinator_is_left_out_too() {
     check_seeds(0..8, async |simulation| {
         let mut shape = Shape { has_bucket: true, ..Shape::usual(2) };

@@ -70,7 +70,16 @@ impl Waits {
         let (is_in_doubt, environment) = (self.is_in_doubt.clone(), environment.clone());
         async move {
             is_in_doubt.set(true);
-            environment.depot().appender(AppenderOptions::default()).write_parts(&[PROBE.into()]).await;
+            let (appender, parts) = (environment.depot().appender(AppenderOptions::default()), [PROBE.into()]);
+            let (mut write, writes) = (pin!(appender.write_parts(&parts)), &environment.store.tally().writes);
+            // It is no step itself. A bucket may take it while the output waits for the stores.
+            poll_fn(|task| {
+                let before = writes.get();
+                let outcome = write.as_mut().poll(task);
+                writes.set(before);
+                outcome
+            })
+            .await;
             is_in_doubt.set(false);
         }
     }
