@@ -57,8 +57,9 @@ impl<T: Data> Checker<T> {
     }
 
     pub fn add_row(&self, record: &T, parcel: &mut Vec<u8>) -> Result<(), Unfit> {
+        let start = parcel.len();
         let read = [encode_checked(record, parcel)];
-        self.proofreader.check_type_by(record)?;
+        self.proofreader.check_type_by(record, Some(&parcel[start..]))?;
         let is_same = (self.hash_keys)(&read) == (self.hash_keys)(std::slice::from_ref(record));
         is_same.then_some(()).ok_or_else(Unfit::key::<T>)
     }

@@ -184,7 +184,8 @@ fn try_type<T: Serialize + DeserializeOwned>() -> Known {
         _ if trial.has_enum => Ok(Assurance::NeverMisread),
         _ => Ok(Assurance::Full),
     };
-    tracing::debug!(name = type_name::<T>(), assurance = ?verdict.ok(), "a type was tried on made-up values");
+    let (name, awaits_real_values) = (type_name::<T>(), trial.has_refusing_parts);
+    tracing::debug!(name, assurance = ?verdict.ok(), awaits_real_values, "a type was tried on made-up values");
     Known {
         verdict,
         leeway,
@@ -210,7 +211,11 @@ pub(crate) fn encoder_for_values<T: Serialize + DeserializeOwned + 'static>() ->
     if is_standard::<T>() {
         encode_whole
     } else if has_refusing_parts::<T>() {
-        |value, out| check_type_by(&encode_checked(value, out)).unwrap_or_else(|unfit| panic!("{unfit}"))
+        |value, out| {
+            let start = out.len();
+            encode_checked(value, out);
+            check_type_by(value, Some(&out[start..])).unwrap_or_else(|unfit| panic!("{unfit}"));
+        }
     } else {
         |value, out| drop(encode_checked(value, out))
     }

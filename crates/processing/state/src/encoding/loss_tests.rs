@@ -1,5 +1,6 @@
 //! Types that a recovery would change, though they seem to come back. The tests that are expected to fail are open bugs.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV6};
 use std::time::Duration;
@@ -7,8 +8,8 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::real_values::check_type_by;
-use super::{check_type, encode_checked, skipping_structs, tolerate_skipped_fields};
+use super::check::encoder_for_values;
+use super::{Unfit, check_type, encode_checked, skipping_structs, tolerate_skipped_fields};
 
 /// It refuses every text that is made up.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +30,10 @@ fn sku() -> Sku {
 
 fn rounded<S: Serializer>(euros: &f64, out: S) -> Result<S::Ok, S::Error> {
     out.serialize_f64(euros.round())
+}
+
+fn check_type_by<T: Serialize + DeserializeOwned + 'static>(value: &T) -> Result<(), Unfit> {
+    super::real_values::check_type_by(value, None)
 }
 
 fn is_refused<T: Serialize + DeserializeOwned + 'static>() -> bool {
@@ -125,6 +130,36 @@ fn a_skipped_field_after_a_checked_id_in_a_tuple_is_refused() {
     assert!(check_type_by(&value).unwrap_err().to_string().contains("`Cached` has a field"));
     tolerate_skipped_fields("Cached");
     check_type_by(&value).unwrap();
+}
+
+#[test]
+fn waiting_for_an_id_that_never_comes_costs_state_no_second_encoding() {
+    thread_local!(static WRITINGS: Cell<u32> = const { Cell::new(0) });
+    #[derive(Serialize, Deserialize)]
+    struct Order<Id>(#[serde(serialize_with = "counted")] u64, Option<Id>);
+    fn counted<S: Serializer>(number: &u64, out: S) -> Result<S::Ok, S::Error> {
+        WRITINGS.set(WRITINGS.get() + 1);
+        out.serialize_u64(*number)
+    }
+    fn writings_of_the_hundredth<Id: Serialize + DeserializeOwned + 'static>() -> u32 {
+        let encode = encoder_for_values::<Order<Id>>();
+        for _ in 0..100 {
+            WRITINGS.set(0);
+            encode(&Order(7, None), &mut Vec::new());
+        }
+        WRITINGS.get()
+    }
+    assert_eq!(writings_of_the_hundredth::<Sku>(), writings_of_the_hundredth::<String>());
+}
+
+#[test]
+fn an_id_that_comes_late_still_shows_what_state_would_lose() {
+    #[derive(Serialize, Deserialize)]
+    struct Sale(Sku, #[serde(serialize_with = "rounded")] f64);
+    let (encode, mut saved) = (encoder_for_values::<Option<Sale>>(), Vec::new());
+    (0..100).for_each(|_| encode(&None, &mut saved));
+    let refusal = std::panic::catch_unwind(move || encode(&Some(Sale(sku(), 2.0)), &mut saved)).unwrap_err();
+    assert!(refusal.downcast_ref::<String>().unwrap().contains("rounds"));
 }
 
 #[test]

@@ -42,10 +42,10 @@ impl<T: Serialize + DeserializeOwned + 'static> Default for Proofreader<T> {
 }
 
 impl<T: Serialize + DeserializeOwned + 'static> Proofreader<T> {
-    /// Fails if `value` shows a flaw of its type that made-up values could not.
+    /// Fails if `value` shows a flaw of its type that made-up values could not. It may have been `written` already.
     #[inline]
-    pub fn check_type_by(&self, value: &T) -> Result<(), Unfit> {
-        if self.has_refusing_parts { check_type_by(value) } else { Ok(()) }
+    pub fn check_type_by(&self, value: &T, written: Option<&[u8]>) -> Result<(), Unfit> {
+        if self.has_refusing_parts { check_type_by(value, written) } else { Ok(()) }
     }
 
     /// Adds `values` to those that were `given`.
@@ -53,7 +53,7 @@ impl<T: Serialize + DeserializeOwned + 'static> Proofreader<T> {
     pub fn note<'a>(&self, values: impl IntoIterator<Item = &'a T>, given: &mut Given) -> Result<(), Unfit> {
         if let Some(lists) = self.lists {
             for value in values {
-                self.check_type_by(value)?;
+                self.check_type_by(value, None)?;
                 given.exact = digest(given.exact, [value], lists).map_err(Unfit::of::<T>)?;
                 if self.may_scramble {
                     given.scrambled = digest(given.scrambled, [value], lists.scrambled()).map_err(Unfit::of::<T>)?;

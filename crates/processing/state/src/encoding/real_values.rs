@@ -10,8 +10,11 @@ use serde::de::DeserializeOwned;
 use super::check::{Unfit, bytes_that_come_back, leeway_of};
 use crate::shape::Retrial;
 
+/// A type's buffer keeps this much room from one value to the next.
+const KEPT_BYTES: usize = 4096;
+
 thread_local! {
-    static RETRIALS: RefCell<BTreeMap<TypeId, Retrial>> = RefCell::default();
+    static RETRIALS: RefCell<BTreeMap<TypeId, (Retrial, Vec<u8>)>> = RefCell::default();
     static TOLERATED: RefCell<BTreeSet<String>> = RefCell::default();
 }
 
@@ -21,14 +24,23 @@ pub fn tolerate_skipped_fields(name: &str) {
 }
 
 /// Fails once values that are made up with the texts of real ones, such as `value`, show that a `T` loses something.
+///
+/// Any value may be the first to have an id, so this may go on for ever. A caller that has `written` it says so.
 #[inline(never)]
-pub(super) fn check_type_by<T: Serialize + DeserializeOwned + 'static>(value: &T) -> Result<(), Unfit> {
+pub(super) fn check_type_by<T: Serialize + DeserializeOwned + 'static>(
+    value: &T,
+    written: Option<&[u8]>,
+) -> Result<(), Unfit> {
     RETRIALS.with_borrow_mut(|retrials| {
-        let retrial = retrials.entry(TypeId::of::<T>()).or_default();
+        let (retrial, buffer) = retrials.entry(TypeId::of::<T>()).or_default();
         if !retrial.is_over() {
-            let mut written = Vec::new();
-            super::try_encode(value, &mut written).map_err(Unfit::of::<T>)?;
-            retrial.add(&written, &|made: &T| bytes_that_come_back(made, leeway_of::<T>()));
+            if written.is_none() {
+                buffer.clear();
+                super::try_encode(value, buffer).map_err(Unfit::of::<T>)?;
+            }
+            retrial.add(written.unwrap_or(buffer), &|made: &T| bytes_that_come_back(made, leeway_of::<T>()));
+            buffer.clear();
+            buffer.shrink_to(KEPT_BYTES);
         }
         match TOLERATED.with_borrow(|names| retrial.skipping_structs.iter().find(|&&name| !names.contains(name))) {
             Some(name) => Err(Unfit::skipping(name)),
