@@ -15,3 +15,14 @@ The other option was for the store to tell the catalog of failed writes. That ne
 **Cost.** A status may take 100 ms longer. The reading has one more optional field, which 0.2.0 ignores. The trial covers the file system of the machine's folder, and no other that is mounted inside it.
 
 **Test.** `a_disk_that_refuses_writes_is_named_and_leaves_the_cluster_not_whole`. It needs no root, so it makes only the trial fail.
+
+## A disk that hangs or is full, and a machine that is down
+
+An independent test of the fix froze that file system, and in another run filled it. The cluster was called whole again, and the next lost zone stopped it. So it was with the machine simply killed: its copies were made again, and it had no vote.
+
+The word looked at what was stored, and not at whether writes could go on. From four zones on, a write needs three. Now (`cluster/src/status/whole.rs`) the loss of any zone must leave that many with a store that is up, has room, and has no verdict against its disk.
+With fewer zones, all must have one. A trial that has not returned for 3 s, or a disk with under 4 MiB, counts like a failed one, since a voter needs it too.
+
+A rolling restart asks only whether its own zone can be spared, so a machine whose own store is down can still restart. The cost is that in three or four zones it waits for another zone's full or slow store.
+
+The tests are `four_zones_are_not_whole_with_one_down_though_no_copy_or_vote_is_missing`, and those in `whole.rs`.

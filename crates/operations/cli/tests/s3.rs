@@ -124,6 +124,23 @@ fn a_stand_in_checks_new_keys_though_the_old_ones_no_longer_work() {
     await_commits(&cluster);
 }
 
+#[test]
+fn status_shows_an_outage_of_the_bucket_though_no_job_runs() {
+    for (workers, awaits_import) in [(0, false), (1, true)] {
+        let mut server = S3Server::start();
+        let (connections, settings) =
+            (connections(&server.section()), Settings { awaits_import, ..Settings::default() });
+        let layout = Layout { machines: 1, workers, connections, settings, ..Layout::default() };
+        let cluster = LocalCluster::temporary(WEIR, &layout).unwrap();
+        server.kill();
+        await_problem(&cluster, "The bucket fails on m1: cannot read from s3://snapshots/some/job: Connection refused");
+        assert!(awaits_import || cluster.status().health.sentence.contains("but the bucket fails"));
+        server.restart();
+        let is_mended = |status: &Status| !status.problems.iter().any(|problem| problem.contains("bucket"));
+        cluster.wait_until("the bucket to work", PATIENCE, is_mended).unwrap();
+    }
+}
+
 /// The cluster has no job, so all that is in the bucket is log, and a broker sweeps.
 #[test]
 fn settled_log_moves_to_the_bucket_and_is_read_followed_and_deleted_there() {

@@ -32,8 +32,9 @@ fn a_cluster_is_not_called_whole_before_each_machine_has_started() {
     let cluster =
         LocalCluster::create_temporary(WEIR, &Layout { machines: 6, workers: 1, ..Layout::default() }).unwrap();
     ["m1", "m2", "m3", "m4", "m5"].into_iter().for_each(|machine| cluster.start(machine).unwrap());
-    let status = cluster.wait_until("all copies and votes", PATIENCE, |status| status.is_whole()).unwrap().to_string();
-    assert!(status.contains("The cluster is not whole"), "{status}");
+    let has_copies_and_votes = |status: &Status| status.missing_copies == Some(0) && status.catching_up == 0;
+    let status = cluster.wait_until("all copies and votes", PATIENCE, has_copies_and_votes).unwrap();
+    assert!(!status.is_whole() && status.to_string().contains("The cluster is not whole"), "{status}");
     cluster.wait_until("the others", PATIENCE, |it| it.to_string().contains("not whole: m6 never started.")).unwrap();
     cluster.start("m6").unwrap();
     assert!(cluster.wait_until_whole(PATIENCE).unwrap().to_string().contains("The cluster is whole."));
@@ -48,6 +49,20 @@ fn a_machine_that_has_just_been_brought_back_is_not_called_silent() {
         cluster.wait_until("a verdict", PATIENCE, |it| it.suspects.contains_key("m3")).unwrap().suspects["m3"];
     let problems = cluster.up().unwrap().problems;
     assert!(!problems.iter().any(|it| it.starts_with(&format!("Machine m3 {verdict}"))), "{problems:?}");
+}
+
+/// Writes need three zones, so the next loss would stop them.
+#[test]
+fn four_zones_are_not_whole_with_one_down_though_no_copy_or_vote_is_missing() {
+    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 4, ..Layout::default() }).unwrap();
+    cluster.wait_until_whole(PATIENCE).unwrap();
+    cluster.kill("m4").unwrap();
+    let is_repaired =
+        |it: &Status| it.suspects.contains_key("m4") && it.missing_copies == Some(0) && it.catching_up == 0;
+    let status = cluster.wait_until("repaired", PATIENCE, is_repaired).unwrap();
+    assert!(!status.is_whole(), "{status}");
+    cluster.start("m4").unwrap();
+    cluster.wait_until_whole(PATIENCE).unwrap();
 }
 
 #[test]

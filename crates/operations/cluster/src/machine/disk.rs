@@ -43,6 +43,11 @@ impl DiskReading {
         self.free_bytes < LEAST_FREE_BYTES
     }
 
+    /// Whether even a voter's small writes get through.
+    pub(crate) fn works(&self) -> bool {
+        self.write_error.is_none() && !self.is_exhausted() && self.sync_time.is_none_or(|time| time < STUCK)
+    }
+
     pub(crate) fn failure(&self) -> Option<io::Error> {
         self.write_error.map(io::Error::from_raw_os_error)
     }

@@ -2,6 +2,7 @@
 //!
 //! Each process works in a sub-folder of its own, and writes its messages to `logs/NAME.log`.
 
+mod bucket_watch;
 mod converge;
 mod disk;
 mod folder;
@@ -119,6 +120,7 @@ pub fn run(
             ending = converge::supervise(&site, &folder, &launcher, plan) => Ok(Some(ending)),
             never = site.follow_programs() => match never {},
             never = site.follow_moves() => match never {},
+            never = site.watch_bucket() => match never {},
             () = trim_logs(&folder, &site) => Ok(None),
         }
     });

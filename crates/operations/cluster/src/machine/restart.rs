@@ -63,7 +63,7 @@ async fn prepare(site: &Site, launcher: &Launcher) -> Result<()> {
 pub(super) async fn take_leave(site: &Site) -> bool {
     site.requests.close(&site.host).await;
     // That may have taken minutes, and just because another machine has failed.
-    let may_go = is_whole(&site.status().await);
+    let may_go = is_whole(site, &site.status().await);
     if !may_go {
         site.requests.reopen();
     }
@@ -73,15 +73,17 @@ pub(super) async fn take_leave(site: &Site) -> bool {
 async fn until_whole(site: &Site, is_ready: impl Fn(&Status) -> bool) {
     loop {
         let status = site.status().await;
-        if is_whole(&status) && is_ready(&status) {
+        if is_whole(site, &status) && is_ready(&status) {
             return;
         }
         site.host.sleep(CHECK_PAUSE).await;
     }
 }
 
-fn is_whole(status: &Status) -> bool {
-    status.is_whole() && status.unready_stores == 0
+fn is_whole(site: &Site, status: &Status) -> bool {
+    let plan = site.known_plan();
+    let zone = plan.wanted.machine(&site.name).map_or("", |machine| &machine.zone);
+    status.can_spare(zone) && status.unready_stores == 0
 }
 
 /// Only the `weir` that is installed now knows which formats it reads, so it is asked.

@@ -47,6 +47,9 @@ pub struct Prospects {
     pub(crate) warnings: Vec<String>,
     /// Why it does not take its turn in a rolling restart.
     pub(crate) restart_hindrance: Option<String>,
+    /// Why it cannot read from the bucket. It looks only while there is no job to tell of that.
+    #[serde(default)]
+    pub(crate) bucket_problem: Option<String>,
 }
 
 /// The machine that this process supervises. It lives on the supervisor's thread, and works only when asked.
@@ -65,6 +68,7 @@ pub struct Site {
     pub(crate) programs: Programs,
     pub(super) redirections: Redirections,
     pub(super) restart_hindrance: RefCell<Option<String>>,
+    pub(super) bucket_problem: RefCell<Option<String>>,
     /// The changes that it has yet to answer.
     pub requests: super::Requests,
     /// Bounds the processes that check a change.
@@ -77,7 +81,7 @@ pub struct Site {
     /// The last that it has heard of.
     plan: RefCell<Plan>,
     config: RefCell<Rc<Config>>,
-    name: String,
+    pub(super) name: String,
     /// Those of its processes when they were last listed. While all still run, there is no need to search for more.
     pids: RefCell<Vec<u32>>,
     gauge: RefCell<Gauge>,
@@ -106,6 +110,7 @@ impl Site {
             programs: Programs::default(),
             redirections: Redirections::new()?,
             restart_hindrance: RefCell::default(),
+            bucket_problem: RefCell::default(),
             requests: Default::default(),
             file: RefCell::new(launcher.file.clone()),
             checking: Semaphore::new(MOST_QUESTIONS),
@@ -176,6 +181,7 @@ impl Site {
             is_copying: uncopied.is_none(),
             warnings: uncopied.into_iter().flatten().chain(refusal).collect(),
             restart_hindrance: self.restart_hindrance.borrow().clone(),
+            bucket_problem: self.bucket_problem.borrow().clone(),
         }
     }
 

@@ -1,4 +1,4 @@
-//! The machines whose `cluster.toml` is old or has been edited, or that cannot run the job's program.
+//! The machines whose `cluster.toml` is old or has been edited, or that cannot run the job's program or reach the bucket.
 
 use std::collections::BTreeMap;
 
@@ -45,6 +45,12 @@ pub(super) fn warnings(prospects: &BTreeMap<String, Prospects>) -> impl Iterator
         prospects.warnings.iter().chain(&prospects.restart_hindrance).map(move |warning| (name, warning.clone()))
     });
     with_machines(each).map(|(warning, names)| format!("On {names}, {}.", warning.trim_end_matches('.')))
+}
+
+/// One problem for each way in which the bucket fails machines, while no job says so.
+pub(super) fn bucket_outages(prospects: &BTreeMap<String, Prospects>) -> impl Iterator<Item = String> {
+    let each = prospects.iter().filter_map(|(name, prospects)| Some((name, prospects.bucket_problem.clone()?)));
+    with_machines(each).map(|(problem, names)| format!("The bucket fails on {names}: {problem}"))
 }
 
 /// Each of the machines' `sayings` once, with the names of all that say it.

@@ -8,6 +8,7 @@ mod problems;
 mod show;
 mod stores;
 mod views;
+mod whole;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,7 +27,7 @@ use weir_meta::{ClockSetting, VoterStatus, Voters};
 use weir_runtime::{Address, Host};
 
 use self::catalog::read_catalog;
-use self::files::{stale_files, unsound_programs, warnings};
+use self::files::{bucket_outages, stale_files, unsound_programs, warnings};
 pub use self::outlook::Outlook;
 use self::problems::{
     explain_no_quorum, explain_out_of_reach, explain_rejection, explain_unheard_leader, explain_waiting,
@@ -107,6 +108,9 @@ pub struct Status {
     pub(crate) stores: Option<Health>,
     #[serde(skip)]
     pub(crate) flaws: Vec<Flaw>,
+    /// The zones that should take new copies, and whether each has a store that does.
+    #[serde(skip)]
+    pub(crate) store_zones: BTreeMap<String, bool>,
     #[serde(skip)]
     pub(crate) diary: Diary,
     /// When it was gathered, in milliseconds since 1970. Like the diary, it goes by the voters' clocks if they answer.
@@ -123,13 +127,6 @@ impl Status {
     /// Asks the machines of `config`.
     pub fn of(config: &Config) -> Status {
         Status::with_processes(config, Vec::new())
-    }
-
-    /// Whether every file has all its copies, every voter may vote, no disk fails, and the shape survives what its size
-    /// promises.
-    pub fn is_whole(&self) -> bool {
-        let disks_work = self.disks.values().all(|disk| disk.failure().is_none());
-        self.missing_copies == Some(0) && self.catching_up == 0 && disks_work && self.flaws.is_empty()
     }
 
     /// The process that leads `role`, which is `meta` or `coordinator`. For `log`, the first that leads a partition.
@@ -264,10 +261,13 @@ impl Status {
                 status.mark_leader(Role::Log, Some(machine));
             }
             status.examine_stores(&catalog.stores);
+            status.examine_zones(config, catalog);
             status.refusals = catalog.refusals.clone();
             status.problems.extend(input::recent_refusals(&catalog.refusals));
         }
-        status.problems.extend(unsound_programs(&prospects).chain(warnings(&prospects)));
+        status
+            .problems
+            .extend(unsound_programs(&prospects).chain(bucket_outages(&prospects)).chain(warnings(&prospects)));
         status.is_copying = status.program.is_some() && prospects.values().any(|it| it.is_copying);
         status.problems.extend(stale_files(&files));
         if let Some(closure) = &status.closed {

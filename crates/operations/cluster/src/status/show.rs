@@ -41,11 +41,10 @@ impl fmt::Display for Status {
         writeln!(out, "missing copies  {}", known(self.missing_copies))?;
         writeln!(out, "catching up     {}", self.catching_up)?;
         self.survives.iter().try_for_each(|survival| writeln!(out, "survives        {survival}"))?;
-        match self.stores.as_ref().map(|stores| &stores.unstarted_machines).filter(|names| !names.is_empty()) {
-            Some(names) => write!(out, "\nThe cluster is not whole: {} never started.", names.join(", "))?,
-            // Until it is founded, a cluster misses nothing, and survives nothing.
-            None if self.is_whole() && self.survives.is_some() => write!(out, "\nThe cluster is whole.")?,
-            None => write!(out, "\nThe cluster is not whole.")?,
+        match self.unstarted_machines() {
+            [] if self.is_whole() => write!(out, "\nThe cluster is whole.")?,
+            [] => write!(out, "\nThe cluster is not whole.")?,
+            names => write!(out, "\nThe cluster is not whole: {} never started.", names.join(", "))?,
         }
         self.problems.iter().try_for_each(|problem| write!(out, "\n{problem}"))
     }
