@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::hints::Hints;
 use super::skipped::Memory;
-use super::spelling::has_in_turn;
+use super::spelling::{has_all, has_in_turn};
 use super::tracer::Node;
 use super::walk::Walk;
 use super::walks::{self, SAMPLES, sample_walk};
@@ -52,10 +52,10 @@ pub(super) fn writes_what_it_is_given<T: DeserializeOwned>(
         walk.sample += if walk.is_random { pass } else { 0 };
         let Ok(value) = walks::make::<T>(&mut Node::default(), &mut walk)? else { return Some(true) };
         let Some(written) = catch_unwind(AssertUnwindSafe(|| write(&value))).ok()? else { return Some(true) };
-        let mut given = walk.awkward.iter().flatten();
+        let given = walk.awkward.iter().flatten();
         Some(match probe {
             Probe::Fields | Probe::Wrappers => has_in_turn(&written, given),
-            Probe::Maps => given.all(|leaf| has_in_turn(&written, std::iter::once(leaf))),
+            Probe::Maps => has_all(&written, given),
         })
     };
     [Probe::Fields, Probe::Wrappers, Probe::Maps]

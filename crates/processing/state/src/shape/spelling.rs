@@ -4,6 +4,8 @@ use std::any::TypeId;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::hash::Hasher;
+use std::iter::successors;
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use weir_catalog::Key;
@@ -90,10 +92,22 @@ struct Transcript(Vec<u8>);
 
 /// Whether all `leaves` lie in `bytes`, one after another.
 pub(super) fn has_in_turn<'a>(bytes: &[u8], leaves: impl Iterator<Item = &'a Vec<u8>>) -> bool {
-    let after = |start: usize, leaf: &Vec<u8>| {
-        Some(start + bytes[start..].windows(leaf.len()).position(|window| window == leaf)? + leaf.len())
-    };
+    let after = |start: usize, leaf: &Vec<u8>| end_of(leaf, bytes, start..bytes.len());
     leaves.filter(|leaf| !leaf.is_empty()).try_fold(0, after).is_some()
+}
+
+/// Whether all `leaves` lie somewhere in `bytes`. Each is sought around the last, since most lie close to that.
+pub(super) fn has_all<'a>(bytes: &[u8], leaves: impl Iterator<Item = &'a Vec<u8>>) -> bool {
+    let around = |last: usize, leaf: &Vec<u8>| {
+        let mut reaches = successors(Some(16), |&reach| (reach < bytes.len()).then_some(4 * reach));
+        let places = |reach| last.saturating_sub(reach)..bytes.len().min(last + reach + leaf.len());
+        reaches.find_map(|reach| end_of(leaf, bytes, places(reach)))
+    };
+    leaves.filter(|leaf| !leaf.is_empty()).try_fold(0, around).is_some()
+}
+
+fn end_of(leaf: &[u8], bytes: &[u8], within: Range<usize>) -> Option<usize> {
+    Some(within.start + bytes[within].windows(leaf.len()).position(|window| window == leaf)? + leaf.len())
 }
 
 impl Hasher for Transcript {

@@ -132,6 +132,18 @@ fn a_made_up_tree_stays_small_however_many_variants_hold_others() {
 }
 
 #[test]
+fn a_wide_type_is_tried_without_holding_up_its_job() {
+    #[derive(Serialize, Deserialize)]
+    struct Week<Hour>([[Hour; 24]; 7]);
+
+    assert!(crate::check_type::<Week<Vec<(i64, String)>>>().is_ok());
+    assert!(crate::check_type::<Week<std::collections::HashMap<String, String>>>().is_ok());
+    // A job has a minute to recover. Waiting for a busy processor does not count here.
+    let spent = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    assert!(spent.tv_sec < 60, "it took {} s of CPU", spent.tv_sec);
+}
+
+#[test]
 fn a_type_may_contain_itself_without_a_name() {
     #[derive(Deserialize)]
     #[serde(transparent)]
