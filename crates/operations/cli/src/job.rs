@@ -110,8 +110,10 @@ impl Savepoint {
                 target.client()?.post("/api/savepoints/delete", &json!({ "name": name }))
             }
             Savepoint::Export { savepoint: Named { target, name }, folder, job, complete } => {
-                let program = exporter(&target, &name, job.map(absolute).transpose()?.as_deref())?;
                 let config = target.config()?.as_the_cluster_has_it()?;
+                // A program that was built with 0.2.0 does not ask this.
+                config.refuse_copy().context("nothing was exported")?;
+                let program = exporter(&target, &name, job.map(absolute).transpose()?.as_deref())?;
                 if complete {
                     ask_here(&config, &program, &Question::CheckComplete(name.clone()))
                         .context("nothing was exported")?;

@@ -74,5 +74,7 @@ fn a_newer_database_closes_them_though_the_jobs_program_does_not_ask_it() {
     let (_up, mut producer) = (site.in_background("up --dir original"), site.offer("original", "new"));
     site.await_problem("original", "the cluster was rolled back");
     assert!(producer.0.try_wait().unwrap().is_none(), "an offset is used twice");
-    fail(&site.0, "lookup meters 1 --dir original", "the cluster was rolled back");
+    for command in ["lookup meters 1", "savepoint export any exported"] {
+        fail(&site.0, &format!("{command} --dir original"), "the cluster was rolled back");
+    }
 }

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use weir_catalog::job::{ImportProgress, ImportState};
 use weir_catalog::plan::{Duty, Flaw, Plan, PlannedMachine, ReadPlan, Survival};
 use weir_catalog::settings::Found;
-use weir_meta::Voters;
+use weir_meta::{Meta, Voters};
 use weir_runtime::real;
 use weir_runtime::version::ClusterVersion;
 
@@ -55,6 +55,20 @@ impl Config {
             let plan =
                 host.timeout(ASKING_PATIENCE, founded).await.context("cannot reach the cluster: see `weir status`")?;
             Ok(self.following(&plan?))
+        })
+    }
+
+    /// Fails if the cluster is closed because it may be out of date. This blocks too.
+    pub fn refuse_copy(&self) -> Result<()> {
+        real::run_as(".".as_ref(), self.operator_credentials()?, async |host| {
+            let asked = async {
+                let meta = Meta::join(&host, self.tool()).await;
+                let outcome = weir_engine::stored::refuse_copy(&meta).await;
+                meta.leave().await;
+                outcome
+            };
+            // The answer may wait for the cluster's bucket or database.
+            host.timeout(ASKING_PATIENCE * 4, asked).await.context("cannot reach the cluster: see `weir status`")?
         })
     }
 
