@@ -10,9 +10,20 @@
 
 **Cost.** A compaction takes longer by its breaks, and its memory is held beside theirs. The copies need cluster version 2.
 
-**Left.** A compaction that reaches into records which are in no segment yet, as a topic's first may, lets the others reach the present goal, but not the next.
-
 **Test.** `a_long_compaction_holds_up_no_recoding_and_loses_nothing_that_is_copied_meanwhile` in `log/tests/simulated/recoding.rs`. It catches the old behaviour as the planted bug `log-compacts-without-a-break`. Its first form passed without the fix, because it also counted what was recoded afterwards.
 
-**Open again.** That test failed once other fixes had moved its schedule, though six other seeds passed. No copy was due in any break. The partition had had 5,316 steps, so a plain copy that takes in small segments seems to begin again and again.
-The commit "Let a copy stop only once it has gained something" tried to end that. The seed still failed, and so did the next, so it was taken out. The test is now an expected failure. Its checks against loss come first, and still run. The hunt for its planted bug does not.
+## The rest
+
+**How it showed.** That test failed once other fixes had moved its schedule. Nothing was recoded during the compaction.
+
+**Cause.** The compaction reached into records that were in no segment yet. Its own partition was then not copied in a break, so the goal was never reached. The same held for a partition with recoded records, which was not recoded in a break.
+
+**A wrong guess.** The partition had had 5,316 steps, since a plain copy that takes in small segments began again and again. Ending that (the commit "Let a copy stop only once it has gained something") did not help, and was undone.
+That copy is only why records were in no segment here. It needs steps that are smaller than what the catalog has a copy take in. Only tests can set those: in the product both are 32 MiB, so the first step passes all that it takes in.
+
+**Fix.** A break now copies or recodes the compaction's own partition too. Both gather small pieces into larger ones, and the compaction would read some records twice if its place came to lie within a piece. So one round stops at that place, and a second goes on.
+
+**Cost.** Records that a long compaction has yet to reach may be written once more. No format changes.
+
+**Tests.** The first test passes again with its seed. `log/tests/simulated/long_compactions.rs` has the recoded partition, and goals that fall due at any place of a compaction, with the planted bug `log-rewrites-across-a-compactions-place`.
+The latter at first demanded that the goal be reached before the compaction ends. That was wrong: where no record is in a segment yet, copying them takes about as long.

@@ -151,7 +151,7 @@ impl Query for DueRewrites {
 pub struct DueCopies {
     /// The broker.
     pub leader: BrokerId,
-    /// The compaction that it has under way. No copy touches its records.
+    /// The compaction that it has under way. No copy takes in the segments of its partition.
     pub beside: Rewriting,
 }
 
@@ -168,8 +168,7 @@ impl Query for DueCopies {
             if id != self.beside.partition {
                 return Some(copy);
             }
-            let from = partition.start_of_shared();
-            (self.beside.to <= from && self.beside.version == copy.version).then_some(Rewriting { from, ..copy })
+            (self.beside.version == copy.version).then_some(Rewriting { from: partition.start_of_shared(), ..copy })
         });
         due.collect()
     }

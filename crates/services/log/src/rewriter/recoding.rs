@@ -1,7 +1,9 @@
 //! Takes a broker's partitions to the catalog's [goal](weir_catalog::log::Recode). Small ones share their writes and their command.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
-use weir_catalog::log::{Recode, RecodedRange, Recoding, Rewriting, StoredDictionary};
+use weir_catalog::log::{PartitionId, Recode, RecodedRange, Recoding, Rewriting, StoredDictionary};
 use weir_runtime::faults::reached;
 use weir_store::{Appender, AppenderOptions};
 
@@ -27,12 +29,22 @@ struct Steps<'a> {
     outputs: Vec<Output>,
     bytes: u64,
     full_bytes: u64,
+    versions: BTreeMap<PartitionId, u64>,
 }
 
-pub(super) async fn recode(broker: &Broker, due: Vec<Recoding>) {
+/// Gives the [versions](Rewriting::version) that its steps have left.
+pub(super) async fn recode(broker: &Broker, due: Vec<Recoding>) -> BTreeMap<PartitionId, u64> {
     let (appenders, full_bytes) =
         ([(); 2].map(|()| broker.store.appender(AppenderOptions::default())), broker.settings.segment_bytes / 4);
-    let mut steps = Steps { broker, appenders, steps: Vec::new(), outputs: Vec::new(), bytes: 0, full_bytes };
+    let mut steps = Steps {
+        broker,
+        appenders,
+        steps: Vec::new(),
+        outputs: Vec::new(),
+        bytes: 0,
+        full_bytes,
+        versions: BTreeMap::new(),
+    };
     let (mut source, bytes) = (Source::new(broker), due.iter().map(|it| it.bytes).sum());
     source.skips_pieces = bytes >= full_bytes && !would_pay(broker, &due, bytes).await.unwrap_or(true);
     for recoding in due {
@@ -42,6 +54,7 @@ pub(super) async fn recode(broker: &Broker, due: Vec<Recoding>) {
         }
     }
     steps.commit().await;
+    steps.versions
 }
 
 /// Tries a few pieces, spread evenly over all the `bytes` that are due.
@@ -141,8 +154,10 @@ impl Steps<'_> {
                 RecodedRange { step, entry, last_piece, dictionary, unmoved: output.encoded.unmoved, pages }
             },
         ));
-        let last = ranges.last().cloned();
+        let (last, steps) = (ranges.last().cloned(), Vec::from_iter(ranges.iter().map(|it| it.step)));
         let are_taken = super::commit(self.broker, Recode(ranges)).await;
+        let taken = steps.iter().zip(&are_taken).filter(|(_, is_taken)| **is_taken);
+        self.versions.extend(taken.map(|(step, _)| (step.partition, step.version + 1)));
         last.filter(|_| are_taken.ends_with(&[true])).inspect(|_| reached("log-recodes"))
     }
 }

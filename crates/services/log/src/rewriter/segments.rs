@@ -118,28 +118,49 @@ impl Walker<'_> {
             && self.broker.host.now() >= self.break_at
             && !planted("log-compacts-without-a-break")
         {
-            Box::pin(self.take_break(work)).await;
+            Box::pin(self.take_break(work, offset)).await;
             self.break_at = end_of_turn(self.broker);
         }
         self.source.read(work, offset, end).await
     }
 
     /// Takes the broker's partitions towards the goal of recoding. The next is set only once all are there, this one too.
-    async fn take_break(&self, work: &mut Rewriting) {
+    ///
+    /// The compaction reads on at `place`, so a piece must begin there. One round stops at it, and a second goes on.
+    async fn take_break(&self, work: &mut Rewriting, place: i64) {
         let broker = self.broker;
         let Some(leader) = broker.view.borrow().id_if_leader() else { return };
-        let mut due = broker.meta.query(DueRecodings(leader)).await;
-        due.retain(|it| it.work.partition != work.partition);
-        recode(broker, due).await;
-        if broker.meta.version() < ClusterVersion::SECOND {
-            return;
-        }
-        let (copies, end) = (broker.meta.query(DueCopies { leader, beside: *work }).await, end_of_turn(broker));
-        for copy in copies.into_iter().take_while(|_| broker.host.now() < end) {
-            match rewrite(broker, copy, end).await {
-                Ok(version) if copy.partition == work.partition => work.version = version,
-                Ok(_) => {}
-                Err(error) => tracing::warn!("the records of {:?} are not copied for now: {error}", copy.partition),
+        let (own, end) = (work.partition, end_of_turn(broker));
+        let stop_at_place = |step: &mut Rewriting| {
+            let is_across = step.partition == own && step.from < place && place < step.to;
+            if is_across && !planted("log-rewrites-across-a-compactions-place") {
+                step.to = place;
+            }
+            is_across
+        };
+        for _ in 0..2 {
+            let (mut due, mut has_stopped) = (broker.meta.query(DueRecodings(leader)).await, false);
+            due.retain(|it| it.work.partition != own || it.work.version == work.version);
+            due.iter_mut().for_each(|it| has_stopped |= stop_at_place(&mut it.work));
+            work.version = recode(broker, due).await.remove(&own).unwrap_or(work.version);
+            if broker.meta.version() >= ClusterVersion::SECOND {
+                let copies = broker.meta.query(DueCopies { leader, beside: *work }).await;
+                for mut copy in copies {
+                    has_stopped |= stop_at_place(&mut copy);
+                    match rewrite(broker, copy, end).await {
+                        Ok(version) if copy.partition == own => work.version = version,
+                        Ok(_) => {}
+                        Err(error) => {
+                            tracing::warn!("the records of {:?} are not copied for now: {error}", copy.partition)
+                        }
+                    }
+                    if broker.host.now() >= end {
+                        return;
+                    }
+                }
+            }
+            if !has_stopped {
+                return;
             }
         }
     }

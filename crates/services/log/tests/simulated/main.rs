@@ -15,6 +15,7 @@ mod holds;
 mod idle_producers;
 mod late;
 mod live_groups;
+mod long_compactions;
 mod many_producers;
 mod members;
 mod moves;

@@ -359,7 +359,6 @@ fn a_long_rewrite_does_not_delay_the_pages_of_the_jobs_topics() {
 }
 
 #[test]
-#[should_panic(expected = "recoding waits for the compaction")]
 fn a_long_compaction_holds_up_no_recoding_and_loses_nothing_that_is_copied_meanwhile() {
     let story = async |simulation: Simulation| {
         let policy = LogPolicy { recode_ms: 1_000, ..LogPolicy::default() };
