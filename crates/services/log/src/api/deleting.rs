@@ -1,15 +1,21 @@
 //! Deleting topics and records. The catalog refuses what the job or a hold still needs.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::Result;
+use futures::future::join_all;
 use kafka_protocol::messages::delete_records_response::{DeleteRecordsPartitionResult, DeleteRecordsTopicResult};
 use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{
-    DeleteRecordsRequest, DeleteRecordsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
+    DeleteRecordsRequest, DeleteRecordsResponse, DeleteTopicsRequest, DeleteTopicsResponse, ListOffsetsRequest,
+    TopicName,
 };
 use weir_catalog::log::{DeleteRecords, TopicChange};
+use weir_kafka::{Connection, ErrorCode};
 
-use super::{Failure, Line, check_commands, told};
-use super::{changes::submit, topics::possible_name};
+use super::{Failure, Line, check_commands, text, told};
+use super::{changes::submit, list_offsets::EARLIEST, topics::possible_name};
 use crate::{broker::Broker, door::Guest, view::Reach};
 
 /// In place of an offset, the partition's end.
@@ -47,19 +53,47 @@ pub(super) async fn records(
     let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.name, asked)));
     let changes = asked.map(|(topic, asked)| records_before(broker, reach, topic, asked.partition_index, asked.offset));
     let mut outcomes = submit(broker, guest, line, changes.collect()).await?.into_iter();
+    // Or this broker would go on serving them from its memory. It also learns who leads now.
+    broker.refresh(&named).await?;
+    let untold = tell_leaders(broker, &named).await;
     let mut topics = Vec::new();
     for topic in &request.topics {
         let mut results = Vec::new();
         for (asked, outcome) in topic.partitions.iter().zip(outcomes.by_ref()) {
+            let is_told = !untold.contains(&(topic.name.as_str(), asked.partition_index));
+            let outcome = outcome.and_then(|start| is_told.then_some(start).ok_or(ErrorCode::RequestTimedOut.into()));
             let result = DeleteRecordsPartitionResult::default().with_partition_index(asked.partition_index);
             let result = result.with_error_code(told(&outcome).0);
             results.push(result.with_low_watermark(outcome.ok().flatten().unwrap_or(-1)));
         }
         topics.push(DeleteRecordsTopicResult::default().with_name(topic.name.clone()).with_partitions(results));
     }
-    // Or this broker would go on serving them from its memory.
-    broker.refresh(&named).await?;
     Ok(DeleteRecordsResponse::default().with_topics(topics))
+}
+
+/// Has the other brokers that lead any of `partitions` look up where those start, and gives those for which that fails.
+///
+/// A later leader does so by itself.
+async fn tell_leaders<'a>(broker: &Broker, partitions: &[(&'a str, i32)]) -> BTreeSet<(&'a str, i32)> {
+    let mut by_leader = BTreeMap::<_, BTreeSet<_>>::new();
+    for &(topic, number) in partitions {
+        let view = broker.view.borrow();
+        let leader = view.find(topic, number).ok().filter(|&it| !view.leads(it)).and_then(|it| view.leader(it));
+        if let Some(leader) = view.layout.brokers.iter().find(|it| Some(it.id) == leader) {
+            by_leader.entry(leader.address.clone()).or_default().insert((topic, number));
+        }
+    }
+    let telling = by_leader.into_iter().map(async |(leader, led)| {
+        let topics = led.iter().map(|&(topic, number)| {
+            let asked = ListOffsetsPartition::default().with_partition_index(number).with_timestamp(EARLIEST);
+            ListOffsetsTopic::default().with_name(TopicName(text(topic))).with_partitions(vec![asked])
+        });
+        let request = ListOffsetsRequest::default().with_topics(topics.collect());
+        let asking =
+            async { Connection::open_within(&broker.host, &leader, broker.meta.realm()).await?.call(&request).await };
+        if matches!(broker.patiently(asking).await, Ok(Ok(_))) { BTreeSet::new() } else { led }
+    });
+    join_all(telling).await.into_iter().flatten().collect()
 }
 
 fn records_before(

@@ -11,7 +11,7 @@ use super::code_of;
 use crate::{broker::Broker, door::Guest, expansion::Expansion, history};
 
 const LATEST: i64 = -1;
-const EARLIEST: i64 = -2;
+pub(super) const EARLIEST: i64 = -2;
 const NONE: i64 = -1;
 
 /// Every answer is as new as the catalog, so any broker can give it, leader or not.

@@ -8,6 +8,7 @@ use weir_kafka::ErrorCode::{MessageTooLarge, NotEnoughReplicas, NotLeaderOrFollo
 use weir_kafka::{Batch, Connection, ErrorCode, Sequence};
 use weir_simulator::{Machine, check_seeds};
 
+use crate::topics::{deleting_records, fill};
 use crate::world::*;
 
 fn who_leads() -> MetadataRequest {
@@ -146,6 +147,26 @@ fn a_fetch_waits_for_the_records_of_another_leader() {
         reader.call_in(0, &ApiVersionsRequest::default()).await.unwrap();
         let answer = reader.call_in(11, &request).await.unwrap();
         assert_eq!(answer.responses[0].partitions[0].error_code, NotLeaderOrFollower.code());
+    });
+}
+
+#[test]
+fn another_leader_serves_no_record_whose_deletion_is_confirmed() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let (leader, mut reader) = (world.leader().await, world.connect().await);
+        fill(&world, &["a", "b", "c"]).await;
+        let mut tool = world.greet(&second_leader(&world).await).await.unwrap();
+        let mut delete = async |before| {
+            let answer = tool.call_in(1, &deleting_records(before)).await.unwrap();
+            ErrorCode::try_from_code(answer.topics[0].partitions[0].error_code)
+        };
+        assert_eq!(delete(1).await, None);
+        let answer = reader.call(&fetch(0)).await.unwrap().responses.remove(0).partitions.remove(0);
+        assert_eq!(answer.error_code, ErrorCode::OffsetOutOfRange.code(), "a deleted record is served");
+
+        simulation.block_port(&second_leader(&world).await, &leader, weir_log::SimulatedBrokers::PORT);
+        assert_eq!(delete(2).await, Some(RequestTimedOut));
     });
 }
 
