@@ -87,6 +87,24 @@ def confluent_python_reads_all_of_a_topic_that_was_made_again(t: str) -> None:
 
 
 @case
+def confluent_python_goes_on_or_seeks_in_a_topic_that_was_made_again(t: str) -> None:
+    admin, own = AdminClient(BASE), [ck.TopicPartition(t, 0)]
+    reader = ck.Consumer({**BASE, "group.id": t, "enable.auto.commit": False})
+    make_again(admin, t)
+    reader.assign([ck.TopicPartition(t, 0, 0)])
+    same(len(reader.consume(100, 30)), 100)
+    reader.pause(own)
+    make_again(admin, t)
+    reader.resume(own)
+    same(len(reader.consume(100, 30)), 100)
+    reader.unassign()
+    make_again(admin, t)
+    sh("kcat", "-b", KAFKA, "-P", "-t", t, "-p", "0", stdin=LINES)
+    reader.assign([ck.TopicPartition(t, 0, 100)])
+    same([record.offset() for record in reader.consume(100, 30)], list(range(100, 200)))
+
+
+@case
 def kafka_python_reads_all_of_a_topic_that_was_made_again(t: str) -> None:
     admin, reader = AdminClient(BASE), kafka.KafkaConsumer(bootstrap_servers=KAFKA, auto_offset_reset="earliest")
     reader.assign([kafka.TopicPartition(t, 0)])

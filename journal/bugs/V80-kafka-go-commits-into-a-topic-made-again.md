@@ -21,5 +21,6 @@
 A tool cannot set an old offset before the new topic has reached it.
 
 **Left.** The coordinator keeps this in memory. If the member has had to join under a new id since, only the first rule holds.
+It then sends just what a new member does that has read the new topic so far. `nor_does_it_if_it_has_lost_its_coordinator` is expected to fail.
 
 **Tests.** In `log/tests/simulated/outliving.rs`, both seen to fail: `a_member_whose_positions_outlast_rounds_commits_none_that_the_former_topic_may_have_given_it` and `nobody_commits_an_offset_that_only_the_former_topic_had`.

@@ -31,7 +31,7 @@ A member may be handed a partition at the very offset that it had before. So an 
 Why the last two fail on a new connection was not traced.
 
 **Cost.** It needs cluster version 2. Each fetch of another client than Weir's looks its partitions up twice more. A connection keeps about 80 bytes for each, up to 4,096.
-A consumer that seeks on purpose to just where it stood is reset once ([V171](V171-a-seek-passes-for-a-former-position.md)). The epochs stalled clients that outlived a restore, until [V170](V170-a-restore-took-announced-epochs-back.md).
+A consumer that seeks on purpose to just where it stood was reset once ([V171](V171-a-seek-passes-for-a-former-position.md)). The epochs stalled clients that outlived a restore, until [V170](V170-a-restore-took-announced-epochs-back.md).
 
 **Left.** A client without epochs that comes by a new connection sends just what a new consumer does that seeks, so only other offsets could help it.
 `a_consumer_with_neither_epochs_nor_its_old_connection_skips_nothing_of_the_new_topic` is expected to fail. Until its next fetch, such a client can also commit its old position, if the new topic has reached it.

@@ -8,13 +8,14 @@ use anyhow::Result;
 use futures::FutureExt;
 use futures::future::{maybe_done, select};
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
-use kafka_protocol::messages::{FetchRequest, FetchResponse};
+use kafka_protocol::messages::{FetchRequest, FetchResponse, fetch_request::FetchPartition};
 use weir_catalog::log::{PartitionId, Want};
 use weir_health::timeouts::BEAT;
 use weir_kafka::{Batch, BatchBuilder, COLUMNS_TAG, Compression, ErrorCode, HINDERED_TAG, MOST_FOOTPRINT};
 use weir_runtime::faults::{planted, reached};
 
-use super::{epochs::epoch_of, outliving::Place};
+use super::epochs::epoch_of;
+use super::outliving::{Place, check_fetch};
 use crate::allowance::{Allowance, LOOKUP_WORK};
 use crate::{broker::Broker, door::Guest, history, restoring::restore, stretch::Stretch, view::Reach};
 
@@ -116,9 +117,9 @@ async fn fetch_as_stored(
         cursors = resolve(broker, reach, &request);
     }
     if guest.habits.is_foreign() {
-        for ((topic, number), cursor) in named_in(&request).into_iter().zip(&mut cursors) {
-            if let Ok(Cursor { partition, offset, .. }) = *cursor
-                && let Err(code) = guest.positions.check(broker, Place::of(topic, number), partition, offset).await
+        for ((topic, asked), cursor) in asked_in(&request).zip(&mut cursors) {
+            if let Ok(Cursor { partition, .. }) = *cursor
+                && let Err(code) = check_fetch(broker, guest, Place::of(topic, asked.partition), partition, asked).await
             {
                 *cursor = Err(code);
             }
@@ -172,16 +173,18 @@ fn respond(
     response
 }
 
+fn asked_in(request: &FetchRequest) -> impl Iterator<Item = (&str, &FetchPartition)> {
+    request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (topic.topic.as_str(), asked)))
+}
+
 fn named_in(request: &FetchRequest) -> Vec<(&str, i32)> {
-    let topics = request.topics.iter();
-    topics.flat_map(|topic| topic.partitions.iter().map(|asked| (topic.topic.as_str(), asked.partition))).collect()
+    asked_in(request).map(|(topic, asked)| (topic, asked.partition)).collect()
 }
 
 fn resolve(broker: &Broker, reach: Reach, request: &FetchRequest) -> Cursors {
     let (view, mut named) = (broker.view.borrow(), BTreeSet::new());
-    let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.topic, asked)));
     let size_of = if takes_columns(request) { |batch: &Batch| batch.bytes().len() } else { Batch::restored_size };
-    let cursors = asked.map(|(topic, asked)| {
+    let cursors = asked_in(request).map(|(topic, asked)| {
         let partition = view.find_within(reach, topic, asked.partition)?;
         if !named.insert(partition) {
             return Err(ErrorCode::InvalidRequest);
@@ -347,7 +350,7 @@ fn answer(
     };
     allowance.charge(LOOKUP_WORK * batches.len());
     if let Some(place) = place {
-        positions.note(place, partition, offset..=batches.last().map_or(offset, Batch::next_offset));
+        positions.note(place, partition, offset, &batches);
     }
     let epoch = place.map(|_| epoch_of(partition));
     Ok(PartitionData::default()

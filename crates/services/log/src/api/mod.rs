@@ -229,7 +229,7 @@ impl Call {
 }
 
 async fn greet(broker: &Broker, guest: &Guest, request: ApiVersionsRequest) -> ApiVersionsResponse {
-    guest.habits.note_name(&request.client_software_name);
+    guest.habits.note_greeting(&request);
     // A client waits for this answer, so all else that it sends is later.
     if guest.habits.has_only_greeted() && guest.greeted_after.get().is_none() {
         guest.greeted_after.set(Some(Line::present_date(broker).await));

@@ -19,7 +19,7 @@ use weir_catalog::log::{
 use weir_kafka::{ErrorCode, is_signed};
 use weir_runtime::version::ClusterVersion;
 
-use super::epochs::is_of_former_topic;
+use super::epochs::{epoch_of, is_of_former_topic};
 use super::groups::{START_OVER, member, outsider, refresh_before_fencing, with_group};
 use super::{Line, check_commands, code_of, outliving, rights, text};
 use crate::allowance::Work;
@@ -216,6 +216,10 @@ pub(super) async fn fetch(
     guest.allowance.take_turn().await;
     let view = broker.view.borrow();
     let find = |topic: &str, number| committed.get(&view.find(topic, number).ok()?);
+    // A consumer needs the epoch to notice a topic that is made again before it has read a record. A tool that asks for all
+    // topics might take it to another cluster.
+    let has_epochs =
+        guest.habits.is_foreign() && request.topics.is_some() && broker.meta.version() >= ClusterVersion::SECOND;
     // Repeats would let a small request ask for a huge response.
     let mut asked = BTreeMap::<TopicName, BTreeSet<i32>>::new();
     match request.topics {
@@ -232,7 +236,8 @@ pub(super) async fn fetch(
         let answers = numbers.into_iter().map(|number| {
             let (offset, note) = find(&name, number).map_or((-1, ""), |found| (found.offset, &found.note));
             let answer = OffsetFetchResponsePartition::default().with_partition_index(number);
-            answer.with_committed_offset(offset).with_metadata(Some(text(note)))
+            let epoch = view.find(&name, number).ok().filter(|_| has_epochs && offset > 0).map_or(-1, epoch_of);
+            answer.with_committed_offset(offset).with_committed_leader_epoch(epoch).with_metadata(Some(text(note)))
         });
         OffsetFetchResponseTopic::default().with_partitions(answers.collect()).with_name(name)
     });

@@ -1,9 +1,10 @@
 //! Clients that outlive their topic, and find another of its name.
 
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::offset_for_leader_epoch_request::{OffsetForLeaderPartition, OffsetForLeaderTopic};
 use kafka_protocol::messages::*;
-use weir_kafka::ErrorCode::{IllegalGeneration, OffsetOutOfRange};
+use weir_kafka::ErrorCode::{FencedLeaderEpoch, IllegalGeneration, OffsetOutOfRange};
 use weir_kafka::{Batch, Connection, ErrorCode, Sequence};
 use weir_simulator::{Machine, simulate};
 
@@ -15,6 +16,8 @@ use crate::punctual::open_as;
 use crate::restores::accept_loss;
 use crate::topics::fill;
 use crate::world::*;
+
+const JAVA: (&str, &str) = ("apache-kafka-java", "4.1.0");
 
 async fn make_again_with(world: &World, records: usize) {
     make_again(&mut tool(world).await).await;
@@ -28,9 +31,29 @@ async fn reader(world: &World) -> Connection {
 
 /// The last batch that a fetch from `offset` gets.
 async fn read(connection: &mut Connection, offset: i64) -> Result<Batch, ErrorCode> {
-    let answer = connection.call(&fetch(offset)).await.unwrap().responses.remove(0).partitions.remove(0);
+    Ok(read_in(-1, connection, offset).await?.unwrap())
+}
+
+/// The same, for a client that has `epoch` in its metadata.
+async fn read_in(epoch: i32, connection: &mut Connection, offset: i64) -> Result<Option<Batch>, ErrorCode> {
+    let mut request = fetch(offset);
+    request.topics[0].partitions[0].current_leader_epoch = epoch;
+    let answer = connection.call(&request).await.unwrap().responses.remove(0).partitions.remove(0);
     ErrorCode::try_from_code(answer.error_code).map_or(Ok(()), Err)?;
-    Ok(Batch::all_in(answer.records.unwrap()).last().unwrap())
+    Ok(Batch::all_in(answer.records.unwrap()).last())
+}
+
+/// A connection that has fetched from `offset` of three records, and then from their end. The topic now has five others.
+async fn outlive(world: &World, (software, version): (&'static str, &'static str), offset: i64) -> Connection {
+    fill(world, &["old"; 3]).await;
+    let mut connection = world.connect().await;
+    let greeting = ApiVersionsRequest::default().with_client_software_name(software.into());
+    connection.call_in(3, &greeting.with_client_software_version(version.into())).await.unwrap();
+    for offset in [offset, 3] {
+        read_in(-1, &mut connection, offset).await.unwrap();
+    }
+    make_again_with(world, 5).await;
+    connection
 }
 
 /// The epoch in the metadata.
@@ -67,6 +90,71 @@ fn a_connection_that_fetches_on_from_its_former_position_is_out_of_range_once() 
 }
 
 #[test]
+fn a_consumer_that_checks_epochs_learns_the_new_one_and_may_then_seek_to_its_former_position() {
+    for client in
+        [JAVA, ("kgo", "v1.20.0"), ("librdkafka", "2.8.0"), ("confluent-kafka-python", "1.0.0-rdkafka-2.17.0")]
+    {
+        simulate(0, async move |simulation| {
+            let world = World::start(&simulation, 1, |_| {}).await;
+            let mut connection = outlive(&world, client, 0).await;
+            // It may have thrown away what it had fetched ahead.
+            for offset in [3, 2] {
+                assert_eq!(read(&mut connection, offset).await.err(), Some(FencedLeaderEpoch));
+                simulation.sleep(seconds(60)).await;
+            }
+            let last = read_in(announced(&world).await, &mut connection, 3).await.unwrap();
+            assert_eq!(last.unwrap().next_offset(), 5);
+        });
+    }
+}
+
+#[test]
+fn the_new_epoch_excuses_no_consumer_that_checks_none_or_has_read_none() {
+    for (client, offset) in [(("sarama", "2.8.0"), 0), (("librdkafka", "2.3.0"), 0), (("librdkafka", ""), 0), (JAVA, 3)]
+    {
+        simulate(0, async move |simulation| {
+            let world = World::start(&simulation, 1, |_| {}).await;
+            let mut connection = outlive(&world, client, offset).await;
+            assert_eq!(read_in(announced(&world).await, &mut connection, 3).await.err(), Some(OffsetOutOfRange));
+        });
+    }
+}
+
+#[test]
+fn a_consumer_that_never_learns_the_new_epoch_is_out_of_range_in_the_end() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let mut connection = outlive(&world, JAVA, 0).await;
+        for expected in [FencedLeaderEpoch; 10].into_iter().chain([OffsetOutOfRange]) {
+            assert_eq!(read(&mut connection, 3).await.err(), Some(expected));
+            simulation.sleep(seconds(1)).await;
+        }
+    });
+}
+
+// Expected to fail: a known issue in README.md. The broker gets just what it does from one that goes on.
+#[test]
+#[should_panic(expected = "the seek is refused")]
+fn a_consumer_that_checks_no_epochs_may_seek_to_its_former_position() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let mut connection = outlive(&world, ("sarama", "1.46.0"), 0).await;
+        assert!(read(&mut connection, 3).await.err() != Some(OffsetOutOfRange), "the seek is refused");
+    });
+}
+
+// Expected to fail: a known issue in README.md. The broker gets just what it does from one that seeks in the new topic.
+#[test]
+#[should_panic(expected = "it skips records")]
+fn a_consumer_that_has_lost_its_epoch_by_a_seek_in_the_former_topic_skips_nothing_of_the_new_one() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let mut connection = outlive(&world, JAVA, 0).await;
+        assert!(read_in(announced(&world).await, &mut connection, 3).await.is_err(), "it skips records");
+    });
+}
+
+#[test]
 fn a_member_takes_a_partition_over_at_the_very_offset_that_it_had_in_the_former_topic() {
     simulate(0, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
@@ -93,6 +181,25 @@ fn a_consumer_that_checks_its_epoch_is_sent_to_the_start_of_the_new_topic() {
         let present = epoch().await;
         assert_eq!(announced(&world).await, present);
         assert_eq!([end_of(&world, former).await, end_of(&world, present).await], [0, i64::MAX]);
+    });
+}
+
+#[test]
+fn so_is_one_that_has_only_resumed_from_its_commit() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        fill(&world, &["old"; 3]).await;
+        crate::topics::commit(&world, GROUP, 3).await;
+        let topic = OffsetFetchRequestTopic::default().with_name(topic_name(TOPIC)).with_partition_indexes(vec![0]);
+        let mut epochs = Vec::new();
+        for topics in [Some(vec![topic]), None] {
+            let request = OffsetFetchRequest::default().with_group_id(GroupId(GROUP.into())).with_topics(topics);
+            let answer = reader(&world).await.call_in(5, &request).await.unwrap();
+            epochs.push(answer.topics[0].partitions[0].committed_leader_epoch);
+        }
+        assert_eq!((end_of(&world, epochs[0]).await, epochs[1]), (i64::MAX, -1));
+        make_again_with(&world, 5).await;
+        assert_eq!(end_of(&world, epochs[0]).await, 0);
     });
 }
 
@@ -166,6 +273,39 @@ fn a_member_whose_positions_outlast_rounds_commits_none_that_the_former_topic_ma
             }
         });
     }
+}
+
+// Expected to fail: a known issue in README.md. The broker has forgotten the member.
+#[test]
+#[should_panic(expected = "its former position is committed")]
+fn nor_does_it_if_it_has_lost_its_coordinator() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        fill(&world, &["old"; 6]).await;
+        join_alone_syncing_in(0, &mut world.connect_to_coordinator(GROUP).await, subscribing(&[])).await;
+        make_again_with(&world, 10).await;
+        world.cluster.machines.iter().for_each(|machine| machine.process("log").crash());
+        simulation.sleep(seconds(60)).await;
+        let mut connection = world.connect_to_coordinator(GROUP).await;
+        let member = join_alone_syncing_in(0, &mut connection, subscribing(&[])).await;
+        answer(&mut connection, &commit_as(&member, 6)).await;
+        assert!(committed(&world).await.is_none(), "its former position is committed");
+    });
+}
+
+// Expected to fail: a known issue in README.md. aiokafka then commits just as a consumer does that is no member.
+#[test]
+#[should_panic(expected = "its former position is committed")]
+fn a_member_whose_session_has_expired_commits_no_former_position() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        fill(&world, &["old"; 6]).await;
+        join_alone(&mut world.connect_to_coordinator(GROUP).await, subscribing(&[])).await;
+        make_again_with(&world, 10).await;
+        simulation.sleep(seconds(60)).await;
+        answer(&mut world.connect_to_coordinator(GROUP).await, &commit(6)).await;
+        assert!(committed(&world).await.is_none(), "its former position is committed");
+    });
 }
 
 // Expected to fail: a known issue in README.md. The broker gets just what it does from a new consumer that seeks.
