@@ -17,6 +17,8 @@
 **Cost.** A new command, so cluster version 2. One more command for each join of a hold. A hold that was tried once and forgotten now keeps its topics until it is deleted.
 
 **Left.** A consumer that picks its own partitions tells the broker nothing that a tool does not. It has to commit once.
+No fix exists for one that names its own first offsets: no request of it has both the group and the topic. One that asks for the group's offsets sends just what a tool that reports lag does.
+`a_topic_is_held_for_a_consumer_that_is_no_member_and_has_yet_to_commit` is expected to fail. `a_tool_that_asks_for_a_holds_offsets_in_another_topic_keeps_nothing_there` sends that same request, and needs the opposite.
 
 **Test.** `a_topic_that_a_member_subscribed_to_is_held_without_any_commit_until_it_is_released` in `log/tests/simulated/holds.rs`.
 

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
 pub use self::gaps::{EpochGap, FormerGaps, Gaps, Growths, ListGaps, LogGap};
-pub use self::outside::{IsSystemHeard, ReportSystem, System, Trace};
+pub use self::outside::{IsSystemAwaited, IsSystemHeard, ReportSystem, System, Trace};
 pub use self::reservations::Reservation;
 use crate::extents::Ownership;
 use crate::job::{Epoch, Generation};

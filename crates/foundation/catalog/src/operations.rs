@@ -296,6 +296,7 @@ queries! {
 
     // The log.
     log::CommittedOffsets = 12,
+    log::AwaitsMembers = 720 since 2,
     log::ListGroups = 200,
     log::CheckTopicChanges = 550 since 2,
     log::PartitionSizes = 201,
@@ -377,6 +378,7 @@ queries! {
     // Incarnations.
     incarnations::ListGaps = 81,
     incarnations::IsSystemHeard = 660 since 2,
+    incarnations::IsSystemAwaited = 705 since 2,
 
     // Backups.
     backups::ReadClosure = 191,

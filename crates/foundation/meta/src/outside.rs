@@ -4,7 +4,8 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use weir_catalog::incarnations::{IsSystemHeard, ReportSystem, System, Trace};
+use futures::future::select;
+use weir_catalog::incarnations::{IsSystemAwaited, IsSystemHeard, ReportSystem, System, Trace};
 use weir_catalog::job::Epoch;
 use weir_runtime::faults::planted;
 use weir_runtime::version::ClusterVersion;
@@ -25,14 +26,15 @@ impl Meta {
         }
         loop {
             self.watch(IsSystemHeard(system), &true).await;
-            let mut looking = pin!(look());
-            let trace = match host.timeout(PATIENCE, &mut looking).await {
-                Ok(trace) => trace,
-                Err(_) => {
+            let excusing = async {
+                loop {
+                    host.sleep(PATIENCE).await;
                     self.execute(ReportSystem::Away(system)).await;
-                    looking.await
+                    // The voters may restart again before the system is back.
+                    self.watch(IsSystemAwaited(system), &false).await;
                 }
             };
+            let trace = select(pin!(look()), pin!(excusing)).await.factor_first().0;
             self.execute(ReportSystem::Heard(system, trace)).await;
         }
     }

@@ -144,6 +144,18 @@ impl Query for IsSystemHeard {
     }
 }
 
+/// Asks whether producers and readers are held for a system.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IsSystemAwaited(pub System);
+
+impl Query for IsSystemAwaited {
+    type Reply = bool;
+
+    fn answer(&self, catalog: &Catalog) -> bool {
+        catalog.incarnations.outside.standings.get(&self.0) == Some(&Standing::Awaited)
+    }
+}
+
 impl Catalog {
     /// Whether `trace` is of a future that was lost, and that no jump has passed over.
     fn lacks(&self, trace: Trace) -> bool {

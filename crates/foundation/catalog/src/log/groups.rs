@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
-use super::lateness::{LastWrites, Late, Subject, Write};
+use super::lateness::{LastWrites, Late, NO_CONNECTION, Subject, Write};
 use super::{JOB_HOLD, Log, PartitionId, Sharers, Topic, UserId};
 use crate::sessions::SessionId;
 use crate::{Catalog, Command, Context, Query};
@@ -18,8 +18,10 @@ use crate::{Catalog, Command, Context, Query};
 /// A group whose id starts with this never expires, and retention never passes its offsets.
 pub const HOLD_PREFIX: &str = "hold:";
 
+/// To commit this deletes an offset.
+const NO_OFFSET: i64 = -1;
 /// Stands for an offset that was deleted from a hold, which would otherwise need that whole partition. The job's has none.
-const RELEASED: Committed = Committed { offset: -1, note: String::new() };
+const RELEASED: Committed = Committed { offset: NO_OFFSET, note: String::new() };
 
 /// For a group without offsets. It only keeps its id for its members, who renew it sooner than this.
 const EMPTY_LIFETIME_MS: u64 = 3 * 3_600_000;
@@ -168,7 +170,7 @@ struct Payer {
 /// How far a group has read one partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Committed {
-    /// The next offset to read.
+    /// The next offset to read. Clients have meanings of their own for negative ones: -2 is the earliest.
     pub offset: i64,
     /// Whatever the consumer wanted kept with it.
     pub note: String,
@@ -230,11 +232,11 @@ impl Groups {
         self.by_id.get(hold).into_iter().flat_map(|group| &group.subscribed)
     }
 
-    /// Has `hold` let go of a topic, once it has no offset left there.
-    fn leave_if_released(&mut self, hold: &str, name: &str, topic: &Topic) {
+    /// Has `hold` let go of a topic, once each partition is released, or has no offset and is among those just `removed`.
+    fn leave_if_released(&mut self, hold: &str, name: &str, topic: &Topic, removed: &BTreeSet<PartitionId>) {
         let Some(group) = self.by_id.get_mut(hold) else { return };
         let offsets = &mut group.offsets;
-        if topic.ids().all(|id| offsets.get(&id).is_none_or(|offset| offset.committed == RELEASED)) {
+        if topic.ids().all(|id| offsets.get(&id).map_or(removed.contains(&id), |offset| offset.committed == RELEASED)) {
             let released = topic.ids().filter_map(|id| offsets.remove(&id));
             released.for_each(|offset| refund(&mut self.used_bytes, offset.payer, offset.committed.bytes()));
             group.unsubscribe(name, &mut self.used_bytes);
@@ -282,7 +284,7 @@ impl Groups {
         let known = self.by_id.get(group);
         let paid =
             |partition| known?.offsets.get(partition).filter(|it| it.payer == payer).map(|it| it.committed.bytes());
-        let kept = offsets.iter().filter(|(_, committed)| committed.offset >= 0);
+        let kept = offsets.iter().filter(|(_, committed)| committed.offset != NO_OFFSET);
         let added = kept.map(|(partition, after)| after.bytes().saturating_sub(paid(partition).unwrap_or(0)));
         let growth = added.sum::<usize>() + if known.is_some() { 0 } else { GROUP_BYTES };
         // Only administrators make holds, so the number of readers is nothing to them.
@@ -343,9 +345,9 @@ impl Groups {
             group.last_member_index = write.index;
         }
         for (partition, committed) in offsets {
-            let kept = if committed.offset < 0 {
+            let kept = if committed.offset == NO_OFFSET {
                 note_removal(removals, group.founder.user, origin, write.index);
-                (notes_releases && group.offsets.contains_key(&partition)).then_some(RELEASED)
+                group.offsets.get(&partition).filter(|it| notes_releases || it.committed == RELEASED).map(|_| RELEASED)
             } else {
                 Some(committed)
             };
@@ -438,7 +440,7 @@ fn refund(used_bytes: &mut BTreeMap<Payer, usize>, payer: Payer, bytes: usize) {
     }
 }
 
-/// Sets some of a group's offsets. A negative one is removed.
+/// Sets some of a group's offsets. One of -1 is removed, as is any negative one at cluster version 1.
 ///
 /// Even without any, it makes a new group its user's own, keeps an old one from expiring, and notes whether it has members.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -485,10 +487,13 @@ impl Command for CommitOffsets {
 
     fn apply(mut self, Catalog { log, plan, .. }: &mut Catalog, context: &Context) -> Self::Reply {
         let payer = Payer { user: self.origin.user, for_holds: self.group.starts_with(HOLD_PREFIX) };
+        let (origin, is_second) = (self.origin, plan.version >= ClusterVersion::SECOND);
+        if !is_second {
+            self.offsets.iter_mut().for_each(|(_, it)| it.offset = it.offset.max(NO_OFFSET));
+        }
         if !log.groups.has_room_for(payer, &self) {
             return Err(GroupRefusal::TooManyGroups);
         }
-        let (origin, is_second) = (self.origin, plan.version >= ClusterVersion::SECOND);
         let admitted = log.admit_to_group(origin, &self.group, context.session, plan.version)?;
         if is_second {
             log.check_topics_of(&self)?;
@@ -498,9 +503,8 @@ impl Command for CommitOffsets {
         let write = Write { connection: origin.connection, index: context.index };
         let is_members = matches!(origin.sender, Sender::Member { .. });
         let is_outsiders = !is_members && !self.offsets.is_empty();
-        // A client may commit -1 where it has read nothing. From a member, that is not to end its subscription.
-        let is_removed = |id| is_outsiders || log.groups.has_offset(&self.group, id);
-        let removed = self.offsets.iter().filter(|(id, committed)| committed.offset < 0 && is_removed(*id));
+        // A member commits -1 where it has read nothing, or is to go to the end. It will still read what follows.
+        let removed = self.offsets.iter().filter(|(_, committed)| committed.offset == NO_OFFSET && is_outsiders);
         let removed = BTreeSet::from_iter(removed.map(|&(id, _)| id));
         let removes = !removed.is_empty();
         let releasing = (is_second && removes && payer.for_holds && self.group != JOB_HOLD).then(|| self.group.clone());
@@ -515,7 +519,7 @@ impl Command for CommitOffsets {
         }
         if let Some(hold) = releasing {
             let topics = log.layout.topics.iter().filter(|(_, topic)| topic.has_any(&removed));
-            topics.for_each(|(name, topic)| log.groups.leave_if_released(&hold, name, topic));
+            topics.for_each(|(name, topic)| log.groups.leave_if_released(&hold, name, topic, &removed));
         }
         Ok(())
     }
@@ -569,6 +573,11 @@ impl Command for DeleteGroup {
         let group = log.groups.by_id.get(&id);
         let mut offsets = group.iter().flat_map(|group| group.offsets.values());
         offsets.try_for_each(|offset| origin.check_may_undo(Some(&offset.write)))?;
+        // A hold's subscriptions are its members' work too.
+        let subscribed = group.filter(|group| !group.subscribed.is_empty());
+        origin.check_may_undo(
+            subscribed.map(|it| Write { connection: NO_CONNECTION, index: it.last_member_index }).as_ref(),
+        )?;
         let founder = group.map_or(origin.user, |group| group.founder.user);
         note_removal(&mut log.groups.removals, founder, origin, context.index);
         if plan.version >= ClusterVersion::SECOND {
@@ -620,6 +629,26 @@ impl Query for IsCommitted {
     fn answer(&self, catalog: &Catalog) -> bool {
         let mut live = catalog.log.groups.by_id.values().filter(|group| group.presence.is_some());
         live.any(|group| group.offsets.get(&self.0).is_some_and(|it| it.committed.offset == self.1))
+    }
+}
+
+/// Asks whether a group may have members that its coordinator does not know of, so that an outsider would be refused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitsMembers {
+    /// The group's id.
+    pub group: String,
+    /// Its coordinator.
+    pub broker: SessionId,
+    /// What an outsider is to that.
+    pub sender: Sender,
+}
+
+impl Query for AwaitsMembers {
+    type Reply = bool;
+
+    fn answer(&self, Catalog { log, .. }: &Catalog) -> bool {
+        let origin = Origin { sender: self.sender, ..Origin::default() };
+        log.groups.admit(origin, &self.group, self.broker, log.clock_ms).is_err()
     }
 }
 

@@ -14,7 +14,7 @@ use crate::Tokenizer;
 use crate::sessions::SessionId;
 
 /// Connections have random numbers, so none has this one.
-const NO_CONNECTION: u64 = u64::MAX;
+pub(super) const NO_CONNECTION: u64 = u64::MAX;
 /// For one table of [`LastWrites`]: about 300 kB.
 const MOST_SUBJECTS: usize = 8192;
 

@@ -13,10 +13,12 @@ use kafka_protocol::messages::{
     ListGroupsRequest, ListGroupsResponse, TopicName,
 };
 use kafka_protocol::protocol::StrBytes;
-use weir_catalog::log::{ListGroups, PartitionSizes};
+use weir_catalog::log::{AwaitsMembers, ListGroups, PartitionSizes};
 use weir_kafka::ErrorCode;
+use weir_runtime::version::ClusterVersion;
 
-use super::{check_commands, groups::with_group, offsets::check_group_id, text};
+use super::groups::{outsider, with_group};
+use super::{check_commands, offsets::check_group_id, text};
 use crate::{allowance::LOOKUP_WORK, broker::Broker, consumer_protocol::CONSUMER, door::Guest, group::Group};
 
 /// So many ids do not hold a voter up.
@@ -72,7 +74,11 @@ pub(super) async fn members(
             Ok(described) if !described.members.is_empty() => described,
             Ok(_) | Err(ErrorCode::UnknownMemberId) => {
                 let next = stored_groups(broker, guest, ListGroups { from: id.to_string(), most: 1 }).await?;
-                let (state, kind) = if next == [id.as_str()] { (Group::EMPTY, CONSUMER) } else { ("Dead", "") };
+                let (state, kind) = match next == [id.as_str()] {
+                    true if awaits_members(broker, guest, &id).await? => (Group::JOINING, CONSUMER),
+                    true => (Group::EMPTY, CONSUMER),
+                    false => ("Dead", ""),
+                };
                 DescribedGroup::default().with_group_state(state.into()).with_protocol_type(kind.into())
             }
             Err(code) => DescribedGroup::default().with_error_code(code.code()),
@@ -81,6 +87,16 @@ pub(super) async fn members(
         groups.push(described.with_group_id(id));
     }
     Ok(DescribeGroupsResponse::default().with_groups(groups))
+}
+
+/// kafkajs takes an empty group for stopped, and joins it to move its offsets. The catalog cannot refuse that.
+async fn awaits_members(broker: &Broker, guest: &Guest, id: &str) -> Result<bool> {
+    if broker.meta.version() < ClusterVersion::SECOND {
+        return Ok(false);
+    }
+    let _call = guest.allowance.catalog_call().await;
+    let query = AwaitsMembers { group: id.to_owned(), broker: broker.meta.session(), sender: outsider(broker, id) };
+    Ok(broker.patiently(broker.meta.query(query)).await?)
 }
 
 fn describe(group: &Group) -> DescribedGroup {

@@ -99,12 +99,13 @@ pub(crate) struct Subscriber {
 
 impl Group {
     pub const EMPTY: &str = "Empty";
+    pub const JOINING: &str = "PreparingRebalance";
 
     /// Kafka's name for what it is doing.
     pub fn state(&self) -> &'static str {
         match self.phase {
             _ if self.is_empty() => Group::EMPTY,
-            Phase::Joining { .. } => "PreparingRebalance",
+            Phase::Joining { .. } => Group::JOINING,
             Phase::Assigning => "CompletingRebalance",
             Phase::Stable => "Stable",
         }

@@ -1,10 +1,12 @@
 //! A hold covers every partition of the topics that it reads.
 
-use kafka_protocol::messages::GroupId;
+use kafka_protocol::messages::{GroupId, OffsetFetchRequest, offset_fetch_request::OffsetFetchRequestTopic};
 use weir_kafka::{ErrorCode, Position, TopicPartition};
+use weir_log::{LogLimits, LogPolicy, Retention};
 use weir_simulator::simulate;
 
-use crate::members::subscribing;
+use crate::live_groups::answer;
+use crate::members::{join_alone, subscribing};
 use crate::topics::{commit, configure, delete_topic};
 use crate::world::*;
 
@@ -19,6 +21,11 @@ async fn start_after_retention(world: &World) -> i64 {
     write(&mut world.connect_to(&leader).await, request).await.unwrap();
     world.simulation.sleep(seconds(60)).await;
     world.client.list_offsets(&[second], Position::Earliest).await.unwrap()[0]
+}
+
+async fn release_topic(world: &World) {
+    let all = [0, 1].map(|number| (TopicPartition::new(TOPIC, number), -1));
+    world.client.commit_offsets(HOLD, &all).await.unwrap();
 }
 
 #[test]
@@ -37,7 +44,7 @@ fn a_partition_without_an_offset_is_held_whole_even_if_it_was_added_later() {
             world.client.commit_offsets("hold:other", &read).await.unwrap();
             assert_eq!(start_after_retention(&world).await, 0);
             assert_eq!(delete_topic(&world).await, Err(ErrorCode::PolicyViolation));
-            commit(&world, HOLD, -1).await;
+            release_topic(&world).await;
             assert_eq!(start_after_retention(&world).await, 2);
         });
     }
@@ -65,6 +72,19 @@ fn deleting_an_offset_releases_its_partition_until_the_hold_begins_the_topic_ane
 }
 
 #[test]
+fn releasing_the_only_partition_with_an_offset_releases_no_other() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        configure(&world, &[("retention.ms", "10000")]).await.unwrap();
+        commit(&world, HOLD, 0).await;
+        commit(&world, HOLD, -1).await;
+        assert_eq!(start_after_retention(&world).await, 0, "the other partition is released");
+        release_topic(&world).await;
+        assert_eq!(start_after_retention(&world).await, 2);
+    });
+}
+
+#[test]
 fn a_topic_that_a_member_subscribed_to_is_held_without_any_commit_until_it_is_released() {
     for is_made_later in [false, true] {
         simulate(0, async move |simulation| {
@@ -80,10 +100,96 @@ fn a_topic_that_a_member_subscribed_to_is_held_without_any_commit_until_it_is_re
             }
             configure(&world, &[("retention.ms", "10000")]).await.unwrap();
             assert_eq!(start_after_retention(&world).await, 0);
-            commit(&world, HOLD, -1).await;
+            release_topic(&world).await;
             assert_eq!(start_after_retention(&world).await, 2);
         });
     }
+}
+
+#[test]
+fn a_late_deletion_lifts_no_subscription_that_followed_the_next_try() {
+    for is_repeated in [true, false] {
+        simulate(0, async move |simulation| {
+            let world = World::start(&simulation, 2, |_| {}).await;
+            configure(&world, &[("retention.ms", "10000")]).await.unwrap();
+            let (hold, mut old) = (GroupId(HOLD.into()), world.connect_to_coordinator(HOLD).await);
+            let deletion = crate::groups::delete().with_groups_names(vec![hold.clone()]);
+            if is_repeated {
+                world.connect_to_coordinator(HOLD).await.call(&deletion).await.unwrap();
+            }
+            join_alone(&mut world.connect_to_coordinator(HOLD).await, subscribing(&[]).with_group_id(hold)).await;
+            simulation.sleep(seconds(60)).await;
+            _ = old.call(&deletion).await;
+            // Otherwise it is a tool that has been connected for long.
+            assert_eq!(start_after_retention(&world).await, if is_repeated { 0 } else { 1 });
+        });
+    }
+}
+
+/// kafkajs resets a group as its member: to the start with -2, and to the end with -1.
+#[test]
+fn a_reset_by_a_negative_offset_releases_nothing_and_is_read_back() {
+    for (offset, is_member) in [(-2, true), (-2, false), (-1, true)] {
+        simulate(0, async move |simulation| {
+            let world = World::start(&simulation, 2, |_| {}).await;
+            configure(&world, &[("retention.ms", "10000")]).await.unwrap();
+            let (hold, mut connection) = (GroupId(HOLD.into()), world.connect_to_coordinator(HOLD).await);
+            let mut request = crate::groups::commit(0).with_group_id(hold.clone());
+            if is_member {
+                let member = join_alone(&mut connection, subscribing(&[]).with_group_id(hold)).await;
+                request = request.with_member_id(member.member_id);
+                request.generation_id_or_member_epoch = member.generation_id;
+            }
+            for offset in [0, offset] {
+                let asked = &mut request.topics[0].partitions[0];
+                (asked.partition_index, asked.committed_offset) = (1, offset);
+                assert_eq!(answer(&mut connection, &request).await, None);
+            }
+            assert_eq!(start_after_retention(&world).await, 0, "the hold is released");
+            assert_eq!(delete_topic(&world).await, Err(ErrorCode::PolicyViolation));
+            let asked = OffsetFetchRequestTopic::default().with_name(topic_name(TOPIC)).with_partition_indexes(vec![1]);
+            let asked = OffsetFetchRequest::default().with_group_id(request.group_id).with_topics(Some(vec![asked]));
+            assert_eq!(
+                world.connect().await.call(&asked).await.unwrap().topics[0].partitions[0].committed_offset,
+                offset
+            );
+        });
+    }
+}
+
+#[test]
+fn a_hold_at_the_earliest_offset_of_an_empty_partition_keeps_nothing_else() {
+    simulate(0, async |simulation| {
+        let policy = LogPolicy { retention: Retention { age_ms: 10_000, bytes: u64::MAX }, ..LogPolicy::default() };
+        let world = World::start_with(&simulation, 2, policy, LogLimits::default(), |_| {}).await;
+        let offsets = [(0, -2), (1, 1)].map(|(number, offset)| (TopicPartition::new(TOPIC, number), offset));
+        world.client.commit_offsets(HOLD, &offsets).await.unwrap();
+        assert_eq!(start_after_retention(&world).await, 1);
+    });
+}
+
+// Expected to fail: a known issue in README.md. A tool that reports lag sends the same.
+#[test]
+#[should_panic(expected = "its records have expired")]
+fn a_topic_is_held_for_a_consumer_that_is_no_member_and_has_yet_to_commit() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        configure(&world, &[("retention.ms", "10000")]).await.unwrap();
+        assert_eq!(world.client.fetch_offsets(HOLD, &world.partitions).await.unwrap(), [None, None]);
+        world.connect().await.call(&fetch(0)).await.unwrap();
+        assert!(start_after_retention(&world).await == 0, "its records have expired");
+    });
+}
+
+#[test]
+fn a_tool_that_asks_for_a_holds_offsets_in_another_topic_keeps_nothing_there() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        configure(&world, &[("retention.ms", "10000")]).await.unwrap();
+        assert_eq!(world.client.fetch_offsets(HOLD, &world.partitions).await.unwrap(), [None, None]);
+        assert_eq!(start_after_retention(&world).await, 1);
+        assert_eq!(delete_topic(&world).await, Ok(()));
+    });
 }
 
 #[test]

@@ -15,6 +15,11 @@ pub async fn deletion(connection: &mut Connection) -> Option<ErrorCode> {
     ErrorCode::try_from_code(connection.call(&delete()).await.unwrap().results[0].error_code)
 }
 
+async fn state(world: &World) -> String {
+    let request = DescribeGroupsRequest::default().with_groups(vec![GroupId(GROUP.into())]);
+    world.connect_to_coordinator(GROUP).await.call_in(2, &request).await.unwrap().groups[0].group_state.to_string()
+}
+
 async fn expect_refusals(world: &World, offset: Option<i64>) {
     let mut stranger = world.connect_to_coordinator(GROUP).await;
     assert_eq!(answer(&mut stranger, &commit(10)).await, Some(ErrorCode::UnknownMemberId));
@@ -77,6 +82,25 @@ fn nor_while_its_members_have_yet_to_find_its_next_coordinator() {
         simulation.sleep(seconds(60)).await;
         assert_eq!(answer(&mut world.connect_to_coordinator(GROUP).await, &commit(10)).await, None);
     });
+}
+
+/// kafkajs goes by that, and resets a group as its member.
+#[test]
+fn nor_is_it_described_as_empty_meanwhile() {
+    for (leaves, expected) in [(false, "PreparingRebalance"), (true, "Empty")] {
+        simulate(0, async move |simulation| {
+            let world = World::start(&simulation, 1, |_| {}).await;
+            let member = consume(&world).await;
+            if leaves {
+                leave(member).await;
+                assert_eq!(state(&world).await, "Empty");
+            }
+            stop_coordinator(&world).await;
+            assert_eq!(state(&world).await, expected);
+            simulation.sleep(seconds(60)).await;
+            assert_eq!(state(&world).await, "Empty");
+        });
+    }
 }
 
 async fn coordinator_is_quarantined_and_returns(simulation: Simulation) {

@@ -170,3 +170,22 @@ fn no_process_is_told_that_they_are_open_before_the_bucket_has_been_asked() {
         assert!(matches!(closure, Some(Closure::WentBack(_))), "a rolled-back cluster passes for open");
     });
 }
+
+#[test]
+fn each_restart_of_the_voters_in_one_outage_of_the_bucket_holds_producers_only_briefly() {
+    check_seeds(0..3, async |simulation| {
+        let (world, _) = World::with_old_images(&simulation).await;
+        world.start(&[]);
+        assert!(world.acknowledges().await);
+        world.cluster.bucket.set_away(true);
+        for restart in 1..=3 {
+            simulation.sleep(SECOND * 30).await;
+            world.cluster.processes().filter(|it| it.name().starts_with("meta")).for_each(|it| it.crash());
+            simulation.sleep(SECOND).await;
+            let began = simulation.host().now();
+            assert!(world.acknowledges().await);
+            let wait = simulation.host().now() - began;
+            assert!(wait < SECOND * 12, "restart {restart} holds producers for {wait:?}");
+        }
+    });
+}
