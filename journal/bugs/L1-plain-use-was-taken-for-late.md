@@ -25,7 +25,7 @@ Nor is any at the controller: [a client must keep one](L16-reset-after-a-lone-co
 **Cost.** For librdkafka, aiokafka, kafka-python and sarama, making a topic *again* takes 0.7 s longer. A new connection waits for one question to the voters, for at most a second, and shares it with others.
 An idle client that sends just as its connection is closed loses that request.
 
-**Left.** librdkafka's call still fails once if it comes by a connection that was busy throughout, or by its connection to the controller after *another* client's change, as docs/log.md lists.
+**Left.** librdkafka's call still fails once if it comes by a connection that was busy throughout, or by its connection to the controller after *another* client's change, as docs/log.md lists. `a_tool_changes_a_setting_although_another_has_since_it_connected` is expected to fail.
 
 **Tests.** `log/tests/simulated/punctual.rs`. In checks/clients: `confluent-python-empties-a-topic-that-it-made-again`.
 
@@ -36,7 +36,7 @@ In the other, it sets `x=2` on B, and then `x=1` on A. Their correlation ids cou
 Closing A beforehand fails sarama's next request. Steering all settings to one broker takes a `Metadata` that names only one, which their producers share.
 
 One thing differs afterwards: a client that has given up usually closes the connection, and that news travels right behind the request. So a setting that passes only by its client id now waits for a second, and is dropped if the connection ends.
-`a_client_that_scatters_its_settings_may_undo_its_own_unless_it_has_hung_up` shows it. It makes such a change a second slower. It is no guarantee, since the end can be delayed too, so the caveat stays.
+`a_client_that_scatters_its_settings_may_undo_its_own_unless_it_has_hung_up` shows it. It makes such a change a second slower. It is no guarantee, since the end can be delayed too, so the caveat stays, with the expected failure `a_late_setting_of_a_client_that_scatters_them_…`.
 
 **A request that is never repeated.** Here the client does nothing after giving up, so nothing that reaches any broker tells of it. The history is that of a client which sent the request later, on the same connection, and waits.
 A request has a timeout but no time of sending, and Kafka's protocol gives a broker no way to ask a client. Refusing whatever another client's creation or records have overtaken would refuse `tools_that_undo_nothing_of_each_other_work_on_connections_of_any_age`,

@@ -66,6 +66,34 @@ fn a_tool_resets_a_group_although_a_consumer_that_is_no_member_has_committed_sin
     });
 }
 
+// Expected to fail: a known issue in README.md. The broker gets just what it would if the change had been held up.
+#[test]
+#[should_panic(expected = "the tool is refused")]
+fn a_tool_changes_a_setting_although_another_has_since_it_connected() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let mut old = tool(&world).await;
+        retain(&mut tool(&world).await, "-1").await;
+        assert!(old.call(&retaining("1000")).await.is_ok(), "the tool is refused");
+    });
+}
+
+// Expected to fail: a known issue in README.md. The broker gets just what it would if that were the later one.
+#[test]
+#[should_panic(expected = "the late setting has taken effect")]
+fn a_late_setting_of_a_client_that_scatters_them_undoes_no_later_one_though_its_hanging_up_is_late_too() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let mut old = open_as(&world, &world.cluster.machines[0], "sarama").await;
+        retain(&mut open_as(&world, &world.cluster.machines[1], "sarama").await, "-1").await;
+        old.send(&retaining("1000")).await.unwrap();
+        simulation.sleep(seconds(5)).await;
+        drop(old);
+        simulation.sleep(seconds(5)).await;
+        assert!(setting(&world, "retention.ms").await == "-1", "the late setting has taken effect");
+    });
+}
+
 #[test]
 fn a_request_for_several_topics_that_closes_its_connection_has_changed_none() {
     simulate(0, async |simulation| {

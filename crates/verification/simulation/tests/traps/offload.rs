@@ -3,13 +3,16 @@
 use bytes::Bytes;
 use futures::future::join_all;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
-use kafka_protocol::messages::{FetchRequest, TopicName};
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::{FetchRequest, InitProducerIdRequest, ProduceRequest, TopicName};
 use weir_catalog::Tokenizer;
 use weir_catalog::extents::{Census, ExtentId, LastObject, ListOffloaded};
 use weir_catalog::log::{ConfigureTopic, DueRewrites, MeasureLog, Survey};
 use weir_engine::Connections;
 use weir_engine::connections::S3;
-use weir_kafka::{Client, Connection, Consumer, ErrorCode, Producer, TopicPartition};
+use weir_kafka::{
+    BatchBuilder, Client, Compression, Connection, Consumer, ErrorCode, Producer, Sequence, TopicPartition,
+};
 use weir_meta::Meta;
 use weir_simulation::{Administrator, Shape, Trial, story_with_offloaded_backups, story_with_offloading};
 use weir_simulator::{Machine, PlantedBug, Process, Simulation, check_seeds};
@@ -289,28 +292,81 @@ fn what_is_recoded_during_an_outage_is_read_without_the_bucket() {
 #[test]
 fn nothing_moves_to_a_bucket_that_knows_more_than_the_voters() {
     let story = async |simulation: Simulation| {
-        let trial = running(&simulation, Shape { has_bucket: true, ..shape() }).await;
-        until_more_has_moved(&simulation, &trial).await;
-        let (cluster, bucket) = (&trial.cluster, &trial.cluster.bucket);
-        bucket.set_away(true);
-        simulation.sleep(SECOND * 10).await;
-        let last = cluster.query(LastObject).await;
-        cluster.machines.iter().for_each(Machine::cut_power);
-        simulation.sleep(SECOND).await;
         // It is a later incarnation's. Any other closes the cluster, which would hide an upload that skips its check.
-        let of_lost_future = weir_store::object_name(cluster.tool().cluster, ExtentId(last.0 + (1 << 51)));
-        bucket.with_contents(|contents| contents.insert(of_lost_future.clone(), Bytes::new()));
-        let before = bucket.ids();
-        bucket.set_away(false);
-        cluster.machines.iter().for_each(Machine::start);
-        simulation.sleep(MINUTE).await;
-        assert_eq!((bucket.ids(), cluster.query(LastObject).await), (before, last), "a newer bucket was changed");
-
-        bucket.with_contents(|contents| contents.remove(&of_lost_future));
+        let (trial, of_lost_future) = restart_behind_bucket(&simulation, 1 << 51).await;
+        trial.cluster.bucket.with_contents(|contents| contents.remove(&of_lost_future));
         trial.finish().await;
     };
     check_seeds(0..3, story);
     PlantedBug::new("offload-skips-check", "a newer bucket was changed").assert_caught(0..3, story);
+}
+
+#[test]
+fn nor_does_it_if_that_is_only_the_very_next_object() {
+    check_seeds(0..3, async |simulation| {
+        restart_behind_bucket(&simulation, 1).await;
+    });
+}
+
+/// Starts the cluster again, with an object in its bucket that is so far `ahead` of its last, and sees that nothing moves.
+async fn restart_behind_bucket(simulation: &Simulation, ahead: u64) -> (Trial, String) {
+    let trial = running(simulation, Shape { has_bucket: true, ..shape() }).await;
+    until_more_has_moved(simulation, &trial).await;
+    let (cluster, bucket) = (&trial.cluster, &trial.cluster.bucket);
+    bucket.set_away(true);
+    simulation.sleep(SECOND * 10).await;
+    let last = cluster.query(LastObject).await;
+    cluster.machines.iter().for_each(Machine::cut_power);
+    simulation.sleep(SECOND).await;
+    let of_lost_future = weir_store::object_name(cluster.tool().cluster, ExtentId(last.0 + ahead));
+    bucket.with_contents(|contents| contents.insert(of_lost_future.clone(), Bytes::new()));
+    let before = bucket.ids();
+    bucket.set_away(false);
+    cluster.machines.iter().for_each(Machine::start);
+    simulation.sleep(MINUTE).await;
+    assert_eq!((bucket.ids(), cluster.query(LastObject).await), (before, last), "a newer bucket was changed");
+    (trial, of_lost_future)
+}
+
+// Expected to fail: a known issue in README.md. Only the stored records show whether an old number is that of a retry.
+#[test]
+#[should_panic(expected = "the retry waits for the bucket")]
+fn a_retry_of_records_that_have_moved_is_answered_without_the_bucket() {
+    check_seeds(0..1, async |simulation| {
+        let trial = offloading(&simulation).await;
+        let (host, client) = (simulation.host(), Client::new(&simulation.host(), trial.cluster.brokers()));
+        client.create_topic("pulses", 1).await.unwrap();
+        simulation.sleep(SECOND).await;
+        let connect = async || {
+            let metadata = client.metadata(&["pulses"]).await.unwrap();
+            Connection::open(&host, metadata.leader(&TopicPartition::new("pulses", 0)).unwrap()).await.unwrap()
+        };
+        let request = InitProducerIdRequest::default().with_transactional_id(None);
+        let producer = connect().await.call(&request).await.unwrap().producer_id.0;
+        let send = async |first| {
+            let mut batch = BatchBuilder::default();
+            batch.push(0, None, Some(b"pulse"));
+            let batch = batch.finish(Compression::None, Some(Sequence { producer, epoch: 0, first }));
+            let data = PartitionProduceData::default().with_records(Some(batch.bytes().clone()));
+            let topic =
+                TopicProduceData::default().with_name(TopicName("pulses".into())).with_partition_data(vec![data]);
+            let request = ProduceRequest::default().with_acks(-1).with_timeout_ms(10_000).with_topic_data(vec![topic]);
+            let answer = connect().await.call(&request).await.ok()?.responses.remove(0).partition_responses.remove(0);
+            (answer.error_code == 0).then_some(answer.base_offset)
+        };
+        for number in 0..8 {
+            assert_eq!(send(number).await, Some(number.into()));
+        }
+        until_all_has_moved(&simulation, &trial).await;
+        trial.cluster.bucket.set_away(true);
+        simulation.sleep(SECOND * 30).await;
+        assert_eq!([send(7).await, send(8).await], [Some(7), Some(8)]);
+        let in_outage = host.timeout(MINUTE, send(0)).await;
+        trial.cluster.bucket.set_away(false);
+        simulation.sleep(MINUTE).await;
+        assert_eq!(send(0).await, Some(0));
+        assert!(matches!(in_outage, Ok(Some(0))), "the retry waits for the bucket");
+    });
 }
 
 fn shape() -> Shape {
