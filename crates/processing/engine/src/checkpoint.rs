@@ -119,6 +119,9 @@ pub(crate) struct WorkerSnapshot {
     /// They travel as the [payload](crate::protocol::Notice::payload).
     #[serde(skip)]
     pub stopped_views: Vec<StoppedView>,
+    /// So do the [marks](crate::BatchSetup::raised_marks) that it has raised in this epoch.
+    #[serde(skip)]
+    pub marks: Offsets,
 }
 
 pub(crate) const FORMAT: Format = Format { name: "the checkpoint", oldest: 10, version: 10 };

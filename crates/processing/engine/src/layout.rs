@@ -174,7 +174,7 @@ pub(crate) fn watermarks_part(name: &str) -> String {
 }
 
 /// What an upgrade calls the records that expired while the job did without the source `name`.
-pub(crate) fn expired_part(name: &str) -> String {
+pub fn expired_part(name: &str) -> String {
     format!("expired records of {name}")
 }
 

@@ -31,7 +31,7 @@ pub use coordinator::coordinate;
 pub use exchange::QueueBound;
 pub use formats::show_formats;
 #[doc(hidden)]
-pub use layout::{compacted_part, drop_option, dropped_name};
+pub use layout::{compacted_part, drop_option, dropped_name, expired_part};
 pub use pipeline::{
     Appended, Archive, Broadcast, Commit, Current, Data, Destination, Edition, Either, Emitter, Entries, HeapSize,
     Interrupt, Job, Keyed, Operator, OrderedMap, Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup,

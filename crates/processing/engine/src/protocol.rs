@@ -224,8 +224,10 @@ impl Notice {
     /// What follows it on the link. 0.2.0 sends none, and ignores it.
     pub fn payload(&self) -> Vec<bytes::Bytes> {
         match self {
-            Notice::About(_, Progress::Prepared(_, snapshot, _)) if !snapshot.stopped_views.is_empty() => {
-                vec![crate::dataflow::encode(&snapshot.stopped_views)]
+            Notice::About(_, Progress::Prepared(_, snapshot, _))
+                if !snapshot.stopped_views.is_empty() || !snapshot.marks.is_empty() =>
+            {
+                vec![crate::dataflow::encode(&(&snapshot.stopped_views, &snapshot.marks))]
             }
             _ => Vec::new(),
         }
@@ -235,7 +237,7 @@ impl Notice {
         if let Notice::About(_, Progress::Prepared(_, snapshot, _)) = &mut self
             && !payload.is_empty()
         {
-            snapshot.stopped_views = postcard::from_bytes(payload)?;
+            (snapshot.stopped_views, snapshot.marks) = postcard::from_bytes(payload)?;
         }
         Ok(self)
     }

@@ -59,6 +59,24 @@ pub(crate) fn excused_starts(notes: &Identities, name: &str) -> ByPartition {
     read_offsets(notes, &start_note(name))
 }
 
+/// The note of the [marks](crate::BatchSetup::marks) called `name`.
+fn marks_note(name: &str) -> String {
+    format!("marks of {name}")
+}
+
+pub(crate) fn marks(notes: &Identities, name: &str) -> ByPartition {
+    read_offsets(notes, &marks_note(name))
+}
+
+/// Notes the marks that one worker has `raised`. No other has any in those partitions.
+pub(crate) fn raise_marks(notes: &mut Identities, raised: &Offsets) {
+    for (name, raised) in raised {
+        let mut all = marks(notes, name);
+        all.extend(raised);
+        write_offsets(notes, marks_note(name), all.into_iter());
+    }
+}
+
 fn write_offsets(notes: &mut Identities, note: String, offsets: impl Iterator<Item = (u32, i64)>) {
     let text = Vec::from_iter(offsets.map(|(partition, offset)| format!("{partition}:{offset}"))).join(" ");
     notes.remove(&note);

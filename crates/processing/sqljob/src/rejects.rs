@@ -3,8 +3,8 @@
 //! What a source in [reserve](crate::reserve) rejects may count in all views that are shown. So it is listed only if that
 //! source comes back. A source that comes back and reads its topic again does not list again what it has listed before.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::rc::Rc;
 
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use weir::Stream;
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Row, TableSchema};
-use weir_engine::{BatchOperator, BatchOutput, Maps};
+use weir_engine::{BatchOperator, BatchOutput, Maps, Offsets};
 
 use crate::catch_up::CatchUp;
 use crate::exchange::deliver;
@@ -22,8 +22,6 @@ use crate::order::Order;
 
 pub(crate) const REJECTS: &str = "rejects";
 const ENTRIES_AT_ONCE: usize = 256;
-/// Begins the name of a source's mark, which so comes before that of any reject.
-const MARK: u8 = 0;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Reject {
@@ -50,27 +48,36 @@ pub(crate) fn listed(graph: &Graph<'_>, rejects: Stream<(usize, Reject)>) -> Str
     if graph.order == Order::Arrival {
         return rejects.map(|(_, reject)| reject);
     }
-    let marks = graph.catch_up.parts.iter().enumerate().filter_map(|(place, part)| {
-        let input = (graph.pipeline.identity_of(part.topic()?), graph.pipeline.edition_of(part.topic()?));
-        Some((place, postcard::to_stdvec(&(MARK, &part.name, input)).expect("a vector takes every write")))
+    let names = graph.catch_up.parts.iter().enumerate().filter_map(|(place, part)| {
+        let input = [graph.pipeline.identity_of(part.topic()?), graph.pipeline.edition_of(part.topic()?)];
+        let [identity, edition] = input.map(Option::unwrap_or_default);
+        Some((place, format!("the rejects of {}, in {identity}, edition {edition}", part.name)))
     });
     deliver(rejects.map(|it| (it.1.partition, it))).process_batches("rejects to list", |setup| Listing {
         kept: setup.minor_maps("unlisted rejects"),
-        marks: marks.collect(),
-        in_hand: BTreeMap::new(),
+        marks: names
+            .map(|(part, name)| (part, Marks { found: setup.marks(&name), now: setup.marks(&name), name }))
+            .collect(),
+        raised: setup.raised_marks(),
         may_have_unlisted: false,
         catch_up: graph.catch_up.clone(),
     })
 }
 
+/// For each partition, the last offset that one source has listed. A job in Rust hands these on.
+struct Marks {
+    name: String,
+    /// As this generation found them.
+    found: BTreeMap<u32, i64>,
+    now: BTreeMap<u32, i64>,
+}
+
 struct Listing {
-    /// By partition. A source's *mark* has the last offset that it has listed. A reject that has yet to be listed is named
-    /// by its source, partition and offset.
+    /// By partition. A reject that has yet to be listed is named by its source, partition and offset.
     kept: Maps<u32>,
-    /// The name of each source's.
-    marks: BTreeMap<usize, Vec<u8>>,
-    /// For a source and a partition, the mark as this generation found it, and as it is now.
-    in_hand: BTreeMap<(usize, u32), (i64, i64)>,
+    /// Each source's.
+    marks: BTreeMap<usize, Marks>,
+    raised: Rc<RefCell<Offsets>>,
     may_have_unlisted: bool,
     catch_up: Rc<CatchUp>,
 }
@@ -86,7 +93,7 @@ impl BatchOperator for Listing {
     fn process(&mut self, rejects: Vec<Self::Input>, output: &BatchOutput<Reject>) -> Result<()> {
         for (partition, (part, reject)) in rejects {
             if !self.catch_up.parts[part].is_former {
-                self.list(part, reject, output)?;
+                self.list(part, reject, output);
             } else if !self.catch_up.is_retired(part) {
                 let name = postcard::to_stdvec(&(self.catch_up.key_of(part), partition, reject.offset))?;
                 self.kept.set(&partition, &name, Some(&postcard::to_stdvec(&reject)?));
@@ -101,24 +108,16 @@ impl BatchOperator for Listing {
 }
 
 impl Listing {
-    fn list(&mut self, part: usize, reject: Reject, output: &BatchOutput<Reject>) -> Result<()> {
-        let (partition, name) = (reject.partition, &self.marks[&part]);
-        let (found, last) = match self.in_hand.entry((part, partition)) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let mark = self.kept.get(&partition, name).map_or(Ok(-1), |it| postcard::from_bytes(&it))?;
-                entry.insert((mark, mark))
-            }
-        };
-        if reject.offset > *last {
-            *last = reject.offset;
-            self.kept.set(&partition, name, Some(&postcard::to_stdvec(last)?));
+    fn list(&mut self, part: usize, reject: Reject, output: &BatchOutput<Reject>) {
+        let (Reject { partition, offset, .. }, marks) = (&reject, self.marks.get_mut(&part).expect("it is a source"));
+        if marks.now.get(partition).is_none_or(|last| offset > last) {
+            marks.now.insert(*partition, *offset);
+            self.raised.borrow_mut().entry(marks.name.clone()).or_default().insert(*partition, *offset);
         }
         // One generation meets no reject twice, but not all in order.
-        if reject.offset > *found {
+        if marks.found.get(partition).is_none_or(|last| offset > last) {
             output.emit(reject);
         }
-        Ok(())
     }
 
     /// Lists the unlisted rejects of sources that have come back, and forgets those of sources that are gone.
@@ -139,7 +138,7 @@ impl Listing {
         sources: &BTreeMap<String, usize>,
         output: &BatchOutput<Reject>,
     ) -> Result<()> {
-        let mut after = Some(vec![MARK + 1]);
+        let mut after = Some(Vec::new());
         while let Some(name) = after {
             let entries = self.kept.scan(&partition, (Excluded(&name), Unbounded), false, ENTRIES_AT_ONCE);
             after = entries.get(ENTRIES_AT_ONCE - 1).map(|(name, _)| name.clone());
@@ -150,7 +149,7 @@ impl Listing {
                 }
                 self.kept.set(&partition, &name, None);
                 if let Some(part) = source {
-                    self.list(part, postcard::from_bytes(&reject)?, output)?;
+                    self.list(part, postcard::from_bytes(&reject)?, output);
                 }
             }
             output.pause();

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use weir::ask::Changes;
 use weir::ledger::Ledger;
+use weir_ledger::Scan;
 use weir_simulator::{Simulation, check_seeds};
 use weir_sqljob::SqlJob;
 
@@ -47,6 +48,19 @@ fn a_job_in_sql_comes_back_with_all_records_whether_or_not_the_one_in_rust_has_r
             come_back(&trial, "nothing").await.unwrap();
             trial.send("events", [event(20)]).await;
             assert_eq!(trial.view("total").await.unwrap(), ["210"]);
+        });
+    }
+}
+
+#[test]
+fn a_job_in_sql_comes_back_and_lists_only_the_rejects_that_it_has_not_listed() {
+    for topic in ["others", "events"] {
+        check_seeds(0..1, async move |simulation| {
+            let trial = leave_sql(&simulation, &IDS.replace("id BIGINT", "id BIGINT, missing INT"), topic).await;
+            come_back(&trial, "nothing").await.unwrap();
+            trial.send("events", [event(20)]).await;
+            trial.settle().await;
+            assert_eq!(trial.snapshot().await.rows(&Scan::of("rejects")).await.unwrap().len(), 21);
         });
     }
 }

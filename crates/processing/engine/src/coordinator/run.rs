@@ -225,6 +225,7 @@ impl Run {
         if snapshots.len() < self.members.len() {
             return;
         }
+        snapshots.values().for_each(|snapshot| crate::resuming::raise_marks(&mut self.identities, &snapshot.marks));
         let mut manifest = Manifest::assemble(self.epoch, std::mem::take(snapshots).into_values());
         manifest.identities = self.identities.clone();
         manifest.former_sources = self.former_sources.clone();

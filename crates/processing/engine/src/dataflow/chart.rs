@@ -13,6 +13,8 @@ pub(crate) struct Chart {
     pub parts: Vec<Part>,
     /// In a worker, as of its last barrier. In a coordinator, as of the last checkpoint that it has completed.
     pub stopped_views: Rc<RefCell<Vec<StoppedView>>>,
+    /// Those that a worker has raised in the open epoch.
+    pub marks: Rc<RefCell<crate::Offsets>>,
     /// For each part, how many records have entered it.
     records: Vec<Rc<Cell<u64>>>,
     /// By name, how many records of the open epoch had each label.

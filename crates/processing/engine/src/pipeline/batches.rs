@@ -1,7 +1,7 @@
 //! Operators that take whole batches, and wait for their state where they stand. Jobs in SQL are made of these.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::task::Poll;
 
@@ -11,11 +11,11 @@ use weir_catalog::job::Epoch;
 use weir_runtime::version::ClusterVersion;
 
 use super::{Data, Emitter, Maps, Pipeline, SideOutput, Stream};
-use crate::Replays;
 use crate::dataflow::{BatchNode, UpgradeCheck, Values};
 use crate::protocol::Stage;
 use crate::report::{PartKind, StoppedView};
-use crate::resuming::{edition_note, resumption_note};
+use crate::resuming::{edition_note, marks, resumption_note};
+use crate::{Offsets, Replays};
 
 /// A step that gets records as they come, whatever their keys. It may touch only the state of keys that its worker owns.
 ///
@@ -84,6 +84,18 @@ impl BatchSetup {
     /// What the status says of the job's views. Each checkpoint takes the lists of all workers, as they are at its barrier.
     pub fn stopped_views(&self) -> Rc<RefCell<Vec<StoppedView>>> {
         self.pipeline.dataflow().outline.chart.stopped_views.clone()
+    }
+
+    /// The *marks* called `name`, as this generation begins: an offset for each of some partitions. Unlike a state, they
+    /// outlast a program that has no use for them.
+    pub fn marks(&self, name: &str) -> BTreeMap<u32, i64> {
+        marks(&self.pipeline.context().identities.borrow(), name)
+    }
+
+    /// Takes new [marks](Self::marks) by their name, for this epoch's checkpoint. Only one worker may raise each.
+    /// It needs cluster version 2.
+    pub fn raised_marks(&self) -> Rc<RefCell<Offsets>> {
+        self.pipeline.dataflow().outline.chart.marks.clone()
     }
 
     /// Lets the operator emit into `side_output`.

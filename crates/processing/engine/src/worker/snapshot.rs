@@ -82,6 +82,7 @@ struct Taken {
     counts: Counts,
     holdups: Vec<Holdup>,
     stopped_views: Vec<StoppedView>,
+    marks: Offsets,
     transaction: Transaction,
     pre_commits: Vec<(String, LocalBoxFuture<'static, anyhow::Result<()>>)>,
 }
@@ -151,13 +152,24 @@ impl Uploader {
         let holdups = dataflow.timed_sources.iter().flat_map(|source| source.take_holdups()).collect();
         let (stopped_views, pre_commits) =
             (dataflow.outline.chart.stopped_views.borrow().clone(), pre_commits.collect());
-        Taken { offsets, fingerprints, states, clock, counts, holdups, stopped_views, transaction, pre_commits }
+        let marks = dataflow.outline.chart.marks.take();
+        Taken { offsets, fingerprints, states, clock, counts, holdups, stopped_views, marks, transaction, pre_commits }
     }
 
     /// Also says how many bytes of tables that wrote.
     async fn make_durable(&self, taken: Taken) -> Result<(WorkerSnapshot, u64), Failure> {
-        let Taken { offsets, fingerprints, states, clock, counts, holdups, stopped_views, transaction, pre_commits } =
-            taken;
+        let Taken {
+            offsets,
+            fingerprints,
+            states,
+            clock,
+            counts,
+            holdups,
+            stopped_views,
+            marks,
+            transaction,
+            pre_commits,
+        } = taken;
         faults::crash_point("worker-before-snapshot");
         let pre_commits =
             try_join_all(pre_commits.into_iter().map(async |(sink, pre_commit)| match pre_commit.await {
@@ -192,6 +204,7 @@ impl Uploader {
                 holdups,
                 seen,
                 stopped_views,
+                marks,
             },
             saved.table_bytes,
         ))
