@@ -138,6 +138,42 @@ fn a_source_whose_ids_may_have_been_used_again_is_changed_only_with_a_drop() {
     assert_eq!(story.run(BOTH), "6|14");
 }
 
+// Expected to fail: known issue V160.
+#[test]
+#[should_panic(expected = "it asks for a drop")]
+fn a_source_whose_ids_were_each_used_once_is_changed_without_a_drop() {
+    let mut story = Story::begin("1");
+    story.run(
+        r#"ids() { sed "s/n INT/n INT${1-}/; s/'t'/'t', dedup_by = 'n', dedup_for = '1 millisecond'/" job.sql > ids.sql; }
+        ids; upgrade ids.sql --drop 'reused ids of t'; add 0 1 2; wait_for 2; caught_up 'SELECT sum FROM total'"#,
+    );
+    let outcome = story.run("ids ', note TEXT'; upgrade ids.sql || true");
+    assert!(!outcome.contains("--drop 'reused ids of t'"), "it asks for a drop");
+    assert_eq!(story.run("caught_up 'SELECT sum FROM total'"), "3");
+}
+
+#[test]
+fn a_reader_shares_groups_only_if_records_are_gone_and_not_because_kafka_is_away() {
+    let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
+    story.run(
+        r#"reader() {
+            cat job.sql - > reader.sql <<< "CREATE VIEW parts AS SELECT n, count(*), sum(6 / n) FROM s GROUP BY 1;
+                CREATE MATERIALIZED VIEW v AS SELECT $1"
+        }
+        add 0 1 2; wait_for 2; reader '* FROM parts'; upgrade reader.sql; caught_up 'SELECT FROM v'
+        reader '* FROM parts WHERE n > 0'"#,
+    );
+    story.while_kafka_is_down("upgrade reader.sql > outcome || true");
+    let outcome = story.run("cat outcome");
+    assert!(outcome.contains("nothing was changed"), "{outcome}");
+    story.run("for try in {1..300}; do kcat -b $BROKER -C -t t -eq > /dev/null && break; sleep 0.2; done");
+    story.run("add 0 0; wait_for 3; upgrade reader.sql");
+    assert_eq!(story.run("caught_up 'SELECT sum(sum) FROM v'"), "9");
+
+    story.run("add 0 2 3; wait_for 5; compacted_to 4; reader 'sum FROM parts WHERE n > 0'; upgrade reader.sql");
+    assert_eq!(story.run("caught_up 'SELECT sum(sum) FROM v'"), "14");
+}
+
 #[test]
 fn a_view_that_catches_up_does_not_hide_that_kafka_has_other_records_at_the_jobs_offsets() {
     let mut story = Story::begin("1");
