@@ -15,6 +15,7 @@ Seen to fail first. Both first reproductions now find nothing.
 
 **Left, and why no fix is possible.** A view comes back with its grants as of the last epoch, so a later `GRANT` or `REVOKE` is undone. The first reproduction makes such a late grant.
 `GRANT …; DROP VIEW …` in one transaction leaves the same database as `DROP VIEW …` alone, and no other session sees anything in between. Only an event trigger would, and that takes a superuser, which the job's role need not be.
-`a_view_comes_back_with_a_grant_that_was_made_just_before_it_was_dropped` in `views.rs` is expected to fail.
+`a_view_comes_back_with_a_grant_that_was_made_just_before_it_was_dropped` in `views.rs` is expected to fail, and so is `a_view_comes_back_without_a_grant_that_was_revoked_just_before_it_was_dropped`.
+The same proof holds for `REVOKE`. Bringing a view back with no grants would be safe, but is the bug that was fixed here.
 
 A second reader, who only read it, found no gap in that argument.

@@ -138,3 +138,19 @@ fn a_view_comes_back_with_a_grant_that_was_made_just_before_it_was_dropped() {
         assert_eq!(server.query("SELECT has_table_privilege('reader', 'numbers', 'SELECT')"), "t", "the grant is gone");
     });
 }
+
+// Expected to fail: known issue E6. Nor does it keep any of such a `REVOKE`.
+#[test]
+#[should_panic(expected = "the grant is back")]
+fn a_view_comes_back_without_a_grant_that_was_revoked_just_before_it_was_dropped() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        server.query("CREATE ROLE former; GRANT SELECT ON numbers TO former");
+        job.offer(transaction(1, 0), one_row).await.unwrap();
+        server.query("REVOKE SELECT ON numbers FROM former; DROP VIEW numbers");
+        job.fence(2).await.unwrap();
+        assert_eq!(server.query("SELECT has_table_privilege('former', 'numbers', 'SELECT')"), "f", "the grant is back");
+    });
+}
