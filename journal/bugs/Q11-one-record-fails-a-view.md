@@ -27,4 +27,8 @@ So each view is first planned as in 0.2.0. That plan identifies it, and an uncha
 **Left.** A running view keeps its old plan until its statement is reworded. An error in the conditions or the aggregates' arguments of a subquery that no row chooses still fails the view (`checks/known/unchosen-subquerys-condition-fails-a-view.py`). So does a subquery that is compared in a `WHERE` with no rows.
 Conditions with calls are tested in the order written, where PostgreSQL takes the cheapest first. Only 64 plain views are expanded in one statement.
 
+**A failed attempt at that.** The subquery's input can be joined with "some row chooses it". Written out by hand for the script's query, that answers 7, and divides by zero once a row chooses it, as PostgreSQL does.
+But `weir explain` shows the price: a subquery that kept one row now keeps every record of its source, on one worker. Every such view would pay that, so it was not built into the planner.
+The other way, a failure that travels as a value, needs kernels that workers of 0.2.0 lack.
+
 **Tests.** `crates/processing/views/tests/views/unneeded.rs`, and "A subquery tells an outer -0 from 0" in `traps.sql`.

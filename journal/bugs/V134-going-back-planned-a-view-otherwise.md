@@ -23,6 +23,6 @@ A view now tries its own state first, and the planner refuses to give it others'
 
 **Cost.** A plan has two more optional fields, which 0.2.0 ignores. An upgrade is planned both ways, and checked twice if they differ.
 
-**Left.** Once records have expired, a reader whose condition went below the groups cannot be changed without a `--drop`, since an excerpt has no condition. The choice to share is made for the whole job, and takes no account of failures, so a view can then fail on a row that its condition leaves out.
+**Later.** See [V210](V210-a-passing-fault-made-a-view-share.md), [V211](V211-a-reader-with-a-condition-lost-its-groups.md), [V212](V212-a-shared-reader-failed-on-a-row-that-it-leaves-out.md) and [V214](V214-a-view-lost-a-past-that-the-job-had.md). The choice to share is still made for the whole job, and takes no account of failures.
 
 **Tests.** `views/tests/views/sharing.rs`.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir::Pipeline;
 use weir::ledger::{ColumnType, TableSchema};
 use weir_catalog::log::check_topic_name;
-use weir_engine::compacted_part;
+use weir_engine::{compacted_part, drop_option};
 use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
 use weir_views::{Past, Plan, Relation, RelationKind, Role};
 
@@ -26,6 +26,8 @@ const HEIRS_HEADING: &str = "weir-sql-2:";
 const MOST_STORED_BYTES: usize = 120 << 10;
 /// The engine numbers a job's stages with one byte.
 const MOST_EXCHANGES_IN_A_ROW: usize = 200;
+/// That of the job with which a cluster starts.
+const FIRST_RELEASE: u64 = 1;
 /// Followed by a topic, it is what an upgrade drops in order to give that to a sink again.
 pub(crate) const EARLIER_RECORDS_OF: &str = "earlier records of ";
 
@@ -101,10 +103,15 @@ impl SqlJob {
     ) -> Result<SqlJob> {
         let plans = previous.iter().flat_map(|it| [&it.plan[..]].into_iter().chain(it.inheritance.reserve.plans()));
         let plans = plans.map(Plan::from_bytes).collect::<Result<Vec<_>, _>>()?;
-        let mut past = Past { spares_the_log, ..Past::of(plans) };
+        let is_upgrade = previous.is_some() || release > FIRST_RELEASE;
+        let mut past = Past { is_upgrade, spares_the_log, first_views: BTreeSet::new(), ..Past::of(plans) };
         if let Some(whole) = parts.map(whole_parts).transpose()? {
             let nodes = past.plans.iter().flat_map(|plan| &plan.nodes);
             past.whole = nodes.filter(|node| whole.contains(&name_of(node))).map(|node| node.id).collect();
+        }
+        for output in previous.map(SqlJob::read).transpose()?.into_iter().flat_map(|(_, outputs)| outputs) {
+            let is_first = output.topic.is_none() && release_in(&output.view.table) <= FIRST_RELEASE;
+            past.first_views.extend(is_first.then_some(output.view.name));
         }
         for kind in [EXPIRED_RECORDS_OF, &compacted_part("")] {
             past.partial_topics.extend(drops.iter().filter_map(|name| Some(name.strip_prefix(kind)?.to_owned())));
@@ -113,6 +120,7 @@ impl SqlJob {
         past.spares_the_log |= !past.partial_topics.is_empty();
         let (earlier, plan) = (past.plans.first(), Plan::on_state(&past, statements)?);
         check_shape(&plan)?;
+        check_bystanders(past.bystanders(&plan), drops)?;
         let (mut names, mut names_made) = (BTreeMap::new(), previous.map_or(0, |it| it.names_made));
         let outputs = outputs(&plan, |view, signature| {
             let previous = previous.filter(|_| !earlier.iter().any(|earlier| moves_a_name(view, earlier)));
@@ -247,6 +255,20 @@ fn first_name_of(topic: &str) -> String {
 pub(crate) fn release_in(name: &str) -> u64 {
     let release = name.strip_prefix(HIDDEN).and_then(|rest| rest.split_once('_')?.0.parse().ok());
     release.expect("every stored name has one")
+}
+
+/// A drop of records that one view needs costs no other its past, unless the upgrade names that too.
+fn check_bystanders(mut views: Vec<&String>, drops: &BTreeSet<String>) -> Result<()> {
+    let past_of = |view: &String| format!("past of {view}");
+    views.retain(|view| !drops.contains(&past_of(view)));
+    ensure!(
+        views.is_empty(),
+        "the records that this upgrade drops count now, and would no longer in {}. Leave those views as they were, with \
+         the views that they read, or add `{}`",
+        Vec::from_iter(views.iter().map(|view| format!("\"{view}\""))).join(" and "),
+        Vec::from_iter(views.iter().map(|view| drop_option(&past_of(view)))).join(" ")
+    );
+    Ok(())
 }
 
 fn check_shape(plan: &Plan) -> Result<()> {

@@ -6,6 +6,7 @@ mod judge;
 mod keys;
 mod languages;
 mod lineage;
+mod pasts;
 mod recovery;
 mod rejects;
 mod repeats;

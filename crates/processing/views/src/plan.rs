@@ -3,7 +3,7 @@
 //! The stored form is the JSON of these types and of the operators'. With the encoding of rows and of each operator's
 //! entries, it is what [`FORMAT`] names. `tests/views/stored.rs` has a sample of all three.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +26,9 @@ pub struct Plan {
     pub relations: Vec<Relation>,
     /// In the order of their statements.
     pub sinks: Vec<Sink>,
+    /// Topics, each with a view that this upgrade moves onto state which may lack the expired records of that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub doubts: BTreeMap<String, String>,
 }
 
 /// One operator in its place.
@@ -62,9 +65,9 @@ pub struct Relation {
     /// What its nodes may compute of plain views. A later plan looks for state by these.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) excerpts: BTreeSet<Excerpt>,
-    /// Whether an upgrade has let it do without some records.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) is_partial: bool,
+    /// Whether an upgrade has let it do without some records. A first job does not say, and nor did 0.2.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) is_partial: Option<bool>,
 }
 
 /// A plain view, and some of its columns.
@@ -131,7 +134,7 @@ pub struct Sink {
 
 impl Plan {
     pub(crate) fn empty() -> Self {
-        Self { format: FORMAT, nodes: Vec::new(), relations: Vec::new(), sinks: Vec::new() }
+        Self { format: FORMAT, nodes: Vec::new(), relations: Vec::new(), sinks: Vec::new(), doubts: BTreeMap::new() }
     }
 
     /// The form in which it is stored.
@@ -177,7 +180,7 @@ pub(crate) fn fingerprint(value: &impl Serialize) -> u128 {
 }
 
 fn json(value: &impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(value).expect("a plan has no maps")
+    serde_json::to_vec(value).expect("the keys of its maps are text")
 }
 
 fn put_types<S: Serializer>(types: &[DataType], out: S) -> Result<S::Ok, S::Error> {

@@ -44,6 +44,9 @@ impl Admission {
             self.check_sinks_after_rust().await?;
         }
         let (last_round, duties) = (known.round, Duties::new(&self.parts, known, &read.keys().cloned().collect())?);
+        if duties.round > last_round {
+            self.check_doubts().await?;
+        }
         let replayed = check_history(&self.environment, &self.parts, &duties.parts, duties.round > last_round, &read);
         let changed = duties.parts.iter().enumerate().filter(|(_, duty)| duty.is_new && duty.replays);
         for (source, _) in changed.clone() {
@@ -64,6 +67,20 @@ impl Admission {
                     || self.drops.contains(&format!("{EARLIER_RECORDS_OF}{topic}")),
                 "the topic '{topic}' has been written to, and a new sink would not delete the rows that have gone since. \
                  Use another topic, or give `--drop '{EARLIER_RECORDS_OF}{topic}'`"
+            );
+        }
+        Ok(())
+    }
+
+    /// 0.2.0 did not note which views it let lack records. None does if none has expired.
+    async fn check_doubts(&self) -> Result<()> {
+        for (topic, view) in &self.plan.doubts {
+            let beginnings = weir::log::locate(&self.environment, topic, |_: Record<'_>| ()).would_start().await?;
+            ensure!(
+                beginnings.values().all(|&offset| offset == 0),
+                "\"{view}\" would use the state of another view, which lacks records if it was added or changed with a \
+                 `--drop` of those. Leave the view as it was. Or, if it was not or this view can do without them, give \
+                 `--drop '{EXPIRED_RECORDS_OF}{topic}'`"
             );
         }
         Ok(())

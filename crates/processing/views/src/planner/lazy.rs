@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::ast;
 use weir_dialect::{Context, Found, Result, Type};
 
 use super::Planner;
+use super::past::Heritage;
 use super::sharing::{Choice, View};
 
 /// Views that join views with themselves double each time. Beyond this, a plain view's own nodes are read.
@@ -20,13 +21,20 @@ const MOST_EXPANSIONS: usize = 64;
 
 impl Planner<'_> {
     /// The node that is to run `view`, whose eager plan ends in the node `eager`.
-    pub(super) fn choose_plan(&mut self, view: &View, eager: usize) -> Choice {
+    pub(super) fn choose_plan(&mut self, view: &View, eager: usize, heritage: &Heritage<'_>) -> Choice {
         let lazy = self.while_lazy(|planner| planner.expanded(&view.query).and_then(|plan| planner.query(&plan)));
         // Some queries are accepted only apart, such as a `LIMIT` and the sorted view that it reads.
         let nodes = &self.graph.plan.nodes;
         let lazy = lazy.ok().filter(|&lazy| lazy != eager && nodes[lazy].types == nodes[eager].types);
-        let own = lazy.map_or((eager, Default::default()), |lazy| (lazy, view.reads.clone().into_iter().collect()));
-        self.shared(view, own.0).unwrap_or(own)
+        let own = match lazy {
+            Some(lazy) => (lazy, view.reads.clone().into_iter().collect()),
+            None => (eager, self.wholes(view.reads.keys())),
+        };
+        self.shared(view, heritage, own)
+    }
+
+    pub(super) fn fallible_view(&self, name: &str) -> Option<&View> {
+        self.plain_views.get(name).filter(|view| view.may_fail)
     }
 
     pub(super) fn while_lazy(&mut self, plan: impl FnOnce(&mut Self) -> Result<usize>) -> Result<usize> {
@@ -39,7 +47,7 @@ impl Planner<'_> {
     pub(super) fn expanded(&self, query: &ast::Query) -> Result<LogicalPlan> {
         let left = Cell::new(MOST_EXPANSIONS);
         let views = &|name: &str| {
-            let view = self.fallible_views.get(name)?;
+            let view = self.fallible_view(name)?;
             left.set(left.get().checked_sub(1)?);
             Some(Found::View(view.query.clone(), view.columns.clone(), Vec::new()))
         };
@@ -53,7 +61,7 @@ impl Planner<'_> {
             if let LogicalPlan::TableScan(scan) = node {
                 fails = match weir_dialect::kept_plan(&*source_as_provider(&scan.source)?) {
                     Some(plan) => self.may_fail(plan)?,
-                    None => self.fallible_views.contains_key(scan.table_name.table()),
+                    None => self.fallible_view(scan.table_name.table()).is_some(),
                 };
             }
             for expression in node.expressions() {

@@ -1,9 +1,11 @@
 //! Reads a job's statements, and makes its [`Plan`].
 
 mod calls;
+mod conditions;
 mod facts;
 mod graph;
 mod lazy;
+mod past;
 mod query;
 mod sharing;
 mod source;
@@ -11,7 +13,7 @@ mod statements;
 mod subqueries;
 mod tested;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::thread;
 
@@ -20,11 +22,14 @@ use datafusion::catalog::{MemorySchemaProvider, SchemaProvider, TableProvider};
 use datafusion::common::Column;
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::execution::SessionState;
+use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, CreateView, Ident, ObjectName};
 use weir_dialect::{Bound, Context, Result, SqlError, SqlState};
 
+use self::conditions::Conditions;
 use self::graph::Graph;
-pub use self::sharing::Past;
+use self::past::Heritage;
+pub use self::past::Past;
 use self::sharing::{Choice, Reads, View};
 use self::statements::Statement;
 use crate::plan::{Excerpt, Plan, Relation, RelationKind, fingerprint};
@@ -35,21 +40,25 @@ const STACK_BYTES: usize = 256 << 20;
 struct Planner<'a> {
     graph: Graph,
     past: &'a Past,
-    /// The ids of the nodes that new views may build on, and of those on which the current one is being tried.
+    /// The ids of the nodes that new views build on even if the log has their past.
     offered: BTreeSet<u128>,
-    usable: BTreeSet<u128>,
-    /// Those that only [partial](Relation::is_partial) views read.
-    partial: BTreeSet<u128>,
+    /// See [`Past::flawed_nodes`].
+    flawed: &'a [BTreeSet<u128>; 2],
+    /// The names of all materialized views in the text.
+    shown: BTreeSet<String>,
+    /// For the definition of each relation so far, the one that 0.2.0 would have given it.
+    prints: BTreeMap<u128, u128>,
     /// The relations so far, for the binder. They have no rows.
     tables: MemorySchemaProvider,
     /// The one that optimizes eager plans, and the one for [`lazy`] plans.
     sessions: [SessionState; 2],
     is_lazy: bool,
-    /// The plain views that some row could fail.
-    fallible_views: BTreeMap<String, View>,
+    plain_views: BTreeMap<String, View>,
     /// What the current query reads in place of the own nodes of plain views.
     stand_ins: BTreeMap<String, usize>,
-    found_stand_ins: BTreeMap<Excerpt, Option<Choice>>,
+    found_stand_ins: HashMap<(Excerpt, Vec<Expr>), Option<Choice>>,
+    /// Whether its conditions on a plain view are tested before that view's last values are computed.
+    tests_early: bool,
     /// The parts of queries that the binder reads in several places, and their nodes.
     kept: Vec<(Arc<dyn TableProvider>, usize)>,
     /// Of the query that is being planned. See [`tested`].
@@ -57,6 +66,7 @@ struct Planner<'a> {
     /// The definitions of the relations that the current statement reads.
     read_relations: BTreeSet<u128>,
     read_columns: Reads,
+    read_conditions: Conditions,
 }
 
 impl Plan {
@@ -90,24 +100,31 @@ impl Plan {
 }
 
 fn plan_here(text: &str, past: &Past, offered: BTreeSet<u128>) -> Result<Plan> {
+    let lines = Vec::from_iter(text.split_inclusive('\n'));
+    let statements = statements::split(text, &lines)?;
+    let shown = statements.iter().filter(|it| it.has(1, "materialized")).filter_map(|it| it.word(3));
+    let flawed = past.flawed_nodes();
     let mut planner = Planner {
         graph: Graph::new(),
         past,
         tables: MemorySchemaProvider::new(),
         sessions: [false, true].map(weir_dialect::planning_session),
         is_lazy: false,
-        fallible_views: BTreeMap::new(),
+        plain_views: BTreeMap::new(),
         offered,
-        usable: BTreeSet::new(),
-        partial: past.partial_nodes(),
+        flawed: &flawed,
+        shown: shown.map(|name| folded(&name)).collect(),
+        prints: BTreeMap::new(),
         stand_ins: BTreeMap::new(),
-        found_stand_ins: BTreeMap::new(),
+        found_stand_ins: HashMap::new(),
+        tests_early: false,
         read_columns: Reads::new(),
+        read_conditions: Conditions::new(),
         kept: Vec::new(),
         read_exactly: HashSet::new(),
         read_relations: BTreeSet::new(),
     };
-    for statement in statements::split(text, &Vec::from_iter(text.split_inclusive('\n')))? {
+    for statement in statements {
         planner.statement(&statement).map_err(|error| statement.locate(error))?;
     }
     // What runs is always what was read back.
@@ -147,12 +164,15 @@ impl Planner<'_> {
         }
         names.iter_mut().zip(&view.columns).for_each(|(name, column)| *name = folded(&column.name));
         self.read_columns.clear();
+        self.read_conditions.clear();
         let node = self.query(&plan)?;
         let kind = if view.materialized { RelationKind::MaterializedView } else { RelationKind::View };
-        let reads = std::mem::take(&mut self.read_columns);
-        let planned = View { query: view.query.clone(), columns: names.clone(), eager: plan, reads };
-        if !view.materialized && self.may_fail(&planned.eager)? {
-            self.fallible_views.insert(self.graph.owner.clone(), planned.clone());
+        let (reads, conditions) = (std::mem::take(&mut self.read_columns), std::mem::take(&mut self.read_conditions));
+        let may_fail = !view.materialized && self.may_fail(&plan)?;
+        let planned =
+            View { query: view.query.clone(), columns: names.clone(), eager: plan, reads, conditions, may_fail };
+        if !view.materialized {
+            self.plain_views.insert(self.graph.owner.clone(), planned.clone());
         }
         self.declare([wording, &view.to_string()], &names, kind, node, view.materialized.then_some(&planned))
     }
@@ -181,7 +201,7 @@ impl Planner<'_> {
 
     fn declare(
         &mut self,
-        wording_and_print: [&str; 2],
+        [wording, print]: [&str; 2],
         columns: &[String],
         kind: RelationKind,
         mut node: usize,
@@ -191,7 +211,8 @@ impl Planner<'_> {
             let message = format!("column \"{twice}\" specified more than once. Give each a name of its own");
             return Err(SqlState::AMBIGUOUS_COLUMN.error(message));
         }
-        let [mut definition, printed] = wording_and_print.map(|text| fingerprint(&(text, &self.read_relations)));
+        let mut definition = fingerprint(&(wording, &self.read_relations));
+        let printed = fingerprint(&(print, BTreeSet::from_iter(self.read_relations.iter().map(|it| self.prints[it]))));
         let (name, id) = (self.graph.owner.clone(), self.graph.plan.nodes[node].id);
         let (mut key, mut excerpts) = (self.graph.facts[node].key(), BTreeSet::new());
         let unchanged = self.past.plans.iter().enumerate().find_map(|(age, earlier)| {
@@ -201,17 +222,23 @@ impl Planner<'_> {
                 same.definition == definition || same.definition == printed && earlier.nodes[same.node].id == id;
             (is_same && (age == 0 || self.past.whole.contains(&earlier.nodes[same.node].id))).then_some((earlier, same))
         });
-        let mut is_partial = unchanged.is_some_and(|(_, same)| same.is_partial);
+        let mut is_partial = unchanged.and_then(|(_, same)| same.is_partial);
         if let Some((earlier, same)) = unchanged {
             (definition, excerpts) = (same.definition, same.excerpts.clone());
             (node, key) = (self.graph.import(earlier, same.node)?, same.key.clone());
+            let is_behind = materialized.is_some() && !self.past.whole.contains(&earlier.nodes[same.node].id);
+            if is_behind && self.past.reads_dropped(earlier, same.node) {
+                is_partial = Some(true);
+            }
         } else if let Some(view) = materialized {
             // All plans give the same rows, so a key of any will do.
-            (node, excerpts) = self.choose_plan(view, node);
-            self.check_past(node)?;
-            is_partial = self.will_be_partial(node);
+            let heritage = Heritage::of((self.past, self.flawed), &self.shown, &name, (&self.graph.plan, node));
+            (node, excerpts) = self.choose_plan(view, node, &heritage);
+            heritage.check(&name, &mut self.graph.plan, node)?;
+            is_partial = heritage.will_be_partial(&self.graph.plan, node);
             key = key.or_else(|| self.graph.facts[node].key());
         }
+        self.prints.insert(definition, printed);
         let fields = columns.iter().zip(&self.graph.plan.nodes[node].types);
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.map(|(name, it)| Field::new(name, it.clone(), true)))));
         self.tables.register_table(name.clone(), Arc::new(EmptyTable::new(schema.clone())))?;
@@ -254,5 +281,24 @@ mod tests {
             let next = Plan::after(&plan, &format!("{source}; {}", view(text))).unwrap();
             assert_eq!(next.relations[1].key, Some(vec![key]));
         }
+    }
+
+    #[test]
+    fn so_is_its_reader_though_the_stored_plan_leaves_the_view_out() {
+        let [source, plain, reader] = [
+            "CREATE SOURCE s (id INT PRIMARY KEY, customer INT, note TEXT) WITH (topic = 's')",
+            "CREATE VIEW p AS SELECT id, customer FROM s WHERE note <> 'Joe''s'",
+            "CREATE MATERIALIZED VIEW v AS SELECT id FROM p",
+        ];
+        let text = [source, plain, reader].join(";");
+        let mut plan = Plan::new(&text).unwrap();
+        assert_eq!(plan.relations.len(), 2);
+        let printed = |read: u128, text: &str| {
+            fingerprint(&(weir_dialect::parse(text).unwrap()[0].to_string(), BTreeSet::from([read])))
+        };
+        plan.relations[1].definition = [plain, reader].into_iter().fold(plan.relations[0].definition, printed);
+        assert_eq!(Plan::after(&plan, &text).unwrap().to_bytes(), plan.to_bytes());
+        let other = Plan::after(&plan, &text.replace("Joe", "Joe''")).unwrap();
+        assert_ne!(other.relations[1].definition, plan.relations[1].definition);
     }
 }

@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
 };
 use weir_dialect::{Formula, Result, SqlError, Type};
 
-use super::{Planner, calls, refuse, tested};
+use super::{Planner, calls, conditions, refuse, tested};
 use crate::changes::Changes;
 use crate::operators::{Aggregate, Call, Function, Join, Numbering, Operator, Rank};
 
@@ -37,6 +37,8 @@ struct Wanted {
     ceilings: Vec<(Column, u64)>,
     /// Only so many of the first, by the order of a `Sort`.
     first: Option<u64>,
+    /// Only those that meet this. Only a scan is told.
+    condition: Option<Expr>,
 }
 
 impl Planner<'_> {
@@ -55,7 +57,9 @@ impl Planner<'_> {
     fn rows(&mut self, plan: &LogicalPlan, wanted: Wanted) -> Result<Rows> {
         let schema = nullable(plan.schema())?;
         let node = match plan {
-            LogicalPlan::TableScan(scan) => return self.scan(scan).and_then(|rows| self.select(rows, &schema)),
+            LogicalPlan::TableScan(scan) => {
+                return self.scan(scan, wanted.condition.as_ref()).and_then(|rows| self.select(rows, &schema));
+            }
             LogicalPlan::EmptyRelation(empty) if empty.produce_one_row => {
                 let columns = types_of(&schema).iter().map(|it| new_null_array(it, 1)).collect();
                 self.constant(Changes { columns, weights: vec![1] })?
@@ -72,7 +76,16 @@ impl Planner<'_> {
             }
             LogicalPlan::Filter(filter) => {
                 let ceilings = [wanted.ceilings, calls::ceilings(&filter.predicate)].concat();
-                let input = self.rows(&filter.input, Wanted { ceilings, first: None })?;
+                let scanned = if let LogicalPlan::TableScan(scan) = &*filter.input {
+                    Some(scan.table_name.table())
+                } else {
+                    None
+                };
+                let condition = scanned.map(|_| filter.predicate.clone());
+                let input = self.rows(&filter.input, Wanted { ceilings, first: None, condition })?;
+                if self.tests_early && scanned.is_some_and(|name| self.fallible_view(name).is_some()) {
+                    return self.filter_early(input, &filter.predicate).and_then(|rows| self.select(rows, &schema));
+                }
                 return self.filter(input, &filter.predicate).and_then(|rows| self.select(rows, &schema));
             }
             LogicalPlan::Union(union) => {
@@ -112,7 +125,7 @@ impl Planner<'_> {
         Ok(Rows { node, schema })
     }
 
-    fn scan(&mut self, scan: &TableScan) -> Result<Rows> {
+    fn scan(&mut self, scan: &TableScan, condition: Option<&Expr>) -> Result<Rows> {
         let table = source_as_provider(&scan.source)?;
         let schema = nullable(&DFSchema::try_from_qualified_schema(scan.table_name.clone(), &table.schema())?)?;
         let relation = self.graph.plan.relation(scan.table_name.table());
@@ -120,6 +133,7 @@ impl Planner<'_> {
             self.read_relations.insert(relation.definition);
             let columns = scan.projected_schema.fields().iter().map(|field| field.name().clone());
             self.read_columns.entry(relation.name.clone()).or_default().extend(columns);
+            conditions::note(&mut self.read_conditions, &relation.name, condition);
             self.stand_ins.get(&relation.name).copied().unwrap_or(relation.node)
         } else if let Some((_, node)) = self.kept.iter().find(|(known, _)| Arc::ptr_eq(known, &table)) {
             *node
@@ -226,7 +240,7 @@ impl Planner<'_> {
             below = &projection.input;
         }
         if matches!(below, LogicalPlan::Sort(_)) {
-            return self.rows(&limit.input, Wanted { ceilings: Vec::new(), first: Some(most as u64) });
+            return self.rows(&limit.input, Wanted { first: Some(most as u64), ..Wanted::default() });
         }
         if below.exists(|part| Ok(matches!(part, LogicalPlan::Sort(_))))? {
             return Err(refuse("LIMIT on a sorted subquery, without an ORDER BY of its own", "Repeat the ORDER BY"));

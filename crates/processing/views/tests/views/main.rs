@@ -5,6 +5,7 @@ mod decoding;
 mod drawn;
 mod growth;
 mod pair;
+mod pasts;
 mod records;
 mod sharing;
 mod stored;

@@ -1,0 +1,132 @@
+//! Once records have expired, no upgrade costs a view a past that the job has.
+
+use std::collections::BTreeSet;
+
+use weir_dialect::Result;
+use weir_views::{Past, Plan, Role};
+
+const HEAD: &str = "CREATE SOURCE sales (customer INT, qty INT, cents INT) WITH (topic = 'sales');
+    CREATE SOURCE refunds (customer INT, qty INT, cents INT) WITH (topic = 'refunds');
+    CREATE VIEW totals AS SELECT customer, /* new */ count(*) AS n, sum(qty * cents) AS total FROM sales GROUP BY 1;
+    CREATE VIEW refunded AS SELECT customer, count(*) AS n, max(qty), sum(qty * cents) AS total FROM refunds GROUP BY 1;";
+const ALL: &str = "SELECT * FROM totals";
+const TOTAL: &str = "SELECT customer, total FROM totals";
+/// It has the very nodes that `TOTAL` would have by itself.
+const RECENT: (&str, &str) = ("recent", "SELECT customer, sum(qty * cents) AS total FROM sales GROUP BY 1");
+
+fn job(views: &[(&str, &str)]) -> String {
+    views.iter().fold(HEAD.into(), |text, (name, query)| format!("{text} CREATE MATERIALIZED VIEW {name} AS {query};"))
+}
+
+fn dropping(earlier: &Plan, text: &str) -> Plan {
+    let past =
+        Past { partial_topics: ["sales".into()].into(), spares_the_log: true, ..Past::of(vec![earlier.clone()]) };
+    Plan::on_state(&past, text).unwrap()
+}
+
+fn sparing(earlier: &Plan, text: &str) -> Result<Plan> {
+    Plan::on_state(&Past { spares_the_log: true, ..Past::of(vec![earlier.clone()]) }, text)
+}
+
+/// The ids of the groups that `view` reads.
+fn groups(plan: &Plan, view: &str) -> BTreeSet<u128> {
+    let is_needed = plan.needed_by(plan.relations.iter().filter(|it| it.name == view).map(|it| it.node));
+    let nodes = plan.nodes.iter().zip(is_needed).filter(|(it, is_needed)| *is_needed && it.inputs.len() == 1);
+    nodes.filter(|(it, _)| matches!(it.role(), Role::Keyed)).map(|(it, _)| it.id).collect()
+}
+
+/// `owed` has all records, and `recent` lacks some.
+fn with_recent() -> Plan {
+    let plan = dropping(&Plan::new(&job(&[("owed", ALL)])).unwrap(), &job(&[("owed", ALL), RECENT]));
+    assert_eq!(groups(&plan, "recent"), groups(&Plan::new(&job(&[("owed", TOTAL)])).unwrap(), "owed"));
+    plan
+}
+
+/// The same as 0.2.0 has stored it.
+fn unmarked() -> Past {
+    let json = String::from_utf8(with_recent().to_bytes()).unwrap().replace(r#","is_partial":true"#, "");
+    Past { first_views: ["owed".into()].into(), ..Past::of(vec![Plan::from_bytes(json.as_bytes()).unwrap()]) }
+}
+
+#[test]
+fn a_view_with_a_new_name_prefers_groups_that_have_all_records() {
+    let plan = with_recent();
+    let renamed = [("debts", TOTAL), RECENT];
+    let both_renamed = [("debts", TOTAL), ("latest", RECENT.1)];
+    let added = [("debts", TOTAL), ("owed", ALL), RECENT];
+    for views in [&renamed[..], &both_renamed, &added] {
+        assert_eq!(groups(&Plan::after(&plan, &job(views)).unwrap(), "debts"), groups(&plan, "owed"), "{views:?}");
+    }
+    assert_eq!(groups(&Plan::on_state(&unmarked(), &job(&renamed)).unwrap(), "debts"), groups(&plan, "owed"));
+}
+
+#[test]
+fn a_renamed_view_is_refused_groups_that_lack_records_unless_they_are_its_own() {
+    let plan = with_recent();
+    let refusal = Plan::after(&plan, &job(&[("debts", RECENT.1), RECENT])).err().unwrap();
+    assert!(refusal.message.contains("--drop 'expired records of sales'"), "{refusal}");
+    let renamed = Plan::after(&plan, &job(&[("owed", ALL), ("latest", RECENT.1)])).unwrap();
+    assert_eq!(groups(&renamed, "latest"), groups(&plan, "recent"));
+}
+
+#[test]
+fn a_sink_is_refused_a_view_that_lacks_records_which_its_own_has() {
+    let text = |view| job(&[("owed", ALL), RECENT]) + &format!("CREATE SINK k FROM {view} WITH (topic = 'out')");
+    let [whole, partial] = ["owed", "recent"].map(|view| Plan::after(&with_recent(), &text(view)).unwrap());
+    let refusal = Plan::after(&whole, &text("recent")).err().unwrap();
+    assert!(refusal.message.contains("--drop 'expired records of sales'"), "{refusal}");
+    Plan::after(&partial, &text("owed")).unwrap();
+}
+
+#[test]
+fn a_changed_view_prefers_its_own_groups_to_those_that_0_2_0_may_have_let_lack_records() {
+    let (plan, text) = (with_recent(), job(&[("owed", TOTAL), RECENT]));
+    let next = Plan::on_state(&unmarked(), &text).unwrap();
+    assert_eq!((groups(&next, "owed"), next.doubts.len()), (groups(&plan, "owed"), 0));
+    // Those of a first job lack none, and may be the way out of a failure.
+    let next = Plan::on_state(&Past::of(unmarked().plans), &text).unwrap();
+    assert_eq!((groups(&next, "owed"), next.doubts.len()), (groups(&plan, "recent"), 0));
+
+    let next = Plan::on_state(&unmarked(), &job(&[("owed", RECENT.1), RECENT])).unwrap();
+    assert_eq!(next.doubts, [("sales".into(), "owed".into())].into());
+}
+
+#[test]
+fn a_changed_view_uses_its_own_groups_together_with_another_views() {
+    let returns = ("returns", "SELECT customer, total / n AS mean FROM refunded");
+    let plan = Plan::new(&job(&[returns, ("owed", ALL)])).unwrap();
+    let net = "SELECT customer, s.total - r.total AS total FROM totals s JOIN refunded r USING (customer)";
+    let next = sparing(&plan, &job(&[returns, ("owed", net)])).unwrap();
+    assert_eq!(groups(&next, "owed"), &groups(&plan, "owed") | &groups(&plan, "returns"));
+}
+
+#[test]
+fn a_view_that_also_comes_to_read_the_topic_itself_keeps_its_groups() {
+    let plan = Plan::new(&job(&[("owed", ALL)])).unwrap();
+    let next = dropping(&plan, &job(&[("owed", &format!("{TOTAL} UNION ALL SELECT customer, cents FROM sales"))]));
+    assert_eq!(groups(&next, "owed"), groups(&plan, "owed"));
+}
+
+#[test]
+fn a_column_that_a_plain_view_gains_costs_no_reader_its_groups() {
+    let views = [("report", "SELECT customer, n, total FROM totals"), ("owed", TOTAL)];
+    let (inserted, appended) =
+        (("/* new */", "max(cents),"), ("AS total FROM sales", "AS total, max(cents) FROM sales"));
+    for (total, (old, new)) in [("sum(qty * cents)", inserted), ("sum(cents)", appended)] {
+        let job = |views| job(views).replace("sum(qty * cents)", total);
+        let plan = Plan::after(&Plan::new(&job(&views[..1])).unwrap(), &job(&views)).unwrap();
+        let wider = job(&views).replace(old, new) + "CREATE MATERIALIZED VIEW peaks AS SELECT max FROM totals";
+        let next = dropping(&plan, &wider);
+        views.iter().for_each(|(view, _)| assert_eq!(groups(&next, view), groups(&plan, "report"), "{view}, {total}"));
+    }
+}
+
+#[test]
+fn a_drop_while_a_view_catches_up_marks_its_groups_as_lacking_records() {
+    let stats = ("stats", "SELECT customer, total / n AS mean FROM totals");
+    let (first, text) = (Plan::new(&job(&[("owed", TOTAL)])).unwrap(), job(&[("owed", TOTAL), stats]));
+    let plans = vec![Plan::after(&first, &text).unwrap()];
+    let past = Past { plans, partial_topics: ["sales".into()].into(), ..Past::of(vec![first]) };
+    let refusal = Plan::after(&Plan::on_state(&past, &text).unwrap(), &job(&[("owed", ALL), stats])).err().unwrap();
+    assert!(refusal.message.contains("--drop 'expired records of sales'"), "{refusal}");
+}
