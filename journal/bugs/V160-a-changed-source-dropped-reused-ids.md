@@ -21,4 +21,9 @@ Ids expire by that same time, ten minutes late. Changes to views, going back to 
 **Cost and limits.** The job does not know whether an id was used again, nor when it first read a topic. So an old cluster is asked even if none was.
 An upgrade that is accepted just before the cluster reaches that age, and takes over more than ten minutes later, is not asked again.
 
+**No check can be exact** (open). The idea was to accept a topic in which no id was used again. It was tried by hand, with a drop standing in for that check, on two sources with `dedup_for = '1 second'`.
+Each had 24 ids, once each. After twelve minutes one source was changed, and then the first ten ids came again. The unchanged source counted 34, and the changed one 24: its replay had made those ids new.
+So the loss depends on records that come after the check. Only handing on the old source's ids, with their times, would avoid it, and that was not built.
+`a_source_whose_ids_were_each_used_once_is_changed_without_a_drop` is expected to fail.
+
 **Test.** `a_source_whose_ids_may_have_been_used_again_is_changed_only_with_a_drop` in `cli/tests/kafka_losses.rs`. Without the fix, the upgrade was accepted.

@@ -219,6 +219,12 @@ impl Offer<'_> {
         self.tiers.first().is_some_and(|all| needs(plan, node, all).is_empty())
     }
 
+    /// False if no other form of `node` can: it keeps no state, or reads a source that is new or has changed.
+    pub fn may_suffice_for(&self, plan: &Plan, node: usize) -> bool {
+        let mut sources = with_inputs(plan, [node]).filter(|(_, it)| topic_of(it).is_some());
+        states(plan, node).next().is_some() && sources.all(|(_, it)| self.past.whole.contains(&it.id))
+    }
+
     pub fn lack_of(&self, plan: &Plan, node: usize) -> Lack {
         let needed = Vec::from_iter(self.tiers.iter().map(|tier| needs(plan, node, tier)));
         let dropped_topics =

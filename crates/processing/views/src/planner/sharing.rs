@@ -123,8 +123,9 @@ impl Planner<'_> {
         let narrower = selections(conditions).flat_map(|some| of_forerunners.iter().map(move |it| (it, some)));
 
         let (mut best, mut lack) = ((own, BTreeSet::new()), offer.lack_of(&self.graph.plan, own));
+        let is_worth_trying = offer.may_suffice_for(&self.graph.plan, own);
         for (columns, conditions) in of_any.iter().map(|it| (it, &[][..])).chain(narrower) {
-            if lack.is_none() {
+            if lack.is_none() || !is_worth_trying {
                 break;
             }
             let Ok(node) = self.while_lazy(|planner| planner.excerpt(&view, columns, conditions)) else { continue };
