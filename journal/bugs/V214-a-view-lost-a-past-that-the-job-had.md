@@ -1,6 +1,6 @@
 # V214: a view lost a past that the job had
 
-**Found by** an independent test of upgrades in SQL, in five ways. It was the fourth test to get wrong totals from [this planner](V134-going-back-planned-a-view-otherwise.md).
+**Found by** an independent test of upgrades in SQL, in six ways. It was the fourth test to get wrong totals from [this planner](V134-going-back-planned-a-view-otherwise.md).
 
 | how it showed | cause |
 | --- | --- |
@@ -9,6 +9,7 @@
 | A view came to subtract another's groups. With the advised drop it showed 10,070, not 7,070 | The first state that spared any topic was taken |
 | A plain view gained a column. With the drop for its new reader, an old one fell to 100 | A reader of a plain view's own nodes noted no columns |
 | A view gained a column, and fell from 30,000 to 1,000 | A drop while another view caught up did not mark that one's groups |
+| A view was refused groups that had all records. With the advised drop it showed 100 of 10,100 | A view that lacked other records read them too, and a mark covered all of a view's nodes |
 
 **The common cause.** The planner took the first plan that would do, took state for whole unless it was marked, and let a drop for one view excuse all.
 
@@ -23,7 +24,7 @@
 **Options,** weighed by reasoning. Marking a first job's views would change the released sample of a plan. Always preferring a view's old groups would keep it from leaving groups that fail.
 Asking for `past of VIEW` in every such upgrade would refuse 0.2.0's documented use, where one view is changed, or a source.
 
-**Cost.** Two more refusals, of which that for unknown state can be needless. A plan has one more optional field, which 0.2.0 ignores.
+**Cost.** Two more refusals, of which that for unknown state can be needless. A plan has two more optional fields, which 0.2.0 ignores.
 
 **Limits.** A wholly new view that reads groups which lack records gets them as they are, if the job has no better. Records that 0.2.0 passed because they were compacted raise no doubt.
 

@@ -68,6 +68,9 @@ pub struct Relation {
     /// Whether an upgrade has let it do without some records. A first job does not say, and nor did 0.2.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) is_partial: Option<bool>,
+    /// If it may lack some: the ids of its nodes with state that lack none.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) sound_nodes: BTreeSet<u128>,
 }
 
 /// A plain view, and some of its columns.

@@ -222,27 +222,39 @@ impl Planner<'_> {
                 same.definition == definition || same.definition == printed && earlier.nodes[same.node].id == id;
             (is_same && (age == 0 || self.past.whole.contains(&earlier.nodes[same.node].id))).then_some((earlier, same))
         });
-        let mut is_partial = unchanged.and_then(|(_, same)| same.is_partial);
+        let mut marks = unchanged.map(|(_, same)| (same.is_partial, same.sound_nodes.clone())).unwrap_or_default();
         if let Some((earlier, same)) = unchanged {
             (definition, excerpts) = (same.definition, same.excerpts.clone());
             (node, key) = (self.graph.import(earlier, same.node)?, same.key.clone());
             let is_behind = materialized.is_some() && !self.past.whole.contains(&earlier.nodes[same.node].id);
             if is_behind && self.past.reads_dropped(earlier, same.node) {
-                is_partial = Some(true);
+                let heritage = Heritage::of((self.past, self.flawed), &self.shown, &name, (earlier, same.node));
+                marks = heritage.marks(earlier, same.node);
             }
         } else if let Some(view) = materialized {
             // All plans give the same rows, so a key of any will do.
             let heritage = Heritage::of((self.past, self.flawed), &self.shown, &name, (&self.graph.plan, node));
             (node, excerpts) = self.choose_plan(view, node, &heritage);
             heritage.check(&name, &mut self.graph.plan, node)?;
-            is_partial = heritage.will_be_partial(&self.graph.plan, node);
+            marks = heritage.marks(&self.graph.plan, node);
             key = key.or_else(|| self.graph.facts[node].key());
         }
         self.prints.insert(definition, printed);
+        let (is_partial, sound_nodes) = marks;
         let fields = columns.iter().zip(&self.graph.plan.nodes[node].types);
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.map(|(name, it)| Field::new(name, it.clone(), true)))));
         self.tables.register_table(name.clone(), Arc::new(EmptyTable::new(schema.clone())))?;
-        self.graph.plan.relations.push(Relation { name, schema, kind, node, key, definition, excerpts, is_partial });
+        self.graph.plan.relations.push(Relation {
+            name,
+            schema,
+            kind,
+            node,
+            key,
+            definition,
+            excerpts,
+            is_partial,
+            sound_nodes,
+        });
         Ok(())
     }
 }

@@ -72,8 +72,9 @@ impl Past {
             RelationKind::Source { .. } => Some(false),
             _ => it.is_partial.or(self.first_views.contains(&it.name).then_some(false)),
         };
-        let [partial, unknown, sound] =
+        let [partial, unknown, mut sound] =
             [Some(true), None, Some(false)].map(|verdict| self.nodes_read_by(|it| is_partial(it) == verdict));
+        sound.extend(self.plans.iter().flat_map(|plan| &plan.relations).flat_map(|it| &it.sound_nodes));
         // Reading such a node is enough to make a view partial, so it is sound if any other view reads it.
         [&(&partial - &unknown) - &sound, &unknown - &sound]
     }
@@ -198,14 +199,18 @@ impl<'a> Heritage<'a> {
         topics(plan, node).any(|it| self.former_topics.contains(it))
     }
 
-    /// What [`Relation::is_partial`] is to say of `node`.
-    pub fn will_be_partial(&self, plan: &Plan, node: usize) -> Option<bool> {
-        if self.past.reads_dropped(plan, node) || with_inputs(plan, [node]).any(|(_, it)| self.partial.contains(&it.id))
-        {
-            return Some(true);
-        }
-        let is_known = self.past.is_upgrade && !states(plan, node).any(|(_, id)| self.unknown.contains(&id));
-        is_known.then_some(false)
+    /// What [`Relation::is_partial`] and [`Relation::sound_nodes`] are to say of `node`.
+    pub fn marks(&self, plan: &Plan, node: usize) -> (Option<bool>, Ids) {
+        let is_partial = |node| {
+            let reads_any = |ids: &Ids| states(plan, node).any(|(_, id)| ids.contains(&id));
+            match self.past.reads_dropped(plan, node) || reads_any(self.partial) {
+                true => Some(true),
+                false => (self.past.is_upgrade && !reads_any(self.unknown)).then_some(false),
+            }
+        };
+        let verdict = is_partial(node);
+        let sound = states(plan, node).filter(|(at, _)| verdict != Some(false) && is_partial(*at) == Some(false));
+        (verdict, sound.map(|(_, id)| id).collect())
     }
 }
 

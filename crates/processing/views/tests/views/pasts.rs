@@ -130,3 +130,15 @@ fn a_drop_while_a_view_catches_up_marks_its_groups_as_lacking_records() {
     let refusal = Plan::after(&Plan::on_state(&past, &text).unwrap(), &job(&[("owed", ALL), stats])).err().unwrap();
     assert!(refusal.message.contains("--drop 'expired records of sales'"), "{refusal}");
 }
+
+#[test]
+fn a_view_that_lacks_records_leaves_its_other_groups_to_be_used() {
+    let best = ("best", "SELECT customer, max(cents) FROM sales GROUP BY 1");
+    let report =
+        ("report", "SELECT * FROM totals JOIN (SELECT customer, min(qty) FROM sales GROUP BY 1) m USING (customer)");
+    let first = Plan::new(&job(&[("report", ALL), best])).unwrap();
+    let second = dropping(&first, &job(&[report, best]));
+    let third = sparing(&second, &job(&[report, ("best", TOTAL)])).unwrap();
+    assert_eq!(groups(&third, "best"), groups(&first, "report"));
+    sparing(&second, &job(&[report, ("best", "SELECT customer, min(qty) FROM sales GROUP BY 1")])).err().unwrap();
+}
