@@ -11,8 +11,9 @@ use std::rc::Rc;
 
 use anyhow::Result;
 use weir::ledger::{Cells, Row, TableSchema};
-use weir::{Emitter, Pipeline, Stream};
+use weir::{Emitter, Environment, Pipeline, Stream};
 use weir_catalog::TokenRange;
+use weir_catalog::job::JobRelease;
 use weir_dialect::{SqlError, SqlState};
 use weir_engine::report::{Stoppage, StoppedView};
 use weir_engine::{BatchOperator, BatchOutput, BatchSetup, Maps};
@@ -29,6 +30,8 @@ use crate::lineage::Lineage;
 const NOT_READY: SqlState = SqlState::new("55000");
 /// The entry with the sum of a part's weights. It comes back to 0 even if a new release words a failure otherwise.
 const TOTAL: &[u8] = &[];
+/// Stands among the failed parts of a [`Report`] for an upgrade that waits. Only a job with a reserve says so.
+const UPGRADE: usize = usize::MAX;
 
 /// A part, an error that names a row, and that row's weight.
 pub(crate) type Failed = (usize, SqlError, i64);
@@ -95,6 +98,7 @@ pub(crate) fn judge(
         changed: (0..catch_up.parts.len()).collect(),
         catch_up: catch_up.clone(),
         workers,
+        asks: (here == 0).then(|| pipeline.environment().clone()),
     });
     let directory = deliver(reports).process_batches("health of the views", |setup| {
         let unknown = |(_, view): &(_, StoredView)| StoppedView { name: view.name.clone(), cause: Stoppage::Unknown };
@@ -134,6 +138,8 @@ struct Counting {
     changed: BTreeSet<usize>,
     catch_up: Rc<CatchUp>,
     workers: usize,
+    /// One worker asks whether an upgrade waits, so that all hear the same.
+    asks: Option<Environment>,
 }
 
 impl BatchOperator for Counting {
@@ -164,8 +170,14 @@ impl BatchOperator for Counting {
             }
         }
         let is_replaying = self.catch_up.is_replaying.iter().any(|source| source.get());
-        for worker in (0..self.workers).filter(|_| is_replaying || !self.first.is_empty()) {
-            output.emit((Hashed(TokenRange::share(worker, self.workers).first.0), (self.first.clone(), is_replaying)));
+        let mut failed = self.first.clone();
+        if let Some(meta) = self.asks.as_ref().filter(|_| self.catch_up.has_reserve()).map(|it| it.meta.clone())
+            && output.wait(async move { meta.query(JobRelease).await.next.is_some() })
+        {
+            failed.insert(UPGRADE, NOT_READY.error("an upgrade waits"));
+        }
+        for worker in (0..self.workers).filter(|_| is_replaying || !failed.is_empty()) {
+            output.emit((Hashed(TokenRange::share(worker, self.workers).first.0), (failed.clone(), is_replaying)));
         }
         Ok(())
     }
@@ -197,7 +209,9 @@ impl BatchOperator for Judging {
         let is_behind = |part: usize| is_replaying && self.catch_up.duty(part).is_behind;
         // Nobody can ask a sink for its error, so it fails together with its view.
         let shown_by = |part: usize| self.catch_up.parts[part].view.unwrap_or(part);
-        let failures = BTreeMap::from_iter(self.reports.drain(..).flat_map(|(failures, _)| failures));
+        let mut failures = BTreeMap::from_iter(self.reports.drain(..).flat_map(|(failures, _)| failures));
+        // Its check may have counted on the reserve.
+        let awaits_upgrade = failures.remove(&UPGRADE).is_some();
         let failures = failures.into_iter().filter(|(part, _)| !is_behind(*part));
         let failures = BTreeMap::from_iter(failures.map(|(part, error)| (shown_by(part), error)));
         let mut problems: Vec<Option<SqlError>> = Vec::new();
@@ -211,7 +225,7 @@ impl BatchOperator for Judging {
                 }
             });
         }
-        self.catch_up.end_epoch(is_replaying, |part| problems[part].is_none());
+        self.catch_up.end_epoch(is_replaying, awaits_upgrade, |part| problems[part].is_none());
         let views = &mut self.views;
         if let Some(lineage) = self.lineage.take() {
             let is_new = self.catch_up.round() == 1 && self.catch_up.duty(0).is_new;

@@ -1,9 +1,12 @@
 //! An upgrade can be undone until its changed views have an answer, whatever the log still has.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use weir::Job;
-use weir_engine::stored::Export;
+use weir::ask::Changes;
+use weir_catalog::job::Program;
+use weir_engine::stored::{self, Export};
 use weir_kafka::{Position, TopicPartition};
 use weir_ledger::Scan;
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
@@ -166,8 +169,12 @@ fn a_view_that_is_retired_with_the_last_checkpoint_before_it_comes_back_starts_a
             .unwrap();
         trial.view("planned").await.unwrap_err();
         trial.send("plans", [(r#"{"id":0}"#.to_owned(), None)]).await;
-        simulation.sleep(Duration::from_secs(2)).await;
+        // An upgrade that waited for a checkpoint would keep the reserve.
+        trial.until("the reserve is retired", async || view(&trial.snapshot().await, "planned").await.is_ok()).await;
+        trial.rescale(0);
+        simulation.sleep(Duration::from_secs(10)).await;
         trial.upgrade(&old).await.unwrap();
+        trial.rescale(5);
         assert_eq!(trial.view("total").await.unwrap(), ["4"], "it counts twice");
     };
     check_seeds(0..2, story);
@@ -205,5 +212,53 @@ fn the_way_back_stays_open_through_an_upgrade_that_leaves_the_failing_view_as_it
         expire(&trial).await;
         trial.upgrade(&old).await.expect("there is no way back");
         assert_eq!(trial.view("total").await.unwrap(), ["45"]);
+    });
+}
+
+const PLANS: &str = "CREATE SOURCE plans (id BIGINT PRIMARY KEY) WITH (topic = 'plans')";
+
+/// Gives the old statements too. The changed `total` fails until the plan 0 is deleted, and records have expired.
+async fn fail_beyond_the_log(simulation: &Simulation) -> (Trial, String) {
+    let old = format!("{PLANS}; {TOTAL}");
+    let trial =
+        Trial::start(simulation, weir::Settings { interval: Duration::from_secs(20), ..settings() }, &old).await;
+    send(&trial, 0..10).await;
+    trial.upgrade(&old.replace("sum(id) FROM events", "sum(events.id / plans.id) FROM events, plans")).await.unwrap();
+    trial.view("total").await.unwrap_err();
+    expire(&trial).await;
+    trial.settle().await;
+    (trial, old)
+}
+
+#[test]
+fn a_way_back_that_has_been_accepted_stays_though_the_last_checkpoint_mends_the_view() {
+    check_seeds(0..2, async |simulation| {
+        let (trial, old) = fail_beyond_the_log(&simulation).await;
+        trial.send("plans", [(r#"{"id":0}"#.to_owned(), None)]).await;
+        simulation.sleep(Duration::from_secs(2)).await;
+        trial.upgrade(&old).await.unwrap();
+        assert_eq!(trial.view("total").await.unwrap(), ["45"]);
+    });
+}
+
+// Expected to fail: known issue V215. The catalog does not know that the reserve has gone since the check.
+#[test]
+#[should_panic(expected = "it is accepted without its reserve")]
+fn a_way_back_is_refused_if_the_reserve_goes_during_its_check() {
+    check_seeds(0..1, async |simulation| {
+        let (trial, _) = fail_beyond_the_log(&simulation).await;
+        let (tool, job) = (trial.cluster.tool(), Job::new(lay_out(trial.jobs.borrow()[0].1.clone(), None)));
+        let drops = [Changes::ANY_PART.to_owned()].into();
+        let (program, is_first) =
+            (Program { path: "/old".into(), digest: "old".into(), drops, plan: None }, Cell::new(true));
+        let check = async || {
+            let fit = stored::check_fit(&tool, &job, &program.drops).await;
+            if is_first.take() {
+                trial.send("plans", [(r#"{"id":0}"#.to_owned(), None)]).await;
+                trial.view("total").await.unwrap();
+            }
+            fit
+        };
+        assert!(stored::upgrade(&tool.meta, &program, check).await.is_err(), "it is accepted without its reserve");
     });
 }

@@ -245,9 +245,10 @@ impl CatchUp {
     }
 
     /// Notes at the end of an epoch whether any worker `is_replaying`, and for each part whether it `has_answer`.
-    pub fn end_epoch(&self, is_replaying: bool, has_answer: impl Fn(usize) -> bool) {
+    /// While the job `awaits_upgrade`, its reserve stays.
+    pub fn end_epoch(&self, is_replaying: bool, awaits_upgrade: bool, has_answer: impl Fn(usize) -> bool) {
         self.is_over.set(!is_replaying);
-        if (0..self.parts.len()).all(|part| !self.parts[part].is_on_trial || has_answer(part)) {
+        if !awaits_upgrade && (0..self.parts.len()).all(|part| !self.parts[part].is_on_trial || has_answer(part)) {
             self.needs_reserve.set(false);
         }
         let Duties { round, parts, topics } = self.duties();
