@@ -1,6 +1,6 @@
 # V214: a view lost a past that the job had
 
-**Found by** an independent test of upgrades in SQL, in six ways. It was the fourth test to get wrong totals from [this planner](V134-going-back-planned-a-view-otherwise.md).
+**Found by** an independent test of upgrades in SQL, in eight ways. It was the fourth test to get wrong totals from [this planner](V134-going-back-planned-a-view-otherwise.md).
 
 | how it showed | cause |
 | --- | --- |
@@ -10,6 +10,8 @@
 | A plain view gained a column. With the drop for its new reader, an old one fell to 100 | A reader of a plain view's own nodes noted no columns |
 | A view gained a column, and fell from 30,000 to 1,000 | A drop while another view caught up did not mark that one's groups |
 | A view was refused groups that had all records. With the advised drop it showed 100 of 10,100 | A view that lacked other records read them too, and a mark covered all of a view's nodes |
+| A renamed view of 0.2.0 and its sink fell from 1,010 rows to 10 | It was planned anew, so its sink counted as changed and had no rows to give |
+| With a drop of `visits`, a view moved to groups that lack `sales` | Any dropped topic below a node excused it. Now each must be dropped that reaches it through no sound state |
 
 **The common cause.** The planner took the first plan that would do, took state for whole unless it was marked, and let a drop for one view excuse all.
 

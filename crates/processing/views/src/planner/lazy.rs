@@ -22,6 +22,10 @@ const MOST_EXPANSIONS: usize = 64;
 impl Planner<'_> {
     /// The node that is to run `view`, whose eager plan ends in the node `eager`.
     pub(super) fn choose_plan(&mut self, view: &View, eager: usize, heritage: &Heritage<'_>) -> Choice {
+        // A view of 0.2.0 that is only renamed keeps its node, and so can get the rows of its sinks.
+        if !self.past.partial_topics.is_empty() && heritage.ends_in(self.graph.plan.nodes[eager].id) {
+            return self.shared(view, heritage, (eager, self.wholes(view.reads.keys())));
+        }
         let lazy = self.while_lazy(|planner| planner.expanded(&view.query).and_then(|plan| planner.query(&plan)));
         // Some queries are accepted only apart, such as a `LIMIT` and the sorted view that it reads.
         let nodes = &self.graph.plan.nodes;

@@ -175,14 +175,14 @@ impl<'a> Heritage<'a> {
     /// Refuses to move the view `name` onto state that lacks records, unless the upgrade gives those up. If that
     /// depends on whether any have expired, it goes among the plan's [doubts](Plan::doubts).
     pub fn check(&self, name: &str, plan: &mut Plan, node: usize) -> Result<()> {
-        let mut doubts = Vec::new();
+        let (mut doubts, sound) = (Vec::new(), &self.past.whole - self.partial);
         for (at, id) in states(plan, node).filter(|(_, id)| !self.former.is_empty() && !self.former.contains(id)) {
             let is_kept = |topic: &&String| !self.past.partial_topics.contains(*topic);
             if self.unknown.contains(&id) {
                 doubts.extend(topics(plan, at).filter(|it| self.former_topics.contains(it)).filter(is_kept).cloned());
             } else if self.partial.contains(&id)
-                && let Some(topic) = topics(plan, at).next()
-                && topics(plan, at).all(|it| is_kept(&it))
+                && let suspects = needs(plan, at, &sound)
+                && let Some(topic) = topics(plan, at).filter(is_kept).find(|it| suspects.contains(it))
             {
                 return Err(SqlState::NOT_SUPPORTED.error(format!(
                     "\"{name}\" would use state that lacks records since an earlier upgrade. Leave the view as it was, or \
@@ -192,6 +192,14 @@ impl<'a> Heritage<'a> {
         }
         plan.doubts.extend(doubts.into_iter().map(|topic| (topic, name.to_owned())));
         Ok(())
+    }
+
+    /// Whether a forerunner ends in the node with this `id`.
+    pub fn ends_in(&self, id: u128) -> bool {
+        let is_meant =
+            |plan: &Plan, it: &Relation| self.forerunners.contains(&*it.name) && plan.nodes[it.node].id == id;
+        self.past.plans.first().is_some_and(|plan| shown(plan).any(|it| is_meant(plan, it)))
+            && self.past.whole.contains(&id)
     }
 
     /// Whether `node` reads any topic that the forerunners do.

@@ -142,3 +142,27 @@ fn a_view_that_lacks_records_leaves_its_other_groups_to_be_used() {
     assert_eq!(groups(&third, "best"), groups(&first, "report"));
     sparing(&second, &job(&[report, ("best", "SELECT customer, min(qty) FROM sales GROUP BY 1")])).err().unwrap();
 }
+
+#[test]
+fn a_drop_of_one_topic_does_not_excuse_what_groups_lack_of_another() {
+    let both = "SELECT customer, count(*) FROM (SELECT * FROM refunds UNION ALL SELECT * FROM sales) u GROUP BY 1";
+    let plan = dropping(&Plan::new(&job(&[("owed", ALL)])).unwrap(), &job(&[("owed", ALL), ("recent", both)]));
+    let past = Past { partial_topics: ["refunds".into()].into(), spares_the_log: true, ..Past::of(vec![plan]) };
+    let refusal = Plan::on_state(&past, &job(&[("owed", both), ("recent", both)])).err().unwrap();
+    assert!(refusal.message.contains("--drop 'expired records of sales'"), "{refusal}");
+}
+
+#[test]
+fn a_view_of_0_2_0_that_is_renamed_keeps_the_node_of_its_sink() {
+    let text = |plain: &str, name: &str| {
+        format!(
+            "{HEAD} CREATE {plain} VIEW priced AS SELECT customer, qty * cents AS amount, cents / qty AS each FROM sales;
+            CREATE MATERIALIZED VIEW {name} AS SELECT amount FROM priced WHERE customer > 1"
+        )
+    };
+    let last = |plan: &Plan| plan.nodes[plan.relations.last().unwrap().node].id;
+    // 0.2.0 read a plain view as if it were materialized.
+    let plan = Plan::new(&text("MATERIALIZED", "big")).unwrap();
+    assert_ne!(last(&Plan::new(&text("", "large")).unwrap()), last(&plan));
+    assert_eq!(last(&dropping(&plan, &text("", "large"))), last(&plan));
+}
