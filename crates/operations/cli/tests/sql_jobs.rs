@@ -217,6 +217,10 @@ fn a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view() {
                   FROM c JOIN epochs USING (epoch) WHERE committed_at > {seen_at}'"
         ));
         assert!(answer.contains("an upgrade changed this view"), "{answer}");
+        for sum in ["sum(a) FILTER (WHERE epoch > SEEN)", "sum(CASE WHEN epoch BETWEEN SEEN AND 9999 THEN a END)"] {
+            let answer = run(&format!("ask 'SELECT {} FROM v_changes'", sum.replace("SEEN", &seen)));
+            assert!(answer.contains("an upgrade changed this view"), "{sum}: {answer}");
+        }
         for hidden in [
             format!("JOIN epochs USING (epoch) WHERE committed_at > {seen_at}"),
             format!("WHERE epoch IN (SELECT epoch + 1 FROM epochs WHERE epoch >= {seen})"),

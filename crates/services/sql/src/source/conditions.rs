@@ -73,7 +73,7 @@ impl Choosers {
 }
 
 fn mark(plan: &LogicalPlan, mut later: Choosers) -> Result<()> {
-    mark_subqueries(plan, &mut later)?;
+    mark_within_expressions(plan, &mut later)?;
     let columns = plan.schema().columns();
     let of_values = |values: &[Expr]| {
         let mut choosers = Choosers::default();
@@ -99,7 +99,7 @@ fn mark(plan: &LogicalPlan, mut later: Choosers) -> Result<()> {
         }
         LogicalPlan::Projection(projection) => {
             let mut choosers = of_values(&projection.expr);
-            // Those that a subquery here compares are columns of the input.
+            // Those that are compared here are columns of the input.
             choosers.hide(later.hidden.iter().filter(|it| projection.input.schema().has_column(it)));
             mark(&projection.input, choosers)
         }
@@ -132,8 +132,9 @@ fn mark(plan: &LogicalPlan, mut later: Choosers) -> Result<()> {
     }
 }
 
-/// A scalar subquery of its own becomes a constant. Any other is a join.
-fn mark_subqueries(plan: &LogicalPlan, later: &mut Choosers) -> Result<()> {
+/// A scalar subquery of its own becomes a constant, and any other is a join. A `FILTER` or a `CASE` chooses too.
+fn mark_within_expressions(plan: &LogicalPlan, later: &mut Choosers) -> Result<()> {
+    let is_filter = matches!(plan, LogicalPlan::Filter(_));
     plan.apply_expressions(|expression| {
         expression.apply(|part| {
             match part {
@@ -147,6 +148,8 @@ fn mark_subqueries(plan: &LogicalPlan, later: &mut Choosers) -> Result<()> {
                     mark(&inner.subquery, Choosers { hidden, ..Choosers::default() })?;
                     plan.inputs().into_iter().for_each(|input| later.hide(&input.schema().columns()));
                 }
+                Expr::BinaryExpr(it) if !is_filter && it.op.swap().is_some() => later.hide(part.column_refs()),
+                Expr::Between(_) | Expr::InList(_) if !is_filter => later.hide(part.column_refs()),
                 _ => {}
             }
             Ok(TreeNodeRecursion::Continue)
