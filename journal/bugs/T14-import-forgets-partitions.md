@@ -22,5 +22,6 @@ But with as many partitions as before, a producer sends each key to the same num
 **Cost.** The import opens each new timed source, which makes its topic a little earlier. A partition that gets no more records needs `weir idle`, as it would have without the move.
 
 **Left.** With another number of partitions, any of them may be unused, and those must go idle by themselves. That is [T17's limit](T17-first-record-is-held-up.md#why-the-rest-has-no-fix).
+`a_producer_is_waited_for_after_a_move_to_a_topic_with_another_number_of_partitions` is expected to fail.
 
 **Test.** `a_job_that_moves_to_another_log_waits_for_the_partitions_that_had_records_and_for_no_others`.

@@ -34,4 +34,5 @@ The test is `and_after_a_write_to_another_partition_has_waited_for_the_stores`.
 
 Take two runs. In one a partition is unused. In the other its first producer reaches no broker. The cluster gets the same messages in both, and must close its windows in the first, so it does in the second.
 The same holds for a fault that has begun, but has not yet delayed any answer. Only the job's author can tell the runs apart, with `idle_after(Duration::MAX)`.
-`a_partition_is_waited_for_whose_first_producer_reaches_no_broker` is expected to fail.
+`a_partition_is_waited_for_whose_first_producer_reaches_no_broker` and `and_though_its_leader_stops_just_then` are expected to fail.
+In steps of half a second, a pause of the leader made the record late in the last 1.5 s before the partition went idle, and not earlier.

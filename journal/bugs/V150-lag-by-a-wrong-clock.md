@@ -22,6 +22,8 @@ Without a quorum, a console counts on by a clock that cannot be set.
 
 **What cannot be known.** If most clocks move while all voters are off, that looks just like a longer or shorter outage, unless they go back to before the last commit. The lag is then off by as much, until the backlog is committed.
 The same error remains, though more could be known, if most clocks jump while no coordinator leads or in its last 10 s.
+No fix was tried for that. The voters would have to stamp the diary with a time that cannot be set, which changes the catalog. Or each standby would have to watch the diary, which helps only if it is running.
+`lag::nor_do_clocks_that_move_while_the_power_is_off` and `…_while_no_coordinator_leads` are expected to fail.
 
 **Tests.** `lag::one_wrong_clock_does_not_change_…` and `lag::nor_do_clocks_that_were_all_wrong_…`, which failed before the fix.
 `a_time_from_the_future_is_handed_on_…` and `output_is_not_called_on_time_between_…` use what the fix added, so they ran only with it. The first run was not repeated on real processes.

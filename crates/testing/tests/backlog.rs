@@ -133,6 +133,36 @@ fn epochs_commit_while_a_quick_operator_waits_for_a_slow_one() {
     check([Delay::None, Delay::Sweep]);
 }
 
+/// Sends records for 2,000 keys twice a second, for 20 s, and demands that the last is soon committed.
+async fn expect_to_keep_up(simulation: Simulation, memory_budget: u64) {
+    let interval = Duration::from_secs(1);
+    let settings = Settings { workers: 1, interval, partitions: 2, memory_budget, ..Settings::default() };
+    let busy = simulation.clone();
+    let cluster = TestCluster::on_with(simulation.clone(), settings, move |it| job(it, &busy, [Delay::None; 2])).await;
+    cluster.commit().await;
+    cluster.machines().iter().for_each(|machine| machine.set_link_delay(Duration::from_millis(10)));
+    for _ in 0..40 {
+        cluster.send_all("numbers", (0..2000).map(|key: u64| ("", key.to_string()))).await;
+        simulation.sleep(interval / 2).await;
+    }
+    let sent_at = simulation.elapsed();
+    cluster.commit().await;
+    let lag = simulation.elapsed() - sent_at;
+    assert!(lag < 5 * interval, "it is behind by {lag:?}");
+}
+
+#[test]
+fn a_job_that_fits_in_memory_keeps_up_with_its_input() {
+    check_seeds(0..1, async |simulation| expect_to_keep_up(simulation, 64 << 20).await);
+}
+
+// Expected to fail: each epoch reads and writes nearly all pages, a few at a time.
+#[test]
+#[should_panic(expected = "it is behind by")]
+fn so_does_one_that_is_far_beyond_its_memory() {
+    check_seeds(0..1, async |simulation| expect_to_keep_up(simulation, 256 << 10).await);
+}
+
 /// The workers that do not own the key have nothing to slow them down but its owner's window.
 #[test]
 fn epochs_commit_while_a_backlog_goes_to_one_slow_worker() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::counted::Counted;
 use weir::ledger::Ledger;
-use weir_simulator::{Process, check_seeds};
+use weir_simulator::{Machine, Process, check_seeds};
 use weir_testing::TestCluster;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -62,6 +62,38 @@ fn nor_do_clocks_that_were_all_wrong_when_the_coordinator_began() {
             expect_each_successor_to_know_the_lag(&cluster, || jump(-error_ms)).await;
         });
     }
+}
+
+// Expected to fail: to the voters it is just like an outage of an hour.
+#[test]
+#[should_panic(expected = "is said to be 36")]
+fn nor_do_clocks_that_move_while_the_power_is_off() {
+    check_seeds(0..1, async |simulation| {
+        let cluster = TestCluster::on(simulation.clone(), job).await;
+        cluster.commit().await;
+        let move_clocks = || {
+            cluster.machines().iter().for_each(Machine::stop);
+            cluster.machines().iter().for_each(|machine| machine.jump_clock(3_600_000));
+            cluster.machines().iter().for_each(Machine::start);
+            processes(&cluster, "worker").iter().for_each(Process::stop);
+        };
+        expect_each_successor_to_know_the_lag(&cluster, move_clocks).await;
+    });
+}
+
+// Expected to fail: nobody rewrites the diary by the new clocks.
+#[test]
+#[should_panic(expected = "is said to be 36")]
+fn nor_do_clocks_that_move_while_no_coordinator_leads() {
+    check_seeds(0..1, async |simulation| {
+        let cluster = TestCluster::on(simulation.clone(), job).await;
+        cluster.commit().await;
+        let move_clocks = || {
+            processes(&cluster, "coordinator").iter().for_each(Process::stop);
+            cluster.machines().iter().for_each(|machine| machine.jump_clock(3_600_000));
+        };
+        expect_each_successor_to_know_the_lag(&cluster, move_clocks).await;
+    });
 }
 
 fn processes(cluster: &TestCluster, role: &str) -> Vec<Process> {

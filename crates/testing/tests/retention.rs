@@ -9,7 +9,7 @@ use weir::ledger::Ledger;
 use weir::{Pipeline, Settings};
 use weir_kafka::{Client, Position, Producer, ProducerSettings, TopicPartition, partition_for_key};
 use weir_log::SimulatedBrokers;
-use weir_simulator::Process;
+use weir_simulator::{Process, Simulation, check_seeds};
 use weir_testing::{Retention, TestCluster, run_with_retention};
 
 use crate::number::Number;
@@ -182,6 +182,33 @@ fn records_in_a_new_partition_are_committed_within_two_intervals() {
             cluster.send("numbers", &key, "1").await;
             cluster.simulation().within(2 * SECOND, "the record to be committed", cluster.commit()).await;
         }
+    });
+}
+
+// Expected to fail: only a new generation deals out partitions.
+#[test]
+#[should_panic(expected = "output is late")]
+fn so_are_they_if_the_job_is_slow_to_restore() {
+    let slow_to_start = |simulation: Simulation| {
+        move |pipeline: &Pipeline| {
+            simulation.keep_busy(3 * SECOND);
+            copying(pipeline);
+        }
+    };
+    check_seeds(0..1, async move |simulation| {
+        let cluster = TestCluster::on_with(simulation.clone(), settings(), slow_to_start(simulation.clone())).await;
+        let time_of_a_record = async |key: &str| {
+            cluster.send("numbers", key, "1").await;
+            let sent_at = simulation.elapsed();
+            cluster.commit().await;
+            simulation.elapsed() - sent_at
+        };
+        let key = (0..100).map(|key| key.to_string()).find(|key| partition_for_key(key.as_bytes(), 2) == 1).unwrap();
+        cluster.commit().await;
+        simulation.sleep(30 * SECOND).await;
+        assert!(time_of_a_record(&key).await <= 2 * SECOND);
+        cluster.log().grow_topic("numbers", 2).await.unwrap();
+        assert!(time_of_a_record(&key).await <= 2 * SECOND, "output is late");
     });
 }
 

@@ -85,6 +85,16 @@ fn the_parts_of_a_check_add_up_to_the_whole_whichever_node_is_silent() {
     cluster.process("m1", Role::Ledger).unwrap().resume();
 }
 
+// Expected to fail: a new contract may make a part answer for a meter that it has not followed.
+#[test]
+#[should_panic(expected = "cannot be used with")]
+fn a_part_of_a_check_carries_on_from_where_it_was() {
+    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 1, workers: 1, ..Layout::default() }).unwrap();
+    for _ in 0..2 {
+        assert!(succeed(cluster.dir(), "verify --dir . --part 0/2 --progress half").starts_with("Part 0/2 is right"));
+    }
+}
+
 #[test]
 fn recoded_log_is_small_and_survives_the_loss_of_one_zones_disks_after_another() {
     let settings = Settings { interval: Duration::from_millis(500), partitions: 3, ..Settings::default() };

@@ -86,6 +86,20 @@ fn the_time_for_which_the_whole_cluster_is_dead_counts_as_lag() {
     }
 }
 
+// Expected to fail: it prices all that the brokers have written, and not what is kept.
+#[test]
+#[should_panic(expected = "the log is priced at")]
+fn the_log_is_priced_as_it_is_kept() {
+    let cluster = cluster(3);
+    succeed(cluster.dir(), "load --dir . --meters 5000 --seconds 500 --speed 0");
+    let kept = cluster.settle_log().unwrap();
+    let bytes_per_reading = kept.disk_bytes as f64 / kept.recoded_offsets as f64;
+    let report = measure(&cluster, "--meters 5000 --seconds 5 --warmup 0");
+    // A GB costs 8 cents a month, and is kept for 35 days.
+    let (due, said) = (bytes_per_reading * 0.08 * 35.0 / 30.0, figure(&report, "/dollars_per_billion_readings/disk"));
+    assert!(said < 1.25 * due, "the log is priced at {said}, and not at {due}");
+}
+
 #[test]
 fn barriers_are_measured_without_load() {
     let cluster = cluster(1);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use weir::{Partitions, Pipeline, Reader, Settings, Source, Watermarks};
-use weir_simulator::DiskFaults;
+use weir_simulator::{DiskFaults, Process};
 use weir_testing::{TestCluster, run_with};
 
 use crate::event_time::watermarks::{by_default, send_times, tick};
@@ -228,6 +228,52 @@ fn a_partition_is_waited_for_whose_first_producer_reaches_no_broker() {
     run_with(settings(), by_default(), async |cluster| {
         tick(cluster, &[0], 0..160).await;
         send_times(cluster, &[(1, 0)]).await;
+        assert_eq!(late(cluster).await, 0, "its record is late");
+    });
+}
+
+/// Sends the first record of a partition just before its minute is over, and says how many records are late.
+async fn send_at_the_last_moment(cluster: &TestCluster, fault: impl FnOnce(Process)) -> usize {
+    cluster.commit().await;
+    let began = cluster.simulation().elapsed();
+    tick(cluster, &[0], 0..5).await;
+    let leader = cluster.log().fullest_metadata("events").await.unwrap().leaders["events"][1].clone().unwrap();
+    let machine = cluster.machines().iter().find(|machine| machine.address(leader.port) == leader).unwrap();
+    cluster.simulation().sleep(began + 60 * SECOND - cluster.simulation().elapsed()).await;
+    fault(machine.process("log"));
+    send_times(cluster, &[(1, 0)]).await;
+    late(cluster).await
+}
+
+#[test]
+fn a_first_record_counts_though_it_comes_in_the_last_second() {
+    run_with(settings(), by_default(), async |cluster| assert_eq!(send_at_the_last_moment(cluster, drop).await, 0));
+}
+
+// Expected to fail: the partition goes idle before anybody can have missed an answer of its leader.
+#[test]
+#[should_panic(expected = "its record is late")]
+fn and_though_its_leader_stops_just_then() {
+    run_with(settings(), by_default(), async |cluster| {
+        assert_eq!(send_at_the_last_moment(cluster, |leader| leader.pause()).await, 0, "its record is late");
+    });
+}
+
+// Expected to fail: its keys may go to any partition of the new topic, and any may stay unused.
+#[test]
+#[should_panic(expected = "its record is late")]
+fn a_producer_is_waited_for_after_a_move_to_a_topic_with_another_number_of_partitions() {
+    let job = |pipeline: &Pipeline| by_default()(pipeline);
+    let moved = Rc::new(Cell::new(None));
+    let slot = moved.clone();
+    run_with(Settings { partitions: 8, ..settings() }, job, async move |cluster| {
+        tick(cluster, &[0, 1], 0..2).await;
+        slot.set(Some(export(cluster, job).await));
+    });
+    run_with(Settings { awaits_import: true, ..settings() }, job, async move |cluster| {
+        import(cluster, job, &moved.take().unwrap()).await;
+        tick(cluster, &[0], 2..160).await;
+        send_times(cluster, &[(1, 2000)]).await;
         assert_eq!(late(cluster).await, 0, "its record is late");
     });
 }
