@@ -25,6 +25,8 @@ const MOST_PROTOCOLS: usize = 16;
 pub(super) const LONGEST_NAME: usize = 255;
 const LARGEST_SUBSCRIPTIONS: usize = 256 << 10;
 const LONGEST_TIMEOUT_MS: i32 = 1_800_000;
+/// So many groups without members are kept, for what those had read.
+const MOST_EMPTY_GROUPS: usize = 256;
 /// How often a member that waits for others looks whether their time is up.
 const RECHECK: Duration = Duration::from_millis(500);
 /// Makes a member drop its positions, join again, and go on from what is committed.
@@ -372,17 +374,18 @@ fn found_unless_it_has_members(broker: &Broker, id: &str) {
     }
 }
 
-/// Forgets the groups whose members have all gone, and keeps the members of the guest's user within their memory.
+/// Forgets most groups whose members have all gone, and keeps the members of the guest's user within their memory.
 ///
 /// Large and silent members go first. Refusing newcomers instead would let a flood keep an open cluster's consumers out
 /// for half an hour, whereas a member that is dropped only has to join again.
 fn make_room(broker: &Broker, Guest { allowance, .. }: &Guest) {
     let (mut groups, now) = (broker.groups.borrow_mut(), broker.host.now());
     broker.displaced_groups.borrow_mut().retain(|_, until| now < *until);
+    let mut places_for_empty = 0..MOST_EMPTY_GROUPS;
     groups.retain(|_, group| {
         allowance.charge(LOOKUP_WORK * (1 + group.len()));
         group.advance(now);
-        !group.is_empty()
+        !group.is_empty() || group.has_departed() && places_for_empty.next().is_some()
     });
     let members = || groups.iter().flat_map(|(id, group)| group.members_of(allowance.user).map(move |it| (id, it)));
     let mut used: usize = members().map(|(_, (_, bytes, _))| bytes).sum();

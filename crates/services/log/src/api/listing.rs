@@ -29,6 +29,7 @@ const CLASSIC: &str = "classic";
 pub(super) async fn groups(broker: &Broker, guest: &Guest, request: ListGroupsRequest) -> Result<ListGroupsResponse> {
     broker.refresh_layout().await?;
     let (mut ids, mut from) = (BTreeSet::from_iter(broker.groups.borrow().keys().cloned()), String::new());
+    ids.retain(|id| with_group(broker, id, |group, _| Ok(group.is_empty())) == Ok(false));
     let is_own =
         |id: &String| broker.view.borrow().coordinator(id).is_some_and(|it| it.session == broker.meta.session());
     loop {

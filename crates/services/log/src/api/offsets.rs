@@ -81,6 +81,7 @@ pub(super) async fn commit(
     broker: &Broker,
     guest: &Guest,
     line: Line,
+    epochless_client: Option<&str>,
     request: OffsetCommitRequest,
 ) -> Result<OffsetCommitResponse> {
     // Until then the catalog takes offsets in a deleted topic, whose name this broker may still have for it.
@@ -89,7 +90,7 @@ pub(super) async fn commit(
     }
     refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let mut codes = loop {
-        match try_commit(broker, guest, line, &request).await? {
+        match try_commit(broker, guest, line, epochless_client, &request).await? {
             Some(codes) => break codes.into_iter(),
             None => broker.refresh_layout().await?,
         }
@@ -108,6 +109,7 @@ async fn try_commit(
     broker: &Broker,
     guest: &Guest,
     line: Line,
+    epochless_client: Option<&str>,
     request: &OffsetCommitRequest,
 ) -> Result<Option<Vec<i16>>> {
     let rights = rights::rights_of(guest)?;
@@ -123,7 +125,7 @@ async fn try_commit(
     let outlived = outlived.unwrap_or_default();
     let checks = Vec::from_iter(asked.map(|(topic, asked)| match outlived.contains(topic.as_str()) {
         true => Err(START_OVER),
-        false => check(broker, request, topic, asked).map(|it| offsets.push(it)),
+        false => check(broker, request, epochless_client, topic, asked).map(|it| offsets.push(it)),
     }));
     let group = request.group_id.to_string();
     let bytes: usize = offsets.iter().map(|(_, committed)| OFFSET_BYTES + committed.note.len()).sum();
@@ -184,13 +186,20 @@ fn check_committer(broker: &Broker, request: &OffsetCommitRequest) -> Result<(Se
 fn check(
     broker: &Broker,
     request: &OffsetCommitRequest,
+    epochless_client: Option<&str>,
     topic: &str,
     asked: &OffsetCommitRequestPartition,
 ) -> Result<(PartitionId, Committed), ErrorCode> {
     let (view, number, offset) = (broker.view.borrow(), asked.partition_index, asked.committed_offset);
     let partition = view.find(topic, number)?;
     let admit = |group: &mut Group, _| {
-        Ok(group.readings_of(&request.member_id).is_none_or(|it| it.admit(&view.layout, topic, number, offset)))
+        let may_be_former = || (1..=view.layout.topics[topic].former_end(number)).contains(&offset);
+        Ok(match epochless_client.filter(|_| request.member_id.is_empty()) {
+            Some(client_id) => !(group.was_left_from_former(client_id, topic, &view.layout) && may_be_former()),
+            None => {
+                group.readings_of(&request.member_id).is_none_or(|it| it.admit(&view.layout, topic, number, offset))
+            }
+        })
     };
     if is_of_former_topic(asked.committed_leader_epoch, partition)
         || outliving::is_only_former(&view, topic, number, offset)

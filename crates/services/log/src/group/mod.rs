@@ -22,6 +22,8 @@ const FIRST_WAIT: Duration = Duration::from_secs(3);
 pub(crate) const MOST_MEMBERS: usize = 1000;
 /// What a member takes besides its subscriptions, even if it has a group to itself.
 const MEMBER_BYTES: usize = 4 << 10;
+/// How many of its former members' topics a group remembers.
+const MOST_DEPARTED_TOPICS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Group {
@@ -31,6 +33,8 @@ pub(crate) struct Group {
     protocol: String,
     leader: String,
     members: BTreeMap<String, Member>,
+    /// The members that have gone since partitions were last shared out, each with its client's id and its `positions_in`.
+    departed: Vec<(String, BTreeMap<String, PartitionId>)>,
     /// Tells members that wait for others to look again.
     pub news: Rc<Notify>,
     /// How far the catalog had got before any member learned of this generation.
@@ -277,6 +281,7 @@ impl Group {
         self.heartbeat(id, generation, now)?;
         if self.phase == Phase::Assigning && self.leader == id {
             self.phase = Phase::Stable;
+            self.departed.clear();
             for (id, assignment) in assignments {
                 self.members.get_mut(id).into_iter().for_each(|member| member.assign(assignment, layout));
             }
@@ -296,6 +301,26 @@ impl Group {
         self.members.get_mut(id).map(|member| &mut member.readings)
     }
 
+    /// Whether a member of that client has gone with positions in a former topic of this `name`.
+    ///
+    /// aiokafka then commits them once more, under no member's id.
+    pub fn was_left_from_former(&self, client_id: &str, name: &str, layout: &Layout) -> bool {
+        let left = self.departed.iter().filter(|(id, _)| id == client_id).filter_map(|(_, topics)| topics.get(name));
+        layout.topics.get(name).is_some_and(|topic| left.copied().any(|first| first != topic.first()))
+    }
+
+    pub fn has_departed(&self) -> bool {
+        !self.departed.is_empty()
+    }
+
+    fn note_departure(&mut self, Member { applicant, positions_in, .. }: Member) {
+        let entry = (applicant.client_id, positions_in);
+        let topics: usize = self.departed.iter().chain([&entry]).map(|(_, topics)| topics.len()).sum();
+        if !entry.1.is_empty() && topics <= MOST_DEPARTED_TOPICS && !self.departed.contains(&entry) {
+            self.departed.push(entry);
+        }
+    }
+
     pub fn heartbeat(&mut self, id: &str, generation: i32, now: Moment) -> Result<(), ErrorCode> {
         self.hear_from(id, generation, now)?;
         if let Phase::Joining { .. } = self.phase { Err(ErrorCode::RebalanceInProgress) } else { Ok(()) }
@@ -308,7 +333,8 @@ impl Group {
     }
 
     pub fn leave(&mut self, id: &str, now: Moment) -> Result<(), ErrorCode> {
-        self.members.remove(id).ok_or(ErrorCode::UnknownMemberId)?;
+        let member = self.members.remove(id).ok_or(ErrorCode::UnknownMemberId)?;
+        self.note_departure(member);
         self.start_joining(now);
         Ok(())
     }
@@ -317,9 +343,9 @@ impl Group {
     pub fn advance(&mut self, now: Moment) {
         let is_late = matches!(self.phase, Phase::Joining { latest_end, .. } if now >= latest_end);
         let is_alive = |member: &Member| !is_late && now - member.last_heard < member.applicant.session_timeout;
-        let before = self.members.len();
-        self.members.retain(|_, member| member.is_joining || is_alive(member));
-        if self.members.len() < before {
+        let gone = Vec::from_iter(self.members.extract_if(.., |_, member| !member.is_joining && !is_alive(member)));
+        if !gone.is_empty() {
+            gone.into_iter().for_each(|(_, member)| self.note_departure(member));
             self.start_joining(now);
         }
         let may_end = matches!(self.phase, Phase::Joining { earliest_end, .. } if now >= earliest_end);

@@ -293,17 +293,38 @@ fn nor_does_it_if_it_has_lost_its_coordinator() {
     });
 }
 
-// Expected to fail: a known issue in README.md. aiokafka then commits just as a consumer does that is no member.
+/// A member is away while its topic is made again. Gives what it is told when it then commits as aiokafka does.
+async fn commit_after_expiry(world: &World, meanwhile: impl AsyncFnOnce()) -> Option<ErrorCode> {
+    fill(world, &["old"; 6]).await;
+    join_alone(&mut world.connect_to_coordinator(GROUP).await, subscribing(&[])).await;
+    make_again_with(world, 10).await;
+    meanwhile().await;
+    world.simulation.sleep(seconds(60)).await;
+    let other = subscribing(&[]).with_group_id(GroupId("other".into()));
+    join_alone(&mut world.connect_to_coordinator("other").await, other).await;
+    let answer = world.connect_to_coordinator(GROUP).await.call_in(2, &commit(6)).await.unwrap();
+    ErrorCode::try_from_code(answer.topics[0].partitions[0].error_code)
+}
+
 #[test]
-#[should_panic(expected = "its former position is committed")]
 fn a_member_whose_session_has_expired_commits_no_former_position() {
     simulate(0, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
-        fill(&world, &["old"; 6]).await;
-        join_alone(&mut world.connect_to_coordinator(GROUP).await, subscribing(&[])).await;
-        make_again_with(&world, 10).await;
-        simulation.sleep(seconds(60)).await;
-        answer(&mut world.connect_to_coordinator(GROUP).await, &commit(6)).await;
+        assert_eq!(commit_after_expiry(&world, async || {}).await, Some(IllegalGeneration));
+        assert!(committed(&world).await.is_none(), "its former position is committed");
+        // A tool may choose that offset.
+        assert_eq!(answer(&mut world.connect_to_coordinator(GROUP).await, &commit(6)).await, None);
+    });
+}
+
+// Expected to fail: a known issue in README.md. Only the coordinator knew what the member had read.
+#[test]
+#[should_panic(expected = "its former position is committed")]
+fn nor_does_one_whose_coordinator_has_failed_meanwhile() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let crash = async || world.cluster.machines.iter().for_each(|machine| machine.process("log").crash());
+        commit_after_expiry(&world, crash).await;
         assert!(committed(&world).await.is_none(), "its former position is committed");
     });
 }
