@@ -256,6 +256,8 @@ fn a_named_epoch_keeps_its_gaps_while_topics_come_grow_and_go() {
         let grow = async |host| weir_kafka::Client::new(&host, cluster.kafka()).grow_topic("early", partitions).await;
         weir_clients::block_on(grow).unwrap();
     };
+    let rows = || site.ask("live", "SET weir.epoch = 'month'; SELECT * FROM log_gaps WHERE topic = 'early'").unwrap();
+    let before = rows();
     grow(2);
     site.bill("live");
     site.weir("epoch keep year --dir live");
@@ -264,6 +266,7 @@ fn a_named_epoch_keeps_its_gaps_while_topics_come_grow_and_go() {
     site.weir("down --dir live");
     site.weir("up --dir live");
     assert_eq!(["month", "year", "newest"].map(topics_at), ["early", "early\nearly", "early\nearly\nearly"]);
+    assert_eq!(rows(), before);
 
     create("late", 1);
     weir_clients::block_on(async |host| {

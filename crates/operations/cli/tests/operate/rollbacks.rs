@@ -50,6 +50,25 @@ fn a_newer_database_closes_them() {
 }
 
 #[test]
+fn no_lookup_is_answered_while_a_slow_database_is_being_asked() {
+    let (server, site) = with_database();
+    run_and_roll_back(&site);
+    let postmaster = server.query("SELECT split_part(pg_read_file('postmaster.pid'), E'\\n', 1)");
+    let signal = |name: &str| assert!(Command::new("kill").args([name, &postmaster]).status().unwrap().success());
+    signal("-STOP");
+    let _up = site.in_background("up --dir original");
+    let lookups = Vec::from_iter((0..10).map(|_| {
+        std::thread::sleep(Duration::from_millis(250));
+        site.in_background("lookup aggregate 1 --dir original")
+    }));
+    signal("-CONT");
+    site.await_problem("original", "the cluster was rolled back");
+    for mut lookup in lookups {
+        assert!(!lookup.0.wait().unwrap().success(), "a lookup was answered");
+    }
+}
+
+#[test]
 fn a_newer_bucket_closes_them() {
     let server = S3Server::start();
     let site = with_connections(&server.section());

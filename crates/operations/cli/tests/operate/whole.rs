@@ -35,7 +35,8 @@ fn a_cluster_is_not_called_whole_before_each_machine_has_started() {
     let has_copies_and_votes = |status: &Status| status.missing_copies == Some(0) && status.catching_up == 0;
     let status = cluster.wait_until("all copies and votes", PATIENCE, has_copies_and_votes).unwrap();
     assert!(!status.is_whole() && status.to_string().contains("The cluster is not whole"), "{status}");
-    cluster.wait_until("the others", PATIENCE, |it| it.to_string().contains("not whole: m6 never started.")).unwrap();
+    let lacks_only_m6 = |status: &Status| status.to_string().contains("not whole: m6 never started.");
+    assert!(!cluster.wait_until("the others", PATIENCE, lacks_only_m6).unwrap().is_whole());
     cluster.start("m6").unwrap();
     assert!(cluster.wait_until_whole(PATIENCE).unwrap().to_string().contains("The cluster is whole."));
 }
