@@ -8,6 +8,8 @@
 
 **Fix.** It gives the partition's epoch, which need not be stored: a topic's offsets go with it. A request for all of a group's topics gets none. That is a tool's, which may copy the offsets to another topic or cluster, where the epoch would be wrong.
 
+At first every client got it. An independent test found that librdkafka 2.1 and 2.2 then silently stop committing offsets that are stored without an epoch, since they compare epochs first. Now only clients that are known to check epochs get one.
+
 **Cost.** It needs cluster version 2. A client may ask once more, at its start, where that epoch ends.
 
 **Left.** A position from a seek has no epoch ([V171](V171-a-seek-passes-for-a-former-position.md)). Nor has one at the latest offset.
