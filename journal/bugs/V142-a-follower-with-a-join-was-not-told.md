@@ -8,7 +8,7 @@
 A query that said `epoch > 0` was taken at its word, whatever it was joined with. And all references to a `WITH` shared one mark, so one without a join excused one with it.
 
 **Fix.** The planner follows the column instead (`sql/src/source/conditions.rs`). If `epoch`, or anything made of it, chooses rows in a place that the scan is not shown, the table is marked, and one such reference is enough.
-That includes a `FILTER` or a `CASE`, which a later test found missing. A join to all of `epochs` that only dates the rows chooses nothing.
+That includes a `FILTER`, a `CASE`, and a condition on a cast of it in a subquery, which two later tests found missing. A join to all of `epochs` that only dates the rows chooses nothing.
 
 | option | verdict |
 | --- | --- |

@@ -221,6 +221,11 @@ fn a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view() {
             let answer = run(&format!("ask 'SELECT {} FROM v_changes'", sum.replace("SEEN", &seen)));
             assert!(answer.contains("an upgrade changed this view"), "{sum}: {answer}");
         }
+        for epoch in ["epoch::int", "epoch + 1"] {
+            let changes = format!("(SELECT a, {epoch} AS epoch FROM v_changes) AS changes");
+            let answer = run(&format!("ask 'SELECT a FROM {changes} WHERE epoch > {seen}'"));
+            assert!(answer.contains("an upgrade changed this view"), "{epoch}: {answer}");
+        }
         for hidden in [
             format!("JOIN epochs USING (epoch) WHERE committed_at > {seen_at}"),
             format!("WHERE epoch IN (SELECT epoch + 1 FROM epochs WHERE epoch >= {seen})"),

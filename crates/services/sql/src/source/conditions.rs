@@ -62,9 +62,9 @@ impl Choosers {
     fn follow(&mut self, later: &Choosers, column: &Column, value: &Expr) {
         let parts = || value.column_refs().into_iter().cloned();
         let is_copy = value.clone().unalias().try_as_col().is_some();
-        if later.hidden.contains(column) || later.contains(column) && parts().count() > 1 {
+        if later.hidden.contains(column) || later.contains(column) && !is_copy {
             self.hidden.extend(parts());
-        } else if later.tested.contains(column) || later.compared.contains(column) && !is_copy {
+        } else if later.tested.contains(column) {
             self.tested.extend(parts());
         } else if later.compared.contains(column) {
             self.compared.extend(parts());
