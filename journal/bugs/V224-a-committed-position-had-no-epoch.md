@@ -8,7 +8,8 @@
 
 **Fix.** It gives the partition's epoch, which need not be stored: a topic's offsets go with it. A request for all of a group's topics gets none. That is a tool's, which may copy the offsets to another topic or cluster, where the epoch would be wrong.
 
-At first every client got it. An independent test found that librdkafka 2.1 and 2.2 then silently stop committing offsets that are stored without an epoch, since they compare epochs first. Now only clients that are known to check epochs get one.
+At first every client got it. An independent test found that librdkafka 2.1 and 2.2 then silently stop committing offsets that are stored without an epoch, since they compare epochs first. And a tool that named its partitions took the epoch to Apache Kafka, where Java's consumer then read nothing.
+Now only a client that is known to check epochs gets one, and only as a member, or if it asks for stable offsets, as the consumers of Java and librdkafka do by default and their admin clients do not.
 
 **Cost.** It needs cluster version 2. A client may ask once more, at its start, where that epoch ends.
 

@@ -225,10 +225,10 @@ pub(super) async fn fetch(
     guest.allowance.take_turn().await;
     let view = broker.view.borrow();
     let find = |topic: &str, number| committed.get(&view.find(topic, number).ok()?);
-    // A consumer needs the epoch to notice a topic that is made again before it has read a record. A tool that asks for all
-    // topics might take it to another cluster. librdkafka 2.2 would commit no later position that lacks one.
-    let has_epochs =
-        guest.habits.checks_epochs() && request.topics.is_some() && broker.meta.version() >= ClusterVersion::SECOND;
+    // A consumer needs the epoch to notice a topic that is made again before it has read a record. A tool might take it to
+    // another cluster, and librdkafka 2.2 would commit no later position that lacks one.
+    let is_consumer = request.topics.is_some() && (request.require_stable || guest.habits.has_worked());
+    let has_epochs = is_consumer && guest.habits.checks_epochs() && broker.meta.version() >= ClusterVersion::SECOND;
     // Repeats would let a small request ask for a huge response.
     let mut asked = BTreeMap::<TopicName, BTreeSet<i32>>::new();
     match request.topics {

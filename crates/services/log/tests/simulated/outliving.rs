@@ -192,12 +192,14 @@ fn so_is_one_that_has_only_resumed_from_its_commit() {
         crate::topics::commit(&world, GROUP, 3).await;
         let topic = OffsetFetchRequestTopic::default().with_name(topic_name(TOPIC)).with_partition_indexes(vec![0]);
         let mut epochs = Vec::new();
-        for (client, topics) in [("kgo", Some(vec![topic.clone()])), ("kgo", None), ("rdkafka", Some(vec![topic]))] {
-            let request = OffsetFetchRequest::default().with_group_id(GroupId(GROUP.into())).with_topics(topics);
-            let answer = open_as(&world, &world.leader().await, client).await.call_in(5, &request).await.unwrap();
+        let named = OffsetFetchRequest::default().with_group_id(GroupId(GROUP.into())).with_topics(Some(vec![topic]));
+        let consumers = named.clone().with_require_stable(true);
+        let all = consumers.clone().with_topics(None);
+        for (client, request) in [("kgo", &consumers), ("rdkafka", &consumers), ("kgo", &named), ("kgo", &all)] {
+            let answer = open_as(&world, &world.leader().await, client).await.call_in(7, request).await.unwrap();
             epochs.push(answer.topics[0].partitions[0].committed_leader_epoch);
         }
-        assert_eq!((end_of(&world, epochs[0]).await, epochs[1], epochs[2]), (i64::MAX, -1, -1));
+        assert_eq!((end_of(&world, epochs[0]).await, &epochs[1..]), (i64::MAX, &[-1; 3][..]));
         make_again_with(&world, 5).await;
         assert_eq!(end_of(&world, epochs[0]).await, 0);
     });
