@@ -78,6 +78,14 @@ mod tests {
         assert_eq!(left_after([(0, 18, 111), (18, 18, 111)]), 2);
     }
 
+    // Expected to fail: a known issue in README.md.
+    #[test]
+    #[should_panic(expected = "the error comes after 28 s")]
+    fn nor_do_several_that_are_only_slow() {
+        let end = 18 + left_after([(0, 9, 111), (9, 18, 111)]);
+        assert!(end <= 20, "the error comes after {end} s");
+    }
+
     #[test]
     fn a_statement_goes_on_after_such_a_read_if_the_next_are_sound() {
         let sound = |bytes| (18..1000).map(move |second| (second, second + 1, bytes));
