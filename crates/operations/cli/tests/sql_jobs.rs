@@ -226,6 +226,25 @@ fn a_reader_of_changes_is_told_when_an_upgrade_has_changed_their_view() {
             let answer = run(&format!("ask 'SELECT a FROM {changes} WHERE epoch > {seen}'"));
             assert!(answer.contains("an upgrade changed this view"), "{epoch}: {answer}");
         }
+        for changes in [
+            "SELECT a, b, epoch::int AS epoch FROM v_changes",
+            "SELECT a, b, epoch + 0 AS epoch FROM v_changes",
+            "SELECT a, b, epoch FROM v_changes UNION ALL SELECT 1, 1, 0.5 WHERE false",
+            "SELECT * FROM v_changes LIMIT 100",
+        ] {
+            let ask = |condition: &str| {
+                format!(
+                    "ask 'WITH c AS ({changes}) SELECT a, b FROM c WHERE {condition} AND a >= (SELECT min(a) FROM c)'"
+                )
+            };
+            let answer = run(&ask(&format!("epoch > {seen}")));
+            assert!(answer.contains("an upgrade changed this view"), "{changes}: {answer}");
+            assert_eq!(run(&ask("b > 0")), rows, "{changes}");
+        }
+        let answer = run(&format!(
+            "ask 'WITH RECURSIVE c AS (SELECT a, epoch FROM v_changes UNION SELECT * FROM c) SELECT a FROM c WHERE epoch > {seen}'"
+        ));
+        assert!(answer.contains("an upgrade changed this view"), "{answer}");
         for hidden in [
             format!("JOIN epochs USING (epoch) WHERE committed_at > {seen_at}"),
             format!("WHERE epoch IN (SELECT epoch + 1 FROM epochs WHERE epoch >= {seen})"),

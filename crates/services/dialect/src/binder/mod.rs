@@ -47,7 +47,7 @@ pub(crate) use self::names::name_in;
 pub(crate) use self::precedence::takes_too_much;
 use self::query::CommonTable;
 use self::sets::List;
-pub use self::shared::kept_plan;
+pub use self::shared::{kept_plan, recursive_plans};
 use self::spelling::Written;
 pub use self::subquery::value_of_only_row;
 use self::window::WindowCall;

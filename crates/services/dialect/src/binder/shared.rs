@@ -75,6 +75,12 @@ pub fn kept_plan(table: &dyn TableProvider) -> Option<&LogicalPlan> {
     table.downcast_ref::<Kept>().filter(|kept| kept.next.is_none()).map(|kept| &kept.plan)
 }
 
+/// The plans of the first round and of the later ones, if the binder made `table` for a recursive query.
+pub fn recursive_plans(table: &dyn TableProvider) -> Option<[&LogicalPlan; 2]> {
+    let kept = table.downcast_ref::<Kept>()?;
+    Some([&kept.plan, &kept.next.as_ref()?.plan])
+}
+
 /// A recursive query of any form. `next` is run again and again, each time on the rows of the round before.
 pub(super) fn recursion(first: LogicalPlan, next: Rounds) -> Result<LogicalPlan> {
     scan_of(Kept { plan: first, next: Some(next), rows: Mutex::new(None) })

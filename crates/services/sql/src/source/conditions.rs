@@ -2,7 +2,7 @@
 //!
 //! Such a scan cannot tell whether its query reads changes from the beginning.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, JoinType, Result};
@@ -16,8 +16,11 @@ use super::table::Table;
 
 /// Tells each such table in `plan`. Whatever is not understood counts as hidden, and so costs an error, never a row.
 pub(crate) fn mark_hidden_bounds(plan: &LogicalPlan) -> Result<()> {
-    mark(plan, Choosers::default())
+    mark(plan, Choosers::default(), &mut Visited::new())
 }
+
+/// The kept plans that have been marked, each with its columns that choose rows. A chain of them can have very many paths.
+type Visited = HashMap<*const LogicalPlan, HashSet<Column>>;
 
 /// The columns of a step by which later steps choose among its rows.
 #[derive(Clone, Default)]
@@ -58,7 +61,7 @@ impl Choosers {
         set.extend(columns.into_iter().cloned());
     }
 
-    /// What choosing by `column` means for the columns that its `value` is made of.
+    /// What choosing by `column` means for the columns that its `value` is made of. A condition may not get past a computation.
     fn follow(&mut self, later: &Choosers, column: &Column, value: &Expr) {
         let parts = || value.column_refs().into_iter().cloned();
         let is_copy = value.clone().unalias().try_as_col().is_some();
@@ -72,8 +75,8 @@ impl Choosers {
     }
 }
 
-fn mark(plan: &LogicalPlan, mut later: Choosers) -> Result<()> {
-    mark_within_expressions(plan, &mut later)?;
+fn mark(plan: &LogicalPlan, mut later: Choosers, visited: &mut Visited) -> Result<()> {
+    mark_within_expressions(plan, &mut later, visited)?;
     let columns = plan.schema().columns();
     let of_values = |values: &[Expr]| {
         let mut choosers = Choosers::default();
@@ -82,8 +85,18 @@ fn mark(plan: &LogicalPlan, mut later: Choosers) -> Result<()> {
     };
     match plan {
         LogicalPlan::TableScan(scan) => {
-            if later.hidden.iter().any(|column| column.name == "epoch")
-                && let Ok(provider) = source_as_provider(&scan.source)
+            let Ok(provider) = source_as_provider(&scan.source) else { return Ok(()) };
+            if let Some(kept) = weir_dialect::kept_plan(&*provider) {
+                // It is run by itself, and so is shown no condition.
+                let pairs = columns.iter().zip(kept.schema().columns());
+                let hidden = pairs.filter(|(outer, _)| later.contains(outer)).map(|(_, inner)| inner);
+                mark_kept(kept, hidden.collect(), visited)?;
+            } else if let Some(rounds) = weir_dialect::recursive_plans(&*provider) {
+                // A later round may choose by any column.
+                for round in rounds {
+                    mark_kept(round, HashSet::from_iter(round.schema().columns()), visited)?;
+                }
+            } else if later.hidden.iter().any(|column| column.name == "epoch")
                 && let Some(table) = provider.downcast_ref::<Table>()
             {
                 table.note_hidden_bound();
@@ -95,17 +108,17 @@ fn mark(plan: &LogicalPlan, mut later: Choosers) -> Result<()> {
             if conditions.len() > 1 || !only_dates_rows(&filter.predicate, &filter.input, &later) {
                 conditions.into_iter().for_each(|condition| later.add(condition));
             }
-            mark(&filter.input, later)
+            mark(&filter.input, later, visited)
         }
         LogicalPlan::Projection(projection) => {
             let mut choosers = of_values(&projection.expr);
             // Those that are compared here are columns of the input.
             choosers.hide(later.hidden.iter().filter(|it| projection.input.schema().has_column(it)));
-            mark(&projection.input, choosers)
+            mark(&projection.input, choosers, visited)
         }
-        LogicalPlan::Sort(sort) => mark(&sort.input, later),
+        LogicalPlan::Sort(sort) => mark(&sort.input, later, visited),
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => plan.inputs().into_iter().try_for_each(|input| {
-            mark(input, of_values(&Vec::from_iter(input.schema().columns().into_iter().map(Expr::Column))))
+            mark(input, of_values(&Vec::from_iter(input.schema().columns().into_iter().map(Expr::Column))), visited)
         }),
         LogicalPlan::Join(join) => {
             later.hidden.extend(later.tested.drain());
@@ -113,8 +126,8 @@ fn mark(plan: &LogicalPlan, mut later: Choosers) -> Result<()> {
             let mut behind_nulls = later.clone();
             behind_nulls.hide_all();
             let keeps_left = !matches!(join.join_type, JoinType::Right | JoinType::Full);
-            mark(&join.left, if keeps_left { later.clone() } else { behind_nulls.clone() })?;
-            mark(&join.right, if join.join_type == JoinType::Inner { later } else { behind_nulls })
+            mark(&join.left, if keeps_left { later.clone() } else { behind_nulls.clone() }, visited)?;
+            mark(&join.right, if join.join_type == JoinType::Inner { later } else { behind_nulls }, visited)
         }
         // A condition may not get past a group, a window or a limit.
         _ => {
@@ -127,25 +140,34 @@ fn mark(plan: &LogicalPlan, mut later: Choosers) -> Result<()> {
                     _ => later.hide(&inputs),
                 }
             }
-            plan.inputs().into_iter().try_for_each(|input| mark(input, later.clone()))
+            plan.inputs().into_iter().try_for_each(|input| mark(input, later.clone(), visited))
         }
     }
 }
 
+fn mark_kept(plan: &LogicalPlan, hidden: HashSet<Column>, visited: &mut Visited) -> Result<()> {
+    let key = std::ptr::from_ref(plan);
+    if visited.get(&key).is_some_and(|known| hidden.is_subset(known)) {
+        return Ok(());
+    }
+    visited.entry(key).or_default().extend(hidden.iter().cloned());
+    mark(plan, Choosers { hidden, ..Choosers::default() }, visited)
+}
+
 /// A scalar subquery of its own becomes a constant, and any other is a join. A `FILTER` or a `CASE` chooses too.
-fn mark_within_expressions(plan: &LogicalPlan, later: &mut Choosers) -> Result<()> {
+fn mark_within_expressions(plan: &LogicalPlan, later: &mut Choosers, visited: &mut Visited) -> Result<()> {
     let is_filter = matches!(plan, LogicalPlan::Filter(_));
     plan.apply_expressions(|expression| {
         expression.apply(|part| {
             match part {
                 Expr::ScalarSubquery(inner) if inner.outer_ref_columns.is_empty() => {
-                    mark(&inner.subquery, Choosers::default())?;
+                    mark(&inner.subquery, Choosers::default(), visited)?;
                 }
                 Expr::ScalarSubquery(inner)
                 | Expr::InSubquery(InSubquery { subquery: inner, .. })
                 | Expr::Exists(Exists { subquery: inner, .. }) => {
                     let hidden = HashSet::from_iter(inner.subquery.schema().columns());
-                    mark(&inner.subquery, Choosers { hidden, ..Choosers::default() })?;
+                    mark(&inner.subquery, Choosers { hidden, ..Choosers::default() }, visited)?;
                     plan.inputs().into_iter().for_each(|input| later.hide(&input.schema().columns()));
                 }
                 Expr::BinaryExpr(it) if !is_filter && it.op.swap().is_some() => later.hide(part.column_refs()),
