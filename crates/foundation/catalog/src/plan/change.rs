@@ -3,9 +3,10 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
 
 use super::{Blueprint, Duty, Flaw, Plan, PlannedMachine, RemoveVoter};
-use crate::sessions::Role;
+use crate::sessions::{Role, Session};
 use crate::{Catalog, Command, Context};
 
 /// Ten times what has been run. Every voter deals them out one by one.
@@ -118,7 +119,7 @@ impl Command for ChangePlan {
         let flaws = |shape: &Blueprint| {
             // An added machine that has never come stands in for no other.
             let mut shape = shape.clone();
-            let absent = shape.machines.iter_mut().filter(|it| it.duty == Duty::Serving && !catalog.extents.counts(it));
+            let absent = shape.machines.iter_mut().filter(|it| it.duty == Duty::Serving && !catalog.has_come(it));
             absent.for_each(|machine| machine.duty = Duty::Draining);
             shape.flaws()
         };
@@ -134,6 +135,15 @@ impl Command for ChangePlan {
             catalog.enact_if_no_job_runs();
         }
         Ok(catalog.plan.clone())
+    }
+}
+
+impl Catalog {
+    /// Whether `machine` was there at the founding, or has started since it was added.
+    fn has_come(&self, machine: &PlannedMachine) -> bool {
+        let is_own = |session: &Session| session.node.machine == machine.name && session.node.role != Role::Tool;
+        let has_no_store = self.plan.version >= ClusterVersion::SECOND && !machine.roles.contains(&Role::Store);
+        self.extents.counts(machine) || (has_no_store && self.sessions.iter().any(is_own))
     }
 }
 

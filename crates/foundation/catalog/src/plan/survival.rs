@@ -46,7 +46,7 @@ impl Survival {
     }
 
     /// The name of all that may be lost together with `machine`.
-    fn unit(self, machine: &PlannedMachine) -> &str {
+    pub fn unit(self, machine: &PlannedMachine) -> &str {
         if self >= Survival::Zone { &machine.zone } else { &machine.name }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use weir_cluster::{Layout, LocalCluster, Role, Status};
 
-use crate::command::WEIR;
+use crate::command::{WEIR, fail, succeed};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -79,4 +79,51 @@ fn a_disk_that_refuses_writes_is_named_and_leaves_the_cluster_not_whole() {
     cluster.wait_until("told of the disk", PATIENCE, is_told).unwrap();
     fs::remove_dir(&trial).unwrap();
     cluster.wait_until_whole(PATIENCE).unwrap();
+}
+
+#[test]
+fn a_store_that_cannot_be_reached_is_named_and_does_not_count_though_it_has_no_copies() {
+    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 4, workers: 0, ..Layout::default() }).unwrap();
+    cluster.wait_until_whole(PATIENCE).unwrap();
+    // Only root can put up a firewall. This report looks for the store on a port of m4 that nothing listens on.
+    let mut config = cluster.config().clone();
+    config.machines[3].ports.internal += 32;
+    let status = cluster.wait_until("a report", PATIENCE, |_| {
+        let status = Status::of(&config);
+        assert!(!status.is_whole(), "{status}");
+        status.problems.iter().any(|it| it == "On m4, store does not answer.")
+    });
+    status.unwrap();
+}
+
+/// Starts a cluster in `folder` with these `options` of `weir up`, and stops it at the end.
+fn shaped(folder: &tempfile::TempDir, options: &str) -> LocalCluster {
+    succeed(folder, &format!("up --dir data --partitions 1 {options}"));
+    let cluster = LocalCluster::open(WEIR, &folder.path().join("data")).unwrap().stopping_on_drop().unwrap();
+    cluster.wait_until_whole(PATIENCE).unwrap();
+    cluster
+}
+
+#[test]
+fn a_cluster_is_not_whole_with_workers_in_only_one_zone() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = shaped(&folder, "--machines 7 --workers 2 --no-workers-on-voters");
+    cluster.kill("m7").unwrap();
+    let is_repaired =
+        |it: &Status| it.suspects.contains_key("m7") && it.missing_copies == Some(0) && it.catching_up == 0;
+    let status = cluster.wait_until("repaired", PATIENCE, is_repaired).unwrap();
+    assert!(!status.is_whole(), "{status}");
+    cluster.start("m7").unwrap();
+    cluster.wait_until_whole(PATIENCE).unwrap();
+}
+
+#[test]
+fn an_added_machine_without_a_store_replaces_a_broker_once_it_has_started() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = shaped(&folder, "--machines 5 --workers 2 --brokers 2");
+    fail(&folder, "drain m1 --dir data", "the role `log` would not outlast");
+    succeed(&folder, "add m6 --dir data --zone m1 --roles log");
+    cluster.wait_until_whole(PATIENCE).unwrap();
+    succeed(&folder, "drain m1 --dir data");
+    fail(&folder, "drain m6 --dir data", "the role `log` would not outlast");
 }

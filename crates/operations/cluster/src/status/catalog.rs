@@ -1,6 +1,6 @@
 //! The part of a report that needs a quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_catalog::backups::{Closure, NewestBackup, ReadClosure};
 use weir_catalog::changes::Rewound;
@@ -16,10 +16,12 @@ use weir_runtime::Address;
 
 use crate::{Machine, Node};
 
-/// What only the voters' leader can tell.
+/// What only the voters' leader can tell, and what was found on checking it.
 pub(super) struct Catalog {
     pub(super) sessions: Vec<Session>,
     pub(super) stores: Health,
+    /// The machines whose stores the voters believe in, and that did not answer.
+    pub(super) silent_stores: BTreeSet<String>,
     pub(super) room: Option<InputRoom>,
     pub(super) log: Layout,
     pub(super) refusals: Vec<Refusals>,
@@ -74,6 +76,7 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
     Ok(Catalog {
         sessions: sessions?,
         stores: stores?,
+        silent_stores: BTreeSet::new(),
         room: room?,
         log: log?.0,
         refusals: refusals?,

@@ -111,6 +111,9 @@ pub struct Status {
     /// The zones that should take new copies, and whether each has a store that does.
     #[serde(skip)]
     pub(crate) store_zones: BTreeMap<String, bool>,
+    /// Whether the next loss could take the last broker, ledger node, coordinator or worker, since the others are down.
+    #[serde(skip)]
+    pub(crate) lacks_stand_in: bool,
     #[serde(skip)]
     pub(crate) diary: Diary,
     /// When it was gathered, in milliseconds since 1970. Like the diary, it goes by the voters' clocks if they answer.
@@ -200,7 +203,7 @@ impl Status {
         let awake = Vec::from_iter(config.machines.iter().zip(&lists).filter(|(_, it)| is_awake(it)).map(|it| it.0));
         let check_census = async {
             if let Some(catalog) = &mut catalog {
-                catalog.stores = stores::checked_census(host, config, &voters, catalog, &awake).await;
+                stores::check_census(host, config, &voters, catalog, &awake).await;
             }
         };
         let ((), files, disks, prospects) = tokio::join!(
@@ -262,6 +265,7 @@ impl Status {
             }
             status.examine_stores(&catalog.stores);
             status.examine_zones(config, catalog);
+            status.lacks_stand_in = whole::lacks_stand_in(config, catalog);
             status.refusals = catalog.refusals.clone();
             status.problems.extend(input::recent_refusals(&catalog.refusals));
         }

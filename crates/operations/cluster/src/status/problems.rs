@@ -45,6 +45,7 @@ impl Status {
             None => Some("is not running: see its log"),
             Some(process) if process.paused => Some("is paused"),
             Some(_) if node.role == Role::Meta => vote.is_none().then_some("does not answer"),
+            Some(_) if node.role == Role::Store && catalog?.silent_stores.contains(name) => Some("does not answer"),
             Some(_) => (!catalog?.has_joined(machine, node)).then_some("is not in touch with the voters"),
         };
         let problems = match own.first() {

@@ -9,14 +9,14 @@ use super::catalog::Catalog;
 use super::{PROBE_PATIENCE, QUORUM_PATIENCE};
 use crate::{Config, Machine, Role};
 
-/// A census in which only those stores count that answer now, on machines that are `awake`.
-pub(super) async fn checked_census(
+/// Takes a census in which only those stores count that answer now, on machines that are `awake`.
+pub(super) async fn check_census(
     host: &Host,
     config: &Config,
     voters: &Voters,
-    catalog: &Catalog,
+    catalog: &mut Catalog,
     awake: &[&Machine],
-) -> Health {
+) {
     let is_believed = |it: &&Machine| it.nodes().any(|node| node.role == Role::Store && catalog.has_joined(it, node));
     let name_if_silent = async |machine: &Machine| {
         let answers = awake.iter().any(|it| it.name == machine.name)
@@ -25,11 +25,12 @@ pub(super) async fn checked_census(
     };
     let silent = join_all(config.machines.iter().filter(is_believed).map(name_if_silent)).await;
     // The census comes second: a store that answered may have only just started, with an empty disk.
-    let loads = try_join_all(silent.into_iter().flatten().map(|machine| voters.query(LoadOf(machine))));
+    let loads = try_join_all(silent.iter().flatten().cloned().map(|machine| voters.query(LoadOf(machine))));
     let (health, unseen) =
         match host.timeout(QUORUM_PATIENCE, async { tokio::try_join!(voters.query(Census), loads) }).await {
             Ok(Ok((health, loads))) => (health, loads.iter().map(|load| load.copies).max().unwrap_or(0)),
             _ => (catalog.stores.clone(), catalog.stores.extents.min(1)),
         };
-    Health { missing_copies: health.missing_copies.max(unseen), ..health }
+    catalog.stores = Health { missing_copies: health.missing_copies.max(unseen), ..health };
+    catalog.silent_stores = silent.into_iter().flatten().collect();
 }

@@ -1,5 +1,7 @@
 //! Whether a cluster could lose a zone now, and go on.
 
+use std::collections::BTreeSet;
+
 use weir_catalog::health::Ailment;
 use weir_catalog::plan::Duty;
 
@@ -12,16 +14,17 @@ const ZONES_OF_A_WRITE: usize = 3;
 
 impl Status {
     /// Whether every machine has started, every file has all its copies, every voter may vote, no disk fails, the shape
-    /// survives what its size promises, and writes could do without any one zone.
+    /// survives what its size promises, and writes, readers and the job could do without any one zone.
     pub fn is_whole(&self) -> bool {
         // Until it is founded, a cluster misses nothing, and survives nothing.
         self.survives.is_some()
             && self.unstarted_machines().is_empty()
             && self.misses_nothing()
+            && !self.lacks_stand_in
             && self.store_zones.keys().all(|zone| self.can_write_without(zone))
     }
 
-    /// Like [`Status::is_whole`], for the loss of only this `zone`.
+    /// Whether the voters and the stores could do without this `zone`.
     pub(crate) fn can_spare(&self, zone: &str) -> bool {
         self.misses_nothing() && self.can_write_without(zone)
     }
@@ -48,11 +51,28 @@ impl Status {
                 continue;
             };
             let works = catalog.has_joined(machine, Role::Store.into())
+                && !catalog.silent_stores.contains(name)
                 && !catalog.stores.full_machines.contains(name)
                 && self.suspects.get(name).is_none_or(|verdict| verdict.ailment != Ailment::Disk);
             *self.store_zones.entry(planned.zone.clone()).or_default() |= works;
         }
     }
+}
+
+/// Whether a role that should run in several places, which are not lost together, runs in fewer than two.
+pub(super) fn lacks_stand_in(config: &Config, catalog: &Catalog) -> bool {
+    let (shape, promised) = (&catalog.plan.wanted, catalog.plan.wanted.promise());
+    [Role::Log, Role::Ledger, Role::Coordinator, Role::Worker].into_iter().any(|role| {
+        let (mut wanted, mut running) = (BTreeSet::new(), BTreeSet::new());
+        for machine in &config.machines {
+            let Some(planned) = shape.machine(&machine.name).filter(|it| it.duty == Duty::Serving) else { continue };
+            for node in machine.nodes().filter(|node| node.role == role) {
+                wanted.insert(promised.unit(planned));
+                running.extend(catalog.has_joined(machine, node).then(|| promised.unit(planned)));
+            }
+        }
+        wanted.len() >= 2 && running.len() < 2
+    })
 }
 
 #[cfg(test)]
