@@ -169,7 +169,10 @@ impl Input {
                 weir::import::run(&config.import_launch(options.part), options, weir_billing::billing, fill)?;
             }
             (Source::Files(_), Some(job)) if is_weir(job)? => {
-                bail!("nothing was done. The job runs another `weir`, so import with the one that was deployed")
+                bail!(
+                    "nothing was done. The job runs another `weir`, so import with the one that was deployed. Or deploy \
+                     this one with `weir upgrade --job PATH`, after `weir raise-version` if the cluster is from 0.2.0"
+                )
             }
             (Source::Files(files), Some(job)) => {
                 config.import_progress()?.admits(options.part.map(|part| part.plan))?;

@@ -169,7 +169,7 @@ async fn prepare_and_ask(
     };
     let question = Question::Check { build: spoken(site).await?, drops: program.drops.clone() };
     let check = async || ask::<stored::Fit>(site, &copy, &launch(site), &question).await;
-    let changes = check().await?.changes;
+    let changes = check().await.map_err(|error| suspect_clear_text(&site.config(), error))?.changes;
     let absent = distribute(site, program).await?;
     let upgraded =
         Upgraded { digest: program.digest.clone(), changes, absent, first_epoch: None, awaits_import: false };
@@ -290,6 +290,15 @@ pub(crate) async fn check_systems(
     let printed = put(site, &program, &launch, &question).await.context(STAND_IN)?;
     ensure!(!printed.is_empty(), "{STAND_IN}: it gave no answer");
     Question::answer_in(&printed)
+}
+
+/// A program from 0.2.0 ends without a reason on a setting that it does not know.
+pub(crate) fn suspect_clear_text(config: &crate::Config, error: anyhow::Error) -> anyhow::Error {
+    let said = format!("{error:#}");
+    match config.has_clear_text() && ["gave no answer", "code panicked"].iter().any(|it| said.contains(it)) {
+        true => error.context("if the job's program is from 0.2.0, it cannot read `clear_text`, and needs `weir upgrade` to a newer build"),
+        false => error,
+    }
 }
 
 /// The versions of which a program must have one: none that this build has dropped, or that the cluster is not yet at.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use weir_cluster::backups::Location;
 use weir_cluster::machine::Succession;
-use weir_cluster::{Config, Role, Settings, machine};
+use weir_cluster::{Config, LocalCluster, Role, Settings, machine};
 
 use super::options::{Options, zones_of};
 use crate::output::say;
@@ -120,6 +120,12 @@ impl Reincarnate {
         };
         for folder in machine::reincarnate(&self.dir, succession, self.without_backup)? {
             say!("Marked {}.", folder.display())?;
+        }
+        if self.nothing_lost && LocalCluster::exists(&self.dir) {
+            // The folders are marked, and only the ports of a later restore depend on this.
+            if let Err(error) = LocalCluster::succeed_original(&self.dir) {
+                say!("The original's folder keeps its claim on the ports: {error:#}.")?;
+            }
         }
         say!("Once every machine is marked, start them. The cluster then {outcome}.")?;
         if !self.nothing_lost {

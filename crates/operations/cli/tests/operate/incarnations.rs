@@ -251,6 +251,24 @@ fn a_copy_is_closed_until_it_is_told_that_nothing_was_lost_and_then_nothing_jump
     fail(&site.0, "up --dir second", "runs from a copy of its folders");
 }
 
+/// After a loss the original may run again, and then needs its ports.
+#[test]
+fn the_final_restore_of_a_copy_gets_its_ports_only_if_the_original_will_never_run() {
+    for (option, inherits) in [(" --nothing-lost", true), ("", false)] {
+        let site = Site::new();
+        site.weir("up --dir original --machines 1 --partitions 1 --interval 300ms");
+        let brokers = site.status("original")["kafka"].clone();
+        site.weir("down --dir original");
+        site.copy("original", "copy");
+        site.weir(&format!("reincarnate --dir copy{option}"));
+        site.weir("up --dir copy");
+        site.weir("backup --dir copy --to backup --final");
+        site.weir("down --dir copy");
+        site.weir("restore --from backup --dir restored");
+        assert_eq!(site.status("restored")["kafka"] == brokers, inherits);
+    }
+}
+
 #[test]
 fn old_files_that_are_copied_into_the_same_folders_give_out_no_offset_again() {
     let site = Site::new();
@@ -324,6 +342,17 @@ fn a_copy_takes_over_a_database_only_by_the_command() {
     let (server, site) = with_database();
     let contents = || server.query("TABLE public_weir.job; SELECT gid FROM pg_prepared_xacts ORDER BY 1");
     take_over_only_by_command(&site, contents, "is newer than this cluster");
+}
+
+#[test]
+fn a_program_that_gives_no_answer_is_suspected_of_not_knowing_clear_text_only_where_that_is_set() {
+    let (_server, site) = with_database();
+    site.weir("up --dir original");
+    let upgrade = "upgrade --dir original --job /bin/true";
+    fail(&site.0, upgrade, "error: the program gave no answer");
+    fail(&site.0, "set postgres.clear_text true --dir original --job /bin/true", "cannot read `clear_text`");
+    site.weir("set postgres.clear_text true --dir original");
+    fail(&site.0, upgrade, "cannot read `clear_text`");
 }
 
 #[test]

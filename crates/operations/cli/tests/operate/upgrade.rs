@@ -274,6 +274,7 @@ fn an_import_with_another_weir_than_the_jobs_says_so() {
     fs::write(dir.join("history.csv"), "17,1798761600,5,5560\n").unwrap();
     succeed(dir, &format!("upgrade --dir . --job {}", dir.join("other").display()));
     fail(dir, "import --dir . history.csv", "import with the one that was deployed");
+    fail(dir, "import --dir . history.csv", "`weir upgrade --job PATH`");
 }
 
 #[test]

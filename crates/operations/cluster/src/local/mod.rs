@@ -142,6 +142,12 @@ impl LocalCluster {
         LocalCluster::described_by(Config::load(&dir.join(CONFIG_FILE))?, weir, dir)
     }
 
+    /// Moves the claims on its ports to the copy in `dir`, whose original will never run again.
+    pub fn succeed_original(dir: &Path) -> Result<()> {
+        let file = Config::load(&dir.join(CONFIG_FILE))?;
+        ports::take_from_original(&dir.canonicalize()?, &as_last_known(&file, dir))
+    }
+
     fn described_by(file: Config, weir: impl AsRef<Path>, dir: &Path) -> Result<LocalCluster> {
         Ok(LocalCluster {
             weir: std::path::absolute(weir)?,

@@ -12,7 +12,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use tokio::net::TcpSocket;
 
-use crate::{Machine, Ports, Role};
+use super::CONFIG_FILE;
+use crate::{Config, Machine, Ports, Role};
 
 const BLOCK_PORTS: u32 = 64;
 /// Ports from 10,240 up. Other servers favour lower ones.
@@ -32,6 +33,15 @@ pub(super) fn renew(dir: &Path, machines: &[Machine]) -> Result<()> {
     let claims = Claims::lock()?;
     let mut lapsed = machines.iter().flat_map(blocks_of).filter(|&block| claims.owner(block).is_none());
     Ok(lapsed.try_for_each(|block| claims.give(block, dir))?)
+}
+
+/// Gives the cluster in `dir` those of its ports that the folder it was copied from has, which must never run again.
+pub(super) fn take_from_original(dir: &Path, config: &Config) -> Result<()> {
+    let claims = Claims::lock()?;
+    let is_original = |owner: PathBuf| Config::load(&owner.join(CONFIG_FILE)).is_ok_and(|it| it.id == config.id);
+    let blocks = config.machines.iter().flat_map(blocks_of);
+    let mut left = blocks.filter(|&block| claims.owner(block).is_some_and(is_original) && is_unused(block));
+    Ok(left.try_for_each(|block| claims.give(block, dir))?)
 }
 
 fn blocks_of(machine: &Machine) -> impl Iterator<Item = u32> {
