@@ -133,6 +133,7 @@ async fn log(host: Host, meta: Meta, _: &Config) -> Result<()> {
     let settings = weir_log::Settings::new(address.clone());
     let store = Store::new(host.clone(), meta.clone()).with_bucket(weir::S3Objects::of_cluster);
     let _witnessing = host.spawn(weir_cluster::database::keep_witnessing(host.clone(), meta.clone()));
+    weir_cluster::first_word::wait(&host, &meta).await;
     let Err(error) = weir_log::serve(host, meta, store, settings).await;
     Err(error).with_context(|| format!("cannot listen on {address}: stop what uses that port, or change `ports.kafka`"))
 }

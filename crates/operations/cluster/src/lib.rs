@@ -23,6 +23,7 @@ mod computer;
 mod config;
 pub mod database;
 pub mod epochs;
+pub mod first_word;
 mod http;
 pub mod idle;
 pub mod job;

@@ -1,12 +1,13 @@
 //! Whole computers that are rolled back, and started without a word. Only their database or bucket knows better.
 
 use std::fs;
+use std::net::TcpStream;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use weir_servers::s3::S3Server;
 
-use super::incarnations::{Site, with_connections, with_database};
+use super::incarnations::{Site, until, with_connections, with_database};
 use super::upgrade::install;
 use crate::command::{WEIR, fail};
 
@@ -95,5 +96,20 @@ fn a_newer_database_closes_them_though_the_jobs_program_does_not_ask_it() {
     assert!(producer.0.try_wait().unwrap().is_none(), "an offset is used twice");
     for command in ["lookup meters 1", "savepoint export any exported"] {
         fail(&site.0, &format!("{command} --dir original"), "the cluster was rolled back");
+    }
+}
+
+/// The voters give up on a system after 15 s without a broker, so a broker cannot rely on them to hold its producers.
+#[test]
+fn a_new_broker_takes_no_client_while_an_answer_of_the_database_or_the_bucket_may_still_come() {
+    let ((mut database, first), mut bucket) = (with_database(), S3Server::start());
+    let second = with_connections(&bucket.section());
+    database.kill();
+    bucket.kill();
+    for site in [first, second] {
+        let brokers = site.status("original")["kafka"].as_str().unwrap().to_owned();
+        let (start, _up) = (Instant::now(), site.in_background("up --dir original"));
+        until("a broker to listen", || brokers.split(',').any(|broker| TcpStream::connect(broker).is_ok()));
+        assert!(start.elapsed() >= Duration::from_secs(3), "it listens after {:?}", start.elapsed());
     }
 }

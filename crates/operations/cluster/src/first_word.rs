@@ -1,0 +1,41 @@
+//! Holding a new broker back until the bucket and the database have been asked whether the cluster was rolled back.
+//!
+//! The voters see to that, but give up on a system for which nobody speaks. A broker that comes later must wait by itself.
+
+use std::time::Duration;
+
+use weir::S3Objects;
+use weir_catalog::incarnations::{IsSystemHeard, System};
+use weir_catalog::plan::ReadPlan;
+use weir_catalog::settings::ReadSettings;
+use weir_meta::Meta;
+use weir_runtime::Host;
+use weir_runtime::version::ClusterVersion;
+use weir_store::{Bucket, Store};
+
+use crate::Settings;
+
+/// As long as the voters wait for a system that is away.
+const PATIENCE: Duration = Duration::from_secs(3);
+const PAUSE: Duration = Duration::from_millis(20);
+
+/// Returns once each system has been heard, or seems to be away. The caller [asks the database](crate::database).
+pub async fn wait(host: &Host, meta: &Meta) {
+    let is_asked = meta.query(ReadPlan).await.version >= ClusterVersion::SECOND;
+    let Some(settings) = meta.query(ReadSettings).await.filter(|_| is_asked) else { return };
+    let connections = Settings::from_catalog(&settings).1;
+    let (deadline, mut asking) = (host.now() + PATIENCE, None);
+    for (system, is_used) in
+        [(System::Bucket, connections.s3.is_some()), (System::Database, connections.postgres.is_some())]
+    {
+        while is_used && !meta.query(IsSystemHeard(system)).await && host.now() < deadline {
+            if system == System::Bucket && asking.is_none() {
+                let store = Store::new(host.clone(), meta.clone());
+                let bucket =
+                    S3Objects::of_cluster(&settings).map(|it| Bucket::new(host.clone(), meta.clone(), store, it));
+                asking = bucket.map(|bucket| host.spawn(bucket.keep_witnessing()));
+            }
+            host.sleep(PAUSE).await;
+        }
+    }
+}
