@@ -26,6 +26,7 @@ franz-go at first got nothing. Its greeting has a version that the broker does n
 
 **Cost.** Such a consumer waits for one more round of metadata, 1.5 s with librdkafka. Nothing changes for a topic that was never made again.
 **One case got worse.** A consumer that has sought to its own position in the *former* topic, and read nothing since, has no epoch. If it next fetches when the new topic has got that far, it goes on there, as in 0.2.0. With `earliest` it had started over.
+So does librdkafka if it is assigned its own `position()` again, as a later independent test found: it checks no position at `assign` (`checks/known/consumer-that-takes-its-partition-back-skips-in-a-remade-topic.py`). The fix stays, since without it every such consumer that only went on was sent to the end by default.
 
 **Left,** and no fix exists short of offsets that no two topics share, which V81 rules out. That consumer sends the same bytes as one that seeks in the new topic. So does one that checks no epochs and goes on, which is why its seek is still refused.
 Expected to fail: `a_consumer_that_has_lost_its_epoch_by_a_seek_in_the_former_topic_skips_nothing_of_the_new_one` and `a_consumer_that_checks_no_epochs_may_seek_to_its_former_position`.
