@@ -123,7 +123,7 @@ impl SqlJob {
         check_bystanders(past.bystanders(&plan), drops)?;
         let (mut names, mut names_made) = (BTreeMap::new(), previous.map_or(0, |it| it.names_made));
         let outputs = outputs(&plan, |view, signature| {
-            let previous = previous.filter(|_| !earlier.iter().any(|earlier| moves_a_name(view, earlier)));
+            let previous = previous.filter(|_| !earlier.iter().any(|earlier| view.moves_a_name(earlier)));
             let name = previous.and_then(|it| it.names.get(signature).cloned()).unwrap_or_else(|| {
                 names_made += 1;
                 format!("{HIDDEN}{release}_{names_made}")
@@ -257,14 +257,14 @@ pub(crate) fn release_in(name: &str) -> u64 {
     release.expect("every stored name has one")
 }
 
-/// A drop of records that one view needs costs no other its past, unless the upgrade names that too.
+/// These `views` may lose a past that no drop of records is meant to take, so the upgrade must name each.
 fn check_bystanders(mut views: Vec<&String>, drops: &BTreeSet<String>) -> Result<()> {
     let past_of = |view: &String| format!("past of {view}");
     views.retain(|view| !drops.contains(&past_of(view)));
     ensure!(
         views.is_empty(),
-        "the records that this upgrade drops count now, and would no longer in {}. Leave those views as they were, with \
-         the views that they read, or add `{}`",
+        "records that count now, in a view that is changed or removed, may no longer count in {}. Leave those views as \
+         they were, with the views that they read, or add `{}`",
         Vec::from_iter(views.iter().map(|view| format!("\"{view}\""))).join(" and "),
         Vec::from_iter(views.iter().map(|view| drop_option(&past_of(view)))).join(" ")
     );
@@ -288,12 +288,6 @@ fn check_shape(plan: &Plan) -> Result<()> {
         ensure!(!topics[..place].contains(topic), "the topic '{topic}' can have only one source or sink");
     }
     Ok(())
-}
-
-/// Whether a column of `view` has the name that another had in the `earlier` plan. That changes all of its rows.
-fn moves_a_name(view: &Relation, earlier: &Plan) -> bool {
-    let old = earlier.relations.iter().filter(|it| it.name == view.name).flat_map(|it| it.schema.fields());
-    old.enumerate().any(|(place, column)| view.schema.index_of(column.name()).is_ok_and(|now| now != place))
 }
 
 /// Signatures are stored, so their form must not change.

@@ -73,6 +73,14 @@ pub struct Relation {
     pub(crate) sound_nodes: BTreeSet<u128>,
 }
 
+impl Relation {
+    /// Whether one of its columns has the name that another had in the `earlier` plan. That changes all of its rows.
+    pub fn moves_a_name(&self, earlier: &Plan) -> bool {
+        let old = earlier.relation(&self.name).into_iter().flat_map(|it| it.schema.fields());
+        old.enumerate().any(|(place, column)| self.schema.index_of(column.name()).is_ok_and(|now| now != place))
+    }
+}
+
 /// A plain view, and some of its columns.
 pub(crate) type Excerpt = (String, BTreeSet<String>);
 

@@ -5,6 +5,7 @@ mod conditions;
 mod facts;
 mod graph;
 mod lazy;
+mod losses;
 mod past;
 mod query;
 mod sharing;

@@ -8,7 +8,7 @@ use weir_dialect::{Result, SqlState};
 use crate::operators::Role;
 use crate::plan::{Node, Plan, Relation, RelationKind};
 
-type Ids = BTreeSet<u128>;
+pub(super) type Ids = BTreeSet<u128>;
 
 /// What a job has as it is upgraded.
 #[derive(Default)]
@@ -40,40 +40,18 @@ impl Past {
         }
     }
 
-    /// The views to which the finished `plan` gives less of the past than they have, though the upgrade's drops may be
-    /// meant for another. This takes nothing for granted of how it was made.
-    ///
-    /// A changed source is left out, since all of its views begin again.
-    pub fn bystanders<'a>(&self, plan: &'a Plan) -> Vec<&'a String> {
-        let Some(last) = self.plans.first() else { return Vec::new() };
-        let is_whole = |plan: &Plan, node: usize| self.whole.contains(&plan.nodes[node].id);
-        let lacking = Vec::from_iter(shown(plan).filter(|it| {
-            (!is_whole(plan, it.node) || last.relation(&it.name).is_none()) && self.reads_dropped(plan, it.node)
-        }));
-        let loses = |view: &Relation| {
-            let is_succeeded = |old: &&Relation| {
-                let mut sinks = last.sinks.iter().filter(|it| it.view == old.name);
-                old.name == view.name
-                    || last.relation(&view.name).is_none() && plan.relation(&old.name).is_none()
-                    || sinks.any(|old| plan.sinks.iter().any(|it| it.topic == old.topic && it.view == view.name))
-            };
-            let earlier = shown(last).filter(is_succeeded).filter(|old| is_whole(last, old.node));
-            let had = Ids::from_iter(with_inputs(last, earlier.map(|old| old.node)).map(|(_, it)| it.id));
-            let needed = needs(plan, view.node, &self.whole);
-            let is_lost = |topic: &String| needed.contains(topic) && self.partial_topics.contains(topic);
-            with_inputs(plan, [view.node]).any(|(_, it)| had.contains(&it.id) && topic_of(it).is_some_and(is_lost))
-        };
-        lacking.iter().filter(|view| lacking.len() > 1 && loses(view)).map(|view| &view.name).collect()
+    /// Whether `relation`, as one of its plans has it, lacks records, if that is known.
+    pub(super) fn is_partial(&self, relation: &Relation) -> Option<bool> {
+        match relation.kind {
+            RelationKind::Source { .. } => Some(false),
+            _ => relation.is_partial.or(self.first_views.contains(&relation.name).then_some(false)),
+        }
     }
 
     /// The nodes that lack records, and those of which that is not known.
     pub(super) fn flawed_nodes(&self) -> [Ids; 2] {
-        let is_partial = |it: &Relation| match it.kind {
-            RelationKind::Source { .. } => Some(false),
-            _ => it.is_partial.or(self.first_views.contains(&it.name).then_some(false)),
-        };
         let [partial, unknown, mut sound] =
-            [Some(true), None, Some(false)].map(|verdict| self.nodes_read_by(|it| is_partial(it) == verdict));
+            [Some(true), None, Some(false)].map(|verdict| self.nodes_read_by(|it| self.is_partial(it) == verdict));
         sound.extend(self.plans.iter().flat_map(|plan| &plan.relations).flat_map(|it| &it.sound_nodes));
         // Reading such a node is enough to make a view partial, so it is sound if any other view reads it.
         [&(&partial - &unknown) - &sound, &unknown - &sound]
@@ -82,6 +60,11 @@ impl Past {
     /// Whether `node` has yet to read a topic whose records the upgrade gives up.
     pub(super) fn reads_dropped(&self, plan: &Plan, node: usize) -> bool {
         needs(plan, node, &self.whole).iter().any(|it| self.partial_topics.contains(*it))
+    }
+
+    fn topics_among(&self, ids: &Ids) -> BTreeSet<&String> {
+        let nodes = self.plans.iter().flat_map(|plan| &plan.nodes);
+        nodes.filter(|it| ids.contains(&it.id)).filter_map(topic_of).collect()
     }
 
     fn nodes_read_by(&self, is_meant: impl Fn(&Relation) -> bool) -> Ids {
@@ -140,8 +123,7 @@ impl<'a> Heritage<'a> {
                 .extend(removed.filter(|it| topics(last, it.node).any(|it| own.contains(it))).map(|it| &*it.name));
         }
         let former = past.nodes_read_by(|it| forerunners.contains(&*it.name));
-        let nodes = past.plans.iter().flat_map(|plan| &plan.nodes);
-        let former_topics = nodes.filter(|it| former.contains(&it.id)).filter_map(topic_of).collect();
+        let former_topics = past.topics_among(&former);
         Heritage { past, partial, unknown, forerunners, is_namesake, former, former_topics }
     }
 
@@ -157,16 +139,17 @@ impl<'a> Heritage<'a> {
         let mut tiers = match self.is_namesake {
             true => vec![&sound | &own, own],
             // Not all views that are removed need be forms of this one.
-            false => vec![whole.clone(), &sound | &own, sound, &own - self.partial],
+            false => vec![whole.clone(), &sound | &own, sound.clone(), &sound - self.unknown, &own - self.partial],
         };
         tiers.retain(|tier| !tier.is_empty());
         Offer { past: self.past, tiers }
     }
 
-    /// Whether `node` builds on others' state that lacks records, or that may lack some which its forerunners have.
+    /// Whether `node` builds on state that may lack records, and that is not surely its own.
     pub fn is_in_doubt(&self, plan: &Plan, node: usize) -> bool {
         states(plan, node).any(|(at, id)| match self.former.contains(&id) {
-            true => !self.is_namesake && self.partial.contains(&id),
+            _ if !self.is_namesake => self.partial.contains(&id) || self.unknown.contains(&id),
+            true => false,
             false if self.unknown.contains(&id) => topics(plan, at).any(|it| self.former_topics.contains(it)),
             false => self.partial.contains(&id),
         })
@@ -176,11 +159,15 @@ impl<'a> Heritage<'a> {
     /// depends on whether any have expired, it goes among the plan's [doubts](Plan::doubts).
     pub fn check(&self, name: &str, plan: &mut Plan, node: usize) -> Result<()> {
         let (mut doubts, sound) = (Vec::new(), &self.past.whole - self.partial);
-        for (at, id) in states(plan, node).filter(|(_, id)| !self.former.is_empty() && !self.former.contains(id)) {
+        for (at, id) in states(plan, node).filter(|_| !self.former.is_empty()) {
             let is_kept = |topic: &&String| !self.past.partial_topics.contains(*topic);
             if self.unknown.contains(&id) {
-                doubts.extend(topics(plan, at).filter(|it| self.former_topics.contains(it)).filter(is_kept).cloned());
+                let each = self.forerunners.iter().map(|name| self.past.nodes_read_by(|it| it.name == *name));
+                for had in each.filter(|nodes| !nodes.contains(&id)).map(|nodes| self.past.topics_among(&nodes)) {
+                    doubts.extend(topics(plan, at).filter(|it| had.contains(it)).filter(is_kept).cloned());
+                }
             } else if self.partial.contains(&id)
+                && !self.former.contains(&id)
                 && let suspects = needs(plan, at, &sound)
                 && let Some(topic) = topics(plan, at).filter(is_kept).find(|it| suspects.contains(it))
             {
@@ -254,7 +241,7 @@ impl Lack {
 }
 
 /// The topics from which `node` would have to read its past, if it had only the `usable` state.
-fn needs<'a>(plan: &'a Plan, node: usize, usable: &Ids) -> BTreeSet<&'a String> {
+pub(super) fn needs<'a>(plan: &'a Plan, node: usize, usable: &Ids) -> BTreeSet<&'a String> {
     let (mut pending, mut topics) = (BTreeSet::from([node]), BTreeSet::new());
     while let Some(position) = pending.pop_last() {
         let node = &plan.nodes[position];
@@ -267,25 +254,25 @@ fn needs<'a>(plan: &'a Plan, node: usize, usable: &Ids) -> BTreeSet<&'a String> 
     topics
 }
 
-fn shown(plan: &Plan) -> impl Iterator<Item = &Relation> {
+pub(super) fn shown(plan: &Plan) -> impl Iterator<Item = &Relation> {
     plan.relations.iter().filter(|it| it.kind == RelationKind::MaterializedView)
 }
 
 /// `nodes` and all that they read, each with its position.
-fn with_inputs(plan: &Plan, nodes: impl IntoIterator<Item = usize>) -> impl Iterator<Item = (usize, &Node)> {
+pub(super) fn with_inputs(plan: &Plan, nodes: impl IntoIterator<Item = usize>) -> impl Iterator<Item = (usize, &Node)> {
     let is_needed = plan.needed_by(nodes);
     plan.nodes.iter().enumerate().filter(move |(at, _)| is_needed[*at])
 }
 
 /// The position and the id of each node with state that `node` is or reads.
-fn states(plan: &Plan, node: usize) -> impl Iterator<Item = (usize, u128)> {
+pub(super) fn states(plan: &Plan, node: usize) -> impl Iterator<Item = (usize, u128)> {
     with_inputs(plan, [node]).filter(|(_, it)| matches!(it.role(), Role::Keyed)).map(|(at, it)| (at, it.id))
 }
 
-fn topics(plan: &Plan, node: usize) -> impl Iterator<Item = &String> {
+pub(super) fn topics(plan: &Plan, node: usize) -> impl Iterator<Item = &String> {
     with_inputs(plan, [node]).filter_map(|(_, it)| topic_of(it))
 }
 
-fn topic_of(node: &Node) -> Option<&String> {
+pub(super) fn topic_of(node: &Node) -> Option<&String> {
     if let Role::Source(source) = node.role() { Some(&source.topic) } else { None }
 }

@@ -166,3 +166,73 @@ fn a_view_of_0_2_0_that_is_renamed_keeps_the_node_of_its_sink() {
     assert_ne!(last(&Plan::new(&text("", "large")).unwrap()), last(&plan));
     assert_eq!(last(&dropping(&plan, &text("", "large"))), last(&plan));
 }
+
+const OWED: (&str, &str) = ("owed", TOTAL);
+const MEAN: (&str, &str) = ("recent", "SELECT customer, total / n AS mean FROM totals");
+const WIDER: &str = "SELECT customer, total, n FROM totals";
+const LARGE: (&str, &str) = ("large", "SELECT qty FROM sales WHERE cents > 5");
+
+/// The views for which an upgrade to `text`, which drops the records of these `topics`, needs `past of VIEW`.
+fn losers(earlier: &Plan, text: &str, topics: &[&str]) -> Vec<String> {
+    let partial_topics = topics.iter().map(|it| it.to_string()).collect();
+    let past = Past { partial_topics, spares_the_log: true, ..Past::of(vec![earlier.clone()]) };
+    past.bystanders(&Plan::on_state(&past, text).unwrap()).into_iter().cloned().collect()
+}
+
+/// Only the groups of `recent`, which lack records, will do for `WIDER`.
+fn with_mean() -> Plan {
+    dropping(&Plan::new(&job(&[OWED])).unwrap(), &job(&[OWED, MEAN]))
+}
+
+#[test]
+fn a_drop_for_a_new_view_moves_no_other_onto_groups_that_lack_records() {
+    let plan = with_mean();
+    assert_eq!(losers(&plan, &job(&[LARGE, MEAN, ("owed", WIDER)]), &["sales"]), ["owed"]);
+    assert!(losers(&plan, &job(&[MEAN, ("owed", WIDER)]), &["sales"]).is_empty());
+    assert!(losers(&plan, &job(&[LARGE, MEAN, OWED, ("more", WIDER)]), &["sales"]).is_empty());
+}
+
+#[test]
+fn a_rename_beside_a_removal_moves_no_view_onto_groups_that_lack_records() {
+    let plan = with_mean();
+    assert_eq!(losers(&plan, &job(&[("debts", WIDER)]), &[]), ["debts"]);
+    assert!(losers(&plan, &job(&[("debts", TOTAL)]), &[]).is_empty());
+    assert!(losers(&plan, &job(&[OWED, ("latest", MEAN.1)]), &[]).is_empty());
+}
+
+#[test]
+fn a_view_that_is_changed_to_end_in_an_old_node_is_changed() {
+    let (big, all) = (("big", "SELECT * FROM sales WHERE cents > 5"), ("big", "SELECT * FROM sales"));
+    let plan = Plan::new(&job(&[big])).unwrap();
+    assert_eq!(losers(&plan, &job(&[all, LARGE]), &["sales"]), ["big"]);
+    assert!(losers(&plan, &job(&[all]), &["sales"]).is_empty());
+    assert!(losers(&plan, &job(&[big, LARGE, OWED]), &["sales"]).is_empty());
+
+    let swapped = ("big", "SELECT customer, qty AS cents, cents AS qty FROM sales WHERE cents > 5");
+    assert_eq!(losers(&plan, &job(&[swapped, LARGE]), &["sales"]), ["big"]);
+}
+
+#[test]
+fn a_drop_for_a_new_sink_costs_no_view_its_past() {
+    let sink = "CREATE SINK k FROM large WITH (topic = 'out')";
+    let (plan, changed) = (Plan::new(&job(&[LARGE, OWED])).unwrap(), job(&[LARGE, ("owed", WIDER)]) + sink);
+    assert_eq!(losers(&plan, &changed, &["sales"]), ["owed"]);
+    let with_sink = job(&[LARGE, OWED]) + sink;
+    assert!(losers(&plan, &with_sink, &["sales"]).is_empty());
+    assert!(losers(&Plan::new(&with_sink).unwrap(), &changed, &["sales"]).is_empty());
+}
+
+#[test]
+fn a_rename_beside_a_removal_prefers_whole_groups_to_those_of_0_2_0() {
+    let next = Plan::on_state(&unmarked(), &job(&[("debts", TOTAL)])).unwrap();
+    assert_eq!((groups(&next, "debts"), next.doubts.len()), (groups(&with_recent(), "owed"), 0));
+    let next = Plan::on_state(&unmarked(), &job(&[("debts", RECENT.1)])).unwrap();
+    assert_eq!(next.doubts, [("sales".into(), "debts".into())].into());
+    assert!(Plan::on_state(&unmarked(), &job(&[("owed", ALL), ("latest", RECENT.1)])).unwrap().doubts.is_empty());
+}
+
+#[test]
+fn a_new_view_prefers_whole_groups_to_those_of_0_2_0() {
+    let next = Plan::on_state(&unmarked(), &job(&[("owed", ALL), RECENT, ("copy", TOTAL)])).unwrap();
+    assert_eq!(groups(&next, "copy"), groups(&with_recent(), "owed"));
+}
