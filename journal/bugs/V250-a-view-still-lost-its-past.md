@@ -20,4 +20,4 @@ Doubts about state of 0.2.0 are raised for each forerunner too, and a view with 
 
 **Cost.** Renaming a view that lacks records is refused if another view of its topic is renamed or removed at once. A new view can now meet [V252](V252-a-view-cannot-leave-its-failing-groups.md). No format changed.
 
-**Tests.** The last six of `views/tests/views/pasts.rs`, which all failed before.
+**Tests.** Six in `views/tests/views/pasts.rs`, from `a_drop_for_a_new_view_moves_no_other_onto_groups_that_lack_records` on. All failed before.

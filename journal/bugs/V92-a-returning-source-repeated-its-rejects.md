@@ -13,3 +13,4 @@
 **Cost.** Rejects cross an exchange, and other records do not. Marks are never deleted. What was listed at cluster version 1 is covered only once that partition has had a later reject.
 
 **Test.** `a_source_that_comes_back_lists_no_record_twice_and_all_of_a_topic_that_was_made_anew` in `sqljob/tests/rejects.rs`, seen to fail.
+`checks/known/rejects-of-0-2-0-are-listed-again-when-a-source-comes-back.py` shows what is left of version 1, and is expected to fail.

@@ -145,6 +145,25 @@ impl<'a> Heritage<'a> {
         Offer { past: self.past, tiers }
     }
 
+    /// Others' state that lacks only dropped records, for a changed view whose `node` would have nothing but the log.
+    pub fn last_offer(&self, plan: &Plan, node: usize) -> Option<Offer<'a>> {
+        let has_state = states(plan, node).any(|(_, id)| self.past.whole.contains(&id));
+        if !self.is_namesake || has_state || !self.past.reads_dropped(plan, node) {
+            return None;
+        }
+        let mut offer = self.whole_offer();
+        let mut all = offer.tiers.first()?.clone();
+        for earlier in &self.past.plans {
+            let is_dropped = |at| topics(earlier, at).all(|it| self.past.partial_topics.contains(it));
+            let partial = earlier.nodes.iter().enumerate().filter(|(_, it)| self.partial.contains(&it.id));
+            all.extend(
+                partial.filter(|(at, it)| self.past.whole.contains(&it.id) && is_dropped(*at)).map(|it| it.1.id),
+            );
+        }
+        (all != offer.tiers[0]).then(|| offer.tiers.insert(0, all))?;
+        Some(offer)
+    }
+
     /// Whether `node` builds on state that may lack records, and that is not surely its own.
     pub fn is_in_doubt(&self, plan: &Plan, node: usize) -> bool {
         states(plan, node).any(|(at, id)| match self.former.contains(&id) {

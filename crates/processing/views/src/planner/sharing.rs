@@ -53,8 +53,16 @@ impl Planner<'_> {
                 return own;
             }
         }
+        let best = self.best_on(heritage.whole_offer(), view, heritage, own);
+        match heritage.last_offer(&self.graph.plan, best.0) {
+            Some(offer) => self.best_on(offer, view, heritage, best),
+            None => best,
+        }
+    }
+
+    fn best_on(&mut self, offer: Offer<'_>, view: &View, heritage: &Heritage<'_>, own: Choice) -> Choice {
         self.found_stand_ins.clear();
-        let search = Search { offer: heritage.whole_offer(), forerunners: Some(&heritage.forerunners) };
+        let search = Search { offer, forerunners: Some(&heritage.forerunners) };
         self.on_existing_state(view, own.0, &search).unwrap_or(own)
     }
 

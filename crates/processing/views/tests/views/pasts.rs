@@ -236,3 +236,12 @@ fn a_new_view_prefers_whole_groups_to_those_of_0_2_0() {
     let next = Plan::on_state(&unmarked(), &job(&[("owed", ALL), RECENT, ("copy", TOTAL)])).unwrap();
     assert_eq!(groups(&next, "copy"), groups(&with_recent(), "owed"));
 }
+
+#[test]
+fn with_a_drop_a_changed_view_prefers_groups_that_lack_records_to_the_log() {
+    let job = |owed| job(&[("report", ALL), ("owed", owed)]).replace("/* new */", "max(cents),");
+    let first = Plan::new(&job(TOTAL).replacen("cents INT)", "cents INT, note TEXT)", 1)).unwrap();
+    let plan = dropping(&first, &job(TOTAL));
+    assert_ne!(groups(&plan, "owed"), groups(&plan, "report"));
+    assert_eq!(groups(&dropping(&plan, &job(WIDER)), "owed"), groups(&plan, "report"));
+}

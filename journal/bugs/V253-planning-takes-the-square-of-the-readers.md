@@ -1,0 +1,11 @@
+# V253: planning takes the square of a plain view's readers (open)
+
+**Found by** an independent test of upgrades in SQL.
+
+**How it showed.** A plain view with 200 readers of different columns got a `WHERE`, with nothing expired. `weir upgrade --check` took 40 to 50 s, and 0.5 s in 0.2.0.
+
+**Cause.** In `planner/sharing.rs`, each reader tries the columns of every old reader, and what it finds is not kept for the next. The upgrade always waits for the plan that spares the log, though it may not need it.
+
+**Not fixed.** It was found just before the release, and no fix was built. It costs only time, before anything changes.
+
+**Test.** `checks/known/planning-takes-the-square-of-a-plain-views-readers.py`, which is expected to fail.
