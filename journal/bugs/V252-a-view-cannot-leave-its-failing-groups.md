@@ -9,4 +9,4 @@
 **Not fixed.** It was found just before the release, and no fix was built. The plan that does not spare the log could keep its own groups and note a doubt, which the log would settle.
 But a doubt is settled only by whether records have expired, not by whether any were compacted away. So that alone would trade an error for a wrong total.
 
-**Test.** `checks/known/changed-view-cannot-leave-its-failing-groups.py`, which is expected to fail.
+**Tests.** `changed-view-cannot-leave-its-failing-groups.py` and `after-going-back-a-view-cannot-leave-its-failing-groups.py` in `checks/known`, which are expected to fail. The second needs no 0.2.0, since [V251](V251-going-back-makes-a-first-view-doubtful.md) makes groups doubtful too.
