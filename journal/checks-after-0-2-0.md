@@ -104,3 +104,29 @@ A review of its unreviewed changes (K69) found only P140's wording weaker, which
 **What it taught.** Q11 made a view's plan depend on the job's history. Each of three tests then found a way from there to a wrong total.
 
 `a_worker_that_is_stuck_beside_the_coordinator_is_left_out_too` fails since the latest fixes moved its schedule. The cause was [a trial write that counted as progress](bugs/V230-a-trial-write-counted-as-progress.md).
+
+## A fourth set of tests
+
+Three looked at `30abdfc0` for 50 to 55 minutes each. Three then tried the fixes for about half an hour each.
+
+| test | finds | still open, wholly or in part |
+| --- | --- | --- |
+| a record of clients through faults, and then groups and holds. The record showed no loss | 8 | V227 |
+| upgrades of jobs in SQL | 11 | V215 |
+| the operator's tools, and types | 5 | V190 |
+| the fixes of copies, the status and followers | 5 | none |
+| the fixes of upgrades in SQL | 9 | V251, V252, V253 |
+| the fixes of the log, which had caused all three | 3 | V171 |
+
+**What it taught.** Every test of Q11's planner has found a way for a view to lose its past in silence, five in a row now. The checks reasoned about how a plan had been chosen, and each missed a case. V250 judges only the finished plan.
+And each guess at a client's intent from its requests has broken another client (V171, V224).
+
+**What all fixes cost.** Three standard runs of each build in turn on a quiet computer, with seed 8841. [performance.md](../docs/performance.md#the-standard-run) has the other figures.
+
+| build | readings a CPU-second | median | workers, ns a reading | voters |
+| --- | --- | --- | --- | --- |
+| `55a3911d` | 651,600; 694,900; 658,600 | 658,600 | 784; 719; 750 | 138; 131; 143 |
+| `52fb1eae` | 655,800; 655,700; 612,400 | 655,700 | 796; 783; 832 | 151; 151; 163 |
+
+The ratio of the medians is 0.996, but that flatters: the pairs give 1.01, 0.94 and 0.93. Workers cost 6% more, and voters 10%.
+The 0.88 above came from shorter runs. No work on speed lies between the two, so the cost is known only to lie between those figures.

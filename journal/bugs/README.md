@@ -445,10 +445,51 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [V151: a transaction was prepared though its early files were lost](V151-lost-early-files-were-prepared.md)
 - [V160: Changing a source on Apache Kafka removed records that had counted](V160-a-changed-source-dropped-reused-ids.md)
 - [V161: `weir take-over` claimed a folder that it did not get](V161-take-over-claimed-a-folder-that-it-did-not-get.md)
-- [V162: A job in SQL lists its rejects again after a job in Rust (open)](V162-rejects-are-listed-twice-after-a-job-in-rust.md)
+- [V162: A job in SQL listed its rejects again after a job in Rust](V162-rejects-are-listed-twice-after-a-job-in-rust.md)
 - [V170: Java's clients stalled after the restore of a topic that was made again](V170-a-restore-took-announced-epochs-back.md)
-- [V171: a seek in a topic that was made again passes for a former position (open)](V171-a-seek-passes-for-a-former-position.md)
-- [V180 to V186: holes in the fixes of copies (open)](V180-holes-in-closing-a-rolled-back-cluster.md)
+- [V171: a seek in a topic that was made again passed for a former position](V171-a-seek-passes-for-a-former-position.md)
+- [V180: A newer database closed no cluster whose job had the program of 0.2.0](V180-holes-in-closing-a-rolled-back-cluster.md)
+- [V181: A drill from the same snapshot closed a sound cluster](V181-a-drill-closed-a-sound-cluster.md)
+- [V182: A rollback to before a take-over stayed open](V182-a-take-over-hid-a-rollback.md)
+- [V183: `weir lookup` answered before a rolled-back cluster closed](V183-a-lookup-answered-before-the-cluster-closed.md)
+- [V184: A named epoch gained gaps when a topic grew](V184-a-named-epoch-gained-gaps-with-partitions.md)
+- [V185: the voters' second restart in one outage of the bucket held producers for 17 s](V185-a-second-restart-waited-for-the-bucket.md)
+- [V186: Each drill into one prefix took a whole stride](V186-each-drill-took-a-stride.md)
+- [V190: A refund of 0.00 stopped a job for good](V190-a-refund-of-zero-stopped-a-job.md)
+- [V191: A wide type kept a job from starting](V191-a-wide-type-kept-a-job-from-starting.md)
+- [V192: A node that could not reach its data gave its error after 25 s (open)](V192-an-error-came-after-25-seconds.md)
+- [V200: With the program of 0.2.0, a closed cluster answered lookups](V200-a-lookup-with-an-old-program-ignored-the-closure.md)
+- [V210: a passing fault made a view share another's groups](V210-a-passing-fault-made-a-view-share.md)
+- [V211: a reader with a condition could not use its own groups](V211-a-reader-with-a-condition-lost-its-groups.md)
+- [V212: a reader of shared groups failed on a row that it leaves out (partly open)](V212-a-shared-reader-failed-on-a-row-that-it-leaves-out.md)
+- [V213: an unchanged view of 0.2.0 lost its past](V213-an-unchanged-view-of-0-2-0-lost-its-past.md)
+- [V214: a view lost a past that the job had](V214-a-view-lost-a-past-that-the-job-had.md)
+- [V215: the reserve went after the way back was accepted (partly open)](V215-the-reserve-went-after-the-way-back-was-accepted.md)
+- [V220: a commit of any negative offset was taken for a deletion](V220-a-negative-offset-was-a-deletion.md)
+- [V221: a leader went on serving records that kafkajs had deleted](V221-a-leader-served-deleted-records.md)
+- [V222: a group was described as empty after its coordinator had failed](V222-a-group-looked-empty-after-its-coordinator-failed.md)
+- [V223: a retry of records that have moved waits for the bucket (open)](V223-an-old-retry-needs-the-bucket.md)
+- [V224: a consumer that had only resumed from its commit skipped the start of a topic that was made again](V224-a-committed-position-had-no-epoch.md)
+- [V225: a delayed deletion lifted a hold that had only a subscription](V225-a-late-deletion-lifted-a-subscription.md)
+- [V226: releasing one partition of a hold released the whole topic](V226-releasing-a-partition-released-its-topic.md)
+- [V227: an aiokafka member whose session had expired committed its position in a topic that was made again](V227-an-expired-member-commits-its-former-position.md)
+- [V230: a stuck worker's trial write counted as progress](V230-a-trial-write-counted-as-progress.md)
+- [V231: without a job, the status did not show a bucket's outage](V231-no-job-told-of-the-bucket.md)
+- [V232: a type whose checked id never appeared had each value encoded twice](V232-values-were-encoded-twice.md)
+- [V233: known issues that had no test (open)](V233-limits-that-had-no-test.md)
+- [V240: a store that nobody could reach left the cluster whole](V240-an-unreachable-store-left-the-cluster-whole.md)
+- [V241: a cluster was called whole with workers in only one zone](V241-whole-with-the-last-worker.md)
+- [V242: an added machine without a store never counted for its roles](V242-an-added-machine-without-a-store-never-counted.md)
+- [V243: the final restore of a cluster that had been moved got new ports](V243-final-restore-of-a-moved-cluster-got-new-ports.md)
+- [V244: two refusals after an upgrade from 0.2.0 named no way on](V244-two-refusals-after-an-upgrade-named-no-way-on.md)
+- [V245: without a job, a bucket that refuses only writes is not shown (open)](V245-refused-writes-to-a-bucket-show-only-in-logs.md)
+- [V246: a follower that cast `epoch` in a `WITH` was not told that its view had changed](V246-a-follower-that-cast-epoch-was-not-told.md)
+- [V247: a late broker of a rolled-back cluster acknowledged an offset twice](V247-a-late-broker-of-a-rolled-back-cluster-reused-an-offset.md)
+- [V250: a view still lost a past that the job had](V250-a-view-still-lost-its-past.md)
+- [V251: going back makes a view of the first job doubtful (open)](V251-going-back-makes-a-first-view-doubtful.md)
+- [V252: a view cannot leave its failing groups for those that 0.2.0 added (open)](V252-a-view-cannot-leave-its-failing-groups.md)
+- [V253: planning takes the square of a plain view's readers (open)](V253-planning-takes-the-square-of-the-readers.md)
+- [V254: the advised drop did not give a changed view the groups that lack records](V254-a-drop-did-not-unlock-partial-groups.md)
 - [A changed source forgot the order that the job had seen](a-changed-source-forgot-the-order.md)
 - [A deposed leader passed a given-up move on to a restored cluster](a-deposed-leader-passed-on-a-move.md)
 - [A primary key on a distant Apache Kafka made output late](a-distant-kafka-made-output-late.md)
@@ -459,6 +500,7 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [Leads on producers](leads-on-producers.md)
 - [Leads on stalls](leads-on-stalls.md)
 - [Leads from the independent tests of state](leads-on-state.md)
+- [Leads on the status and on cold starts](leads-on-the-status.md)
 - [Leads on upgrades](leads-on-upgrades.md)
 - [State that an import had loaded counted restated records again](loaded-state-counted-restated-records.md)
 - [The old `AlterConfigs` dropped the retention that a job had set](old-alter-configs-drops-retention.md)
