@@ -22,7 +22,7 @@ use weir_runtime::{Sampler, tagged};
 use weir_state::Shape;
 
 /// The newest cluster version that a release has had. Its samples, and all earlier ones, never change again.
-const RELEASED: u16 = 1;
+const RELEASED: u16 = 2;
 
 /// Each type's line, by its name.
 type Lines = BTreeMap<String, String>;

@@ -5,9 +5,9 @@
 //!
 //! To change a format that has been released, first raise [`ClusterVersion::NEWEST`], once in each release. Then:
 //!
-//! | what is new | how it waits for version 2 |
+//! | what is new | how it waits for version 3 |
 //! | --- | --- |
-//! | a command or a query | `log::Merge = 70 since 2` in the catalog's list. Send it only if `Meta::version` allows |
+//! | a command or a query | `log::Merge = 70 since 3` in the catalog's list. Send it only if `Meta::version` allows |
 //! | a field of a command or of the catalog | `#[serde(default)]`. Applying ignores it, and leaves it at its default, while `catalog.plan.version` is lower |
 //! | a field of a reply or a message | `#[serde(default)]`. Older builds skip it |
 //! | a variant, or a file's format | readers know it at once. Writers use it only if `Meta::version` allows |
@@ -31,7 +31,7 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// That of a cluster which was converted from a release without versions.
     pub const FIRST: ClusterVersion = ClusterVersion(1);
-    /// That of the release after 0.2.0.
+    /// That of 0.3.0.
     pub const SECOND: ClusterVersion = ClusterVersion(2);
     /// The oldest at which this source runs. Raising it also shuts out the jobs' programs of earlier versions.
     pub const OLDEST: ClusterVersion = ClusterVersion(1);

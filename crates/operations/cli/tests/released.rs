@@ -53,4 +53,5 @@ macro_rules! cases {
 cases! {
     billing spilled export upgraded secured bucket postgres timers windows join sessions
     recoded offloaded compacted maps sql backup replaying
+    idle undoable kafka remade restored
 }

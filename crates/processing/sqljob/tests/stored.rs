@@ -6,6 +6,7 @@
 //! reading these. `WEIR_RENEW_SAMPLES=1` writes the files that a new format lacks.
 //!
 //! The files of format 2 have what cluster version 2 adds: a reserve, records' positions, sightings and lineage.
+//! They are released too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
