@@ -107,7 +107,7 @@ A review of its unreviewed changes (K69) found only P140's wording weaker, which
 
 ## A fourth set of tests
 
-Three looked at `30abdfc0` for 50 to 55 minutes each. Three then tried the fixes for about half an hour each.
+Three looked at `30abdfc0` for 50 to 55 minutes each. Four then tried the fixes, for 15 to 30 minutes each.
 
 | test | finds | still open, wholly or in part |
 | --- | --- | --- |
@@ -117,8 +117,9 @@ Three looked at `30abdfc0` for 50 to 55 minutes each. Three then tried the fixes
 | the fixes of copies, the status and followers | 5 | none |
 | the fixes of upgrades in SQL | 9 | V251, V252, V253 |
 | the fixes of the log, which had caused all three | 3 | V171 |
+| the second fixes of upgrades in SQL, and V227's | 7 | all: V260, V227 |
 
-**What it taught.** Every test of Q11's planner has found a way for a view to lose its past in silence, five in a row now. The checks reasoned about how a plan had been chosen, and each missed a case. V250 judges only the finished plan.
+**What it taught.** Every test of Q11's planner has found a way for a view to lose its past in silence, six in a row now. The checks reasoned about how a plan had been chosen, and each missed a case. V250 judges only the finished plan, but still guesses which old view a new one succeeds.
 And each guess at a client's intent from its requests has broken another client (V171, V224).
 
 **What all fixes cost.** Three standard runs of each build in turn on a quiet computer, with seed 8841. [performance.md](../docs/performance.md#the-standard-run) has the other figures.

@@ -21,5 +21,6 @@ The group forgets them when it next shares out partitions. A broker keeps 256 su
 **Cost.** A little memory. Until a member joins, a script with that very client and id cannot set an offset that the former member might have had.
 
 **Left.** A coordinator that fails meanwhile forgets. `nor_does_one_whose_coordinator_has_failed_meanwhile` is expected to fail.
+So does a group that another member has joined and left, as a later independent test found (`checks/known/aiokafka-member-commits-its-former-position-after-another-has-come-and-gone.py`). No fix was tried for that.
 
 **Test.** `a_member_whose_session_has_expired_commits_no_former_position` in `log/tests/simulated/outliving.rs`. It was an expected failure, and now sends aiokafka's version of the request.

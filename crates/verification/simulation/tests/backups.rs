@@ -27,3 +27,10 @@ fn bugs_planted_in_backups_are_caught() {
         PlantedBug::new(bug, symptom).assert_caught(0..60, story_with_backups);
     }
 }
+
+// Expected to fail: a known issue in README.md.
+#[test]
+#[should_panic(expected = "Choose an empty place")]
+fn a_first_backup_goes_on_in_its_folder_after_write_errors_and_a_power_cut() {
+    weir_simulator::simulate(45_000_521, story_with_backups);
+}
