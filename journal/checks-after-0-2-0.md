@@ -131,3 +131,22 @@ And each guess at a client's intent from its requests has broken another client 
 
 The ratio of the medians is 0.996, but that flatters: the pairs give 1.01, 0.94 and 0.93. Workers cost 6% more, and voters 10%.
 The 0.88 above came from shorter runs. No work on speed lies between the two, so the cost is known only to lie between those figures.
+
+## The checks of 0.3.0
+
+`ecfa8dce` lacks the last fixes of groups, the planner and the status. `1af44ef8` has the release's code.
+
+| check | build | outcome |
+| --- | --- | --- |
+| 10,080 new seeds, 840 of each story from 45,000,000 | `ecfa8dce` | One failed: [V261](bugs/V261-a-first-backup-refused-its-own-folder.md) |
+| `scripts/audit kelvane 120 destroy`, seed 13002 | `ecfa8dce` | Passed, with a longest gap of 11.0 s |
+| `scripts/audit kelvane 5 standard`, seed 13003 | `1af44ef8` | Passed, with a worst lag of 10.9 s |
+| The promise check, independently, on a crowded computer: 37 scenarios, with seed 13001 but for `zone-stores` (10001) and `lasting` (11001) | `ecfa8dce` | 122 promises held, 33 were not checked, and 3 were broken. None of those lost or doubled anything |
+| `calm` and `full`, with seed 13002, on a nearly quiet one | `1af44ef8` | Both held |
+| The scripts of 0.2.0's bugs, without their options, but for the one that needs 0.1.0 | `1af44ef8` | All 93 bugs are gone |
+
+The three that were broken:
+
+- P20, in `lasting`: [V192](bugs/V192-an-error-came-after-25-seconds.md).
+- P51, in `calm`: a lag of 10.5 s against 10. Its producer was itself 3.9 s behind, beside some thirty compilers, although the scenario is to run alone. Seed 13001 was not run again.
+- P45, in `recoded`: the checker waits until nothing is left over, and then judges a second look. That caught a corrupted copy in the second between being found and being mended. The checker is unchanged.
