@@ -4,33 +4,7 @@ Steps: `board` shows the plain view `totals` (10100). `recent` is added with a d
 It shows 100 for the column of `totals` too, though the job has those groups whole.
 Cause: past.rs Offer::lack_of counts topics. Both plans lack `sales` on the sound tier, by `recent`, so the lazy plan stays, which is the node of `recent`.
 Control: the new view does not join `recent`."""
-from lib_sqljobs import *
-from confluent_kafka import TopicPartition
-M = lambda name, query: f"CREATE MATERIALIZED VIEW {name} AS {query};\n"
-SOURCE = "CREATE SOURCE sales (id INT, customer INT, qty INT, cents INT) WITH (topic = 'sales');\n"
-
-
-def sell(c, ids):
-    produce(c.kafka, "sales", [(i, dict(id=i, customer=i % 10, qty=1, cents=10)) for i in ids])
-    c.covered("sales", ids.stop)
-
-
-def fill(c):
-    """1,010 sales of 10 cents. The first 1,000 are deleted once the job has counted them, as retention would."""
-    sell(c, range(1000))
-    admin = AdminClient({"bootstrap.servers": c.kafka, "log_level": 0})
-    places = [TopicPartition("sales", p, -1) for p in admin.list_topics("sales").topics["sales"].partitions]
-    for _ in range(30):
-        if not any([it.exception() for it in admin.delete_records(places).values()]):
-            return sell(c, range(1000, 1010))
-        time.sleep(1)
-    raise RuntimeError("cannot delete the records")
-
-
-def settled(c, query):
-    time.sleep(2)
-    return answer(c, query)
-
+from lib_sales import *
 
 HEAD = SOURCE + "CREATE VIEW totals AS SELECT customer, count(*) AS n, sum(qty * cents) AS total FROM sales GROUP BY customer;\n" + M("board", "SELECT * FROM totals")
 RECENT = M("recent", "SELECT customer, sum(qty * cents) AS total FROM sales GROUP BY customer")
