@@ -33,10 +33,12 @@ impl ClusterVersion {
     pub const FIRST: ClusterVersion = ClusterVersion(1);
     /// That of 0.3.0.
     pub const SECOND: ClusterVersion = ClusterVersion(2);
+    /// That of 0.4.0.
+    pub const THIRD: ClusterVersion = ClusterVersion(3);
     /// The oldest at which this source runs. Raising it also shuts out the jobs' programs of earlier versions.
     pub const OLDEST: ClusterVersion = ClusterVersion(1);
     /// The newest.
-    pub const NEWEST: ClusterVersion = ClusterVersion::SECOND;
+    pub const NEWEST: ClusterVersion = ClusterVersion::THIRD;
     /// Stands for the next release in tests. It has a command, a message and a format of the log's index that no
     /// ordinary build can read. See `journal/cluster-version.md`.
     pub const REHEARSAL: ClusterVersion = ClusterVersion(1000);

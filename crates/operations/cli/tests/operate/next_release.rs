@@ -97,7 +97,7 @@ fn a_cluster_goes_to_the_next_release_and_back_and_forward_again_under_load() {
         cluster.kill("m3").unwrap();
         assert!(up().status.success());
         wait_until(|| !plan().contains("restarts"));
-        assert!(plan().contains("cluster version 2\nA newer Weir runs on m1, m2, m3."), "{}", plan());
+        assert!(plan().contains("cluster version 3\nA newer Weir runs on m1, m2, m3."), "{}", plan());
 
         install(WEIR.as_ref());
         restart();
