@@ -16,19 +16,11 @@ pub(crate) type Partitions<'a> = Vec<(&'a str, Vec<i32>)>;
 /// What a consumer asks for when it joins.
 pub(crate) struct Subscription<'a> {
     pub topics: BTreeSet<&'a str>,
-    /// The topics in which it keeps its positions through the round, as a cooperative consumer does.
-    pub kept: BTreeSet<&'a str>,
 }
 
 pub(crate) fn subscription(mut bytes: &[u8]) -> Option<Subscription<'_>> {
-    let version = bytes.try_get_i16().ok()?;
-    let topics = BTreeSet::from_iter(list(&mut bytes, name)?);
-    let mut owned = || {
-        let user_bytes = bytes.try_get_i32().ok().filter(|_| version >= 1)?;
-        bytes.split_off(..user_bytes.max(0) as usize)?;
-        partitions(&mut bytes)
-    };
-    Some(Subscription { topics, kept: owned().into_iter().flatten().map(|(topic, _)| topic).collect() })
+    let _version = bytes.try_get_i16().ok()?;
+    Some(Subscription { topics: BTreeSet::from_iter(list(&mut bytes, name)?) })
 }
 
 pub(crate) fn assignment(mut bytes: &[u8]) -> Option<Partitions<'_>> {

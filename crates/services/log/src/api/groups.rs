@@ -25,12 +25,8 @@ const MOST_PROTOCOLS: usize = 16;
 pub(super) const LONGEST_NAME: usize = 255;
 const LARGEST_SUBSCRIPTIONS: usize = 256 << 10;
 const LONGEST_TIMEOUT_MS: i32 = 1_800_000;
-/// So many groups without members are kept, for what those had read.
-const MOST_EMPTY_GROUPS: usize = 256;
 /// How often a member that waits for others looks whether their time is up.
 const RECHECK: Duration = Duration::from_millis(500);
-/// Makes a member drop its positions, join again, and go on from what is committed.
-pub(super) const START_OVER: ErrorCode = ErrorCode::IllegalGeneration;
 
 pub(super) async fn join(
     broker: &Broker,
@@ -223,30 +219,17 @@ pub(super) async fn sync(
     broker: &Broker,
     guest: &Guest,
     request: SyncGroupRequest,
-    version: i16,
 ) -> anyhow::Result<SyncGroupResponse> {
     refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let assignments = request.assignments.iter().map(|one| (one.member_id.to_string(), copy(&one.assignment)));
     let assignments: Vec<_> = assignments.collect();
     let _held = guest.memory.hold(size(&assignments));
-    if !assignments.is_empty() {
-        // Otherwise the members would seem to have outlived a topic that was made again just before.
-        broker.confirm_layout().await?;
-    }
-    let commits_across_rounds = guest.habits.commits_across_rounds(version);
     let sync = |group: &mut Group, now| {
         group.check_not_fenced(&request.member_id, request.group_instance_id.as_deref())?;
-        let layout = &broker.view.borrow().layout;
-        let assignment = group.sync(&request.member_id, request.generation_id, &assignments, layout, now)?;
-        if commits_across_rounds
-            && let Some((readings, own)) = group.readings_of(&request.member_id).zip(assignment.as_ref())
-        {
-            readings.begin(layout, own);
-        }
-        Ok(assignment)
+        group.sync(&request.member_id, request.generation_id, &assignments, now)
     };
     let outcome = wait_for(broker, &request.group_id, sync).await;
-    if !assignments.is_empty() || commits_across_rounds {
+    if !assignments.is_empty() {
         make_room(broker, guest);
     }
     Ok(SyncGroupResponse::default().with_error_code(code_of(&outcome)).with_assignment(outcome.unwrap_or_default()))
@@ -263,9 +246,7 @@ pub(super) async fn heartbeat(
     let outcome = with_group(broker, &request.group_id, |group, now| {
         group.check_not_fenced(&request.member_id, request.group_instance_id.as_deref())?;
         group.heartbeat(&request.member_id, request.generation_id, now)?;
-        if !group.outlived_topics(&request.member_id, &broker.view.borrow().layout).is_empty() {
-            return Err(START_OVER);
-        } else if group.has_unnoted_topics && broker.meta.version() >= ClusterVersion::SECOND {
+        if group.has_unnoted_topics && broker.meta.version() >= ClusterVersion::SECOND {
             return Err(ErrorCode::RebalanceInProgress);
         }
         session_timeout = group.session_timeout_of(&request.member_id);
@@ -374,18 +355,17 @@ fn found_unless_it_has_members(broker: &Broker, id: &str) {
     }
 }
 
-/// Forgets most groups whose members have all gone, and keeps the members of the guest's user within their memory.
+/// Forgets the groups whose members have all gone, and keeps the members of the guest's user within their memory.
 ///
 /// Large and silent members go first. Refusing newcomers instead would let a flood keep an open cluster's consumers out
 /// for half an hour, whereas a member that is dropped only has to join again.
 fn make_room(broker: &Broker, Guest { allowance, .. }: &Guest) {
     let (mut groups, now) = (broker.groups.borrow_mut(), broker.host.now());
     broker.displaced_groups.borrow_mut().retain(|_, until| now < *until);
-    let mut places_for_empty = 0..MOST_EMPTY_GROUPS;
     groups.retain(|_, group| {
         allowance.charge(LOOKUP_WORK * (1 + group.len()));
         group.advance(now);
-        !group.is_empty() || group.has_departed() && places_for_empty.next().is_some()
+        !group.is_empty()
     });
     let members = || groups.iter().flat_map(|(id, group)| group.members_of(allowance.user).map(move |it| (id, it)));
     let mut used: usize = members().map(|(_, (_, bytes, _))| bytes).sum();

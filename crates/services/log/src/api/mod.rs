@@ -121,16 +121,12 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
         ApiKey::CreatePartitions => asked.serve(async |it| topics::grow(broker, guest, line, it).await).await,
         ApiKey::InitProducerId => asked.serve(async |it| Ok(produce::new_producer(broker, guest, it).await)).await,
         ApiKey::FindCoordinator => asked.serve(async |it| Ok(offsets::find_coordinator(broker, it, version))).await,
-        ApiKey::OffsetCommit => {
-            // Later versions say which topic an offset is from, by its epoch.
-            let epochless_client = (version < 6).then_some(client_id.as_str());
-            asked.serve(async |it| offsets::commit(broker, guest, line, epochless_client, it).await).await
-        }
+        ApiKey::OffsetCommit => asked.serve(async |it| offsets::commit(broker, guest, line, it).await).await,
         ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, guest, it).await).await,
         ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, guest, line, it).await).await,
         ApiKey::OffsetDelete => asked.serve(async |it| offsets::delete(broker, guest, line, it).await).await,
         ApiKey::JoinGroup => asked.serve(async |it| groups::join(broker, guest, line, &client_id, it).await).await,
-        ApiKey::SyncGroup => asked.serve(async |it| groups::sync(broker, guest, it, version).await).await,
+        ApiKey::SyncGroup => asked.serve(async |it| groups::sync(broker, guest, it).await).await,
         ApiKey::Heartbeat => asked.serve(async |it| groups::heartbeat(broker, guest, line, it).await).await,
         ApiKey::LeaveGroup => asked.serve(async |it| Ok(groups::leave(broker, guest, line, it, version).await)).await,
         ApiKey::ConsumerGroupHeartbeat => asked.serve(async |it| Ok(groups::refuse_new_protocol(it))).await,

@@ -20,10 +20,10 @@ use weir_kafka::{ErrorCode, is_signed};
 use weir_runtime::version::ClusterVersion;
 
 use super::epochs::{epoch_of, is_of_former_topic};
-use super::groups::{START_OVER, member, outsider, refresh_before_fencing, with_group};
+use super::groups::{member, outsider, refresh_before_fencing, with_group};
 use super::{Line, check_commands, code_of, outliving, rights, text};
 use crate::allowance::Work;
-use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, group::Group, memory::Held};
+use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
 
 const LONGEST_GROUP_ID: usize = 255;
 const LONGEST_NOTE: usize = 4096;
@@ -81,7 +81,6 @@ pub(super) async fn commit(
     broker: &Broker,
     guest: &Guest,
     line: Line,
-    epochless_client: Option<&str>,
     request: OffsetCommitRequest,
 ) -> Result<OffsetCommitResponse> {
     // Until then the catalog takes offsets in a deleted topic, whose name this broker may still have for it.
@@ -90,7 +89,7 @@ pub(super) async fn commit(
     }
     refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let mut codes = loop {
-        match try_commit(broker, guest, line, epochless_client, &request).await? {
+        match try_commit(broker, guest, line, &request).await? {
             Some(codes) => break codes.into_iter(),
             None => broker.refresh_layout().await?,
         }
@@ -109,7 +108,6 @@ async fn try_commit(
     broker: &Broker,
     guest: &Guest,
     line: Line,
-    epochless_client: Option<&str>,
     request: &OffsetCommitRequest,
 ) -> Result<Option<Vec<i16>>> {
     let rights = rights::rights_of(guest)?;
@@ -119,14 +117,7 @@ async fn try_commit(
     }
     outliving::refresh_ends(broker, request).await?;
     let mut offsets = Vec::new();
-    let outlived = with_group(broker, &request.group_id, |group, _| {
-        Ok(group.outlived_topics(&request.member_id, &broker.view.borrow().layout))
-    });
-    let outlived = outlived.unwrap_or_default();
-    let checks = Vec::from_iter(asked.map(|(topic, asked)| match outlived.contains(topic.as_str()) {
-        true => Err(START_OVER),
-        false => check(broker, request, epochless_client, topic, asked).map(|it| offsets.push(it)),
-    }));
+    let checks = Vec::from_iter(asked.map(|(topic, asked)| check(broker, topic, asked).map(|it| offsets.push(it))));
     let group = request.group_id.to_string();
     let bytes: usize = offsets.iter().map(|(_, committed)| OFFSET_BYTES + committed.note.len()).sum();
     let _held = guest.memory.hold(bytes + group.len());
@@ -185,27 +176,15 @@ fn check_committer(broker: &Broker, request: &OffsetCommitRequest) -> Result<(Se
 
 fn check(
     broker: &Broker,
-    request: &OffsetCommitRequest,
-    epochless_client: Option<&str>,
     topic: &str,
     asked: &OffsetCommitRequestPartition,
 ) -> Result<(PartitionId, Committed), ErrorCode> {
     let (view, number, offset) = (broker.view.borrow(), asked.partition_index, asked.committed_offset);
     let partition = view.find(topic, number)?;
-    let admit = |group: &mut Group, _| {
-        let may_be_former = || (1..=view.layout.topics[topic].former_end(number)).contains(&offset);
-        Ok(match epochless_client.filter(|_| request.member_id.is_empty()) {
-            Some(client_id) => !(group.was_left_from_former(client_id, topic, &view.layout) && may_be_former()),
-            None => {
-                group.readings_of(&request.member_id).is_none_or(|it| it.admit(&view.layout, topic, number, offset))
-            }
-        })
-    };
     if is_of_former_topic(asked.committed_leader_epoch, partition)
         || outliving::is_only_former(&view, topic, number, offset)
-        || with_group(broker, &request.group_id, admit) == Ok(false)
     {
-        return Err(START_OVER);
+        return Err(ErrorCode::IllegalGeneration);
     }
     let note = asked.committed_metadata.as_deref().unwrap_or_default();
     if note.len() > LONGEST_NOTE {

@@ -1,7 +1,7 @@
 //! Keeps a consumer from taking its position in a deleted topic into the next of that name.
 //!
 //! Both begin at offset 0, so a position does not say which it is from, unless it comes with an [epoch](super::epochs).
-//! The broker goes by what it has seen that connection fetch, or that [member](crate::group::Readings) commit.
+//! The broker goes by what it has seen that connection fetch.
 
 use std::{cell::RefCell, collections::BTreeMap, ops::RangeInclusive, time::Duration};
 

@@ -3,18 +3,15 @@
 //! It is kept only in the coordinating broker's memory. When that broker fails, the members are told that they are
 //! unknown, and join again at the next. Their offsets are in the catalog.
 
-mod readings;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use tokio::sync::Notify;
-use weir_catalog::log::{Layout, PartitionId, UserId};
+use weir_catalog::log::{Layout, UserId};
 use weir_kafka::ErrorCode;
 use weir_runtime::Moment;
 
-pub(crate) use self::readings::Readings;
 use crate::consumer_protocol::{self, Subscription};
 
 /// How long a new group waits for more members, as in Apache Kafka.
@@ -22,8 +19,6 @@ const FIRST_WAIT: Duration = Duration::from_secs(3);
 pub(crate) const MOST_MEMBERS: usize = 1000;
 /// What a member takes besides its subscriptions, even if it has a group to itself.
 const MEMBER_BYTES: usize = 4 << 10;
-/// How many of its former members' topics a group remembers.
-const MOST_DEPARTED_TOPICS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Group {
@@ -33,8 +28,6 @@ pub(crate) struct Group {
     protocol: String,
     leader: String,
     members: BTreeMap<String, Member>,
-    /// The members that have gone since partitions were last shared out, each with its client's id and its `positions_in`.
-    departed: Vec<(String, BTreeMap<String, PartitionId>)>,
     /// Tells members that wait for others to look again.
     pub news: Rc<Notify>,
     /// How far the catalog had got before any member learned of this generation.
@@ -80,9 +73,6 @@ struct Member {
     assignment: Bytes,
     /// The size of all members' assignments, if this one made them.
     assigned_bytes: usize,
-    /// The topics in which it may have positions, each with the first partition that it had when it was assigned.
-    positions_in: BTreeMap<String, PartitionId>,
-    readings: Readings,
 }
 
 /// The end of a round of joining, for one member.
@@ -200,11 +190,6 @@ impl Group {
             return Err(ErrorCode::GroupMaxSizeReached);
         }
         let wait = if self.is_empty() { FIRST_WAIT } else { Duration::ZERO };
-        let mut positions_in =
-            self.members.get(id).or(self.members.get(&former)).map(|it| it.positions_in.clone()).unwrap_or_default();
-        let kept = BTreeSet::from_iter(applicant.subscriptions().flat_map(|it| it.kept));
-        positions_in.retain(|topic, _| kept.contains(topic.as_str()));
-        let readings = self.readings_of(id).map(std::mem::take).unwrap_or_default();
         let mut member = Member {
             applicant,
             last_heard: now,
@@ -212,8 +197,6 @@ impl Group {
             welcome: None,
             assignment: Bytes::new(),
             assigned_bytes: 0,
-            positions_in,
-            readings,
         };
         let former = self.members.remove_entry(&former).filter(|(former, _)| former != id && !self.has_member(id));
         let may_skip_round = self.phase == Phase::Stable && !self.is_empty();
@@ -226,7 +209,7 @@ impl Group {
         };
         // A static member has restarted. It gets its partitions back, and the others notice nothing.
         (member.is_joining, member.assigned_bytes) = (false, former.assigned_bytes);
-        member.assign(&former.assignment, layout);
+        member.assignment = former.assignment;
         self.members.insert(id.to_owned(), member);
         if self.leader == former_id {
             id.clone_into(&mut self.leader);
@@ -275,50 +258,17 @@ impl Group {
         id: &str,
         generation: i32,
         assignments: &[(String, Bytes)],
-        layout: &Layout,
         now: Moment,
     ) -> Result<Option<Bytes>, ErrorCode> {
         self.heartbeat(id, generation, now)?;
         if self.phase == Phase::Assigning && self.leader == id {
             self.phase = Phase::Stable;
-            self.departed.clear();
             for (id, assignment) in assignments {
-                self.members.get_mut(id).into_iter().for_each(|member| member.assign(assignment, layout));
+                self.members.get_mut(id).into_iter().for_each(|member| member.assignment = assignment.clone());
             }
             self.members.get_mut(id).expect("it was heard from").assigned_bytes = size(assignments);
         }
         Ok((self.phase == Phase::Stable).then(|| self.members[id].assignment.clone()))
-    }
-
-    /// The topics that were deleted and made again while member `id` had them. Its positions are those of the former ones.
-    pub fn outlived_topics(&self, id: &str, layout: &Layout) -> BTreeSet<String> {
-        let topics = self.members.get(id).into_iter().flat_map(|member| &member.positions_in);
-        let outlived = topics.filter(|&(name, &first)| layout.topics.get(name).is_some_and(|it| it.first() != first));
-        outlived.map(|(name, _)| name.clone()).collect()
-    }
-
-    pub fn readings_of(&mut self, id: &str) -> Option<&mut Readings> {
-        self.members.get_mut(id).map(|member| &mut member.readings)
-    }
-
-    /// Whether a member of that client has gone with positions in a former topic of this `name`.
-    ///
-    /// aiokafka then commits them once more, under no member's id.
-    pub fn was_left_from_former(&self, client_id: &str, name: &str, layout: &Layout) -> bool {
-        let left = self.departed.iter().filter(|(id, _)| id == client_id).filter_map(|(_, topics)| topics.get(name));
-        layout.topics.get(name).is_some_and(|topic| left.copied().any(|first| first != topic.first()))
-    }
-
-    pub fn has_departed(&self) -> bool {
-        !self.departed.is_empty()
-    }
-
-    fn note_departure(&mut self, Member { applicant, positions_in, .. }: Member) {
-        let entry = (applicant.client_id, positions_in);
-        let topics: usize = self.departed.iter().chain([&entry]).map(|(_, topics)| topics.len()).sum();
-        if !entry.1.is_empty() && topics <= MOST_DEPARTED_TOPICS && !self.departed.contains(&entry) {
-            self.departed.push(entry);
-        }
     }
 
     pub fn heartbeat(&mut self, id: &str, generation: i32, now: Moment) -> Result<(), ErrorCode> {
@@ -333,8 +283,7 @@ impl Group {
     }
 
     pub fn leave(&mut self, id: &str, now: Moment) -> Result<(), ErrorCode> {
-        let member = self.members.remove(id).ok_or(ErrorCode::UnknownMemberId)?;
-        self.note_departure(member);
+        self.members.remove(id).ok_or(ErrorCode::UnknownMemberId)?;
         self.start_joining(now);
         Ok(())
     }
@@ -343,9 +292,7 @@ impl Group {
     pub fn advance(&mut self, now: Moment) {
         let is_late = matches!(self.phase, Phase::Joining { latest_end, .. } if now >= latest_end);
         let is_alive = |member: &Member| !is_late && now - member.last_heard < member.applicant.session_timeout;
-        let gone = Vec::from_iter(self.members.extract_if(.., |_, member| !member.is_joining && !is_alive(member)));
-        if !gone.is_empty() {
-            gone.into_iter().for_each(|(_, member)| self.note_departure(member));
+        if self.members.extract_if(.., |_, member| !member.is_joining && !is_alive(member)).count() > 0 {
             self.start_joining(now);
         }
         let may_end = matches!(self.phase, Phase::Joining { earliest_end, .. } if now >= earliest_end);
@@ -384,25 +331,10 @@ impl Group {
 }
 
 impl Member {
-    fn assign(&mut self, assignment: &Bytes, layout: &Layout) {
-        self.assignment = assignment.clone();
-        for (name, _) in consumer_protocol::assignment(assignment).unwrap_or_default() {
-            if let Some(topic) = layout.topics.get(name) {
-                self.positions_in.entry(name.to_owned()).or_insert(topic.first());
-            }
-        }
-    }
-
     fn bytes(&self) -> usize {
         let subscribers = self.welcome.iter().flat_map(|welcome| &welcome.subscribers);
         let welcome_bytes: usize = subscribers.map(|it| size_of::<Subscriber>() + it.subscription.len()).sum();
-        let topic_bytes: usize = self.positions_in.keys().map(|it| size_of::<(String, PartitionId)>() + it.len()).sum();
-        MEMBER_BYTES
-            + size(&self.applicant.protocols)
-            + welcome_bytes
-            + self.assigned_bytes
-            + topic_bytes
-            + self.readings.bytes()
+        MEMBER_BYTES + size(&self.applicant.protocols) + welcome_bytes + self.assigned_bytes
     }
 }
 

@@ -146,11 +146,6 @@ impl Habits {
         self.software.get() == Some(Software::Sarama)
     }
 
-    /// kafka-go joins again without telling its application, and commits whatever that has got in any earlier generation.
-    pub fn commits_across_rounds(&self, sync_version: i16) -> bool {
-        sync_version == 0 && !self.is_sarama()
-    }
-
     /// Whether one broker is to pass for the leader of all partitions.
     ///
     /// kafkajs splits a call into a request for each leader. When it retries, it leaves out the brokers that have

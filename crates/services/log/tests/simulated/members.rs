@@ -57,26 +57,6 @@ pub async fn join_alone_syncing_in(
 }
 
 #[test]
-fn a_member_commits_nothing_in_a_topic_that_was_made_again_until_it_has_dropped_its_positions() {
-    simulate(0, async |simulation| {
-        let world = World::start(&simulation, 1, |_| {}).await;
-        let mut member = join_alone(&mut world.connect_to_coordinator(GROUP).await, subscribing(&[])).await;
-        make_again(&mut tool(&world).await).await;
-        simulation.sleep(seconds(1)).await;
-        let mut connection = world.connect_to_coordinator(GROUP).await;
-        for owned in [&[0][..], &[]] {
-            assert_eq!(answer(&mut connection, &commit_as(&member, 60)).await, Some(ErrorCode::IllegalGeneration));
-            assert_eq!(committed(&world).await, None);
-            let beat = HeartbeatRequest::default().with_group_id(GroupId(GROUP.into()));
-            let beat = beat.with_member_id(member.member_id.clone()).with_generation_id(member.generation_id);
-            assert_eq!(connection.call(&beat).await.unwrap().error_code, ErrorCode::IllegalGeneration.code());
-            member = join_alone(&mut connection, subscribing(owned).with_member_id(member.member_id)).await;
-        }
-        assert_eq!(answer(&mut connection, &commit_as(&member, 1)).await, None);
-    });
-}
-
-#[test]
 fn a_coordinator_that_comes_back_takes_no_commit_that_a_former_member_left_with_it() {
     check_seeds(0..6, async |simulation| {
         let world = World::start(&simulation, 1, |settings| settings.isolation_limit = seconds(20)).await;
@@ -111,23 +91,5 @@ fn a_consumer_that_is_no_member_commits_only_what_it_read_in_the_present_topic()
         assert_eq!(answer(&mut connection, &former).await, Some(ErrorCode::IllegalGeneration));
         assert_eq!(committed(&world).await, None);
         assert_eq!(answer(&mut connection, &read_one().await).await, None);
-    });
-}
-
-#[test]
-fn a_static_member_that_starts_over_commits_in_the_topic_that_was_made_again() {
-    simulate(0, async |simulation| {
-        let world = World::start(&simulation, 1, |_| {}).await;
-        let owning = |owned| subscribing(owned).with_group_instance_id(Some("one".into()));
-        let member = join_alone(&mut world.connect_to_coordinator(GROUP).await, owning(&[])).await;
-        make_again(&mut tool(&world).await).await;
-        simulation.sleep(seconds(1)).await;
-        let (mut connection, mut other) =
-            (world.connect_to_coordinator(GROUP).await, world.connect_to_coordinator(GROUP).await);
-        other.send(&subscribing(&[])).await.unwrap();
-        simulation.sleep(seconds(1)).await;
-        join_alone(&mut connection, owning(&[0]).with_member_id(member.member_id)).await;
-        let member = join_alone(&mut connection, owning(&[])).await;
-        assert_eq!(answer(&mut connection, &commit_as(&member, 1)).await, None);
     });
 }

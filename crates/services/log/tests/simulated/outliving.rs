@@ -250,33 +250,6 @@ fn nobody_commits_an_offset_that_only_the_former_topic_had() {
     });
 }
 
-/// kafka-go joins again in the background, and its application may still commit what it got before.
-#[test]
-fn a_member_whose_positions_outlast_rounds_commits_none_that_the_former_topic_may_have_given_it() {
-    for (before, doubtful, new) in [(None, [1, 6], 7), (Some(4), [4, 6], 3), (Some(6), [6, 6], 1)] {
-        simulate(0, async move |simulation| {
-            let world = World::start(&simulation, 1, |_| {}).await;
-            fill(&world, &["old"; 6]).await;
-            let mut connection = world.connect_to_coordinator(GROUP).await;
-            let member = join_alone_syncing_in(0, &mut connection, subscribing(&[])).await;
-            if let Some(offset) = before {
-                assert_eq!(answer(&mut connection, &commit_as(&member, offset)).await, None);
-            }
-            make_again_with(&world, 10).await;
-            let (mut connection, again) =
-                (world.connect_to_coordinator(GROUP).await, subscribing(&[]).with_member_id(member.member_id));
-            let member = join_alone_syncing_in(0, &mut connection, again).await;
-            for offset in doubtful {
-                assert_eq!(answer(&mut connection, &commit_as(&member, offset)).await, Some(IllegalGeneration));
-            }
-            assert_eq!(committed(&world).await, None);
-            for offset in new..=10 {
-                assert_eq!(answer(&mut connection, &commit_as(&member, offset)).await, None);
-            }
-        });
-    }
-}
-
 // Expected to fail: a known issue in README.md. The broker has forgotten the member.
 #[test]
 #[should_panic(expected = "its former position is committed")]
@@ -306,17 +279,6 @@ async fn commit_after_expiry(world: &World, meanwhile: impl AsyncFnOnce()) -> Op
     join_alone(&mut world.connect_to_coordinator("other").await, other).await;
     let answer = world.connect_to_coordinator(GROUP).await.call_in(2, &commit(6)).await.unwrap();
     ErrorCode::try_from_code(answer.topics[0].partitions[0].error_code)
-}
-
-#[test]
-fn a_member_whose_session_has_expired_commits_no_former_position() {
-    simulate(0, async |simulation| {
-        let world = World::start(&simulation, 1, |_| {}).await;
-        assert_eq!(commit_after_expiry(&world, async || {}).await, Some(IllegalGeneration));
-        assert!(committed(&world).await.is_none(), "its former position is committed");
-        // A tool may choose that offset.
-        assert_eq!(answer(&mut world.connect_to_coordinator(GROUP).await, &commit(6)).await, None);
-    });
 }
 
 // Expected to fail: a known issue in README.md. Only the coordinator knew what the member had read.
