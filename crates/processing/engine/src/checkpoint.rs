@@ -119,7 +119,7 @@ pub(crate) struct WorkerSnapshot {
     /// They travel as the [payload](crate::protocol::Notice::payload).
     #[serde(skip)]
     pub stopped_views: Vec<StoppedView>,
-    /// So do the [marks](crate::BatchSetup::raised_marks) that it has raised in this epoch.
+    /// So do the [marks](crate::Pipeline::raised_marks) that it has raised in this epoch.
     #[serde(skip)]
     pub marks: Offsets,
 }

@@ -59,7 +59,7 @@ pub(crate) fn excused_starts(notes: &Identities, name: &str) -> ByPartition {
     read_offsets(notes, &start_note(name))
 }
 
-/// The note of the [marks](crate::BatchSetup::marks) called `name`.
+/// The note of the [marks](crate::Pipeline::marks) called `name`.
 fn marks_note(name: &str) -> String {
     format!("marks of {name}")
 }

@@ -22,6 +22,7 @@ mod job;
 mod lineage;
 mod order;
 mod order_trial;
+mod progress;
 mod publish;
 mod rejects;
 mod repeats;

@@ -9,7 +9,7 @@ use anyhow::Result;
 use weir::log::Record;
 use weir::{Environment, Partitions, Reader, Source};
 use weir_catalog::log::ReadChronicles;
-use weir_views::{Changes, Failure, Plan, Position, RelationKind, Role, Runner};
+use weir_views::{Changes, Failure, Plan, Position, RelationKind, Role, Rules, Runner};
 
 use crate::order::{Order, stamped_position};
 use crate::source::About;
@@ -29,6 +29,7 @@ pub(crate) async fn find_conflict(
     plan: &Plan,
     source: usize,
     order: Order,
+    rules: Rules,
 ) -> Result<Option<Failure>> {
     let node = &plan.nodes[source];
     let (Role::Source(statement), Some(alone)) = (node.role(), keyed_source_alone(plan, source)) else {
@@ -37,7 +38,7 @@ pub(crate) async fn find_conflict(
     let (name, decoder) = (alone.relations[0].name.clone(), RefCell::new(statement.decoder()));
     let decode = move |Record { partition, offset, appended_ms, key, value, .. }: Record<'_>| {
         let about = |weight| About { partition, offset, is_history: false, weight, appended_ms };
-        decoder.borrow_mut().record(key, value).ok().map(|it| (it.row.to_vec(), about(it.weight)))
+        decoder.borrow_mut().record_by(rules, key, value).ok().map(|it| (it.row.to_vec(), about(it.weight)))
     };
     let (topic, mut runner) =
         (weir::log::locate(environment, &statement.topic, decode).without_witness(), Runner::new(alone));

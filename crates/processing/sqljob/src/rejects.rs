@@ -3,7 +3,6 @@
 //! What a source in [reserve](crate::reserve) rejects may count in all views that are shown. So it is listed only if that
 //! source comes back. A source that comes back and reads its topic again does not list again what it has listed before.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::rc::Rc;
@@ -13,12 +12,13 @@ use serde::{Deserialize, Serialize};
 use weir::Stream;
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Row, TableSchema};
-use weir_engine::{BatchOperator, BatchOutput, Maps, Offsets};
+use weir_engine::{BatchOperator, BatchOutput, Maps};
 
 use crate::catch_up::CatchUp;
 use crate::exchange::deliver;
 use crate::graph::Graph;
 use crate::order::Order;
+use crate::progress::Progress;
 
 pub(crate) const REJECTS: &str = "rejects";
 const ENTRIES_AT_ONCE: usize = 256;
@@ -48,36 +48,24 @@ pub(crate) fn listed(graph: &Graph<'_>, rejects: Stream<(usize, Reject)>) -> Str
     if graph.order == Order::Arrival {
         return rejects.map(|(_, reject)| reject);
     }
-    let names = graph.catch_up.parts.iter().enumerate().filter_map(|(place, part)| {
-        let input = [graph.pipeline.identity_of(part.topic()?), graph.pipeline.edition_of(part.topic()?)];
-        let [identity, edition] = input.map(Option::unwrap_or_default);
-        Some((place, format!("the rejects of {}, in {identity}, edition {edition}", part.name)))
-    });
+    let sources = graph.catch_up.parts.iter().enumerate();
+    let topics = sources.filter_map(|(place, part)| Some((place, part.topic()?)));
+    let progress = || topics.clone().map(|(part, topic)| (part, Progress::of(graph, part, topic))).collect();
     deliver(rejects.map(|it| (it.1.partition, it))).process_batches("rejects to list", |setup| Listing {
         kept: setup.minor_maps("unlisted rejects"),
-        marks: names
-            .map(|(part, name)| (part, Marks { found: setup.marks(&name), now: setup.marks(&name), name }))
-            .collect(),
-        raised: setup.raised_marks(),
+        found: progress(),
+        now: progress(),
         may_have_unlisted: false,
         catch_up: graph.catch_up.clone(),
     })
 }
 
-/// For each partition, the last offset that one source has listed. A job in Rust hands these on.
-struct Marks {
-    name: String,
-    /// As this generation found them.
-    found: BTreeMap<u32, i64>,
-    now: BTreeMap<u32, i64>,
-}
-
 struct Listing {
     /// By partition. A reject that has yet to be listed is named by its source, partition and offset.
     kept: Maps<u32>,
-    /// Each source's.
-    marks: BTreeMap<usize, Marks>,
-    raised: Rc<RefCell<Offsets>>,
+    /// Each source's, as this generation found it.
+    found: BTreeMap<usize, Progress>,
+    now: BTreeMap<usize, Progress>,
     may_have_unlisted: bool,
     catch_up: Rc<CatchUp>,
 }
@@ -108,14 +96,10 @@ impl BatchOperator for Listing {
 }
 
 impl Listing {
-    fn list(&mut self, part: usize, reject: Reject, output: &BatchOutput<Reject>) {
-        let (Reject { partition, offset, .. }, marks) = (&reject, self.marks.get_mut(&part).expect("it is a source"));
-        if marks.now.get(partition).is_none_or(|last| offset > last) {
-            marks.now.insert(*partition, *offset);
-            self.raised.borrow_mut().entry(marks.name.clone()).or_default().insert(*partition, *offset);
-        }
+    fn list(&self, part: usize, reject: Reject, output: &BatchOutput<Reject>) {
+        self.now[&part].last_reject.raise(reject.partition, reject.offset);
         // One generation meets no reject twice, but not all in order.
-        if marks.found.get(partition).is_none_or(|last| offset > last) {
+        if reject.offset >= self.found[&part].unlisted_from(reject.partition) {
             output.emit(reject);
         }
     }
@@ -123,7 +107,7 @@ impl Listing {
     /// Lists the unlisted rejects of sources that have come back, and forgets those of sources that are gone.
     fn settle(&mut self, output: &BatchOutput<Reject>) -> Result<()> {
         self.may_have_unlisted = self.catch_up.has_reserve();
-        let running = self.marks.keys().filter(|&&part| !self.catch_up.is_retired(part));
+        let running = self.now.keys().filter(|&&part| !self.catch_up.is_retired(part));
         let sources = BTreeMap::from_iter(running.map(|&part| (self.catch_up.key_of(part), part)));
         let mut all = self.kept.keys();
         while let Some(partitions) = all.take_some()? {

@@ -18,6 +18,7 @@ use weir_runtime::faults::{planted, reached, show};
 
 use crate::backlog::Backlog;
 use crate::catch_up::CatchUp;
+use crate::progress::Progress;
 use crate::source::Read;
 
 type Offsets = BTreeMap<u32, i64>;
@@ -35,6 +36,8 @@ pub(crate) struct Replayable<D> {
     pub backlog: Option<Backlog>,
     pub catch_up: Rc<CatchUp>,
     pub part: usize,
+    /// That of each source of the topic.
+    pub progress: Vec<Rc<Progress>>,
     pub fingerprints: Cell<BTreeMap<u32, String>>,
     pub excused: Cell<Excused>,
     pub starts: Cell<Offsets>,
@@ -106,8 +109,19 @@ impl<D: Decoder<Output = Read>> Source for Replayable<D> {
     fn open(&self, offsets: Offsets) -> ReplayingReader<D> {
         let (topic, catch_up, fingerprints) = (self.topic.clone(), self.catch_up.clone(), self.fingerprints.take());
         let (part, excused, backlog) = (self.part, self.excused.take(), self.backlog.clone());
-        let starts = self.starts.take();
-        ReplayingReader { topic, backlog, catch_up, part, offsets, fingerprints, excused, starts, reader: None }
+        let (starts, progress) = (self.starts.take(), self.progress.clone().into());
+        ReplayingReader {
+            topic,
+            backlog,
+            catch_up,
+            part,
+            progress,
+            offsets,
+            fingerprints,
+            excused,
+            starts,
+            reader: None,
+        }
     }
 
     fn insist_on(&self, identity: &str) {
@@ -142,6 +156,8 @@ pub(crate) struct ReplayingReader<D> {
     backlog: Option<Backlog>,
     catch_up: Rc<CatchUp>,
     part: usize,
+    /// That of each source of the topic, until it has begun.
+    progress: Cell<Vec<Rc<Progress>>>,
     /// The checkpoint's. Records before these are history.
     offsets: Offsets,
     fingerprints: BTreeMap<u32, String>,
@@ -162,6 +178,14 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
         match self.catch_up.duty(self.part).replays {
             true => replay.map_or(0, |replay| replay.position).max(start),
             false => self.offsets[&partition],
+        }
+    }
+
+    fn begin_progress(&self) {
+        for progress in self.progress.take() {
+            self.offsets
+                .iter()
+                .for_each(|(&partition, &offset)| progress.begin(partition, self.beginning(partition), offset));
         }
     }
 
@@ -221,6 +245,7 @@ impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
         if self.reader.is_none() {
             // It asks now, so that the first barrier has the answer.
             self.has_backlog(0);
+            self.begin_progress();
             self.reader = Some(self.open());
         }
         let (before, is_replaying) = (records.len(), self.is_replaying(0));
@@ -245,6 +270,7 @@ impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
     ///
     /// The engine asks this last of all before each barrier, so it also notes whether the replay is over.
     fn owed(&self, unused: usize) -> usize {
+        self.begin_progress();
         let is_replaying = self.is_replaying(unused);
         self.catch_up.is_replaying[self.part].set(is_replaying || self.has_backlog(unused));
         self.reader.as_ref().map_or(0, |reader| reader.owed(unused)).max(if is_replaying { unused } else { 0 })

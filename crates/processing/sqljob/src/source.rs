@@ -21,6 +21,7 @@ use crate::backlog::Backlog;
 use crate::catch_up::{Batch, CatchUp};
 use crate::exchange::{Hashed, Outbox, Parcel, deliver, unpack};
 use crate::graph::Graph;
+use crate::progress::Progress;
 use crate::rejects::Reject;
 use crate::replay::Replayable;
 use crate::{order, repeats};
@@ -103,15 +104,19 @@ pub(crate) fn read(
 fn decode(graph: &Graph<'_>, name: &str, sources: &[(usize, &Source)]) -> Stream<Result<Row, (usize, Reject)>> {
     let (pipeline, catch_up, part) = (graph.pipeline, graph.catch_up.clone(), sources[0].0);
     let read_bytes = Rc::default();
-    let decoders =
-        Vec::from_iter(sources.iter().map(|(part, source)| (*part, source.decoder().counting_growth_in(&read_bytes))));
+    let progress = Vec::from_iter(sources.iter().map(|(part, _)| Rc::new(Progress::of(graph, *part, name))));
+    let decoders = sources.iter().zip(progress.clone());
+    let decoders = Vec::from_iter(
+        decoders.map(|((part, it), progress)| (*part, it.decoder().counting_growth_in(&read_bytes), progress)),
+    );
     let decoder =
         Decoder { decoders: decoders.into(), room: RefCell::default(), read_bytes, catch_up: catch_up.clone() };
     let topic = Rc::new(weir::log::locate(pipeline.environment(), name, decoder));
     let (fingerprints, excused, starts) = Default::default();
     // A job's first views follow its input from the start.
     let backlog = (pipeline.first_epoch().0 > 1).then(|| Backlog::of(&pipeline.environment().host, topic.clone()));
-    let replayable = Replayable { topic, backlog, catch_up: catch_up.clone(), part, fingerprints, excused, starts };
+    let replayable =
+        Replayable { topic, backlog, catch_up: catch_up.clone(), part, progress, fingerprints, excused, starts };
     let (topic, append_time) = (name.to_owned(), pipeline.append_time());
     let with_ids = Vec::from_iter(sources.iter().filter(|(_, it)| it.dedup.is_some()).map(|(part, _)| *part));
     let sort = move |(part, row): Verdict, partition, offset, is_history: bool| {
@@ -191,7 +196,7 @@ impl<'a> Mixed<'a> {
 
 struct Decoder {
     /// That of each source, with its part.
-    decoders: RefCell<Vec<(usize, weir_views::Decoder)>>,
+    decoders: RefCell<Vec<(usize, weir_views::Decoder, Rc<Progress>)>>,
     /// For the next rows, so that they need no allocation each.
     room: RefCell<BytesMut>,
     /// The size of the rows that this read has made, and what its records have grown by.
@@ -204,8 +209,10 @@ impl weir::log::Decoder for Decoder {
 
     fn record(&self, Record { partition, offset, appended_ms, key, value, .. }: Record<'_>) -> Read {
         let (origin, decoders) = (Origin { partition, appended_ms }, &mut *self.decoders.borrow_mut());
-        let running = decoders.iter_mut().filter(|(part, _)| !self.catch_up.is_retired(*part));
-        let mut verdicts = running.map(|(part, it)| self.verdict(*part, origin, offset, it.record(key, value)));
+        let running = decoders.iter_mut().filter(|(part, ..)| !self.catch_up.is_retired(*part));
+        let mut verdicts = running.map(|(part, it, progress)| {
+            self.verdict(*part, origin, offset, it.record_by(progress.rules(partition)(offset), key, value))
+        });
         let own = verdicts.next().expect("the job's own source runs");
         Read { partition, offset, is_history: false, own, former: verdicts.collect() }
     }
@@ -213,11 +220,12 @@ impl weir::log::Decoder for Decoder {
     fn rows(&self, rows: Rows<'_>, output: &mut Vec<Read>) -> Result<(), Malformed> {
         let Rows { objects, mut indexes, printer, origin, base_offset } = rows;
         let (first, partition, mut decoders) = (output.len(), origin.partition, self.decoders.borrow_mut());
-        for (part, decoder) in decoders.iter_mut().filter(|(part, _)| !self.catch_up.is_retired(*part)) {
-            let is_former = output.len() > first;
+        for (part, decoder, progress) in decoders.iter_mut().filter(|(part, ..)| !self.catch_up.is_retired(*part)) {
+            let (is_former, rules) = (output.len() > first, progress.rules(partition));
             decoder.rows(
                 objects,
                 indexes.clone().take_while(|_| is_former || self.has_room()),
+                |index| rules(base_offset + index as i64),
                 printer,
                 &mut |index, decoded| {
                     let offset = base_offset + index as i64;

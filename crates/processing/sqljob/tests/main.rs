@@ -11,6 +11,7 @@ mod recovery;
 mod rejects;
 mod repeats;
 mod replays;
+mod rules;
 mod sinks;
 mod stored;
 mod stories;

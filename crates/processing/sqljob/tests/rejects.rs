@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use weir_ledger::Scan;
 use weir_simulator::check_seeds;
+use weir_sqljob::Order;
 
-use crate::trial::{Trial, settings};
+use crate::trial::{Trial, plan, settings};
 
 const TOTAL: &str = "CREATE SOURCE events (n BIGINT) WITH (topic = 'events');
     CREATE MATERIALIZED VIEW total AS SELECT count(*) / 1 AS count FROM events";
@@ -15,7 +16,7 @@ async fn send(trial: &Trial, count: usize, number: &str) {
     trial.send("events", (0..count).map(|key| (key.to_string(), Some(format!(r#"{{"n":{number}}}"#))))).await;
 }
 
-async fn listed(trial: &Trial) -> usize {
+pub async fn listed(trial: &Trial) -> usize {
     trial.settle().await;
     trial.snapshot().await.rows(&Scan::of("rejects")).await.unwrap().len()
 }
@@ -54,5 +55,20 @@ fn a_source_that_comes_back_lists_no_record_twice_and_all_of_a_topic_that_was_ma
         trial.settle().await;
         send(&trial, 7, "1.5").await;
         assert_eq!(listed(&trial).await, 22);
+    });
+}
+
+#[test]
+fn a_source_that_comes_back_does_not_list_again_what_it_has_listed_at_cluster_version_1() {
+    check_seeds(0..2, async |simulation| {
+        let (statements, job) = plan(TOTAL, &[]);
+        let trial = Trial::running(&simulation, settings(), statements, job, Some(Order::Arrival)).await;
+        send(&trial, 10, "1.5").await;
+        assert_eq!(listed(&trial).await, 10);
+        trial.order.set(None);
+        for (statements, rejects) in [(TOTAL, 10), (&TOTAL.replace("BIGINT", "INT"), 20), (TOTAL, 20)] {
+            trial.upgrade(statements).await.unwrap();
+            assert_eq!(listed(&trial).await, rejects);
+        }
     });
 }

@@ -86,18 +86,6 @@ impl BatchSetup {
         self.pipeline.dataflow().outline.chart.stopped_views.clone()
     }
 
-    /// The *marks* called `name`, as this generation begins: an offset for each of some partitions. Unlike a state, they
-    /// outlast a program that has no use for them.
-    pub fn marks(&self, name: &str) -> BTreeMap<u32, i64> {
-        marks(&self.pipeline.context().identities.borrow(), name)
-    }
-
-    /// Takes new [marks](Self::marks) by their name, for this epoch's checkpoint. Only one worker may raise each.
-    /// It needs cluster version 2.
-    pub fn raised_marks(&self) -> Rc<RefCell<Offsets>> {
-        self.pipeline.dataflow().outline.chart.marks.clone()
-    }
-
     /// Lets the operator emit into `side_output`.
     pub fn emitter<T: 'static>(&self, side_output: &SideOutput<T>) -> Emitter<T> {
         side_output.emitter(Rc::new(Cell::new(self.stage)))
@@ -171,6 +159,18 @@ impl Pipeline {
     /// Its [edition](crate::Partitions::edition).
     pub fn edition_of(&self, source: &str) -> Option<String> {
         self.identity_of(&edition_note(source))
+    }
+
+    /// The *marks* called `name`, as this generation begins: an offset for each of some partitions. Unlike a state, they
+    /// outlast a program that has no use for them.
+    pub fn marks(&self, name: &str) -> BTreeMap<u32, i64> {
+        marks(&self.context().identities.borrow(), name)
+    }
+
+    /// Takes new [marks](Self::marks) by their name, for this epoch's checkpoint. Only one worker may raise each.
+    /// It needs cluster version 2.
+    pub fn raised_marks(&self) -> Rc<RefCell<Offsets>> {
+        self.dataflow().outline.chart.marks.clone()
     }
 
     /// Whether a `source` that can replay goes on where this program or any earlier one has stopped.

@@ -9,7 +9,7 @@ use weir::{Environment, Partitions, Source};
 use weir_catalog::job::RunningTime;
 use weir_catalog::log::Survey;
 use weir_engine::Replays;
-use weir_views::{Plan, Role};
+use weir_views::{Plan, Role, Rules};
 
 use super::{Duties, Duty, EXPIRED_RECORDS_OF, Kind, Known, Part, REUSED_IDS_OF};
 use crate::job::EARLIER_RECORDS_OF;
@@ -27,6 +27,7 @@ pub(super) struct Admission {
     /// The topics that an earlier job has read with a primary key.
     pub once_keyed: BTreeSet<String>,
     pub order: Order,
+    pub rules: Rules,
 }
 
 impl Admission {
@@ -110,7 +111,7 @@ impl Admission {
         if self.order == Order::Arrival || may_be_known || self.drops.contains(&format!("{KNOWN_ORDER_OF}{topic}")) {
             return Ok(());
         }
-        match order_trial::find_conflict(&self.environment, &self.plan, source, self.order).await? {
+        match order_trial::find_conflict(&self.environment, &self.plan, source, self.order, self.rules).await? {
             None => Ok(()),
             Some(conflict) => bail!(
                 "the views of a changed source would fail, for the key {} and perhaps for others: {}. Leave the source \

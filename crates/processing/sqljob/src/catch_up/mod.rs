@@ -197,6 +197,7 @@ impl CatchUp {
             drops: partial_topics.clone(),
             once_keyed: once_keyed.clone(),
             order,
+            rules: crate::progress::rules_now(pipeline, order),
         };
         let known = pipeline.common("the job's parts", async move |known, read| admission.check(known, read).await);
         let resumed = parts.iter().filter_map(Part::topic).filter(|it| pipeline.is_resumed(it)).cloned().collect();

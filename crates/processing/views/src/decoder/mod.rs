@@ -3,6 +3,7 @@
 //! `serde_json` reads the text. The log's columns are a quicker way to the same row, which may accept a record and never
 //! refuses one: whatever is unusual is printed, and judged as text.
 
+mod envelopes;
 mod values;
 
 use std::borrow::Cow;
@@ -23,6 +24,15 @@ use crate::rows::NULL;
 
 /// A record is rejected if its `jsonb` values grow by more than this, as `1e1999` does to 2,000 digits.
 const MOST_GROWTH_BYTES: usize = 4 << 20;
+
+/// How a record is judged. State has the verdicts of the rules that built it, so a record keeps its first rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rules {
+    /// Those of cluster versions 1 and 2: the text `null` is rejected, and an envelope is a row like any other.
+    Former,
+    /// In a source with a primary key, the text `null` deletes. An envelope is rejected.
+    Current,
+}
 
 /// Decodes the records of one source.
 pub struct Decoder {
@@ -77,8 +87,15 @@ impl Decoder {
         Decoder { growth: Some(bytes.clone()), ..self }
     }
 
-    /// The record's row, or the reason for which it is rejected.
+    /// A new record's row, or the reason for which it is rejected.
     pub fn record(&mut self, key: Option<&[u8]>, value: Option<&[u8]>) -> Result<Decoded<'_>, String> {
+        self.record_by(Rules::Current, key, value)
+    }
+
+    /// The same for a record that has these `rules`.
+    pub fn record_by(&mut self, rules: Rules, key: Option<&[u8]>, value: Option<&[u8]>) -> Result<Decoded<'_>, String> {
+        let null_deletes = rules == Rules::Current && !self.key.is_empty();
+        let value = value.filter(|value| !(null_deletes && value.trim_ascii() == b"null"));
         let (part, bytes) = match (key, value) {
             (_, Some(value)) => ("value", value),
             _ if self.key.is_empty() => return Err("the value is null, and the source has no primary key".into()),
@@ -86,6 +103,10 @@ impl Decoder {
             (None, None) => return Err("the value is null, and no key names the row to delete".into()),
         };
         let members = members_of(bytes).map_err(|cause| format!("the {part} is not one JSON object: {cause}"))?;
+        if rules == Rules::Current {
+            self.check_envelope(members.iter().map(|(name, _)| &*name.0))
+                .map_err(|cause| format!("the {part} {cause}"))?;
+        }
         let fields = self.by_column(members.iter().map(|(name, value)| (&*name.0, value.get())))?;
         self.row.clear();
         let room = &mut { MOST_GROWTH_BYTES };
@@ -102,11 +123,12 @@ impl Decoder {
         Ok(self.decoded(if value.is_some() { 1 } else { -1 }))
     }
 
-    /// Gives `each` the index of each record of `indexes`, and what [`Decoder::record`] makes of it.
+    /// Gives `each` the index of each record of `indexes`, and what [`Decoder::record_by`] makes of it.
     pub fn rows(
         &mut self,
         objects: &Objects,
         indexes: impl Iterator<Item = usize>,
+        rules_of: impl Fn(usize) -> Rules,
         printer: &mut Printer,
         each: &mut Each<'_>,
     ) -> Result<(), Malformed> {
@@ -115,14 +137,18 @@ impl Decoder {
             let record = objects.block().row(index);
             match layouts[record.shape_number()].as_ref().and_then(|layout| self.accept(layout, record)) {
                 Some(()) => each(index, Ok(self.decoded(1))),
-                None => printer.print(record).map(|parts| each(index, self.record(parts.key, parts.value)))?,
+                None => printer
+                    .print(record)
+                    .map(|parts| each(index, self.record_by(rules_of(index), parts.key, parts.value)))?,
             }
         }
         Ok(())
     }
 
     fn layout(&self, objects: &Objects, shape: usize) -> Option<Layout> {
-        let fields = self.by_column(objects.members(shape)?).ok()?;
+        let members = Vec::from_iter(objects.members(shape)?);
+        self.check_envelope(members.iter().map(|(name, _)| *name)).ok()?;
+        let fields = self.by_column(members.into_iter()).ok()?;
         let slots = fields.into_iter().map(|field| field.map_or(Some(None), |slot| slot.map(Some)));
         let slots = slots.collect::<Option<Vec<_>>>()?;
         let all = 0..objects.block().shapes()[shape].literals().len() - 1;
@@ -140,6 +166,10 @@ impl Decoder {
             *end = self.row.len();
         }
         Some(())
+    }
+
+    fn check_envelope<'a>(&self, members: impl Iterator<Item = &'a str> + Clone) -> Result<(), String> {
+        envelopes::check(members, |name| self.columns.iter().any(|column| column.name().eq_ignore_ascii_case(name)))
     }
 
     /// Each column's member. SQL folds names to small letters, so `userId` is the column `userid`, unless another has that name.

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use weir_columns::json::Layouts;
 use weir_columns::{Block, Parts, Printer, Splitter};
-use weir_views::{Changes, Plan, Role};
+use weir_views::{Changes, Plan, Role, Rules};
 
 const COLUMNS: &str = "small SMALLINT, int INT, big BIGINT, money NUMERIC(6,2), exact NUMERIC, wide NUMERIC(50,1), \
     real REAL, double FLOAT8, flag BOOL, text TEXT, short VARCHAR(3), bytes BYTEA, date DATE, time TIME, clock TIMESTAMP, \
@@ -25,15 +25,20 @@ pub fn plan(more: &str) -> Plan {
 
 /// Each record's row, or why it is rejected. Both ways must agree on that.
 pub fn decode(plan: &Plan, records: &[Record]) -> Vec<Result<Changes, String>> {
+    decode_by(Rules::Current, plan, records)
+}
+
+pub fn decode_by(rules: Rules, plan: &Plan, records: &[Record]) -> Vec<Result<Changes, String>> {
     let Role::Source(source) = plan.nodes[0].role() else { unreachable!() };
     let (mut splitter, mut block, mut verdicts) = (Splitter::default(), Vec::new(), Vec::new());
     records.iter().for_each(|&(key, value)| splitter.push(0, Parts { key, value, headers: None }));
     splitter.finish(&mut block);
     let (objects, mut from_bytes) =
         (Layouts::default().objects_in(Block::open(block.into()).unwrap()), source.decoder());
-    let outcome = source.decoder().rows(&objects, 0..records.len(), &mut Printer::default(), &mut |index, verdict| {
+    let printer = &mut Printer::default();
+    let outcome = source.decoder().rows(&objects, 0..records.len(), |_| rules, printer, &mut |index, verdict| {
         let (key, value) = records[index];
-        assert_eq!(verdict, from_bytes.record(key, value), "{}", value.unwrap_or_default().escape_ascii());
+        assert_eq!(verdict, from_bytes.record_by(rules, key, value), "{}", value.unwrap_or_default().escape_ascii());
         verdicts.push(verdict.map(|it| Changes::from_rows([(it.row, it.weight)].into_iter(), &plan.nodes[0].types)));
     });
     assert!(outcome.is_ok() && verdicts.len() == records.len());

@@ -1,8 +1,8 @@
 //! Which records fit a source, and what is said of the others.
 
-use weir_views::{Plan, Role};
+use weir_views::{Plan, Role, Rules};
 
-use crate::both_ways::{decode, drawn, plan};
+use crate::both_ways::{decode, decode_by, drawn, plan};
 use crate::records::View;
 
 /// The values that are not `NULL`, after a `-` for a deletion. Or the reason.
@@ -46,6 +46,7 @@ fn a_value_is_read_exactly_or_rejected_with_its_reason() {
         ),
         (r#"{"int": 1}{"int": 2}"#, "the value is not one JSON object: trailing characters at line 1 column 11"),
         (r#"{"int": 1"#, "the value is not one JSON object: EOF while parsing an object at line 1 column 9"),
+        ("null", "the value is not one JSON object: it does not begin with {"),
         ("[1]", "the value is not one JSON object: it does not begin with {"),
     ] {
         assert_eq!(verdict(&plan, None, Some(value)), expected);
@@ -64,9 +65,36 @@ fn a_null_value_deletes_the_row_that_its_key_names() {
         (Some("{}"), None, "big: the field is missing, and the column is NOT NULL"),
         (Some("7"), None, "the key of a record with a null value is not one JSON object: it does not begin with {"),
         (None, None, "the value is null, and no key names the row to delete"),
+        (Some(r#"{"big": 7}"#), Some("null"), "-7"),
+        (Some(r#"{"big": 7}"#), Some(" null\n"), "-7"),
+        (Some(r#"{"big": 7}"#), Some(r#""null""#), "the value is not one JSON object: it does not begin with {"),
+        (None, Some("null"), "the value is null, and no key names the row to delete"),
     ] {
         assert_eq!(verdict(&plan, key, value), expected);
     }
+}
+
+#[test]
+fn an_envelope_is_rejected_unless_the_source_has_a_column_for_it() {
+    let (connect, debezium) =
+        (r#"{"schema": null, "payload": 1}"#, r#"{"before": null, "after": 1, "op": "c", "ts_ms": 1}"#);
+    for envelope in [connect, debezium, r#"{"op": "d", "before": {"big": 7}}"#] {
+        let reason = verdict(&plan(""), None, Some(envelope));
+        assert!(reason.starts_with("the value is an envelope") && reason.contains("changelog"), "{reason}");
+        assert!(decode_by(Rules::Former, &plan(""), &[(None, Some(envelope.as_bytes()))])[0].is_ok());
+    }
+    for (more, value, expected) in [
+        (", payload JSONB", connect, "1"),
+        (r#", "Op" TEXT"#, debezium, "c"),
+        (", after JSONB", debezium, "1"),
+        ("", r#"{"schema": 1, "payload": 2, "big": 3}"#, "3"),
+        ("", r#"{"before": 1, "after": 2, "big": 3}"#, "3"),
+        ("", r#"{"op": 1, "big": 3}"#, "3"),
+    ] {
+        assert_eq!(verdict(&plan(more), None, Some(value)), expected);
+    }
+    let reason = verdict(&plan(", PRIMARY KEY (big)"), Some(connect), None);
+    assert!(reason.starts_with("the key of a record with a null value is an envelope"), "{reason}");
 }
 
 #[test]
