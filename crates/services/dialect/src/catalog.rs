@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::catalog::TableProvider;
-use datafusion::sql::sqlparser::ast::Query;
+use sqlparser::ast::Query;
 
 use crate::error::Result;
 use crate::type_name::{Reg, TypeName};

@@ -5,8 +5,8 @@ use std::fmt;
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::SchemaError;
 use datafusion::error::DataFusionError;
-use datafusion::sql::sqlparser::parser::ParserError;
 use serde::{Deserialize, Serialize};
+use sqlparser::parser::ParserError;
 
 const MOST_MESSAGE_CHARACTERS: usize = 2000;
 

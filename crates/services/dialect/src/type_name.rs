@@ -3,7 +3,7 @@
 //! Many of PostgreSQL's types are held as another, and told from it by what is [`Declared`]: a `name` as `text`, a
 //! `regclass` as `oid`. An array has the declaration of its elements.
 
-use datafusion::sql::sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
+use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
 
 use crate::ambient;
 use crate::array::Items;

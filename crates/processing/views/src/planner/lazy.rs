@@ -9,7 +9,7 @@ use std::cell::Cell;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
-use datafusion::sql::sqlparser::ast;
+use sqlparser::ast;
 use weir_dialect::{Context, Found, Result, Type};
 
 use super::Planner;

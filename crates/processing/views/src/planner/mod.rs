@@ -24,7 +24,7 @@ use datafusion::common::Column;
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::Expr;
-use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, CreateView, Ident, ObjectName};
+use sqlparser::ast::{self, CreateTableOptions, CreateView, Ident, ObjectName};
 use weir_dialect::{Bound, Context, Result, SqlError, SqlState};
 
 use self::conditions::Conditions;

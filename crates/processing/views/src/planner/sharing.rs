@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
-use datafusion::sql::sqlparser::ast;
+use sqlparser::ast;
 use weir_dialect::Result;
 
 use super::Planner;

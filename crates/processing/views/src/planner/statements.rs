@@ -1,8 +1,8 @@
 //! Cuts a job's text into statements, and says where in it an error lies.
 
-use datafusion::sql::sqlparser::ast::{self, Ident};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use sqlparser::ast::{self, Ident};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use weir_dialect::{Result, SqlError, SqlState};
 
 const MOST_BYTES: usize = 1 << 20;

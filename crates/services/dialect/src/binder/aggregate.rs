@@ -8,7 +8,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::logical_plan::Aggregate;
 use datafusion::logical_expr::{AggregateUDF, Expr as Planned, LogicalPlan};
-use datafusion::sql::sqlparser::ast::Expr;
+use sqlparser::ast::Expr;
 
 use super::call::Call;
 use super::plan::{Ordered, has_sort, named, refuse_same_draw};

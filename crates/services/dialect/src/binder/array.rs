@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use datafusion::logical_expr::Expr as Planned;
-use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, Subscript};
+use sqlparser::ast::{AccessExpr, Expr, Subscript};
 
 use super::Binder;
 use super::condition::{Quantifier, compare_each, test};

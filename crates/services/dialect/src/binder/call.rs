@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 
 use datafusion::common::ScalarValue;
-use datafusion::sql::sqlparser::ast::{
+use sqlparser::ast::{
     self, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
     OrderByExpr,
 };

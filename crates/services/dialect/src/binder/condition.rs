@@ -1,7 +1,7 @@
 //! Comparisons with lists and rows, which come down to plain comparisons.
 
 use datafusion::logical_expr::{BinaryExpr, Expr as Planned, Operator, binary_expr, lit};
-use datafusion::sql::sqlparser::ast::Expr;
+use sqlparser::ast::Expr;
 
 use super::Binder;
 use super::expression::operator;

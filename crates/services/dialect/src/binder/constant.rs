@@ -1,6 +1,6 @@
 //! Constants and parameters.
 
-use datafusion::sql::sqlparser::ast::{self, DateTimeField, Expr, UnaryOperator, Value};
+use sqlparser::ast::{self, DateTimeField, Expr, UnaryOperator, Value};
 
 use super::Binder;
 use crate::error::{Result, SqlState, unsupported};

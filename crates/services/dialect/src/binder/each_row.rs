@@ -20,7 +20,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_plan::collect;
 use datafusion::prelude::SessionConfig;
-use datafusion::sql::sqlparser::ast;
+use sqlparser::ast;
 
 use super::shared::Filler;
 use super::{Binder, Relation, refuse_if};

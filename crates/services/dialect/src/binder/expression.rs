@@ -1,7 +1,7 @@
 //! Expressions. SQL's special forms become calls of the functions that PostgreSQL has for them.
 
 use datafusion::logical_expr::Expr as Planned;
-use datafusion::sql::sqlparser::ast::{
+use sqlparser::ast::{
     self, BinaryOperator, CastKind, CeilFloorKind, DateTimeField, Expr, ExtractSyntax, UnaryOperator,
 };
 

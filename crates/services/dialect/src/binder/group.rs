@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr as Planned, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr};
+use sqlparser::ast::{Expr, GroupByExpr};
 
 use super::aggregate::{AggregateCall, Aggregator, misplaced_aggregate};
 use super::names::{find, identifier};

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
-use datafusion::sql::sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, TableAlias, TableFactor, visit_expressions};
+use sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, TableAlias, TableFactor, visit_expressions};
 
 use super::call::Call;
 use super::each_row::Shape;

@@ -38,7 +38,7 @@ use std::sync::Arc;
 use datafusion::catalog::SchemaProvider;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::sqlparser::ast;
+use sqlparser::ast;
 
 use self::aggregate::AggregateCall;
 use self::dependent::Dependent;

@@ -9,7 +9,7 @@ use datafusion::common::{Column, JoinConstraint, JoinType, NullEquality};
 use datafusion::logical_expr::logical_plan::{Filter, Join, Projection, Sort, Union};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
-use datafusion::sql::sqlparser::ast::OrderByExpr;
+use sqlparser::ast::OrderByExpr;
 
 use super::{Binder, Relation, refuse_if};
 use crate::error::Result;

@@ -3,7 +3,7 @@
 //! The parser reads `-2 ^ 2` as `-(2 ^ 2)`, and `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`.
 //! [`parse`](crate::parse) mends the common cases, and this checks all.
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, CastKind, Expr, UnaryOperator};
+use sqlparser::ast::{BinaryOperator, CastKind, Expr, UnaryOperator};
 
 use crate::error::{Result, SqlState};
 

@@ -7,7 +7,7 @@ use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::logical_expr::logical_plan::RecursiveQuery;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
-use datafusion::sql::sqlparser::ast::{
+use sqlparser::ast::{
     self, Distinct, Expr, LimitClause, ObjectName, OrderByExpr, OrderByKind, SetExpr, SetOperator, SetQuantifier,
     Visit, visit_relations,
 };

@@ -3,7 +3,7 @@
 use datafusion::arrow::compute::SortOptions;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Expr as Planned, LogicalPlan, lit};
-use datafusion::sql::sqlparser::ast::{
+use sqlparser::ast::{
     self, Distinct, Expr, OrderByExpr, SelectFlavor, SelectItem, SelectItemQualifiedWildcardKind,
     WildcardAdditionalOptions,
 };

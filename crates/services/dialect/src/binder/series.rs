@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
-use datafusion::sql::sqlparser::ast::TableAlias;
+use sqlparser::ast::TableAlias;
 
 use super::names::identifier;
 use super::{Binder, Relation, refuse_if};

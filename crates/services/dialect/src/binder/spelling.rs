@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr as Planned, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Ident, visit_expressions_mut};
+use sqlparser::ast::{Expr, GroupByExpr, Ident, visit_expressions_mut};
 
 use super::Binder;
 use super::group::Grouping;

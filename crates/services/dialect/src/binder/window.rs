@@ -8,7 +8,7 @@ use datafusion::logical_expr::logical_plan::Window;
 use datafusion::logical_expr::{
     LogicalPlan, WindowFrame, WindowFrameBound as Bound, WindowFrameUnits as Units, WindowFunctionDefinition, cast,
 };
-use datafusion::sql::sqlparser::ast::{self, Ident, NamedWindowExpr, WindowSpec, WindowType};
+use sqlparser::ast::{self, Ident, NamedWindowExpr, WindowSpec, WindowType};
 
 use super::aggregate::{Aggregator, misplaced_aggregate};
 use super::call::Call;

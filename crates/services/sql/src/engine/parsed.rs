@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
-use datafusion::sql::sqlparser::ast::Statement;
 use pgwire::api::Type;
+use sqlparser::ast::Statement;
 use weir_dialect::{Bound, Context, TimestampTz};
 
 use super::catalog::Catalog;

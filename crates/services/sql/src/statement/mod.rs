@@ -9,8 +9,8 @@ mod words;
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::tokenizer::{Location, Token, Tokenizer};
 
 pub(crate) use self::temporary::{Creation, IfPresent};
 use self::words::{Placed, Words};

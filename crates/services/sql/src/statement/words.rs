@@ -1,6 +1,6 @@
 //! Reads a statement word by word.
 
-use datafusion::sql::sqlparser::tokenizer::Token;
+use sqlparser::tokenizer::Token;
 
 /// PostgreSQL cuts longer names.
 const MAX_NAME_BYTES: usize = 63;

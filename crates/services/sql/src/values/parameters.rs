@@ -4,9 +4,9 @@
 
 use bytes::Buf;
 use datafusion::arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
-use datafusion::sql::sqlparser::ast::{CastKind, DataType, Expr, Ident, Value};
 use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
+use sqlparser::ast::{CastKind, DataType, Expr, Ident, Value};
 use weir_dialect::{Items, Time, TypeName};
 
 use super::{DAYS_FROM_1970_TO_2000, Format, MICROS_FROM_1970_TO_2000, element_type, numeric};

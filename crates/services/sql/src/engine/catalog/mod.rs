@@ -16,8 +16,8 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::datasource::MemTable;
-use datafusion::sql::sqlparser::ast::Statement;
 use futures::FutureExt;
+use sqlparser::ast::Statement;
 use weir_dialect::{CatalogFunction, Found, Reg, Type, TypeName};
 
 use self::relations::Relation;
