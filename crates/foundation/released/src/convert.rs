@@ -11,6 +11,7 @@ use std::time::Duration;
 use weir_catalog::Catalog;
 use weir_catalog::extents::Unindexed;
 use weir_catalog::log::{ProducerId, RecentBatch, Sequences, Stream, StreamId, UserId};
+use weir_runtime::tagged;
 
 use crate::catalog as old;
 use crate::tree::Tree;
@@ -40,10 +41,10 @@ fn set_extents_apart(mut old: old::Catalog) -> (Tree, Unindexed) {
     // All of its log is in flushes, which do not outlast their recoding.
     let flushes = std::mem::take(&mut old.log.history.last_writes).into_iter().map(|(id, index)| (id, (index, false)));
     let extents = (std::mem::take(&mut old.extents.extents), std::collections::BTreeMap::from_iter(flushes));
-    let bytes = rmp_serde::to_vec_named(&extents).expect("a value can always be encoded");
+    let bytes = tagged::encode(&extents);
     let mut tree = Tree::of(old);
     tree.each("extents", |extents| extents.set("repair_queue", Tree::empty_map()));
-    (tree, rmp_serde::from_slice(&bytes).expect("an extent has only gained fields"))
+    (tree, tagged::decode(&bytes).expect("an extent has only gained fields"))
 }
 
 /// They are kept encoded, for processes of the old release. None of those can reach today's voters.

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use rmpv::Value;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use weir_runtime::tagged;
 
 /// Any value.
 #[derive(Serialize, Deserialize)]
@@ -18,8 +19,7 @@ pub struct Tree(Value);
 impl Tree {
     /// The tree of `value`.
     pub fn of(value: impl Serialize) -> Tree {
-        let bytes = rmp_serde::to_vec_named(&value).expect("a value can always be encoded");
-        Tree(rmpv::decode::read_value(&mut &bytes[..]).expect("it has just been encoded"))
+        tagged::decode(&tagged::encode(&value)).expect("it has just been encoded")
     }
 
     /// A map without entries.
@@ -49,8 +49,7 @@ impl Tree {
 
     /// The value as a `T`, which must read every field.
     pub fn read<T: Serialize + DeserializeOwned>(&self) -> T {
-        let bytes = rmp_serde::to_vec(self).expect("a value can always be encoded");
-        let value = rmp_serde::from_slice(&bytes).expect("the conversion gives today's types");
+        let value = tagged::decode(&tagged::encode(self)).expect("the conversion gives today's types");
         let lost = self.lost_in(&value);
         assert!(lost.is_empty(), "the conversion would lose {lost:?}");
         value
