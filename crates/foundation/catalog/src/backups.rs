@@ -192,7 +192,9 @@ impl Command for CloseCluster {
             None => {
                 catalog.backups.closing = Some(Closing { number: context.index, place, location, identity });
                 // Its processes then let go of outside systems, and wait to claim the job.
-                catalog.restart_job("the cluster was closed for a final backup".to_owned());
+                for job_id in catalog.jobs.ids() {
+                    catalog.restart_job(job_id, "the cluster was closed for a final backup".to_owned());
+                }
                 Ok(())
             }
         }
@@ -297,9 +299,9 @@ impl Catalog {
         self.extents.contents()
     }
 
-    /// The newest epoch, once the latest checkpoint's output has been committed.
+    /// The first job's newest epoch, once the latest checkpoint's output has been committed.
     pub fn decided_epoch(&self) -> Epoch {
-        self.job.latest.map_or(Epoch(0), |latest| latest.epoch).max(self.ledger.head())
+        self.jobs.first().decided_epoch()
     }
 
     /// Makes this the first catalog of the cluster that `founding` describes, whose stores listen on `stores`, and deals the extents to those.

@@ -14,9 +14,10 @@ use weir_runtime::version::{ClusterVersion, Versions, WrongVersion};
 use crate::health::Verdict;
 use crate::incarnations::{Folders, Reincarnation, Succession};
 use crate::intents::Intent;
+use crate::jobs::NoSuchJob;
 use crate::sessions::{NodeId, Session, SessionId};
 use crate::timelines::{Position, Timelines, VoterRuns};
-use crate::{AnyCommand, Catalog, Command, Context, Event};
+use crate::{AnyCommand, Catalog, Command, Context, Event, InJob, Numbered};
 
 /// One entry of the voters' log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,8 +85,8 @@ pub struct Submission {
     pub sequence: u64,
     /// The sender waits for no command with a lower number than this.
     pub settled_below: u64,
-    /// The command.
-    pub command: AnyCommand,
+    /// The command, and its job.
+    pub command: InJob<AnyCommand>,
 }
 
 /// What came of a [`Change`].
@@ -109,6 +110,8 @@ pub enum Outcome {
     WrongVersion(WrongVersion),
     /// The cluster is [closed](crate::backups), so the command was not applied. It may be sent again.
     Closed,
+    /// The envelope names a job that the cluster does not have, and nothing was applied.
+    NoSuchJob(NoSuchJob),
 }
 
 /// The catalog has lost changes that it once committed.
@@ -264,6 +267,9 @@ impl Catalog {
         let step = self.history.timelines.latest().timeline as u32;
         self.extents.skip_ids(step);
         self.sessions.newest.0 += u64::from(step);
+        if self.plan.version >= ClusterVersion::THIRD {
+            self.jobs.skip_ids(step);
+        }
     }
 
     fn register(&mut self, registration: Registration, context: Context) -> Outcome {
@@ -304,7 +310,7 @@ impl Catalog {
     }
 
     fn submit(&mut self, submission: Submission, intent: Option<Intent>, context: Context) -> Outcome {
-        let Submission { session, sequence, settled_below, command } = submission;
+        let Submission { session, sequence, settled_below, command: InJob(job_id, command) } = submission;
         let Some(sender) = self.history.senders.get_mut(&session) else { return Outcome::SessionEnded };
         sender.settled_below = sender.settled_below.max(settled_below);
         sender.replies.retain(|&kept, _| kept >= settled_below);
@@ -316,6 +322,9 @@ impl Catalog {
             reached("meta-command-repeated");
             return Outcome::Replied(reply.clone());
         }
+        if let Err(missing) = self.jobs.check(job_id) {
+            return Outcome::NoSuchJob(missing);
+        }
         if self.is_closed_to(&command) {
             reached("closed-cluster-holds-command-back");
             return Outcome::Closed;
@@ -325,7 +334,7 @@ impl Catalog {
             Some(intent) => self.history.last_intent = intent.id,
             None => {}
         }
-        let reply = Bytes::from(command.apply(self, &Context { session, ..context }));
+        let reply = Bytes::from(command.apply_in(job_id, self, &Context { session, ..context }));
         self.history.senders.entry(session).or_default().replies.insert(sequence, reply.clone());
         Outcome::Replied(reply)
     }

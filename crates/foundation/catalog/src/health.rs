@@ -135,9 +135,9 @@ impl Command for Quarantine {
 }
 
 impl Catalog {
-    /// That of the job's latest checkpoint.
+    /// That of the first job's latest checkpoint.
     pub fn latest_epoch(&self) -> Option<Epoch> {
-        self.job.latest.map(|latest| latest.epoch)
+        self.jobs.first().job.latest.map(|latest| latest.epoch)
     }
 
     pub(crate) fn enter_verdicts(&mut self, verdicts: Vec<(String, Option<Verdict>)>, context: Context) {

@@ -22,6 +22,7 @@ pub use self::outside::{IsSystemAwaited, IsSystemHeard, ReportSystem, System, Tr
 pub use self::reservations::Reservation;
 use crate::extents::Ownership;
 use crate::job::{Epoch, Generation};
+use crate::jobs::JobId;
 use crate::plan::Membership;
 use crate::sessions::Role;
 use crate::timelines::VoterRuns;
@@ -103,8 +104,8 @@ impl Catalog {
         let ends = self.log.ends();
         self.incarnations.number = number;
         // Until its first generation a job can take an import, so that one jumps only when it is claimed.
-        if self.job.generation > Generation(0) {
-            self.job.generation = self.incarnations.first_generation();
+        for slot in self.jobs.slots_mut().filter(|slot| slot.job.generation > Generation(0)) {
+            slot.job.generation = self.incarnations.first_generation();
         }
         let ownership = self.extents.set_ownership(Ownership::Shared);
         if succession == Succession::NothingLost {
@@ -123,7 +124,7 @@ impl Catalog {
         self.incarnations.losses.push(Loss { epochs: EpochGap { after: kept, next: Epoch(number) }, ends });
         self.log.jump_to(first_offset(Epoch(number)));
         self.extents.inherit_objects(number / EPOCHS_PER_OBJECT, ownership, self.plan.version);
-        self.ledger.next_version();
+        self.readers.next_version();
         // A broker that has kept running would go on telling of the old ends.
         let brokers = Vec::from_iter(self.sessions.iter().filter(|it| it.node.role == Role::Log).map(|it| it.id));
         brokers.into_iter().for_each(|session| self.end(Context { session, ..context }));
@@ -132,7 +133,7 @@ impl Catalog {
     fn next_number(&self, now_ms: i64, random: u64) -> u64 {
         let by_offsets = self.log.ends().into_iter().max().map_or(0, |end| end as u64 / OFFSETS_PER_EPOCH);
         let by_objects = self.extents.objects_named() * EPOCHS_PER_OBJECT;
-        let by_job = self.decided_epoch().0.max(self.job.generation.0);
+        let by_job = self.jobs.slots().map(|slot| slot.decided_epoch().0.max(slot.job.generation.0)).fold(0, u64::max);
         let by_outside = self.incarnations.outside.newer.map_or(0, Trace::number).min(2 * LATEST_TIME_MS);
         let least = by_job.max(self.incarnations.number).max(by_offsets).max(by_objects).max(by_outside) + STRIDE;
         let by_clock = believed(now_ms) + self.incarnations.lead();
@@ -144,15 +145,16 @@ impl Catalog {
     /// No voter has this folder. An entry in the log, unlike a new rule, leaves the meaning of older entries as it was.
     pub fn unknown_folders(&self) -> Option<Folders> {
         // A new cluster is founded before its folders are noted, but does none of this.
-        let has_run =
-            self.job.generation > Generation(0) || self.extents.objects_named() > 0 || !self.log.ends().is_empty();
+        let has_run = self.jobs.first().job.generation > Generation(0)
+            || self.extents.objects_named() > 0
+            || !self.log.ends().is_empty();
         let is_unknown = has_run && self.incarnations.folders.0.iter().all(Option::is_none);
         is_unknown.then(|| Folders(vec![Some(0)]))
     }
 
-    /// The number of the next checkpoint.
-    pub(crate) fn next_epoch(&self) -> Epoch {
-        let following = self.job.latest.map_or(Epoch(0), |latest| latest.epoch).next();
+    /// The number of a job's next checkpoint.
+    pub(crate) fn next_epoch(&self, job_id: JobId) -> Epoch {
+        let following = self.jobs[job_id].job.latest.map_or(Epoch(0), |latest| latest.epoch).next();
         self.incarnations.losses.last().map_or(following, |loss| loss.epochs.next.max(following))
     }
 }
@@ -240,7 +242,7 @@ mod tests {
         let (succession, runs, folders) = (Succession::AfterLoss, VoterRuns(vec![run]), Folders::default());
         let index = catalog.history.timelines.latest().index + 1;
         catalog.apply(index, now_ms, Change::Reincarnate(Reincarnation { succession, runs, folders }));
-        let first = catalog.next_epoch().0;
+        let first = catalog.next_epoch(JobId::FIRST).0;
         (catalog, first)
     }
 

@@ -7,6 +7,7 @@
 pub mod backups;
 pub mod changes;
 pub mod counter;
+mod envelope;
 mod events;
 pub mod extents;
 #[cfg(test)]
@@ -15,6 +16,7 @@ pub mod health;
 pub mod incarnations;
 pub mod intents;
 pub mod job;
+pub mod jobs;
 pub mod ledger;
 pub mod log;
 mod operations;
@@ -24,18 +26,21 @@ pub mod plan;
 pub mod references;
 pub mod sessions;
 pub mod settings;
+mod stored;
 pub mod timelines;
 mod token;
 pub mod versions;
 
 use serde::{Deserialize, Serialize};
 
+pub use envelope::{InJob, Numbered};
 pub use events::Event;
-pub use operations::{AnyCommand, AnyQuery, Command, Context, Query, show_formats};
+pub use operations::{AnyCommand, AnyQuery, Command, Context, JobCommand, JobQuery, Query, show_formats};
 pub use token::{Key, Token, TokenRange, Tokenizer};
 
 /// All of a cluster's metadata.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "stored::StoredCatalog", into = "stored::StoredCatalog")]
 pub struct Catalog {
     /// What is needed to apply each command once.
     pub history: changes::History,
@@ -47,25 +52,21 @@ pub struct Catalog {
     pub extents: extents::Extents,
     /// Topics, offsets and producers.
     pub log: log::Log,
-    /// Tables, transactions and epochs.
-    pub ledger: ledger::Ledger,
-    /// The job's generation and its latest checkpoint.
-    pub job: job::Job,
+    /// Each job's checkpoints, tables and epochs.
+    pub jobs: jobs::Jobs,
+    /// The version of all jobs' tables, and which earlier versions are still read.
+    pub readers: ledger::Readers,
     /// The machines and the settings that operators want.
     pub plan: plan::Plan,
     /// How many times it has been incremented.
     counter: u64,
     /// Which numbers were passed over after losses, and whether the voters run from copies of their folders.
-    #[serde(default)]
     pub incarnations: incarnations::Incarnations,
     /// Which backup is running, and whether a final one has closed the cluster.
-    #[serde(default)]
     pub backups: backups::Backups,
     /// How often the settings have been written.
-    #[serde(default)]
     settings_version: u64,
     /// The field that is new in the version which stands for the next release.
-    #[serde(default)]
     rehearsals: u64,
 }
 

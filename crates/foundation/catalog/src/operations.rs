@@ -1,18 +1,18 @@
-use std::fmt;
-
-use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
+use serde::de::{DeserializeOwned, SeqAccess};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use weir_runtime::Sampler;
 use weir_runtime::tagged::encode;
 use weir_runtime::version::ClusterVersion;
 
+use crate::envelope::{ENVELOPE, Numbered, deserialize_numbered};
+use crate::jobs::JobId;
 use crate::sessions::SessionId;
 use crate::{
     Catalog, backups, changes, counter, extents, health, incarnations, intents, job, ledger, log, pieces, plan,
     references, sessions, settings, versions,
 };
 
-/// A change to the catalog.
+/// A change to the catalog. One that concerns a job implements [`JobCommand`] instead.
 pub trait Command: Into<AnyCommand> {
     /// What the sender is told. A command that can be refused has a `Result` here, and then changes nothing.
     type Reply: Serialize + DeserializeOwned;
@@ -20,15 +20,67 @@ pub trait Command: Into<AnyCommand> {
     /// Makes the change. It must be deterministic, and must not panic whatever the command holds, since
     /// every voter would meet the same panic again after each restart.
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply;
+
+    /// Makes the change that it stands for in the [envelope](crate::InJob) of a job that exists.
+    fn apply_in(self, _job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        self.apply(catalog, context)
+    }
 }
 
-/// A question to the catalog.
+/// A change to one job. As a bare [`Command`] it changes the first job.
+pub trait JobCommand: Into<AnyCommand> {
+    /// As in [`Command`].
+    type Reply: Serialize + DeserializeOwned;
+
+    /// Changes the job `job_id`, which exists, under the rules of [`Command::apply`].
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply;
+}
+
+impl<C: JobCommand> Command for C {
+    type Reply = C::Reply;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> C::Reply {
+        self.apply_to(JobId::FIRST, catalog, context)
+    }
+
+    fn apply_in(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> C::Reply {
+        self.apply_to(job_id, catalog, context)
+    }
+}
+
+/// A question to the catalog. One that concerns a job implements [`JobQuery`] instead.
 pub trait Query: Into<AnyQuery> {
     /// The answer.
     type Reply: Serialize + DeserializeOwned;
 
     /// Answers it.
     fn answer(&self, catalog: &Catalog) -> Self::Reply;
+
+    /// Answers it in the [envelope](crate::InJob) of a job that exists.
+    fn answer_in(&self, _job_id: JobId, catalog: &Catalog) -> Self::Reply {
+        self.answer(catalog)
+    }
+}
+
+/// A question about one job. As a bare [`Query`] it is about the first job.
+pub trait JobQuery: Into<AnyQuery> {
+    /// The answer.
+    type Reply: Serialize + DeserializeOwned;
+
+    /// Answers it for the job `job_id`, which exists.
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply;
+}
+
+impl<Q: JobQuery> Query for Q {
+    type Reply = Q::Reply;
+
+    fn answer(&self, catalog: &Catalog) -> Q::Reply {
+        self.answer_for(JobId::FIRST, catalog)
+    }
+
+    fn answer_in(&self, job_id: JobId, catalog: &Catalog) -> Q::Reply {
+        self.answer_for(job_id, catalog)
+    }
 }
 
 /// The circumstances of a command.
@@ -54,11 +106,19 @@ macro_rules! one_of {
             $($name($module::$name) = $number,)*
         }
 
-        impl $any {
-            /// The cluster version that it is new in.
-            pub fn since(&self) -> ClusterVersion {
+        $(const _: () = assert!($number != ENVELOPE);)*
+
+        impl Numbered for $any {
+            fn since(&self) -> ClusterVersion {
                 match self {
                     $($any::$name(_) => ClusterVersion::FIRST $(.max(ClusterVersion($version)))?,)*
+                }
+            }
+
+            fn read<'de, Parts: SeqAccess<'de>>(number: u16, parts: &mut Parts) -> Result<Option<$any>, Parts::Error> {
+                match number {
+                    $($number => Ok(parts.next_element()?.map($any::$name)),)*
+                    _ => Ok(None),
                 }
             }
         }
@@ -73,25 +133,7 @@ macro_rules! one_of {
 
         impl<'de> Deserialize<'de> for $any {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<$any, D::Error> {
-                struct Numbered;
-
-                impl<'de> Visitor<'de> for Numbered {
-                    type Value = $any;
-
-                    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-                        formatter.write_str("a number and its operation")
-                    }
-
-                    fn visit_seq<Parts: SeqAccess<'de>>(self, mut parts: Parts) -> Result<$any, Parts::Error> {
-                        let operation = match parts.next_element::<u16>()? {
-                            $(Some($number) => parts.next_element()?.map($any::$name),)*
-                            _ => None,
-                        };
-                        operation.ok_or_else(|| Parts::Error::custom("this build has no such operation"))
-                    }
-                }
-
-                deserializer.deserialize_tuple(2, Numbered)
+                deserialize_numbered(deserializer)
             }
         }
 
@@ -117,9 +159,9 @@ macro_rules! commands {
             }
 
             /// Applies the command, and encodes its reply.
-            pub fn apply(self, catalog: &mut Catalog, context: &Context) -> Vec<u8> {
+            pub(crate) fn apply_in(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Vec<u8> {
                 match self {
-                    $(AnyCommand::$name(command) => encode(&command.apply(catalog, context)),)*
+                    $(AnyCommand::$name(command) => encode(&command.apply_in(job_id, catalog, context)),)*
                 }
             }
         }
@@ -140,9 +182,9 @@ macro_rules! queries {
             }
 
             /// Encodes the answer.
-            pub fn answer(&self, catalog: &Catalog) -> Vec<u8> {
+            pub(crate) fn answer_in(&self, job_id: JobId, catalog: &Catalog) -> Vec<u8> {
                 match self {
-                    $(AnyQuery::$name(query) => encode(&query.answer(catalog)),)*
+                    $(AnyQuery::$name(query) => encode(&query.answer_in(job_id, catalog)),)*
                 }
             }
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::extents::ExtentId;
+use crate::jobs::JobSlot;
 use crate::{Catalog, Query};
 
 /// Asks for the extents whose count of references is wrong. With one too many an extent is never deleted, and
@@ -16,9 +17,10 @@ impl Query for Miscounted {
     /// Each such extent, with how many more references it has than it should.
     type Reply = BTreeMap<ExtentId, i64>;
 
-    fn answer(&self, Catalog { extents, log, ledger, job, .. }: &Catalog) -> Self::Reply {
+    fn answer(&self, Catalog { extents, log, jobs, readers, .. }: &Catalog) -> Self::Reply {
         let mut excess: Self::Reply = extents.references_besides_holds().collect();
-        let of_services = log.references().chain(ledger.references()).chain(job.references());
+        let of_services =
+            log.references().chain(jobs.slots().flat_map(JobSlot::references)).chain(readers.references());
         for extent in of_services.chain(extents.references_of_offloads()) {
             *excess.entry(extent).or_default() -= 1;
         }

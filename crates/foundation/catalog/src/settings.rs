@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
 use crate::job::{Epoch, Generation};
+use crate::jobs::JobId;
 use crate::log::{LogLimits, LogPolicy};
 use crate::plan::{Plan, PlannedMachine};
 use crate::{Catalog, Command, Context, Query, ledger};
@@ -101,19 +102,20 @@ impl Command for ChangeSettings {
     fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
         let ChangeSettings { from, to, fits, copied } = self;
         let (changes_job, ends_waiting) = (from.job != to.job, from.awaits_import && !to.awaits_import);
-        let is_copy_behind = copied.zip(catalog.job.latest).is_some_and(|(copied, latest)| copied < latest.epoch);
-        if catalog.plan.settings != Some(from) || changes_job && !catalog.job.was_completed_by(fits) || is_copy_behind {
+        let job = &catalog.jobs.first().job;
+        let is_copy_behind = copied.zip(job.latest).is_some_and(|(copied, latest)| copied < latest.epoch);
+        if catalog.plan.settings != Some(from) || changes_job && !job.was_completed_by(fits) || is_copy_behind {
             reached("settings-were-checked-too-early");
             return Err(Refusal::Overtaken);
         }
         // The import has read where the bucket is, and its objects would not be found in another.
-        if (ends_waiting || copied.is_some()) && catalog.job.is_being_imported(&catalog.sessions) {
+        if (ends_waiting || copied.is_some()) && job.is_being_imported(&catalog.sessions) {
             return Err(Refusal::Importing);
         }
         catalog.plan.settings = Some(to);
         if changes_job {
             reached("settings-restart-the-job");
-            catalog.restart_job("the job's settings were changed".to_owned());
+            catalog.restart_job(JobId::FIRST, "the job's settings were changed".to_owned());
         }
         catalog.follow_settings();
         Ok(())
@@ -124,7 +126,7 @@ impl Catalog {
     fn follow_settings(&mut self) {
         if let Some(settings) = &self.plan.settings {
             self.log.follow_settings(settings.log, settings.log_limits);
-            self.ledger.retention = settings.ledger;
+            self.jobs.slots_mut().for_each(|slot| slot.ledger.retention = settings.ledger);
         }
         self.settings_version += 1;
         self.extents.note_new_settings();

@@ -162,6 +162,6 @@ impl Voter<'_> {
     }
 
     fn ask(&self, query: impl Query) -> Vec<u8> {
-        query.into().answer(self.catalog)
+        weir_runtime::tagged::encode(&query.answer(self.catalog))
     }
 }

@@ -9,10 +9,11 @@ use futures::future::{Either, OptionFuture, select};
 use tokio::sync::{Notify, Semaphore, watch};
 use weir_catalog::changes::{Change, Outcome, Registration, Rewound, Submission};
 use weir_catalog::intents::Intent;
+use weir_catalog::jobs::{JobId, NoSuchJob};
 use weir_catalog::sessions::{ClusterId, Role, SessionId};
 use weir_catalog::timelines::Position;
 use weir_catalog::versions::Rehearse;
-use weir_catalog::{AnyCommand, Command, Query, Tokenizer};
+use weir_catalog::{AnyCommand, Command, InJob, Query, Tokenizer};
 use weir_consensus::TICK;
 use weir_health::timeouts::{self, BEAT, ROUND};
 use weir_health::{Orders, Report};
@@ -40,6 +41,8 @@ pub struct Meta {
     _beats: Rc<Task>,
     /// What its commands are [for](Meta::pursue), and whom to tell if that is overtaken.
     pursuit: Option<Rc<(Intent, Notify)>>,
+    /// The job that its commands and queries are [for](Meta::in_job), and whom to tell if there is no such job.
+    job: Rc<(JobId, Notify)>,
 }
 
 /// An operator's command came too late.
@@ -114,17 +117,37 @@ impl Meta {
             orders: watch::Sender::default(),
             on_report: Notify::new(),
         });
-        Meta { _beats: Rc::new(host.spawn(shared.clone().keep_in_touch(bookmark))), shared, pursuit: None }
+        Meta {
+            _beats: Rc::new(host.spawn(shared.clone().keep_in_touch(bookmark))),
+            shared,
+            pursuit: None,
+            job: Rc::default(),
+        }
     }
 
     /// Does an operator's `work`, which ends at the first command that finds another intent to have come in between.
     pub async fn pursue<T>(&self, intent: Intent, work: impl AsyncFnOnce(&Meta) -> T) -> Result<T, Overtaken> {
         let pursuit = Rc::new((intent, Notify::new()));
         let meta = Meta { pursuit: Some(pursuit.clone()), ..self.clone() };
-        match select(pin!(work(&meta)), pin!(pursuit.1.notified())).await {
-            Either::Left((outcome, _)) => Ok(outcome),
-            Either::Right(_) => Err(Overtaken),
+        unless_notified(&pursuit.1, work(&meta)).await.ok_or(Overtaken)
+    }
+
+    /// Does `work` with a handle whose commands and queries are for the job `id`, and not for the first job.
+    ///
+    /// The work ends as soon as one of them finds that the cluster does not have that job.
+    pub async fn in_job<T>(&self, id: JobId, work: impl AsyncFnOnce(&Meta) -> T) -> Result<T, NoSuchJob> {
+        let meta = Meta { job: Rc::new((id, Notify::new())), ..self.clone() };
+        unless_notified(&meta.job.1, work(&meta)).await.ok_or(NoSuchJob(id))
+    }
+
+    /// Passes `outcome` on, unless it ends the work of [`Meta::pursue`] or [`Meta::in_job`].
+    async fn unless_ended_by(&self, outcome: Outcome) -> Outcome {
+        match (&outcome, self.pursuit.as_deref()) {
+            (Outcome::Overtaken, Some((_, overtaken))) => overtaken.notify_one(),
+            (Outcome::NoSuchJob(_), _) => self.job.1.notify_one(),
+            _ => return outcome,
         }
+        std::future::pending().await
     }
 
     /// Applies `command` exactly once.
@@ -138,18 +161,14 @@ impl Meta {
     /// Like [`Meta::execute`], for a command that may not be in a hurry.
     pub async fn execute_with<C: Command>(&self, urgency: Urgency, command: C) -> C::Reply {
         let intent = self.pursuit.as_deref().map(|(intent, _)| *intent);
-        match (self.shared.submit(urgency, intent, command.into()).await, self.pursuit.as_deref()) {
-            (Outcome::Overtaken, Some((_, overtaken))) => {
-                overtaken.notify_one();
-                std::future::pending().await
-            }
-            (outcome, _) => decode(outcome),
-        }
+        let outcome = self.shared.submit(urgency, intent, InJob(self.job.0, command.into())).await;
+        decode(self.unless_ended_by(outcome).await)
     }
 
     /// Answers `query` from a catalog that holds every command which had been applied when the call began.
     pub async fn query<Q: Query>(&self, query: Q) -> Q::Reply {
-        decode(self.shared.ask(Ask::Query, encode(&query.into())).await)
+        let outcome = self.shared.ask(Ask::Query, encode(&InJob(self.job.0, query.into()))).await;
+        decode(self.unless_ended_by(outcome).await)
     }
 
     /// The whole catalog, in [pieces](weir_catalog::Catalog::pieces). It is as new as the one that answers a query.
@@ -173,12 +192,12 @@ impl Meta {
     /// the newest, and answers in between may be skipped. Waiting sends no messages. The leader works the answer
     /// out up to ten times a second while the catalog is changing, so it should be cheap and small.
     pub async fn watch<Q: Query>(&self, query: Q, unlike: &Q::Reply) -> Q::Reply {
-        let (mut known, query) = (Known::new(unlike), encode(&query.into()));
+        let (mut known, query) = (Known::new(unlike), encode(&InJob(self.job.0, query.into())));
         loop {
             match self.shared.ask(known.ask(), query.clone()).await {
                 Outcome::Done => self.shared.host.sleep(TICK).await,
                 outcome => {
-                    if let Some(news) = known.news_in(outcome) {
+                    if let Some(news) = known.news_in(self.unless_ended_by(outcome).await) {
                         return news;
                     }
                 }
@@ -291,6 +310,13 @@ impl Meta {
     }
 }
 
+async fn unless_notified<T>(notice: &Notify, work: impl Future<Output = T>) -> Option<T> {
+    match select(pin!(work), pin!(notice.notified())).await {
+        Either::Left((outcome, _)) => Some(outcome),
+        Either::Right(_) => None,
+    }
+}
+
 async fn register(host: &Host, voters: &Voters, identity: &Identity) -> Result<SessionId, Ended> {
     let (zone, address, nonce) = (identity.zone.clone(), identity.address.clone(), host.random());
     let mut pauses = Backoff::new(TICK, Duration::from_secs(3));
@@ -316,7 +342,7 @@ impl Shared {
         self.voters.version.get().min(Versions::own().newest)
     }
 
-    async fn submit(&self, urgency: Urgency, intent: Option<Intent>, command: AnyCommand) -> Outcome {
+    async fn submit(&self, urgency: Urgency, intent: Option<Intent>, command: InJob<AnyCommand>) -> Outcome {
         let _room = self.room.acquire().await;
         let sequence = self.next_sequence.replace(self.next_sequence.get() + 1);
         let unsettled = Unsettled::new(&self.unsettled, sequence);
@@ -339,7 +365,7 @@ impl Shared {
             self.host.sleep(Duration::from_secs(1)).await;
             if self.version() >= ClusterVersion::REHEARSAL {
                 self.ask(Ask::Rehearse(Rehearsal), Bytes::new()).await;
-                self.submit(Urgency::CanWait, None, Rehearse(Rehearsal).into()).await;
+                self.submit(Urgency::CanWait, None, InJob(JobId::FIRST, Rehearse(Rehearsal).into())).await;
             }
         }
     }

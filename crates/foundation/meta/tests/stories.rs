@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use weir_catalog::counter::{Count, Increment};
+use weir_catalog::jobs::{JobId, NoSuchJob};
 use weir_catalog::sessions::{ListSessions, Role, SessionId};
+use weir_catalog::settings::Found;
 use weir_meta::{Ended, Meta, SimulatedVoters};
 use weir_simulator::{Machine, Simulation, check_seeds};
 
@@ -475,5 +477,18 @@ fn voters_that_are_formatted_after_losing_their_disks_outvote_nobody() {
         assert!(simulation.host().timeout(seconds(30), newcomer.query(Count)).await.is_err());
         machines[2].start();
         assert_eq!(simulation.within(seconds(30), "an answer", newcomer.query(Count)).await, Ok(1));
+    });
+}
+
+#[test]
+fn work_in_a_job_that_the_cluster_lacks_ends_at_its_first_call_and_changes_nothing() {
+    check_seeds(0..5, async |simulation| {
+        let ((_, _voters, meta), missing) = (start(&simulation, 3).await, JobId(1));
+        meta.execute(Found { machines: Vec::new(), settings: Default::default() }).await;
+        assert_eq!(meta.in_job(JobId::FIRST, async |meta| meta.execute(Increment).await).await, Ok(1));
+        assert_eq!(meta.in_job(missing, async |meta| meta.execute(Increment).await).await, Err(NoSuchJob(missing)));
+        assert_eq!(meta.in_job(missing, async |meta| meta.query(Count).await).await, Err(NoSuchJob(missing)));
+        assert_eq!(meta.in_job(missing, async |meta| meta.watch(Count, &1).await).await, Err(NoSuchJob(missing)));
+        assert_eq!(meta.query(Count).await, 1);
     });
 }

@@ -252,7 +252,8 @@ pub struct DeadObjects(pub Vec<ExtentId>);
 impl Query for DeadObjects {
     type Reply = Vec<ExtentId>;
 
-    fn answer(&self, Catalog { extents, job, .. }: &Catalog) -> Vec<ExtentId> {
+    fn answer(&self, Catalog { extents, jobs, .. }: &Catalog) -> Vec<ExtentId> {
+        let job = &jobs.first().job;
         let ignores_holds = planted("sweep-ignores-holds");
         let is_alive = |id| if ignores_holds { job.references().any(|it| it == id) } else { extents.contains(id) };
         self.0.iter().copied().filter(|&id| id.is_object() && extents.owns(id) && !is_alive(id)).collect()

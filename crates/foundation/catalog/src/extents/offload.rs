@@ -156,9 +156,10 @@ impl Query for DueOffloads {
     type Reply = OffloadWork;
 
     fn answer(&self, catalog: &Catalog) -> OffloadWork {
-        let Catalog { extents, sessions, history, job, log, .. } = catalog;
+        let Catalog { extents, sessions, history, jobs, log, .. } = catalog;
         let brokers = Vec::from_iter(sessions.up(Role::Log).filter(|broker| broker.is_fit()));
-        let has_job = catalog.serving_machines(Role::Coordinator) > 0 || job.latest.is_some();
+        let has_job =
+            catalog.serving_machines(Role::Coordinator) > 0 || jobs.slots().any(|slot| slot.job.latest.is_some());
         let is_first = brokers.first().is_some_and(|first| first.id == self.broker);
         let (sweeps, flags) = (is_first && !has_job, is_first && extents.lacks_flag());
         let (mut work, offloads) =

@@ -38,7 +38,7 @@ impl Catalog {
     /// Notes that a topic has just got the partitions from `first` on. Before any loss, no epoch has rows to gain.
     pub(crate) fn date_growth(&mut self, topic: String, first: u32) {
         if !self.incarnations.losses.is_empty() && self.plan.version >= ClusterVersion::SECOND {
-            self.incarnations.growths.entry(topic).or_default().push((first as i32, self.ledger.head()));
+            self.incarnations.growths.entry(topic).or_default().push((first as i32, self.jobs.first().ledger.head()));
         }
     }
 
@@ -53,10 +53,10 @@ impl Catalog {
         if rows.is_empty() || self.plan.version < ClusterVersion::SECOND {
             return;
         }
-        let last = self.ledger.head();
+        let last = self.jobs.first().ledger.head();
         let former = rows.into_iter().map(|(made_after, rows)| FormerGaps { rows, made_after, last });
         self.incarnations.former_gaps.extend(former);
-        self.incarnations.former_gaps.retain(|former| self.ledger.may_choose_among(former.epochs()));
+        self.incarnations.former_gaps.retain(|former| self.jobs.first().ledger.may_choose_among(former.epochs()));
     }
 }
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{EPOCHS_PER_OBJECT, STRIDE};
 use crate::extents::{ExtentId, Tenancy};
 use crate::job::Epoch;
+use crate::jobs::JobId;
 use crate::{Catalog, Command, Context, Query};
 
 /// For how much running time a system is awaited if no process speaks for it.
@@ -161,7 +162,7 @@ impl Catalog {
     fn lacks(&self, trace: Trace) -> bool {
         match trace {
             Trace::Object(object) => object.count() > self.extents.objects_named(),
-            Trace::Epoch(epoch) => epoch >= self.next_epoch(),
+            Trace::Epoch(epoch) => epoch >= self.next_epoch(JobId::FIRST),
         }
     }
 }

@@ -113,7 +113,7 @@ mod tests {
                 .filter(|_| has_record || has_right_clocks)
                 .fold(used_by_ancestors, u64::max);
             assert!(number > used, "seed {seed}: incarnation {run} begins at {number}, and {used} is in use");
-            assert!(succession == Succession::NothingLost || catalog.next_epoch().0 == number);
+            assert!(succession == Succession::NothingLost || catalog.next_epoch(crate::jobs::JobId::FIRST).0 == number);
 
             let lives_ms = 1 + [below(5000), below(10 * DAY_MS)][below(2) as usize];
             // A clock that stands still cannot show how long another branch has run.

@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::ReleaseId;
-use crate::{Catalog, Command, Context, Query};
+use crate::jobs::JobId;
+use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// How the job has fared.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,10 +46,11 @@ pub struct WriteDiary {
     pub recoveries: Option<VecDeque<Recovery>>,
 }
 
-impl Command for WriteDiary {
+impl JobCommand for WriteDiary {
     type Reply = ();
 
-    fn apply(self, Catalog { job, .. }: &mut Catalog, context: &Context) {
+    fn apply_to(self, job_id: JobId, Catalog { jobs, .. }: &mut Catalog, context: &Context) {
+        let job = &mut jobs[job_id].job;
         if job.coordinator != Some(context.session) {
             return;
         }
@@ -63,10 +65,10 @@ impl Command for WriteDiary {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadDiary;
 
-impl Query for ReadDiary {
+impl JobQuery for ReadDiary {
     type Reply = Diary;
 
-    fn answer(&self, catalog: &Catalog) -> Diary {
-        catalog.job.diary.clone()
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Diary {
+        catalog.jobs[job_id].job.diary.clone()
     }
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Command, Context, Query};
+use crate::jobs::JobId;
+use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// For some partitions of one source, the highest event time that each had when it was marked. A mark counts for as long
 /// as its partition stays at that time, so none ever has to be taken back.
@@ -19,10 +20,11 @@ pub struct MarkIdle {
     pub marks: IdleMarks,
 }
 
-impl Command for MarkIdle {
+impl JobCommand for MarkIdle {
     type Reply = ();
 
-    fn apply(self, Catalog { job, .. }: &mut Catalog, _: &Context) {
+    fn apply_to(self, job_id: JobId, Catalog { jobs, .. }: &mut Catalog, _: &Context) {
+        let job = &mut jobs[job_id].job;
         job.idle_marks.entry(self.source).or_default().extend(self.marks);
     }
 }
@@ -31,10 +33,11 @@ impl Command for MarkIdle {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IdleMarksOf(pub String);
 
-impl Query for IdleMarksOf {
+impl JobQuery for IdleMarksOf {
     type Reply = IdleMarks;
 
-    fn answer(&self, Catalog { job, .. }: &Catalog) -> IdleMarks {
+    fn answer_for(&self, job_id: JobId, Catalog { jobs, .. }: &Catalog) -> IdleMarks {
+        let job = &jobs[job_id].job;
         job.idle_marks.get(&self.0).cloned().unwrap_or_default()
     }
 }

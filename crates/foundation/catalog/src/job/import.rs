@@ -11,17 +11,19 @@ use weir_runtime::faults::reached;
 
 use super::{Checkpoint, Epoch, Job, Refusal};
 use crate::extents::{self, ExtentId, Extents, Span};
+use crate::jobs::JobId;
 use crate::sessions::Sessions;
-use crate::{Catalog, Command, Context, Query};
+use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// Says that the sender is building a part of this plan, or else an import in one piece, until its session ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginImport(pub Option<ImportPlan>);
 
-impl Command for BeginImport {
+impl JobCommand for BeginImport {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, Catalog { job, sessions, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, Catalog { jobs, sessions, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+        let job = &mut jobs[job_id].job;
         job.import_progress().admits(self.0)?;
         job.importers.retain(|&importer| !sessions.has_ended(importer));
         job.importers.insert(context.session);
@@ -40,10 +42,11 @@ pub struct ImportCheckpoint {
     pub joins: Option<StagedParts>,
 }
 
-impl Command for ImportCheckpoint {
+impl JobCommand for ImportCheckpoint {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, Catalog { job, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, Catalog { jobs, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+        let job = &mut jobs[job_id].job;
         let progress = job.import_progress();
         progress.admits(self.joins.as_ref().map(|parts| parts.plan))?;
         if self.joins.is_some_and(|parts| !parts.is_complete() || progress != ImportProgress::Staged(parts)) {
@@ -96,10 +99,11 @@ pub struct StagePart {
     pub extents: BTreeSet<ExtentId>,
 }
 
-impl Command for StagePart {
+impl JobCommand for StagePart {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, Catalog { job, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, Catalog { jobs, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+        let job = &mut jobs[job_id].job;
         let StagePart { part: ImportPart { index, plan }, manifest, extents: mut needed } = self;
         if index >= plan.parts || plan.parts > ImportPart::MOST {
             return Err(Refusal::NoSuchPart);
@@ -124,11 +128,12 @@ impl Command for StagePart {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiscardParts;
 
-impl Command for DiscardParts {
+impl JobCommand for DiscardParts {
     /// How many there were.
     type Reply = Result<usize, Refusal>;
 
-    fn apply(self, Catalog { job, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, Catalog { jobs, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+        let job = &mut jobs[job_id].job;
         if job.import_progress() == ImportProgress::Over {
             return Err(Refusal::Begun);
         }
@@ -140,11 +145,11 @@ impl Command for DiscardParts {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ImportState;
 
-impl Query for ImportState {
+impl JobQuery for ImportState {
     type Reply = ImportProgress;
 
-    fn answer(&self, catalog: &Catalog) -> ImportProgress {
-        catalog.job.import_progress()
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> ImportProgress {
+        catalog.jobs[job_id].job.import_progress()
     }
 }
 

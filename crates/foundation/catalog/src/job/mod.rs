@@ -32,11 +32,12 @@ pub use self::savepoints::{
 };
 pub use self::sinks::{CloseSinks, LastOpened, OpenSinks, SinksToClose};
 use crate::extents::{self, ExtentId, Extents, Span};
+use crate::jobs::JobId;
 use crate::sessions::{Role, Session, SessionId};
 use crate::timelines::Position;
-use crate::{Catalog, Command, Context, Query};
+use crate::{Catalog, Context, JobCommand, JobQuery, Query};
 
-/// What the catalog knows of the job.
+/// What the catalog knows of one job, apart from its output.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Job {
     /// Only this session may begin a generation.
@@ -179,19 +180,19 @@ pub enum Refusal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClaimJob(pub ReleaseId);
 
-impl Command for ClaimJob {
+impl JobCommand for ClaimJob {
     /// How far generations have got. It is 1 only for the first claim of the first incarnation.
     type Reply = Result<Generation, Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         if catalog.should_hand_over(context.session) || catalog.is_needless_suspect(context.session) {
             // One that was taken for dead has stopped leading, but is the coordinator again once it is back.
             // All others would wait for it.
-            catalog.job.coordinator.take_if(|session| *session == context.session);
+            catalog.jobs[job_id].job.coordinator.take_if(|session| *session == context.session);
             return Err(Refusal::NotCoordinator);
         }
-        let current = CurrentCoordinator.answer(catalog);
-        let job = &mut catalog.job;
+        let current = CurrentCoordinator.answer_for(job_id, catalog);
+        let job = &mut catalog.jobs[job_id].job;
         if self.0 != job.release.id && !planted("upgrade-skips-fence") {
             reached("old-program-is-refused");
             return Err(Refusal::Superseded);
@@ -220,12 +221,12 @@ impl Catalog {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GiveWay;
 
-impl Command for GiveWay {
+impl JobCommand for GiveWay {
     type Reply = ();
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) {
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) {
         if catalog.sessions.up(Role::Coordinator).any(|other| other.is_fit() && other.id != context.session) {
-            catalog.job.coordinator.take_if(|session| *session == context.session);
+            catalog.jobs[job_id].job.coordinator.take_if(|session| *session == context.session);
         }
     }
 }
@@ -234,18 +235,18 @@ impl Command for GiveWay {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginGeneration;
 
-impl Command for BeginGeneration {
+impl JobCommand for BeginGeneration {
     type Reply = Result<(Generation, Option<Checkpoint>), Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        let job = &mut catalog.job;
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let job = &mut catalog.jobs[job_id].job;
         if job.coordinator != Some(context.session) {
             return Err(Refusal::NotCoordinator);
         }
         job.generation.0 += 1;
         let begun = (job.generation, job.latest);
         // A program that keeps failing completes no checkpoint, and must be replaceable all the same.
-        catalog.switch_program();
+        catalog.switch_program(job_id);
         Ok(begun)
     }
 }
@@ -270,12 +271,13 @@ pub struct CompleteCheckpoint {
     pub answers: Option<u64>,
 }
 
-impl Command for CompleteCheckpoint {
+impl JobCommand for CompleteCheckpoint {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        let next_epoch = catalog.next_epoch();
-        let Catalog { job, extents, history, plan, .. } = catalog;
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let next_epoch = catalog.next_epoch(job_id);
+        let Catalog { jobs, extents, history, plan, .. } = catalog;
+        let job = &mut jobs[job_id].job;
         let CompleteCheckpoint { generation, checkpoint, extents: needed, is_staged, seen, answers } = self;
         if generation != job.generation && !planted("decision-skips-fence") {
             reached("stale-decision-is-refused");
@@ -299,8 +301,8 @@ impl Command for CompleteCheckpoint {
                 extents,
             );
         }
-        catalog.ledger.decided = Some((checkpoint.epoch, context.now_ms));
-        catalog.switch_program();
+        catalog.jobs[job_id].ledger.decided = Some((checkpoint.epoch, context.now_ms));
+        catalog.switch_program(job_id);
         Ok(())
     }
 }
@@ -333,11 +335,11 @@ impl Job {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CurrentCoordinator;
 
-impl Query for CurrentCoordinator {
+impl JobQuery for CurrentCoordinator {
     type Reply = Option<Session>;
 
-    fn answer(&self, catalog: &Catalog) -> Option<Session> {
-        let session = catalog.sessions.get(catalog.job.coordinator?)?;
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Option<Session> {
+        let session = catalog.sessions.get(catalog.jobs[job_id].job.coordinator?)?;
         (session.is_up && !catalog.is_needless_suspect(session.id)).then(|| session.clone())
     }
 }
@@ -346,10 +348,11 @@ impl Query for CurrentCoordinator {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LatestCheckpoint;
 
-impl Query for LatestCheckpoint {
+impl JobQuery for LatestCheckpoint {
     type Reply = Option<(Checkpoint, Generation)>;
 
-    fn answer(&self, Catalog { job, .. }: &Catalog) -> Self::Reply {
+    fn answer_for(&self, job_id: JobId, Catalog { jobs, .. }: &Catalog) -> Self::Reply {
+        let job = &jobs[job_id].job;
         job.latest.zip(job.completed_by)
     }
 }
@@ -382,10 +385,10 @@ impl Query for RunningTime {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobState;
 
-impl Query for JobState {
+impl JobQuery for JobState {
     type Reply = Job;
 
-    fn answer(&self, catalog: &Catalog) -> Job {
-        catalog.job.clone()
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Job {
+        catalog.jobs[job_id].job.clone()
     }
 }

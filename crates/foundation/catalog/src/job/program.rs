@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
 use super::{Generation, Job, Refusal};
+use crate::jobs::JobId;
 use crate::plan::{Duty, PlannedMachine};
 use crate::sessions::Role;
-use crate::{Catalog, Command, Context, Query};
+use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// Counts a job's upgrades, and the changes of its settings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,13 +67,13 @@ pub struct OfferFirstProgram {
     pub program: Program,
 }
 
-impl Command for OfferFirstProgram {
+impl JobCommand for OfferFirstProgram {
     type Reply = ();
 
-    fn apply(self, catalog: &mut Catalog, _context: &Context) {
-        if catalog.job.release.program.is_none() {
-            catalog.job.offers.insert(self.machine, self.program);
-            catalog.count_offers();
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _context: &Context) {
+        if catalog.jobs[job_id].job.release.program.is_none() {
+            catalog.jobs[job_id].job.offers.insert(self.machine, self.program);
+            catalog.count_offers(job_id);
         }
     }
 }
@@ -90,12 +91,13 @@ pub struct Upgrade {
     pub added_topics: BTreeSet<String>,
 }
 
-impl Command for Upgrade {
+impl JobCommand for Upgrade {
     /// The release that it is or will be.
     type Reply = Result<ReleaseId, Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
-        let Catalog { job, log, sessions, .. } = catalog;
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
+        let Catalog { jobs, log, sessions, .. } = catalog;
+        let job = &mut jobs[job_id].job;
         if !job.was_completed_by(self.fits) {
             reached("upgrade-was-checked-too-early");
             return Err(Refusal::CheckedAnother);
@@ -103,16 +105,18 @@ impl Command for Upgrade {
         let id = ReleaseId(job.release.id.0 + 1);
         let reason = self.program.as_reason();
         (job.release.next, job.sinks.next) = (Some(self.program), self.sinks);
-        log.promise_to_job(self.added_topics);
+        if job_id == JobId::FIRST {
+            log.promise_to_job(self.added_topics);
+        }
         let is_led = job.coordinator.is_some_and(|coordinator| sessions.is_up(coordinator));
         if !job.sinks_to_close().is_empty() {
             // Whichever coordinator of the old program comes next closes them, and runs no further.
-            catalog.depose_coordinator(reason);
+            catalog.depose_coordinator(job_id, reason);
         } else if is_led && job.is_established() && job.release.outdated.is_none() {
             job.checkpoints_asked_for += 1;
         } else {
             reached("upgrade-takes-over-at-once");
-            catalog.switch_program();
+            catalog.switch_program(job_id);
         }
         Ok(id)
     }
@@ -133,8 +137,8 @@ impl Job {
 
 impl Catalog {
     /// Names the first program if most of the job's machines have offered it. A change of the plan can bring that about.
-    pub(crate) fn count_offers(&mut self) {
-        let Catalog { job, plan, .. } = self;
+    pub(crate) fn count_offers(&mut self, job_id: JobId) {
+        let (job, plan) = (&mut self.jobs[job_id].job, &self.plan);
         if job.release.program.is_some() {
             return job.offers.clear();
         }
@@ -151,28 +155,30 @@ impl Catalog {
     }
 
     /// Lets a program that is waiting take over, and fences the old one.
-    pub(super) fn switch_program(&mut self) {
-        let job = &mut self.job;
+    pub(super) fn switch_program(&mut self, job_id: JobId) {
+        let job = &mut self.jobs[job_id].job;
         let is_free = job.sinks_to_close().is_empty();
         let Some(program) = job.release.next.take_if(|_| is_free) else { return };
         let reason = program.as_reason();
         job.release = Release { id: ReleaseId(job.release.id.0 + 1), program: Some(program), ..Release::default() };
         job.sinks.is_inherited = true;
-        self.depose_coordinator(reason);
+        self.depose_coordinator(job_id, reason);
     }
 
     /// Fences the job's processes, so that their machines start them again.
-    pub(crate) fn restart_job(&mut self, reason: String) {
-        self.job.release.id.0 += 1;
-        self.depose_coordinator(reason);
+    pub(crate) fn restart_job(&mut self, job_id: JobId, reason: String) {
+        self.jobs[job_id].job.release.id.0 += 1;
+        self.depose_coordinator(job_id, reason);
     }
 
-    fn depose_coordinator(&mut self, reason: String) {
-        let job = &mut self.job;
+    fn depose_coordinator(&mut self, job_id: JobId, reason: String) {
+        let job = &mut self.jobs[job_id].job;
         // A job that has never been claimed can still take an import.
         if job.generation > Generation(0) && !planted("upgrade-skips-fence") {
             (job.coordinator, job.generation) = (None, Generation(job.generation.0 + 1));
-            self.plan.note_hand_over(job.generation, reason);
+            if job_id == JobId::FIRST {
+                self.plan.note_hand_over(job.generation, reason);
+            }
         }
     }
 }
@@ -181,10 +187,10 @@ impl Catalog {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobRelease;
 
-impl Query for JobRelease {
+impl JobQuery for JobRelease {
     type Reply = Release;
 
-    fn answer(&self, catalog: &Catalog) -> Release {
-        catalog.job.release.clone()
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Release {
+        catalog.jobs[job_id].job.release.clone()
     }
 }

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, Job, Program, Refusal};
 use crate::extents::{ExtentId, Extents};
-use crate::{Catalog, Command, Context, Query};
+use crate::jobs::{JobId, JobSlot};
+use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// Each keeps a list of its extents in the catalog.
 pub(super) const MOST_SAVEPOINTS: usize = 32;
@@ -32,10 +33,11 @@ pub(super) type Savepoints = BTreeMap<String, Option<(Savepoint, BTreeSet<Extent
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TakeSavepoint(pub String);
 
-impl Command for TakeSavepoint {
+impl JobCommand for TakeSavepoint {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, Catalog { job, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, Catalog { jobs, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+        let job = &mut jobs[job_id].job;
         let TakeSavepoint(name) = self;
         let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
         if !is_plain || !(1..=LONGEST_NAME).contains(&name.len()) {
@@ -55,12 +57,12 @@ impl Command for TakeSavepoint {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepLatestCheckpoint(pub String);
 
-impl Command for KeepLatestCheckpoint {
+impl JobCommand for KeepLatestCheckpoint {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        TakeSavepoint(self.0.clone()).apply(catalog, context)?;
-        let Catalog { job, extents, ledger, .. } = catalog;
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        TakeSavepoint(self.0.clone()).apply_to(job_id, catalog, context)?;
+        let (JobSlot { job, ledger, .. }, extents) = (&mut catalog.jobs[job_id], &mut catalog.extents);
         let Some(checkpoint) = job.latest else { return Ok(()) };
         let taken_at_ms = ledger.decided.map_or(context.now_ms, |(_, at_ms)| at_ms);
         // The job's program may be the successor of the one that took it, and then reads it just as well.
@@ -75,10 +77,11 @@ impl Command for KeepLatestCheckpoint {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteSavepoint(pub String);
 
-impl Command for DeleteSavepoint {
+impl JobCommand for DeleteSavepoint {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, Catalog { job, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, Catalog { jobs, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+        let job = &mut jobs[job_id].job;
         let taken = job.savepoints.remove(&self.0).ok_or(Refusal::NoSuchSavepoint(self.0))?;
         taken.into_iter().flat_map(|(_, pinned)| pinned).for_each(|extent| extents.release(extent));
         Ok(())
@@ -103,11 +106,11 @@ impl Job {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSavepoints;
 
-impl Query for ListSavepoints {
+impl JobQuery for ListSavepoints {
     type Reply = BTreeMap<String, Option<Savepoint>>;
 
-    fn answer(&self, catalog: &Catalog) -> Self::Reply {
-        let savepoints = catalog.job.savepoints.iter();
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply {
+        let savepoints = catalog.jobs[job_id].job.savepoints.iter();
         savepoints.map(|(name, taken)| (name.clone(), taken.as_ref().map(|(savepoint, _)| savepoint.clone()))).collect()
     }
 }
@@ -116,10 +119,11 @@ impl Query for ListSavepoints {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckpointWanted;
 
-impl Query for CheckpointWanted {
+impl JobQuery for CheckpointWanted {
     type Reply = Option<u64>;
 
-    fn answer(&self, Catalog { job, .. }: &Catalog) -> Option<u64> {
+    fn answer_for(&self, job_id: JobId, Catalog { jobs, .. }: &Catalog) -> Option<u64> {
+        let job = &jobs[job_id].job;
         (job.release.next.is_some() || job.savepoints.values().any(Option::is_none))
             .then_some(job.checkpoints_asked_for)
     }

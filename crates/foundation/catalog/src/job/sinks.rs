@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
 use super::{Generation, Job, Refusal};
-use crate::{Catalog, Command, Context, Query};
+use crate::jobs::JobId;
+use crate::{Catalog, Context, JobCommand, JobQuery};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Sinks {
@@ -43,10 +44,11 @@ impl Job {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenSinks(pub Generation, pub BTreeSet<String>);
 
-impl Command for OpenSinks {
+impl JobCommand for OpenSinks {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, Catalog { job, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, Catalog { jobs, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+        let job = &mut jobs[job_id].job;
         let OpenSinks(generation, sinks) = self;
         if generation != job.generation {
             return Err(Refusal::Fenced(generation));
@@ -60,11 +62,11 @@ impl Command for OpenSinks {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LastOpened;
 
-impl Query for LastOpened {
+impl JobQuery for LastOpened {
     type Reply = Generation;
 
-    fn answer(&self, catalog: &Catalog) -> Generation {
-        catalog.job.sinks.opened_by
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Generation {
+        catalog.jobs[job_id].job.sinks.opened_by
     }
 }
 
@@ -74,17 +76,17 @@ impl Query for LastOpened {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseSinks(pub Generation);
 
-impl Command for CloseSinks {
+impl JobCommand for CloseSinks {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
-        let (CloseSinks(generation), job) = (self, &mut catalog.job);
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _: &Context) -> Self::Reply {
+        let (CloseSinks(generation), job) = (self, &mut catalog.jobs[job_id].job);
         if generation != job.generation {
             return Err(Refusal::Fenced(generation));
         }
         reached("upgrade-closes-sinks");
         job.sinks.open = &job.sinks.open - &job.sinks_to_close();
-        catalog.switch_program();
+        catalog.switch_program(job_id);
         Ok(())
     }
 }
@@ -93,10 +95,10 @@ impl Command for CloseSinks {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SinksToClose;
 
-impl Query for SinksToClose {
+impl JobQuery for SinksToClose {
     type Reply = BTreeSet<String>;
 
-    fn answer(&self, catalog: &Catalog) -> BTreeSet<String> {
-        catalog.job.sinks_to_close()
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> BTreeSet<String> {
+        catalog.jobs[job_id].job.sinks_to_close()
     }
 }

@@ -93,12 +93,12 @@ fn only_the_running_generation_completes_a_checkpoint_and_only_the_next() {
     assert_eq!(decide(2, 2), Err("epoch 2 does not follow the latest checkpoint".into()));
     assert_eq!([decide(2, 1), decide(2, 2)], [Ok(()), Ok(())]);
     assert!(decide(2, 2).is_err());
-    assert!(fixture.catalog.job.is_established());
+    assert!(fixture.catalog.jobs.first().job.is_established());
 
     let latest = Checkpoint { epoch: Epoch(2), manifest };
     assert_eq!(fixture.execute(coordinator, BeginGeneration), Ok((Generation(3), Some(latest))));
     assert_eq!(LatestCheckpoint.answer(&fixture.catalog), Some((latest, Generation(2))));
-    assert!(!fixture.catalog.job.is_established());
+    assert!(!fixture.catalog.jobs.first().job.is_established());
 }
 
 #[test]
@@ -193,5 +193,8 @@ fn a_decision_confirms_its_staged_manifest_unless_the_extent_was_sealed() {
     assert_eq!(fixture.execute(first, staged(1, early)), Ok(()));
     fixture.change(Change::End(fixture.stores[0]));
     assert_eq!(fixture.execute(first, staged(2, late)), Err(extents::Refusal::Unconfirmed(late).into()));
-    assert_eq!((fixture.catalog.extents.check(early), fixture.catalog.job.latest.unwrap().epoch), (Ok(()), Epoch(1)));
+    assert_eq!(
+        (fixture.catalog.extents.check(early), fixture.catalog.jobs.first().job.latest.unwrap().epoch),
+        (Ok(()), Epoch(1))
+    );
 }

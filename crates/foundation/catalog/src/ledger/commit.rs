@@ -6,10 +6,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::{Bounds, File, Ledger, Refusal, Run, RunId, TableFiles, TransactionId, digest, release_retired};
+use super::{Bounds, File, Ledger, Readers, Refusal, Run, RunId, TableFiles, TransactionId, digest, release_retired};
 use crate::extents::Extents;
 use crate::job::{Epoch, Generation};
-use crate::{Catalog, Command, Context, Query};
+use crate::jobs::JobId;
+use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// A repeated commit is recognised for this many epochs, however briefly changes are kept.
 const FEWEST_REMEMBERED: usize = 256;
@@ -99,14 +100,14 @@ pub(super) struct VisibleEpoch {
     description_digest: u64,
 }
 
-impl Command for Commit {
+impl JobCommand for Commit {
     type Reply = Result<Progress, Refusal>;
 
-    fn apply(mut self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+    fn apply_to(mut self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         self.description.transactions.sort_unstable();
         self.description.transactions.dedup();
         self.description.offsets.sort_unstable();
-        let (epoch, ledger) = (self.description.epoch, &mut catalog.ledger);
+        let (epoch, ledger) = (self.description.epoch, &mut catalog.jobs[job_id].ledger);
         if self.description.previous == ledger.skipped.1 {
             self.description.previous = ledger.skipped.0;
         } else if epoch == ledger.skipped.0 && epoch == ledger.head() && self.description.previous.next() == epoch {
@@ -118,18 +119,18 @@ impl Command for Commit {
             return Ok(Progress::Visible);
         }
         ledger.committing.insert(epoch, self.description);
-        Ok(commit(catalog, epoch, &self.transactions, context))
+        Ok(commit(job_id, catalog, epoch, &self.transactions, context))
     }
 }
 
-impl Command for CommitMore {
+impl JobCommand for CommitMore {
     type Reply = Result<Progress, Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        let (CommitMore { epoch, transactions }, ledger) = (self, &catalog.ledger);
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let (CommitMore { epoch, transactions }, ledger) = (self, &catalog.jobs[job_id].ledger);
         let conflict = |problem: &str| Err(Refusal::Conflict { epoch, problem: problem.into() });
         match ledger.committing.get(&epoch) {
-            Some(begun) if begun.has_all(&transactions) => Ok(commit(catalog, epoch, &transactions, context)),
+            Some(begun) if begun.has_all(&transactions) => Ok(commit(job_id, catalog, epoch, &transactions, context)),
             Some(_) => conflict("a transaction to commit is not in its description"),
             None if ledger.visible.iter().rev().any(|visible| visible.epoch == epoch) => Ok(Progress::Visible),
             None => conflict("its commit has not begun, or it is too old to tell"),
@@ -137,10 +138,11 @@ impl Command for CommitMore {
     }
 }
 
-impl Command for SkipEpochs {
+impl JobCommand for SkipEpochs {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, Catalog { ledger, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, Catalog { jobs, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+        let ledger = &mut jobs[job_id].ledger;
         let (SkipEpochs { generation, after, through }, head) = (self, ledger.head());
         if generation < ledger.fence {
             return Err(Refusal::Fenced { generation, fence: ledger.fence });
@@ -155,16 +157,24 @@ impl Command for SkipEpochs {
 }
 
 /// Commits transactions that have been checked, and shows every epoch that is then ready.
-fn commit(catalog: &mut Catalog, epoch: Epoch, transactions: &[TransactionId], context: &Context) -> Progress {
-    let ledger = &mut catalog.ledger;
+fn commit(
+    job_id: JobId,
+    catalog: &mut Catalog,
+    epoch: Epoch,
+    transactions: &[TransactionId],
+    context: &Context,
+) -> Progress {
+    let ledger = &mut catalog.jobs[job_id].ledger;
     for id in transactions {
         ledger.transactions.entry(*id).and_modify(|transaction| transaction.committed = true);
     }
-    while let Some(description) = catalog.ledger.take_ready_epoch() {
-        catalog.note_topics_read(&description);
-        catalog.ledger.show(description, context, &mut catalog.extents);
+    while let Some(description) = catalog.jobs[job_id].ledger.take_ready_epoch() {
+        if job_id == JobId::FIRST {
+            catalog.note_topics_read(&description);
+        }
+        catalog.jobs[job_id].ledger.show(description, context, &mut catalog.readers, &mut catalog.extents);
     }
-    let progress = if catalog.ledger.head() >= epoch { Progress::Visible } else { Progress::Pending };
+    let progress = if catalog.jobs[job_id].ledger.head() >= epoch { Progress::Visible } else { Progress::Pending };
     release_retired(catalog);
     progress
 }
@@ -222,8 +232,8 @@ impl Ledger {
     }
 
     /// Makes an epoch visible in all tables.
-    fn show(&mut self, description: EpochDescription, context: &Context, extents: &mut Extents) {
-        let (epoch, changed) = (description.epoch, self.next_version());
+    fn show(&mut self, description: EpochDescription, context: &Context, readers: &mut Readers, extents: &mut Extents) {
+        let (epoch, changed) = (description.epoch, readers.next_version());
         let transactions = description.transactions.iter().filter_map(|id| self.transactions.remove(id));
         let transactions: Vec<_> = transactions.filter(|transaction| transaction.committed).collect();
         let mut written = BTreeMap::<&str, Vec<&TableFiles>>::new();
@@ -251,6 +261,7 @@ impl Ledger {
         self.visible.push_back(VisibleEpoch { epoch, shown_at_ms, description_digest: digest(&description) });
         self.unarchived.push_back(Arc::new(EpochRecord { epoch, committed_at_ms, offsets: description.offsets }));
         self.expire(shown_at_ms);
+        self.retire_runs(readers);
     }
 
     fn expire(&mut self, running_ms: u64) {
@@ -262,7 +273,6 @@ impl Ledger {
             self.expired = self.expired.max(self.visible[latest_gone].epoch);
         }
         self.visible.drain(..gone.min(self.visible.len().saturating_sub(FEWEST_REMEMBERED)));
-        self.retire_runs();
     }
 }
 
@@ -278,10 +288,10 @@ fn tokens_overlap(writes: &[&TableFiles]) -> bool {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Head;
 
-impl Query for Head {
+impl JobQuery for Head {
     type Reply = Epoch;
 
-    fn answer(&self, catalog: &Catalog) -> Epoch {
-        catalog.ledger.head()
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Epoch {
+        catalog.jobs[job_id].ledger.head()
     }
 }

@@ -13,7 +13,8 @@ use super::{
 };
 use crate::extents::{ExtentId, Extents, Span};
 use crate::job::Epoch;
-use crate::{Catalog, Command, Context, Query};
+use crate::jobs::JobId;
+use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// How long the changes of an epoch are kept, and the tables can be read as of it. The head is always kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,19 +40,26 @@ pub struct Claim {
     pub epochs: Bounds<Epoch>,
 }
 
-impl Command for Claim {
+impl JobCommand for Claim {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        let table = catalog.ledger.tables.get(&self.table).ok_or_else(|| Refusal::NoSuchTable(self.table.clone()))?;
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let table = catalog.jobs[job_id]
+            .ledger
+            .tables
+            .get(&self.table)
+            .ok_or_else(|| Refusal::NoSuchTable(self.table.clone()))?;
         let is_done = |run: &Run| run.id.merged && run.id.epochs.contains(Bounds::only(self.epochs.last));
         let outdated = table.runs.iter().any(|run| is_done(run) && run.id.epochs.first <= self.epochs.first);
         let rival = |claim: &Claim| claim.table == self.table && claim.epochs.overlaps(self.epochs);
-        if outdated || Claims.answer(catalog).iter().any(rival) {
+        if outdated || Claims.answer_for(job_id, catalog).iter().any(rival) {
             return Err(Refusal::Overtaken);
         }
-        catalog.ledger.claims.retain(|(session, claim)| !catalog.sessions.has_ended(*session) && !rival(claim));
-        catalog.ledger.claims.push((context.session, self));
+        catalog.jobs[job_id]
+            .ledger
+            .claims
+            .retain(|(session, claim)| !catalog.sessions.has_ended(*session) && !rival(claim));
+        catalog.jobs[job_id].ledger.claims.push((context.session, self));
         Ok(())
     }
 }
@@ -60,11 +68,11 @@ impl Command for Claim {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Abandon(pub Claim);
 
-impl Command for Abandon {
+impl JobCommand for Abandon {
     type Reply = ();
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) {
-        catalog.ledger.claims.retain(|(session, claim)| (*session, claim) != (context.session, &self.0));
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) {
+        catalog.jobs[job_id].ledger.claims.retain(|(session, claim)| (*session, claim) != (context.session, &self.0));
     }
 }
 
@@ -72,11 +80,11 @@ impl Command for Abandon {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Claims;
 
-impl Query for Claims {
+impl JobQuery for Claims {
     type Reply = Vec<Claim>;
 
-    fn answer(&self, catalog: &Catalog) -> Vec<Claim> {
-        let claims = catalog.ledger.claims.iter();
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Vec<Claim> {
+        let claims = catalog.jobs[job_id].ledger.claims.iter();
         claims.filter(|(session, _)| catalog.sessions.is_up(*session)).map(|(_, claim)| claim.clone()).collect()
     }
 }
@@ -98,11 +106,12 @@ pub struct InstallMerge {
     pub written: Vec<Span>,
 }
 
-impl Command for InstallMerge {
+impl JobCommand for InstallMerge {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        let Catalog { ledger, extents, .. } = catalog;
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let Catalog { jobs, readers, extents, .. } = catalog;
+        let ledger = &mut jobs[job_id].ledger;
         let table = ledger.tables.get(&self.table).ok_or_else(|| Refusal::NoSuchTable(self.table.clone()))?;
         let epochs = Bounds::around(self.inputs.iter().map(|input| input.epochs)).ok_or(Refusal::Overtaken)?;
         let id = RunId { epochs, merged: true };
@@ -114,7 +123,7 @@ impl Command for InstallMerge {
         check_files(extents, self.indexes.iter().map(|(_, index)| index))?;
         let used = check_written(extents, &self.files, &self.written)?;
 
-        let changed = ledger.next_version();
+        let changed = readers.next_version();
         let table = ledger.tables.get_mut(&self.table).expect("it was found above");
         for (input, index) in self.indexes.into_iter().filter(|(input, _)| !input.merged) {
             if let Ok(position) = table.position(input) {
@@ -126,7 +135,7 @@ impl Command for InstallMerge {
             }
         }
         table.add_merged(Run { added: self.added, ..Run::merged(epochs, self.files, changed) }, used, extents);
-        finish(catalog, context, Claim { table: self.table, epochs });
+        finish(job_id, catalog, context, Claim { table: self.table, epochs });
         Ok(())
     }
 }
@@ -140,11 +149,12 @@ pub struct InstallArchive {
     pub tables: [(Vec<File>, Vec<Span>); 2],
 }
 
-impl Command for InstallArchive {
+impl JobCommand for InstallArchive {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        let Catalog { ledger, extents, .. } = catalog;
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let Catalog { jobs, readers, extents, .. } = catalog;
+        let ledger = &mut jobs[job_id].ledger;
         let starts_right = ledger.unarchived.front().is_some_and(|oldest| oldest.epoch == self.epochs.first);
         if !starts_right || !(self.epochs.first..=ledger.head()).contains(&self.epochs.last) {
             return Err(Refusal::Overtaken);
@@ -152,13 +162,13 @@ impl Command for InstallArchive {
         let used = self.tables.iter().map(|(files, written)| check_written(extents, files, written));
         let used = used.collect::<Result<Vec<_>, _>>()?;
 
-        let changed = ledger.next_version();
+        let changed = readers.next_version();
         for ((name, (files, _)), used) in [EPOCHS, EPOCH_OFFSETS].into_iter().zip(self.tables).zip(used) {
             let table = ledger.tables.get_mut(name).expect("the ledger's own tables always exist");
             table.add_merged(Run::merged(self.epochs, files, changed), used, extents);
         }
         ledger.unarchived.retain(|record| record.epoch > self.epochs.last);
-        finish(catalog, context, Claim { table: EPOCHS.into(), epochs: self.epochs });
+        finish(job_id, catalog, context, Claim { table: EPOCHS.into(), epochs: self.epochs });
         Ok(())
     }
 }
@@ -177,8 +187,8 @@ fn check_written(extents: &Extents, files: &[File], written: &[Span]) -> Result<
     Ok(extents_of(files).into_iter().chain(written.iter().map(|span| span.extent)).collect())
 }
 
-fn finish(catalog: &mut Catalog, context: &Context, claim: Claim) {
-    Abandon(claim).apply(catalog, context);
-    catalog.ledger.retire_runs();
+fn finish(job_id: JobId, catalog: &mut Catalog, context: &Context, claim: Claim) {
+    Abandon(claim).apply_to(job_id, catalog, context);
+    catalog.jobs[job_id].ledger.retire_runs(&mut catalog.readers);
     release_retired(catalog);
 }

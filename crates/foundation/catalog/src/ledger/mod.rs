@@ -9,10 +9,12 @@ mod commit;
 mod maintenance;
 mod names;
 mod prepare;
+mod readers;
 mod reading;
 mod refusal;
 mod runs;
 mod schema;
+mod stored;
 #[cfg(test)]
 mod tests;
 
@@ -27,22 +29,22 @@ pub use names::{DropEpoch, EpochRoom, KeepEpoch, ListNamedEpochs, NamedEpoch, is
 pub use prepare::{
     Abort, CanDeclare, Declare, Fence, ListPrepared, Prepare, SurveyWaiting, TableFiles, TransactionId, Waiting,
 };
-pub use reading::{CountRuns, Pin, ReadView, TableUpdate, Unpin, Version, ViewUpdate};
+pub use readers::{Pin, Readers, Unpin, Version};
+pub use reading::{CountRuns, ReadView, TableUpdate, ViewUpdate};
 pub use refusal::Refusal;
 pub use runs::{Bounds, File, Run, RunId, cover};
 pub use schema::{ColumnSchema, ColumnType, EPOCH_OFFSETS, EPOCHS, LOG_GAPS, TableSchema};
+pub(crate) use stored::StoredLedger;
 
-use crate::Catalog;
 use crate::extents::{ExtentId, Extents};
 use crate::job::{Epoch, Generation};
 use crate::sessions::SessionId;
+use readers::release_retired;
 use runs::Table;
 
-/// What the catalog knows of the ledger.
+/// What the catalog knows of one job's tables, transactions and epochs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ledger {
-    /// Grows with every change that a reader can see.
-    version: Version,
     tables: BTreeMap<String, Table>,
 
     /// No older generation may prepare.
@@ -66,23 +68,16 @@ pub struct Ledger {
     pub(crate) retention: Retention,
 
     claims: Vec<(SessionId, Claim)>,
-    pins: BTreeMap<(SessionId, u64), Version>,
-    /// Extents to release, each with the first version that does not need it.
-    retired: VecDeque<(Version, ExtentId)>,
-    last_retirement: Version,
 
     /// The epochs that can be read as of, however old they are.
-    #[serde(default)]
     names: BTreeMap<String, NamedEpoch>,
     /// The latest epoch whose checkpoint is complete, and since when. A restored cluster may commit that epoch again.
-    #[serde(default)]
     pub(crate) decided: Option<(Epoch, i64)>,
 }
 
 impl Default for Ledger {
     fn default() -> Self {
         Self {
-            version: Version(1),
             tables: TableSchema::built_in().map(|schema| (schema.name.clone(), Table::new(schema))).into(),
             fence: Generation::default(),
             transactions: BTreeMap::new(),
@@ -94,9 +89,6 @@ impl Default for Ledger {
             expired: Epoch::default(),
             retention: Retention::default(),
             claims: Vec::new(),
-            pins: BTreeMap::new(),
-            retired: VecDeque::new(),
-            last_retirement: Version::default(),
             names: BTreeMap::new(),
             decided: None,
         }
@@ -112,35 +104,17 @@ impl Ledger {
     /// Each extent, as often as the ledger has retained it.
     pub(crate) fn references(&self) -> impl Iterator<Item = ExtentId> {
         let prepared = self.transactions.values().flat_map(prepare::Transaction::extents);
-        let retired = self.retired.iter().map(|(_, extent)| *extent);
-        self.tables.values().flat_map(Table::references).chain(prepared).chain(retired)
-    }
-
-    pub(crate) fn next_version(&mut self) -> Version {
-        self.version.0 += 1;
-        self.version
+        self.tables.values().flat_map(Table::references).chain(prepared)
     }
 
     /// Takes out of the current version the runs that no kept or named epoch needs.
-    fn retire_runs(&mut self) {
+    fn retire_runs(&mut self, readers: &mut Readers) {
         let first_kept = self.visible.partition_point(|visible| visible.epoch <= self.expired);
         let oldest_kept = self.visible.get(first_kept).map_or(Epoch(0), |oldest| oldest.epoch);
         let named = self.names.values().map(|named| named.epoch).collect();
         for extent in self.tables.values_mut().flat_map(|table| table.retire(oldest_kept, &named)) {
-            self.retired.push_back((self.version, extent));
-            self.last_retirement = self.version;
+            readers.retire(extent);
         }
-    }
-}
-
-/// Releases the retired extents that no reader can still ask for.
-fn release_retired(catalog: &mut Catalog) {
-    let Catalog { ledger, extents, sessions, .. } = catalog;
-    ledger.pins.retain(|(session, _), _| !sessions.has_ended(*session));
-    let oldest_pin = ledger.pins.values().min().filter(|_| !weir_runtime::faults::planted("ledger-ignores-pins"));
-    let needed = oldest_pin.copied().unwrap_or(ledger.version);
-    while let Some((_, extent)) = ledger.retired.pop_front_if(|(version, _)| *version <= needed) {
-        extents.release(extent);
     }
 }
 

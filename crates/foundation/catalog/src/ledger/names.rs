@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledger, Refusal, release_retired};
 use crate::job::Epoch;
-use crate::{Catalog, Command, Context, Query};
+use crate::jobs::JobId;
+use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// Every reader is told all of them.
 pub(super) const MOST_NAMES: usize = 1000;
@@ -45,10 +46,11 @@ impl Ledger {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepEpoch(pub String);
 
-impl Command for KeepEpoch {
+impl JobCommand for KeepEpoch {
     type Reply = Result<NamedEpoch, Refusal>;
 
-    fn apply(self, Catalog { ledger, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, Catalog { jobs, readers, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+        let ledger = &mut jobs[job_id].ledger;
         let (KeepEpoch(name), epoch) = (self, ledger.head());
         match ledger.names.get(&name) {
             _ if !is_epoch_name(&name) => return Err(Refusal::InvalidEpochName),
@@ -59,7 +61,7 @@ impl Command for KeepEpoch {
         }
         let named = NamedEpoch { epoch, named_at_ms: context.now_ms };
         ledger.names.insert(name, named);
-        ledger.next_version();
+        readers.next_version();
         Ok(named)
     }
 }
@@ -68,13 +70,13 @@ impl Command for KeepEpoch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DropEpoch(pub String);
 
-impl Command for DropEpoch {
+impl JobCommand for DropEpoch {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
-        catalog.ledger.names.remove(&self.0).ok_or(Refusal::NoSuchEpochName(self.0))?;
-        catalog.ledger.next_version();
-        catalog.ledger.retire_runs();
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _: &Context) -> Self::Reply {
+        catalog.jobs[job_id].ledger.names.remove(&self.0).ok_or(Refusal::NoSuchEpochName(self.0))?;
+        catalog.readers.next_version();
+        catalog.jobs[job_id].ledger.retire_runs(&mut catalog.readers);
         release_retired(catalog);
         Ok(())
     }
@@ -97,10 +99,11 @@ pub struct EpochRoom {
     pub own_bytes: u64,
 }
 
-impl Query for ListNamedEpochs {
+impl JobQuery for ListNamedEpochs {
     type Reply = BTreeMap<String, EpochRoom>;
 
-    fn answer(&self, Catalog { ledger, extents, .. }: &Catalog) -> Self::Reply {
+    fn answer_for(&self, job_id: JobId, Catalog { jobs, extents, .. }: &Catalog) -> Self::Reply {
+        let ledger = &jobs[job_id].ledger;
         let needed_by = |epoch| -> BTreeSet<_> {
             let keyed = ledger.tables.values().filter(|table| table.schema.is_keyed());
             keyed.flat_map(|table| table.merged_extents_at(epoch)).collect()

@@ -10,7 +10,8 @@ use weir_runtime::faults::planted;
 use super::{File, Ledger, Refusal, Retention, Table, TableSchema, digest};
 use crate::extents::{ExtentId, Extents, Span};
 use crate::job::{Epoch, Generation};
-use crate::{Catalog, Command, Context, Query};
+use crate::jobs::JobId;
+use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// Names what one writer wrote for one epoch. An id is never used again, since a retry has a new generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,19 +83,19 @@ impl TableFiles {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Declare(pub TableSchema);
 
-impl Command for Declare {
+impl JobCommand for Declare {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
         let question = CanDeclare(self.0);
-        question.answer(catalog)?;
-        let (schema, ledger) = (question.0, &mut catalog.ledger);
+        question.answer_for(job_id, catalog)?;
+        let (schema, ledger) = (question.0, &mut catalog.jobs[job_id].ledger);
         match ledger.tables.get_mut(&schema.name) {
             Some(table) if table.schema.columns.len() >= schema.columns.len() => return Ok(()),
             Some(table) => table.schema = schema,
             None => _ = ledger.tables.insert(schema.name.clone(), Table::new(schema)),
         }
-        ledger.next_version();
+        catalog.readers.next_version();
         Ok(())
     }
 }
@@ -103,14 +104,14 @@ impl Command for Declare {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CanDeclare(pub TableSchema);
 
-impl Query for CanDeclare {
+impl JobQuery for CanDeclare {
     type Reply = Result<(), Refusal>;
 
-    fn answer(&self, catalog: &Catalog) -> Self::Reply {
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply {
         let CanDeclare(schema) = self;
         schema.validate().map_err(|problem| Refusal::InvalidSchema { table: schema.name.clone(), problem })?;
         let extends = |wide: &TableSchema, narrow: &TableSchema| wide.narrowings().any(|it| *it == *narrow);
-        match catalog.ledger.tables.get(&schema.name) {
+        match catalog.jobs[job_id].ledger.tables.get(&schema.name) {
             Some(table) if !extends(&table.schema, schema) && !extends(schema, &table.schema) => {
                 Err(Refusal::WrongSchema(schema.name.clone()))
             }
@@ -132,13 +133,14 @@ pub struct Prepare {
     pub written: Vec<Span>,
 }
 
-impl Command for Prepare {
+impl JobCommand for Prepare {
     type Reply = Result<Retention, Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        catalog.ledger.check_unused(self.id)?;
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        catalog.jobs[job_id].ledger.check_unused(self.id)?;
         for written in &self.tables {
-            let table = catalog.ledger.tables.get(&written.table).filter(|table| table.schema.validate().is_ok());
+            let table =
+                catalog.jobs[job_id].ledger.tables.get(&written.table).filter(|table| table.schema.validate().is_ok());
             let table = table.ok_or_else(|| Refusal::NoSuchTable(written.table.clone()))?;
             if table.schema.narrowings().all(|schema| digest(&schema) != written.schema_digest) {
                 return Err(Refusal::WrongSchema(written.table.clone()));
@@ -148,8 +150,8 @@ impl Command for Prepare {
         self.written.into_iter().for_each(|span| catalog.extents.confirm(span));
         let transaction = Transaction { tables: self.tables, committed: false, prepared_at_ms: context.running_ms };
         transaction.extents().into_iter().for_each(|extent| catalog.extents.retain(extent));
-        catalog.ledger.transactions.insert(self.id, transaction);
-        Ok(catalog.ledger.retention)
+        catalog.jobs[job_id].ledger.transactions.insert(self.id, transaction);
+        Ok(catalog.jobs[job_id].ledger.retention)
     }
 }
 
@@ -183,11 +185,11 @@ impl Ledger {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fence(pub Generation);
 
-impl Command for Fence {
+impl JobCommand for Fence {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
-        let (generation, ledger) = (self.0, &mut catalog.ledger);
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
+        let (generation, ledger) = (self.0, &mut catalog.jobs[job_id].ledger);
         if generation < ledger.fence {
             return Err(Refusal::Fenced { generation, fence: ledger.fence });
         }
@@ -201,11 +203,11 @@ impl Command for Fence {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Abort(pub Vec<TransactionId>);
 
-impl Command for Abort {
+impl JobCommand for Abort {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
-        let ledger = &mut catalog.ledger;
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
+        let ledger = &mut catalog.jobs[job_id].ledger;
         if let Some(&id) = self.0.iter().find(|id| ledger.is_decided(id)) {
             return Err(Refusal::Decided(id));
         }
@@ -224,11 +226,11 @@ impl Command for Abort {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListPrepared;
 
-impl Query for ListPrepared {
+impl JobQuery for ListPrepared {
     type Reply = Vec<TransactionId>;
 
-    fn answer(&self, catalog: &Catalog) -> Self::Reply {
-        let transactions = catalog.ledger.transactions.iter();
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply {
+        let transactions = catalog.jobs[job_id].ledger.transactions.iter();
         transactions.filter(|(_, transaction)| !transaction.committed).map(|(id, _)| *id).collect()
     }
 }
@@ -246,11 +248,11 @@ pub struct Waiting {
     pub longest: Duration,
 }
 
-impl Query for SurveyWaiting {
+impl JobQuery for SurveyWaiting {
     type Reply = Waiting;
 
-    fn answer(&self, catalog: &Catalog) -> Waiting {
-        let (now_ms, transactions) = (catalog.history.running_ms(), &catalog.ledger.transactions);
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Waiting {
+        let (now_ms, transactions) = (catalog.history.running_ms(), &catalog.jobs[job_id].ledger.transactions);
         let ages_ms = transactions.values().map(|transaction| now_ms.saturating_sub(transaction.prepared_at_ms));
         Waiting { transactions: transactions.len(), longest: Duration::from_millis(ages_ms.max().unwrap_or(0)) }
     }

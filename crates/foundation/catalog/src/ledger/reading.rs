@@ -5,14 +5,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EpochRecord, Run, RunId, Table, TableSchema, cover, release_retired};
+use super::{EpochRecord, Run, RunId, Table, TableSchema, Version, cover};
 use crate::incarnations::Gaps;
 use crate::job::Epoch;
-use crate::{Catalog, Command, Context, Query};
-
-/// Counts the changes to the ledger that a reader can see: new tables, epochs, names and merges.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Version(pub u64);
+use crate::jobs::JobId;
+use crate::{Catalog, JobQuery};
 
 /// Asks what has changed since the view that the reader has. The answer is `None` if nothing has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -65,25 +62,25 @@ pub struct TableUpdate {
     pub changed: Vec<Arc<Run>>,
 }
 
-impl Query for ReadView {
+impl JobQuery for ReadView {
     type Reply = Option<ViewUpdate>;
 
-    fn answer(&self, catalog: &Catalog) -> Self::Reply {
-        let ledger = &catalog.ledger;
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply {
+        let ledger = &catalog.jobs[job_id].ledger;
         let first_new = || ledger.visible.partition_point(|visible| visible.epoch <= self.head.max(ledger.expired));
         let topics_version = catalog.log.topics_version();
         let topics = (topics_version != self.topics_version).then(|| catalog.log.topic_names());
-        (ledger.version != self.version || topics.is_some()).then(|| ViewUpdate {
+        (catalog.readers.version != self.version || topics.is_some()).then(|| ViewUpdate {
             topics: topics.map(|names| names.cloned().collect()),
             topics_version,
-            version: ledger.version,
+            version: catalog.readers.version,
             head: ledger.head(),
             expired: ledger.expired,
             new_epochs: ledger.visible.range(first_new()..).map(|visible| visible.epoch).collect(),
             first_unarchived: ledger.unarchived.front().map_or(Epoch(u64::MAX), |record| record.epoch),
             new_records: ledger.unarchived.iter().filter(|record| record.epoch > self.head).cloned().collect(),
             tables: ledger.tables.values().map(|table| self.update(table)).collect(),
-            last_retirement: ledger.last_retirement,
+            last_retirement: catalog.readers.last_retirement,
             names: ledger.names.iter().map(|(name, named)| (name.clone(), named.epoch)).collect(),
             gaps: catalog.gaps(),
         })
@@ -104,46 +101,11 @@ impl ReadView {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountRuns;
 
-impl Query for CountRuns {
+impl JobQuery for CountRuns {
     type Reply = BTreeMap<String, usize>;
 
-    fn answer(&self, catalog: &Catalog) -> Self::Reply {
-        let ledger = &catalog.ledger;
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply {
+        let ledger = &catalog.jobs[job_id].ledger;
         ledger.tables.iter().map(|(name, table)| (name.clone(), cover(&table.runs, ledger.head()).len())).collect()
-    }
-}
-
-/// Keeps the files of a version and of all later ones, until the pin moves on or its session ends.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Pin {
-    /// Tells apart the readers of one session.
-    pub reader: u64,
-    /// The oldest version that the reader uses. A new reader pins 0 before it asks for its first view.
-    pub version: Version,
-}
-
-impl Command for Pin {
-    type Reply = ();
-
-    fn apply(self, catalog: &mut Catalog, context: &Context) {
-        let pin = catalog.ledger.pins.entry((context.session, self.reader)).or_default();
-        *pin = self.version.max(*pin);
-        release_retired(catalog);
-    }
-}
-
-/// Removes the [`Pin`] of a reader.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Unpin {
-    /// As in [`Pin`].
-    pub reader: u64,
-}
-
-impl Command for Unpin {
-    type Reply = ();
-
-    fn apply(self, catalog: &mut Catalog, context: &Context) {
-        catalog.ledger.pins.remove(&(context.session, self.reader));
-        release_retired(catalog);
     }
 }

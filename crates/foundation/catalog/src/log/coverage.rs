@@ -75,7 +75,7 @@ impl Log {
 impl Catalog {
     /// Notes that a topic has just been made.
     pub(super) fn date_topic(&mut self, name: &str) {
-        let epoch = Some(self.ledger.head()).filter(|_| self.plan.version >= ClusterVersion::SECOND);
+        let epoch = Some(self.jobs.first().ledger.head()).filter(|_| self.plan.version >= ClusterVersion::SECOND);
         self.log.layout.topics.entry(name.to_owned()).and_modify(|topic| topic.epochs.made_after = epoch);
     }
 

@@ -42,7 +42,7 @@ impl Catalog {
         for (partition, offset) in offsets.chain(whole) {
             by_partition.entry(partition).and_modify(|oldest| *oldest = offset.min(*oldest)).or_insert(offset);
         }
-        HeldOffsets { by_partition, is_all_held: self.plan.wanted.workers() > 0 && !self.job.has_run() }
+        HeldOffsets { by_partition, is_all_held: self.plan.wanted.workers() > 0 && !self.jobs.first().job.has_run() }
     }
 
     /// A hold covers topics. So it needs all of a partition that was added, or that it has yet to read a record of.

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Log, PartitionId, Topic};
 use crate::job::Generation;
-use crate::{Catalog, Command, Context};
+use crate::jobs::JobId;
+use crate::{Catalog, Context, JobCommand};
 
 /// The group whose offsets keep retention from passing what the job may still read.
 pub const JOB_HOLD: &str = "hold:job";
@@ -57,11 +58,12 @@ pub struct NarrowJobHold {
     pub kept: BTreeSet<String>,
 }
 
-impl Command for NarrowJobHold {
+impl JobCommand for NarrowJobHold {
     type Reply = ();
 
-    fn apply(self, Catalog { job, log, .. }: &mut Catalog, _: &Context) {
-        if job.generation == self.generation && job.is_established() {
+    fn apply_to(self, job_id: JobId, Catalog { jobs, log, .. }: &mut Catalog, _: &Context) {
+        let job = &mut jobs[job_id].job;
+        if job_id == JobId::FIRST && job.generation == self.generation && job.is_established() {
             let kept = log.partitions_of(&self.kept).collect();
             log.groups.keep_only(JOB_HOLD, &kept);
             if !job.awaits_upgrade() {

@@ -55,6 +55,7 @@ pub use job_hold::{JOB_HOLD, NarrowJobHold};
 pub use lateness::{Late, Write};
 pub use layout::{Broker, BrokerId, Glance, Layout, LayoutVersion, PartitionId, Survey, Topic};
 pub use order::{Chronicle, KeepOrder, LatestStamp, ReadChronicles, Stamp};
+pub(crate) use output::Output;
 pub use output::{
     AbortOutput, CanOutput, CommitOutput, FenceOutput, OUTPUT_SINK, OutputChunk, OutputPages, OutputRefusal,
     PendingOutput, PrepareOutput,
@@ -111,8 +112,9 @@ pub struct Log {
     /// For each topic with settings of its own.
     #[serde(default)]
     aging: BTreeMap<String, aging::Aging>,
-    #[serde(default)]
-    output: output::Output,
+    /// The first job's output while the catalog is being [stored](crate::stored). At all other times it is empty.
+    #[serde(default, rename = "output")]
+    pub(crate) stored_output: Output,
     /// What clients have last done to topics.
     #[serde(default)]
     topic_writes: lateness::LastWrites,

@@ -11,14 +11,15 @@ use weir_runtime::faults::planted;
 use super::{BrokerId, CreateTopic, Log, Page, PartitionId, StagedPiece, TopicRefusal};
 use crate::extents::{self, ExtentId, Span};
 use crate::job::{Epoch, Generation};
+use crate::jobs::JobId;
 use crate::ledger::TransactionId;
-use crate::{Catalog, Command, Context, Query};
+use crate::{Catalog, Command, Context, JobCommand, JobQuery, Query};
 
 /// The name that the job has for this sink.
 pub const OUTPUT_SINK: &str = "topics";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Output {
+pub(crate) struct Output {
     /// No earlier one may prepare.
     generation: Generation,
     /// Those that it writes.
@@ -63,9 +64,9 @@ impl Output {
 }
 
 impl Catalog {
-    /// Whether the job writes to `topic` now.
+    /// Whether a job writes to `topic` now.
     pub(super) fn is_written_by_job(&self, topic: &str) -> bool {
-        self.log.output.topics.contains(topic) && self.job.has_open_sink(OUTPUT_SINK)
+        self.jobs.slots().any(|slot| slot.output.topics.contains(topic) && slot.job.has_open_sink(OUTPUT_SINK))
     }
 }
 
@@ -91,12 +92,12 @@ impl Query for CanOutput {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FenceOutput(pub Generation, pub CanOutput);
 
-impl Command for FenceOutput {
+impl JobCommand for FenceOutput {
     type Reply = Result<(), OutputRefusal>;
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let FenceOutput(generation, topics) = self;
-        catalog.log.output.check_current(generation)?;
+        catalog.jobs[job_id].output.check_current(generation)?;
         topics.answer(catalog)?;
         for (name, &partitions) in &topics.0 {
             let made = CreateTopic { name: name.clone(), partitions, ..Default::default() }.apply(catalog, context);
@@ -108,7 +109,7 @@ impl Command for FenceOutput {
                 catalog.log.layout_changed();
             }
         }
-        let output = &mut catalog.log.output;
+        let output = &mut catalog.jobs[job_id].output;
         (output.generation, output.topics) = (generation, topics.0.into_keys().collect());
         Ok(())
     }
@@ -118,11 +119,11 @@ impl Command for FenceOutput {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PrepareOutput(pub TransactionId, pub Vec<OutputChunk>);
 
-impl Command for PrepareOutput {
+impl JobCommand for PrepareOutput {
     type Reply = Result<(), OutputRefusal>;
 
-    fn apply(self, Catalog { log, extents, .. }: &mut Catalog, _: &Context) -> Self::Reply {
-        let (PrepareOutput(id, mut chunks), output) = (self, &mut log.output);
+    fn apply_to(self, job_id: JobId, Catalog { jobs, extents, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+        let (PrepareOutput(id, mut chunks), output) = (self, &mut jobs[job_id].output);
         output.check_current(id.generation)?;
         for chunk in &mut chunks {
             chunk.span.length = chunk.pieces.iter().map(|(_, piece)| u64::from(piece.bytes)).sum();
@@ -140,11 +141,17 @@ impl Command for PrepareOutput {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitOutput(pub Epoch, pub BTreeSet<TransactionId>);
 
-impl Command for CommitOutput {
+impl JobCommand for CommitOutput {
     type Reply = Result<(), OutputRefusal>;
 
-    fn apply(self, Catalog { log, extents, .. }: &mut Catalog, context: &Context) -> Self::Reply {
-        let (CommitOutput(epoch, transactions), Log { output, partitions, history, layout, .. }) = (self, log);
+    fn apply_to(
+        self,
+        job_id: JobId,
+        Catalog { jobs, log, extents, .. }: &mut Catalog,
+        context: &Context,
+    ) -> Self::Reply {
+        let (CommitOutput(epoch, transactions), Log { partitions, history, layout, .. }) = (self, log);
+        let output = &mut jobs[job_id].output;
         if epoch <= output.committed {
             return Ok(());
         }
@@ -175,11 +182,11 @@ impl Command for CommitOutput {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AbortOutput(pub Generation);
 
-impl Command for AbortOutput {
+impl JobCommand for AbortOutput {
     type Reply = ();
 
-    fn apply(self, Catalog { log, extents, .. }: &mut Catalog, _: &Context) {
-        let aborted = log.output.prepared.extract_if(.., |id, _| id.generation < self.0);
+    fn apply_to(self, job_id: JobId, Catalog { jobs, extents, .. }: &mut Catalog, _: &Context) {
+        let aborted = jobs[job_id].output.prepared.extract_if(.., |id, _| id.generation < self.0);
         aborted.flat_map(|(_, chunks)| chunks).for_each(|chunk| extents.release(chunk.span.extent));
     }
 }
@@ -188,11 +195,11 @@ impl Command for AbortOutput {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PendingOutput;
 
-impl Query for PendingOutput {
+impl JobQuery for PendingOutput {
     type Reply = usize;
 
-    fn answer(&self, catalog: &Catalog) -> usize {
-        catalog.log.output.prepared.len()
+    fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> usize {
+        catalog.jobs[job_id].output.prepared.len()
     }
 }
 

@@ -204,7 +204,7 @@ impl Log {
 
     pub(crate) fn references(&self) -> impl Iterator<Item = ExtentId> {
         let of_sequences = self.partitions.iter().flat_map(|partition| partition.sequences.references());
-        self.record_references().chain(of_sequences).chain(self.output.references())
+        self.record_references().chain(of_sequences)
     }
 
     pub(super) fn record_references(&self) -> impl Iterator<Item = ExtentId> {

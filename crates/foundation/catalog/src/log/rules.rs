@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Log, TopicConfig};
 use crate::job::{JobRelease, ReleaseId};
-use crate::{Catalog, Command, Context, Query};
+use crate::jobs::JobId;
+use crate::{Catalog, Command, Context, JobCommand, Query};
 
 /// How far a record's timestamp may be ahead of the log's time. It is Apache Kafka's default.
 pub const TIMESTAMP_AFTER_MAX_MS: i64 = 3_600_000;
@@ -161,11 +162,11 @@ impl DeclareInputs {
     }
 }
 
-impl Command for DeclareInputs {
+impl JobCommand for DeclareInputs {
     type Reply = ();
 
-    fn apply(self, catalog: &mut Catalog, _: &Context) {
-        if self.release == JobRelease.answer(catalog).id {
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _: &Context) {
+        if job_id == JobId::FIRST && self.release == JobRelease.answer(catalog).id {
             catalog.log.change_rules(|rules| {
                 rules.by_topic.values_mut().for_each(|topic| topic.job_tolerates = None);
                 for (name, tolerated) in self.topics {

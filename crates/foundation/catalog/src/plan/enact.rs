@@ -8,8 +8,9 @@ use weir_runtime::faults::reached;
 
 use super::Revision;
 use crate::job::Generation;
+use crate::jobs::JobId;
 use crate::sessions::{Role, Session, SessionId};
-use crate::{Catalog, Command, Context, Query};
+use crate::{Catalog, Context, JobCommand, Query};
 
 /// What the plan asks of one coordinator.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,11 +73,12 @@ pub struct Enact {
     pub hands_over: bool,
 }
 
-impl Command for Enact {
+impl JobCommand for Enact {
     type Reply = ();
 
-    fn apply(self, catalog: &mut Catalog, context: &Context) {
-        if catalog.job.coordinator != Some(context.session) {
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) {
+        // The plan has workers only for the first job.
+        if job_id != JobId::FIRST || catalog.jobs[job_id].job.coordinator != Some(context.session) {
             return;
         }
         if self.revision == catalog.plan.revision {
@@ -84,8 +86,8 @@ impl Command for Enact {
         }
         if self.hands_over {
             reached("coordinator-hands-over");
-            catalog.job.coordinator = None;
-            catalog.plan.handed_over_at = Some(catalog.job.generation);
+            catalog.jobs[job_id].job.coordinator = None;
+            catalog.plan.handed_over_at = Some(catalog.jobs[job_id].job.generation);
             catalog.revise_plan();
         }
     }
@@ -101,7 +103,7 @@ impl Catalog {
 
     /// With no generation to spare, there is no better moment to wait for.
     pub(super) fn enact_if_no_job_runs(&mut self) {
-        if !self.job.coordinator.is_some_and(|session| self.sessions.is_up(session)) {
+        if !self.jobs.first().job.coordinator.is_some_and(|session| self.sessions.is_up(session)) {
             self.enact();
         }
     }

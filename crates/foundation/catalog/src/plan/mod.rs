@@ -85,7 +85,7 @@ impl Catalog {
     /// Tells the stores and the brokers of a change to the plan.
     pub(crate) fn revise_plan(&mut self) {
         self.plan.revision.0 += 1;
-        self.count_offers();
+        self.jobs.ids().into_iter().for_each(|job_id| self.count_offers(job_id));
         self.extents.follow_plan(&self.plan.wanted);
         self.log.follow_plan(&self.plan.wanted, &self.sessions);
     }

@@ -2,11 +2,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::AnyQuery;
 use weir_catalog::changes::{Change, Outcome, Rewound};
 use weir_catalog::health::Verdict;
 use weir_catalog::incarnations::{Folders, Reincarnation, Succession};
 use weir_catalog::timelines::{Position, VoterRuns};
+use weir_catalog::{AnyQuery, InJob};
 use weir_consensus::{LogId, TICK};
 use weir_health::{ConnectionId, Judge, timeouts};
 use weir_runtime::faults::{planted, reached};
@@ -70,14 +70,14 @@ struct Round {
 }
 
 enum Read {
-    Query(Box<AnyQuery>, Stake, Responder),
+    Query(Box<InJob<AnyQuery>>, Stake, Responder),
     Freeze(Responder),
     /// A caller has seen a change that the leader lacks. Either the leader is deposed, or the log has gone backwards.
     Doubt(Position, Responder),
 }
 
 struct Watch {
-    query: AnyQuery,
+    query: InJob<AnyQuery>,
     stake: Stake,
     unlike: u128,
     responder: Responder,
@@ -226,10 +226,10 @@ impl Leadership {
                 }
             }
             Ask::Query => {
-                let Ok(query) = tagged::decode::<Box<AnyQuery>>(&payload) else { return };
-                let stake = Stake::of_query(&query, caller.session.is_some());
+                let Ok(query) = tagged::decode::<Box<InJob<AnyQuery>>>(&payload) else { return };
+                let stake = Stake::of_query(&query.1, caller.session.is_some());
                 // A process that is told that the cluster is open goes on to show its state. The status has no session.
-                let asks_if_open = matches!(*query, AnyQuery::ReadClosure(_)) && caller.session.is_some();
+                let asks_if_open = matches!(query.1, AnyQuery::ReadClosure(_)) && caller.session.is_some();
                 if state.catalog.incarnations.awaits_outside()
                     && (asks_if_open || stake == Stake::Telling && is_broker())
                 {
@@ -240,8 +240,8 @@ impl Leadership {
             Ask::Freeze => self.next_reads.push(Read::Freeze(responder)),
             Ask::Piece(frozen_at, piece) => self.frozen.answer(state, frozen_at, piece, responder),
             Ask::Watch { unlike } => {
-                let Ok(query) = tagged::decode(&payload) else { return };
-                let stake = Stake::of_query(&query, caller.session.is_some());
+                let Ok(query) = tagged::decode::<InJob<AnyQuery>>(&payload) else { return };
+                let stake = Stake::of_query(&query.1, caller.session.is_some());
                 let expires_at_tick = self.ticks + WATCH_TICKS;
                 let watch =
                     Watch { query, stake, unlike, responder, expires_at_tick, checked_at_index: 0, check_from_tick: 0 };
@@ -390,7 +390,9 @@ impl Leadership {
         for read in round.reads {
             match read {
                 Read::Query(query, stake, responder) => {
-                    let outcome = Outcome::Replied(query.answer(&state.catalog).into());
+                    let outcome = query
+                        .answer(&state.catalog)
+                        .map_or_else(Outcome::NoSuchJob, |answer| Outcome::Replied(answer.into()));
                     self.tell(stake, responder, state.position(), outcome);
                 }
                 Read::Freeze(responder) => {
@@ -415,7 +417,13 @@ impl Watch {
 
     /// Adds to `answers`, or gives the watch back.
     fn check(self, state: &State, tick: u64, answers: &mut Vec<(Stake, Responder, Outcome)>) -> Option<Watch> {
-        let answer = self.query.answer(&state.catalog);
+        let answer = match self.query.answer(&state.catalog) {
+            Ok(answer) => answer,
+            Err(missing) => {
+                answers.push((self.stake, self.responder, Outcome::NoSuchJob(missing)));
+                return None;
+            }
+        };
         if digest(&answer) != self.unlike {
             answers.push((self.stake, self.responder, Outcome::Replied(answer.into())));
         } else if self.expires_at_tick <= tick {

@@ -23,7 +23,7 @@ impl Stake {
             return Stake::Housekeeping;
         };
         // No wildcard, so that a new command must be given its place.
-        match submission.command {
+        match submission.command.1 {
             AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) | Prepare(_) => Stake::Step,
             Doubt(_) | JoinAsStore(_) | StoreReady(_) | GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_)
             | FinishRepair(_) | AbandonRepair(_) | ClaimMoves(_) | NarrowJobHold(_) | SpreadLeaders(_) | Declare(_)

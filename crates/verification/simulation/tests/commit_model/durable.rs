@@ -113,15 +113,15 @@ impl Durable {
     }
 
     pub fn generation(&self) -> Generation {
-        self.catalog.job.generation
+        self.catalog.jobs.first().job.generation
     }
 
     pub fn head(&self) -> Epoch {
-        self.catalog.ledger.head()
+        self.catalog.jobs.first().ledger.head()
     }
 
     pub fn decided(&self) -> Manifest {
-        Manifest::of(self.catalog.job.latest)
+        Manifest::of(self.catalog.jobs.first().job.latest)
     }
 
     pub fn begin_generation(&mut self) -> (Generation, Manifest) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::changes::Change;
-use weir_catalog::{AnyQuery, Catalog};
+use weir_catalog::{AnyQuery, Catalog, InJob};
 pub use weir_runtime::rpc::GREETING_BYTES;
 use weir_runtime::{Address, tagged};
 use weir_simulation::{Shape, Trial};
@@ -37,8 +37,8 @@ pub fn payload(frame: &[u8]) -> &[u8] {
 pub fn apply(catalog: &mut Catalog, index: u64, bytes: &[u8]) {
     let now_ms = index as i64 * 10;
     catalog.pass_time_to(now_ms as u64);
-    if let Ok(query) = tagged::decode::<AnyQuery>(bytes) {
-        query.answer(catalog);
+    if let Ok(query) = tagged::decode::<InJob<AnyQuery>>(bytes) {
+        _ = query.answer(catalog);
     }
     if let Ok(change @ (Change::Register(_) | Change::Submit(_))) = tagged::decode(bytes) {
         catalog.apply(index, now_ms, change);

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use super::*;
+use crate::jobs::JobId;
 
 #[track_caller]
 fn assert_conflict(outcome: Result<Progress, Refusal>, words: &str) {
@@ -111,7 +112,8 @@ fn a_run_says_whether_two_writers_may_have_written_one_key() {
 #[test]
 fn changes_are_kept_for_their_whole_time_or_number() {
     let mut books = Books::new();
-    books.fixture.catalog.ledger.retention = Retention { duration: Duration::from_millis(1000), epochs: Some(4) };
+    books.fixture.catalog.jobs[JobId::FIRST].ledger.retention =
+        Retention { duration: Duration::from_millis(1000), epochs: Some(4) };
     for (epoch, at_ms, expired) in [(1, 5000, 0), (2, 6000, 0), (3, 6001, 1), (4, 6001, 1), (5, 6001, 1), (6, 6001, 2)]
     {
         books.fixture.running_ms = at_ms;
@@ -134,7 +136,7 @@ fn a_copy_from_between_a_decision_and_its_commit_gives_the_epoch_the_same_time()
     let times = [1041, 17_000].map(|now_ms| {
         let mut copy = books.fixture.catalog.clone();
         Commit { description: describe(1, 0, &ids), transactions: ids.into() }.apply(&mut copy, &at(now_ms)).unwrap();
-        copy.ledger.unarchived[0].committed_at_ms
+        copy.jobs.first().ledger.unarchived[0].committed_at_ms
     });
     assert_eq!(times, [1000, 1000]);
 }

@@ -75,7 +75,7 @@ fn a_table_gains_only_nullable_columns_at_its_end_and_still_takes_rows_without_t
     for declared in [&wide, &narrow, &wide] {
         assert_eq!(books.execute(Declare(declared.clone())), Ok(()));
         assert_eq!(
-            (&books.fixture.catalog.ledger.tables["totals"].schema, books.view().version.0),
+            (&books.fixture.catalog.jobs.first().ledger.tables["totals"].schema, books.view().version.0),
             (&wide, version.0 + 1)
         );
     }
