@@ -490,7 +490,7 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [V252: a view cannot leave its failing groups for those that 0.2.0 added (open)](V252-a-view-cannot-leave-its-failing-groups.md)
 - [V253: planning takes the square of a plain view's readers (open)](V253-planning-takes-the-square-of-the-readers.md)
 - [V254: the advised drop did not give a changed view the groups that lack records](V254-a-drop-did-not-unlock-partial-groups.md)
-- [V260: Views and sinks still lose their past in silence, after a `--drop` of expired records (open)](V260-views-still-lose-their-past-after-a-drop.md)
+- [V260: Views and sinks still lose their past in silence, after a `--drop` of expired records](V260-views-still-lose-their-past-after-a-drop.md)
 - [V261: A first backup refused its own folder (open)](V261-a-first-backup-refused-its-own-folder.md)
 - [A changed source forgot the order that the job had seen](a-changed-source-forgot-the-order.md)
 - [A deposed leader passed a given-up move on to a restored cluster](a-deposed-leader-passed-on-a-move.md)

@@ -27,3 +27,6 @@ So the loss depends on records that come after the check. Only handing on the ol
 `a_source_whose_ids_were_each_used_once_is_changed_without_a_drop` is expected to fail.
 
 **Test.** `a_source_whose_ids_may_have_been_used_again_is_changed_only_with_a_drop` in `cli/tests/kafka_losses.rs`. Without the fix, the upgrade was accepted.
+
+**In 0.4.0** the drop is gone, since it let a view lose records in silence. The change is refused, and the expected failure was deleted with the drop that it set up with.
+`a_source_whose_ids_may_have_been_used_again_cannot_be_changed` replaces both tests.

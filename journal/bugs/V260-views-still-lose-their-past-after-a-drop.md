@@ -1,4 +1,4 @@
-# Views and sinks still lose their past in silence, after a `--drop` of expired records (open)
+# Views and sinks still lose their past in silence, after a `--drop` of expired records
 
 **Found by** an independent test of V250's fix, just before the release. Each needs expired records. None needs a fault, or 0.2.0.
 
@@ -11,7 +11,7 @@
 | A sink moves between two views of one query: the view has 1,020 rows, and the sink 20 | A sink's signature goes by its node | `sink-that-moves-to-a-twin-view-…` |
 | A renamed column makes a partial view pass for whole, and a sink that moves to it deletes 1,000 rows | The marks are computed afresh | `renamed-column-…` |
 
-**No fix was tried.** V214 and V250 each mended the cases that were known, and these are left.
-The likely cure is to stop guessing forerunners: refuse every view or sink that is not wholly unchanged and would read partial state, until it is named. That also refuses some of 0.2.0's documented use.
+**Fix.** V214 and V250 each mended the cases that were known. This time the guessing was deleted: see [a view's past](../a-views-past.md).
+No `--drop` lets a backfill lack records, and no new or changed view or sink may use state that an earlier release may have built from only some.
 
-Until then, compare a changed view's totals before and after, in any job that has ever had such a drop.
+**Tests.** The scripts became the tests of `sqljob/tests/pasts.rs`, which set up a job as 0.3.0 stored it.

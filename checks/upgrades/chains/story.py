@@ -129,6 +129,8 @@ class Story:
                 self.upgrade(replace(job, sources=job.sources | {name: source}), drops | {drop}, accepts_losses)
                 # A further upgrade that lacked the drop would stop the replay.
                 self.settle()
+        elif lacking := re.search(rf"needs all records of the topic '{self.prefix}(\w+)'", done.stderr):
+            self.findings += [] if self.topics[lacking[1]].lost else [f"false refusal: {done.stderr}"]
         elif "still catching up" not in done.stderr:
             self.findings.append(f"false refusal: {done.stderr}")
 

@@ -57,13 +57,9 @@ fn job() -> Result<impl Fn(&weir::Pipeline) + Clone + Sync + 'static> {
     })
 }
 
-fn plan(
-    PlanRequest { statements, previous, release, drops, version, parts, spares_the_log }: PlanRequest,
-) -> Result<Planned> {
+fn plan(PlanRequest { statements, previous, release, drops, version, parts }: PlanRequest) -> Result<Planned> {
     let previous = previous.as_deref().map(SqlJob::load).transpose()?;
-    let mut job =
-        SqlJob::plan_knowing(&statements, previous.as_ref(), release, parts.as_deref(), &drops, spares_the_log)?
-            .dropping(&drops)?;
+    let mut job = SqlJob::plan(&statements, previous.as_ref(), release)?.dropping(previous.as_ref(), &drops)?;
     if let Some(previous) = previous.as_ref().filter(|_| version >= weir_runtime::version::ClusterVersion::SECOND) {
         job = job.inheriting(previous, parts.as_deref(), &drops)?;
     }

@@ -64,19 +64,19 @@ impl Story {
 }
 
 #[test]
-fn neither_a_new_view_nor_a_job_that_was_down_passes_compacted_records_unless_told_to_each_time() {
+fn a_new_view_never_passes_compacted_records_and_a_job_that_was_down_only_if_told_to() {
     let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
     story.run("add 0 1 2; wait_for 2; add 0 2 3; wait_for 4; compacted_to 3");
-    let refusal = story.run("upgrade next.sql --drop 'expired records of t' || true");
-    assert!(refusal.contains("nothing was changed: compaction has removed offset 1 of partition 0"), "{refusal}");
-    story.run("upgrade next.sql --drop 'compacted records of t'");
-    assert_eq!(story.run(BOTH), "8|14");
+    let refusal = story.run("upgrade next.sql || true");
+    assert!(refusal.contains("the topic 't', and compaction has removed offset 1 of partition 0"), "{refusal}");
+    let refusal = story.run("upgrade next.sql --drop 'compacted records of t' || true");
+    assert!(refusal.contains("New and changed views cannot do without them"), "{refusal}");
 
     story.run("weir down --dir data; add 0 4 4 5; compacted_to 5; timeout 10 weir up --dir data || true");
     story.run("stops_with 'compaction has removed offset 4 of partition 0'");
-    assert_eq!(story.run(BOTH), "8|14");
-    story.run("upgrade next.sql --drop 'compacted records of t'; wait_for 7");
-    assert_eq!(story.run(BOTH), "17|55");
+    assert_eq!(story.run("ask 'SELECT sum FROM total'"), "8");
+    story.run("upgrade job.sql --drop 'compacted records of t'; wait_for 7");
+    assert_eq!(story.run("ask 'SELECT sum FROM total'"), "17");
 }
 
 #[test]
@@ -87,14 +87,16 @@ fn a_drop_of_compacted_records_excuses_none_that_are_compacted_while_the_view_ca
         r#"fill() { seq $1 $2 | sed "s/.*/&|{\"n\": $3}$(printf %$4s)/" | kcat -b "$BROKER" -P -t t -K'|'; sleep 0.1; }
         slow='SELECT count(*), max(length(replace(repeat(n::text, n * 5000), n::text, 22::text))) FROM s'
         (cat job.sql; echo "CREATE MATERIALIZED VIEW slow AS $slow") > next.sql
-        fill 1 60000 1 1000; fill 1 10 0 1; fill 50001 50010 0 1; add 0 0; wait_for 60021; compacted_to 60001
-        upgrade next.sql --drop 'compacted records of t'; weir down --dir data
+        fill 1 60000 1 1000; add 0 0; wait_for 60001
+        upgrade next.sql; weir down --dir data
         fill 11 60000 0 1; add 0 -1; compacted_to 60002; timeout 10 weir up --dir data || true"#,
     );
     story.run("stops_with 'compaction has removed'");
+    let refusal = story.run("upgrade next.sql --drop 'compacted records of t' || true");
+    assert!(refusal.contains("the view slow needs all records of the topic 't'"), "{refusal}");
     assert!(story.run("ask 'SELECT count FROM slow'").contains("catching up"));
-    story.run("upgrade next.sql --drop 'compacted records of t'; wait_for 120012");
-    assert_eq!(story.run("caught_up 'SELECT sum, count >= 60002 FROM total, slow'"), "59999|t");
+    story.run("upgrade job.sql --drop slow; wait_for 119992");
+    assert_eq!(story.run("ask 'SELECT sum FROM total'"), "59999");
 }
 
 #[test]
@@ -122,38 +124,25 @@ fn no_epoch_passes_a_record_that_is_compacted_in_the_block_of_the_census_that_th
 }
 
 #[test]
-fn a_source_whose_ids_may_have_been_used_again_is_changed_only_with_a_drop() {
+fn a_source_whose_ids_may_have_been_used_again_cannot_be_changed() {
     let mut story = Story::begin("1");
     story.run(
         r#"ids() { sed "s/n INT/n INT${3-}/; s/'t'/'t', dedup_by = 'n', dedup_for = '$2'/" $1 > ids.sql; }
         add 0 1 1 2; wait_for 3; ids job.sql '1 day'; upgrade ids.sql
-        ids job.sql '1 day' ', note TEXT'; upgrade ids.sql
-        ids job.sql '1 millisecond'; upgrade ids.sql --drop 'reused ids of t'; caught_up 'SELECT sum FROM total'
-        ids next.sql '1 millisecond'; upgrade ids.sql"#,
+        ids job.sql '1 day' ', note TEXT'; upgrade ids.sql; caught_up 'SELECT sum FROM total'
+        ids next.sql '1 day' ', note TEXT'; upgrade ids.sql"#,
     );
     assert_eq!(story.run(BOTH), "3|5");
-    let refusal = story.run("ids next.sql '1 millisecond' ', note TEXT'; upgrade ids.sql || true");
-    assert!(refusal.contains("nothing was changed") && refusal.contains("--drop 'reused ids of t'"), "{refusal}");
-    story.run("upgrade ids.sql --drop 'reused ids of t'; add 0 3; wait_for 4");
+    let refusal = story.run("ids next.sql '1 millisecond'; upgrade ids.sql || true");
+    assert!(refusal.contains("nothing was changed") && refusal.contains("count each id only once"), "{refusal}");
+    let refusal = story.run("upgrade ids.sql --drop 'reused ids of t' || true");
+    assert!(refusal.contains("would let views lack records"), "{refusal}");
+    story.run("add 0 3; wait_for 4");
     assert_eq!(story.run(BOTH), "6|14");
 }
 
-// Expected to fail: known issue V160.
 #[test]
-#[should_panic(expected = "it asks for a drop")]
-fn a_source_whose_ids_were_each_used_once_is_changed_without_a_drop() {
-    let mut story = Story::begin("1");
-    story.run(
-        r#"ids() { sed "s/n INT/n INT${1-}/; s/'t'/'t', dedup_by = 'n', dedup_for = '1 millisecond'/" job.sql > ids.sql; }
-        ids; upgrade ids.sql --drop 'reused ids of t'; add 0 1 2; wait_for 2; caught_up 'SELECT sum FROM total'"#,
-    );
-    let outcome = story.run("ids ', note TEXT'; upgrade ids.sql || true");
-    assert!(!outcome.contains("--drop 'reused ids of t'"), "it asks for a drop");
-    assert_eq!(story.run("caught_up 'SELECT sum FROM total'"), "3");
-}
-
-#[test]
-fn a_reader_shares_groups_only_if_records_are_gone_and_not_because_kafka_is_away() {
+fn once_records_are_gone_a_changed_reader_is_told_of_the_index_that_gives_it_the_groups() {
     let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
     story.run(
         r#"reader() {
@@ -161,16 +150,11 @@ fn a_reader_shares_groups_only_if_records_are_gone_and_not_because_kafka_is_away
                 CREATE MATERIALIZED VIEW v AS SELECT $1"
         }
         add 0 1 2; wait_for 2; reader '* FROM parts'; upgrade reader.sql; caught_up 'SELECT FROM v'
-        reader '* FROM parts WHERE n > 0'"#,
+        add 0 2 3; wait_for 4; compacted_to 3; reader 'sum FROM parts WHERE n > 0'"#,
     );
-    story.while_kafka_is_down("upgrade reader.sql > outcome || true");
-    let outcome = story.run("cat outcome");
-    assert!(outcome.contains("nothing was changed"), "{outcome}");
-    story.run("for try in {1..300}; do kcat -b $BROKER -C -t t -eq > /dev/null && break; sleep 0.2; done");
-    story.run("add 0 0; wait_for 3; upgrade reader.sql");
-    assert_eq!(story.run("caught_up 'SELECT sum(sum) FROM v'"), "9");
-
-    story.run("add 0 2 3; wait_for 5; compacted_to 4; reader 'sum FROM parts WHERE n > 0'; upgrade reader.sql");
+    let refusal = story.run("upgrade reader.sql || true");
+    assert!(refusal.contains("`CREATE INDEX ON parts;`"), "{refusal}");
+    story.run("reader 'sum FROM parts WHERE n > 0; CREATE INDEX ON parts'; upgrade reader.sql");
     assert_eq!(story.run("caught_up 'SELECT sum(sum) FROM v'"), "14");
 }
 

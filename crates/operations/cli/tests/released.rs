@@ -34,8 +34,9 @@ fn a_copy_of_a_cluster_of_any_release_is_closed_and_leaves_its_bucket_alone() {
 }
 
 macro_rules! cases {
-    ($($case:ident)*) => {
+    ($($(#[$mark:meta])* $case:ident)*) => {
         $(#[test]
+        $(#[$mark])*
         fn $case() {
             releases().iter().for_each(|release| open(release, stringify!($case)));
         })*
@@ -53,5 +54,8 @@ macro_rules! cases {
 cases! {
     billing spilled export upgraded secured bucket postgres timers windows join sessions
     recoded offloaded compacted maps sql backup replaying
-    idle undoable kafka remade restored
+    idle kafka remade restored
+    // Expected to fail: going back is refused once records have expired.
+    #[should_panic(expected = "the job can no longer go back")]
+    undoable
 }

@@ -24,7 +24,7 @@ pub use weir_catalog::job::{Program, Release, Savepoint};
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::ListSessions;
 use weir_catalog::settings::Settings;
-use weir_engine::{compacted_part, drop_option, expired_part, stored};
+use weir_engine::stored;
 use weir_meta::{Identity, Meta};
 use weir_runtime::version::Versions;
 
@@ -129,32 +129,10 @@ async fn parts_of(site: &Site, release: &Release) -> Option<String> {
     Some(found.states.first()?.entries.first()?.value.get().to_owned())
 }
 
-/// Views compute only what they need, unless the log no longer has their past. Then they build on others' state.
 async fn plan_sql(site: &Site, path: &str, statements: &str, drops: &BTreeSet<String>) -> Result<(Program, Changes)> {
     let release = release(site).await?;
-    let (version, parts) = (query(site, ReadPlan).await?.version, parts_of(site, &release).await);
-    let plan = async |spares_the_log| {
-        let running = (version, parts.clone(), spares_the_log);
-        sql::plan(path.into(), statements.into(), release.clone(), drops.clone(), running)
-            .await
-            .context("nothing was changed")
-    };
-    match futures::future::join(plan(false), plan(true)).await {
-        (Ok(own), Ok(sparing)) if own.0.plan != sparing.0.plan => match prepare_and_ask(site, None, &own.0, true).await
-        {
-            Ok(_) => Ok(own),
-            Err(refusal) if lacks_records(&refusal) => Ok(sparing),
-            Err(error) => Err(error),
-        },
-        (Err(refusal), Ok(sparing)) if lacks_records(&refusal) => Ok(sparing),
-        (own, _) => own,
-    }
-}
-
-/// Whether `refusal` advises to do without records that are gone. Another process has given it, so it is only text.
-fn lacks_records(refusal: &anyhow::Error) -> bool {
-    let text = format!("{refusal:#}");
-    [expired_part(""), compacted_part("")].iter().any(|kind| text.contains(drop_option(kind).trim_end_matches('\'')))
+    let running = (query(site, ReadPlan).await?.version, parts_of(site, &release).await);
+    sql::plan(path.into(), statements.into(), release, drops.clone(), running).await.context("nothing was changed")
 }
 
 async fn prepare_and_ask(

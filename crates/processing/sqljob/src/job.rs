@@ -8,15 +8,16 @@ use serde::{Deserialize, Serialize};
 use weir::Pipeline;
 use weir::ledger::{ColumnType, TableSchema};
 use weir_catalog::log::check_topic_name;
-use weir_engine::{compacted_part, drop_option};
+use weir_engine::{compacted_part, expired_part};
 use weir_sql::views::{HIDDEN, StoredColumn, StoredView};
-use weir_views::{Past, Plan, Relation, RelationKind, Role};
+use weir_views::{Plan, Relation, RelationKind, Role};
 
-use crate::catch_up::{EXPIRED_RECORDS_OF, REUSED_IDS_OF, name_of, whole_parts};
+use crate::catch_up::{NO_PARTIAL_PAST, whole_parts};
 use crate::order::{Order, keyed_topics};
 use crate::order_trial::KNOWN_ORDER_OF;
+use crate::provenance;
 use crate::rejects::REJECTS;
-use crate::reserve::{Reserve, WAY_BACK};
+use crate::reserve::{FormerJob, Reserve, WAY_BACK};
 
 /// Begins a stored job. The plan inside has a version of its own.
 const HEADING: &str = "weir-sql-1:";
@@ -27,9 +28,11 @@ const MOST_STORED_BYTES: usize = 120 << 10;
 /// The engine numbers a job's stages with one byte.
 const MOST_EXCHANGES_IN_A_ROW: usize = 200;
 /// That of the job with which a cluster starts.
-const FIRST_RELEASE: u64 = 1;
+pub(crate) const FIRST_RELEASE: u64 = 1;
 /// Followed by a topic, it is what an upgrade drops in order to give that to a sink again.
 pub(crate) const EARLIER_RECORDS_OF: &str = "earlier records of ";
+/// What 0.3.0 let a changed source on Apache Kafka drop.
+const REUSED_IDS_OF: &str = "reused ids of ";
 
 /// A job in SQL that has been planned, and can run.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,7 +45,7 @@ pub struct SqlJob {
     names: BTreeMap<String, String>,
     names_made: u64,
     views: BTreeSet<String>,
-    /// What its new views may do without: a topic stands for its expired records, and all else has its full name.
+    /// Some of what its upgrade has dropped, by name. Before 0.4.0, a bare topic stood for its expired records.
     partial_topics: BTreeSet<String>,
     /// The topics of its sinks.
     sinks: BTreeSet<String>,
@@ -89,38 +92,10 @@ impl Output {
 impl SqlJob {
     /// Plans `statements`, or says what is wrong with them. The job takes over from `previous` as the cluster's `release`.
     pub fn plan(statements: &str, previous: Option<&SqlJob>, release: u64) -> Result<SqlJob> {
-        Self::plan_knowing(statements, previous, release, None, &BTreeSet::new(), false)
-    }
-
-    /// The same, given the state `the job's parts` as JSON, what the upgrade `drops`, and whether it [`Past::spares_the_log`].
-    pub fn plan_knowing(
-        statements: &str,
-        previous: Option<&SqlJob>,
-        release: u64,
-        parts: Option<&str>,
-        drops: &BTreeSet<String>,
-        spares_the_log: bool,
-    ) -> Result<SqlJob> {
         let plans = previous.iter().flat_map(|it| [&it.plan[..]].into_iter().chain(it.inheritance.reserve.plans()));
         let plans = plans.map(Plan::from_bytes).collect::<Result<Vec<_>, _>>()?;
-        let is_upgrade = previous.is_some() || release > FIRST_RELEASE;
-        let mut past = Past { is_upgrade, spares_the_log, first_views: BTreeSet::new(), ..Past::of(plans) };
-        if let Some(whole) = parts.map(whole_parts).transpose()? {
-            let nodes = past.plans.iter().flat_map(|plan| &plan.nodes);
-            past.whole = nodes.filter(|node| whole.contains(&name_of(node))).map(|node| node.id).collect();
-        }
-        for output in previous.map(SqlJob::read).transpose()?.into_iter().flat_map(|(_, outputs)| outputs) {
-            let is_first = output.topic.is_none() && release_in(&output.view.table) <= FIRST_RELEASE;
-            past.first_views.extend(is_first.then_some(output.view.name));
-        }
-        for kind in [EXPIRED_RECORDS_OF, &compacted_part("")] {
-            past.partial_topics.extend(drops.iter().filter_map(|name| Some(name.strip_prefix(kind)?.to_owned())));
-        }
-        // Such a drop must cost no view a past that the job has.
-        past.spares_the_log |= !past.partial_topics.is_empty();
-        let (earlier, plan) = (past.plans.first(), Plan::on_state(&past, statements)?);
+        let (earlier, mut plan) = (plans.first(), Plan::after_all(&plans, statements)?);
         check_shape(&plan)?;
-        check_bystanders(past.bystanders(&plan), drops)?;
         let (mut names, mut names_made) = (BTreeMap::new(), previous.map_or(0, |it| it.names_made));
         let outputs = outputs(&plan, |view, signature| {
             let previous = previous.filter(|_| !earlier.iter().any(|earlier| view.moves_a_name(earlier)));
@@ -138,6 +113,8 @@ impl SqlJob {
             };
             names.extend(first.map(|first| (first_name_of(topic), first.clone())));
         }
+        let forerunners = previous.map(SqlJob::with_reserve).transpose()?.unwrap_or_default();
+        plan.provenance = Some(provenance::trace(&forerunners, (&plan, &outputs), release));
         let views = outputs.into_iter().map(|output| output.view.name).collect();
         let (sinks, partial_topics) = (plan.sinks.iter().map(|sink| sink.topic.clone()).collect(), BTreeSet::new());
         let former_sinks = previous.map(|it| &it.former_sinks | &(&it.sinks - &sinks)).unwrap_or_default();
@@ -147,9 +124,26 @@ impl SqlJob {
         Ok(job)
     }
 
-    /// Lets its new views begin with what the log still has, of each topic whose expired records the upgrade `drops`.
+    /// Notes what the upgrade from the `previous` job `drops`, and refuses whatever would let a view lack records.
     /// Refuses a sink to the topic of a former one, unless it drops the earlier records of that.
-    pub fn dropping(self, drops: &BTreeSet<String>) -> Result<SqlJob> {
+    pub fn dropping(self, previous: Option<&SqlJob>, drops: &BTreeSet<String>) -> Result<SqlJob> {
+        let nodes = |job: &SqlJob| anyhow::Ok(BTreeSet::from_iter(job.read()?.0.nodes.iter().map(|node| node.id)));
+        let adds_nothing = match previous {
+            Some(previous) => nodes(&self)?.is_subset(&nodes(previous)?) && self.names_made == previous.names_made,
+            None => false,
+        };
+        for name in drops {
+            ensure!(
+                !name.starts_with(&expired_part("")) && !name.starts_with(REUSED_IDS_OF),
+                "`--drop '{name}'` would let views lack records, and nothing would show that. Leave it out. \
+                 {NO_PARTIAL_PAST}"
+            );
+            ensure!(
+                !name.starts_with(&compacted_part("")) || adds_nothing,
+                "`--drop '{name}'` is only for a job that has stopped at such records, and with the file that it runs. \
+                 New and changed views cannot do without them. {NO_PARTIAL_PAST}"
+            );
+        }
         for topic in self.sinks.intersection(&self.former_sinks) {
             ensure!(
                 drops.contains(&format!("{EARLIER_RECORDS_OF}{topic}")),
@@ -159,10 +153,9 @@ impl SqlJob {
             );
         }
         let former_sinks = &self.former_sinks - &self.sinks;
-        let topics = drops.iter().filter_map(|name| name.strip_prefix(EXPIRED_RECORDS_OF));
-        let kinds = [&compacted_part(""), EARLIER_RECORDS_OF, KNOWN_ORDER_OF, REUSED_IDS_OF];
-        let others = drops.iter().filter(|name| kinds.iter().any(|kind| name.starts_with(kind))).cloned();
-        Ok(SqlJob { partial_topics: topics.map(String::from).chain(others).collect(), former_sinks, ..self })
+        let kinds = [EARLIER_RECORDS_OF, KNOWN_ORDER_OF];
+        let noted = drops.iter().filter(|name| kinds.iter().any(|kind| name.starts_with(kind))).cloned();
+        Ok(SqlJob { partial_topics: noted.collect(), former_sinks, ..self })
     }
 
     /// Has it keep a way back to the `previous` job, unless the upgrade `drops` that. It then needs cluster version 2.
@@ -235,6 +228,11 @@ impl SqlJob {
         );
     }
 
+    /// Its own plan and outputs, and then those that it keeps in reserve, newest first.
+    fn with_reserve(&self) -> Result<Vec<(Plan, Vec<Output>)>> {
+        [self.read()].into_iter().chain(self.inheritance.reserve.jobs.iter().rev().map(FormerJob::read)).collect()
+    }
+
     fn read(&self) -> Result<(Plan, Vec<Output>)> {
         let plan = Plan::from_bytes(&self.plan)?;
         let mut outputs = outputs(&plan, |_, signature| self.names.get(signature).cloned())?;
@@ -255,20 +253,6 @@ fn first_name_of(topic: &str) -> String {
 pub(crate) fn release_in(name: &str) -> u64 {
     let release = name.strip_prefix(HIDDEN).and_then(|rest| rest.split_once('_')?.0.parse().ok());
     release.expect("every stored name has one")
-}
-
-/// These `views` may lose a past that no drop of records is meant to take, so the upgrade must name each.
-fn check_bystanders(mut views: Vec<&String>, drops: &BTreeSet<String>) -> Result<()> {
-    let past_of = |view: &String| format!("past of {view}");
-    views.retain(|view| !drops.contains(&past_of(view)));
-    ensure!(
-        views.is_empty(),
-        "records that count now, in a view that is changed or removed, may no longer count in {}. Leave those views as \
-         they were, with the views that they read, or add `{}`",
-        Vec::from_iter(views.iter().map(|view| format!("\"{view}\""))).join(" and "),
-        Vec::from_iter(views.iter().map(|view| drop_option(&past_of(view)))).join(" ")
-    );
-    Ok(())
 }
 
 fn check_shape(plan: &Plan) -> Result<()> {

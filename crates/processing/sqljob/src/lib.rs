@@ -23,6 +23,7 @@ mod lineage;
 mod order;
 mod order_trial;
 mod progress;
+mod provenance;
 mod publish;
 mod rejects;
 mod repeats;

@@ -106,7 +106,7 @@ impl Reserve {
 }
 
 impl FormerJob {
-    fn read(&self) -> Result<(Plan, Vec<Output>)> {
+    pub fn read(&self) -> Result<(Plan, Vec<Output>)> {
         let plan = Plan::from_bytes(&self.plan)?;
         let outputs = outputs(&plan, |_, signature| self.states.get(signature).cloned())?;
         Ok((plan, outputs))

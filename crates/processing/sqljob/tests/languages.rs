@@ -34,7 +34,8 @@ async fn leave_sql(simulation: &Simulation, statements: &str, topic: &'static st
 }
 
 async fn come_back(trial: &Trial, dropped: &str) -> Result<(), String> {
-    let job = SqlJob::plan(&trial.jobs.borrow()[0].0, None, 2).unwrap().dropping(&[dropped.into()].into()).unwrap();
+    let job =
+        SqlJob::plan(&trial.jobs.borrow()[0].0, None, 2).unwrap().dropping(None, &[dropped.into()].into()).unwrap();
     trial.cluster.upgrade(lay_out(job, None), &["others", dropped]).await.map_err(|error| format!("{error:#}"))?;
     trial.cluster.simulation().sleep(Duration::from_secs(30)).await;
     Ok(())

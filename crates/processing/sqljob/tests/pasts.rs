@@ -1,67 +1,167 @@
-//! An upgrade takes a view's past only if it is told to.
+//! No upgrade puts a view or a sink on state that an earlier release may have built from only some records.
 
-use base64::prelude::{BASE64_STANDARD, Engine};
-use weir_simulator::check_seeds;
-use weir_sqljob::SqlJob;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use crate::trial::{Trial, plan, settings};
+use weir_simulator::{Simulation, check_seeds};
+
+use crate::stories::keep_log_for;
+use crate::trial::{Trial, as_of_0_3_0, plan, settings};
 use crate::way_back::expire;
 
-const SOURCE: &str = "CREATE SOURCE s (k INT, n INT) WITH (topic = 'events');";
-const DROP: &str = "expired records of events";
+const SALES: &str = "CREATE SOURCE sales (id INT, customer INT, qty INT, cents INT) WITH (topic = 'events');
+    CREATE VIEW totals AS SELECT customer, count(*) AS n, sum(qty * cents) AS total FROM sales GROUP BY customer;";
+/// It has the very nodes that a reader of these two columns of `totals` has.
+const RECENT: &str = "SELECT customer, sum(qty * cents) AS total FROM sales GROUP BY customer";
+const BIG: &str = "SELECT id, cents FROM sales WHERE cents > 5";
+const UNPROVED: &str = "may lack records of the topic 'events'";
 
-fn view(name: &str, value: &str) -> String {
-    format!("CREATE MATERIALIZED VIEW {name} AS SELECT k, {value} AS v FROM s GROUP BY k;")
+/// Each of `views` is `NAME AS QUERY`.
+fn job(views: &[&str]) -> String {
+    let views = String::from_iter(views.iter().map(|view| format!("CREATE MATERIALIZED VIEW {view};")));
+    format!("{SALES} CREATE MATERIALIZED VIEW board AS SELECT * FROM totals; {views}")
+}
+
+fn sink(view: &str) -> String {
+    format!("CREATE SINK out FROM {view} WITH (topic = 'out')")
+}
+
+async fn sell(trial: &Trial, ids: std::ops::Range<u64>) {
+    let sale = |id| format!(r#"{{"id":{id},"customer":1,"qty":1,"cents":10}}"#);
+    trial.send("events", ids.map(|id| (id.to_string(), Some(sale(id))))).await;
+    trial.settle().await;
+}
+
+async fn start(simulation: &Simulation, statements: &str) -> Trial {
+    let (statements, job) = plan(statements, &[]);
+    let trial = Trial::running(simulation, settings(), statements, as_of_0_3_0(&job, &[]), None).await;
+    sell(&trial, 0..1000).await;
+    trial
+}
+
+/// 0.3.0 has run the `first` job on 1,010 sales, and has added the rest of the `second` when 1,000 had expired.
+async fn after_a_drop(simulation: &Simulation, first: &str, second: &str) -> Trial {
+    let trial = start(simulation, first).await;
+    expire(&trial).await;
+    simulation.sleep(Duration::from_secs(120)).await;
+    keep_log_for(&trial, 86_400_000).await;
+    sell(&trial, 1000..1010).await;
+    trial.upgrade_as_0_3_0(second, "events").await.unwrap();
+    trial.settle().await;
+    trial
+}
+
+async fn refuse(trial: &Trial, statements: &str, words: &str) {
+    let refusal = trial.upgrade(statements).await.expect_err(statements);
+    assert!(refusal.contains(words) && refusal.contains("CHANGELOG.md"), "{refusal}");
+}
+
+async fn rows_in_sink(trial: &Trial) -> usize {
+    trial.settle().await;
+    trial.cluster.simulation().sleep(Duration::from_secs(2)).await;
+    BTreeMap::from_iter(trial.records("out").await).into_values().flatten().count()
 }
 
 #[test]
-fn a_drop_that_one_view_needs_takes_the_past_of_another_only_if_that_is_named() {
-    let first = SqlJob::plan(&[SOURCE, &view("owed", "sum(n)")].concat(), None, 1).unwrap();
-    let refusal = |statements: &[&str], drops: &[&str]| {
-        let drops = drops.iter().map(|it| it.to_string()).collect();
-        SqlJob::plan_knowing(&statements.concat(), Some(&first), 2, None, &drops, false).err().map(|it| it.to_string())
-    };
-    let [same, changed, renamed, added] =
-        [("owed", "sum(n)"), ("owed", "sum(n + 1)"), ("debts", "sum(n + 1)"), ("most", "max(n)")]
-            .map(|(name, value)| view(name, value));
-    assert_eq!(refusal(&[SOURCE, &same, &added], &[DROP]), None);
-    assert_eq!(refusal(&[SOURCE, &changed], &[DROP]), None);
-    assert_eq!(refusal(&[&SOURCE.replace("n INT", "n BIGINT"), &same, &added], &[DROP]), None);
-    let advice = refusal(&[SOURCE, &changed, &added], &[DROP]).unwrap();
-    assert!(advice.ends_with("add `--drop 'past of owed'`"), "{advice}");
-    assert_eq!(refusal(&[SOURCE, &changed, &added], &[DROP, "past of owed"]), None);
-    // Either may take the place of the view that goes.
-    let advice = refusal(&[SOURCE, &renamed, &added], &[DROP]).unwrap();
-    assert!(advice.ends_with("add `--drop 'past of debts' --drop 'past of most'`"), "{advice}");
-}
-
-/// As an upgrade of 0.2.0 has stored it, which did not say whether its views lack records.
-fn unmarked(statements: &str) -> SqlJob {
-    const MARK: &[u8] = br#","is_partial":false"#;
-    let stored = SqlJob::plan(statements, None, 2).unwrap().store();
-    let (heading, text) = stored.split_once(':').unwrap();
-    let mut bytes = zstd::decode_all(&BASE64_STANDARD.decode(text).unwrap()[..]).unwrap();
-    while let Some(at) = bytes.windows(MARK.len()).position(|it| it == MARK) {
-        bytes[at..][..MARK.len()].fill(b' ');
-    }
-    SqlJob::load(&format!("{heading}:{}", BASE64_STANDARD.encode(zstd::encode_all(&bytes[..], 0).unwrap()))).unwrap()
+fn no_new_or_changed_view_gets_groups_that_lack_records_however_many_upgrades_come_between() {
+    check_seeds(0..1, async |simulation| {
+        let joined = |name: &str, more: &str| {
+            format!("{name} AS SELECT t.total, {more} r.total AS lately FROM totals t JOIN recent r USING (customer)")
+        };
+        let (recent, report) = (format!("recent AS {RECENT}"), joined("report", "t.n,"));
+        let whole = "owed AS SELECT customer, total FROM board";
+        let trial = after_a_drop(&simulation, &job(&[]), &job(&[&recent])).await;
+        for _ in 0..2 {
+            assert_eq!(trial.view("recent").await.unwrap(), ["1|100"]);
+            // A new view reads both kinds of groups, one takes the partial view's name, and one is planned as that is.
+            refuse(&trial, &job(&[&recent, &joined("both", "")]), UNPROVED).await;
+            refuse(&trial, &job(&[&recent, &report]), UNPROVED).await;
+            refuse(&trial, &job(&["recent AS SELECT customer, total FROM totals"]), UNPROVED).await;
+            refuse(&trial, &job(&[&recent, "owed AS SELECT customer, total FROM totals"]), UNPROVED).await;
+            refuse(&trial, &job(&[&format!("renamed AS {RECENT}")]), UNPROVED).await;
+            trial.upgrade(&job(&[&recent, whole])).await.unwrap();
+            assert_eq!(trial.view("owed").await.unwrap(), ["1|10100"]);
+        }
+        trial
+            .upgrade(&(job(&["recent AS SELECT customer, total FROM totals"]) + "CREATE INDEX ON totals"))
+            .await
+            .unwrap();
+        assert_eq!(trial.view("recent").await.unwrap(), ["1|10100"]);
+    });
 }
 
 #[test]
-fn a_view_moves_to_groups_of_an_upgrade_of_0_2_0_only_while_no_record_has_expired() {
-    for has_expired in [false, true] {
+fn a_view_of_whole_and_partial_groups_runs_on_but_cannot_be_changed() {
+    check_seeds(0..1, async |simulation| {
+        let owed = |more: &str| {
+            format!("{}CREATE VIEW owed AS SELECT customer, sum(cents) AS total{more} FROM sales GROUP BY 1;", job(&[]))
+        };
+        let recent = "CREATE MATERIALIZED VIEW recent AS SELECT customer, sum(cents) AS total, count(*) AS n FROM sales GROUP BY 1;
+            CREATE MATERIALIZED VIEW report AS SELECT o.total, r.total AS lately FROM owed o JOIN recent r USING (customer)";
+        let alone = "CREATE MATERIALIZED VIEW report AS SELECT * FROM owed";
+        let trial = after_a_drop(&simulation, &(owed("") + alone), &(owed("") + recent)).await;
+        refuse(&trial, &(owed(", count(*) AS n") + recent), UNPROVED).await;
+        refuse(&trial, &(owed("") + &recent.replace("o.total, r", "o.total, o.customer, r")), UNPROVED).await;
+        trial.upgrade(&(owed("") + recent)).await.unwrap();
+        assert_eq!(trial.view("report").await.unwrap(), ["10100|100"]);
+    });
+}
+
+#[test]
+fn a_view_that_is_renamed_and_changed_is_refused_whoever_takes_its_name() {
+    check_seeds(0..1, async |simulation| {
+        let first = job(&["owed AS SELECT customer, sum(cents) AS total FROM sales GROUP BY 1"]);
+        let trial = after_a_drop(&simulation, &first, &first).await;
+        let next =
+            job(&["debts AS SELECT customer, sum(cents) AS total, max(id) FROM sales GROUP BY 1", "owed AS SELECT 1"]);
+        refuse(&trial, &next, "the view debts needs all records").await;
+        trial.upgrade_dropping(&next, "expired records of events").await.unwrap_err();
+        assert_eq!(trial.view("owed").await.unwrap(), ["1|10100"]);
+    });
+}
+
+#[test]
+fn a_sink_that_lacks_rows_does_not_move_to_a_whole_view_of_the_same_query() {
+    check_seeds(0..1, async |simulation| {
+        let (big, twin) = (format!("big AS {BIG}"), format!("twin AS {BIG}"));
+        let trial = after_a_drop(&simulation, &job(&[&big]), &(job(&[&big, &twin]) + &sink("twin"))).await;
+        refuse(&trial, &(job(&[&big]) + &sink("big")), UNPROVED).await;
+        assert_eq!([trial.view("twin").await.unwrap().len(), rows_in_sink(&trial).await], [10; 2]);
+    });
+}
+
+#[test]
+fn a_sink_does_not_move_to_a_view_that_lacks_rows_though_a_column_of_that_was_renamed() {
+    check_seeds(0..1, async |simulation| {
+        let big = format!("big AS {BIG}");
+        let with = |column: &str, sunk: &str| {
+            job(&[&big, &format!("small AS SELECT id, cents AS {column} FROM sales WHERE cents > 1")]) + &sink(sunk)
+        };
+        let trial = after_a_drop(&simulation, &job(&[&big]), &with("c", "big")).await;
+        trial.upgrade_as_0_3_0(&with("cents", "big"), "nothing").await.unwrap();
+        trial.settle().await;
+        refuse(&trial, &with("cents", "small"), UNPROVED).await;
+        assert_eq!(rows_in_sink(&trial).await, 1010);
+    });
+}
+
+#[test]
+fn groups_of_an_earlier_upgrade_that_were_proved_while_the_log_had_all_records_stay_so() {
+    for is_proved_in_time in [false, true] {
         check_seeds(0..1, async move |simulation| {
-            let job = |owed| [SOURCE, &view("owed", owed), &view("most", "max(n)")].concat();
-            let (statements, _) = plan(&job("sum(n)"), &[]);
-            let trial = Trial::running(&simulation, settings(), statements.clone(), unmarked(&statements), None).await;
-            trial.send("events", (0..9000).map(|n| (n.to_string(), Some(format!(r#"{{"k":1,"n":{n}}}"#))))).await;
-            if has_expired {
-                expire(&trial).await;
-                let refusal = trial.upgrade(&job("max(n)")).await.unwrap_err();
-                assert!(refusal.contains("the state of another view") && refusal.contains(DROP), "{refusal}");
+            let (trial, recent) = (start(&simulation, &job(&[])).await, format!("recent AS {RECENT}"));
+            let reader = |value: &str| job(&[&recent, &format!("owed AS SELECT total + {value} FROM recent")]);
+            trial.upgrade_as_0_3_0(&job(&[&recent]), "nothing").await.unwrap();
+            trial.settle().await;
+            if is_proved_in_time {
+                trial.upgrade(&reader("0")).await.unwrap();
+            }
+            expire(&trial).await;
+            if is_proved_in_time {
+                trial.upgrade(&reader("1")).await.unwrap();
+                assert_eq!(trial.view("owed").await.unwrap(), ["10001"]);
             } else {
-                trial.upgrade(&job("max(n)")).await.unwrap();
-                assert_eq!(trial.view("owed").await.unwrap(), ["1|8999"]);
+                refuse(&trial, &reader("1"), UNPROVED).await;
             }
         });
     }

@@ -103,7 +103,7 @@ fn checking_a_source_that_would_come_back_does_not_make_its_deleted_topic_again(
 }
 
 #[test]
-fn a_drop_of_expired_records_excuses_none_that_expire_during_the_replay() {
+fn a_drop_of_expired_records_under_0_3_0_excuses_none_that_expire_during_the_replay() {
     check_seeds(0..1, async |simulation| {
         let trial = Trial::start(&simulation, settings(), TOTAL).await;
         trial.send("events", (0..90_000).map(event)).await;
@@ -111,7 +111,7 @@ fn a_drop_of_expired_records_excuses_none_that_expire_during_the_replay() {
         let slowed = simulation.clone();
         simulation
             .on_fact(move |read: &weir_sqljob::HistoryRead| slowed.keep_busy(Duration::from_millis(read.0 as u64)));
-        trial.upgrade_dropping(&format!("{TOTAL}; {COUNTS}"), "expired records of events").await.unwrap();
+        trial.upgrade_as_0_3_0(&format!("{TOTAL}; {COUNTS}"), "events").await.unwrap();
         let first = trial.snapshot().await.epoch();
         trial.until("it has come some way", async || trial.snapshot().await.epoch().0 > first.0 + 2).await;
 

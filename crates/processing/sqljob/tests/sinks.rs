@@ -4,16 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
-use weir_sqljob::Order;
 
 use crate::stories::keep_log_for;
-use crate::trial::{Record, Trial, plan, settings};
+use crate::trial::{Record, Trial, settings};
 use crate::way_back::expire;
 
 const VIEW: &str = "CREATE SOURCE events (id BIGINT NOT NULL) WITH (topic = 'events');
     CREATE MATERIALIZED VIEW halves AS SELECT id / 2 AS half FROM events";
 const SINK: &str = "CREATE SINK copy FROM halves WITH (topic = 'out')";
-const EXPIRED: &str = "expired records of events";
 
 fn event(id: u64) -> Record {
     (id.to_string(), Some(format!(r#"{{"id":{id}}}"#)))
@@ -55,7 +53,7 @@ fn a_view_and_its_sink_keep_the_same_rows_when_only_one_is_new_and_records_have_
         let added = format!("{VIEW}; {SINK}");
         let renamed = added.replace("AS half", "AS share");
         for (id, statements) in (9000..).zip([added, renamed.clone(), renamed.replace("halves", "shares")]) {
-            trial.upgrade_dropping(&statements, EXPIRED).await.unwrap();
+            trial.upgrade_as_0_3_0(&statements, "events").await.unwrap();
             trial.send("events", [event(id)]).await;
             trial.rescale(simulation.number(1..=5) as usize);
             let name = if statements.contains("shares") { "shares" } else { "halves" };
@@ -66,15 +64,4 @@ fn a_view_and_its_sink_keep_the_same_rows_when_only_one_is_new_and_records_have_
     };
     check_seeds(0..3, story);
     PlantedBug::new("sink-has-its-own-past", "rows are missing").assert_caught(0..1, story);
-}
-
-#[test]
-fn at_cluster_version_1_a_sink_that_would_lack_rows_of_its_view_is_refused() {
-    check_seeds(0..1, async |simulation| {
-        let (statements, job) = plan(VIEW, &[]);
-        let trial = Trial::running(&simulation, settings(), statements, job, Some(Order::Arrival)).await;
-        let refusal = trial.upgrade_dropping(&format!("{VIEW}; {SINK}"), EXPIRED).await.unwrap_err();
-        assert!(refusal.contains("the sink to out would lack rows that the view halves has"), "{refusal}");
-        trial.upgrade_dropping(&format!("{VIEW} WHERE id > 0; {SINK}"), EXPIRED).await.unwrap();
-    });
 }

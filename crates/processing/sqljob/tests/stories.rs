@@ -208,7 +208,7 @@ fn records_that_grow_are_read_a_few_at_a_time_and_rejected_only_beyond_a_fixed_l
 }
 
 #[test]
-fn once_records_have_expired_a_view_can_build_on_state_and_does_without_them_only_if_told_to() {
+fn once_records_have_expired_a_view_can_build_on_state_and_nothing_lets_it_do_without_them() {
     check_seeds(0..1, async |simulation| {
         let trial = Trial::start(&simulation, settings(), USAGE).await;
         keep_log_for(&trial, 1000).await;
@@ -224,13 +224,10 @@ fn once_records_have_expired_a_view_can_build_on_state_and_does_without_them_onl
         assert_eq!(trial.view("shares").await.unwrap(), ["1|12"]);
         assert_eq!(trial.judge().await.behind, [].into());
 
-        keep_log_for(&trial, 86_400_000).await;
-        trial.send("events", [event(40), event(41), event(41)]).await;
-        trial.settle().await;
-        trial.upgrade_dropping(&format!("{USAGE}; {COUNTS}"), "expired records of events").await.unwrap();
-        trial.send("events", [event(7), event(42)]).await;
-        assert_eq!(trial.view("counts").await.unwrap(), ["3|42"]);
-        assert_eq!(trial.view("usage").await.unwrap(), ["0|66", "1|66", "2|66"]);
+        for dropped in ["expired records of events", "compacted records of events", "reused ids of events"] {
+            let refusal = trial.upgrade_dropping(&format!("{USAGE}; {COUNTS}"), dropped).await.unwrap_err();
+            assert!(refusal.contains(dropped) && refusal.contains("CHANGELOG.md"), "{refusal}");
+        }
     });
 }
 

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use kafka_protocol::messages::{DeleteTopicsRequest, TopicName};
 use weir::{Job, Pipeline, Settings};
 use weir_catalog::job::{Epoch, JobRelease};
@@ -15,6 +16,7 @@ use weir_simulator::Simulation;
 use weir_sql::views::read_view;
 use weir_sqljob::{Order, SqlJob};
 use weir_testing::TestCluster;
+use weir_views::Plan;
 
 use crate::judge::{covered, lines};
 
@@ -43,6 +45,19 @@ pub fn plan(statements: &str, earlier: &[(String, SqlJob)]) -> (String, SqlJob) 
     let statements = format!("{statements}; CREATE MATERIALIZED VIEW job_{} AS SELECT 1 AS one", earlier.len());
     let job = SqlJob::plan(&statements, earlier.last().map(|(_, job)| job), earlier.len() as u64).unwrap();
     (statements, SqlJob::load(&job.store()).unwrap())
+}
+
+/// What 0.3.0 would have stored of `job`, if its upgrade had dropped the expired records of these `topics`.
+pub fn as_of_0_3_0(job: &SqlJob, topics: &[&str]) -> SqlJob {
+    type Head = (Vec<u8>, BTreeMap<String, String>, u64, Vec<String>, Vec<String>);
+    let stored = job.store();
+    let (heading, text) = stored.split_once(':').unwrap();
+    let bytes = zstd::decode_all(&BASE64_STANDARD.decode(text).unwrap()[..]).unwrap();
+    let ((plan, names, names_made, views, _), rest): (Head, _) = postcard::take_from_bytes(&bytes).unwrap();
+    let mut plan = Plan::from_bytes(&plan).unwrap();
+    plan.provenance = None;
+    let bytes = [&postcard::to_stdvec(&(plan.to_bytes(), names, names_made, views, topics)).unwrap(), rest].concat();
+    SqlJob::load(&format!("{heading}:{}", BASE64_STANDARD.encode(zstd::encode_all(&bytes[..], 0).unwrap()))).unwrap()
 }
 
 pub fn lay_out(job: SqlJob, order: Option<Order>) -> impl Fn(&Pipeline) {
@@ -76,14 +91,28 @@ impl Trial {
     }
 
     pub async fn upgrade_dropping(&self, statements: &str, dropped: &str) -> Result<(), String> {
+        self.take_over(self.plan_next(statements, dropped).await?, dropped).await
+    }
+
+    /// Upgrades as 0.3.0 did, and lets new views lack the expired records of `topic`.
+    pub async fn upgrade_as_0_3_0(&self, statements: &str, topic: &str) -> Result<(), String> {
+        let (statements, job) = self.plan_next(statements, "nothing").await?;
+        self.take_over((statements, as_of_0_3_0(&job, &[topic])), &format!("expired records of {topic}")).await
+    }
+
+    pub async fn plan_next(&self, statements: &str, dropped: &str) -> Result<(String, SqlJob), String> {
         let (statements, job) = plan(statements, &self.jobs.borrow());
         let (drops, (_, previous)) = ([dropped.to_owned()].into(), self.jobs.borrow().last().unwrap().clone());
-        let mut job = job.dropping(&drops).map_err(|error| error.to_string())?;
+        let mut job = job.dropping(Some(&previous), &drops).map_err(|error| error.to_string())?;
         if self.order.get() != Some(Order::Arrival) {
             let is_settled = self.cluster.tool().meta.query(JobRelease).await.next.is_none();
             let parts = self.look_up("the job's parts", "0").await.filter(|_| is_settled);
             job = SqlJob::load(&job.inheriting(&previous, parts.as_deref(), &drops).unwrap().store()).unwrap();
         }
+        Ok((statements, job))
+    }
+
+    async fn take_over(&self, (statements, job): (String, SqlJob), dropped: &str) -> Result<(), String> {
         let drops = [weir::ask::Changes::ANY_PART, dropped];
         let upgrading = self.cluster.upgrade(lay_out(job.clone(), self.order.get()), &drops);
         upgrading.await.map_err(|error| format!("{error:#}"))?;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use siphasher::sip128::SipHasher24;
 use weir_dialect::{Result, SqlState, StoredType};
 
-use crate::operators::Operator;
+use crate::operators::{Operator, Role};
 
 const FORMAT: u32 = 1;
 
@@ -26,9 +26,25 @@ pub struct Plan {
     pub relations: Vec<Relation>,
     /// In the order of their statements.
     pub sinks: Vec<Sink>,
-    /// Topics, each with a view that this upgrade moves onto state which may lack the expired records of that.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub doubts: BTreeMap<String, String>,
+    /// Left to whoever runs it. Plans of 0.2.0 and 0.3.0 have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub provenance: Option<Provenance>,
+}
+
+/// Where the state of a job's parts comes from. Releases before 0.4.0 could build state from only some of a source's
+/// records, and did not reliably note which. A part that is named nowhere here has all of them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The parts that may lack records. Only views and sinks that have not changed since use them.
+    pub unproved: BTreeSet<String>,
+    /// Those that the upgrade to this plan has to show to be new or whole, each with a view that depends on that.
+    pub to_prove: BTreeMap<String, String>,
+    /// Those that the upgrade takes back from the reserve.
+    pub returning: BTreeSet<String>,
+    /// Whether no earlier release, and no job in Rust, has had a hand in the cluster's job. All parts are whole then.
+    pub is_unbroken: bool,
+    /// Whether the first parts of the job are those that the cluster began with.
+    pub began_in_sql: bool,
 }
 
 /// One operator in its place.
@@ -62,27 +78,31 @@ pub struct Relation {
     pub key: Option<Vec<usize>>,
     /// A hash of its statement, and of the definitions of the relations that it reads.
     pub(crate) definition: u128,
-    /// What its nodes may compute of plain views. A later plan looks for state by these.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub(crate) excerpts: BTreeSet<Excerpt>,
-    /// Whether an upgrade has let it do without some records. A first job does not say, and nor did 0.2.0.
+    /// Whether it is a plain view that `CREATE INDEX` names.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_indexed: bool,
+    /// If it is new or changed: a plain view that it reads, and whose index the job could fill without the log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) is_partial: Option<bool>,
-    /// If it may lack some: the ids of its nodes with state that lack none.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub(crate) sound_nodes: BTreeSet<u128>,
+    pub free_index: Option<String>,
 }
 
 impl Relation {
+    /// Whether its node runs even if nothing reads it.
+    pub fn is_kept(&self) -> bool {
+        self.kind != RelationKind::View || self.is_indexed
+    }
+
+    /// Whether the `earlier` plan keeps it too, with the same statement and the same inputs.
+    pub fn is_unchanged_in(&self, earlier: &Plan) -> bool {
+        earlier.relation(&self.name).is_some_and(|old| old.definition == self.definition && old.is_kept())
+    }
+
     /// Whether one of its columns has the name that another had in the `earlier` plan. That changes all of its rows.
     pub fn moves_a_name(&self, earlier: &Plan) -> bool {
         let old = earlier.relation(&self.name).into_iter().flat_map(|it| it.schema.fields());
         old.enumerate().any(|(place, column)| self.schema.index_of(column.name()).is_ok_and(|now| now != place))
     }
 }
-
-/// A plain view, and some of its columns.
-pub(crate) type Excerpt = (String, BTreeSet<String>);
 
 /// The statement that made a [`Relation`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,7 +165,7 @@ pub struct Sink {
 
 impl Plan {
     pub(crate) fn empty() -> Self {
-        Self { format: FORMAT, nodes: Vec::new(), relations: Vec::new(), sinks: Vec::new(), doubts: BTreeMap::new() }
+        Self { format: FORMAT, nodes: Vec::new(), relations: Vec::new(), sinks: Vec::new(), provenance: None }
     }
 
     /// The form in which it is stored.
@@ -180,7 +200,21 @@ impl Plan {
         is_needed
     }
 
-    pub(crate) fn relation(&self, name: &str) -> Option<&Relation> {
+    /// Whether any rows of `node` would have to come from a topic, given which nodes with state `are_filled`.
+    pub(crate) fn reads_the_log(&self, node: usize, are_filled: impl Fn(&Node) -> bool) -> bool {
+        let mut pending = BTreeSet::from([node]);
+        while let Some(node) = pending.pop_last().map(|position| &self.nodes[position]) {
+            match node.role() {
+                Role::Source(_) => return true,
+                Role::Keyed if are_filled(node) => {}
+                _ => pending.extend(&node.inputs),
+            }
+        }
+        false
+    }
+
+    /// The source or view of this name.
+    pub fn relation(&self, name: &str) -> Option<&Relation> {
         self.relations.iter().find(|relation| relation.name == name)
     }
 }

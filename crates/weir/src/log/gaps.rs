@@ -1,11 +1,12 @@
 //! Keeps a job from passing records that compaction has removed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use weir_catalog::incarnations::ListGaps;
@@ -20,6 +21,29 @@ use super::census::Recount;
 const LONG_LOOK: Duration = Duration::from_secs(10);
 /// And one that is not, but may once have been. Compaction begins with the oldest records.
 const SHORT_LOOK: Duration = Duration::from_secs(1);
+
+/// The first record that a reader misses.
+#[derive(Debug)]
+struct Compacted {
+    topic: String,
+    partition: u32,
+    offset: i64,
+}
+
+impl fmt::Display for Compacted {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Compacted { topic, partition, offset } = self;
+        write!(
+            formatter,
+            "compaction has removed offset {offset} of partition {partition} from the topic `{topic}`, and the job \
+             needs that record. Nothing was skipped. To carry on without all such records, give `weir upgrade` the \
+             option `{}`",
+            drop_option(&compacted_part(topic))
+        )
+    }
+}
+
+impl std::error::Error for Compacted {}
 
 pub(super) struct Gaps {
     pub topic: String,
@@ -47,18 +71,31 @@ impl Gaps {
                 excused.extend(jumps.map(|jump| jump.first_offset..jump.next_offset));
             }
             let Some(offset) = fetched.first_missing(&excused) else { return Ok(()) };
-            bail!(
-                "compaction has removed offset {offset} of partition {partition} from the topic `{topic}`, and the job \
-                 needs that record. Nothing was skipped. To carry on without all such records, give `weir upgrade` the \
-                 option `{}`",
-                drop_option(&compacted_part(&topic))
-            )
+            Err(Compacted { topic, partition, offset }.into())
         };
         Some(judge.boxed_local())
     }
 }
 
 impl<Decode> Topic<Decode> {
+    /// The partition and the offset of a record after `offsets` that compaction has removed, if a trial finds one.
+    #[doc(hidden)]
+    pub async fn find_gap(&self, offsets: &BTreeMap<u32, i64>) -> Result<Option<(u32, i64)>> {
+        match self.read_on_trial(offsets).await {
+            Ok(()) => Ok(None),
+            Err(error) => error.downcast().map(|Compacted { partition, offset, .. }| Some((partition, offset))),
+        }
+    }
+
+    /// Whether it has every record that it ever had. A trial may miss a gap, so a topic that is being compacted never has.
+    #[doc(hidden)]
+    pub async fn is_intact(&self) -> Result<bool> {
+        let beginnings = self.earliest().await?;
+        Ok(beginnings.values().all(|&offset| offset == 0)
+            && !self.ask(self.client.is_compacted(&self.name)).await?
+            && self.find_gap(&beginnings).await?.is_none())
+    }
+
     /// Reads from `offsets` to the end, or for as long as an upgrade can wait.
     pub(super) async fn read_on_trial(&self, offsets: &BTreeMap<u32, i64>) -> Result<()> {
         let Some(gaps) = self.gaps(BTreeMap::new()) else { return Ok(()) };

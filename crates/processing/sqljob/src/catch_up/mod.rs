@@ -12,6 +12,7 @@
 //! been *retired*, none does, so it can come back only as a new part.
 
 mod admission;
+mod history;
 
 use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,10 +30,8 @@ use crate::job::{Output, release_in};
 use crate::order::Order;
 use crate::reserve::Parts;
 
-/// Followed by a topic, it is what an upgrade drops in order to read only what is left of that.
-pub(crate) const EXPIRED_RECORDS_OF: &str = "expired records of ";
-/// And this, in order to take all later uses of an id in that for repeats, however late they came.
-pub(crate) const REUSED_IDS_OF: &str = "reused ids of ";
+/// Ends each refusal of an upgrade that 0.3.0 would have let lack records.
+pub(crate) const NO_PARTIAL_PAST: &str = "See \"Views get all of their past\" in CHANGELOG.md";
 
 /// What flows from one part to the next.
 #[derive(Clone)]
@@ -46,7 +45,9 @@ pub(crate) struct Part {
     /// That of its state.
     pub name: String,
     pub inputs: Vec<usize>,
-    /// It is a source whose history may begin wherever its topic now does.
+    /// What a [`Provenance`](weir_views::Provenance) calls it.
+    identity: String,
+    /// It is a source whose history may begin wherever its topic now does. Only earlier releases plan this, or the next.
     pub may_lack_expired: bool,
     /// It is a source whose history may lack what compaction has removed.
     pub may_lack_compacted: bool,
@@ -65,7 +66,7 @@ enum Kind {
     Source { topic: String },
     Stateless,
     Stateful,
-    Output { label: String, table: String },
+    Output { label: String, view: String, table: String },
 }
 
 /// What each checkpoint says of the parts.
@@ -142,6 +143,7 @@ impl CatchUp {
         let can_copy = order != Order::Arrival;
         let nodes = plan.nodes.iter().enumerate().map(|(place, node)| Part {
             name: name_of(node),
+            identity: name_of(node),
             inputs: node.inputs.clone(),
             may_lack_expired: matches!(node.role(), Role::Source(source) if partial_topics.contains(&source.topic)),
             may_lack_compacted: matches!(node.role(), Role::Source(it) if partial_topics.contains(&compacted_part(&it.topic))),
@@ -167,7 +169,6 @@ impl CatchUp {
             let is_twin = |it: &Output| it.view.name == output.view.name && needs_twin(it) && needs_twin(output);
             Vec::from_iter((plan.nodes.len()..).zip(outputs).filter(|(_, it)| is_twin(it)).map(|(part, _)| part))
         };
-        let inseparable = Vec::from_iter(outputs.iter().filter(|_| !can_copy).map(twins));
         // A view whose old form needs no reserve may still be the reason to go back.
         let is_recent = |output: &Output| {
             oldest_release.is_some_and(|it| it < release_in(&output.view.table))
@@ -177,6 +178,7 @@ impl CatchUp {
         let view_of = |sink: &Output| outputs.iter().position(|it| it.view.name == sink.view.name);
         let outputs = outputs.iter().map(|output| Part {
             name: output.state.clone(),
+            identity: output.signature.clone(),
             inputs: vec![output.node],
             may_lack_expired: false,
             may_lack_compacted: false,
@@ -186,14 +188,17 @@ impl CatchUp {
             is_former: output.is_former,
             is_on_trial: !output.is_former && (changed.contains(&output.view.name) || is_recent(output)),
             twins: if can_copy { twins(output) } else { Vec::new() },
-            kind: Kind::Output { label: output.label(), table: output.view.table.clone() },
+            kind: Kind::Output {
+                label: output.label(),
+                view: output.view.name.clone(),
+                table: output.view.table.clone(),
+            },
         });
         let parts: Rc<[Part]> = nodes.into_iter().chain(outputs).collect();
         let admission = Admission {
             environment: pipeline.environment().clone(),
             plan: plan.clone(),
             parts: parts.clone(),
-            inseparable,
             drops: partial_topics.clone(),
             once_keyed: once_keyed.clone(),
             order,

@@ -10,7 +10,7 @@ use super::facts::Facts;
 use super::refuse;
 use crate::expressions::types_of;
 use crate::operators::Operator;
-use crate::plan::{Node, Plan, RelationKind, fingerprint};
+use crate::plan::{Node, Plan, fingerprint};
 
 const MOST_NODES: usize = 20_000;
 
@@ -77,11 +77,10 @@ impl Graph {
         Ok(position)
     }
 
-    /// Without the nodes that no source and no materialized view needs.
+    /// Without the nodes that no source, materialized view or index needs.
     pub fn finish(self) -> Plan {
         let mut plan = self.plan;
-        let is_needed =
-            plan.needed_by(plan.relations.iter().filter(|it| it.kind != RelationKind::View).map(|it| it.node));
+        let is_needed = plan.needed_by(plan.relations.iter().filter(|it| it.is_kept()).map(|it| it.node));
         let mut positions = Vec::new();
         for (mut node, is_needed) in std::mem::take(&mut plan.nodes).into_iter().zip(&is_needed) {
             positions.push(plan.nodes.len());

@@ -5,6 +5,7 @@
 //! of plain views in their places, and computes values and checks subqueries only for the rows that need them.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::source_as_provider;
@@ -13,42 +14,37 @@ use sqlparser::ast;
 use weir_dialect::{Context, Found, Result, Type};
 
 use super::Planner;
-use super::past::Heritage;
-use super::sharing::{Choice, View};
 
 /// Views that join views with themselves double each time. Beyond this, a plain view's own nodes are read.
 const MOST_EXPANSIONS: usize = 64;
 
+/// A view's query.
+#[derive(Clone)]
+pub(super) struct View {
+    pub query: Box<ast::Query>,
+    pub columns: Vec<String>,
+    /// The relations that it names.
+    pub reads: BTreeSet<String>,
+    /// Whether it is a plain view without an index that some row could fail.
+    pub is_expanded: bool,
+}
+
 impl Planner<'_> {
     /// The node that is to run `view`, whose eager plan ends in the node `eager`.
-    pub(super) fn choose_plan(&mut self, view: &View, eager: usize, heritage: &Heritage<'_>) -> Choice {
-        // A view of 0.2.0 that is only renamed keeps its node, and so can get the rows of its sinks.
-        if !self.past.partial_topics.is_empty() && heritage.ends_in(self.graph.plan.nodes[eager].id) {
-            return self.shared(view, heritage, (eager, self.wholes(view.reads.keys())));
-        }
-        let lazy = self.while_lazy(|planner| planner.expanded(&view.query).and_then(|plan| planner.query(&plan)));
+    pub(super) fn lazy_plan(&mut self, view: &View, eager: usize) -> usize {
+        self.is_lazy = true;
+        let lazy = self.expanded(&view.query).and_then(|plan| self.query(&plan));
+        self.is_lazy = false;
         // Some queries are accepted only apart, such as a `LIMIT` and the sorted view that it reads.
         let nodes = &self.graph.plan.nodes;
-        let lazy = lazy.ok().filter(|&lazy| lazy != eager && nodes[lazy].types == nodes[eager].types);
-        let own = match lazy {
-            Some(lazy) => (lazy, view.reads.clone().into_iter().collect()),
-            None => (eager, self.wholes(view.reads.keys())),
-        };
-        self.shared(view, heritage, own)
+        lazy.ok().filter(|&lazy| nodes[lazy].types == nodes[eager].types).unwrap_or(eager)
     }
 
     pub(super) fn fallible_view(&self, name: &str) -> Option<&View> {
-        self.plain_views.get(name).filter(|view| view.may_fail)
+        self.plain_views.get(name).filter(|view| view.is_expanded)
     }
 
-    pub(super) fn while_lazy(&mut self, plan: impl FnOnce(&mut Self) -> Result<usize>) -> Result<usize> {
-        self.is_lazy = true;
-        let node = plan(self);
-        self.is_lazy = false;
-        node
-    }
-
-    pub(super) fn expanded(&self, query: &ast::Query) -> Result<LogicalPlan> {
+    fn expanded(&self, query: &ast::Query) -> Result<LogicalPlan> {
         let left = Cell::new(MOST_EXPANSIONS);
         let views = &|name: &str| {
             let view = self.fallible_view(name)?;

@@ -1,20 +1,17 @@
 //! Reads a job's statements, and makes its [`Plan`].
 
 mod calls;
-mod conditions;
 mod facts;
 mod graph;
+mod indexes;
 mod lazy;
-mod losses;
-mod past;
 mod query;
-mod sharing;
 mod source;
 mod statements;
 mod subqueries;
 mod tested;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::thread;
 
@@ -23,30 +20,23 @@ use datafusion::catalog::{MemorySchemaProvider, SchemaProvider, TableProvider};
 use datafusion::common::Column;
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::Expr;
 use sqlparser::ast::{self, CreateTableOptions, CreateView, Ident, ObjectName};
 use weir_dialect::{Bound, Context, Result, SqlError, SqlState};
 
-use self::conditions::Conditions;
 use self::graph::Graph;
-use self::past::Heritage;
-pub use self::past::Past;
-use self::sharing::{Choice, Reads, View};
+use self::lazy::View;
 use self::statements::Statement;
-use crate::plan::{Excerpt, Plan, Relation, RelationKind, fingerprint};
+use crate::plan::{Plan, Relation, RelationKind, fingerprint};
 
 /// Planning recurses as deeply as expressions nest. Untouched stack costs no memory.
 const STACK_BYTES: usize = 256 << 20;
 
 struct Planner<'a> {
     graph: Graph,
-    past: &'a Past,
-    /// The ids of the nodes that new views build on even if the log has their past.
-    offered: BTreeSet<u128>,
-    /// See [`Past::flawed_nodes`].
-    flawed: &'a [BTreeSet<u128>; 2],
-    /// The names of all materialized views in the text.
-    shown: BTreeSet<String>,
+    /// The plans whose unchanged statements keep their nodes, newest first.
+    earlier: &'a [Plan],
+    /// The names of the views that the text gives an index.
+    indexed: BTreeSet<String>,
     /// For the definition of each relation so far, the one that 0.2.0 would have given it.
     prints: BTreeMap<u128, u128>,
     /// The relations so far, for the binder. They have no rows.
@@ -55,42 +45,33 @@ struct Planner<'a> {
     sessions: [SessionState; 2],
     is_lazy: bool,
     plain_views: BTreeMap<String, View>,
-    /// What the current query reads in place of the own nodes of plain views.
-    stand_ins: BTreeMap<String, usize>,
-    found_stand_ins: HashMap<(Excerpt, Vec<Expr>), Option<Choice>>,
-    /// Whether its conditions on a plain view are tested before that view's last values are computed.
-    tests_early: bool,
     /// The parts of queries that the binder reads in several places, and their nodes.
     kept: Vec<(Arc<dyn TableProvider>, usize)>,
     /// Of the query that is being planned. See [`tested`].
     read_exactly: HashSet<Column>,
     /// The definitions of the relations that the current statement reads.
     read_relations: BTreeSet<u128>,
-    read_columns: Reads,
-    read_conditions: Conditions,
+    /// And their names.
+    read_names: BTreeSet<String>,
 }
 
 impl Plan {
     /// Plans the statements in `text`, or says which of them cannot be kept up to date, and why.
     pub fn new(text: &str) -> Result<Plan> {
-        Self::on_state(&Past::default(), text)
+        Self::after_all(&[], text)
     }
 
     /// The same, for a job that replaces `earlier`. A view whose statement has not changed, nor any that it depends on,
     /// keeps its nodes, even if this release would plan it otherwise.
     pub fn after(earlier: &Plan, text: &str) -> Result<Plan> {
-        Self::on_state(&Past::of(vec![earlier.clone()]), text)
+        Self::after_all(std::slice::from_ref(earlier), text)
     }
 
-    /// The same, with all that is known of the job's `past`.
-    pub fn on_state(past: &Past, text: &str) -> Result<Plan> {
-        let work = || {
-            if past.spares_the_log || past.whole.is_empty() {
-                return plan_here(text, past, past.whole.clone());
-            }
-            let kept = plan_here(text, past, BTreeSet::new())?.nodes.iter().map(|node| node.id).collect();
-            plan_here(text, past, &past.whole & &kept)
-        };
+    /// The same, where the `earlier` job's own plan is followed by those that it keeps in reserve.
+    ///
+    /// All other statements get the nodes that they would have in a first job.
+    pub fn after_all(earlier: &[Plan], text: &str) -> Result<Plan> {
+        let work = || plan_here(text, earlier);
         thread::scope(|scope| {
             let planning = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
             let planning =
@@ -100,27 +81,19 @@ impl Plan {
     }
 }
 
-fn plan_here(text: &str, past: &Past, offered: BTreeSet<u128>) -> Result<Plan> {
+fn plan_here(text: &str, earlier: &[Plan]) -> Result<Plan> {
     let lines = Vec::from_iter(text.split_inclusive('\n'));
     let statements = statements::split(text, &lines)?;
-    let shown = statements.iter().filter(|it| it.has(1, "materialized")).filter_map(|it| it.word(3));
-    let flawed = past.flawed_nodes();
     let mut planner = Planner {
         graph: Graph::new(),
-        past,
+        earlier,
+        indexed: statements.iter().filter_map(indexes::indexed_by).collect(),
         tables: MemorySchemaProvider::new(),
         sessions: [false, true].map(weir_dialect::planning_session),
         is_lazy: false,
         plain_views: BTreeMap::new(),
-        offered,
-        flawed: &flawed,
-        shown: shown.map(|name| folded(&name)).collect(),
         prints: BTreeMap::new(),
-        stand_ins: BTreeMap::new(),
-        found_stand_ins: HashMap::new(),
-        tests_early: false,
-        read_columns: Reads::new(),
-        read_conditions: Conditions::new(),
+        read_names: BTreeSet::new(),
         kept: Vec::new(),
         read_exactly: HashSet::new(),
         read_relations: BTreeSet::new(),
@@ -139,6 +112,8 @@ impl Planner<'_> {
             return Err(unknown_statement());
         } else if statement.has(1, "sink") {
             return self.sink(statement);
+        } else if statement.has(1, "index") {
+            return self.index(statement);
         }
         let parsed = statement.parse()?;
         let wording = statement.wording(&parsed);
@@ -164,14 +139,12 @@ impl Planner<'_> {
             return Err(SqlState::SYNTAX.error("the view has more names than its query has columns"));
         }
         names.iter_mut().zip(&view.columns).for_each(|(name, column)| *name = folded(&column.name));
-        self.read_columns.clear();
-        self.read_conditions.clear();
+        self.read_names.clear();
         let node = self.query(&plan)?;
         let kind = if view.materialized { RelationKind::MaterializedView } else { RelationKind::View };
-        let (reads, conditions) = (std::mem::take(&mut self.read_columns), std::mem::take(&mut self.read_conditions));
-        let may_fail = !view.materialized && self.may_fail(&plan)?;
-        let planned =
-            View { query: view.query.clone(), columns: names.clone(), eager: plan, reads, conditions, may_fail };
+        let reads = std::mem::take(&mut self.read_names);
+        let is_expanded = !view.materialized && !self.indexed.contains(&self.graph.owner) && self.may_fail(&plan)?;
+        let planned = View { query: view.query.clone(), columns: names.clone(), reads, is_expanded };
         if !view.materialized {
             self.plain_views.insert(self.graph.owner.clone(), planned.clone());
         }
@@ -215,47 +188,27 @@ impl Planner<'_> {
         let mut definition = fingerprint(&(wording, &self.read_relations));
         let printed = fingerprint(&(print, BTreeSet::from_iter(self.read_relations.iter().map(|it| self.prints[it]))));
         let (name, id) = (self.graph.owner.clone(), self.graph.plan.nodes[node].id);
-        let (mut key, mut excerpts) = (self.graph.facts[node].key(), BTreeSet::new());
-        let unchanged = self.past.plans.iter().enumerate().find_map(|(age, earlier)| {
+        let (mut key, mut free_index) = (self.graph.facts[node].key(), None);
+        let unchanged = self.earlier.iter().find_map(|earlier| {
             let same = earlier.relation(&name)?;
             // 0.2.0 stored the hash of a print, which two statements can share. Their plans tell those apart.
             let is_same =
                 same.definition == definition || same.definition == printed && earlier.nodes[same.node].id == id;
-            (is_same && (age == 0 || self.past.whole.contains(&earlier.nodes[same.node].id))).then_some((earlier, same))
+            is_same.then_some((earlier, same))
         });
-        let mut marks = unchanged.map(|(_, same)| (same.is_partial, same.sound_nodes.clone())).unwrap_or_default();
         if let Some((earlier, same)) = unchanged {
-            (definition, excerpts) = (same.definition, same.excerpts.clone());
-            (node, key) = (self.graph.import(earlier, same.node)?, same.key.clone());
-            let is_behind = materialized.is_some() && !self.past.whole.contains(&earlier.nodes[same.node].id);
-            if is_behind && self.past.reads_dropped(earlier, same.node) {
-                let heritage = Heritage::of((self.past, self.flawed), &self.shown, &name, (earlier, same.node));
-                marks = heritage.marks(earlier, same.node);
-            }
+            (definition, node, key) = (same.definition, self.graph.import(earlier, same.node)?, same.key.clone());
         } else if let Some(view) = materialized {
-            // All plans give the same rows, so a key of any will do.
-            let heritage = Heritage::of((self.past, self.flawed), &self.shown, &name, (&self.graph.plan, node));
-            (node, excerpts) = self.choose_plan(view, node, &heritage);
-            heritage.check(&name, &mut self.graph.plan, node)?;
-            marks = heritage.marks(&self.graph.plan, node);
+            (node, free_index) = (self.lazy_plan(view, node), self.free_index(&view.reads));
+            // Both plans give the same rows, so a key of either will do.
             key = key.or_else(|| self.graph.facts[node].key());
         }
         self.prints.insert(definition, printed);
-        let (is_partial, sound_nodes) = marks;
+        let is_indexed = kind == RelationKind::View && self.indexed.contains(&name);
         let fields = columns.iter().zip(&self.graph.plan.nodes[node].types);
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.map(|(name, it)| Field::new(name, it.clone(), true)))));
         self.tables.register_table(name.clone(), Arc::new(EmptyTable::new(schema.clone())))?;
-        self.graph.plan.relations.push(Relation {
-            name,
-            schema,
-            kind,
-            node,
-            key,
-            definition,
-            excerpts,
-            is_partial,
-            sound_nodes,
-        });
+        self.graph.plan.relations.push(Relation { name, schema, kind, node, key, definition, is_indexed, free_index });
         Ok(())
     }
 }
@@ -270,8 +223,8 @@ fn refuse(what: &str, way_round: &str) -> SqlError {
 
 fn unknown_statement() -> SqlError {
     SqlState::NOT_SUPPORTED.error(
-        "a job cannot have this statement. It has only plain CREATE SOURCE, CREATE VIEW, CREATE MATERIALIZED VIEW and \
-         CREATE SINK",
+        "a job cannot have this statement. It has only plain CREATE SOURCE, CREATE VIEW, CREATE MATERIALIZED VIEW, \
+         CREATE INDEX and CREATE SINK",
     )
 }
 

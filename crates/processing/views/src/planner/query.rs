@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
 };
 use weir_dialect::{Formula, Result, SqlError, Type};
 
-use super::{Planner, calls, conditions, refuse, tested};
+use super::{Planner, calls, refuse, tested};
 use crate::changes::Changes;
 use crate::operators::{Aggregate, Call, Function, Join, Numbering, Operator, Rank};
 
@@ -37,8 +37,6 @@ struct Wanted {
     ceilings: Vec<(Column, u64)>,
     /// Only so many of the first, by the order of a `Sort`.
     first: Option<u64>,
-    /// Only those that meet this. Only a scan is told.
-    condition: Option<Expr>,
 }
 
 impl Planner<'_> {
@@ -58,7 +56,7 @@ impl Planner<'_> {
         let schema = nullable(plan.schema())?;
         let node = match plan {
             LogicalPlan::TableScan(scan) => {
-                return self.scan(scan, wanted.condition.as_ref()).and_then(|rows| self.select(rows, &schema));
+                return self.scan(scan).and_then(|rows| self.select(rows, &schema));
             }
             LogicalPlan::EmptyRelation(empty) if empty.produce_one_row => {
                 let columns = types_of(&schema).iter().map(|it| new_null_array(it, 1)).collect();
@@ -76,16 +74,7 @@ impl Planner<'_> {
             }
             LogicalPlan::Filter(filter) => {
                 let ceilings = [wanted.ceilings, calls::ceilings(&filter.predicate)].concat();
-                let scanned = if let LogicalPlan::TableScan(scan) = &*filter.input {
-                    Some(scan.table_name.table())
-                } else {
-                    None
-                };
-                let condition = scanned.map(|_| filter.predicate.clone());
-                let input = self.rows(&filter.input, Wanted { ceilings, first: None, condition })?;
-                if self.tests_early && scanned.is_some_and(|name| self.fallible_view(name).is_some()) {
-                    return self.filter_early(input, &filter.predicate).and_then(|rows| self.select(rows, &schema));
-                }
+                let input = self.rows(&filter.input, Wanted { ceilings, first: None })?;
                 return self.filter(input, &filter.predicate).and_then(|rows| self.select(rows, &schema));
             }
             LogicalPlan::Union(union) => {
@@ -125,16 +114,14 @@ impl Planner<'_> {
         Ok(Rows { node, schema })
     }
 
-    fn scan(&mut self, scan: &TableScan, condition: Option<&Expr>) -> Result<Rows> {
+    fn scan(&mut self, scan: &TableScan) -> Result<Rows> {
         let table = source_as_provider(&scan.source)?;
         let schema = nullable(&DFSchema::try_from_qualified_schema(scan.table_name.clone(), &table.schema())?)?;
         let relation = self.graph.plan.relation(scan.table_name.table());
         let node = if let (Some(relation), true) = (relation, table.is::<EmptyTable>()) {
             self.read_relations.insert(relation.definition);
-            let columns = scan.projected_schema.fields().iter().map(|field| field.name().clone());
-            self.read_columns.entry(relation.name.clone()).or_default().extend(columns);
-            conditions::note(&mut self.read_conditions, &relation.name, condition);
-            self.stand_ins.get(&relation.name).copied().unwrap_or(relation.node)
+            self.read_names.insert(relation.name.clone());
+            relation.node
         } else if let Some((_, node)) = self.kept.iter().find(|(known, _)| Arc::ptr_eq(known, &table)) {
             *node
         } else if let Some(plan) = weir_dialect::kept_plan(&*table) {

@@ -13,7 +13,6 @@ use sqlparser::ast::{
 use sqlparser::tokenizer::Token;
 use weir_dialect::{Argument, Declared, Interval, Result, SqlError, SqlState, StoredType, Type, TypeName};
 
-use super::past::Heritage;
 use super::statements::Statement;
 use super::{Planner, folded};
 use crate::operators::Operator;
@@ -84,19 +83,8 @@ impl Planner<'_> {
             return Err(invalid(&format!("\"{view}\" is no materialized view. Make it one, before its sink")));
         }
         let sink = Sink { name: self.new_name(&name)?, view, topic: self.new_topic(topic.clone())? };
-        self.check_move(&sink)?;
         self.graph.plan.sinks.push(sink);
         Ok(())
-    }
-
-    /// To its topic's readers, a sink that moves to another view is a changed view.
-    fn check_move(&mut self, Sink { view, topic, .. }: &Sink) -> Result<()> {
-        let mut former = self.past.plans.iter().take(1).flat_map(|plan| &plan.sinks);
-        let Some(former) = former.find(|it| it.topic == *topic && it.view != *view) else { return Ok(()) };
-        let plan = &mut self.graph.plan;
-        let node = plan.relation(view).expect("it has been checked").node;
-        let heritage = Heritage::of((self.past, self.flawed), &self.shown, &former.view, (plan, node));
-        if heritage.shares_a_topic(plan, node) { heritage.check(view, plan, node) } else { Ok(()) }
     }
 
     fn new_topic(&self, topic: String) -> Result<String> {

@@ -1,7 +1,5 @@
 //! A view does not fail on a row or a branch that PostgreSQL does not need for its answer.
 
-use weir_views::{Plan, Role};
-
 use crate::pair::Postgres;
 
 #[test]
@@ -68,26 +66,6 @@ fn a_subquery_fails_only_the_rows_that_choose_it() {
     assert_eq!(pair.delete("a", 2).put("b", "2, -4, 0, -2").put("log", "2, 4").check(), 6);
     assert_eq!(pair.put("a", "2, 99").check(), 0);
     assert_eq!(pair.delete("b", 1).check(), 10);
-}
-
-#[test]
-fn a_new_reader_of_a_plain_view_uses_the_groups_that_the_job_keeps() {
-    let job = |readers: &str| {
-        format!(
-            "CREATE SOURCE s (k INT, t TEXT) WITH (topic = 's');
-            CREATE VIEW totals AS SELECT k, count(*), sum(t::int) FROM s GROUP BY k; {readers}"
-        )
-    };
-    let state = |plan: &Plan| {
-        Vec::from_iter(plan.nodes.iter().filter(|node| matches!(node.role(), Role::Keyed)).map(|node| node.id))
-    };
-    let (all, one) = (
-        "CREATE MATERIALIZED VIEW every AS SELECT * FROM totals;",
-        "CREATE MATERIALIZED VIEW one AS SELECT sum FROM totals WHERE k = 1;",
-    );
-    let earlier = Plan::new(&job(all)).unwrap();
-    assert_eq!(state(&Plan::after(&earlier, &job(&format!("{one} {all}"))).unwrap()), state(&earlier));
-    assert_eq!(state(&Plan::after(&earlier, &job(one)).unwrap()), state(&Plan::new(&job(one)).unwrap()));
 }
 
 #[test]

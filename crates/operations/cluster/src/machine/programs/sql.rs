@@ -33,8 +33,6 @@ pub struct PlanRequest {
     pub version: ClusterVersion,
     /// The latest checkpoint's value of the state [`PARTS`], as JSON.
     pub parts: Option<String>,
-    /// Whether new views build on any state that will do.
-    pub spares_the_log: bool,
 }
 
 /// What `weir plan-sql` prints, unless it refuses.
@@ -64,19 +62,11 @@ pub(crate) async fn plan(
     statements: String,
     release: Release,
     mut drops: BTreeSet<String>,
-    (version, parts, spares_the_log): (ClusterVersion, Option<String>, bool),
+    (version, parts): (ClusterVersion, Option<String>),
 ) -> Result<(Program, Changes)> {
     let (digest, previous) = (digest_of_text(&statements), release.next.or(release.program).and_then(|it| it.plan));
     drops.extend(previous.as_ref().map(|_| Changes::ANY_PART.to_owned()));
-    let request = PlanRequest {
-        statements,
-        previous,
-        release: release.id.0 + 1,
-        drops: drops.clone(),
-        version,
-        parts,
-        spares_the_log,
-    };
+    let request = PlanRequest { statements, previous, release: release.id.0 + 1, drops: drops.clone(), version, parts };
     let request = serde_json::to_vec(&request)?;
     let ask = async {
         let mut command = tokio::process::Command::new(OWN_IMAGE);

@@ -1,0 +1,68 @@
+//! Which of a job's parts are known to have all of their sources' records.
+//!
+//! 0.2.0 and 0.3.0 could build a part from only some, with a `--drop`, and what they noted of that is not reliable. So
+//! each of their parts is *unproved*. Views and sinks run on such parts for as long as they do not change. An upgrade
+//! that puts any other on one has to prove it first, which [its admission](crate::catch_up) does from the checkpoint.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_views::{Plan, Provenance, Relation, Role};
+
+use crate::catch_up::name_of;
+use crate::job::{FIRST_RELEASE, Output, release_in};
+
+/// That of the job with this `plan` and these `outputs`. It follows the first of its `forerunners`, which keeps the others
+/// in reserve.
+pub(crate) fn trace(
+    forerunners: &[(Plan, Vec<Output>)],
+    (plan, outputs): (&Plan, &[Output]),
+    release: u64,
+) -> Provenance {
+    let began_in_sql = match forerunners.first() {
+        Some((Plan { provenance: Some(provenance), .. }, _)) => provenance.began_in_sql,
+        _ => forerunners.iter().flat_map(|it| &it.1).any(|it| release_in(&it.state) <= FIRST_RELEASE),
+    };
+    if forerunners.is_empty() && release <= FIRST_RELEASE {
+        return Provenance { is_unbroken: true, began_in_sql: true, ..Provenance::default() };
+    }
+    // For each part, whether the newest job that has it keeps it in reserve, and has proved it.
+    let mut known = BTreeMap::new();
+    for (age, (plan, outputs)) in forerunners.iter().enumerate().rev() {
+        let is_proved = |part: &String| plan.provenance.as_ref().is_some_and(|it| !it.unproved.contains(part));
+        known.extend(parts_of(plan, outputs).map(|part| (part.clone(), (age > 0, is_proved(&part)))));
+    }
+    let returning = parts_of(plan, outputs).filter(|part| known.get(part).is_some_and(|it| it.0)).collect();
+    let is_unbroken = forerunners.first().and_then(|it| it.0.provenance.as_ref()).is_some_and(|it| it.is_unbroken);
+    if is_unbroken {
+        return Provenance { returning, is_unbroken, began_in_sql, ..Provenance::default() };
+    }
+    let mut unproved = BTreeSet::from_iter(parts_of(plan, outputs).filter(|it| !known.get(it).is_some_and(|it| it.1)));
+
+    let mut to_prove = BTreeMap::new();
+    for relation in plan.relations.iter().filter(|it| it.is_kept()) {
+        if !forerunners.iter().any(|(earlier, _)| is_unchanged(relation, plan, earlier)) {
+            let nodes = plan.nodes.iter().zip(plan.needed_by([relation.node])).filter(|(_, is_needed)| *is_needed);
+            let own = outputs.iter().filter(|it| it.view.name == relation.name).map(|it| it.signature.clone());
+            let parts = nodes.map(|(node, _)| name_of(node)).chain(own);
+            to_prove.extend(parts.filter(|part| unproved.remove(part)).map(|part| (part, relation.name.clone())));
+        }
+    }
+    Provenance { unproved, to_prove, returning, is_unbroken, began_in_sql }
+}
+
+/// A sink that a view gains is a change, since it may have come from another.
+fn is_unchanged(relation: &Relation, plan: &Plan, earlier: &Plan) -> bool {
+    let mut sinks = plan.sinks.iter().filter(|sink| sink.view == relation.name);
+    relation.is_unchanged_in(earlier)
+        && sinks.all(|sink| earlier.sinks.iter().any(|old| old.view == sink.view && old.topic == sink.topic))
+}
+
+/// Those that keep anything of their input.
+fn parts_of<'a>(plan: &'a Plan, outputs: &'a [Output]) -> impl Iterator<Item = String> + 'a {
+    let nodes = plan.nodes.iter().filter(|node| match node.role() {
+        Role::Source(source) => source.dedup.is_some(),
+        Role::Keyed => true,
+        Role::Constant(_) | Role::Stateless => false,
+    });
+    nodes.map(name_of).chain(outputs.iter().filter(|it| it.holds_its_rows()).map(|it| it.signature.clone()))
+}
