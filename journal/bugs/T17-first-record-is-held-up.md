@@ -36,3 +36,23 @@ Take two runs. In one a partition is unused. In the other its first producer rea
 The same holds for a fault that has begun, but has not yet delayed any answer. Only the job's author can tell the runs apart, with `idle_after(Duration::MAX)`.
 `a_partition_is_waited_for_whose_first_producer_reaches_no_broker` and `and_though_its_leader_stops_just_then` are expected to fail.
 In steps of half a second, a pause of the leader made the record late in the last 1.5 s before the partition went idle, and not earlier.
+
+## No partition goes idle by itself
+
+The section above proves only that no rule is both prompt and whole. The brief allows delayed output and never wrong output, so the default was the fault.
+Now a partition goes idle only by the job's `idle_after` or the operator's `weir idle`. The three expected failures pass unchanged.
+
+| option | why not |
+| --- | --- |
+| A longer wait | Any length has the same two runs |
+| Make `idle_after` a required argument | It breaks the source of every job, and the safe choice needs no argument |
+| Delete the reckoning of outages too | `idle_after` promises that faults restart its wait. Without that, the jobs that choose it would lose more records than before |
+
+**What it costs.** A job with an unused partition shows nothing until somebody chooses. So such a partition is reported from the job's first record on, where others are after a minute, and can be marked at once.
+The status had measured how far a partition is behind only against partitions that are not in doubt, so a job with one record in all would have been told nothing. It now counts those in doubt too.
+
+**A trap.** An unused partition whose first record was late stopped being idle only because it had "had a record". With a mark in place of the automatic rule, that record must void the mark, and now does (`note_late`).
+
+**What went.** An import into another topic no longer carries over which partitions were in use, since it waits for all.
+
+**Where it meets others.** A mark is in the checkpoint, so it survives a recovery, a rescale and an upgrade. A job of 0.3.0 that is upgraded has no marks on its unused partitions: its watermark stands until they are marked, and nothing is lost meanwhile.

@@ -69,7 +69,7 @@ impl TestCluster {
         Ok(())
     }
 
-    /// Does what `weir idle` does for all partitions of `source` that have stood still for a minute, and gives their numbers.
+    /// Does what `weir idle` does for all partitions of `source` that are unused or have stood still for a minute, and gives their numbers.
     pub async fn mark_idle(&self, source: &str) -> Vec<u32> {
         let marks = self.report().await.expect("a coordinator leads the job").idle_marks(source);
         self.base.meta.execute(MarkIdle { source: source.to_owned(), marks: marks.clone() }).await;

@@ -32,10 +32,10 @@ async fn provoke(cluster: &TestCluster) {
 }
 
 fn job(pipeline: &Pipeline) {
-    let (events, rejected) =
-        weir::log::read_timed(pipeline, "events", Watermarks::with_lateness(Duration::ZERO), |it| {
-            str::from_utf8(it.value.unwrap()).unwrap().parse().map(|time| (time, ()))
-        });
+    let watermarks = Watermarks::with_lateness(Duration::ZERO).idle_after(Duration::from_secs(60));
+    let (events, rejected) = weir::log::read_timed(pipeline, "events", watermarks, |it| {
+        str::from_utf8(it.value.unwrap()).unwrap().parse().map(|time| (time, ()))
+    });
     let ledger = Ledger::new(pipeline);
     let seconds =
         events.window("seconds", Windows::tumbling(Duration::from_secs(1)), |()| (0, 1), |sum, it| *sum += it);

@@ -172,7 +172,8 @@ fn built_in_client(Environment { host, meta, kafka, .. }: &Environment) -> Clien
 /// # use std::time::Duration;
 /// # use weir::{Destination, Pipeline, Rejected, Timed, Watermarks};
 /// fn pages(pipeline: &Pipeline, rejects: impl Destination<Rejected<String, i64>>) -> Timed<String> {
-///     let watermarks = Watermarks::with_lateness(Duration::from_secs(5));
+///     // Few pages may leave a partition unused, and the job should not wait for that one for ever.
+///     let watermarks = Watermarks::with_lateness(Duration::from_secs(5)).idle_after(Duration::from_secs(60));
 ///     let (pages, rejected) = weir::log::read_timed(pipeline, "views", watermarks, |record| {
 ///         let page = record.value.and_then(|value| str::from_utf8(value).ok()).ok_or(record.offset)?;
 ///         Ok((record.timestamp_ms, page.to_owned()))

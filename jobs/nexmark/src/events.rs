@@ -13,6 +13,8 @@ pub const TOPIC: &str = "nexmark";
 const LATENESS: Duration = Duration::from_secs(4);
 
 /// The events, by their own times. Those that are late or unreadable go to the table `rejected`.
+///
+/// The generator writes to every partition, so the job waits for all of them and sets no `idle_after`.
 pub fn read(pipeline: &Pipeline, ledger: &Ledger) -> Timed<Event> {
     let (events, rejected) =
         weir::log::read_json_timed(pipeline, TOPIC, Watermarks::with_lateness(LATENESS), |record| {

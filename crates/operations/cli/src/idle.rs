@@ -15,7 +15,7 @@ pub struct Idle {
     target: Target,
     /// The source, which is named like its topic
     source: String,
-    /// Its partitions [default: all that have stood still for a minute]
+    /// Its partitions [default: all that are unused, or have stood still for a minute]
     partitions: Vec<u32>,
 }
 

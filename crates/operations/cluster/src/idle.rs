@@ -19,7 +19,7 @@ pub const PATH: &str = "/api/idle";
 pub struct Idle {
     /// The name of their source.
     pub source: String,
-    /// Their numbers. None stands for all that have stood still for a minute.
+    /// Their numbers. None stands for all that are unused, or have stood still for a minute.
     #[serde(default)]
     pub partitions: BTreeSet<u32>,
 }
@@ -30,7 +30,7 @@ pub async fn mark(site: &Site, intent: Option<Intent>, Idle { source, partitions
     let (_, report) = ask_coordinators(&site.host, &config).await.context("no coordinator leads the job")?;
     let mut marks = report.idle_marks(&source);
     marks.retain(|partition, _| partitions.is_empty() || partitions.contains(partition));
-    let advice = "has held the watermark back for a minute. Nothing was changed. `weir status` lists those that have";
+    let advice = "has held the watermark back for a minute, or is unused. Nothing was changed. See `weir status`";
     if let Some(partition) = partitions.iter().find(|partition| !marks.contains_key(partition)) {
         bail!("no partition {partition} of a source `{source}` {advice}");
     }

@@ -11,7 +11,7 @@ use weir::{Partitions, Pipeline, Reader, Settings, Source, Watermarks};
 use weir_simulator::{DiskFaults, Process};
 use weir_testing::{TestCluster, run_with};
 
-use crate::event_time::watermarks::{by_default, send_times, tick};
+use crate::event_time::watermarks::{by_default, counting, send_times, tick};
 use crate::event_time::{SECOND, rescale, settings, write};
 use crate::moving::{export, import};
 
@@ -45,7 +45,7 @@ fn a_rejected_record_wakes_a_marked_partition_for_good_even_between_two_recoveri
         run_with(settings(), by_default(), async move |cluster| {
             tick(cluster, &[0, 1], 0..2).await;
             tick(cluster, &[0], 2..70).await;
-            assert_eq!(cluster.mark_idle("events").await, [1]);
+            assert_eq!(cluster.mark_idle("events").await, [1, 2, 3]);
             assert_eq!(watermark(cluster).await, Some(69_000));
             rescale(cluster, if has_recoveries { 2 } else { 5 });
             send_times(cluster, &[(1, time)]).await;
@@ -82,11 +82,14 @@ fn a_partition_with_steady_noise_can_be_marked_and_still_wakes_when_its_producer
 #[test]
 fn a_partition_whose_first_record_was_late_is_waited_for_from_then_on() {
     run_with(settings(), by_default(), async |cluster| {
-        tick(cluster, &[0], 0..70).await;
-        assert_eq!(watermark(cluster).await, Some(69_000));
+        tick(cluster, &[0], 0..5).await;
+        assert_eq!(cluster.mark_idle("events").await, [1, 2, 3]);
+        tick(cluster, &[0], 5..20).await;
+        assert_eq!(watermark(cluster).await, Some(19_000));
         send_times(cluster, &[(1, 0)]).await;
+        tick(cluster, &[0], 20..70).await;
         tick(cluster, &[0], 70..150).await;
-        send_times(cluster, &[(1, 70_000)]).await;
+        send_times(cluster, &[(1, 20_000)]).await;
         assert_eq!(late(cluster).await, 1);
     });
 }
@@ -95,7 +98,9 @@ fn a_partition_whose_first_record_was_late_is_waited_for_from_then_on() {
 fn a_marked_partition_that_has_had_only_late_records_is_woken_by_more_in_order() {
     for (time, expected) in [(0, 159_000), (1000, 159_000), (2000, 74_000)] {
         run_with(settings(), by_default(), async move |cluster| {
-            tick(cluster, &[0], 0..70).await;
+            tick(cluster, &[0], 0..5).await;
+            assert_eq!(cluster.mark_idle("events").await, [1, 2, 3]);
+            tick(cluster, &[0], 5..70).await;
             send_times(cluster, &[(1, 1000)]).await;
             tick(cluster, &[0], 70..75).await;
             assert_eq!(cluster.mark_idle("events").await, [1]);
@@ -110,7 +115,7 @@ fn a_marked_partition_that_has_had_only_late_records_is_woken_by_more_in_order()
 
 /// The first record of each other partition comes half a minute after `fault`. The last partition stays unused.
 fn check_first_records_outlast(fault: impl AsyncFnOnce(&TestCluster) + 'static) {
-    run_with(settings(), by_default(), async move |cluster| {
+    run_with(settings(), counting(60 * SECOND), async move |cluster| {
         tick(cluster, &[0], 0..40).await;
         fault(cluster).await;
         tick(cluster, &[0], 40..70).await;
@@ -191,6 +196,7 @@ fn an_import_that_reads_on_in_the_same_source_knows_how_far_each_partition_had_c
             entries.retain(|_| has_entries);
             import(cluster, reading_outside, &(origin, entries)).await;
             append(0, 10_000);
+            append(2, 10_000);
             cluster.simulation().sleep(90 * SECOND).await;
             assert_eq!(watermark(cluster).await, has_entries.then_some(1000));
             append(1, 2000);
@@ -201,7 +207,7 @@ fn an_import_that_reads_on_in_the_same_source_knows_how_far_each_partition_had_c
 }
 
 #[test]
-fn a_job_that_moves_to_another_log_waits_for_the_partitions_that_had_records_and_for_no_others() {
+fn a_job_that_moves_to_another_log_waits_for_every_partition() {
     let job = |pipeline: &Pipeline| by_default()(pipeline);
     for has_entries in [true, false] {
         let moved = Rc::new(Cell::new(None));
@@ -216,14 +222,14 @@ fn a_job_that_moves_to_another_log_waits_for_the_partitions_that_had_records_and
             import(cluster, job, &(origin, entries)).await;
             tick(cluster, &[0], 2..160).await;
             send_times(cluster, &[(1, 2000), (1, 3000)]).await;
+            cluster.commit().await;
+            assert_eq!(cluster.mark_idle("events").await, [2, 3]);
             assert_eq!((watermark(cluster).await, late(cluster).await), (Some(3000), 0));
         });
     }
 }
 
-// Expected to fail: until its record comes, the partition is just like those that are unused, which must go idle.
 #[test]
-#[should_panic(expected = "its record is late")]
 fn a_partition_is_waited_for_whose_first_producer_reaches_no_broker() {
     run_with(settings(), by_default(), async |cluster| {
         tick(cluster, &[0], 0..160).await;
@@ -232,7 +238,7 @@ fn a_partition_is_waited_for_whose_first_producer_reaches_no_broker() {
     });
 }
 
-/// Sends the first record of a partition just before its minute is over, and says how many records are late.
+/// Sends the first record of a partition a minute after the job's first, and says how many records are late.
 async fn send_at_the_last_moment(cluster: &TestCluster, fault: impl FnOnce(Process)) -> usize {
     cluster.commit().await;
     let began = cluster.simulation().elapsed();
@@ -250,18 +256,14 @@ fn a_first_record_counts_though_it_comes_in_the_last_second() {
     run_with(settings(), by_default(), async |cluster| assert_eq!(send_at_the_last_moment(cluster, drop).await, 0));
 }
 
-// Expected to fail: the partition goes idle before anybody can have missed an answer of its leader.
 #[test]
-#[should_panic(expected = "its record is late")]
 fn and_though_its_leader_stops_just_then() {
     run_with(settings(), by_default(), async |cluster| {
         assert_eq!(send_at_the_last_moment(cluster, |leader| leader.pause()).await, 0, "its record is late");
     });
 }
 
-// Expected to fail: its keys may go to any partition of the new topic, and any may stay unused.
 #[test]
-#[should_panic(expected = "its record is late")]
 fn a_producer_is_waited_for_after_a_move_to_a_topic_with_another_number_of_partitions() {
     let job = |pipeline: &Pipeline| by_default()(pipeline);
     let moved = Rc::new(Cell::new(None));

@@ -307,10 +307,12 @@ async fn holdups(cluster: &TestCluster) -> Vec<(u32, bool)> {
 }
 
 #[test]
-pub fn by_default_the_watermark_waits_for_a_producer_that_is_cut_off_but_not_for_a_partition_that_is_unused() {
+pub fn by_default_the_watermark_waits_for_a_producer_that_is_cut_off_but_not_for_unused_partitions_that_are_marked() {
     run_with(settings(), by_default(), async |cluster| {
         tick(cluster, &[0, 1], 0..2).await;
-        tick(cluster, &[0], 2..100).await;
+        tick(cluster, &[0], 2..5).await;
+        assert_eq!(cluster.mark_idle("events").await, [2, 3]);
+        tick(cluster, &[0], 5..100).await;
         assert_eq!(holdups(cluster).await, [(1, true)]);
         cluster.crash_a_machine();
         tick(cluster, &[0], 100..200).await;
@@ -324,16 +326,22 @@ pub fn by_default_the_watermark_waits_for_a_producer_that_is_cut_off_but_not_for
 }
 
 #[test]
-fn unused_partitions_have_their_minute_from_the_jobs_first_record_however_long_it_has_waited_for_that() {
+fn unused_partitions_are_named_as_soon_as_the_job_has_a_record_and_never_go_idle_by_themselves() {
     run_with(settings(), by_default(), async |cluster| {
-        cluster.simulation().sleep(100 * SECOND).await;
-        tick(cluster, &[0], 0..30).await;
+        cluster.simulation().sleep(10 * SECOND).await;
         assert_eq!(holdups(cluster).await, []);
-        send_times(cluster, &Vec::from_iter((0..30).map(|second| (1, 1000 * second)))).await;
+        tick(cluster, &[0], 0..1).await;
+        cluster.simulation().sleep(3 * SECOND).await;
+        assert_eq!(holdups(cluster).await, [(1, true), (2, true), (3, true)]);
+        tick(cluster, &[0], 1..30).await;
+        assert_eq!(rows_after(cluster, 600 * SECOND).await, NOTHING);
+        for partition in 1..4 {
+            send_times(cluster, &Vec::from_iter((0..30).map(|second| (partition, 1000 * second)))).await;
+        }
 
-        let mut expected = Vec::from_iter((0..29).map(|second| format!("2 from {}", 1000 * second)));
+        let mut expected = Vec::from_iter((0..29).map(|second| format!("4 from {}", 1000 * second)));
         expected.sort();
-        assert_eq!(rows_after(cluster, 40 * SECOND).await, expected);
+        assert_eq!(cluster.rows("lines").await, expected);
     });
 }
 
@@ -343,8 +351,8 @@ fn a_partition_that_an_operator_has_marked_idle_holds_nothing_up_until_it_moves_
         let watermark = async || cluster.report().await.unwrap().watermark_ms.unwrap();
         tick(cluster, &[0, 1], 0..2).await;
         tick(cluster, &[0], 2..70).await;
-        assert_eq!(watermark().await, 1000);
-        assert_eq!(cluster.mark_idle("events").await, [1]);
+        assert_eq!(cluster.report().await.unwrap().watermark_ms, None);
+        assert_eq!(cluster.mark_idle("events").await, [1, 2, 3]);
         tick(cluster, &[0], 70..75).await;
         assert!(watermark().await > 70_000 && holdups(cluster).await.is_empty());
 

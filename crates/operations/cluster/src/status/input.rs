@@ -48,9 +48,9 @@ pub(super) fn held_watermark(holdups: &[Holdup]) -> impl Iterator<Item = String>
             count => format!("{count} partitions ({numbers} and more)"),
         };
         format!(
-            "The watermark waits for {which} of `{source}`, where event time has stood still for {seconds} s. Look \
-             for a producer that is down or cut off. To go on without, run `weir idle {source}`: what comes there \
-             later may then be late."
+            "The watermark waits for {which} of `{source}`, where event time has stood still for {seconds} s, so no \
+             window closes. Look for a producer that is down or cut off. To go on without, run `weir idle {source}`, \
+             or have the job call `Watermarks::idle_after`: records that come there afterwards may then be late."
         )
     })
 }

@@ -212,6 +212,7 @@ impl Committer {
         faults::crash_point("coordinator-before-manifest");
         self.decide(generation, &manifest).await?;
         faults::crash_point("coordinator-after-decision");
+        manifest.holdups.sort_by_key(|holdup| holdup.partition);
         self.inputs.holdups.replace(std::mem::take(&mut manifest.holdups));
         self.job.chart.stopped_views.replace(std::mem::take(&mut manifest.stopped_views));
 

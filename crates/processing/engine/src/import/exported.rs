@@ -1,6 +1,6 @@
 //! Importing what another cluster has exported.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -48,10 +48,6 @@ impl Import {
             let identity = source.identity().await.with_context(|| format!("cannot open the source `{name}`"))?;
             let timed = || self.dataflow.timed_sources.iter().filter(|times| times.is_of(name));
             let is_same = identity.is_some() && origin.identities.get(name) == identity.as_ref();
-            let new_partitions = match timed().next().filter(|_| !is_same && consent.is_new_input) {
-                Some(_) => source.start().await.with_context(|| format!("cannot open the source `{name}`"))?,
-                None => BTreeMap::new(),
-            };
             let mut start = self.start.borrow_mut();
             if start.former_offsets(name, &identity).is_some() {
                 continue;
@@ -62,7 +58,7 @@ impl Import {
                 start.offsets.insert(name.clone(), origin.offsets[name].clone());
                 start.fingerprints.insert(name.clone(), origin.fingerprints.get(name).cloned().unwrap_or_default());
                 start.excuse(name, excused_ends(&origin.identities, name));
-                timed().for_each(|times| times.carry_on(&origin.offsets[name], false));
+                timed().for_each(|times| times.carry_on(origin.offsets[name].keys().copied()));
             } else {
                 start.former_sources.remove(name);
                 ensure!(
@@ -72,10 +68,6 @@ impl Import {
                 );
                 if !consent.allows_incomplete {
                     origin.check_complete(name)?;
-                }
-                // With as many partitions as before, producers send each key to the one with the same number.
-                if let Some(offsets) = origin.offsets.get(name).filter(|old| old.keys().eq(new_partitions.keys())) {
-                    timed().for_each(|times| times.carry_on(offsets, true));
                 }
             }
         }

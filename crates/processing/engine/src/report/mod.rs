@@ -72,7 +72,7 @@ impl JobReport {
     }
 }
 
-/// A partition whose event time has stood still for a minute or more, and which the watermark waits for.
+/// A partition that the watermark waits for, and whose event time has stood still for a minute or has yet to begin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holdup {
     /// The name of its source.

@@ -59,16 +59,6 @@ pub(super) struct News {
 }
 
 impl Partition {
-    /// One of which only that is known.
-    pub fn new(is_in_use: bool) -> Partition {
-        Partition { presence: Presence { is_in_use, ..Presence::default() }, ..Partition::default() }
-    }
-
-    /// The one that takes its place in another input. Its producers are awaited there, unless they were given up.
-    pub fn successor(&self) -> Partition {
-        Partition::new(self.has_begun() && !self.is_marked())
-    }
-
     /// Notes a record that is not late, and was `appended` then.
     #[inline]
     pub fn note(&mut self, time: i64, timestamp: i64, appended: i64, limits: Limits) {
@@ -93,7 +83,9 @@ impl Partition {
     #[cold]
     pub fn note_late(&mut self, time: i64, lateness: i64) {
         let highest = self.progress.highest;
-        self.presence.is_in_use |= !self.has_begun();
+        if !self.has_begun() {
+            (self.presence.is_in_use, self.news.has_producer) = (true, true);
+        }
         if highest > -FURTHEST {
             self.news.has_producer |= time >= highest - lateness;
         } else if self.presence.highest_late < Some(time) {

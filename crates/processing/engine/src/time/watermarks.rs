@@ -24,7 +24,7 @@ use crate::{Environment, Stream};
 
 /// No record was written later than this. A timestamp that says so is in another unit, or is garbage.
 const YEAR_2200: i64 = 7_258_118_400_000;
-/// After this long a partition that has never had a record is idle, and one that stands still is reported.
+/// After this long a partition that stands still is reported.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// How a source's records move the job's *watermark*: the time before which no more records are expected.
@@ -54,9 +54,9 @@ impl Watermarks {
     /// A partition that is read to its end, and has had no record for so long, holds nothing up until it has another.
     /// Nor does one that has had only rejected records for so long. A [fault](crate::Reader::writable_for) restarts the wait.
     ///
-    /// Its producer may only be cut off, and all that it sends later may then be [`Rejected::Late`]. So by default only a
-    /// partition that has never had a record goes idle, a minute after the job's first. With [`Duration::MAX`] not even
-    /// that does.
+    /// Its producer may only be cut off, and all that it sends later may then be [`Rejected::Late`]. So without this call
+    /// no partition goes idle by itself, not even one that has never had a record. Make it if a partition can stay unused,
+    /// and prompt results matter more than the records of a producer that is away for longer.
     pub fn idle_after(self, idle_after: Duration) -> Watermarks {
         Watermarks { idle_after: Some(idle_after), ..self }
     }
@@ -185,8 +185,6 @@ pub(crate) struct SourceTimes {
     marks: OnceCell<(Rc<RefCell<IdleMarks>>, Task)>,
     /// Those of the last barrier, each with its offer.
     holdups: RefCell<Vec<(i64, Holdup)>>,
-    /// In an import: whether its entries are about the partitions of another input.
-    is_new_input: Cell<bool>,
 }
 
 impl SourceTimes {
@@ -208,7 +206,6 @@ impl SourceTimes {
             founded_at_ms,
             marks,
             holdups,
-            is_new_input: Cell::new(false),
         });
         pipeline.add_state(&watermarks_part(source), times.clone());
         pipeline.dataflow().timed_sources.push(times.clone());
@@ -232,10 +229,8 @@ impl SourceTimes {
         holdups.clear();
         let idle_after = self.watermarks.idle_after;
         let patience = idle_after.unwrap_or(PATIENCE);
-        // A job may wait for hours before its producers start, and they do not reach all partitions at once.
-        if idle_after.is_none() && !self.context.clock.last_reading().has_begun {
-            quiet.clear();
-        }
+        // An unused partition is reported at once, unless it will soon go idle or the job is still waiting for any record.
+        let reports_unused = self.context.clock.last_reading().has_begun && idle_after.is_none_or(|it| it > PATIENCE);
         let all_writable_for = self.context.clock.last_reading().writable_for.unwrap_or(Duration::MAX);
         let offers = offsets.into_iter().map(|(partition, offset)| {
             let known = partitions.entry(partition).or_default();
@@ -243,7 +238,8 @@ impl SourceTimes {
             let quiet =
                 quiet.entry(partition).or_insert(Quiet::new(now, progress.highest, known.is_marked_and_silent()));
             let offer = progress.highest - milliseconds(self.watermarks.lateness);
-            let standing = Some(quiet.standing_for(now, progress.highest)).filter(|time| *time >= PATIENCE);
+            let standing = Some(quiet.standing_for(now, progress.highest))
+                .filter(|time| *time >= PATIENCE || reports_unused && !has_begun);
 
             // Any record ends a silence, since a producer that comes back begins with its oldest. But more of the kind
             // that offer nothing must not hold the watermark for ever.
@@ -258,7 +254,7 @@ impl SourceTimes {
             let is_marked = known.is_marked() || standing.is_some() && self.is_marked_idle(partition, known.place());
             known.set_marked(is_marked, quiet.is_silent());
 
-            let is_excused = is_quiet && (idle_after.is_some() || !has_begun) || standing.is_some() && is_marked;
+            let is_excused = is_quiet && idle_after.is_some() || standing.is_some() && is_marked;
             let is_idle = is_excused && input.is_at_end(partition, offset);
             holdups.extend(standing.filter(|_| !is_excused).map(|standing_for| {
                 let (source, highest_ms) = (self.source.to_string(), known.place());
@@ -275,7 +271,8 @@ impl SourceTimes {
 
     /// The partitions that stood still at the barrier which has just ended an epoch.
     pub fn take_holdups(&self) -> Vec<Holdup> {
-        let fastest = self.context.clock.last_reading().fastest;
+        let Reading { fastest, claims: [highest_claim, _], .. } = self.context.clock.last_reading();
+        let fastest = fastest.max(highest_claim.map(|claim| claim.offer));
         let with_distance = |(offer, holdup): (i64, Holdup)| {
             let behind_ms = fastest.map_or(0, |fastest| fastest - offer);
             Holdup { behind: Duration::from_millis(behind_ms.max(0) as u64), ..holdup }
@@ -283,14 +280,10 @@ impl SourceTimes {
         self.holdups.take().into_iter().map(with_distance).collect()
     }
 
-    /// For an import: its partitions stand for those that the savepoint has read up to `offsets`. They are the very
-    /// same, unless it `is_new_input`.
-    ///
-    /// An export of 0.2.0 says no more of them. So until an entry does, each that was read from counts as in use.
-    pub fn carry_on(&self, offsets: &BTreeMap<u32, i64>, is_new_input: bool) {
+    /// For an import that reads on in the very same `partitions`: takes the entries that the savepoint has of them.
+    pub fn carry_on(&self, partitions: impl Iterator<Item = u32>) {
         if self.context.here.0 == 0 {
-            self.partitions.replace(offsets.iter().map(|(&number, &at)| (number, Partition::new(at > 0))).collect());
-            self.is_new_input.set(is_new_input);
+            self.partitions.replace(partitions.map(|number| (number, Partition::default())).collect());
         }
     }
 
@@ -367,8 +360,7 @@ impl Contents for SourceTimes {
 
     fn load(&self, entry: Entry<'_>) -> anyhow::Result<()> {
         if let Some(partition) = self.partitions.borrow_mut().get_mut(&postcard::from_bytes(entry.key)?) {
-            let saved: Partition = postcard::from_bytes(entry.value)?;
-            *partition = if self.is_new_input.get() { saved.successor() } else { saved };
+            *partition = postcard::from_bytes(entry.value)?;
         }
         Ok(())
     }
