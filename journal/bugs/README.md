@@ -508,3 +508,4 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [State that an import had loaded counted restated records again](loaded-state-counted-restated-records.md)
 - [The old `AlterConfigs` dropped the retention that a job had set](old-alter-configs-drops-retention.md)
 - [Four stories that fail on some seeds](stories-that-fail-on-other-seeds.md)
+- [A short outage of the bucket hid a rollback](W1-a-short-outage-hid-a-rollback.md)

@@ -261,7 +261,7 @@ impl Catalog {
     /// the ids by which they would pass for this one's skip ahead, by a random step.
     fn begin_timeline(&mut self, previous: Position, runs: VoterRuns) {
         if 2 * runs.restarts_since(self.history.timelines.runs()) > runs.0.len() {
-            self.incarnations.outside.ask_again(self.history.running_ms);
+            self.incarnations.outside.ask_again(self.history.running_ms, self.plan.version);
         }
         self.history.timelines.begin(previous, runs);
         let step = self.history.timelines.latest().timeline as u32;

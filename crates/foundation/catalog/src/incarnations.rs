@@ -18,7 +18,9 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
 pub use self::gaps::{EpochGap, FormerGaps, Gaps, Growths, ListGaps, LogGap};
-pub use self::outside::{IsSystemAwaited, IsSystemHeard, ReportSystem, System, Trace};
+pub use self::outside::{
+    IsSystemAwaited, IsSystemHeard, ListSystems, ReportSystem, SYSTEM_TIMEOUT, Standing, System, Trace,
+};
 pub use self::reservations::Reservation;
 use crate::extents::Ownership;
 use crate::job::{Epoch, Generation};
@@ -99,7 +101,7 @@ impl Catalog {
         let incarnations = &mut self.incarnations;
         (incarnations.count, incarnations.folders, incarnations.is_copy) = (incarnations.count + 1, folders, false);
         incarnations.outside.newer = None;
-        incarnations.outside.ask_again(context.running_ms);
+        incarnations.outside.ask_again(context.running_ms, self.plan.version);
         let kept = self.decided_epoch();
         let ends = self.log.ends();
         self.incarnations.number = number;

@@ -421,6 +421,7 @@ queries! {
     incarnations::ListGaps = 81,
     incarnations::IsSystemHeard = 660 since 2,
     incarnations::IsSystemAwaited = 705 since 2,
+    incarnations::ListSystems = 280 since 3,
 
     // Backups.
     backups::ReadClosure = 191,

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::select;
-use weir_catalog::incarnations::{IsSystemAwaited, IsSystemHeard, ReportSystem, System, Trace};
+use weir_catalog::incarnations::{IsSystemAwaited, IsSystemHeard, ReportSystem, SYSTEM_TIMEOUT, System, Trace};
 use weir_catalog::job::Epoch;
 use weir_runtime::faults::planted;
 use weir_runtime::version::ClusterVersion;
@@ -13,8 +13,6 @@ use weir_runtime::{Backoff, Host};
 
 use crate::Meta;
 
-/// Producers and readers wait this long for a system that is away.
-const PATIENCE: Duration = Duration::from_secs(3);
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(2));
 const VERSION_PAUSE: Duration = Duration::from_secs(1);
 
@@ -28,7 +26,7 @@ impl Meta {
             self.watch(IsSystemHeard(system), &true).await;
             let excusing = async {
                 loop {
-                    host.sleep(PATIENCE).await;
+                    host.sleep(SYSTEM_TIMEOUT).await;
                     self.execute(ReportSystem::Away(system)).await;
                     // The voters may restart again before the system is back.
                     self.watch(IsSystemAwaited(system), &false).await;

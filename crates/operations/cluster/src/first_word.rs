@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use weir::S3Objects;
-use weir_catalog::incarnations::{IsSystemHeard, System};
+use weir_catalog::incarnations::{IsSystemHeard, ListSystems, SYSTEM_TIMEOUT, Standing, System};
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::settings::ReadSettings;
 use weir_meta::Meta;
@@ -15,20 +15,22 @@ use weir_store::{Bucket, Store};
 
 use crate::Settings;
 
-/// As long as the voters wait for a system that is away.
-const PATIENCE: Duration = Duration::from_secs(3);
-const PAUSE: Duration = Duration::from_millis(20);
+const PAUSE: Duration = Duration::from_millis(50);
 
-/// Returns once each system has been heard, or seems to be away. The caller [asks the database](crate::database).
+/// Returns once each system has been heard, or has been asked in vain. The caller [asks the database](crate::database).
 pub async fn wait(host: &Host, meta: &Meta) {
-    let is_asked = meta.query(ReadPlan).await.version >= ClusterVersion::SECOND;
-    let Some(settings) = meta.query(ReadSettings).await.filter(|_| is_asked) else { return };
+    let version = meta.query(ReadPlan).await.version;
+    let Some(settings) = meta.query(ReadSettings).await.filter(|_| version >= ClusterVersion::SECOND) else { return };
     let connections = Settings::from_catalog(&settings).1;
-    let (deadline, mut asking) = (host.now() + PATIENCE, None);
+    let (deadline, mut asking) = (host.now() + SYSTEM_TIMEOUT, None);
+    let is_settled = async |system| match version >= ClusterVersion::THIRD {
+        true => matches!(meta.query(ListSystems).await.get(&system), Some(Standing::Heard | Standing::Away)),
+        false => meta.query(IsSystemHeard(system)).await,
+    };
     for (system, is_used) in
         [(System::Bucket, connections.s3.is_some()), (System::Database, connections.postgres.is_some())]
     {
-        while is_used && !meta.query(IsSystemHeard(system)).await && host.now() < deadline {
+        while is_used && !is_settled(system).await && host.now() < deadline {
             if system == System::Bucket && asking.is_none() {
                 let store = Store::new(host.clone(), meta.clone());
                 let bucket =

@@ -3,12 +3,14 @@
 //! Nothing on their disks shows that. So once most voters have restarted, no number is given out or shown until each
 //! outside system has been heard. One that has what this catalog never gave it closes the cluster, as a copy is closed.
 //!
-//! A system that is away is not waited for, but closes the cluster if it turns out to be newer. Once it has been heard,
-//! whatever appears there is the work of a copy, which must not close the original.
+//! A system that is away is waited for only for [`SYSTEM_TIMEOUT`], but closes the cluster if it turns out to be newer.
+//! Once it has been heard, whatever appears there is the work of a copy, which must not close the original.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::version::ClusterVersion;
 
 use super::{EPOCHS_PER_OBJECT, STRIDE};
 use crate::extents::{ExtentId, Tenancy};
@@ -16,8 +18,10 @@ use crate::job::Epoch;
 use crate::jobs::JobId;
 use crate::{Catalog, Command, Context, Query};
 
-/// For how much running time a system is awaited if no process speaks for it.
-const LONGEST_WAIT_MS: u64 = 15_000;
+/// How long producers and readers wait for a system that does not answer. It leaves time to resume within a minute.
+pub const SYSTEM_TIMEOUT: Duration = Duration::from_secs(40);
+/// What the voters of 0.3.0 wait, who must reach the same state from the same log.
+const TIMEOUT_OF_VERSION_2: Duration = Duration::from_secs(15);
 
 /// What the cluster writes to, and what is not rolled back with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,9 +36,12 @@ pub enum System {
 
 /// What has come of asking a [`System`], since most voters last restarted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Standing {
+pub enum Standing {
+    /// Producers and readers wait for its answer.
     Awaited,
+    /// It was asked in vain, and the cluster has opened without its answer.
     Away,
+    /// It has answered.
     Heard,
 }
 
@@ -91,9 +98,10 @@ impl Outside {
         self.standings.values().any(|standing| *standing == Standing::Awaited)
     }
 
-    pub fn ask_again(&mut self, running_ms: u64) {
+    pub fn ask_again(&mut self, running_ms: u64, version: ClusterVersion) {
+        let timeout = if version >= ClusterVersion::THIRD { SYSTEM_TIMEOUT } else { TIMEOUT_OF_VERSION_2 };
         for standing in self.standings.values_mut() {
-            (*standing, self.awaited_until_ms) = (Standing::Awaited, running_ms + LONGEST_WAIT_MS);
+            (*standing, self.awaited_until_ms) = (Standing::Awaited, running_ms + timeout.as_millis() as u64);
         }
     }
 
@@ -157,6 +165,18 @@ impl Query for IsSystemAwaited {
     }
 }
 
+/// Asks what has come of asking each system. One for which nobody has spoken is left out.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListSystems;
+
+impl Query for ListSystems {
+    type Reply = BTreeMap<System, Standing>;
+
+    fn answer(&self, catalog: &Catalog) -> Self::Reply {
+        catalog.incarnations.outside.standings.clone()
+    }
+}
+
 impl Catalog {
     /// Whether `trace` is of a future that was lost, and that no jump has passed over.
     fn lacks(&self, trace: Trace) -> bool {
@@ -169,8 +189,6 @@ impl Catalog {
 
 #[cfg(test)]
 mod tests {
-    use weir_runtime::version::ClusterVersion;
-
     use super::*;
     use crate::backups::{Closure, ReadClosure};
     use crate::changes::Change;
@@ -188,8 +206,12 @@ mod tests {
     }
 
     fn restarted(runs: [u64; 3]) -> Catalog {
+        restarted_at(ClusterVersion::NEWEST, runs)
+    }
+
+    fn restarted_at(version: ClusterVersion, runs: [u64; 3]) -> Catalog {
         let mut catalog = Catalog::default();
-        catalog.plan.version = ClusterVersion::SECOND;
+        catalog.plan.version = version;
         change(&mut catalog, Change::BeginTimeline(VoterRuns(vec![1, 1, 1])));
         report(&mut catalog, ReportSystem::Heard(System::Database, None));
         change(&mut catalog, Change::BeginTimeline(VoterRuns(runs.into())));
@@ -207,13 +229,15 @@ mod tests {
 
     #[test]
     fn a_system_for_which_nobody_speaks_is_awaited_only_for_a_while() {
-        let mut catalog = restarted([2, 2, 1]);
-        let awaits = [LONGEST_WAIT_MS - 1, LONGEST_WAIT_MS].map(|running_ms| {
-            catalog.pass_time_to(running_ms);
-            change(&mut catalog, Change::Tick);
-            catalog.incarnations.awaits_outside()
-        });
-        assert_eq!(awaits, [true, false]);
+        for (version, timeout_ms) in [(ClusterVersion::SECOND, 15_000), (ClusterVersion::THIRD, 40_000)] {
+            let mut catalog = restarted_at(version, [2, 2, 1]);
+            let awaits = [timeout_ms - 1, timeout_ms].map(|running_ms| {
+                catalog.pass_time_to(running_ms);
+                change(&mut catalog, Change::Tick);
+                catalog.incarnations.awaits_outside()
+            });
+            assert_eq!(awaits, [true, false]);
+        }
     }
 
     #[test]

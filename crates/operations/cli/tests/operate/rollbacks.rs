@@ -99,17 +99,23 @@ fn a_newer_database_closes_them_though_the_jobs_program_does_not_ask_it() {
     }
 }
 
-/// The voters give up on a system after 15 s without a broker, so a broker cannot rely on them to hold its producers.
+/// The voters give up on a system for which no broker speaks, so a broker cannot rely on them to hold its producers.
 #[test]
 fn a_new_broker_takes_no_client_while_an_answer_of_the_database_or_the_bucket_may_still_come() {
     let ((mut database, first), mut bucket) = (with_database(), S3Server::start());
     let second = with_connections(&bucket.section());
     database.kill();
     bucket.kill();
-    for site in [first, second] {
+    let start_without = |site: &Site, system: &str| {
         let brokers = site.status("original")["kafka"].as_str().unwrap().to_owned();
         let (start, _up) = (Instant::now(), site.in_background("up --dir original"));
+        site.await_problem("original", &format!("wait up to 40 s for the {system}"));
         until("a broker to listen", || brokers.split(',').any(|broker| TcpStream::connect(broker).is_ok()));
-        assert!(start.elapsed() >= Duration::from_secs(3), "it listens after {:?}", start.elapsed());
-    }
+        assert!(start.elapsed() >= Duration::from_secs(40), "it listens after {:?}", start.elapsed());
+        site.await_problem("original", &format!("has opened without an answer from the {system}"));
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| start_without(&first, "database"));
+        start_without(&second, "bucket");
+    });
 }

@@ -6,6 +6,7 @@ use weir_catalog::backups::{Closure, NewestBackup, ReadClosure};
 use weir_catalog::changes::Rewound;
 use weir_catalog::extents::{Census, Health, InputRoom, ReadRoom};
 use weir_catalog::health::{ListSuspects, Suspect};
+use weir_catalog::incarnations::{ListSystems, SYSTEM_TIMEOUT, Standing, System};
 use weir_catalog::job::{Diary, ImportProgress, ImportState, JobRelease, ReadDiary, Release};
 use weir_catalog::ledger::Head;
 use weir_catalog::log::{Layout, ListRefusals, Refusals, Survey};
@@ -13,8 +14,9 @@ use weir_catalog::plan::{Plan, ReadPlan};
 use weir_catalog::sessions::{ListSessions, Session};
 use weir_meta::Voters;
 use weir_runtime::Address;
+use weir_runtime::version::ClusterVersion;
 
-use crate::{Machine, Node};
+use crate::{Config, Machine, Node};
 
 /// What only the voters' leader can tell, and what was found on checking it.
 pub(super) struct Catalog {
@@ -33,6 +35,7 @@ pub(super) struct Catalog {
     pub(super) suspects: BTreeMap<String, Suspect>,
     pub(super) closure: Option<Closure>,
     pub(super) backup_ms: Option<i64>,
+    pub(super) systems: BTreeMap<System, Standing>,
 }
 
 impl Catalog {
@@ -40,6 +43,30 @@ impl Catalog {
         let leaders = self.log.leaders();
         let leading = self.log.brokers.iter().filter(|broker| leaders.contains(&Some(broker.id)));
         leading.map(|broker| &broker.address).collect()
+    }
+
+    /// Names the outside systems that have yet to say whether the cluster was rolled back.
+    pub(super) fn unheard_systems(&self, config: &Config) -> impl Iterator<Item = String> {
+        let bucket = config.connections.s3.as_ref().map(|_| ("bucket", &[System::Bucket][..]));
+        let database =
+            config.connections.postgres.as_ref().map(|_| ("database", &[System::Database, System::Sinks][..]));
+        bucket.into_iter().chain(database).filter_map(|(name, systems)| {
+            let is = |standing| systems.iter().any(|system| self.systems.get(system) == Some(&standing));
+            if is(Standing::Awaited) {
+                let seconds = SYSTEM_TIMEOUT.as_secs();
+                return Some(format!(
+                    "Producers and readers wait up to {seconds} s for the {name}, which shows whether the cluster's \
+                     computers were rolled back."
+                ));
+            }
+            is(Standing::Away).then(|| {
+                format!(
+                    "The cluster has opened without an answer from the {name}, so a rollback of its computers would \
+                     not have shown. If they were restored from snapshots, stop them and run `weir reincarnate`. The \
+                     cluster closes if the {name} turns out to be newer."
+                )
+            })
+        })
     }
 
     /// Where the name of `machine` is in use, if that is not on its own host.
@@ -73,7 +100,11 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         voters.query(NewestBackup),
         voters.query(ReadRoom)
     );
+    let plan = plan?;
+    let systems =
+        if plan.version >= ClusterVersion::THIRD { voters.query(ListSystems).await? } else { BTreeMap::new() };
     Ok(Catalog {
+        systems,
         sessions: sessions?,
         stores: stores?,
         silent_stores: BTreeSet::new(),
@@ -83,7 +114,7 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         epoch: epoch?.0,
         import: import?,
         diary: diary?,
-        plan: plan?,
+        plan,
         release: release?,
         suspects: suspects?,
         closure: closure?,

@@ -268,6 +268,7 @@ impl Status {
             status.lacks_stand_in = whole::lacks_stand_in(config, catalog);
             status.refusals = catalog.refusals.clone();
             status.problems.extend(input::recent_refusals(&catalog.refusals));
+            status.problems.extend(catalog.unheard_systems(config));
         }
         status
             .problems

@@ -1,8 +1,10 @@
 //! Whole computers that are rolled back, and started without a word. Only their bucket knows better.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_catalog::backups::{Closure, ReadClosure};
+use weir_catalog::incarnations::SYSTEM_TIMEOUT;
 use weir_kafka::{Client, Position, Producer, TopicPartition};
 use weir_meta::Meta;
 use weir_simulation::{Cluster, Shape};
@@ -62,12 +64,16 @@ impl World {
     }
 
     async fn acknowledges(&self) -> bool {
+        self.acknowledges_within(SECOND * 30).await
+    }
+
+    async fn acknowledges_within(&self, limit: Duration) -> bool {
         let send = async {
             let producer = Producer::new(&self.client, Default::default(), &[TOPIC], |_| {}).await.ok()?;
             producer.send(producer.topic(TOPIC).unwrap(), 0, None, Some(b"pulse"), 0).await;
             producer.flush().await.ok()
         };
-        matches!(self.simulation.host().timeout(SECOND * 30, send).await, Ok(Some(_)))
+        matches!(self.simulation.host().timeout(limit, send).await, Ok(Some(_)))
     }
 
     async fn end(&self) -> Option<i64> {
@@ -105,13 +111,26 @@ fn they_give_out_no_offset_and_leave_the_bucket_alone_until_they_are_reincarnate
 }
 
 #[test]
+fn they_give_out_no_offset_if_the_bucket_is_back_within_its_timeout() {
+    check_seeds(0..6, async |simulation| {
+        let (world, old) = World::with_old_images(&simulation).await;
+        world.cluster.bucket.set_away(true);
+        world.start(&old);
+        let outage = SECOND * simulation.pick(&[4, 17, 35]);
+        assert!(!world.acknowledges_within(outage).await, "an offset is used twice");
+        world.cluster.bucket.set_away(false);
+        world.assert_closed().await;
+    });
+}
+
+#[test]
 fn a_bucket_that_is_away_closes_them_once_it_is_back_and_never_the_right_disks() {
     check_seeds(0..6, async |simulation| {
         let (world, old) = World::with_old_images(&simulation).await;
         for (images, is_old) in [(old, true), (world.stop(), false)] {
             world.cluster.bucket.set_away(true);
             world.start(&images);
-            assert!(world.acknowledges().await, "a restart waits for the bucket");
+            assert!(world.acknowledges_within(SECOND * 50).await, "a restart waits too long for the bucket");
             world.cluster.bucket.set_away(false);
             simulation.sleep(MINUTE).await;
             match is_old {
@@ -172,7 +191,7 @@ fn no_process_is_told_that_they_are_open_before_the_bucket_has_been_asked() {
 }
 
 #[test]
-fn each_restart_of_the_voters_in_one_outage_of_the_bucket_holds_producers_only_briefly() {
+fn each_restart_of_the_voters_in_one_outage_of_the_bucket_holds_producers_for_one_timeout() {
     check_seeds(0..3, async |simulation| {
         let (world, _) = World::with_old_images(&simulation).await;
         world.start(&[]);
@@ -183,9 +202,9 @@ fn each_restart_of_the_voters_in_one_outage_of_the_bucket_holds_producers_only_b
             world.cluster.processes().filter(|it| it.name().starts_with("meta")).for_each(|it| it.crash());
             simulation.sleep(SECOND).await;
             let began = simulation.host().now();
-            assert!(world.acknowledges().await);
+            assert!(world.acknowledges_within(MINUTE).await);
             let wait = simulation.host().now() - began;
-            assert!(wait < SECOND * 12, "restart {restart} holds producers for {wait:?}");
+            assert!(wait < SYSTEM_TIMEOUT + SECOND * 9, "restart {restart} holds producers for {wait:?}");
         }
     });
 }
