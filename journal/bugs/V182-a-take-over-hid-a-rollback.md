@@ -14,3 +14,6 @@
 
 **Left.** The fix fails if the job has the program of 0.2.0, whose coordinator writes the flags and says nothing in them. `checks/known/second-rollback-to-one-snapshot-reuses-offsets.py` shows that.
 Not tried: a note under a name that 0.2.0 does not sweep, which the catalog would have to await before it lets anything be deleted.
+
+**Closed by a refusal.** Cluster version 3 shuts out programs of 0.2.0: the raise is refused while one leads the job, `weir upgrade` refuses one afterwards, and it gets no session.
+That also ends what was left of [V181](V181-a-drill-closed-a-sound-cluster.md). Both scripts needed such a program, and are gone. The test is `a_program_of_the_first_version_neither_lets_the_third_begin_nor_joins_it`.

@@ -25,6 +25,8 @@ pub enum Refusal {
         "{machine} runs a build that lacks version {wanted}: install the new release there, and run `weir restart`"
     )]
     Behind { machine: String, wanted: ClusterVersion },
+    #[error("the job's program was built with Weir 0.2.0: build it again, and run `weir upgrade --job PATH`")]
+    OldProgram,
 }
 
 /// Whether a process in this role is `weir` itself, which must know all that any other may send or write.
@@ -34,11 +36,16 @@ fn is_weir(role: Role) -> bool {
     !matches!(role, Role::Coordinator | Role::Worker | Role::Tool)
 }
 
+/// Whether a job's program has been shut out by the time of version `cluster`.
+fn is_outdated(program: Versions, cluster: ClusterVersion) -> bool {
+    program.newest < cluster.oldest_of_programs()
+}
+
 impl Catalog {
     /// Fails unless a process with this build may have a session.
     pub(crate) fn admit(&self, node: &NodeId, build: Versions) -> Result<(), WrongVersion> {
         let cluster = self.plan.version;
-        let is_older_program = !is_weir(node.role) && build.newest < cluster;
+        let is_older_program = !is_weir(node.role) && build.newest < cluster && !is_outdated(build, cluster);
         if is_older_program || !self.plan.is_founded() { Ok(()) } else { build.check(cluster) }
     }
 
@@ -47,7 +54,7 @@ impl Catalog {
         if self.plan.restart.is_some() {
             return Err(Refusal::Restarting);
         }
-        let builds = ListBuilds.answer(self).machines;
+        let Builds { machines: builds, program, .. } = ListBuilds.answer(self);
         let wanted = builds.values().flatten().map(|build| build.newest).fold(self.plan.version, Ord::max);
         for (machine, build) in builds.into_iter().filter(|_| wanted > self.plan.version) {
             match build {
@@ -56,7 +63,7 @@ impl Catalog {
                 Some(_) => {}
             }
         }
-        Ok(wanted)
+        if program.is_some_and(|program| is_outdated(program, wanted)) { Err(Refusal::OldProgram) } else { Ok(wanted) }
     }
 }
 
@@ -100,5 +107,35 @@ impl Command for Rehearse {
     fn apply(self, catalog: &mut Catalog, _: &Context) {
         reached("newer-command-is-applied");
         catalog.rehearsals += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::changes::{Change, Outcome, Registration};
+    use crate::fixture::Fixture;
+    use crate::plan::PlannedMachine;
+
+    #[test]
+    fn a_program_of_the_first_version_neither_lets_the_third_begin_nor_joins_it() {
+        for (newest, is_outdated) in [(ClusterVersion::FIRST, true), (ClusterVersion::SECOND, false)] {
+            let mut fixture = Fixture::new(0, 1);
+            let join = |fixture: &mut Fixture, role, build| {
+                let (node, zone) = (NodeId { machine: "m".into(), role, index: 0 }, "m".into());
+                let registration = Registration { node, zone, address: None, nonce: 0, replaces: None, build };
+                matches!(fixture.change(Change::Register(registration)), Outcome::Registered(_))
+            };
+            let plan = &mut fixture.catalog.plan;
+            plan.wanted.machines.push(PlannedMachine { name: "m".into(), ..Default::default() });
+            (plan.version, plan.settings) = (ClusterVersion::SECOND, Some(Default::default()));
+            let program = Versions { newest, ..Versions::SOURCE };
+            assert!(
+                join(&mut fixture, Role::Store, Versions::SOURCE) && join(&mut fixture, Role::Coordinator, program)
+            );
+            assert_eq!(fixture.catalog.version_to_raise_to().err(), is_outdated.then_some(Refusal::OldProgram));
+            fixture.catalog.plan.version = ClusterVersion::THIRD;
+            assert_eq!(join(&mut fixture, Role::Worker, program), !is_outdated);
+        }
     }
 }

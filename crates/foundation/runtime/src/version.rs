@@ -42,6 +42,13 @@ impl ClusterVersion {
     /// Stands for the next release in tests. It has a command, a message and a format of the log's index that no
     /// ordinary build can read. See `journal/cluster-version.md`.
     pub const REHEARSAL: ClusterVersion = ClusterVersion(1000);
+
+    /// The version that a job's program must have reached, in a cluster at this one.
+    ///
+    /// A program of 0.2.0 does not tell the bucket what shows a rollback, so version 3 shuts it out.
+    pub fn oldest_of_programs(self) -> ClusterVersion {
+        if self >= ClusterVersion::THIRD { ClusterVersion::SECOND } else { ClusterVersion::FIRST }
+    }
 }
 
 impl Default for ClusterVersion {
@@ -77,6 +84,11 @@ impl Versions {
             Some(b'2') => Versions::DISTANT,
             _ => Versions::SOURCE,
         })
+    }
+
+    /// Those of which a job's program must have one, in a cluster at version `cluster`.
+    pub fn of_programs_at(cluster: ClusterVersion) -> Versions {
+        Versions { oldest: cluster.oldest_of_programs().max(Versions::own().oldest), newest: cluster }
     }
 
     /// Whether two builds can talk to each other.

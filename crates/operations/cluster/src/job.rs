@@ -147,7 +147,7 @@ async fn prepare_and_ask(
     };
     let question = Question::Check { build: spoken(site).await?, drops: program.drops.clone() };
     let check = async || ask::<stored::Fit>(site, &copy, &launch(site), &question).await;
-    let changes = check().await.map_err(|error| suspect_clear_text(&site.config(), error))?.changes;
+    let changes = check().await?.changes;
     let absent = distribute(site, program).await?;
     let upgraded =
         Upgraded { digest: program.digest.clone(), changes, absent, first_epoch: None, awaits_import: false };
@@ -270,18 +270,9 @@ pub(crate) async fn check_systems(
     Question::answer_in(&printed)
 }
 
-/// A program from 0.2.0 ends without a reason on a setting that it does not know.
-pub(crate) fn suspect_clear_text(config: &crate::Config, error: anyhow::Error) -> anyhow::Error {
-    let said = format!("{error:#}");
-    match config.has_clear_text() && ["gave no answer", "code panicked"].iter().any(|it| said.contains(it)) {
-        true => error.context("if the job's program is from 0.2.0, it cannot read `clear_text`, and needs `weir upgrade` to a newer build"),
-        false => error,
-    }
-}
-
 /// The versions of which a program must have one: none that this build has dropped, or that the cluster is not yet at.
 async fn spoken(site: &Site) -> Result<String> {
-    Ok(Versions { newest: query(site, ReadPlan).await?.version, ..Versions::own() }.to_string())
+    Ok(Versions::of_programs_at(query(site, ReadPlan).await?.version).to_string())
 }
 
 const STAND_IN: &str = "the program cannot check this (`weir set --job PATH` has another do so)";

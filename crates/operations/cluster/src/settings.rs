@@ -79,17 +79,11 @@ pub async fn set(site: &Site, intent: Option<Intent>, Set { name, value, patienc
     let change = async |meta: &Meta| {
         let edit = |shared: &settings::Settings| {
             let edited = under(shared).with_setting(&name, &value)?;
-            // A machine of 0.2.0 could not read it.
-            anyhow::ensure!(
-                !edited.has_clear_text() || meta.version() >= weir_runtime::version::ClusterVersion::SECOND,
-                "`clear_text` needs `weir raise-version`. Nothing was changed"
-            );
             Ok(edited.settings.to_catalog(&edited.connections))
         };
         let check = async |shared: &settings::Settings, systems| {
             check_log(site, meta, shared).await?;
-            let checked = check_systems(site, checker.as_deref(), shared, systems, config.workers()).await;
-            checked.map_err(|error| crate::job::suspect_clear_text(&under(shared), error))
+            check_systems(site, checker.as_deref(), shared, systems, config.workers()).await
         };
         stored::change_settings(meta, edit, check).await
     };

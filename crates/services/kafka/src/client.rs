@@ -99,7 +99,7 @@ impl Client {
 
     /// A client of `kafka`. Its files are read only when it connects.
     pub fn outside(host: &Host, kafka: &OutsideKafka) -> Client {
-        let security = Rc::new(Security::new(kafka.tls.clone(), kafka.sasl.clone()));
+        let security = Rc::new(Security::new(kafka));
         let acquaintance = Some(Rc::new(Acquaintance::new(kafka.brokers.clone())));
         Client { security, acquaintance, ..Client::new(host, kafka.brokers.clone()) }
     }

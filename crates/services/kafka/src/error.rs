@@ -1,6 +1,6 @@
 use std::fmt::Display;
 
-use weir_runtime::Tls;
+use weir_runtime::{Address, Tls};
 
 use crate::{BatchError, ErrorCode, TopicPartition};
 
@@ -88,6 +88,12 @@ pub enum Error {
         "TLS with Kafka failed: {0}. Check the certificate files (for a job, [kafka.tls]), and that brokers' certificates name their hosts"
     )]
     Untrusted(String),
+    /// The brokers that were named have led to one that clear text may not be sent to.
+    #[error(
+        "Kafka names the broker {0}, which is not on loopback, so whoever is on the way could read and change the job's \
+         data. Nothing was sent to it. Add the section [kafka.tls], or accept that with `weir set kafka.clear_text true`"
+    )]
+    ClearText(Address),
     /// SASL did not succeed.
     #[error(
         "cannot log in to Kafka as `{user}`: {cause}. Check the user and its password file (for a job, [kafka.sasl])"

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::{Address, Host, Realm, Tls, TlsFiles};
 use weir_security::scram::{Hash, Opening};
 
-use crate::{Connection, Error, ErrorCode};
+use crate::{Connection, Error, ErrorCode, OutsideKafka};
 
 /// Who a client logs in as.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +43,8 @@ pub enum Mechanism {
 pub(crate) struct Security {
     /// Whether the brokers are not this cluster's, and so know nothing of the host's credentials.
     is_outside: bool,
+    /// Whether nobody has accepted clear text beyond loopback. The brokers that were named may lead to any others.
+    stays_on_loopback: bool,
     tls_files: Option<TlsFiles>,
     /// Kept only while it works, so that renewed certificates are taken up.
     tls: RefCell<Option<Tls>>,
@@ -50,13 +52,23 @@ pub(crate) struct Security {
 }
 
 impl Security {
-    pub fn new(tls_files: Option<TlsFiles>, sasl: Option<Sasl>) -> Security {
-        Security { is_outside: true, tls_files, tls: RefCell::default(), sasl }
+    pub fn new(kafka: &OutsideKafka) -> Security {
+        Security {
+            is_outside: true,
+            // Whoever has named a broker elsewhere was asked for consent then.
+            stays_on_loopback: !kafka.clear_text && kafka.brokers.iter().all(Address::is_loopback),
+            tls_files: kafka.tls.clone(),
+            tls: RefCell::default(),
+            sasl: kafka.sasl.clone(),
+        }
     }
 
     pub async fn connect(&self, host: &Host, broker: &Address, realm: Option<Realm>) -> Result<Connection, Error> {
         let mut connection = match (&self.tls_files, realm) {
             (Some(files), _) => Connection::open_securely(host, broker, &self.tls(files)?).await?,
+            (None, _) if self.stays_on_loopback && !broker.is_loopback() => {
+                return Err(Error::ClearText(broker.clone()));
+            }
             (None, _) if self.is_outside => Connection::open_plainly(host, broker).await?,
             (None, Some(realm)) => Connection::open_within(host, broker, realm).await?,
             (None, None) => Connection::open(host, broker).await?,

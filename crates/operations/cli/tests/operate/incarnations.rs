@@ -345,17 +345,6 @@ fn a_copy_takes_over_a_database_only_by_the_command() {
 }
 
 #[test]
-fn a_program_that_gives_no_answer_is_suspected_of_not_knowing_clear_text_only_where_that_is_set() {
-    let (_server, site) = with_database();
-    site.weir("up --dir original");
-    let upgrade = "upgrade --dir original --job /bin/true";
-    fail(&site.0, upgrade, "error: the program gave no answer");
-    fail(&site.0, "set postgres.clear_text true --dir original --job /bin/true", "cannot read `clear_text`");
-    site.weir("set postgres.clear_text true --dir original");
-    fail(&site.0, upgrade, "cannot read `clear_text`");
-}
-
-#[test]
 fn a_copy_takes_over_a_bucket_only_by_the_command() {
     let server = S3Server::start();
     let site = with_connections(&server.section());

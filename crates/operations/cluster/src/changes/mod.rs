@@ -150,7 +150,7 @@ fn check_zone(new: &Machine, plan: &Plan) -> Result<()> {
     Ok(())
 }
 
-fn change_of(request: Request, mut config: Config) -> Result<Change> {
+pub(crate) fn change_of(request: Request, mut config: Config) -> Result<Change> {
     Ok(match request {
         Request::Rescale(workers) => Change::Rescale(workers),
         Request::Add(machine) => {
@@ -169,7 +169,11 @@ fn change_of(request: Request, mut config: Config) -> Result<Change> {
         Request::Remove(name) => Change::Remove(name),
         Request::Restart => Change::Restart,
         Request::CancelRestart => Change::CancelRestart,
-        Request::RaiseVersion => Change::RaiseVersion,
+        Request::RaiseVersion => {
+            // Weir 0.2.0 sent clear text without asking.
+            config.check_clear_text(&Default::default())?;
+            Change::RaiseVersion
+        }
     })
 }
 

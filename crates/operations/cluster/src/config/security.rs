@@ -95,11 +95,6 @@ impl Config {
         Ok(())
     }
 
-    /// Whether some system has `clear_text` set, which 0.2.0 cannot read.
-    pub(crate) fn has_clear_text(&self) -> bool {
-        self.named_settings().keys().any(|name| name.ends_with(".clear_text"))
-    }
-
     /// Refuses clear text to an outside system on another computer, unless the operator has accepted that, or it was so `before`.
     pub fn check_clear_text(&self, before: &Connections) -> Result<()> {
         // Such a cluster runs only with `--insecure`, which accepts clear text on its network.

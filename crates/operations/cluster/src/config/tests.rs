@@ -262,5 +262,8 @@ fn clear_text_to_another_computer_needs_consent() {
         let upgraded = Config { connections, ..near };
         assert!(upgraded.check_clear_text(&Default::default()).is_err());
         upgraded.with_setting("interval", "5s").unwrap();
+        let raise = |config| crate::changes::change_of(crate::changes::Request::RaiseVersion, config);
+        assert!(raise(upgraded.clone()).unwrap_err().to_string().contains(&format!("`{system}.clear_text`")));
+        raise(upgraded.with_setting(&format!("{system}.clear_text"), "true").unwrap()).unwrap();
     }
 }

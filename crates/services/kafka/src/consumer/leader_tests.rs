@@ -247,6 +247,15 @@ fn a_client_that_has_found_its_topic_talks_to_no_other_cluster() {
     });
 }
 
+#[test]
+fn brokers_on_loopback_lead_no_clear_text_elsewhere_without_consent() {
+    simulated(async |host, cluster| {
+        let (near, far) = (OutsideKafka::at(Address::new("localhost", 9092)), &cluster.addresses[1]);
+        assert_eq!(Client::outside(host, &near).connect(far).await.err(), Some(Error::ClearText(far.clone())));
+        assert!(Client::outside(host, &OutsideKafka { clear_text: true, ..near }).connect(far).await.is_ok());
+    });
+}
+
 /// A worker keeps its brokers from one generation to the next, and the last that has answered is its first choice.
 #[test]
 fn a_new_process_does_not_stay_with_another_cluster_at_a_configured_address() {
