@@ -118,7 +118,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [E3](E3-drained-before-it-joined.md) | a machine that was drained before it joined left files short of copies | fixed |
 | [E4](E4-moved-folder-and-killed-up.md) | `weir down` stopped nothing in a renamed folder, and a killed `weir up` blocked its folder | fixed |
 | [E5](E5-false-causes.md) | the status gave false causes | fixed |
-| [E6](E6-dropped-views-and-sweep-period.md) | dropped views went unnoticed, and sweeps kept an old interval | fixed in part; for the rest no fix is possible |
+| [E6](E6-dropped-views-and-sweep-period.md) | dropped views went unnoticed, and sweeps kept an old interval | fixed; [a drop is now refused](K27-revoked-grants-come-back.md#closed-by-refusing) |
 | [E7](E7-lag-without-a-fault.md) | lag passed two intervals in a new partition, and at the shortest intervals | fixed |
 | [E8](E8-order-after-key-by.md) | `key_by` promised an order that only the first exchange keeps | fixed, by refusing a second `key_by` |
 | [E9](E9-chaos-without-a-voter.md) | `weir chaos` broke off with more than five machines | fixed |

@@ -176,7 +176,9 @@ impl Sink for PostgresSink {
         self.scrub.get_or_init(|| server.host.spawn(scrub::scrub(server.clone())));
         let check = async |session: &Session| {
             readiness::check_prepared(session, owner, transactions).await?;
-            setup::restore_views(session, &server.connection.schema, &self.schemas()).await?;
+            let (schema, schemas) = (&server.connection.schema, self.schemas());
+            setup::restore_views(session, schema, &schemas).await?;
+            setup::guard_views(session, schema, &schemas).await?;
             session.run(&format!("SELECT offer('{owner}', {}, {})", first.generation.0, first.epoch.0)).await.map(drop)
         };
         making_way(server, owner, first, server.call(&owner.coordinator(), check)).await
@@ -208,7 +210,8 @@ impl Sink for PostgresSink {
             }
             setup::note_gaps(session, schema, &gaps, &schemas).await?;
             setup::restore_views(session, schema, &schemas).await?;
-            setup::declare(session, schema, &schemas).await
+            setup::declare(session, schema, &schemas).await?;
+            setup::guard_views(session, schema, &schemas).await
         };
         self.server.call(&self.owner.coordinator(), fence).await
     }

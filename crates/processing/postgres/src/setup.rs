@@ -52,7 +52,6 @@ async fn missing_claim(session: &Session, schema: &str, owner: &Owner) -> Result
         include_str!("setup.sql"),
         include_str!("undecided.sql"),
         include_str!("counts.sql"),
-        include_str!("grants.sql"),
         include_str!("gaps.sql")
     );
     let setup = setup.replace("{schema}", schema).replace("{owner}", &owner.to_string());
@@ -113,21 +112,41 @@ pub(crate) async fn note_gaps(session: &Session, schema: &str, gaps: &Gaps, tabl
     session.run(&format!("INSERT INTO log_gaps VALUES {rows} ON CONFLICT DO NOTHING")).await.map(drop)
 }
 
-/// Makes again the views that somebody has dropped, their schema and their grants. The tables behind them have lost nothing.
+/// Makes again the views that somebody has dropped, and their schema. The tables behind them have lost nothing.
+///
+/// They get no grants. The server keeps no trace of those that they had last, and any others might be too many.
 pub(crate) async fn restore_views(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<()> {
-    let regrant = |view: &str| include_str!("regrant.sql").replace("{schema}", schema).replace("{view}", view);
+    let make = async |creation: String, object: String, rights: String| {
+        let revoke = include_str!("revoke.sql").replace("{object}", &object).replace("{rights}", &rights);
+        session.run(&(creation + &revoke)).await?;
+        tracing::warn!(
+            "{object} was dropped, and has been made again without its grants: give its readers those again"
+        );
+        anyhow::Ok(())
+    };
     let namespace = format!("to_regnamespace('\"{schema}\"')");
     if session.run(&format!("SELECT {namespace}")).await?[0][0].is_empty() {
-        session.run(&format!("CREATE SCHEMA \"{schema}\"; {}", regrant(""))).await?;
+        let (object, rights) =
+            (format!("SCHEMA \"{schema}\""), format!("SELECT nspacl FROM pg_namespace WHERE oid = {namespace}"));
+        make(format!("CREATE {object};"), object, rights).await?;
     }
     let present = session.run(&format!("SELECT relname FROM pg_class WHERE relnamespace = {namespace}")).await?;
     let known = session.run(KNOWN_TABLES).await?;
     let made = tables.iter().filter(|table| matches!(is_new(table, &known), Ok(false)));
     let views = made.flat_map(|table| View::of(table)).chain(View::of_epochs());
     for view in views.filter(|view| !present.iter().any(|row| row[0] == view.name)) {
-        session.run(&(view.create(schema) + &regrant(&view.name))).await?;
+        let object = format!("\"{schema}\".\"{}\"", view.name);
+        let rights = format!("SELECT relacl FROM pg_class WHERE oid = to_regclass('{object}')");
+        make(view.create(schema), object, rights).await?;
     }
-    session.run("SELECT note_grants()").await.map(drop)
+    Ok(())
+}
+
+/// Has the server refuse to drop the views of `tables` and of the epochs, unless it is told to `CASCADE`.
+pub(crate) async fn guard_views(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<()> {
+    let views = tables.iter().flat_map(|table| View::of(table)).chain(View::of_epochs());
+    let views = array("text", views.map(|view| quote(&view.name)));
+    session.run(&include_str!("guard.sql").replace("{schema}", schema).replace("{views}", &views)).await.map(drop)
 }
 
 /// Creates the tables that are new. It touches no other, since that would wait for readers and prepared transactions.

@@ -113,7 +113,8 @@ BEGIN
             ))
         ) INTO has_lost_its_view FROM read;
         IF has_lost_its_view THEN
-            RAISE '`%.%` does not read `%`, to which the job writes: drop it, and Weir makes the view again',
+            RAISE '`%.%` does not read `%`, to which the job writes: drop it with CASCADE, and Weir makes the view '
+                'again, without its grants',
                 shown, own.view, own.relation;
         END IF;
     END LOOP;

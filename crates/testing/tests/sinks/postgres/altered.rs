@@ -32,7 +32,7 @@ async fn after_one_epoch(host: &Host, server: &Server, schema: &str) -> Process 
 }
 
 fn alter(server: &Server, schema: &str, change: &str) {
-    let change = change.replace("NO VIEWS", &format!("DROP VIEW {schema}.prices, {schema}.prices_changes"));
+    let change = change.replace("NO VIEWS", &format!("DROP VIEW {schema}.prices, {schema}.prices_changes CASCADE"));
     server.query(&format!("SET ROLE weir; SET search_path = {schema}_weir; {change}"));
 }
 
@@ -121,7 +121,7 @@ fn a_former_tables_name_is_free_and_the_server_may_quote_all_names() {
     let server = Server::start(&format!("{SETTINGS}\nquote_all_identifiers = on"));
     on_real_host(async |host| {
         let job = after_one_epoch(&host, &server, "public").await;
-        server.query("DROP VIEW public.prices; CREATE VIEW public.prices AS SELECT 1 AS own");
+        server.query("DROP VIEW public.prices CASCADE; CREATE VIEW public.prices AS SELECT 1 AS own");
         job.sink.check().await.unwrap();
         assert_fails(job.prepare(2, 0, a_price).await, "does not read");
     });

@@ -58,9 +58,48 @@ fn the_longest_key_is_published_in_little_memory_and_found_by_an_index() {
     }
 }
 
+/// What `DROP VIEW` says after the `earlier` statements of its transaction. It is empty if that succeeds.
+fn refusal_to_drop(server: &Server, earlier: &str, view: &str) -> String {
+    let url = format!("postgresql://postgres@127.0.0.1:{}/weir", server.port);
+    let output =
+        std::process::Command::new("psql").args([&url, "-c", &format!("{earlier}; DROP VIEW {view}")]).output();
+    String::from_utf8(output.unwrap().stderr).unwrap()
+}
+
 #[test]
-fn views_that_were_dropped_come_back_with_the_next_epoch_and_with_their_grants() {
+fn dropping_a_view_is_refused_so_it_keeps_its_latest_grants() {
     let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        server.query("CREATE ROLE reader; CREATE ROLE former; GRANT SELECT ON numbers TO former");
+        job.offer(transaction(1, 0), one_row).await.unwrap();
+        let change = "BEGIN; GRANT SELECT ON numbers TO reader; REVOKE SELECT ON numbers FROM former; COMMIT";
+        for view in ["numbers", "epochs"] {
+            let refusal = refusal_to_drop(&server, change, view);
+            assert!(refusal.contains("see Dropped views in Weir 0.4.0"), "{refusal}");
+        }
+        job.fence(2).await.unwrap();
+        let rights = "SELECT has_table_privilege('reader', 'numbers', 'SELECT'), has_table_privilege('former', 'numbers', 'SELECT')";
+        assert_eq!(server.query(rights), "t|f");
+
+        // The view of a table that the job no longer has may go.
+        let other = TableSchema::new("other").key("id", ColumnType::BigInt);
+        Process::new(&host, &connection(&server), other).fence(3).await.unwrap();
+        assert_eq!(refusal_to_drop(&server, "", "numbers"), "");
+        assert_ne!(refusal_to_drop(&server, "", "other_changes"), "");
+    });
+}
+
+#[test]
+fn views_that_were_dropped_by_force_come_back_with_the_next_epoch_and_with_no_revoked_grant() {
+    let server = Server::start(SETTINGS);
+    server.query(
+        "CREATE ROLE \"Former\"; ALTER DEFAULT PRIVILEGES FOR ROLE weir GRANT SELECT ON TABLES TO \"Former\", PUBLIC;
+         ALTER DEFAULT PRIVILEGES FOR ROLE weir GRANT USAGE ON SCHEMAS TO \"Former\"",
+    );
+    let may = |what: &str| server.query(&format!("SELECT {what}"));
+    let may_read = |view: &str| may(&format!("has_table_privilege('Former', 'shown.{view}', 'SELECT')"));
     on_real_host(async |host| {
         let job = Process::new(&host, &Postgres { schema: "shown".into(), ..connection(&server) }, numbers());
         let complete = async |epoch| {
@@ -69,88 +108,15 @@ fn views_that_were_dropped_come_back_with_the_next_epoch_and_with_their_grants()
             job.commit(epoch, 1).await.unwrap();
         };
         job.fence(1).await.unwrap();
-        server.query(
-            "CREATE ROLE \"Reader\"; CREATE ROLE former; GRANT USAGE ON SCHEMA shown TO PUBLIC;
-             GRANT SELECT ON shown.numbers TO \"Reader\", former",
-        );
         complete(1).await;
-        server.query("REVOKE SELECT ON shown.numbers FROM former");
-        complete(2).await;
-        for (epoch, harm) in [(3, "DROP VIEW shown.numbers"), (4, "DROP SCHEMA shown CASCADE")] {
-            server.query(harm);
+        assert_eq!(may_read("numbers"), "t");
+        for (epoch, object, may_read_others) in [(2, "VIEW shown.numbers", "t"), (3, "SCHEMA shown", "f")] {
+            server.query(&format!("REVOKE SELECT ON shown.numbers FROM \"Former\", PUBLIC; DROP {object} CASCADE"));
             complete(epoch).await;
-            assert_eq!(server.query("SET ROLE \"Reader\"; SELECT count(*) FROM shown.numbers"), epoch.to_string());
-            assert_eq!(server.query("SELECT has_table_privilege('former', 'shown.numbers', 'SELECT')"), "f");
+            assert_eq!(server.query("SET ROLE weir; SELECT count(*) FROM shown.numbers"), epoch.to_string());
+            assert_eq!([may_read("numbers"), may_read("epochs")], ["f", may_read_others]);
+            assert_eq!(may("has_schema_privilege('Former', 'shown', 'USAGE')"), may_read_others);
+            assert_ne!(refusal_to_drop(&server, "", "shown.numbers"), "");
         }
-    });
-}
-
-#[test]
-fn a_view_comes_back_with_its_grants_on_columns_and_its_rights_to_grant() {
-    let server = Server::start(SETTINGS);
-    on_real_host(async |host| {
-        let job = Process::new(&host, &connection(&server), numbers());
-        job.fence(1).await.unwrap();
-        server.query(
-            "CREATE ROLE clerk; GRANT SELECT (number) ON numbers TO clerk;
-             CREATE ROLE chief; GRANT SELECT ON numbers TO chief WITH GRANT OPTION",
-        );
-        job.offer(transaction(1, 0), one_row).await.unwrap();
-        server.query("DROP VIEW numbers");
-        job.fence(2).await.unwrap();
-    });
-    let rights = "SELECT has_column_privilege('clerk', 'numbers', 'number', 'SELECT'),
-        has_column_privilege('clerk', 'numbers', 'epoch', 'SELECT'),
-        has_table_privilege('chief', 'numbers', 'SELECT WITH GRANT OPTION')";
-    assert_eq!(server.query(rights), "t|f|t");
-}
-
-#[test]
-fn default_privileges_do_not_bring_back_a_revoked_grant() {
-    let server = Server::start(SETTINGS);
-    server.query(
-        "CREATE ROLE former; ALTER DEFAULT PRIVILEGES FOR ROLE weir GRANT SELECT ON TABLES TO former;
-         ALTER DEFAULT PRIVILEGES FOR ROLE weir GRANT USAGE ON SCHEMAS TO former",
-    );
-    on_real_host(async |host| {
-        let job = Process::new(&host, &Postgres { schema: "shown".into(), ..connection(&server) }, numbers());
-        job.fence(1).await.unwrap();
-        server.query("REVOKE SELECT ON shown.numbers FROM former; REVOKE USAGE ON SCHEMA shown FROM former");
-        job.offer(transaction(1, 0), one_row).await.unwrap();
-        server.query("DROP SCHEMA shown CASCADE");
-        job.fence(2).await.unwrap();
-    });
-    let rights = "SELECT has_table_privilege('former', 'shown.numbers', 'SELECT'),
-        has_schema_privilege('former', 'shown', 'USAGE'), has_table_privilege('former', 'shown.epochs', 'SELECT')";
-    assert_eq!(server.query(rights), "f|f|t");
-}
-
-// Expected to fail: known issue E6. The server keeps no trace of such a grant.
-#[test]
-#[should_panic(expected = "the grant is gone")]
-fn a_view_comes_back_with_a_grant_that_was_made_just_before_it_was_dropped() {
-    let server = Server::start(SETTINGS);
-    on_real_host(async |host| {
-        let job = Process::new(&host, &connection(&server), numbers());
-        job.fence(1).await.unwrap();
-        server.query("CREATE ROLE reader; GRANT SELECT ON numbers TO reader; DROP VIEW numbers");
-        job.fence(2).await.unwrap();
-        assert_eq!(server.query("SELECT has_table_privilege('reader', 'numbers', 'SELECT')"), "t", "the grant is gone");
-    });
-}
-
-// Expected to fail: known issue E6. Nor does it keep any of such a `REVOKE`.
-#[test]
-#[should_panic(expected = "the grant is back")]
-fn a_view_comes_back_without_a_grant_that_was_revoked_just_before_it_was_dropped() {
-    let server = Server::start(SETTINGS);
-    on_real_host(async |host| {
-        let job = Process::new(&host, &connection(&server), numbers());
-        job.fence(1).await.unwrap();
-        server.query("CREATE ROLE former; GRANT SELECT ON numbers TO former");
-        job.offer(transaction(1, 0), one_row).await.unwrap();
-        server.query("REVOKE SELECT ON numbers FROM former; DROP VIEW numbers");
-        job.fence(2).await.unwrap();
-        assert_eq!(server.query("SELECT has_table_privilege('former', 'numbers', 'SELECT')"), "f", "the grant is back");
     });
 }
