@@ -58,6 +58,8 @@ SESSIONS = {
     "psql-dt": ([r"\dt"], r"public\|bills\|table"),
     "psql-dt-plus": ([r"\dt+"], r"public\|bills\|table"),
     "psql-d": ([r"\d"], r"public\|bills\|table"),
+    "psql-d-streams": ([r"\d", r"\dv log.*"], r"(?s)public\|bills_changes\|view.*log\|readings\|view"),
+    "psql-d-plus-streams": ([r"\d+ bills_changes"], r"charge\|numeric\(38,12\)"),
     "psql-d-table": ([r"\d bills"], r"charge\|numeric\(38,12\)"),
     "psql-d-plus-table": ([r"\d+ bills"], r"charge\|numeric\(38,12\)"),
     "psql-list-databases": ([r"\l"], r"^weir\|"),
@@ -308,6 +310,16 @@ def sqlalchemy_reflect(_):
 
 
 @case
+def sqlalchemy_reflect_streams(_):
+    import sqlalchemy
+
+    tables = sqlalchemy.MetaData()
+    tables.reflect(engine("psycopg2"), views=True)
+    same(tables.tables["bills_changes"].columns.keys(), COLUMNS)
+    assert "value" in sqlalchemy.Table("readings", tables, schema="log", autoload_with=engine("psycopg2")).columns
+
+
+@case
 def pandas_read_sql_sqlalchemy(_):
     import pandas
 
@@ -338,15 +350,26 @@ def adbc(_):
     same([(account, Decimal(charge)) for account, charge in cursor.fetchall()], ROWS)
 
 
-@case
-def duckdb_attach(_):
+def attached():
     import duckdb
     import duckdb_extension_postgres_scanner as package
 
     db = duckdb.connect(config={"autoinstall_known_extensions": False})
     db.load_extension(str(next(Path(package.__file__).parent.rglob("*.duckdb_extension"))))
     db.execute(f"ATTACH '{URL}' AS w (TYPE postgres, READ_ONLY); USE w.public")
-    same(db.execute(QUERY).fetchall(), ROWS)
+    return db
+
+
+@case
+def duckdb_attach(_):
+    same(attached().execute(QUERY).fetchall(), ROWS)
+
+
+@case
+def duckdb_streams(_):
+    db = attached()
+    assert ("bills_changes",) in db.execute("SHOW TABLES").fetchall()
+    same(db.execute("SELECT count(*) > 0 FROM w.log.prices").fetchall(), [(True,)])
 
 
 for name, program in ("node-pg", NODE), ("pgx", GO), ("jdbc-query", [*JAVA, "Cases"]):

@@ -22,3 +22,5 @@ Such tables now have a comment, which the dump carries. That of a `_changes` nam
 
 **Left,** each with an expected failure. A dump that lacks expired records or changes still ends well, which P16 forbids, but a dump that fails could never be taken (`a_dump_is_whole_or_fails`).
 A compaction fails it (`a_dump_goes_on_past_a_compaction`). Only holding the records would mend both, which is the first option above.
+
+All of this has been [replaced](dumps-took-part-of-a-stream.md): a dump takes no rows that expire.

@@ -319,7 +319,9 @@ fn a_dump_of_views_with_a_null_group_and_deep_json_loads_into_postgresql() {
     let job = "CREATE SOURCE sales (region TEXT, cents BIGINT NOT NULL, note JSONB) WITH (topic = 'sales');
         CREATE MATERIALIZED VIEW by_region AS SELECT region, sum(cents) FROM sales GROUP BY 1;
         CREATE MATERIALIZED VIEW by_size AS SELECT cents / 10 AS size, count(*) FROM sales GROUP BY 1;
-        CREATE MATERIALIZED VIEW notes AS SELECT note || '1' AS note FROM sales";
+        CREATE MATERIALIZED VIEW notes AS SELECT note || '1' AS note FROM sales;
+        CREATE MATERIALIZED VIEW sizes AS SELECT cents, count(*) FROM sales GROUP BY 1;
+        CREATE MATERIALIZED VIEW sizes_pkey AS SELECT count(*) FROM sales";
     fs::write(dir.path().join("job.sql"), job).unwrap();
     let note = format!("{}1{}", r#"{"a": "#.repeat(200), "}".repeat(200));
     let mut shell = Shell::start(dir.path(), dir.path(), &dir.path().join("data"));
@@ -334,5 +336,6 @@ fn a_dump_of_views_with_a_null_group_and_deep_json_loads_into_postgresql() {
     assert_eq!(postgres.query("SELECT region, sum FROM by_region ORDER BY 1"), "north|5\n|7");
     assert_eq!(postgres.query("SELECT note FROM notes WHERE note IS NOT NULL"), format!("[{note}, 1]"));
     let keys = "SELECT string_agg(contype::text, '' ORDER BY conname) FROM pg_constraint WHERE conname LIKE 'by%'";
-    assert_eq!(postgres.query(keys), "uupp");
+    assert_eq!(postgres.query(keys), "up");
+    assert_eq!(postgres.query("SELECT count FROM sizes_pkey"), "2");
 }

@@ -70,7 +70,6 @@ struct Block {
     /// Chosen by the first query.
     held: Option<Held>,
     failed: bool,
-    has_locked: bool,
     savepoints: Vec<(Savepoint, Reservation)>,
 }
 
@@ -136,22 +135,6 @@ impl Session {
             None => (Rc::new(source.snapshot(settings.epoch()).await?), None),
         };
         source.view(snapshot, log, settings.skips_expired(), self.now.unwrap_or_else(SystemTime::now)).await
-    }
-
-    pub fn note_lock(&mut self) {
-        if let Some(block) = &mut self.block {
-            block.has_locked = true;
-        }
-    }
-
-    /// Whether it has done what `pg_dump` does before it reads tables, whatever name that connects under.
-    pub fn is_dumping(&self) -> bool {
-        self.variables().search_path().is_empty() && self.block.as_ref().is_some_and(|block| block.has_locked)
-    }
-
-    /// What a dump has left out of a topic since this was last asked.
-    pub fn take_omission(&self) -> Option<SqlError> {
-        self.held()?.log.take_omission()
     }
 
     pub fn holds_epoch(&self) -> bool {

@@ -84,8 +84,8 @@ fn psql_and_pg_dump_describe_a_table_alike() {
     let urls = [pair.ledger.address(0), format!("127.0.0.1:{}", pair.postgres.port)]
         .map(|it| format!("postgresql://weir@{it}/weir"));
     let with_pattern =
-        "d d+ dt di dp".split(' ').flat_map(|it| [format!("\\{it} kinds"), format!("\\{it} intervals_pkey")]);
-    let of_nothing = "dv dm ds dE df da dT dD do dO dd ddp des det deu dew dRp dRs dX dy dP drds dl".split(' ');
+        "d d+ dt dv di dp".split(' ').flat_map(|it| [format!("\\{it} kinds"), format!("\\{it} intervals_pkey")]);
+    let of_nothing = "dm ds dE df da dT dD do dO dd ddp des det deu dew dRp dRs dX dy dP drds dl".split(' ');
     for command in with_pattern.chain(of_nothing.map(|it| format!("\\{it}"))) {
         let [ours, theirs] = urls.each_ref().map(|url| run(Command::new("psql").args([url, "-X", "-c", &command])));
         assert_eq!(ours, theirs, "{command}");

@@ -9,9 +9,10 @@ use crate::jars::run;
 fn psql_describes_and_reads_the_tables() {
     let fixture = Fixture::small();
     let psql = |command: &str| run(Command::new("psql").args([&url(&fixture), "-XAt", "-c", command]));
-    let tables = "bills bills_changes epoch_offsets epochs held held_changes intervals intervals_changes kinds \
-                  kinds_changes log_gaps rejects";
-    assert_eq!(psql("\\dt"), tables.split(' ').map(|name| format!("public|{name}|table|weir\n")).collect::<String>());
+    let list =
+        |names: &str, kind| String::from_iter(names.split(' ').map(|name| format!("public|{name}|{kind}|weir\n")));
+    assert_eq!(psql("\\dt"), list("bills epoch_offsets epochs held intervals kinds log_gaps rejects", "table"));
+    assert_eq!(psql("\\dv"), list("bills_changes held_changes intervals_changes kinds_changes", "view"));
     assert_eq!(
         psql("\\d kinds"),
         "name|text||not null|\nwhole|bigint|||\nexact|numeric(38,12)|||\nreal|double precision|||\nflag|boolean|||\n\

@@ -130,19 +130,13 @@ fn changes_are_read_only_if_the_condition_rules_out_every_expired_epoch() {
 
     fixture.client().fails("COPY bills_changes TO STDOUT", "72000");
     let url = format!("postgresql://weir@{}/weir", fixture.address(0));
-    let dump = crate::jars::run(std::process::Command::new("pg_dump").arg(&url));
-    let rows = dump.lines().skip_while(|line| !line.starts_with("COPY public.bills_changes")).skip(1);
-    assert_eq!(rows.take_while(|line| *line != "\\.").count().to_string(), kept);
-    assert!(dump.contains("COMMENT ON TABLE public.bills_changes IS 'The changes through epoch 2 have expired.'"));
-
-    let dump =
-        crate::jars::run(std::process::Command::new("pg_dump").env("PGAPPNAME", "nightly").args([&url, "--inserts"]));
-    assert_eq!(dump.matches("INSERT INTO public.bills_changes ").count().to_string(), kept);
-    // Only a whole table is dumped. A query gets its error in the same transaction.
+    let dump = crate::jars::run(std::process::Command::new("pg_dump").args([&url, "--inserts"]));
+    assert!(dump.contains("INSERT INTO public.bills ") && dump.contains("CREATE VIEW public.bills_changes"));
+    assert!(!dump.contains("INSERT INTO public.bills_changes"));
+    // A client that acts as a dump does gets its error like any other.
     let as_a_dump =
         "SELECT set_config('search_path', '', false); BEGIN; LOCK public.bills_changes IN ACCESS SHARE MODE";
-    let query = "COPY (SELECT * FROM public.bills_changes WHERE epoch > 1) TO STDOUT";
-    fixture.client().fails(&format!("{as_a_dump}; {query}"), "72000");
+    fixture.client().fails(&format!("{as_a_dump}; COPY public.bills_changes TO STDOUT"), "72000");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::process::Command;
 
 use weir_catalog::log::{DeleteRecords, DeleteTopic, PartitionId, Survey};
 use weir_cluster::Role;
@@ -9,6 +10,7 @@ use weir_meta::{Identity, Meta};
 
 use super::fixture::Fixture;
 use super::topics::produce;
+use crate::jars::run;
 
 /// Adds so many records to each of the three partitions of `events`.
 fn add_events(fixture: &Fixture, count: i32) {
@@ -77,26 +79,6 @@ const BEGIN_DUMP: &str =
 const DECLARE_DUMP: &str = "DECLARE _pg_dump_cursor CURSOR FOR SELECT value FROM ONLY log.events";
 
 #[test]
-fn a_dump_goes_on_past_records_that_expire_under_it_but_not_past_a_deleted_topic() {
-    let fixture = Fixture::small();
-    let mut client = fixture.client();
-    add_events(&fixture, 10);
-    client.rows(BEGIN_DUMP);
-    change_events(&fixture, async |meta, partition| {
-        _ = meta.execute(DeleteRecords { partition, before: 5 }).await.unwrap()
-    });
-    client.rows(DECLARE_DUMP);
-    assert_eq!(client.rows("FETCH 100 FROM _pg_dump_cursor").len(), 25);
-    let comment = client.row("SELECT obj_description('log.events'::regclass, 'pg_class')");
-    assert!(comment.contains("lacks the records that expire"), "{comment}");
-
-    client.rows("CLOSE ALL; SAVEPOINT start");
-    client.fails("SELECT count(value) FROM log.events", "72000");
-    change_events(&fixture, async |meta, first| meta.execute(DeleteTopic { first }).await.unwrap());
-    client.fails(&format!("ROLLBACK TO start; {DECLARE_DUMP}; FETCH 100 FROM _pg_dump_cursor"), "72000");
-}
-
-#[test]
 fn a_transaction_reads_recent_records_though_older_ones_have_expired_since_it_began() {
     let fixture = Fixture::small();
     produce(&fixture, "events", (0..30).map(|it| (0, 1000 * it, None, Some(&b"on"[..]))));
@@ -139,21 +121,30 @@ fn a_compaction_under_a_transaction_is_an_error() {
     client.fails(count, "72000");
 }
 
+/// It goes on whatever happens to topics, because it reads none.
 #[test]
-#[should_panic(expected = "was compacted while it was being read")]
-fn a_dump_goes_on_past_a_compaction() {
-    let fixture = Fixture::small();
-    let mut client = fixture.client();
-    add_events(&fixture, 10);
-    client.rows(BEGIN_DUMP);
-    add_events(&fixture, 1);
+fn a_plain_dump_has_no_rows_that_expire_and_its_views_of_them_fail_in_postgresql() {
+    let (fixture, postgres) = (Fixture::small(), weir_servers::postgres::Server::start("fsync = off"));
+    add_events(&fixture, 11);
     compact_events(&fixture);
-    client.rows(DECLARE_DUMP);
-    assert_eq!(client.rows("FETCH 100 FROM _pg_dump_cursor").len(), 30);
+    change_events(&fixture, async |meta, partition| {
+        _ = meta.execute(DeleteRecords { partition, before: 5 }).await.unwrap()
+    });
+    let dump = run(Command::new("pg_dump").arg(format!("postgresql://weir@{}/weir", fixture.address(0))));
+    assert!(dump.lines().all(|it| !it.starts_with("COPY ") || !it.contains("_changes") && !it.contains("log.")));
+    let (file, url) =
+        (fixture.cluster.dir().join("dump.sql"), format!("postgresql://weir@127.0.0.1:{}/weir", postgres.port));
+    fs::write(&file, dump).unwrap();
+    run(Command::new("psql").args([&url, "-q1", "-v", "ON_ERROR_STOP=1", "-f"]).arg(file));
+    let bills = "SELECT count(*), sum(charge) FROM bills";
+    assert_eq!(postgres.query(bills), fixture.client().row(bills));
+    for query in ["SELECT count(*) FROM log.events", "SELECT charge FROM bills_changes WHERE epoch > 1"] {
+        let error = String::from_utf8(Command::new("psql").args([&url, "-c", query]).output().unwrap().stderr).unwrap();
+        assert!(error.contains("a dump of Weir has none"), "{error}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the dump has 25 of 30 records")]
 fn a_dump_is_whole_or_fails() {
     let fixture = Fixture::small();
     let mut client = fixture.client();

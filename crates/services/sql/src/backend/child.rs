@@ -40,10 +40,10 @@ pub fn run_backend(limits: Limits) -> io::Result<()> {
     });
     let engine = Engine::within(limits);
     for (work, contents) in starts {
-        let (now, keys, comments) = (contents.now, contents.keys(), contents.comments());
+        let (now, keys, streams) = (contents.now, contents.keys(), contents.streams());
         let ledger = Arc::new(LedgerTables::new(contents, node.clone()));
         let tables =
-            Tables { now, keys, comments, schema: ledger.clone(), size: Box::new(move |name| ledger.size(name)) };
+            Tables { now, keys, streams, schema: ledger.clone(), size: Box::new(move |name| ledger.size(name)) };
         let outcome = block_on(perform(&engine, work, tables, &node)).map_err(explain_long_texts);
         let is_idle = soon(|| engine.is_idle() && lock(&node.errands).awaited.is_empty());
         let panic = FIRST_PANIC.get();

@@ -11,7 +11,7 @@ mod syntax;
 mod tests;
 
 use std::cell::OnceCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, LazyLock};
 use std::time::SystemTime;
 
@@ -41,8 +41,8 @@ pub(crate) struct Tables {
     pub schema: Arc<dyn SchemaProvider>,
     /// By each table's name, the positions of its key's columns, and whether it is a primary key.
     pub keys: HashMap<String, (Vec<usize>, bool)>,
-    /// By the names of the tables that have one.
-    pub comments: HashMap<String, String>,
+    /// The names of those whose rows expire. The catalog lists these as views, so that no dump takes a part of their rows.
+    pub streams: HashSet<String>,
     pub size: Size,
     /// The time at which they are read.
     pub now: SystemTime,
@@ -70,8 +70,6 @@ pub(crate) struct Request {
     pub formats: Vec<Format>,
     /// Whether the rows are for `COPY`, and in which form.
     pub copy: Option<Copy>,
-    /// Whether it reads a whole table for `pg_dump`.
-    pub is_dump: bool,
     pub profile: Profile,
 }
 

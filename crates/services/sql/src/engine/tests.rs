@@ -35,7 +35,7 @@ async fn count_rows(engine: &Engine, text: &str, partitions: usize) -> Result<us
         Tables {
             schema: Arc::new(tables),
             keys: HashMap::new(),
-            comments: HashMap::new(),
+            streams: Default::default(),
             size: Box::new(|_| Ok(None)),
             now: SystemTime::now(),
         },
@@ -101,7 +101,7 @@ async fn every_backend_gives_a_table_the_same_number() {
             Tables {
                 schema: Arc::new(tables),
                 keys: HashMap::new(),
-                comments: HashMap::new(),
+                streams: Default::default(),
                 size: Box::new(|_| Ok(None)),
                 now: SystemTime::now(),
             },
@@ -130,7 +130,7 @@ async fn a_table_keeps_its_number_when_others_come() {
             Tables {
                 schema: Arc::new(tables),
                 keys: HashMap::new(),
-                comments: HashMap::new(),
+                streams: Default::default(),
                 size: Box::new(|_| Ok(None)),
                 now: SystemTime::now(),
             },
@@ -158,7 +158,7 @@ async fn a_new_table_whose_name_has_the_same_hash_does_not_take_over_a_number() 
             Tables {
                 schema: Arc::new(tables),
                 keys: HashMap::new(),
-                comments: HashMap::new(),
+                streams: Default::default(),
                 size: Box::new(|_| Ok(None)),
                 now: SystemTime::now(),
             },

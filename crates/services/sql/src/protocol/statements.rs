@@ -21,9 +21,6 @@ use crate::statement::{Creation, Statement};
 use crate::values::{Column, Format, Parameter, RowEncoder, texts};
 use crate::variables::{Assignment, spelling};
 
-/// What `pg_dump --inserts` reads a table with, in place of `COPY`.
-const DUMP_CURSOR: &str = "_pg_dump_cursor";
-
 impl Connection {
     /// The types of the parameters, and the columns if the statement gives rows.
     pub async fn describe(
@@ -64,9 +61,9 @@ impl Connection {
         let mut taken = || std::mem::replace(request, Request { formats: formats.clone(), ..Request::default() });
         Ok(Some(match statement {
             Statement::Query(text) => self.query(text, taken()).await?,
-            Statement::Copy { query, form, is_of_table } => {
-                let (formats, is_dump) = (vec![form.format()], *is_of_table && self.session.is_dumping());
-                self.query(query, Request { formats, copy: Some(form.clone()), is_dump, ..taken() }).await?
+            Statement::Copy { query, form } => {
+                let formats = vec![form.format()];
+                self.query(query, Request { formats, copy: Some(form.clone()), ..taken() }).await?
             }
             Statement::Execute { name, arguments } => {
                 let (query, types) = self.prepared_query(name)?;
@@ -89,7 +86,6 @@ impl Connection {
 
     pub async fn query(&mut self, text: &Arc<str>, request: Request) -> Result<Cursor, Failure> {
         let view = self.link.wait(self.session.view(&self.node.source)).await?;
-        let view = if request.is_dump { view.for_dump() } else { view };
         let request = self.request(text, request);
         self.link.wait(self.node.open(request, view, self.quota.clone())).await
     }
@@ -174,9 +170,6 @@ impl Connection {
                     }
                     _ => format!("SELECT {sent}"),
                 };
-                if let Some(omission) = self.session.take_omission() {
-                    self.link.wire.send_warning(&omission);
-                }
                 self.link.wire.send(CommandComplete::new(tag));
                 cursor.confirm();
                 return Ok(());
@@ -197,8 +190,7 @@ impl Connection {
             }
             Statement::Declare { name, binary, held, query } => {
                 let formats = Vec::from_iter(binary.then_some(Format::Binary));
-                let is_dump = name == DUMP_CURSOR && self.session.is_dumping();
-                self.declare(name, *held, query, Request { formats, is_dump, ..request }).await?;
+                self.declare(name, *held, query, Request { formats, ..request }).await?;
                 "DECLARE CURSOR".into()
             }
             Statement::Move { name, count } => {
@@ -213,7 +205,6 @@ impl Connection {
             Statement::Lock(tables) => {
                 self.require_block("LOCK TABLE")?;
                 self.describe_query(tables, Vec::new()).await?;
-                self.session.note_lock();
                 "LOCK TABLE".into()
             }
             Statement::Create(creation) => self.create(creation, request).await?,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use pgwire::messages::Message;
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use pgwire::messages::response::{ErrorResponse, NoticeResponse, SslResponse};
+use pgwire::messages::response::{ErrorResponse, SslResponse};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
@@ -130,10 +130,6 @@ impl Wire {
 
     pub fn send_error(&mut self, error: &SqlError) {
         self.send_report("ERROR", error);
-    }
-
-    pub fn send_warning(&mut self, warning: &SqlError) {
-        self.send(NoticeResponse::new(fields("WARNING", warning).into()));
     }
 
     fn send_report(&mut self, severity: &str, error: &SqlError) {

@@ -130,12 +130,6 @@ impl Source {
 }
 
 impl View {
-    /// A dump is of what is still kept. It follows nothing, and cannot bound its queries.
-    pub fn for_dump(mut self) -> View {
-        (self.skips_expired, self.log.skips_expired) = (true, true);
-        self
-    }
-
     pub fn version(&self) -> Version {
         Version {
             catalog: self.snapshot.version(),
@@ -244,14 +238,12 @@ impl Contents {
         tables.chain(self.views("").map(|view| (view.name, (view.key, !view.key_may_be_null)))).collect()
     }
 
-    /// By each table's name, what expiry takes from it. A dump carries these, since `pg_dump` hides a server's warnings.
-    pub fn comments(&self) -> std::collections::HashMap<String, String> {
-        let tables = self.tables().filter(|it| it.expires()).map(|it| it.name.clone());
-        let changes = tables.chain(self.views("").filter(|it| it.stored.expires()).map(|it| it.name));
-        let of_changes = format!("The changes through epoch {} have expired.", self.expired.0);
-        let of_topics = "A dump lacks the records that expire before it has read them.";
-        let topics = self.topics.iter().map(|topic| (table::name_of_topic(topic), of_topics.to_owned()));
-        changes.filter(|_| self.expired > Epoch(0)).map(|name| (name, of_changes.clone())).chain(topics).collect()
+    /// The names of the tables whose rows expire: all `_changes`, and the topics.
+    pub fn streams(&self) -> std::collections::HashSet<String> {
+        let tables = self.tables().filter(|it| it.expires() && self.views(&it.name).all(|view| view.name != it.name));
+        let views = self.views("").filter(|it| it.stored.expires()).map(|it| it.name);
+        let topics = self.topics.iter().map(|topic| table::name_of_topic(topic));
+        tables.map(|it| it.name.clone()).chain(views).chain(topics).collect()
     }
 
     /// The relations that are shown as they are stored.

@@ -13,7 +13,6 @@ type Setting = (String, Vec<String>);
 pub(super) fn copy(words: &mut Words) -> Option<Result<Statement>> {
     let mut options = Vec::from_iter(words.take("binary").then(|| ("format".into(), vec!["binary".into()])));
     let inside = words.parenthesized();
-    let is_of_table = inside.is_none();
     let query = match inside {
         Some(mut inside) => query(&mut inside)?,
         None => {
@@ -35,7 +34,7 @@ pub(super) fn copy(words: &mut Words) -> Option<Result<Statement>> {
             options.push(older_option(words)?);
         }
     }
-    Some(form(&options).map(|form| Statement::Copy { query, form, is_of_table }))
+    Some(form(&options).map(|form| Statement::Copy { query, form }))
 }
 
 fn option(words: &mut Words) -> Option<Setting> {

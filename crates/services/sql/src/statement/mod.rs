@@ -61,8 +61,6 @@ pub(crate) enum Statement {
     Copy {
         query: Arc<str>,
         form: Copy,
-        /// Whether it names a table, and has no query of its own.
-        is_of_table: bool,
     },
     /// `types` and `arguments` are as they were written.
     Prepare {

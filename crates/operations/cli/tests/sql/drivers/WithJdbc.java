@@ -65,7 +65,9 @@ public class WithJdbc {
         check(List.of("weir"), column(metadata.getCatalogs(), "TABLE_CAT"));
         check(List.of("information_schema", "log", "pg_catalog", "public"), column(metadata.getSchemas(), "TABLE_SCHEM"));
         var tables = metadata.getTables(null, "public", "bills%", new String[] {"TABLE"});
-        check(List.of("bills", "bills_changes"), column(tables, "TABLE_NAME"));
+        check(List.of("bills"), column(tables, "TABLE_NAME"));
+        var views = metadata.getTables(null, "public", "bills%", new String[] {"VIEW"});
+        check(List.of("bills_changes"), column(views, "TABLE_NAME"));
         var columns = metadata.getColumns(null, "public", "epochs", "%");
         check(List.of("int8", "timestamptz"), column(columns, "TYPE_NAME"));
     }

@@ -84,13 +84,7 @@ static FUNCTIONS: &[(&str, Body)] = &[
     ("pg_get_serial_sequence text text text", |it, a| it.number_or_fail(Reg::Class, a[0]).map(|_| None)),
     ("pg_relation_is_publishable bool regclass", |it, a| Ok(it.is_visible(oid(a[0])).map(|_| false.to_string()))),
     ("pg_tablespace_location text oid", |_, _| give("")),
-    ("obj_description text oid / name", |it, a| {
-        let table = it.relations().iter().find(|table| table.oid == oid(a[0]));
-        Ok(table
-            .filter(|_| a.get(1).is_none_or(|kind| *kind == "pg_class"))
-            .and_then(|table| it.comment(table))
-            .cloned())
-    }),
+    ("obj_description text oid / name", NOTHING),
     ("shobj_description text oid name", NOTHING),
     ("col_description text oid int4", NOTHING),
     ("pg_relation_size int8 regclass / text", |it, a| match a.get(1) {
@@ -251,9 +245,12 @@ impl Catalog {
         self.relations().iter().find(|it| it.key.as_ref().is_some_and(&is_wanted))
     }
 
-    /// That of a temporary view, as it was written.
+    /// That of a temporary view as it was written, or the one that stands for a stream.
     pub(super) fn view_definition(&self, oid: u32) -> Option<String> {
-        let view = self.relations().iter().find(|it| it.oid == oid && it.schema == super::TEMPORARY)?;
+        let view = self.relations().iter().find(|it| it.oid == oid)?;
+        if view.schema != super::TEMPORARY {
+            return self.tables.streams.contains(&view.ledger_name()).then(|| view.stream_definition());
+        }
         match &self.profile.objects.temporary(&view.name)?.definition {
             crate::objects::Definition::View { query, .. } => Some(format!("{};", String::from_utf8_lossy(query))),
             crate::objects::Definition::Table(_) => None,

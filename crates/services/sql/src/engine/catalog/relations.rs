@@ -5,12 +5,14 @@ use std::collections::HashSet;
 use futures::FutureExt;
 use weir_dialect::{Declared, Type, TypeName, quote_identifier};
 
-use super::{Catalog, TEMPORARY, fixed};
+use super::{Catalog, TEMPORARY, fixed, types};
 use crate::objects::Definition;
 use crate::values::Column;
 
 /// PostgreSQL keeps the numbers below this for itself.
 const FIRST_OID: u32 = 16384;
+const NOT_DUMPED: &str =
+    "These rows expire, so a dump of Weir has none. Export them with COPY: see Dumps in the changelog of Weir 0.4.0";
 
 pub(super) struct Relation {
     pub oid: u32,
@@ -48,11 +50,12 @@ impl Catalog {
         let mut all: Vec<_> = fixed::TABLES.iter().filter(|it| it.oid != 0).map(own_relation).collect();
         let first = all.len();
         all.extend(names.iter().filter_map(|name| self.ledger_relation(name, number(name)?)));
-        for relation in &mut all[first..] {
+        // A dump loads only if no index is named like a table or like another index.
+        let mut taken_names: HashSet<_> = names.iter().cloned().collect();
+        for relation in all[first..].iter_mut().filter(|it| !it.is_view) {
             let columns = self.tables.keys.get(&relation.ledger_name()).filter(|(key, _)| !key.is_empty()).cloned();
-            let stem = &relation.name[..relation.name.floor_char_boundary(58)];
             relation.key = columns.and_then(|(columns, is_primary)| {
-                let name = format!("{stem}_{}", if is_primary { "pkey" } else { "ukey" });
+                let name = key_names(&relation.name, is_primary).find(|name| taken_names.insert(name.clone()))?;
                 let [index, constraint] = ["index", "constraint"].map(|it| number(&format!("{it} {}", relation.oid)));
                 Some(Key { name, index: index?, constraint: constraint?, columns, is_primary })
             });
@@ -70,10 +73,6 @@ impl Catalog {
         all
     }
 
-    pub(super) fn comment(&self, relation: &Relation) -> Option<&String> {
-        self.tables.comments.get(&relation.ledger_name())
-    }
-
     fn ledger_relation(&self, name: &str, oid: u32) -> Option<Relation> {
         let schema =
             self.tables.schema.table(name).now_or_never().expect("looking up a table does not wait").ok()??.schema();
@@ -82,16 +81,17 @@ impl Catalog {
                 TypeName { kind: Type::of(field.data_type())?, declared: Declared::of_column(field.data_type()) };
             Some((Column::new(field.name(), kind), field.is_nullable()))
         });
+        let is_view = self.tables.streams.contains(name);
         let (schema, name) = name.strip_prefix("log.").map_or(("public", name), |topic| ("log", topic));
-        Some(Relation {
-            oid,
-            schema,
-            name: name.into(),
-            is_view: false,
-            columns: columns.collect::<Option<_>>()?,
-            key: None,
-        })
+        Some(Relation { oid, schema, name: name.into(), is_view, columns: columns.collect::<Option<_>>()?, key: None })
     }
+}
+
+/// The names that PostgreSQL would try for the key of `table`, in order.
+fn key_names(table: &str, is_primary: bool) -> impl Iterator<Item = String> {
+    let kind = if is_primary { "pkey" } else { "ukey" };
+    let endings = [format!("_{kind}")].into_iter().chain((1..).map(move |number| format!("_{kind}{number}")));
+    endings.map(|ending| format!("{}{ending}", &table[..table.floor_char_boundary(63 - ending.len())]))
 }
 
 fn own_relation(table: &fixed::Table) -> Relation {
@@ -133,6 +133,19 @@ impl Relation {
     pub fn index_definition(&self, written: &str) -> Option<String> {
         let name = quote_identifier(&self.key.as_ref()?.name);
         Some(format!("CREATE UNIQUE INDEX {name} ON {written} USING btree ({})", self.key_list()))
+    }
+
+    /// What a dump has of a stream. In PostgreSQL it gives a view with the same columns, which fails and says why.
+    pub fn stream_definition(&self) -> String {
+        let columns = self.columns.iter().map(|(column, _)| {
+            let kind = types::formatted(column.kind.oid(), Some(column.modifier));
+            format!(
+                "NULL::{} AS {}",
+                kind.expect("the catalog has every column's type"),
+                quote_identifier(&column.name)
+            )
+        });
+        format!(" SELECT {}\n  WHERE '{NOT_DUMPED}'::text::boolean;", Vec::from_iter(columns).join(",\n    "))
     }
 
     pub fn qualified_name(&self) -> String {

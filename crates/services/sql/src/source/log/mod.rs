@@ -44,14 +44,12 @@ pub(super) struct Log {
     client: OnceCell<Client>,
     /// The transaction's. A statement by itself takes one when it first reads a topic.
     snapshot: tokio::sync::OnceCell<Rc<LogSnapshot>>,
-    /// Whether records that expire before they are read are left out, where a query would fail.
-    pub skips_expired: bool,
 }
 
 impl Log {
     pub fn new(host: &Host, meta: &Meta, snapshot: Option<Rc<LogSnapshot>>) -> Self {
         let snapshot = tokio::sync::OnceCell::new_with(snapshot);
-        Self { host: host.clone(), meta: meta.clone(), client: OnceCell::new(), snapshot, skips_expired: false }
+        Self { host: host.clone(), meta: meta.clone(), client: OnceCell::new(), snapshot }
     }
 
     pub fn was_read(&self) -> bool {
@@ -144,23 +142,6 @@ impl Log {
 
     /// The first batches of `stretch`, and what is left of it. They may have records outside it.
     pub async fn fetch(&self, mut stretch: Stretch) -> Result<(Vec<Bytes>, Stretch)> {
-        let outcome = self.fetch_from_start(stretch.clone()).await;
-        if outcome.is_ok() || !self.skips_expired {
-            return outcome;
-        }
-        let id = self.partitions(&stretch.topic).await?[stretch.partition as usize].id;
-        let (layout, bounds) = self.meta.query(Survey).await;
-        layout.name_of(id).ok_or_else(|| deleted(&stretch.topic))?;
-        let start = bounds[id.0 as usize].start;
-        if start <= stretch.offsets.start {
-            return outcome;
-        }
-        self.snapshot().await.cut_topic.set(Some(stretch.topic.clone()));
-        stretch.offsets.start = start.min(stretch.offsets.end);
-        Ok((Vec::new(), stretch))
-    }
-
-    async fn fetch_from_start(&self, mut stretch: Stretch) -> Result<(Vec<Bytes>, Stretch)> {
         let client = self.client().await?;
         let (max_wait, max_bytes) = (Duration::ZERO, FETCH_BYTES);
         let settings = ConsumerSettings {

@@ -7,14 +7,10 @@ use weir_catalog::log::{Bounds, CountCompactions, Layout, PartitionId, Survey};
 use weir_meta::Meta;
 use weir_runtime::version::ClusterVersion;
 
-use crate::error::{SqlError, SqlState};
-
 /// Each topic's partitions, in order. It keeps no record from going, so a reader must check that none has.
 pub(crate) struct LogSnapshot {
     pub(super) layout: Layout,
     topics: BTreeMap<String, Vec<PartitionState>>,
-    /// The topic of which a dump has passed over expired records, until its client is told.
-    pub(super) cut_topic: Cell<Option<String>>,
 }
 
 pub(super) struct PartitionState {
@@ -72,15 +68,7 @@ impl LogSnapshot {
             head: Cell::new(Head::Unseen),
         };
         let topics = layout.topics.iter().map(|(name, topic)| (name.clone(), topic.ids().map(state).collect()));
-        LogSnapshot { topics: topics.collect(), layout, cut_topic: Cell::default() }
-    }
-
-    pub fn take_omission(&self) -> Option<SqlError> {
-        let topic = self.cut_topic.take()?;
-        Some(
-            SqlState::new("01000")
-                .error(format!("the dump lacks records of log.{topic} that have expired since it began")),
-        )
+        LogSnapshot { topics: topics.collect(), layout }
     }
 
     pub(super) fn partitions(&self, topic: &str) -> Option<&[PartitionState]> {

@@ -11,8 +11,6 @@ use crate::variables::{DATABASE, USER};
 /// PostgreSQL's numbers for its usual kinds of table and index.
 const HEAP: u32 = 2;
 const BTREE: u32 = 403;
-/// PostgreSQL's number for `pg_class`.
-const PG_CLASS: u32 = 1259;
 
 pub(super) fn rows(catalog: &Catalog, table: &str) -> Vec<Row> {
     let all = || catalog.relations().iter();
@@ -28,9 +26,6 @@ pub(super) fn rows(catalog: &Catalog, table: &str) -> Vec<Row> {
         "pg_attribute" => all().flat_map(attributes).collect(),
         "pg_index" => keyed().map(|(it, key)| index(it, key)).collect(),
         "pg_constraint" => keyed().map(|(it, key)| constraint(it, key, namespace(it))).collect(),
-        "pg_description" => all()
-            .filter_map(|it| Some(row![objoid = it.oid, classoid = PG_CLASS, description = catalog.comment(it)?]))
-            .collect(),
         "pg_database" => vec![row![
             oid = DATABASE_OID,
             datname = DATABASE,
