@@ -15,7 +15,8 @@ def sqlalchemy_psycopg_inspect(_):
     same([column["name"] for column in inspector.get_columns("bills")], COLUMNS)
     same(inspector.get_pk_constraint("bills")["constrained_columns"], ["account", "month"])
     same(inspector.get_table_comment("bills"), {"text": None})
-    same([inspector.get_indexes("bills"), inspector.get_view_names(), inspector.get_enums()], [[], [], []])
+    same([inspector.get_indexes("bills"), inspector.get_enums()], [[], []])
+    same(inspector.get_view_names(), ["bills_changes", "held_changes", "intervals_changes"])
     same(inspector.has_table("a name that is far longer than the 63 bytes which PostgreSQL keeps of it"), False)
 
 
