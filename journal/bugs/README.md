@@ -504,6 +504,7 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [Leads from the independent tests of state](leads-on-state.md)
 - [Leads on the status and on cold starts](leads-on-the-status.md)
 - [Leads on upgrades](leads-on-upgrades.md)
+- [A query of a topic lacked expired records, and gave no error](a-query-of-a-topic-lacked-expired-records.md)
 - [A dump ended well with a part of a stream](dumps-took-part-of-a-stream.md)
 - [A deletion written as `null` left its row, and an envelope became a row of `NULL`s](null-deletions-and-envelopes.md)
 - [State that an import had loaded counted restated records again](loaded-state-counted-restated-records.md)

@@ -9,6 +9,6 @@ A deleted record with a later timestamp is then left out, as it would be had it 
 
 **Rejected.** The catalog could keep the highest timestamp that it has deleted. But it knows that only for whole pieces and pages, so the finder's case would still fail.
 
-**Left.** A partition that expires wholly has no record to go by, so the query still fails. `checks/known` shows that.
+**Left,** and [since fixed](a-query-of-a-topic-lacked-expired-records.md). A partition that expires wholly has no record to go by, so the query still failed.
 
 **Test.** `a_transaction_reads_recent_records_though_older_ones_have_expired_since_it_began`.

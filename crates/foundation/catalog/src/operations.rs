@@ -344,6 +344,7 @@ queries! {
     log::PartitionSizes = 201,
     log::DueRewrites = 202,
     log::CountCompactions = 480 since 2,
+    log::ExpiredPeaks = 270 since 3,
     log::DueRecodings = 220,
     log::MeasureLog = 221,
     log::ReadLogPolicy = 203,

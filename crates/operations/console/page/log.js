@@ -13,13 +13,18 @@ export function topics({ topics }) {
   if (!topics.length) return nothing("The log has no topic.");
   const settings = (topic) => Object.entries(topic.settings).map((pair) => pair.join("=")).join(", ");
   const columns = [
-    ["Topic", (topic) => action(topic.name, () => run(async () => recordsQuery(topic.name, newest(await visibleEnds(topic))))), "prose"],
+    ["Topic", (topic) => action(topic.name, () => run(() => newestQuery(topic))), "prose"],
     ["Partitions", (topic) => exactly(topic.ends.length), "number"],
     ["Records", (topic) => exactly(topic.records), "number"],
     ["One copy", (topic) => bytes(topic.bytes), "number"],
     ["Own settings", settings, "prose"],
   ];
   return table(columns, topics);
+}
+
+// A partition may have fewer records left than this asks for.
+async function newestQuery(topic) {
+  return `SET weir.expired_records = 'skip';\n${recordsQuery(topic.name, newest(await visibleEnds(topic)))}`;
 }
 
 // By partition, where `log.TOPIC` ends. If the job reads the topic, that is at the newest epoch, and not at the newest record.

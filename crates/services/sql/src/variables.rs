@@ -18,6 +18,15 @@ pub(crate) const EPOCH: &str = "weir.epoch";
 
 /// The setting that says whether a query that may need expired changes is an `error`, or is to `skip` them.
 pub(crate) const EXPIRED_CHANGES: &str = "weir.expired_changes";
+/// The same for the records of topics.
+pub(crate) const EXPIRED_RECORDS: &str = "weir.expired_records";
+
+/// What those two say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct SkipsExpired {
+    pub changes: bool,
+    pub records: bool,
+}
 
 const TIME_ZONE: &str = "TimeZone";
 const SEARCH_PATH: &str = "search_path";
@@ -87,6 +96,7 @@ const HARMLESS_PREFIXES: [&str; 4] = ["enable_", "jit_", "log_", "tcp_"];
 const CHANGEABLE: &[(&str, &str)] = &[
     (EPOCH, "newest"),
     (EXPIRED_CHANGES, "error"),
+    (EXPIRED_RECORDS, "error"),
     ("statement_timeout", "0"),
     ("application_name", ""),
     (TIME_ZONE, "UTC"),
@@ -133,8 +143,8 @@ impl Variables {
             SEARCH_PATH if split_names(value, ',').is_none() => {
                 Err(SqlState::INVALID_SETTING.error("search_path must be names with commas between them"))
             }
-            EXPIRED_CHANGES if value != "skip" => {
-                Err(SqlState::INVALID_SETTING.error(format!("{EXPIRED_CHANGES} must be 'error' or 'skip'")))
+            EXPIRED_CHANGES | EXPIRED_RECORDS if value != "skip" => {
+                Err(SqlState::INVALID_SETTING.error(format!("{name} must be 'error' or 'skip'")))
             }
             EPOCH if value.parse::<u64>().is_err() && !is_epoch_name(value) => {
                 Err(SqlState::INVALID_SETTING.error(format!("{EPOCH} must be an epoch's number or name, or DEFAULT")))
@@ -237,8 +247,8 @@ impl Variables {
         self.0.get(EPOCH).map(|text| choice(text))
     }
 
-    pub fn skips_expired(&self) -> bool {
-        self.0.contains_key(EXPIRED_CHANGES)
+    pub fn skips_expired(&self) -> SkipsExpired {
+        SkipsExpired { changes: self.0.contains_key(EXPIRED_CHANGES), records: self.0.contains_key(EXPIRED_RECORDS) }
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {

@@ -1,5 +1,6 @@
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::version::ClusterVersion;
 
 use super::index::{fold, full_pages};
 use super::{BrokerId, Log, Page, PartitionId, Stamp};
@@ -96,7 +97,7 @@ impl StagedRange {
 impl Command for Append {
     type Reply = Result<Appended, Refusal>;
 
-    fn apply(self, Catalog { log, extents, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+    fn apply(self, Catalog { log, extents, plan, .. }: &mut Catalog, context: &Context) -> Self::Reply {
         let sizes = self.ranges.iter().map(StagedRange::bytes).chain(self.pages.iter().map(|page| page.bytes.into()));
         let mut rest = Span { length: sizes.sum(), ..self.chunk };
         let chunk = rest;
@@ -118,6 +119,10 @@ impl Command for Append {
             let is_taken = log.take(extents, range, rest.split_off_front(range.bytes()), broker, origin_ms, era);
             wasted_bytes += if is_taken { 0 } else { range.bytes() };
             are_taken.push(is_taken);
+            let peak = range.pieces.iter().map(|piece| piece.max_timestamp).max();
+            if let Some(peak) = peak.filter(|_| is_taken && plan.version >= ClusterVersion::THIRD) {
+                log.partitions[range.partition.0 as usize].note_peak(range.base_offset, peak);
+            }
         }
         if chunk.length > 0 {
             log.history.note_write(extents, chunk, wasted_bytes, context.index);

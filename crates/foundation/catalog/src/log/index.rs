@@ -11,6 +11,7 @@ use weir_runtime::faults::planted;
 use weir_runtime::version::ClusterVersion;
 
 use super::order::Eras;
+use super::peaks::Peaks;
 use super::recoding::Recoded;
 use super::segments::Segments;
 use super::{BrokerId, ClockErrors, PartitionId, Rewriting, Sequences, StagedPage, Unmoved};
@@ -28,6 +29,8 @@ pub(super) struct Partition {
     pub clock_errors: ClockErrors,
     #[serde(default)]
     pub eras: Eras,
+    #[serde(default)]
+    pub peaks: Peaks,
     /// In order of offset, with gaps only where offsets have [jumped](super::gaps). Levels never rise from one to the next.
     pub entries: Vec<Entry>,
     /// Its records before those.
@@ -108,7 +111,7 @@ impl Partition {
     }
 
     /// The entries that may have records from `offset` on.
-    fn entries_from(&self, offset: i64) -> impl DoubleEndedIterator<Item = &Entry> {
+    pub fn entries_from(&self, offset: i64) -> impl DoubleEndedIterator<Item = &Entry> {
         let segments = &self.segments.entries;
         let segments = &segments[segments.partition_point(|entry| entry.next_offset <= offset)..];
         segments.iter().chain(&self.recoded.entries).chain(&self.entries)

@@ -20,6 +20,7 @@ mod layout;
 mod leeway;
 mod order;
 mod output;
+mod peaks;
 mod producers;
 mod recoding;
 mod retention;
@@ -60,6 +61,7 @@ pub use output::{
     AbortOutput, CanOutput, CommitOutput, FenceOutput, OUTPUT_SINK, OutputChunk, OutputPages, OutputRefusal,
     PendingOutput, PrepareOutput,
 };
+pub use peaks::ExpiredPeaks;
 pub use producers::{NewProducer, ProducerId, Producers, Provenance};
 pub use recoding::{DueRecodings, LogSize, MeasureLog, Recode, RecodedRange, Recoding, StoredDictionary, Unmoved};
 pub(crate) use retention::LastWrite;

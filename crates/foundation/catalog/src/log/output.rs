@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
+use weir_runtime::version::ClusterVersion;
 
 use super::{BrokerId, CreateTopic, Log, Page, PartitionId, StagedPiece, TopicRefusal};
 use crate::extents::{self, ExtentId, Span};
@@ -147,7 +148,7 @@ impl JobCommand for CommitOutput {
     fn apply_to(
         self,
         job_id: JobId,
-        Catalog { jobs, log, extents, .. }: &mut Catalog,
+        Catalog { jobs, log, extents, plan, .. }: &mut Catalog,
         context: &Context,
     ) -> Self::Reply {
         let (CommitOutput(epoch, transactions), Log { partitions, history, layout, .. }) = (self, log);
@@ -168,7 +169,10 @@ impl JobCommand for CommitOutput {
             for (id, piece) in pieces {
                 let span = span.split_off_front(piece.bytes.into());
                 if let Some(partition) = partitions.get_mut(id.0 as usize) {
-                    partition.push(span, piece.records, piece.max_timestamp);
+                    let offset = partition.push(span, piece.records, piece.max_timestamp);
+                    if plan.version >= ClusterVersion::THIRD {
+                        partition.note_peak(offset, piece.max_timestamp);
+                    }
                 }
             }
             // A leader takes it that its partitions' ends move without it only when the layout does.

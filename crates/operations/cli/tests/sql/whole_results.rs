@@ -12,6 +12,8 @@ use super::fixture::Fixture;
 use super::topics::produce;
 use crate::jars::run;
 
+const SKIP: &str = "SET weir.expired_records = 'skip'";
+
 /// Adds so many records to each of the three partitions of `events`.
 fn add_events(fixture: &Fixture, count: i32) {
     produce(fixture, "events", (0..3 * count).map(|it| (it % 3, 1000, Some(&b"key"[..]), Some(&b"on"[..]))));
@@ -65,7 +67,7 @@ fn a_transaction_sees_one_state_of_a_topic_or_an_error() {
     }
     assert_eq!(client.row(&format!("ROLLBACK TO start; {count} WHERE log_offset >= 5")), "15");
 
-    assert_eq!(client.row(&format!("ROLLBACK; BEGIN; {count}; SAVEPOINT start")), "55");
+    assert_eq!(client.row(&format!("ROLLBACK; {SKIP}; BEGIN; {count}; SAVEPOINT start")), "55");
     change_events(&fixture, async |meta, first| meta.execute(DeleteTopic { first }).await.unwrap());
     client.fails(count, "72000");
     add_events(&fixture, 30);
@@ -84,7 +86,7 @@ fn a_transaction_reads_recent_records_though_older_ones_have_expired_since_it_be
     produce(&fixture, "events", (0..30).map(|it| (0, 1000 * it, None, Some(&b"on"[..]))));
     let mut client = fixture.client();
     let since = |second| format!("SELECT count(value) FROM log.events WHERE timestamp >= '1970-01-01 00:00:{second}Z'");
-    client.rows("BEGIN; SELECT 1");
+    client.rows(&format!("{SKIP}; BEGIN; SELECT 1"));
     for before in [5, 15] {
         change_events(&fixture, async |meta, partition| {
             _ = meta.execute(DeleteRecords { partition, before }).await.unwrap()
@@ -92,6 +94,33 @@ fn a_transaction_reads_recent_records_though_older_ones_have_expired_since_it_be
         assert_eq!(client.row(&since(20)), "10");
     }
     client.fails(&since(10), "72000");
+}
+
+#[test]
+fn a_query_that_may_need_an_expired_record_fails_unless_it_asks_for_what_is_left() {
+    let fixture = Fixture::small();
+    // The first partition's second record is late. The second partition will have none left.
+    for (partition, second) in [(0, 20), (0, 10), (0, 30), (0, 40), (1, 5), (2, 1)] {
+        produce(&fixture, "events", [(partition, 1000 * second, None, None)]);
+    }
+    let (mut client, mut earlier) = (fixture.client(), fixture.client());
+    earlier.rows("BEGIN; SELECT 1");
+    change_events(&fixture, async |meta, first| {
+        for partition in [first, PartitionId(first.0 + 1)] {
+            meta.execute(DeleteRecords { partition, before: 1 }).await.unwrap();
+        }
+    });
+    let count = |condition: &str| format!("SELECT count(*) FROM log.events WHERE {condition}");
+    let since = |second| format!("timestamp >= '1970-01-01 00:00:{second}Z'");
+    for (condition, left) in [("true", "4"), ("log_partition = 1", "0"), ("log_offset = 0", "1"), (&since(20), "2")] {
+        let (state, message) = client.query(&count(condition)).error.expect(condition);
+        assert!(state == "72000" && message.contains("changelog"), "{message}");
+        assert_eq!(fixture.client().row(&format!("{SKIP}; {}", count(condition))), left, "{condition}");
+    }
+    client.fails("COPY log.events TO STDOUT", "72000");
+    for (condition, all) in [("log_offset >= 1", "3"), ("log_partition = 2", "1"), (&since(21), "2")] {
+        assert_eq!([client.row(&count(condition)), earlier.row(&count(condition))], [all, all], "{condition}");
+    }
 }
 
 /// Compacts the first ten of eleven records in a partition of `events`.

@@ -36,7 +36,7 @@ use self::shown::ViewRelation;
 pub(crate) use self::table::{LedgerTables, table_of_topic};
 use crate::error::{Result, SqlError, SqlState};
 use crate::quota::Quota;
-use crate::variables::EXPIRED_CHANGES;
+use crate::variables::{EXPIRED_CHANGES, SkipsExpired};
 use crate::views::{Directory, HIDDEN};
 
 /// How long a statement waits to learn the newest epoch. Enough for an election.
@@ -107,12 +107,13 @@ impl Source {
         &self,
         snapshot: Rc<Snapshot>,
         log: Option<Rc<LogSnapshot>>,
-        skips_expired: bool,
+        skips_expired: SkipsExpired,
         now: SystemTime,
     ) -> Result<View> {
         let views = self.stored_views(&snapshot).await?;
         let (opened, patience) = (self.host.now(), RefCell::new(Patience::new()));
-        let log = Log::new(&self.host, &self.meta, log);
+        let (log, skips_expired) =
+            (Log::new(&self.host, &self.meta, log, skips_expired.records), skips_expired.changes);
         Ok(View { host: self.host.clone(), snapshot, views, log, skips_expired, now, opened, patience })
     }
 

@@ -15,17 +15,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::ledger::EPOCH_OFFSETS;
-use weir_catalog::log::{Coverage, Glance, Survey};
+use weir_catalog::log::{Coverage, ExpiredPeaks, Glance, Survey};
 use weir_kafka::{Client, Consumer, ConsumerSettings, Error, Position, TopicPartition};
 use weir_ledger::{EpochFilter, Scan, Snapshot, Value};
 use weir_meta::Meta;
 use weir_runtime::Host;
+use weir_runtime::version::ClusterVersion;
 
 pub(crate) use self::snapshot::LogSnapshot;
 use self::snapshot::{PartitionState, count_compactions};
 pub(super) use self::table::Topic;
 use super::{read_failed, unavailable};
 use crate::error::{Result, SqlError, SqlState};
+use crate::variables::EXPIRED_RECORDS;
 
 const FETCH_BYTES: usize = 2 << 20;
 
@@ -44,12 +46,14 @@ pub(super) struct Log {
     client: OnceCell<Client>,
     /// The transaction's. A statement by itself takes one when it first reads a topic.
     snapshot: tokio::sync::OnceCell<Rc<LogSnapshot>>,
+    /// Whether a query does without the records that had expired by then, where it would fail.
+    skips_expired: bool,
 }
 
 impl Log {
-    pub fn new(host: &Host, meta: &Meta, snapshot: Option<Rc<LogSnapshot>>) -> Self {
+    pub fn new(host: &Host, meta: &Meta, snapshot: Option<Rc<LogSnapshot>>, skips_expired: bool) -> Self {
         let snapshot = tokio::sync::OnceCell::new_with(snapshot);
-        Self { host: host.clone(), meta: meta.clone(), client: OnceCell::new(), snapshot }
+        Self { host: host.clone(), meta: meta.clone(), client: OnceCell::new(), snapshot, skips_expired }
     }
 
     pub fn was_read(&self) -> bool {
@@ -59,6 +63,7 @@ impl Log {
     /// The records of each partition that the snapshot's epoch covers, or all if the topic is no input of the job.
     ///
     /// With `since_ms`, each stretch begins with the first record that has at least that timestamp.
+    /// A stretch includes the expired records that may be wanted, so fetching it fails unless conditions narrow it.
     pub async fn locate(&self, snapshot: &Snapshot, topic: &str, since_ms: Option<i64>) -> Result<Vec<Stretch>> {
         let (partitions, client) = (self.partitions(topic).await?, self.client().await?);
         let ends = self.ends(snapshot, topic).await?;
@@ -69,7 +74,9 @@ impl Log {
         let mut stretches = Vec::from_iter((0..).zip(partitions).map(stretch));
         // Kafka's protocol has other meanings for times before 1970.
         let Some(since_ms) = since_ms.filter(|&since_ms| since_ms > 0) else {
-            stretches.iter_mut().zip(partitions).for_each(|(stretch, state)| stretch.offsets.start = state.start());
+            for (stretch, state) in stretches.iter_mut().zip(partitions) {
+                stretch.offsets.start = self.with_expired(state.start());
+            }
             return Ok(stretches);
         };
         self.meta.query(Survey).await.0.name_of(partitions[0].id).ok_or_else(|| deleted(topic))?;
@@ -78,11 +85,24 @@ impl Log {
         let (layout, bounds) = self.meta.query(Survey).await;
         layout.name_of(partitions[0].id).ok_or_else(|| deleted(topic))?;
         self.check_is_uncompacted(topic, partitions).await?;
-        for ((stretch, state), first) in stretches.iter_mut().zip(partitions).zip(firsts) {
+        let peaks = match self.meta.version() < ClusterVersion::THIRD {
+            true => vec![None; partitions.len()],
+            false => self.meta.query(ExpiredPeaks(partitions.iter().map(|it| it.id).collect())).await,
+        };
+        for (((stretch, state), first), peak) in stretches.iter_mut().zip(partitions).zip(firsts).zip(peaks) {
             let first = if first < 0 { state.bounds.end } else { first.min(state.bounds.end) };
-            stretch.offsets.start = state.start_since(since_ms, first, bounds[state.id.0 as usize].start);
+            let start = bounds[state.id.0 as usize].start;
+            let kept = state.start_since(since_ms, first, start, peak);
+            // Before cluster version 3 nothing noted a peak, so an older record that is left has to vouch for the expired.
+            let are_older = start == 0 || peak.map_or(start < first, |peak| peak < since_ms);
+            stretch.offsets.start = if are_older { kept } else { self.with_expired(kept) };
         }
         Ok(stretches)
+    }
+
+    /// Where a query begins that wants the records from `kept` on, and may want expired ones.
+    fn with_expired(&self, kept: i64) -> i64 {
+        if self.skips_expired { kept } else { 0 }
     }
 
     /// By partition, the first offset that the snapshot's epoch does not cover, if the topic is an input of the job.
@@ -124,7 +144,14 @@ impl Log {
     async fn check_is_held(&self, stretch: &Stretch) -> Result<()> {
         let partition = &self.partitions(&stretch.topic).await?[stretch.partition as usize];
         let (_, bounds) = self.meta.query(Glance([partition.id].into())).await;
-        if bounds.first().is_none_or(|(_, now)| now.start > stretch.offsets.start) {
+        if partition.bounds.start > stretch.offsets.start {
+            let (Stretch { topic, partition: number, .. }, start) = (stretch, partition.bounds.start);
+            return Err(SqlState::EXPIRED.error(format!(
+                "the query may need records of log.{topic} that have expired: those before offset {start} of partition \
+                 {number}. Compare `timestamp` or `log_offset` with a constant that rules them out, or SET \
+                 {EXPIRED_RECORDS} = 'skip' to read what is left. See \"Expired records\" in the changelog of 0.4.0"
+            )));
+        } else if bounds.first().is_none_or(|(_, now)| now.start > stretch.offsets.start) {
             return Err(failed(Error::OffsetOutOfRange { partition: stretch.place(), offset: stretch.offsets.start }));
         }
         self.check_is_uncompacted(&stretch.topic, std::slice::from_ref(partition)).await

@@ -41,10 +41,12 @@ impl PartitionState {
 
     /// Where to read from, if a search for `since_ms` has found `first` while the partition began at `start` or before.
     ///
-    /// The search says nothing of records that have gone since the snapshot. They can be left out if an earlier search has
-    /// passed them. Or if nobody has seen them, and the query does not reach back to them: to that reader they went before.
-    pub fn start_since(&self, since_ms: i64, first: i64, start: i64) -> i64 {
+    /// The search says nothing of records that have gone since the snapshot. They can be left out if their `peak` is lower,
+    /// or an earlier search has passed them. Or if nobody has seen them, and the query does not reach back to them: to
+    /// that reader they went before.
+    pub fn start_since(&self, since_ms: i64, first: i64, start: i64, peak: Option<i64>) -> i64 {
         let is_sure = match self.head.get() {
+            _ if peak.is_some_and(|peak| peak < since_ms) => true,
             Head::Unseen => start < first,
             Head::Older { since_ms: known_ms, offset } => known_ms <= since_ms && start <= offset,
         };
