@@ -127,6 +127,7 @@ ones to quote.
 | [check-of-slow-machines](check-of-slow-machines.md) | limping machines under recorded clients, and two mended suspects that shield a third |
 | [sources-and-sinks](sources-and-sinks.md) | holds, added and dropped sinks, and hand-made packing across upgrades |
 | [settings](settings.md) | one home for all that processes must agree on, and what a file may still say |
+| [derive](derive.md) | a derive for a job's types in place of guessing at serde's, and adding a field to state |
 | [changing-shape](changing-shape.md) | rescaling, draining and restarting, with no step to resume |
 | [monitoring](monitoring.md) | logins at the console, what a scrape costs, and what trying the runbook showed |
 | [evidence-of-health](evidence-of-health.md) | why finding nothing wrong was not enough to call a job well |

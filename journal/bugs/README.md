@@ -399,7 +399,7 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [V18: After a vote had moved, a restored cluster started no machine from an empty folder](V18-a-restored-cluster-took-no-empty-folder.md)
 - [V19: A closed copy sent consumers back](V19-a-closed-copy-sent-consumers-back.md)
 - [V30: a stuck former leader never sent producers on](V30-stuck-former-leader.md)
-- [V35: types that a crash changed (partly open)](V35-types-that-still-change.md)
+- [V35: types that a crash changed](V35-types-that-still-change.md)
 - [V36: a plain decimal was refused](V36-plain-decimal.md)
 - [V40: With PostgreSQL, `--drop 'column …'` was offered and then refused](V40-a-column-that-cannot-be-dropped.md)
 - [V45: A drop excused records that expired later](V45-a-drop-excused-a-later-expiry.md)
@@ -456,6 +456,7 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [V185: the voters' second restart in one outage of the bucket held producers for 17 s](V185-a-second-restart-waited-for-the-bucket.md)
 - [V186: Each drill into one prefix took a whole stride](V186-each-drill-took-a-stride.md)
 - [V190: A refund of 0.00 stopped a job for good](V190-a-refund-of-zero-stopped-a-job.md)
+- [X6: a crash changed what serde cannot show](X6-a-crash-changed-what-serde-cannot-show.md)
 - [V191: A wide type kept a job from starting](V191-a-wide-type-kept-a-job-from-starting.md)
 - [V192: A node that could not reach its data gave its error after 25 s (open)](V192-an-error-came-after-25-seconds.md)
 - [V200: With the program of 0.2.0, a closed cluster answered lookups](V200-a-lookup-with-an-old-program-ignored-the-closure.md)

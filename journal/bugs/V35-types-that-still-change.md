@@ -1,4 +1,6 @@
-# V35: types that a crash changed (partly open)
+# V35: types that a crash changed
+
+[X6](X6-a-crash-changed-what-serde-cannot-show.md) has since closed what is called open below, and deleted this code.
 
 **Found by** an independent test of the fixes of [T2](T2-values-change.md) and [T4](T4-skipped-fields.md).
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use weir::ledger::Ledger;
-use weir::{Current, Interrupt, Operator, Output, Pipeline, Settings, SpillingReplica, State};
+use weir::{Current, Data, Interrupt, Operator, Output, Pipeline, Settings, SpillingReplica, State};
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 use weir_testing::TestCluster;
 
@@ -34,7 +34,7 @@ enum Delay {
     Work,
 }
 
-#[derive(Default, serde::Serialize, serde::Deserialize)]
+#[derive(Default, Data)]
 struct Name(String);
 
 impl weir::HeapSize for Name {

@@ -59,6 +59,7 @@
 //! | read records | [`log::read_json`], [`log::read`], [`json::object`] |
 //! | change, filter and group them | [`Stream`], [`Keyed`] |
 //! | remember things for each key | [`Operator`], [`State`], [`Spilling`] for keys that may not fit in memory, and [`Archive`] for history |
+//! | keep or send a type of your own | [`Data`], [`Opaque`] |
 //! | keep many sorted values for each key | [`OrderedMap`] |
 //! | drop records that were sent twice | [`Keyed::dedup_by`], [`Stream::dedup_by`] |
 //! | let the log take what it refuses by default | [`Pipeline::tolerate`] |
@@ -88,12 +89,14 @@ pub use launch::{Launch, main, main_with_import};
 pub use s3::S3Objects;
 pub use weir_allocator::Allocator;
 pub use weir_catalog::job::{Epoch, Generation};
-pub use weir_catalog::{Key, Token, Tokenizer};
+pub use weir_catalog::{Token, Tokenizer};
 pub use weir_engine::connections::{self, Connections};
+#[doc(hidden)]
+pub use weir_engine::derived;
 pub use weir_engine::{
     Appended, Archive, Arrival, Broadcast, Commit, Current, Data, Destination, Edition, Either, Emitter, Entries,
-    Environment, Expiring, Hazard, HeapSize, Interrupt, Job, Keyed, Name, Offsets, Operator, OrderedMap, Output,
-    Partitions, Pipeline, ProgramId, QueueBound, Reader, Recovery, Rejected, Replica, Settings, Setup, SideOutput,
-    Sink, Skip, Source, Spilling, SpillingBroadcast, SpillingReplica, State, Stream, Timed, Timers, Transaction,
-    Watermarks, Window, Windows,
+    Environment, Expiring, Hazard, HeapSize, Interrupt, Job, Key, Keyed, Name, Offsets, Opaque, Operator, OrderedMap,
+    Output, Partitions, Pipeline, ProgramId, QueueBound, Reader, Recovery, Rejected, Replica, Settings, Setup,
+    SideOutput, Sink, Skip, Source, Spilling, SpillingBroadcast, SpillingReplica, State, Stream, Timed, Timers,
+    Transaction, Watermarks, Window, Windows,
 };

@@ -1,7 +1,6 @@
 //! Stage 4: adds charges to their account's bill for the month, and writes each changed bill once an epoch.
 
-use serde::{Deserialize, Serialize};
-use weir::{Current, HeapSize, Interrupt, Operator, Output, Setup, Spilling};
+use weir::{Current, Data, HeapSize, Interrupt, Operator, Output, Setup, Spilling};
 
 use crate::tables::BillRow;
 use crate::units::{Account, Charge, Month};
@@ -12,7 +11,7 @@ pub struct Accumulate {
     bills: Spilling<BillKey, Bill>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 struct Bill {
     total: Charge,
     /// What the open epoch has added, until the bill's row is written.

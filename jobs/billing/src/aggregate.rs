@@ -1,7 +1,6 @@
 //! Stage 2: adds each reading to its meter's interval, unless the meter has sent it before.
 
-use serde::{Deserialize, Serialize};
-use weir::{Archive, Current, Emitter, HeapSize, Interrupt, Operator, Output, Setup, SideOutput, Spilling};
+use weir::{Archive, Current, Data, Emitter, HeapSize, Interrupt, Operator, Output, Setup, SideOutput, Spilling};
 
 use crate::tables::{IntervalRow, Reason, Reject};
 use crate::units::{Interval, Meter, Usage};
@@ -19,7 +18,7 @@ pub struct Aggregate {
     rejects: Emitter<Reject>,
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Data)]
 pub struct Open {
     pub interval: Interval,
     pub tally: Tally,
@@ -28,7 +27,7 @@ pub struct Open {
 }
 
 /// Which of an interval's 90 readings were seen, and their sum.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Data)]
 pub struct Tally {
     seen_first: u64,
     seen_last: u32,

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize, Serializer};
-use weir::HeapSize;
+use weir::{Data, HeapSize};
 
 use crate::units::Interval;
 
@@ -11,7 +10,7 @@ use crate::units::Interval;
 const MOST_SHIFTED: usize = 256;
 
 /// `terms` hold from one interval until just before another.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Data)]
 pub struct Period<T> {
     pub from: Interval,
     pub until: Interval,
@@ -19,15 +18,15 @@ pub struct Period<T> {
 }
 
 /// Periods in order of time. Most look-ups want the last, which therefore lies in place and not on the heap.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Periods<T> {
+#[derive(Clone, Debug, Default, Data)]
+pub struct Periods<T: Copy + PartialEq> {
     earlier: Earlier<T>,
     last: Option<Period<T>>,
 }
 
 /// Many meters have no earlier period, and all take less memory and fewer cache misses if these lie apart.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(from = "Vec<Period<T>>")]
+#[derive(Clone, Debug, Data)]
+#[weir(saved_as = "Vec<Period<T>>")]
 struct Earlier<T>(Option<Box<Several<T>>>);
 
 /// A vector is smallest, and quickest to read. But filling one from the back takes quadratic time, and the order is the
@@ -38,7 +37,7 @@ enum Several<T> {
     Tree(BTreeMap<Interval, Period<T>>),
 }
 
-impl<T: Copy> Periods<T> {
+impl<T: Copy + PartialEq> Periods<T> {
     /// The terms that hold in `interval`.
     #[inline]
     pub fn at(&self, interval: Interval) -> Option<T> {
@@ -66,7 +65,7 @@ impl<T: Copy> Periods<T> {
     }
 }
 
-impl<T> HeapSize for Periods<T> {
+impl<T: Copy + PartialEq> HeapSize for Periods<T> {
     fn heap_bytes(&self) -> usize {
         match self.earlier.0.as_deref() {
             None => 0,
@@ -99,6 +98,15 @@ impl<T> Several<T> {
 }
 
 impl<T> Earlier<T> {
+    fn periods(&self) -> impl Iterator<Item = &Period<T>> {
+        let (list, tree) = match self.0.as_deref() {
+            None => (&[][..], None),
+            Some(Several::List(list)) => (&list[..], None),
+            Some(Several::Tree(tree)) => (&[][..], Some(tree)),
+        };
+        list.iter().chain(tree.into_iter().flat_map(BTreeMap::values))
+    }
+
     fn insert(&mut self, period: Period<T>) {
         let several = &mut **self.0.get_or_insert_with(|| Box::new(Several::List(Vec::new())));
         match several {
@@ -126,13 +134,15 @@ impl<T> From<Vec<Period<T>>> for Earlier<T> {
     }
 }
 
-impl<T: Serialize> Serialize for Earlier<T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.0.as_deref() {
-            None => serializer.collect_seq(std::iter::empty::<&Period<T>>()),
-            Some(Several::List(list)) => list.serialize(serializer),
-            Some(Several::Tree(tree)) => serializer.collect_seq(tree.values()),
-        }
+impl<T: Copy> From<&Earlier<T>> for Vec<Period<T>> {
+    fn from(earlier: &Earlier<T>) -> Self {
+        earlier.periods().copied().collect()
+    }
+}
+
+impl<T: PartialEq> PartialEq for Earlier<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.periods().eq(other.periods())
     }
 }
 
@@ -170,7 +180,7 @@ mod tests {
             }
             assert_eq!(periods.insert(period(from, length)), is_free);
             if step % 10_000 == 0 {
-                periods = postcard::from_bytes(&postcard::to_allocvec(&periods).unwrap()).unwrap();
+                periods.earlier = Vec::from(&periods.earlier).into();
             }
             let asked = step * 31 % INTERVALS;
             assert_eq!(periods.at(Interval(asked)), calendar[asked as usize]);

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use weir::{
-    Current, Either, Emitter, HeapSize, Interrupt, Operator, Output, Setup, SideOutput, Spilling, SpillingBroadcast,
-    SpillingReplica,
+    Current, Data, Either, Emitter, HeapSize, Interrupt, Operator, Output, Setup, SideOutput, Spilling,
+    SpillingBroadcast, SpillingReplica,
 };
 
 use crate::accumulate::BillKey;
@@ -27,7 +26,7 @@ pub struct TariffJoin {
 }
 
 /// It has all that is needed to release it but a price, since the meter's contracts may not be in memory by then.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 struct Held {
     without_contract: BTreeMap<Interval, Usage>,
     without_price: BTreeMap<Interval, (Contract, Usage)>,

@@ -1,11 +1,10 @@
 //! Ids, times and amounts.
 
-use serde::{Deserialize, Serialize};
-use weir::{Key, Token, Tokenizer};
+use weir::{Data, Key, Token, Tokenizer};
 
 macro_rules! ids {
     ($($name:ident),*) => {$(
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Data)]
         pub struct $name(pub i64);
 
         impl Key for $name {
@@ -20,7 +19,7 @@ macro_rules! ids {
 ids!(Meter, Account, Tariff);
 
 /// A quarter of an hour, by its number since 1970.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Data)]
 pub struct Interval(pub u32);
 
 /// A UTC calendar month, like 202701.
@@ -50,14 +49,14 @@ impl Interval {
 }
 
 /// Some readings, and their energy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Data)]
 pub struct Usage {
     pub readings: i64,
     pub milli_wh: i64,
 }
 
 /// Usage, and what it costs in units of 10^-12 of the currency.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Data)]
 pub struct Charge {
     pub usage: Usage,
     pub amount: i128,

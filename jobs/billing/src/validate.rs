@@ -1,6 +1,7 @@
 //! Stage 1: each record becomes either something that the later stages can trust, or a reject.
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
+use weir::Data;
 use weir::log::Parsed;
 
 use crate::periods::Period;
@@ -12,21 +13,21 @@ const HIGHEST_PRICE: u64 = 1_000_000_000;
 const CLOCK_SLACK_MS: i64 = 300_000;
 
 /// A valid record, and where it lies in its topic, since a later stage may still reject it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Data)]
 pub struct Logged<T> {
     pub partition: u32,
     pub offset: i64,
     pub value: T,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Data)]
 pub struct Reading {
     pub at: u32,
     pub milli_wh: i32,
 }
 
 /// Who pays for a meter, and on which tariff.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Data)]
 pub struct Contract {
     pub account: Account,
     pub tariff: Tariff,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
-use weir::{Pipeline, Rejected, Timed, Watermarks};
+use weir::{Data, Pipeline, Rejected, Timed, Watermarks};
 
 /// The topic that has all events.
 pub const TOPIC: &str = "nexmark";
@@ -34,7 +34,7 @@ pub enum Event {
     Tick,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Data)]
 pub struct Person {
     pub id: i64,
     pub name: String,
@@ -42,7 +42,7 @@ pub struct Person {
     pub state: String,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Data)]
 pub struct Auction {
     pub id: i64,
     pub seller: i64,
@@ -50,7 +50,7 @@ pub struct Auction {
     pub expires: i64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Data)]
 pub struct Bid {
     pub auction: i64,
     pub bidder: i64,

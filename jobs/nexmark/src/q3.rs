@@ -1,9 +1,8 @@
 //! Who sells in category 10, in Oregon, Idaho or California? It is a join with no window, so sellers are kept for good.
 
-use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
-use weir::{Current, Interrupt, Operator, Output, State, Timed};
+use weir::{Current, Data, Interrupt, Operator, Output, State, Timed};
 
 use crate::events::{Event, Person};
 
@@ -27,7 +26,7 @@ pub fn local_items(events: Timed<Event>, ledger: &Ledger) {
         .write_to(ledger.table());
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 enum Side {
     Seller(Person),
     Auction(i64),

@@ -1,9 +1,8 @@
 //! The average winning price in each category. The highest bid made while an auction is open wins it.
 
-use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::BigInt;
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
-use weir::{Current, Expiring, Interrupt, Operator, Output, Setup, State, Timed, Timers};
+use weir::{Current, Data, Expiring, Interrupt, Operator, Output, Setup, State, Timed, Timers};
 
 use crate::events::Event;
 
@@ -28,13 +27,13 @@ pub fn average_prices(events: Timed<Event>, ledger: &Ledger) {
         .write_to(ledger.table());
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 enum Step {
     Open { category: i64, expires: i64 },
     Bid { price: i64 },
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 struct Lot {
     category: i64,
     opened: i64,
@@ -87,7 +86,7 @@ impl Operator for Auctions {
     }
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Data)]
 struct Sales {
     auctions: i64,
     total: i128,

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::BigInt;
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
-use weir::{Timed, Window, Windows};
+use weir::{Data, Timed, Window, Windows};
 
 use crate::events::Event;
 use crate::top::Top;
@@ -24,7 +23,7 @@ pub fn hot_items(events: Timed<Event>, ledger: &Ledger) {
         .write_to(ledger.table());
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Data)]
 struct Count {
     start: i64,
     auction: i64,

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
-use weir::{Timed, Windows};
+use weir::{Data, Timed, Windows};
 
 use crate::events::Event;
 
@@ -27,7 +26,7 @@ pub fn new_sellers(events: Timed<Event>, ledger: &Ledger) {
 }
 
 /// What a person did in a window.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Data)]
 struct Activity {
     /// Their name, if they joined.
     name: Option<String>,

@@ -1,11 +1,10 @@
 //! The winners of a window, for q5 and q7.
 
 use std::cmp::Ordering;
-
-use serde::{Deserialize, Serialize};
+use weir::Data;
 
 /// All that have the highest score. The first stands apart, so that only a tie allocates.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Data)]
 pub struct Top<T> {
     score: i64,
     first: T,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
-use weir::{Current, Interrupt, Job, Launch, Operator, Output, Pipeline, Setup, State};
+use weir::{Current, Data, Interrupt, Job, Launch, Operator, Output, Pipeline, Setup, State};
 use weir_runtime::{Address, real};
 
 use crate::options::{Case, Design};
@@ -76,7 +76,7 @@ fn lay_out(pipeline: &Pipeline, plan: &Plan, is_victim: bool) {
 }
 
 /// What some records add up to, in whatever order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Data)]
 pub struct Total {
     pub records: u64,
     pub amount: u64,

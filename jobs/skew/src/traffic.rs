@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use serde::{Deserialize, Serialize};
-use weir::{Key, Tokenizer};
+use weir::{Data, Key, Tokenizer};
 use weir_kafka::{Client, Producer, ProducerSettings, Receipt};
 use weir_runtime::{Address, Host};
 
@@ -23,7 +22,7 @@ pub struct Traffic {
     pub giant_percent: u64,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Data)]
 pub struct Usage {
     pub meter: u64,
     pub account: u64,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::BigInt;
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
 use weir::log::Parsed;
-use weir::{Current, Interrupt, Operator, OrderedMap, Output, Pipeline};
+use weir::{Current, Data, Interrupt, Operator, OrderedMap, Output, Pipeline};
 
 fn main() -> std::process::ExitCode {
     weir::main(|pipeline: &Pipeline| {
@@ -23,7 +23,7 @@ fn main() -> std::process::ExitCode {
     })
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Data)]
 struct Order {
     id: i64,
     item: String,

@@ -8,11 +8,11 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
 use weir::log::Parsed;
-use weir::{Current, Emitter, Interrupt, Operator, Output, Pipeline, Setup, SideOutput, State};
+use weir::{Current, Data, Emitter, Interrupt, Operator, Output, Pipeline, Setup, SideOutput, State};
 
 /// The longest name of an item, and the longest id, in bytes.
 const LONGEST_TEXT: usize = 200;
@@ -33,7 +33,7 @@ pub fn stock(pipeline: &Pipeline) {
     refusals.into_stream().write_to(ledger.table());
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 struct Movement {
     id: Option<String>,
     change: i32,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::BigInt;
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
-use weir::{Current, Interrupt, Operator, Output, Pipeline, State};
+use weir::{Current, Data, Interrupt, Operator, Output, Pipeline, State};
 
 #[global_allocator]
 static ALLOCATOR: weir::Allocator = weir::Allocator;
@@ -26,7 +26,7 @@ fn main() -> std::process::ExitCode {
     })
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Data)]
 struct Event {
     id: String,
     customer: i64,

@@ -36,7 +36,7 @@ use serde::{Deserialize, Serialize};
 pub use envelope::{InJob, Numbered};
 pub use events::Event;
 pub use operations::{AnyCommand, AnyQuery, Command, Context, JobCommand, JobQuery, Query, show_formats};
-pub use token::{Key, Token, TokenRange, Tokenizer};
+pub use token::{Token, TokenRange, Tokenizer};
 
 /// All of a cluster's metadata.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -86,6 +86,11 @@ impl serde::ser::Error for Error {
 }
 
 impl serde::de::Error for Error {
+    /// A type is given the kind of value that it asks for. So this one has asked for any, and takes no text.
+    fn invalid_type(_: serde::de::Unexpected<'_>, _: &dyn serde::de::Expected) -> Error {
+        Error::Unsupported
+    }
+
     fn custom<T: std::fmt::Display>(_: T) -> Error {
         Error::Invalid
     }

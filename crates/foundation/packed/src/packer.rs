@@ -132,12 +132,6 @@ impl Packer {
         (self.place, self.values, self.unpacked_bytes) = (ROOT, 0, 0);
     }
 
-    /// The cells and the text of each column.
-    pub(crate) fn columns(&self) -> impl Iterator<Item = (&[i64], &[u8])> {
-        let column = |place| self.columns.get(place).map(|it: &Column| (&it.cells[..], &it.text[..]));
-        (1..=self.layout.columns()).map(column).map(Option::unwrap_or_default)
-    }
-
     fn add_tile(&mut self, tile: &[[i64; TILE_ROWS]], rows: usize) {
         tile.iter().for_each(|cells| self.next_column().cells.extend_from_slice(&cells[..rows]));
         self.place = ROOT;

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use crate::deserializer::{Joiner, Source};
 use crate::integers::{KNOWN_KEYS, MULTIPLES};
 use crate::layout::{Layout, Place, ROOT};
-use crate::{Dictionary, Error, Multiples, Packer, StackLimit, narrow, take_varint, unpack};
+use crate::{Dictionary, Error, Multiples, StackLimit, narrow, take_varint, unpack};
 
 /// Gives back the values of a batch that a [`Packer`](crate::Packer) made, in their order.
 #[derive(Default)]
@@ -70,19 +70,6 @@ impl Unpacker {
         self.check_end().map(|()| self.values)
     }
 
-    /// The same for the batch that `packer` is about to finish.
-    pub fn load_unpacked(&mut self, packer: &Packer) {
-        self.clear();
-        self.values = packer.len();
-        for column in packer.columns() {
-            let (cells, text) = (self.cells.len(), self.text.len());
-            self.cells.extend_from_slice(column.0);
-            self.text.extend_from_slice(column.1);
-            self.unread.push(Unread { cells: cells..self.cells.len(), text: text..self.text.len() });
-        }
-        self.begin();
-    }
-
     /// Takes a whole batch of a type that writes bytes where it reads a list of them, as one with `serialize_bytes` for a
     /// `Vec<u8>` does. Weir 0.2.0 saved such batches.
     pub fn take_mixed<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Vec<T>, Error> {
@@ -122,22 +109,33 @@ impl Unpacker {
     /// if they are made of numbers alone.
     #[inline]
     pub fn take_into<T: DeserializeOwned>(&mut self, out: &mut Vec<T>, most: usize) -> Result<(), Error> {
+        self.take_as(out, most, |value| value)
+    }
+
+    /// The same for values that are read as another type, which `unwrap` takes them out of.
+    #[inline]
+    pub fn take_as<Read: DeserializeOwned, T>(
+        &mut self,
+        out: &mut Vec<T>,
+        most: usize,
+        unwrap: impl Fn(Read) -> T,
+    ) -> Result<(), Error> {
         let (start, count) = (out.len(), most.min(self.remaining));
         out.reserve(count);
         if self.is_flat {
             let (first, cells, values) = (self.values - self.remaining, &self.cells[..], self.values);
             for row in first..first + count {
                 let mut source = FlatRow { cells, next: row, values };
-                let Ok(value) = T::deserialize(Joiner(&mut source)) else { break };
+                let Ok(value) = Read::deserialize(Joiner(&mut source)) else { break };
                 if source.next < cells.len() {
                     break;
                 }
-                out.push(value);
+                out.push(unwrap(value));
             }
             self.unread[1..].iter_mut().for_each(|unread| unread.cells.start += out.len() - start);
             self.remaining -= out.len() - start;
         }
-        (out.len() - start..count).try_for_each(|_| self.take().map(|value| out.push(value)))
+        (out.len() - start..count).try_for_each(|_| self.take().map(|value| out.push(unwrap(value))))
     }
 
     fn clear(&mut self) {

@@ -11,7 +11,7 @@ use weir_kafka::KnownBrokers;
 use weir_runtime::Format;
 
 use crate::Sink;
-use crate::layout::{Changes, Layout, Misfit, sink_part};
+use crate::layout::{Changes, Layout, Misfit, added_fields_part, sink_part};
 use crate::report::{Counts, Holdup, StoppedView};
 use crate::time::{Past, Position};
 
@@ -176,8 +176,18 @@ impl Manifest {
     }
 
     /// Leaves out the states that a program with the `new` layout lacks, and sets such sources and sinks aside.
+    /// Tells its workers which states have gained fields.
     pub fn let_go(&mut self, new: &Layout) {
         self.state.retain(|part| new.states.contains_key(&part.name));
+        for name in new.states.keys() {
+            let added = self.layout.added_fields(new, name);
+            self.state.extend((!added.is_empty()).then(|| StatePart {
+                name: added_fields_part(name),
+                tokens: TokenRange::ALL,
+                description: crate::dataflow::encode(&added),
+                extents: Ends::new(),
+            }));
+        }
         for (source, offsets) in self.offsets.extract_if(.., |source, _| !new.sources.contains(source)) {
             let identity = self.identities.remove(&source);
             let fingerprints = self.fingerprints.remove(&source).unwrap_or_default();

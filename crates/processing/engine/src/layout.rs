@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use weir_catalog::{Key, Tokenizer};
-use weir_state::{Shape, encode};
+use weir_catalog::Tokenizer;
+use weir_state::Key;
+use weir_state::{AddedFields, Comparison, Data, Schema, Shape, echoes, encode, is_traced, samples};
 
 use crate::protocol::Stage;
 use crate::time::Past;
@@ -43,21 +43,21 @@ pub(crate) struct StateLayout {
     pub value: Shape,
     /// The tokens of some made-up keys, by a hash of each key. They show a change in how keys are placed.
     pub placement: BTreeMap<u64, u64>,
-    /// The [echoes](Shape::echoes) of the key and of the value. They show a change inside a type that was vouched for.
+    /// The [`echoes`] of the key and of the value. They show a change inside a type that was vouched for.
     pub echoes: [BTreeMap<u8, u64>; 2],
     /// What the job has [declared](crate::Pipeline::declare_version).
     pub version: Option<u32>,
-    /// The key and the value [at first sight](Shape::at_first_sight). A program knows these only of its own states.
+    /// Those of the key and the value. A program knows these only of its own states.
     #[serde(skip)]
-    pub first_sight: FirstSight,
+    schemas: Schemas,
 }
 
-/// It is not recorded, so two layouts do not differ in it.
+/// They are not recorded, so two layouts do not differ in them.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct FirstSight([Shape; 2]);
+struct Schemas([Schema; 2]);
 
-impl PartialEq for FirstSight {
-    fn eq(&self, _: &FirstSight) -> bool {
+impl PartialEq for Schemas {
+    fn eq(&self, _: &Schemas) -> bool {
         true
     }
 }
@@ -114,6 +114,12 @@ impl Layout {
         let both = self.states.get(name).zip(new.states.get(name));
         let problem = both.and_then(|(old, new)| old.difference(new, is_same_program));
         problem.map_or(Ok(()), |problem| Err(Misfit(vec![format!("in the state `{name}`, {problem}")])))
+    }
+
+    /// The fields that the values of the state `name` have in the `new` program, which this admits, and lack here.
+    pub fn added_fields(&self, new: &Layout, name: &str) -> AddedFields {
+        let both = self.states.get(name).zip(new.states.get(name));
+        both.and_then(|(old, new)| old.compare(new).ok()).unwrap_or_default().added_fields()
     }
 
     /// The sources that move the watermark.
@@ -173,6 +179,11 @@ pub(crate) fn watermarks_part(name: &str) -> String {
     format!("{name}/watermarks")
 }
 
+/// The name under which a worker is told the [added fields](Layout::added_fields) of the state `name`. No checkpoint has it.
+pub(crate) fn added_fields_part(name: &str) -> String {
+    format!("\0fields added to {name}")
+}
+
 /// What an upgrade calls the records that expired while the job did without the source `name`.
 pub fn expired_part(name: &str) -> String {
     format!("expired records of {name}")
@@ -201,65 +212,65 @@ pub(crate) fn fingerprint_part(name: &str, partition: u32, offset: i64) -> Strin
 }
 
 impl StateLayout {
-    pub fn of<K: Key, V: Serialize + DeserializeOwned>(kind: &str) -> StateLayout {
-        let (key, value) = (Shape::of::<K>(), Shape::of::<V>());
-        let echoes = [Shape::echoes::<K>(), Shape::echoes::<V>()];
-        let first_sight = FirstSight([Shape::at_first_sight::<K>(), Shape::at_first_sight::<V>()]);
+    pub fn of<K: Key, V: Data>(kind: &str) -> StateLayout {
+        let schemas = [Schema::of::<K>(), Schema::of::<V>()];
         StateLayout {
             kind: kind.to_owned(),
-            key,
-            value,
+            key: schemas[0].shape(),
+            value: schemas[1].shape(),
             placement: placement::<K>(),
-            echoes,
+            echoes: [echoes::<K>(), echoes::<V>()],
             version: None,
-            first_sight,
+            schemas: Schemas(schemas),
         }
     }
 
-    /// For the key and the value: its name, its shape here, and the shape in `new` that was found in the same way.
-    fn shapes<'a>(&'a self, new: &'a StateLayout) -> [(&'static str, &'a Shape, &'a Shape); 2] {
-        let like = |part: usize, whole| match Shape::is_beyond_first_sight(&self.echoes[part]) {
-            true => whole,
-            false => &new.first_sight.0[part],
-        };
-        [("key", &self.key, like(0, &new.key)), ("value", &self.value, like(1, &new.value))]
+    pub fn with_version(self, version: Option<u32>) -> StateLayout {
+        StateLayout { version, ..self }
+    }
+
+    fn compare(&self, new: &StateLayout) -> Result<Comparison, String> {
+        let versions = [self, new].map(|layout| layout.version.unwrap_or(0));
+        if self.kind != new.kind {
+            Err(format!("what was {} is now {}", self.kind, new.kind))
+        } else if versions[0] != versions[1] {
+            Err(format!("the declared version was {} and is now {}", versions[0], versions[1]))
+        } else {
+            Comparison::of([&self.key, &self.value], new.schemas.0.each_ref(), is_traced(&self.echoes[0]))
+        }
     }
 
     fn difference(&self, new: &StateLayout, is_same_program: bool) -> Option<String> {
-        let versions = [self, new].map(|layout| layout.version.unwrap_or(0));
-        let change = if self.kind != new.kind {
-            Some(format!("what was {} is now {}", self.kind, new.kind))
-        } else if versions[0] != versions[1] {
-            Some(format!("the declared version was {} and is now {}", versions[0], versions[1]))
-        } else {
-            let shapes = self.shapes(new).into_iter().find_map(|(part, old, new)| old.difference(new, part));
-            let has_moved = |(key, token)| new.placement.get(key).is_some_and(|now| now != token);
-            shapes
-                .or_else(|| self.placement.iter().any(has_moved).then(|| "`Key::token` has changed".to_owned()))
-                .or_else(|| self.inner_change(new).filter(|_| !is_same_program))
+        let has_moved = |(key, token)| new.placement.get(key).is_some_and(|now| now != token);
+        let compared = self.compare(new).and_then(|comparison| match self.inner_change(new, &comparison) {
+            _ if self.placement.iter().any(has_moved) => Err("`Key::token` has changed".to_owned()),
+            Some(part) if !is_same_program => {
+                Err(format!("`{part}` has changed inside, and saves made-up values otherwise"))
+            }
+            _ => Ok(comparison),
+        });
+        let comparison = match compared {
+            Ok(comparison) => comparison,
+            Err(change) => {
+                return Some(format!("{change}: undo that, or keep this state as it was and add one with a new name"));
+            }
         };
-        if let Some(change) = change {
-            return Some(format!("{change}: undo that, or keep this state as it was and add one with a new name"));
-        }
         let is_placed_alike = self.placement.keys().any(|key| new.placement.contains_key(key));
-        let are_plain = [&self.key, &self.value].into_iter().all(Shape::is_plain)
-            && ![&new.key, &new.value].into_iter().any(Shape::is_packed_by_hand);
-        let is_proved = is_same_program || is_placed_alike && are_plain;
+        let is_proved = is_same_program || is_placed_alike && !comparison.is_unproved;
         (!is_proved && new.version.is_none()).then(|| {
-            "a type encodes itself by hand or refuses made-up values, so Weir cannot tell whether it has changed: if it \
-             has not, say so with `Pipeline::declare_version` and the version 0"
+            "a type encodes itself by hand, or did, or refuses made-up keys, so Weir cannot tell whether it has \
+             changed: if it has not, say so with `Pipeline::declare_version` and the version 0"
                 .to_owned()
         })
     }
 
-    fn inner_change(&self, new: &StateLayout) -> Option<String> {
-        let parts = self.shapes(new);
-        parts.into_iter().zip(self.echoes.iter().zip(&new.echoes)).find_map(|((part, old, new), (before, now))| {
-            // An enum that has grown is given other values.
-            let is_comparable = new.difference(old, part).is_none();
-            (is_comparable && Shape::do_echoes_differ(before, now))
-                .then(|| format!("`{part}` has changed inside, and saves made-up values otherwise"))
-        })
+    /// Which of the key and the value saves a made-up value otherwise. A type that has grown is given other values.
+    fn inner_change(&self, new: &StateLayout, comparison: &Comparison) -> Option<&'static str> {
+        let has_changed = |side: usize| {
+            let differs = |(number, echo)| new.echoes[side].get(number).is_some_and(|now| now != echo);
+            !comparison.has_grown[side] && self.echoes[side].iter().any(differs)
+        };
+        (0..2).find(|&side| has_changed(side)).map(|side| ["key", "value"][side])
     }
 }
 
@@ -271,5 +282,5 @@ fn placement<K: Key>() -> BTreeMap<u64, u64> {
         (tokenizer.bytes(&bytes).0, key.token(&tokenizer).0)
     };
     // A job's own `token` may panic on a key that the job would never make.
-    Shape::samples::<K>().map_while(|key| catch_unwind(AssertUnwindSafe(|| place(key))).ok()).collect()
+    samples::<K>().map_while(|key| catch_unwind(AssertUnwindSafe(|| place(key))).ok()).collect()
 }

@@ -5,6 +5,9 @@
 //! barrier every interval. As it passes, each worker saves its offsets and its state, and pre-commits its
 //! output. When all have, the checkpoint is complete, and only then is the output committed.
 
+// The derive calls this crate by the name under which jobs know it.
+extern crate self as weir;
+
 mod checkpoint;
 pub mod connections;
 mod coordinator;
@@ -33,16 +36,18 @@ pub use formats::show_formats;
 #[doc(hidden)]
 pub use layout::{compacted_part, drop_option, dropped_name, expired_part};
 pub use pipeline::{
-    Appended, Archive, Broadcast, Commit, Current, Data, Destination, Edition, Either, Emitter, Entries, HeapSize,
-    Interrupt, Job, Keyed, Operator, OrderedMap, Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup,
-    SideOutput, Sink, Skip, Source, Spilling, SpillingBroadcast, SpillingReplica, State, Stream,
+    Appended, Archive, Broadcast, Commit, Current, Destination, Edition, Either, Emitter, Entries, HeapSize, Interrupt,
+    Job, Keyed, Operator, OrderedMap, Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink,
+    Skip, Source, Spilling, SpillingBroadcast, SpillingReplica, State, Stream,
 };
 #[doc(hidden)]
 pub use pipeline::{BatchOperator, BatchOutput, BatchSetup, Common, Keys, Maps, Names, Sweep};
 pub use settings::{Environment, ProgramId, Settings};
 pub use time::{Arrival, Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};
 pub use weir_catalog::log::Hazard;
-pub use weir_state::{Name, ObjectError, Objects};
+#[doc(hidden)]
+pub use weir_state::derived;
+pub use weir_state::{Data, Key, Name, ObjectError, Objects, Opaque};
 #[doc(hidden)]
 pub use worker::parse_as_every_message;
 pub use worker::work;

@@ -1,7 +1,6 @@
 //! Keys and messages travel between workers many to a parcel, so the engine pays for each parcel and not for each row.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir::{Data, Key, Pipeline, Stream, Token, Tokenizer};
 use weir_engine::BatchOutput;
 
@@ -10,7 +9,7 @@ const FULL_PARCEL_BYTES: usize = 16 << 10;
 pub(crate) const BUCKETS: u16 = 1024;
 
 /// A key that belongs to whichever worker owns this token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Data)]
 pub(crate) struct Hashed(pub u64);
 
 impl Key for Hashed {

@@ -91,7 +91,9 @@ pub(crate) fn judge(
 ) -> (Health, Stream<Directory>) {
     let ((here, workers), health, keying) = (pipeline.share(), Health::default(), catch_up.clone());
     // A part that is dropped and added again begins with no failures.
-    let failures = deliver(failures.map(move |failed| (keying.key_of(failed.0), failed)));
+    let failures = failures.map(move |(part, error, weight)| (keying.key_of(part), (part, error.into_parts(), weight)));
+    let failures =
+        deliver(failures).map(|(key, (part, error, weight))| (key, (part, SqlError::from_parts(error), weight)));
     let reports = failures.process_batches("failing rows", |setup| Counting {
         counts: setup.minor_maps("counts of failing rows"),
         first: BTreeMap::new(),
@@ -100,21 +102,26 @@ pub(crate) fn judge(
         workers,
         asks: (here == 0).then(|| pipeline.environment().clone()),
     });
-    let directory = deliver(reports).process_batches("health of the views", |setup| {
-        let unknown = |(_, view): &(_, StoredView)| StoppedView { name: view.name.clone(), cause: Stoppage::Unknown };
-        let stopped = setup.stopped_views();
-        stopped.replace(views.iter().map(unknown).collect());
-        Judging {
-            stopped,
-            reports: Vec::new(),
-            health: health.clone(),
-            catch_up: catch_up.clone(),
-            views,
-            lineage,
-            writes_directory: here == 0,
-            written: None,
-        }
-    });
+    let reports = deliver(reports.map(|report| with_errors(report, SqlError::into_parts)));
+    let directory = reports.map(|report| with_errors(report, SqlError::from_parts)).process_batches(
+        "health of the views",
+        |setup| {
+            let unknown =
+                |(_, view): &(_, StoredView)| StoppedView { name: view.name.clone(), cause: Stoppage::Unknown };
+            let stopped = setup.stopped_views();
+            stopped.replace(views.iter().map(unknown).collect());
+            Judging {
+                stopped,
+                reports: Vec::new(),
+                health: health.clone(),
+                catch_up: catch_up.clone(),
+                views,
+                lineage,
+                writes_directory: here == 0,
+                written: None,
+            }
+        },
+    );
     (health, directory)
 }
 
@@ -128,7 +135,11 @@ pub(crate) fn add<K: weir::Key>(maps: &mut Maps<K>, key: &K, name: &[u8], weight
 }
 
 /// From one worker: a failure of each of its parts that has any, and whether it is still reading history.
-type Report = (BTreeMap<usize, SqlError>, bool);
+type Report<Error = SqlError> = (BTreeMap<usize, Error>, bool);
+
+fn with_errors<A, B>((key, (errors, flag)): (Hashed, Report<A>), change: fn(A) -> B) -> (Hashed, Report<B>) {
+    (key, (errors.into_iter().map(|(part, error)| (part, change(error))).collect(), flag))
+}
 
 struct Counting {
     /// For each part, the weight of each error.

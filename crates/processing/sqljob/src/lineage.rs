@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-use weir::{Environment, Pipeline};
+use weir::{Data, Environment, Pipeline};
 use weir_catalog::ledger::CountRuns;
 use weir_engine::{BatchOutput, Common};
 use weir_sql::views::StoredView;
@@ -18,7 +17,7 @@ pub(crate) struct Lineage {
     environment: Environment,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Data)]
 struct Incarnation {
     table: String,
     columns: Vec<String>,

@@ -9,9 +9,9 @@ use std::rc::Rc;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use weir::Stream;
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Row, TableSchema};
+use weir::{Data, Stream};
 use weir_engine::{BatchOperator, BatchOutput, Maps};
 
 use crate::catch_up::CatchUp;
@@ -23,7 +23,7 @@ use crate::progress::Progress;
 pub(crate) const REJECTS: &str = "rejects";
 const ENTRIES_AT_ONCE: usize = 256;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Data)]
 pub(crate) struct Reject {
     pub topic: String,
     pub partition: u32,

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use weir::Data;
 use weir_views::{Plan, Relation, RelationKind, Role};
 
 use crate::catch_up::name_of;
@@ -17,7 +18,7 @@ use crate::job::{Output, outputs, release_in};
 /// What an upgrade drops in order to keep no reserve.
 pub(crate) const WAY_BACK: &str = "way back";
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize, Data)]
 pub(crate) struct Reserve {
     /// Oldest first.
     pub jobs: Vec<FormerJob>,
@@ -25,7 +26,7 @@ pub(crate) struct Reserve {
     pub states: BTreeMap<String, String>,
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize, Data)]
 pub(crate) struct FormerJob {
     /// With only those relations and sinks that are in reserve.
     plan: Vec<u8>,

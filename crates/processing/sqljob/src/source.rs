@@ -11,7 +11,7 @@ use bytes::{Bytes, BytesMut};
 use datafusion::arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 use weir::log::{Origin, Record, Rows};
-use weir::{Key, Pipeline, SideOutput, Stream, Token, Tokenizer};
+use weir::{Data, Key, Pipeline, SideOutput, Stream, Token, Tokenizer};
 use weir_columns::Malformed;
 use weir_engine::{BatchOperator, BatchOutput};
 use weir_runtime::faults::{planted, show};
@@ -60,7 +60,7 @@ pub(crate) struct Row {
     pub about: About,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize, Data)]
 pub(crate) struct About {
     pub partition: u32,
     pub offset: i64,

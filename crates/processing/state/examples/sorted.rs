@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use weir_catalog::{Key, TokenRange, Tokenizer};
+use weir_catalog::{TokenRange, Tokenizer};
 use weir_runtime::Host;
-use weir_state::{Archive, ArchiveKind, ArchiveOptions, Lookup, MemoryFiles, Storage};
+use weir_state::{Archive, ArchiveKind, ArchiveOptions, Data, Key, Lookup, MemoryFiles, Storage};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -66,7 +66,7 @@ fn main() {
     });
 }
 
-async fn add_if_absent<K: Key, V: Value>(
+async fn add_if_absent<K: Key, V: Data>(
     archive: &mut Archive<K, V>,
     slots: impl Iterator<Item = (K, u64)>,
     value: impl Fn(u64) -> V,
@@ -84,12 +84,8 @@ async fn add_if_absent<K: Key, V: Value>(
     }
 }
 
-trait Value: serde::Serialize + serde::de::DeserializeOwned + 'static {}
-
-impl<T: serde::Serialize + serde::de::DeserializeOwned + 'static> Value for T {}
-
 /// Gives `process` so many `records` in each epoch, as batches of their numbers.
-async fn measure<K: Key, V: Value>(
+async fn measure<K: Key, V: Data>(
     host: &Host,
     name: &str,
     options: ArchiveOptions,

@@ -2,17 +2,18 @@
 
 #![expect(clippy::disallowed_methods, reason = "a benchmark reads the real clock")]
 
+extern crate weir_state as weir;
+
 use std::collections::HashMap;
 use std::time::Instant;
 
-use serde::{Deserialize, Serialize};
 use weir_catalog::{TokenRange, Tokenizer};
-use weir_state::{Budget, Files, MemoryFiles, Pages, Residency, Storage, Table, TableManifest, Turn, heap_bytes};
+use weir_state::{Budget, Data, Files, MemoryFiles, Pages, Residency, Storage, Table, TableManifest, Turn, heap_bytes};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 struct Meter {
     start: u32,
     seen: (u64, u32),

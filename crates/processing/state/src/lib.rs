@@ -9,14 +9,18 @@
 //! A snapshot of either ends in a small *manifest*. The checkpoint that keeps a manifest must reference its
 //! `spans()`; nothing here ever deletes anything. To restore, give a new owner the manifests of all the old ones.
 
+// The derive calls this crate by the name under which jobs know it.
+extern crate self as weir;
+
 mod archive;
+mod data;
 mod depot;
 mod encoding;
 mod index;
 mod memory;
 mod pages;
 pub mod released;
-mod shape;
+mod schema;
 mod storage;
 mod table;
 
@@ -24,18 +28,22 @@ pub use archive::{
     Archive, ArchiveKind, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
     Miss, Name, NameRange, check_archive, check_maps, scan_archive, scan_archive_in_steps, split_name,
 };
+#[doc(hidden)]
+pub use data::derived;
+pub use data::{AddedFields, Data, Key, Opaque, Read, Written};
 pub use depot::{Depot, DepotWriter};
 pub use encoding::{
-    Assurance, EncodingError, Given, Proofreader, Unfit, check_noted, check_type, check_value, decode, encode,
-    encode_checked, needs_seals, seal_entry, skipping_structs, tolerate_skipped_fields, try_decode,
+    EncodingError, Unfit, Verifier, check_noted, check_type, check_value, decode, encode, needs_seals, seal_entry,
+    try_decode,
 };
 pub use memory::{MemoryFiles, Traffic};
 pub use pages::{
     Budget, PageHold, PageId, PageUsage, Pages, PagingCost, Queues, RecordCodec, Residency, Spot, StateFailure, Sweep,
 };
-pub use shape::{Shape, may_have_spellings};
+pub use schema::{Comparison, Schema, Shape, Traits, echoes, is_traced, may_have_spellings, samples};
 pub use storage::{FileWriter, Files, Holds, StateError, Storage};
 pub use table::{Entry, Table, TableManifest, TableSnapshot, Turn, check_table, heap_bytes, scan_table};
+pub use weir_derive::Data;
 pub use weir_store::{Bucket, ObjectError, Objects, object_name};
 
 /// The encoding of keys and values, of tables' pages, of archives' runs and of their manifests. A checkpoint builds on

@@ -7,13 +7,12 @@ use std::any::type_name;
 
 use futures::{Stream, StreamExt, stream};
 use indexmap::IndexMap;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use weir_catalog::extents::Span;
-use weir_catalog::{Key, Token, TokenRange, Tokenizer};
+use weir_catalog::{Token, TokenRange, Tokenizer};
 
-use crate::encoding::{Drift, decode, encode, is_plain};
-use crate::{EncodingError, StateError, Storage};
+use crate::encoding::{Drift, decode, encode};
+use crate::{Data, EncodingError, Key, StateError, Storage};
 
 const READS_IN_FLIGHT: usize = 4;
 const ENTRIES_BETWEEN_YIELDS: usize = 8192;
@@ -57,7 +56,7 @@ pub type Entries = IndexMap<(Token, Vec<u8>), Vec<u8>>;
 type Take = fn(&mut &[u8], bool, &Tokenizer) -> Result<(Token, Vec<u8>), StateError>;
 
 /// The entries in `range`, from the manifests that all workers gave for a table at one checkpoint.
-pub fn read_table<K: Key, V: DeserializeOwned>(
+pub fn read_table<K: Key, V: Data>(
     storage: &Storage,
     range: TokenRange,
     manifests: &[TableManifest],
@@ -105,12 +104,12 @@ async fn read_entries(
 }
 
 /// Fails if this program would make something else of an entry in `range` than the one that saved it.
-pub async fn check_table<K: Key, V: Serialize + DeserializeOwned>(
+pub async fn check_table<K: Key, V: Data>(
     storage: &Storage,
     range: TokenRange,
     manifests: &[TableManifest],
 ) -> Result<(), StateError> {
-    if is_plain::<(K, V)>() {
+    if crate::Traits::of::<(K, V)>().is_plain {
         return Ok(());
     }
     let mut reads = read_sections(storage, range, manifests);

@@ -22,6 +22,18 @@ pub struct SqlError {
     pub message: String,
 }
 
+impl SqlError {
+    /// Its code and its message, as they travel between a job's workers.
+    pub fn into_parts(self) -> ([u8; 5], String) {
+        (self.state.0, self.message)
+    }
+
+    /// Undoes [`SqlError::into_parts`].
+    pub fn from_parts((code, message): ([u8; 5], String)) -> SqlError {
+        SqlError { state: SqlState(code), message }
+    }
+}
+
 /// A five-character code from appendix A of PostgreSQL's manual.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SqlState([u8; 5]);

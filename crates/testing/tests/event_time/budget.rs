@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use weir::{Current, Expiring, Interrupt, Operator, Output, Pipeline, Settings, Timers, Watermarks, Windows};
+use weir::{Current, Data, Expiring, Interrupt, Operator, Output, Pipeline, Settings, Timers, Watermarks, Windows};
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 use weir_testing::{TestCluster, run_with};
 
@@ -22,8 +21,8 @@ thread_local! {
     static VALUES: Cell<usize> = const { Cell::new(0) };
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Count(i64, String, #[serde(skip)] InMemory);
+#[derive(Clone, Default, Data)]
+struct Count(i64, String, #[weir(cache)] InMemory);
 
 struct InMemory;
 

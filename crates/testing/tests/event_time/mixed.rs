@@ -4,10 +4,9 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir::{
-    Current, HeapSize, Interrupt, Operator, OrderedMap, Output, Pipeline, Replica, Settings, SpillingReplica, State,
-    Timers, Watermarks,
+    Current, Data, HeapSize, Interrupt, Operator, OrderedMap, Output, Pipeline, Replica, Settings, SpillingReplica,
+    State, Timers, Watermarks,
 };
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 use weir_testing::TestCluster;
@@ -22,7 +21,7 @@ thread_local! {
     static SCALE: Cell<usize> = const { Cell::new(1) };
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 struct Name(String);
 
 impl HeapSize for Name {
@@ -32,7 +31,7 @@ impl HeapSize for Name {
 }
 
 /// A hash of a key's events in their order, and ballast that grows and shrinks.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 struct History(i64, String);
 
 impl History {

@@ -13,8 +13,8 @@ use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use weir::import::Import;
 use weir::{
-    Archive, Current, Hazard, Interrupt, Job, Key, Operator, OrderedMap, Output, Pipeline, Settings, State, Timers,
-    Token, Tokenizer, Watermarks, Windows,
+    Archive, Current, Data, Hazard, Interrupt, Job, Key, Operator, OrderedMap, Output, Pipeline, Settings, State,
+    Timers, Token, Tokenizer, Watermarks, Windows,
 };
 use weir_engine::import::{build_share, publish};
 use weir_engine::stored::{Entry, Export, Origin};
@@ -28,7 +28,7 @@ use crate::upgrades::read_back::in_one_piece;
 const KEYS: u64 = 7;
 const STATES: [&str; 3] = ["keep/newest", "keep/archive", "keep/map"];
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Data)]
 #[serde(try_from = "String", into = "String")]
 struct Decimal(BigDecimal);
 
@@ -52,7 +52,7 @@ impl Key for Decimal {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Data)]
 struct Instant(DateTime<FixedOffset>);
 
 impl Key for Instant {
@@ -61,7 +61,7 @@ impl Key for Instant {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Data)]
 enum Formula {
     Usage,
     Fixed(Decimal),
@@ -69,7 +69,7 @@ enum Formula {
     Until { day: NaiveDate, each: Vec<Formula> },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Data)]
 struct Everyday {
     number: u64,
     amount: Decimal,
@@ -78,9 +78,9 @@ struct Everyday {
     at: DateTime<Utc>,
     #[serde(with = "chrono::serde::ts_seconds_option")]
     seen: Option<DateTime<Utc>>,
-    /// As the `uuid` crate writes one.
     #[serde(with = "serde_bytes")]
-    uuid: [u8; 16],
+    digest: [u8; 16],
+    uuid: uuid::Uuid,
     #[serde(serialize_with = "in_one_piece")]
     receipt: Vec<u8>,
     payload: bytes::Bytes,
@@ -94,7 +94,7 @@ struct Everyday {
 }
 
 /// Without a part that reads itself by hand, a record travels as columns.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Data)]
 struct Derived {
     number: u64,
     by_name: HashMap<String, HashSet<u32>>,
@@ -130,7 +130,9 @@ fn plain_decimal(random: &mut StdRng) -> rust_decimal::Decimal {
 fn peer(random: &mut StdRng) -> SocketAddr {
     match random.random_range(0..4) {
         3 => (random.random::<[u8; 4]>(), random.random()).into(),
-        scope => SocketAddrV6::new(random.random::<u128>().into(), random.random(), 0, scope).into(),
+        scope => {
+            SocketAddrV6::new(random.random::<u128>().into(), random.random(), random.random_range(0..2), scope).into()
+        }
     }
 }
 
@@ -152,7 +154,8 @@ fn everyday(number: u64) -> Everyday {
         rates: some(random, |random| random.random_bool(0.5).then(|| plain_decimal(random))),
         at: time(random) + Duration::from_nanos(random.random::<u32>().into()),
         seen: random.random_bool(0.5).then(|| time(random)),
-        uuid: random.random(),
+        digest: random.random(),
+        uuid: uuid::Uuid::from_u128(random.random()),
         receipt: some(random, Rng::random::<u8>),
         payload: some(random, Rng::random::<u8>),
         by_day: some(random, |random| (time(random).date_naive(), formula(random))),
@@ -368,10 +371,11 @@ fn a_refund_of_zero_stops_no_job() {
 }
 
 #[test]
-#[should_panic(expected = "the sign of a zero")]
 fn a_decimal_prints_alike_after_a_crash() {
     let refund = -rust_decimal::Decimal::new(0, 2);
-    let read = weir_state::encode_checked(&refund, &mut Vec::new());
+    let mut saved = Vec::new();
+    weir_state::encode(&refund, &mut saved);
+    let read: rust_decimal::Decimal = weir_state::decode(&mut &saved[..]).unwrap();
     assert_eq!(read.to_string(), refund.to_string(), "the sign of a zero");
 }
 

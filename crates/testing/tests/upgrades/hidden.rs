@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use chrono::{DateTime, NaiveDate, Utc};
 use serde::{Deserialize, Serialize};
-use weir::{Data, Pipeline};
+use weir::{Data, Opaque, Pipeline};
 use weir_testing::run;
 
 use crate::upgrades::job::{expect_rounds, send_round, settle, with};
@@ -14,14 +14,14 @@ use crate::upgrades::types::{
     vouching,
 };
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize, Data)]
 enum Tariff {
     #[default]
     Night,
     Standard,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize, Data)]
 #[serde(rename = "Tariff")]
 enum FreeFirst {
     Free,
@@ -30,7 +30,7 @@ enum FreeFirst {
     Standard,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize, Data)]
 #[serde(rename = "Tariff")]
 enum FreeLast {
     #[default]
@@ -39,16 +39,16 @@ enum FreeLast {
     Free,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 struct Contract<First, T> {
     first: First,
     tariff: T,
 }
 
 /// No made-up text is one.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Data)]
 #[serde(try_from = "String")]
-struct Iban(String);
+pub struct Iban(String);
 
 impl Default for Iban {
     fn default() -> Iban {
@@ -65,7 +65,7 @@ impl TryFrom<String> for Iban {
 }
 
 /// An enum with numbers of its own, as `serde_repr` reads one.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize, Data)]
 #[serde(try_from = "u16")]
 struct Status(u16);
 
@@ -104,32 +104,37 @@ fn a_change_behind_a_date_is_refused() {
 
 #[test]
 fn so_is_an_attribute_there_that_needs_names() {
-    #[derive(Default, Serialize, Deserialize)]
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
     struct Visit {
         at: DateTime<Utc>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        note: Option<String>,
+        note: Note,
+    }
+    #[derive(Default, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Note {
+        #[default]
+        Nothing,
     }
     run(with(|_, counts| counts), async |cluster| {
         cluster.commit().await;
-        refuse_everywhere::<Visit>(cluster, "Visit").await;
+        refuse_everywhere::<Opaque<Visit>>(cluster, "Visit").await;
     });
 }
 
 #[test]
 fn a_change_that_no_made_up_value_reaches_is_found_in_the_saved_ones() {
-    type Old = (Iban, Tariff);
-    check_waits_for_the_old_program(vouching::<Old>, vouching::<(Iban, FreeFirst)>());
-    check_waits_for_the_old_program(archiving::<Old>, archiving::<(Iban, FreeFirst)>());
-    check_import_is_refused(vouching::<Old>, vouching::<(Iban, FreeFirst)>());
-    check_import_is_refused(archiving::<Old>, archiving::<(Iban, FreeFirst)>());
-    check_upgrade_goes_on(vouching::<Old>(), vouching::<(Iban, FreeLast)>());
-    check_upgrade_goes_on(archiving::<Old>(), archiving::<(Iban, FreeLast)>());
+    type Old = Opaque<(Iban, Tariff)>;
+    check_waits_for_the_old_program(vouching::<Old>, vouching::<Opaque<(Iban, FreeFirst)>>());
+    check_waits_for_the_old_program(archiving::<Old>, archiving::<Opaque<(Iban, FreeFirst)>>());
+    check_import_is_refused(vouching::<Old>, vouching::<Opaque<(Iban, FreeFirst)>>());
+    check_import_is_refused(archiving::<Old>, archiving::<Opaque<(Iban, FreeFirst)>>());
+    check_upgrade_goes_on(vouching::<Old>(), vouching::<Opaque<(Iban, FreeLast)>>());
+    check_upgrade_goes_on(archiving::<Old>(), archiving::<Opaque<(Iban, FreeLast)>>());
 }
 
 #[test]
 fn eight_bytes_that_are_no_longer_read_do_not_pass_for_a_note() {
-    check_waits_for_the_old_program(archiving::<(Iban, f64)>, archiving::<(Iban, ())>());
+    check_waits_for_the_old_program(archiving::<Opaque<(Iban, f64)>>, archiving::<Opaque<(Iban, ())>>());
 }
 
 thread_local! {
@@ -137,7 +142,7 @@ thread_local! {
 }
 
 /// An IBAN, unless it is lenient just now. Weir tries each `PROGRAM`'s only once.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize, Data)]
 #[serde(try_from = "String")]
 struct Account<const PROGRAM: u8>(Iban);
 
@@ -151,9 +156,9 @@ impl<const PROGRAM: u8> TryFrom<String> for Account<PROGRAM> {
 
 #[test]
 fn values_that_were_saved_without_seals_get_them_in_the_next_upgrade() {
-    type Unsealed = (Account<0>, Tariff);
-    type Rebuilt = (Account<1>, Tariff);
-    type Changed = (Account<1>, FreeFirst);
+    type Unsealed = Opaque<(Account<0>, Tariff)>;
+    type Rebuilt = Opaque<(Account<1>, Tariff)>;
+    type Changed = Opaque<(Account<1>, FreeFirst)>;
 
     fn check<R: Fn(&Pipeline) + 'static>(
         unsealed: impl Fn(&Pipeline) + 'static,

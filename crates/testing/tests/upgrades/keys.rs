@@ -2,15 +2,14 @@
 
 use std::marker::PhantomData;
 
-use serde::{Deserialize, Serialize};
-use weir::{Archive, Current, Interrupt, Key, Operator, Output, Pipeline, State};
+use weir::{Archive, Current, Data, Interrupt, Key, Operator, Output, Pipeline, State};
 use weir_catalog::{Token, Tokenizer};
 use weir_testing::{TestCluster, run};
 
 use crate::upgrades::job::{expect_rounds, send_round, settle, with};
 use crate::upgrades::refusals::refuse;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Data)]
 struct Meter<const PLACEMENT: u8> {
     account: u64,
     number: u64,

@@ -4,9 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir::ledger::Ledger;
-use weir::{Archive, Current, HeapSize, Interrupt, Operator, Output, Pipeline, QueueBound, Settings, Spilling};
+use weir::{Archive, Current, Data, HeapSize, Interrupt, Operator, Output, Pipeline, QueueBound, Settings, Spilling};
 use weir_runtime::{Host, Moment};
 use weir_simulator::Simulation;
 use weir_testing::{TestCluster, run_with};
@@ -29,8 +28,8 @@ thread_local! {
     static GIVEN: RefCell<BTreeMap<Moment, usize>> = const { RefCell::new(BTreeMap::new()) };
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Count(i64, String, #[serde(skip)] InMemory);
+#[derive(Default, Data)]
+struct Count(i64, String, #[weir(cache)] InMemory);
 
 struct InMemory;
 

@@ -1,5 +1,6 @@
 //! Upgrades, savepoints and look-ups, racing with crashes.
 
+mod added_fields;
 mod columns;
 mod everyday;
 mod export;

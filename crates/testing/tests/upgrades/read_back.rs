@@ -2,11 +2,11 @@
 
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
-use weir::{Key, Pipeline, Token, Tokenizer};
+use weir::{Data, Key, Opaque, Pipeline, Token, Tokenizer};
 use weir_testing::run;
 
 use crate::upgrades::job::{expect_rounds, send_round, settle, with};
-use crate::upgrades::types::{in_archive, in_exchange, in_state, refuse_everywhere};
+use crate::upgrades::types::{in_archive, in_exchange, in_state};
 
 fn check_survives_a_crash(job: impl Fn(&Pipeline) + 'static) {
     run(job, async |cluster| {
@@ -33,13 +33,13 @@ fn check_stops(job: impl Fn(&Pipeline) + 'static, words: [&'static str; 2]) {
     });
 }
 
-fn check_stops_everywhere<V: weir::Data + Default>(words: [&'static str; 2]) {
+fn check_stops_everywhere<V: Data + Default>(words: [&'static str; 2]) {
     check_stops(in_state::<V>(), words);
     check_stops(in_archive::<V>(), words);
     check_stops(in_exchange::<V>(), words);
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 struct Account {
     #[serde(serialize_with = "in_one_piece")]
     receipt: Vec<u8>,
@@ -61,7 +61,7 @@ fn bytes_that_are_read_as_a_list_come_back_from_a_checkpoint() {
     check_survives_a_crash(in_state::<Account>());
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 struct Chain<const LINKS: usize> {
     prices: [i64; 24],
     earlier: Option<Box<Chain<LINKS>>>,
@@ -93,7 +93,7 @@ fn a_value_that_is_nested_too_deeply_is_kept_out_of_every_checkpoint() {
     std::thread::Builder::new().stack_size(8 << 20).spawn(check).unwrap().join().unwrap();
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 struct Customer {
     #[serde(serialize_with = "escaped")]
     name: String,
@@ -110,7 +110,7 @@ impl Default for Customer {
 }
 
 /// It owns no memory, and so takes the quickest way into columns.
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 struct Energy {
     #[serde(serialize_with = "in_thousands_if_large")]
     wh: u64,
@@ -126,7 +126,7 @@ impl Default for Energy {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 struct History {
     #[serde(serialize_with = "newest_first")]
     amounts: Vec<u64>,
@@ -149,10 +149,17 @@ fn a_value_that_only_writing_changes_is_neither_saved_nor_sent() {
     check_stops_everywhere::<History>(["History", "does not come back"]);
 }
 
-#[derive(Default, Deserialize)]
+#[derive(PartialEq, Deserialize, Data)]
+#[weir(opaque)]
 struct Transfer {
     payer: i64,
     payee: i64,
+}
+
+impl Default for Transfer {
+    fn default() -> Transfer {
+        Transfer { payer: 1, payee: 2 }
+    }
 }
 
 impl Serialize for Transfer {
@@ -165,18 +172,14 @@ impl Serialize for Transfer {
 }
 
 #[test]
-fn a_type_that_writes_its_fields_in_another_order_is_refused() {
-    run(with(|_, counts| counts), async |cluster| {
-        cluster.commit().await;
-        refuse_everywhere::<Transfer>(cluster, "Transfer").await;
-        refuse_everywhere::<std::collections::HashMap<u8, Transfer>>(cluster, "Transfer").await;
-    });
+fn so_is_one_whose_fields_are_written_in_another_order() {
+    check_stops_everywhere::<Transfer>(["Transfer", "does not come back"]);
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Data)]
 struct Tenant {
     id: u64,
-    #[serde(skip)]
+    #[weir(cache)]
     region: u64,
 }
 
@@ -187,38 +190,16 @@ impl Key for Tenant {
 }
 
 #[test]
-fn a_key_that_would_arrive_without_a_skipped_field_is_not_sent() {
-    let job = with(|pipeline, counts| {
-        pipeline.tolerate_skipped_fields("Tenant");
+fn a_key_that_would_arrive_without_its_cache_is_not_sent() {
+    let job = with(|_, counts| {
         let moved = counts.into_stream().key_by_unordered(|counted| (Tenant { id: 0, region: 1 }, counted));
         moved.into_stream().key_by_unordered(|(_, counted)| counted)
     });
     check_stops(job, ["Tenant", "does not come back"]);
 }
 
-#[test]
-fn a_skipped_field_is_refused_unless_the_job_can_do_without_it() {
-    #[derive(Default, Serialize, Deserialize)]
-    struct Tab {
-        cents: i64,
-        #[serde(skip)]
-        _visits: u32,
-    }
-    run(with(|_, counts| counts), async |cluster| {
-        cluster.commit().await;
-        refuse_everywhere::<Tab>(cluster, "tolerate_skipped_fields(\"Tab\")").await;
-        let tolerant = |pipeline: &Pipeline| {
-            in_state::<Tab>()(pipeline);
-            pipeline.tolerate_skipped_fields("Tab");
-        };
-        cluster.upgrade(tolerant, &[]).await.unwrap();
-        send_round(cluster).await;
-        expect_rounds(cluster, 1).await;
-    });
-}
-
 /// It refuses every text that is made up.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize, Data)]
 #[serde(try_from = "String")]
 struct Sku(String);
 
@@ -238,29 +219,37 @@ impl Default for Sku {
 
 #[test]
 fn rounding_beside_a_checked_id_stops_the_job_at_its_first_value() {
-    #[derive(Default, Serialize, Deserialize)]
+    #[derive(Data)]
     struct Sale {
         sku: Sku,
         #[serde(serialize_with = "rounded")]
         euros: f64,
     }
+    impl Default for Sale {
+        fn default() -> Sale {
+            Sale { sku: Sku::default(), euros: 0.5 }
+        }
+    }
     fn rounded<S: Serializer>(euros: &f64, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_f64(euros.round())
     }
-    check_stops_everywhere::<Sale>(["Sale", "rounds, sorts or tidies"]);
+    check_stops_everywhere::<Sale>(["Sale", "Round and tidy values when they are made"]);
 }
 
 #[test]
-fn so_does_a_skipped_field_after_one_unless_the_job_can_do_without_it() {
-    #[derive(Default, Serialize, Deserialize)]
-    struct Cached {
+fn so_does_a_field_that_foreign_code_skips_once_it_holds_anything() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    #[serde(transparent)]
+    struct Cached<const SUM: i64> {
         all: Vec<i64>,
         #[serde(skip)]
-        _sum: i64,
+        sum: i64,
     }
-    check_stops_everywhere::<(Sku, Cached)>(["serde(skip)", "tolerate_skipped_fields(\"Cached\")"]);
-    check_survives_a_crash(|pipeline| {
-        in_state::<(Sku, Cached)>()(pipeline);
-        pipeline.tolerate_skipped_fields("Cached");
-    });
+    impl<const SUM: i64> Default for Cached<SUM> {
+        fn default() -> Self {
+            Cached { all: vec![SUM], sum: SUM }
+        }
+    }
+    check_stops_everywhere::<Opaque<(Sku, Cached<7>)>>(["Cached", "does not come back"]);
+    check_survives_a_crash(in_state::<Opaque<(Sku, Cached<0>)>>());
 }

@@ -13,14 +13,14 @@ use weir_testing::{TestCluster, run};
 
 use crate::upgrades::job::{Counted, count, counts, expect_rounds, note, send_round, settle, version, with};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 struct Sums<Cents> {
     cents: Cents,
     readings: u64,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-#[serde(rename = "Sums")]
+#[derive(Default, Data)]
+#[weir(rename = "Sums")]
 struct Swapped {
     readings: u64,
     cents: u64,
@@ -184,15 +184,15 @@ fn a_topic_that_the_log_would_not_create_is_refused() {
 
 #[test]
 fn a_type_that_packs_itself_needs_a_declared_version() {
-    run(noting::<Bytes>("packed", None), async |cluster| {
+    run(noting::<weir::Opaque<Bytes>>("packed", None), async |cluster| {
         cluster.commit().await;
-        refuse(cluster, noting::<Bytes>("packed", None), "encodes itself by hand").await;
-        cluster.upgrade(noting::<Bytes>("packed", Some(0)), &[]).await.unwrap();
+        refuse(cluster, noting::<weir::Opaque<Bytes>>("packed", None), "encodes itself by hand").await;
+        cluster.upgrade(noting::<weir::Opaque<Bytes>>("packed", Some(0)), &[]).await.unwrap();
     });
 }
 
 /// Two numbers in one, with the first in the upper `SHIFT` bits.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize, Data)]
 #[serde(from = "u64", into = "u64")]
 struct Packed<const SHIFT: u32>(u64, u64);
 

@@ -3,9 +3,10 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
-use weir::{Current, HeapSize, Interrupt, Operator, Output, Pipeline, Settings, Spilling, SpillingReplica, Stream};
+use weir::{
+    Current, Data, HeapSize, Interrupt, Operator, Output, Pipeline, Settings, Spilling, SpillingReplica, Stream,
+};
 use weir_simulator::Simulation;
 use weir_testing::{TestCluster, run_with};
 
@@ -24,8 +25,8 @@ thread_local! {
     static SLOWING: RefCell<Option<Simulation>> = const { RefCell::new(None) };
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Text(String, #[serde(skip)] InMemory);
+#[derive(Default, Data)]
+struct Text(String, #[weir(cache)] InMemory);
 
 /// Counts for so many values.
 struct InMemory(usize);
@@ -106,7 +107,6 @@ impl Row for Gathered {
 
 /// One worker holds all numbers until the price 0 comes.
 fn release(pipeline: &Pipeline) -> Stream<((u64, u64), ())> {
-    pipeline.tolerate_skipped_fields("Text");
     let prices = weir::log::read(pipeline, "prices", number).key_by(|number| (number, ()));
     let prices = prices.spilling_broadcast("price list", |_: &mut Text, ()| {});
     let numbers = weir::log::read(pipeline, "numbers", number).key_by(|number| ((0, number), ()));

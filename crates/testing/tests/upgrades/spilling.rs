@@ -4,11 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir::import::Import;
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
 use weir::{
-    Current, HeapSize, Interrupt, Job, Operator, Output, Pipeline, QueueBound, Settings, Setup, Spilling, Stream,
+    Current, Data, HeapSize, Interrupt, Job, Operator, Output, Pipeline, QueueBound, Settings, Setup, Spilling, Stream,
 };
 use weir_engine::import::{build_share, publish};
 use weir_engine::stored::{Entry, Export};
@@ -25,8 +24,8 @@ thread_local! {
     static VALUES: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Count(i64, #[serde(skip)] InMemory);
+#[derive(Default, Data)]
+struct Count(i64, #[weir(cache)] InMemory);
 
 struct InMemory;
 

@@ -1,4 +1,4 @@
-//! Types that serde can write, but that would not come back as they were.
+//! Types that their own serde code saves, and that would not come back from it as they were.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use weir::import::Import;
-use weir::{Current, Data, Epoch, Interrupt, Key, Operator, Output, Pipeline, State, Token, Tokenizer};
+use weir::{Current, Data, Epoch, Interrupt, Key, Opaque, Operator, Output, Pipeline, State, Token, Tokenizer};
 use weir::{HeapSize, Job, Settings, Spilling, Stream, Watermarks, Windows};
 use weir_engine::import::build_share;
 use weir_engine::stored::{Entry, Export, Origin};
@@ -16,7 +16,8 @@ use weir_testing::{TestCluster, run, run_with};
 use crate::upgrades::job::{NUMBERS, consent, expect_rounds, note, send_round, settle, version, with};
 
 /// Serde writes `Active` as 1, and reads 1 as `Closed`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Data)]
+#[weir(opaque)]
 enum Skipping {
     #[serde(skip)]
     #[expect(dead_code, reason = "only its place matters")]
@@ -26,14 +27,16 @@ enum Skipping {
     Closed,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Data)]
+#[weir(opaque)]
 #[serde(tag = "kind")]
 enum Tagged {
     #[default]
     New,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize, Data)]
+#[weir(opaque)]
 #[serde(untagged)]
 enum Untagged {
     #[default]
@@ -41,23 +44,27 @@ enum Untagged {
     Cents(u64),
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize, Data)]
+#[weir(opaque)]
 struct Flattened {
     #[serde(flatten)]
     rest: BTreeMap<String, u64>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize, Data)]
+#[weir(opaque)]
 struct Sparse(u8, #[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize, Data)]
+#[weir(opaque)]
 struct Unread {
     #[serde(skip_deserializing)]
     cents: u64,
 }
 
 /// It leaves out a value that is never made up.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize, Data)]
+#[weir(opaque)]
 struct Price(u64, #[serde(skip_serializing_if = "is_euro")] String);
 
 fn is_euro(currency: &str) -> bool {
@@ -71,7 +78,8 @@ impl Default for Price {
 }
 
 /// No made-up value shows that it has a second variant.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize, Data)]
+#[weir(opaque)]
 enum WriteOnly {
     Readable,
     #[default]
@@ -80,7 +88,7 @@ enum WriteOnly {
 }
 
 /// It refuses made-up values, as a date does, and so hides all that comes after it.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize, Data)]
 #[serde(try_from = "String")]
 struct Blank(String);
 
@@ -93,7 +101,7 @@ impl TryFrom<String> for Blank {
 }
 
 /// It takes no bytes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Data)]
 struct Everything;
 
 impl Key for Everything {
@@ -102,7 +110,7 @@ impl Key for Everything {
     }
 }
 
-impl Key for Skipping {
+impl Key for Tagged {
     fn token(&self, tokenizer: &Tokenizer) -> Token {
         tokenizer.integer(0)
     }
@@ -163,22 +171,18 @@ pub async fn refuse_everywhere<V: Data + Default>(cluster: &TestCluster, name: &
 fn a_job_with_a_type_that_would_not_come_back_is_refused() {
     run(with(|_, counts| counts), async |cluster| {
         cluster.commit().await;
-        refuse_everywhere::<Skipping>(cluster, "Skipping").await;
         refuse_everywhere::<Tagged>(cluster, "Tagged").await;
         refuse_everywhere::<Untagged>(cluster, "Untagged").await;
         refuse_everywhere::<Flattened>(cluster, "Flattened").await;
-        refuse_everywhere::<Sparse>(cluster, "Sparse").await;
-        refuse_everywhere::<Unread>(cluster, "Unread").await;
-        refuse(cluster, beside(|others| drop(others.key_by(|_| (Skipping::Active, ())).into_stream())), "Skipping")
-            .await;
+        refuse(cluster, beside(|others| drop(others.key_by(|_| (Tagged::New, ())).into_stream())), "Tagged").await;
         let windows = beside(|others| {
             let timed = others.map(|_| (0, Ok::<_, ()>((0, ()))));
             let (records, rejected) = timed.with_watermarks(Watermarks::with_lateness(Default::default()));
             drop(rejected.map(drop));
             let second = Windows::tumbling(std::time::Duration::from_secs(1));
-            drop(records.window("all", second, |()| (0, Skipping::Active), |_, _| ()));
+            drop(records.window("all", second, |()| (0, Tagged::New), |_, _| ()));
         });
-        refuse(cluster, windows, "Skipping").await;
+        refuse(cluster, windows, "Tagged").await;
     });
 }
 
@@ -211,14 +215,18 @@ fn a_flaw_that_only_real_values_show_keeps_them_out_of_every_checkpoint() {
     check(in_exchange::<Price>(), "Price", &[]);
     check(in_state::<WriteOnly>(), "WriteOnly", &["keep/notes"]);
     check(in_archive::<WriteOnly>(), "WriteOnly", &["keep/all"]);
-    check(in_state::<(Blank, Tagged)>(), "Tagged", &["keep/notes"]);
+    check(in_state::<Opaque<(Blank, Tagged)>>(), "Tagged", &["keep/notes"]);
+    check(in_state::<Skipping>(), "Skipping", &["keep/notes"]);
+    check(in_state::<Sparse>(), "Sparse", &["keep/notes"]);
+    check(in_state::<Unread>(), "Unread", &["keep/notes"]);
     check(in_archive::<(Blank, Skipping)>(), "Skipping", &["keep/all"]);
     check(in_exchange::<(Blank, Skipping)>(), "Skipping", &[]);
 }
 
 #[test]
 fn types_that_only_look_odd_are_taken() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize, Data)]
+    #[weir(opaque)]
     enum Odd {
         #[serde(alias = "Old")]
         Unordered(std::collections::HashSet<u64>),
@@ -278,7 +286,7 @@ fn records_and_entries_of_no_bytes_count_like_any_other() {
 }
 
 /// A count that is saved times `FACTOR`, which Weir cannot see.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize, Data)]
 #[serde(from = "i64", into = "i64")]
 struct Scaled<const FACTOR: i64>(i64);
 
@@ -319,7 +327,7 @@ fn a_change_inside_a_type_that_the_job_vouches_for_is_refused() {
 }
 
 /// Two numbers in one, of which the second has `BITS`.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize, Data)]
 #[serde(from = "u64", into = "u64")]
 struct Packed<const BITS: u32>(u64, u64);
 
@@ -343,7 +351,7 @@ fn so_is_one_that_only_changes_what_the_same_bytes_mean() {
 }
 
 /// A name, which is read without its `acme/` if it `IS_SHORTENED`. No made-up name has that.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Data)]
 #[serde(from = "String", into = "String")]
 struct Serial<const IS_SHORTENED: bool>(String);
 
@@ -467,7 +475,7 @@ fn nor_does_it_import_that() {
 }
 
 /// A queue, which is read back to front if it `IS_TURNED`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize, Data)]
 #[serde(from = "Vec<u64>", into = "Vec<u64>")]
 struct Queue<const IS_TURNED: bool>(Vec<u64>);
 
@@ -495,7 +503,8 @@ fn a_change_that_only_puts_saved_bytes_in_another_order_is_noticed() {
 }
 
 /// Saved as a list, in an order of its own each time.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize, Data)]
+#[weir(opaque)]
 #[serde(transparent)]
 struct Unordered(std::collections::HashSet<u64>);
 
@@ -525,7 +534,7 @@ fn a_type_that_has_never_kept_an_order_can_be_upgraded() {
 }
 
 /// A name that loses one `acme/` each time that it is read.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize, Data)]
 #[serde(from = "String", into = "String")]
 struct Peeled(String);
 
@@ -626,14 +635,14 @@ fn so_is_such_a_key_of_an_archive() {
         settle(cluster).await;
         let recoveries = cluster.report().await.unwrap().recoveries;
         let cause = recoveries.back().map_or("the job went on", |recovery| &recovery.cause);
-        assert!(cause.contains("Serial") && cause.contains("Tidy keys when they are made"), "{cause}");
+        assert!(cause.contains("Serial") && cause.contains("when they are made"), "{cause}");
         cluster.upgrade(filed_by::<Serial<false>>(), &[]).await.unwrap();
         expect_rounds(cluster, 1).await;
     });
 }
 
 /// An amount that is saved in whole cents, with the rest cut off.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, Data)]
 #[serde(from = "u32", into = "u32")]
 struct Euros(f64);
 
@@ -686,7 +695,7 @@ fn so_is_one_that_would_be_tidied_once_or_at_each_reading() {
     check_is_never_saved(archiving::<Peeled>(), "Peeled");
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 struct Serials(Vec<Serial<true>>);
 
 impl Default for Serials {

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use serde::de::{DeserializeOwned, Error};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer};
 use weir::ledger::ColumnType::{self, BigInt, Numeric, Text};
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
 use weir::topics::{Message, Topics};
-use weir::{Current, Emitter, Interrupt, Operator, Output, Pipeline, SideOutput, State, Stream};
+use weir::{Current, Data, Emitter, Interrupt, Operator, Output, Pipeline, SideOutput, State, Stream};
 
 #[global_allocator]
 static ALLOCATOR: weir::Allocator = weir::Allocator;
@@ -90,14 +90,14 @@ struct Credit {
     credit: f64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 enum News {
     Used { hour: i64, units: i64 },
     Price(i64, (i64, i128)),
     Credit(i128),
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Data)]
 struct Account {
     /// The units of each, and whether they have changed in this epoch.
     hours: BTreeMap<i64, (i64, bool)>,

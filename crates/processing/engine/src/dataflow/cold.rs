@@ -10,13 +10,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{FutureExt, LocalBoxFuture, OptionFuture};
 use serde_json::Value;
-use weir_catalog::{Key, Token, TokenRange};
+use weir_catalog::{Token, TokenRange};
+use weir_state::Key;
 use weir_state::{
-    Archive, ArchiveKind, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, Name, Unfit, check_archive, check_maps,
-    decode, may_have_spellings, scan_archive, split_name,
+    AddedFields, Archive, ArchiveKind, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, Name, Unfit, Written,
+    check_archive, check_maps, decode, may_have_spellings, scan_archive, split_name,
 };
 
-use super::contents::{check_entry, check_types, has_key, locate, owns, show};
+use super::contents::{check_entry, check_types, has_key, locate, owns, show, value_with_fields};
 use super::{Contents, Context, Durable, Entry, Saved, Snapshot, Visit, decode_all, encode};
 use crate::Data;
 use crate::layout::StateLayout;
@@ -86,7 +87,7 @@ impl<K: Key, V: Data> Cold<K, V> {
     pub fn of_maps<N: Name>(context: &Rc<Context>) -> Cold<K, V> {
         let names = Names {
             layout: || StateLayout::of::<K, (N, V)>("an ordered map"),
-            show: |key| Ok(serde_json::to_value(split_name::<K, N>(key)?)?),
+            show: |key| Ok(serde_json::to_value(Written::of(&split_name::<K, N>(key)?))?),
             put: |cold: &Cold<K, V>, key, value| {
                 let (key, name) = split_name::<K, N>(key)?;
                 cold.archive.borrow_mut().set_named(&key, &name, Some(value));
@@ -160,8 +161,19 @@ impl<K: Key, V: Data> Saved for Cold<K, V> {
     }
 
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> Result<()> {
+        self.restore_with_added_fields(descriptions, memory, &AddedFields::default()).await
+    }
+
+    async fn restore_with_added_fields(
+        &self,
+        descriptions: Vec<Bytes>,
+        memory: usize,
+        added: &AddedFields,
+    ) -> Result<()> {
         let Described { manifests, now, spellings } = self.decode(&descriptions)?;
         manifests.iter().try_for_each(|manifest| manifest.check_tokens::<K>(&self.context.tokenizer))?;
+        let (manifests, outdated, spellings) =
+            if added.is_empty() { (manifests, Vec::new(), spellings) } else { (Vec::new(), manifests, None) };
         let memory = memory / self.pool.1.get() * self.pool.0.len();
         // Every record asks these filters, so they are worth more than anything else that the memory could hold.
         let more = if matches!(self.options.kind, ArchiveKind::Expiring(_)) { memory / 2 } else { 0 };
@@ -174,6 +186,9 @@ impl<K: Key, V: Data> Saved for Cold<K, V> {
         }
         if self.has_spellings {
             archive.unite_spellings(&manifests, spellings.as_deref()).await?;
+        }
+        if !outdated.is_empty() {
+            archive.fill_from(&outdated, added).await?;
         }
         self.archive.replace(archive);
         Ok(())
@@ -239,7 +254,7 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
         self.names.as_ref().map_or_else(|| StateLayout::of::<K, V>("an archive"), |names| (names.layout)())
     }
 
-    fn check_types(&self) -> Result<Vec<&'static str>, Unfit> {
+    fn check_types(&self) -> Result<(), Unfit> {
         check_types::<K, V>()
     }
 
@@ -260,6 +275,10 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
             entry.key = &entry.key[..entry.key.len() - name.len()];
         }
         check_entry::<K, V>(entry)
+    }
+
+    fn add_fields(&self, entry: Entry<'_>, added: &AddedFields) -> Result<Vec<u8>> {
+        value_with_fields::<K, V>(entry, added)
     }
 
     fn locate(&self, key: &Value) -> Option<Token> {

@@ -1,7 +1,8 @@
 use std::hint::select_unpredictable;
 
-use weir_catalog::{Key, Token, Tokenizer};
+use weir_catalog::{Token, Tokenizer};
 use weir_packed::prefetch;
+use weir_state::Key;
 
 /// Small enough to stay in the processor's cache.
 const MOST_SLOTS: usize = 4096;

@@ -4,8 +4,12 @@ use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
-use weir_catalog::{Key, Token, TokenRange, Tokenizer};
-use weir_state::{Shape, Unfit, check_noted, check_type, check_value, decode, skipping_structs};
+use weir_catalog::{Token, TokenRange, Tokenizer};
+use weir_state::Key;
+use weir_state::{
+    AddedFields, Read, Unfit, Verifier, Written, check_noted, check_type, check_value, decode, needs_seals, samples,
+    seal_entry,
+};
 
 use super::Context;
 use crate::Data;
@@ -26,9 +30,9 @@ pub(crate) type Visit<'a> = &'a mut dyn FnMut(Entry<'_>) -> Result<()>;
 pub(crate) trait Contents {
     fn layout(&self) -> StateLayout;
 
-    /// Refuses a job's own types, if they would not come back from a checkpoint. Names those that skip fields.
-    fn check_types(&self) -> Result<Vec<&'static str>, Unfit> {
-        Ok(Vec::new())
+    /// Refuses a job's own types, if they would not come back from a checkpoint.
+    fn check_types(&self) -> Result<(), Unfit> {
+        Ok(())
     }
 
     /// Fails if this worker would misread or overlook anything that another program has saved. It may read all of it.
@@ -39,6 +43,11 @@ pub(crate) trait Contents {
     /// The same for an entry that another program has exported.
     fn check_entry(&self, _entry: Entry<'_>) -> Result<()> {
         Ok(())
+    }
+
+    /// The value of `entry`, which lacks the `added` fields, as this program saves it.
+    fn add_fields(&self, _entry: Entry<'_>, _added: &AddedFields) -> Result<Vec<u8>> {
+        anyhow::bail!("this kind of state cannot gain fields")
     }
 
     /// Where the keys lie that are `key`, or begin with it. `None` if no key of this type can be.
@@ -60,9 +69,44 @@ pub(crate) trait Contents {
 }
 
 /// See [`Contents::check_types`].
-pub(crate) fn check_types<K: Key, V: Data>() -> Result<Vec<&'static str>, Unfit> {
-    check_type::<K>().and(check_type::<V>())?;
-    Ok([skipping_structs::<K>(), skipping_structs::<V>()].concat())
+pub(super) fn check_types<K: Key, V: Data>() -> Result<(), Unfit> {
+    check_type::<K>().and(check_type::<V>())
+}
+
+/// Gives `visit` an `entry` of `contents` with the `added` fields, which it was saved without.
+pub(crate) fn add_fields(
+    contents: &dyn Contents,
+    entry: Entry<'_>,
+    added: &AddedFields,
+    visit: Visit<'_>,
+) -> Result<()> {
+    if added.is_empty() {
+        return visit(entry);
+    }
+    // A scan may be running with the types as they were.
+    AddedFields::default().without(|| visit(Entry { value: &contents.add_fields(entry, added)?, ..entry }))
+}
+
+/// Like [`Contents::scan`], for values that were saved without the `added` fields.
+pub(crate) async fn scan_adding_fields(
+    contents: &dyn Contents,
+    (descriptions, added): (&[Bytes], &AddedFields),
+    range: TokenRange,
+    visit: Visit<'_>,
+) -> Result<()> {
+    added
+        .without_during(contents.scan(descriptions, range, &mut |entry| add_fields(contents, entry, added, visit)))
+        .await
+}
+
+/// See [`Contents::add_fields`].
+pub(super) fn value_with_fields<K: Key, V: Data>(mut entry: Entry<'_>, added: &AddedFields) -> Result<Vec<u8>> {
+    let (value, mut bytes) = (added.without(|| decode::<V>(&mut entry.value))?, Vec::new());
+    Verifier::of_values().encode(&value, &mut bytes);
+    if needs_seals::<K, V>() {
+        seal_entry(&decode::<K>(&mut entry.key)?, &value, &mut bytes);
+    }
+    Ok(bytes)
 }
 
 pub(super) fn check_entry<K: Key, V: Data>(entry: Entry<'_>) -> Result<()> {
@@ -76,41 +120,48 @@ pub(super) fn owns(context: &Context, key: &impl Key) -> bool {
 /// A pair is placed by its first part, so any value will do for the rest. A job's own type of key may be placed by more,
 /// and then that part alone does not say where to look.
 pub(super) fn locate<K: Key>(wanted: &Value, tokenizer: &Tokenizer) -> Option<Token> {
-    if let Ok(key) = K::deserialize(wanted) {
+    if let Some(key) = from_json::<K>(wanted) {
         return Some(key.token(tokenizer));
     }
-    let mut tokens = Shape::samples::<K>().filter_map(|sample| Some(beginning_with(&sample, wanted)?.token(tokenizer)));
+    let mut tokens = samples::<K>().filter_map(|sample| Some(beginning_with(&sample, wanted)?.token(tokenizer)));
     let first = tokens.next()?;
     tokens.all(|token| token == first).then_some(first)
 }
 
 pub(super) fn has_key<K: Key>(mut entry: Entry<'_>, wanted: &Value) -> bool {
-    let is_wanted = |key: K| K::deserialize(wanted).ok().or_else(|| beginning_with(&key, wanted)) == Some(key);
+    let is_wanted = |key: K| from_json(wanted).or_else(|| beginning_with(&key, wanted)) == Some(key);
     decode(&mut entry.key).is_ok_and(is_wanted)
+}
+
+fn from_json<K: Key>(key: &Value) -> Option<K> {
+    serde::Deserialize::deserialize(key).ok().map(Read::<K>::value)
 }
 
 /// `sample`, with `wanted` as its first part.
 fn beginning_with<K: Key>(sample: &K, wanted: &Value) -> Option<K> {
-    let sample = serde_json::to_value(sample).ok()?;
+    let sample = serde_json::to_value(Written::of(sample)).ok()?;
     let mut firsts = (1..).map(|depth| "/0".repeat(depth)).take_while(|first| sample.pointer(first).is_some());
     firsts.find_map(|first| {
         let mut key = sample.clone();
         *key.pointer_mut(&first)? = wanted.clone();
-        K::deserialize(key).ok()
+        from_json(&key)
     })
 }
 
 pub(super) fn show<K: Key, V: Data>(mut entry: Entry<'_>) -> Result<(Value, String)> {
     let (key, value): (K, V) = (decode(&mut entry.key)?, decode(&mut entry.value)?);
     let unshowable = |error| Value::from(format!("this value cannot be written as JSON: {error}")).to_string();
-    Ok((serde_json::to_value(key)?, serde_json::to_string(&value).unwrap_or_else(unshowable)))
+    Ok((
+        serde_json::to_value(Written::of(&key))?,
+        serde_json::to_string(&Written::of(&value)).unwrap_or_else(unshowable),
+    ))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+    #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Data)]
     struct PlacedBySecond(u64, u64);
 
     impl Key for PlacedBySecond {

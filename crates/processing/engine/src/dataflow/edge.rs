@@ -2,11 +2,10 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
-use weir_catalog::{Key, Token};
+use weir_catalog::Token;
 use weir_packed::{Dictionary, Unpacker};
-use weir_state::check_type;
+use weir_state::{Key, Verifier, check_type};
 
-use super::checker::hash_keys;
 use super::outbox::{Form, Outboxes};
 use super::{Context, Pipe};
 use crate::Data;
@@ -66,11 +65,17 @@ impl<K: Key, V: Data> Shuffle<K, V> {
     /// # Panics
     /// If the types would not arrive as they were sent.
     pub fn new(context: &Rc<Context>, stage: Stage, arrived: Rc<Pipe<(K, V)>>) -> Shuffle<K, V> {
-        let assurances = [check_type::<K>(), check_type::<V>()].map(|it| it.unwrap_or_else(|unfit| panic!("{unfit}")));
-        let form = Form::of::<(K, V)>(&assurances);
+        check_type::<(K, V)>().unwrap_or_else(|unfit| panic!("{unfit}"));
+        let form = Form::of::<(K, V)>();
         let key_bytes = context.environment.settings.memory_budget as usize / BUDGET_PER_DICTIONARY / context.workers;
-        let outboxes =
-            Outboxes::new(form, hash_keys, context.here, context.workers, context.batch_records(), key_bytes);
+        let outboxes = Outboxes::new(
+            form,
+            Verifier::of_records(),
+            context.here,
+            context.workers,
+            context.batch_records(),
+            key_bytes,
+        );
         Shuffle {
             form,
             context: context.clone(),

@@ -3,7 +3,6 @@
 mod batched;
 mod batching;
 mod chart;
-mod checker;
 mod cold;
 mod combiner;
 mod contents;
@@ -33,7 +32,7 @@ pub(crate) use self::chart::{Chart, Outlet, Trace};
 pub(crate) use self::cold::Cold;
 pub(crate) use self::combiner::Combiner;
 pub use self::contents::Entry;
-pub(crate) use self::contents::{Contents, Visit, check_types};
+pub(crate) use self::contents::{Contents, Visit, add_fields, scan_adding_fields};
 pub(crate) use self::context::Context;
 pub(crate) use self::edge::{Edge, Shuffle};
 pub(crate) use self::input::{Input, SourceInput};
@@ -43,7 +42,7 @@ pub(crate) use self::restating::Imported;
 pub(crate) use self::saved::{Durable, Saved, SavedState, Snapshot, States, decode_all, encode, save};
 pub(crate) use self::values::{Copies, Kind, Values, are_released};
 use crate::Environment;
-use crate::layout::{Layout, Leeway, StateLayout};
+use crate::layout::{Layout, Leeway};
 use crate::pipeline::{Partitions, Sink};
 use crate::protocol::Stage;
 use crate::time::SourceTimes;
@@ -68,8 +67,6 @@ pub(crate) struct Dataflow {
     pub keyed_tables: Vec<(String, Option<Outlet>)>,
     /// The declared versions of states.
     pub versions: BTreeMap<String, u32>,
-    /// The structs whose skipped fields the job can do without.
-    pub may_skip_fields: Vec<String>,
     pub leeway: Leeway,
     /// See [`Layout::upstream`].
     pub upstream: BTreeMap<String, (String, BTreeSet<String>)>,
@@ -186,7 +183,7 @@ pub(crate) trait Node {
 impl Dataflow {
     pub fn layout(&self, environment: &Environment) -> Layout {
         let state = |(name, state): (&String, &Rc<dyn Saved>)| {
-            (name.clone(), StateLayout { version: self.versions.get(name).copied(), ..state.contents().layout() })
+            (name.clone(), state.contents().layout().with_version(self.versions.get(name).copied()))
         };
         let has_state = |operator: &str| {
             self.states.keys().any(|it| it.strip_prefix(operator).is_some_and(|it| it.starts_with('/')))

@@ -1,9 +1,8 @@
 //! Records that wait to leave for other workers, and the form in which they travel.
 
 use weir_packed::{Dictionary, Packer, Unpacker};
-use weir_state::{Assurance, Given, Proofreader, Shape, Unfit};
+use weir_state::{Read, Traits, Unfit, Verifier, Written};
 
-use super::checker::{Checker, Expected};
 use crate::Data;
 use crate::exchange::{Portion, RECORD_WEIGHT};
 use crate::protocol::WorkerIndex;
@@ -18,13 +17,14 @@ const FULL_PARCEL_BYTES: usize = 4 << 20;
 pub(super) enum Form {
     /// Batches of packed columns.
     Columns,
-    /// One record after another. That leaves a type's own code freer in how it reads what it has written.
+    /// One record after another. That leaves foreign code freer in how it reads, and copies bytes less often.
     Rows,
 }
 
 impl Form {
-    pub fn of<T: Data>(assurances: &[Assurance]) -> Form {
-        if !assurances.contains(&Assurance::Partial) && unpacks::<T>() { Form::Columns } else { Form::Rows }
+    pub fn of<T: Data>() -> Form {
+        let Traits { suits_columns, has_bytes, .. } = Traits::of::<T>();
+        if suits_columns && !has_bytes { Form::Columns } else { Form::Rows }
     }
 
     /// Appends up to `most` records from the front of `bytes` to `out`, passing over the first `taken`.
@@ -49,7 +49,7 @@ impl Form {
                 break;
             }
             unpacker.load_with(Some(dictionary), &mut after).ok().filter(|count| count > taken)?;
-            unpacker.take_into(out, *taken + end - first).ok()?;
+            unpacker.take_as(out, *taken + end - first, Read::<T>::value).ok()?;
             out.drain(first..first + *taken);
             (*bytes, *taken) = if unpacker.remaining() == 0 { (after, 0) } else { (*bytes, *taken + end - first) };
         }
@@ -57,18 +57,10 @@ impl Form {
     }
 }
 
-/// Whether made-up values come back from columns. One whose own code writes it in another form than it reads may not.
-fn unpacks<T: Data>() -> bool {
-    let (values, mut proofreader) = (Shape::covering::<T>(), Proofreader::default());
-    let (mut packer, mut given) = (Packer::default(), Given::default());
-    packer.extend(&values).is_ok()
-        && proofreader.note(&values, &mut given).and_then(|()| proofreader.check(&packer, given, |_| ())).is_ok()
-}
-
 /// One edge's records for each worker, this one included.
 pub(super) struct Outboxes<T> {
     form: Form,
-    checker: Checker<T>,
+    verifier: Verifier<T>,
     each: Vec<Outbox<T>>,
     batch_records: usize,
     /// For records that wait as they are. One packer for all workers stays in the processor's cache.
@@ -84,7 +76,6 @@ struct Outbox<T> {
     waiting: Vec<T>,
     most_waiting: usize,
     packer: Option<Box<Packer>>,
-    expected: Expected,
     dictionary: Box<Dictionary>,
     parcel: Vec<u8>,
     /// How many are in `packer` and `parcel`.
@@ -98,7 +89,7 @@ impl<T: Data> Outboxes<T> {
     /// The keys that have been sent to one worker may take `key_bytes`.
     pub fn new(
         form: Form,
-        hash_keys: fn(&[T]) -> u64,
+        verifier: Verifier<T>,
         here: WorkerIndex,
         workers: usize,
         batch_records: usize,
@@ -108,12 +99,11 @@ impl<T: Data> Outboxes<T> {
         let outbox = |worker| {
             let most_waiting = if worker == here.0 { usize::MAX } else { most_waiting };
             let dictionary = Box::new(Dictionary::within(key_bytes));
-            let (waiting, packer, expected, parcel, count) = Default::default();
-            Outbox { waiting, most_waiting, packer, expected, dictionary, parcel, count }
+            let (waiting, packer, parcel, count) = Default::default();
+            Outbox { waiting, most_waiting, packer, dictionary, parcel, count }
         };
         let (each, record_weight) = ((0..workers).map(outbox).collect(), RECORD_WEIGHT + size_of::<T>() / 2);
-        let checker = Checker::new(hash_keys);
-        Self { form, checker, each, batch_records, packer: Packer::default(), record_weight, full: Vec::new() }
+        Self { form, verifier, each, batch_records, packer: Packer::default(), record_weight, full: Vec::new() }
     }
 
     /// A record that stays here goes the same way as the others, since a branch on its random owner would be mispredicted.
@@ -163,32 +153,28 @@ impl<T: Data> Outboxes<T> {
     }
 
     fn try_encode(&mut self, worker: usize, more: &[T], ends_parcel: bool) -> Result<(), Unfit> {
-        let Outbox { waiting, packer, expected, dictionary, parcel, count, .. } = &mut self.each[worker];
-        let (mut records, added) = (waiting.iter().chain(more), waiting.len() + more.len());
-        let slices = [&waiting[..], more];
+        let Outbox { waiting, packer, dictionary, parcel, count, .. } = &mut self.each[worker];
+        let (records, added) = (waiting.iter().chain(more), waiting.len() + more.len());
         if self.form == Form::Rows {
-            records.try_for_each(|record| self.checker.add_row(record, parcel))?;
+            records.for_each(|record| self.verifier.encode(record, parcel));
         } else if Self::OWNS_MEMORY {
             let packer = packer.get_or_insert_default();
-            records.try_for_each(|record| packer.push(record)).map_err(Unfit::of::<T>)?;
-            slices.into_iter().try_for_each(|some| self.checker.note(some, expected))?;
+            records.clone().try_for_each(|record| packer.push(&Written::of(record))).map_err(Unfit::of::<T>)?;
+            self.verifier.verify(records)?;
             let is_full = packer.len() >= self.batch_records || packer.most_bytes() >= FULL_BATCH_BYTES;
             if is_full || ends_parcel && !packer.is_empty() {
                 let was_huge = packer.most_bytes() >= 2 * FULL_BATCH_BYTES;
-                self.checker.check(packer, std::mem::take(expected))?;
                 packer.finish_with(Some(dictionary), parcel);
                 if was_huge {
                     **packer = Packer::default();
-                    self.checker.release_buffers();
                 }
             }
         } else if added > 0 {
             let start = parcel.len();
-            for some in slices {
-                self.packer.extend(some).map_err(Unfit::of::<T>)?;
-                self.checker.note(some, expected)?;
+            for some in [&waiting[..], more] {
+                self.packer.extend(some.iter().map(Written::of)).map_err(Unfit::of::<T>)?;
+                self.verifier.verify(some)?;
             }
-            self.checker.check(&self.packer, std::mem::take(expected))?;
             self.packer.finish_with(Some(dictionary), parcel);
             self.record_weight = RECORD_WEIGHT + (parcel.len() - start).div_ceil(added);
         }
@@ -210,17 +196,17 @@ mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
     use serde::{Deserialize, Serialize, Serializer};
-    use weir_state::check_type;
 
     use super::*;
 
     /// Records reach each of three workers once and in order, however parcels and helpings are cut.
     fn check<T: Data + Clone + Debug + PartialEq>(expected: Form, record: impl Fn(u64) -> T) {
-        let form = Form::of::<T>(&[check_type::<T>().unwrap()]);
+        let form = Form::of::<T>();
         assert_eq!(form, expected);
         for seed in 0..60 {
             let mut random = StdRng::seed_from_u64(seed);
-            let mut outboxes = Outboxes::new(form, |_| 0, WorkerIndex(1), 3, [1, 7, 512][seed as usize % 3], 1 << 20);
+            let mut outboxes =
+                Outboxes::new(form, Verifier::of_values(), WorkerIndex(1), 3, [1, 7, 512][seed as usize % 3], 1 << 20);
             let (mut sent, mut arrived, mut parcels) = (vec![Vec::new(); 3], vec![Vec::new(); 3], Vec::new());
             for left in (0..3000).rev() {
                 let (worker, record) = (
@@ -260,7 +246,8 @@ mod tests {
     #[test]
     fn types_that_encode_themselves_travel_as_rows() {
         /// Writes a flag and a number where it reads an option, which in a row is the same.
-        #[derive(Clone, Debug, PartialEq, Deserialize)]
+        #[derive(Clone, Debug, PartialEq, Deserialize, Data)]
+        #[weir(opaque)]
         struct Odd {
             maybe: Option<u64>,
             wide: i128,

@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::TokenRange;
 use weir_catalog::extents::Span;
-use weir_state::{Holds, Pages};
+use weir_state::{AddedFields, Holds, Pages};
 
 use super::{Contents, Context};
 use crate::checkpoint::{StatePart, furthest};
@@ -28,6 +28,16 @@ pub(crate) trait Saved: Any {
 
     /// Loads this worker's keys from what the checkpoint's workers described. `memory` is an archive's budget.
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()>;
+
+    /// The same, if the values were saved without the `added` fields. All of them are read, and saved anew.
+    async fn restore_with_added_fields(
+        &self,
+        _: Vec<Bytes>,
+        _memory: usize,
+        _added: &AddedFields,
+    ) -> anyhow::Result<()> {
+        anyhow::bail!("this kind of state cannot gain fields")
+    }
 
     /// Has the next snapshot give [seals](weir_state::needs_seals) to the values that another program saved without.
     /// Tables may share their pages, so all must have been restored.

@@ -9,7 +9,7 @@ use weir_catalog::plan::ReadPlan;
 use weir_runtime::version::ClusterVersion;
 
 use super::Import;
-use crate::dataflow::Imported;
+use crate::dataflow::{Imported, add_fields};
 use crate::resuming::excused_ends;
 use crate::stored::{Entry, Origin};
 use crate::time::{Past, ReadingClock};
@@ -39,6 +39,8 @@ impl Import {
             "this program cannot carry on from the savepoint, so import with the one that took it, and then upgrade",
         )?;
         self.is_foreign.set(origin.layout.program != layout.program);
+        let added = |name: &String| (name.clone(), origin.layout.added_fields(&layout, name));
+        self.added_fields.replace(layout.states.keys().map(added).collect());
         self.start.borrow_mut().clock = origin.clock.restaged(&origin.layout.stages, &layout.stages);
         // Only an identity can show that a source which comes back here is the one that was dropped there.
         let known = origin.former_sources.clone().into_iter().filter(|(_, former)| former.identity.is_some());
@@ -109,14 +111,17 @@ impl Import {
     /// Adds an exported entry to the state `name`, if its key is in this share.
     pub fn load(&self, name: &str, entry: Entry<'_>) -> Result<()> {
         let state = self.dataflow.states.get(name).with_context(|| format!("the job has no state called `{name}`"))?;
+        let (contents, added) = (state.contents(), self.added_fields.borrow().get(name).cloned().unwrap_or_default());
         // The first checkpoint counts as this program's own, so no worker will check it.
         if self.is_foreign.get() {
-            state.contents().check_entry(entry).with_context(|| format!("this program cannot import `{name}`"))?;
+            added
+                .without(|| contents.check_entry(entry))
+                .with_context(|| format!("this program cannot import `{name}`"))?;
         }
         if !self.imported.borrow().states.contains(name) {
             self.imported.borrow_mut().states.insert(name.to_owned());
         }
-        state.contents().load(entry)
+        add_fields(contents, entry, &added, &mut |entry| contents.load(entry))
     }
 }
 

@@ -12,14 +12,13 @@ mod publishing;
 
 use std::any::{Any, type_name};
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use weir_catalog::Key;
 use weir_catalog::job::ImportPart;
-use weir_state::{ArchiveOptions, BulkWriter, Holds, Residency};
+use weir_state::{AddedFields, ArchiveOptions, BulkWriter, Holds, Key, Residency};
 
 pub use self::exported::Consent;
 pub(crate) use self::publishing::await_import;
@@ -49,6 +48,8 @@ pub struct Import {
     start: RefCell<Manifest>,
     /// Whether it gets entries that another program has saved.
     is_foreign: Cell<bool>,
+    /// For each state of an export, the fields that its values lack.
+    added_fields: RefCell<BTreeMap<String, AddedFields>>,
     imported: RefCell<Imported>,
 }
 
@@ -193,7 +194,7 @@ pub async fn build_share(
     let context = Context::new(environment, WorkerIndex(share), shares);
     let shares_of_a_worker = shares.div_ceil(environment.settings.workers.max(1));
     context.budget.limit_to(environment.settings.memory_budget as usize / shares_of_a_worker);
-    let (dataflow, (opened, backlogs, holds, start, is_foreign, imported)) =
+    let (dataflow, (opened, backlogs, holds, start, is_foreign, added_fields, imported)) =
         (job.instantiate(&context)?, Default::default());
     let import = Import {
         context,
@@ -204,6 +205,7 @@ pub async fn build_share(
         holds,
         start,
         is_foreign,
+        added_fields,
         imported,
     };
     fill(&import).await?;

@@ -6,9 +6,9 @@ use std::rc::Rc;
 use std::task::Poll;
 
 use anyhow::Result;
-use weir_catalog::Key;
 use weir_catalog::job::Epoch;
 use weir_runtime::version::ClusterVersion;
+use weir_state::Key;
 
 use super::{Data, Emitter, Maps, Pipeline, SideOutput, Stream};
 use crate::dataflow::{BatchNode, UpgradeCheck, Values};

@@ -1,10 +1,10 @@
 use std::rc::Rc;
 
-use weir_catalog::Key;
+use weir_state::Key;
 use weir_state::RecordCodec;
 
 use super::{Broadcast, Data, Emitter, Operator, Output, Setup, Stream};
-use crate::dataflow::{Edge, KeyedNode, Shuffle, Values, check_types};
+use crate::dataflow::{Edge, KeyedNode, Shuffle, Values};
 use crate::protocol::Stage;
 use crate::report::PartKind;
 
@@ -60,7 +60,7 @@ struct Placed<K, V> {
 }
 
 /// A value from one of two streams. See [`Keyed::connect`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, Data)]
 pub enum Either<L, R> {
     /// From the stream that `connect` was called on.
     Left(L),
@@ -206,7 +206,6 @@ impl<K: Key, V: Data> Keyed<K, V> {
     pub(super) fn shuffled<T: 'static>(from: &Stream<T>) -> (Rc<Shuffle<K, V>>, Keyed<K, V>) {
         let stream = from.successor(from.stage.next());
         let shuffle = Rc::new(Shuffle::new(from.pipeline.context(), stream.stage, stream.pipe.clone()));
-        from.pipeline.require_tolerance(check_types::<K, V>().expect("the exchange has checked them"));
         from.pipeline.dataflow().edges.push(shuffle.clone());
         stream.chart("an exchange", PartKind::Exchange);
         (

@@ -9,9 +9,8 @@ use std::task::Poll;
 use anyhow::Result;
 use futures::FutureExt;
 use tokio::sync::mpsc;
-use weir_catalog::Key;
 use weir_runtime::Task;
-use weir_state::{ArchiveSnapshot, Fetched, Miss, NameRange, StateError, decode, scan_archive_in_steps};
+use weir_state::{ArchiveSnapshot, Fetched, Key, Miss, NameRange, StateError, decode, scan_archive_in_steps};
 
 use super::Pipeline;
 use crate::dataflow::{Cold, Context};

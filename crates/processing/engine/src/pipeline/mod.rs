@@ -15,9 +15,8 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use weir_catalog::log::Hazard;
+use weir_state::Data;
 
 pub use self::batches::{BatchOperator, BatchOutput, BatchSetup, Common};
 pub(crate) use self::connector::held_topics;
@@ -34,15 +33,6 @@ use crate::dataflow::{Context, Dataflow, Node, Outline, Pipe, Placed, Saved, Sou
 use crate::layout::Layout;
 use crate::protocol::{Failure, Stage, WorkerIndex};
 use crate::report::PartKind;
-
-/// What can travel between workers, and be kept as state.
-///
-/// It is encoded without names. A job is refused if such a type would not come back as it was: one with serde's `tag`,
-/// `untagged`, `flatten` or `skip_serializing_if`, with `skip` on a variant that others follow, or a `serde_json::Value`.
-/// A field with `skip` comes back as its default, which the job must [tolerate](Pipeline::tolerate_skipped_fields).
-pub trait Data: Serialize + DeserializeOwned + 'static {}
-
-impl<T: Serialize + DeserializeOwned + 'static> Data for T {}
 
 /// A job: a function that lays out a [`Pipeline`].
 ///
@@ -130,19 +120,12 @@ impl Pipeline {
     /// checkpoint that has another.
     ///
     /// Weir sees for itself when a state's types change. Raise the version when only their meaning does, such as a
-    /// unit. A type that encodes or converts itself by hand must have one, or no other program can take over.
+    /// unit. A state with an `opaque` or `saved_as` part must have one, or no other program can take over.
     pub fn declare_version(&self, state: &str, version: u32) {
         self.dataflow().versions.insert(state.to_owned(), version);
         let name = state.to_owned();
         let complaint = format!("a version is declared for `{state}`, but the job has no such state");
         self.require(complaint, move |dataflow| dataflow.states.contains_key(&name));
-    }
-
-    /// Says that no result depends on the fields with `serde(skip)` of the type `name`, which has no path or parameters.
-    /// Those may be back at their defaults at any record, so the job is refused otherwise.
-    pub fn tolerate_skipped_fields(&self, name: &str) {
-        self.dataflow().may_skip_fields.push(name.to_owned());
-        weir_state::tolerate_skipped_fields(name);
     }
 
     /// Says that the job's results are right in spite of `hazard` in the topic that `source` reads. Weir's log refuses it
@@ -240,17 +223,9 @@ impl Pipeline {
         self.require(complaint, |dataflow| !dataflow.timed_sources.is_empty());
     }
 
-    fn require_tolerance(&self, skipping_structs: Vec<&'static str>) {
-        for name in skipping_structs {
-            let complaint = weir_state::Unfit::skipping(name).to_string();
-            self.require(complaint, move |dataflow| dataflow.may_skip_fields.iter().any(|it| it == name));
-        }
-    }
-
     pub(crate) fn add_state(&self, name: &str, state: Rc<dyn Saved>) {
         let name = self.claim(name).to_string();
-        let skipping = state.contents().check_types().unwrap_or_else(|unfit| panic!("in the state `{name}`, {unfit}"));
-        self.require_tolerance(skipping);
+        state.contents().check_types().unwrap_or_else(|unfit| panic!("in the state `{name}`, {unfit}"));
         let mut dataflow = self.dataflow();
         dataflow.outline.states.insert(name.clone());
         dataflow.states.insert(name, state);

@@ -2,7 +2,8 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use weir_catalog::{Key, TokenRange};
+use weir_catalog::TokenRange;
+use weir_state::Key;
 use weir_state::{ArchiveKind, Pages, Residency, Turn, heap_bytes};
 
 use super::{Archive, Broadcast, Data, Emitter, Pipeline, Replica, SideOutput, State};

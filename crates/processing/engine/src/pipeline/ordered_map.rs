@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::ops::RangeBounds;
 use std::rc::Rc;
 
-use weir_catalog::Key;
+use weir_state::Key;
 use weir_state::{Miss, Name, NameRange};
 
 use super::{Current, Data, Interrupt, Operator, Setup};

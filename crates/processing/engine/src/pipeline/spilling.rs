@@ -7,24 +7,26 @@ use std::ops::DerefMut;
 use std::rc::Rc;
 use std::task::Poll;
 
-use weir_catalog::{Key, TokenRange};
+use weir_catalog::TokenRange;
+use weir_state::Key;
 use weir_state::{PageId, RecordCodec};
 
 use super::{Current, Data, Emitter, Interrupt, Keyed, Operator, Output, Setup, State};
 use crate::dataflow::{Copies, KeyedNode, Kind, Values};
 use crate::protocol::Stage;
 
-/// Says how much memory a value takes. Of a [`State`], Weir estimates that from what serde shows.
+/// Says how much memory a value takes. Of a [`State`], Weir estimates that from what is saved.
 pub trait HeapSize {
     /// Roughly how many bytes it points to. This is asked at every change, so it must be quick.
     fn heap_bytes(&self) -> usize;
 }
 
-/// A [`State`] whose values say for themselves how much memory they take. Use it if serde does not show most of that.
+/// A [`State`] whose values say for themselves how much memory they take. Use it if most of that is not saved.
 ///
 /// ```
 /// # use weir_engine::*;
-/// #[derive(Default, serde::Serialize, serde::Deserialize)]
+/// # use weir_engine as weir;
+/// #[derive(Default, weir::Data)]
 /// struct Pages(Vec<u64>);
 ///
 /// impl HeapSize for Pages {

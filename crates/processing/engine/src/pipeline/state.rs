@@ -1,7 +1,7 @@
 use std::cell::{Ref, RefCell, RefMut};
 use std::rc::Rc;
 
-use weir_catalog::Key;
+use weir_state::Key;
 use weir_state::{ArchiveKind, Lookup};
 
 use super::{Current, Data, Interrupt, Operator, Output, Setup};

@@ -1,8 +1,8 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use weir_catalog::Key;
 use weir_runtime::faults;
+use weir_state::Key;
 
 use super::{Data, Destination, Keyed, Pipeline};
 use crate::dataflow::{Combiner, Context, Node, Pipe, Shuffle, keep_order};

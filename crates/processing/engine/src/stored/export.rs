@@ -14,6 +14,7 @@ use weir_runtime::Host;
 
 use super::{Entry, Program, read_savepoint};
 use crate::checkpoint::{Fingerprints, FormerSources, Identities, Manifest};
+use crate::dataflow::scan_adding_fields;
 use crate::layout::Layout;
 use crate::time::Position;
 use crate::{Environment, Job, Offsets};
@@ -57,8 +58,14 @@ impl Export {
 
     /// What an import must know beside the entries.
     pub fn origin(&self) -> Origin {
-        let Manifest { epoch, offsets, fingerprints, identities, former_sources, layout, clock, .. } =
+        let Manifest { epoch, offsets, fingerprints, identities, former_sources, mut layout, clock, .. } =
             self.manifest.clone();
+        // The entries of a state whose values have gained fields come as this program saves them.
+        for (name, state) in &mut layout.states {
+            if !self.program.added_fields(&self.manifest, name).is_empty() {
+                *state = self.program.layout.states[name].clone();
+            }
+        }
         Origin { epoch, offsets, fingerprints, identities, former_sources, layout, clock, incomplete: None }
     }
 
@@ -103,14 +110,15 @@ impl Export {
 
     /// Visits every entry of one of its [states](Export::states), with one worker's share in memory at most.
     pub async fn for_each(&self, state: &str, mut visit: impl FnMut(Entry<'_>) -> Result<()>) -> Result<()> {
+        let added = self.program.added_fields(&self.manifest, state);
         let contents = self.program.dataflow.states[state].contents();
         for part in self.manifest.state.iter().filter(|part| part.name == state) {
             let descriptions = std::slice::from_ref(&part.description);
             // Entries pass through this program's types, and yet the export says that the other one saved them.
             if self.manifest.layout.program != self.program.layout.program {
-                contents.check_saved(descriptions).await?;
+                added.without_during(contents.check_saved(descriptions)).await?;
             }
-            contents.scan(descriptions, part.tokens, &mut visit).await?;
+            scan_adding_fields(contents, (descriptions, &added), part.tokens, &mut visit).await?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use weir_catalog::job::Epoch;
 
 use super::{Entry, Program, read, read_savepoint, with_latest};
 use crate::checkpoint::Manifest;
-use crate::dataflow::Contents;
+use crate::dataflow::scan_adding_fields;
 use crate::{Environment, Job};
 
 /// How much of one state an answer shows. Whoever sends the input decides how large a value is.
@@ -82,7 +82,7 @@ async fn search(program: &Program, manifest: &Manifest, lookup: &Lookup) -> Resu
     let mut states = Vec::new();
     for name in all().filter(is_wanted) {
         program.check_reads(manifest, name)?;
-        states.extend(search_state(program.dataflow.states[name].contents(), manifest, name, lookup).await?);
+        states.extend(search_state(program, manifest, name, lookup).await?);
     }
     ensure!(!states.is_empty(), "`{key}` is not of the type that `{wanted}` is keyed by: give the whole key");
     Ok(Found { epoch: manifest.epoch, states })
@@ -90,11 +90,12 @@ async fn search(program: &Program, manifest: &Manifest, lookup: &Lookup) -> Resu
 
 /// `None` if the state has no such keys.
 async fn search_state(
-    state: &dyn Contents,
+    program: &Program,
     manifest: &Manifest,
     name: &str,
     lookup: &Lookup,
 ) -> Result<Option<FoundState>> {
+    let (state, added) = (program.dataflow.states[name].contents(), program.added_fields(manifest, name));
     let Some((token, wanted)) = readings(&lookup.key).find_map(|key| Some((state.locate(&key)?, key))) else {
         return Ok(None);
     };
@@ -118,7 +119,7 @@ async fn search_state(
         }
         Ok(())
     };
-    state.scan(&descriptions, TokenRange { first: token, last: token }, &mut collect).await?;
+    scan_adding_fields(state, (&descriptions, &added), TokenRange { first: token, last: token }, &mut collect).await?;
     Ok(Some(found))
 }
 

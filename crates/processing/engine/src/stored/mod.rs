@@ -14,7 +14,7 @@ use anyhow::{Context as _, Result, bail};
 use serde::{Deserialize, Serialize};
 use weir_catalog::backups::{Closure, ReadClosure};
 use weir_catalog::job::{Checkpoint, Epoch, Generation, LatestCheckpoint, ListSavepoints, Refusal};
-use weir_state::{StateError, StateFailure};
+use weir_state::{AddedFields, StateError, StateFailure};
 
 pub use self::export::{Export, Origin};
 pub use self::lookup::{Found, FoundEntry, FoundState, Lookup, look_up};
@@ -102,9 +102,18 @@ impl Program {
         let Program { dataflow, .. } = Program::new(environment, job)?;
         for name in dataflow.upgrade_checks.keys() {
             let parts = manifest.state.iter().filter(|part| part.name == *name);
-            dataflow.states[name].restore(parts.map(|part| part.description.clone()).collect(), 0).await?;
+            let (state, descriptions) = (&dataflow.states[name], parts.map(|part| part.description.clone()).collect());
+            match self.added_fields(manifest, name) {
+                added if added.is_empty() => state.restore(descriptions, 0).await?,
+                added => state.restore_with_added_fields(descriptions, 0, &added).await?,
+            }
         }
         Ok(dataflow)
+    }
+
+    /// The fields of its state `name` that the values in `manifest` lack.
+    fn added_fields(&self, manifest: &Manifest, name: &str) -> AddedFields {
+        manifest.layout.added_fields(&self.layout, name)
     }
 
     /// Fails unless it can read what `manifest` has of the state `name`.

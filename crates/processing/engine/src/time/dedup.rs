@@ -9,10 +9,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use weir_catalog::Key;
 use weir_runtime::faults::planted;
-use weir_state::{ArchiveKind, try_decode};
+use weir_state::{ArchiveKind, Key, try_decode};
 
 use super::{Timed, milliseconds};
 use crate::report::Counts;
@@ -168,7 +166,7 @@ struct Sighting<I, V> {
 }
 
 /// The records with one id that were kept. There are several only if it was used again after its horizon.
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 struct Kept {
     /// The latest of their append times. The id is forgotten once no record to come is within the horizon of this.
     last: i64,

@@ -1,7 +1,7 @@
 use std::cell::{Ref, RefMut};
 
-use weir_catalog::Key;
 use weir_runtime::faults::planted;
+use weir_state::Key;
 
 use super::FURTHEST;
 use super::schedule::{Schedule, Slot, schedule};

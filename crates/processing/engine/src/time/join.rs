@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::ops::RangeInclusive;
 
-use weir_catalog::Key;
+use weir_state::Key;
 
 use super::schedule::{self, Rule};
 use super::{FURTHEST, Timed};

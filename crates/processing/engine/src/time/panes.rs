@@ -4,8 +4,6 @@ use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::rc::Rc;
 
-use serde::{Deserialize, Serialize};
-
 use super::Window;
 use super::schedule::Rule;
 use crate::Data;
@@ -20,7 +18,7 @@ pub(super) struct Sliding<A, Merge> {
     merges: PhantomData<A>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 pub(super) struct Held<A> {
     /// The end of the last window that has fired.
     fired: Option<i64>,

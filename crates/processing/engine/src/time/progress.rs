@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::FURTHEST;
+use crate::Data;
 
 /// A longer leap is less likely to be true, and does more harm if it is not. One of a day takes 86 s to be believed,
 /// and one of a year nine hours.
@@ -19,7 +20,7 @@ const OUTWEIGHING_LEAPS: u8 = 10;
 ///
 /// Until the job has a watermark, a partition's first record cannot be compared with anything. It stands *alone* until
 /// another bears it out, and the [clock](super::clock::Claim) compares it with the other partitions meanwhile.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Data)]
 pub(super) struct Progress {
     /// The highest event time that is believed.
     pub highest: i64,
@@ -32,7 +33,7 @@ pub(super) struct Progress {
 }
 
 /// Leaps in a row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Data)]
 struct Leaps {
     lowest: i64,
     /// How far they lead from there without leaping again.

@@ -7,8 +7,8 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use serde::{Deserialize, Serialize};
-use weir_catalog::Key;
+use weir_state::Key;
+use weir_state::derived::{Describer, Deserializer, Schema, Serializer, Unfit};
 
 use super::Timed;
 use crate::dataflow::{Alarm, Values};
@@ -18,7 +18,7 @@ pub(super) const NEVER: i64 = i64::MAX;
 
 pub(super) type Schedule<K, V> = Rc<Values<K, Slot<V>>>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 pub(super) struct Slot<V> {
     pub due: i64,
     pub value: V,
@@ -69,7 +69,7 @@ pub(super) fn apply<Placed: Key, V: 'static, K: Key, R: Rule, T: 'static>(
     let successors = Rc::<RefCell<BTreeSet<String>>>::default();
     let inputs = keyed.repack(move |record| {
         let (key, input) = unpack(record);
-        (key, RefCell::new(Some(input)))
+        (key, Lent(RefCell::new(Some(input))))
     });
     let results = inputs.process(name, |setup| {
         let ruled = Rc::new(Ruled { rule, schedule: schedule(setup, shape), successors: successors.clone() });
@@ -82,15 +82,39 @@ pub(super) fn apply<Placed: Key, V: 'static, K: Key, R: Rule, T: 'static>(
     Timed(Stream { origin: name.into(), ..results })
 }
 
+/// An operator only borrows its input. This one never has to start again, so it takes it.
+struct Lent<T>(RefCell<Option<T>>);
+
+/// A job's cell may be shared, so the derive takes none. This one never is.
+impl<T: Data> Data for Lent<T> {
+    fn describe_data(types: &mut Describer) -> Schema {
+        Option::<T>::describe_data(types)
+    }
+
+    #[inline]
+    fn write_data<S: Serializer>(this: &Self, out: S) -> Result<S::Ok, S::Error> {
+        Option::write_data(&*this.0.borrow(), out)
+    }
+
+    #[inline]
+    fn read_data<'de, D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        Option::read_data(input).map(|input| Lent(RefCell::new(input)))
+    }
+
+    fn verify_data(this: &Self) -> Result<(), Unfit> {
+        Option::verify_data(&*this.0.borrow())
+    }
+}
+
 impl<K: Key, R: Rule> Operator for Rc<Ruled<K, R>> {
     type Key = K;
-    /// An operator only borrows its input. This one never has to start again, so it takes it.
-    type Input = RefCell<Option<R::Input>>;
+    type Input = Lent<R::Input>;
     type Output = (i64, R::Output);
 
     #[inline]
     fn process(&mut self, key: Current<K>, input: &Self::Input, output: &mut Output<Self>) -> Result<(), Interrupt> {
-        let (mut table, input) = (self.schedule.table.borrow_mut(), input.take().expect("a record is processed once"));
+        let (mut table, input) =
+            (self.schedule.table.borrow_mut(), input.0.take().expect("a record is processed once"));
         let slot = table.entry_in_turn(&key, key.turn).into_mut();
         slot.due = slot.due.min(self.rule.add(&mut slot.value, input, |time, result| output.emit(key, (time, result))));
         Ok(())

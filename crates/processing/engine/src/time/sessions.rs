@@ -4,8 +4,6 @@ use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::rc::Rc;
 
-use serde::{Deserialize, Serialize};
-
 use super::Window;
 use super::schedule::Rule;
 use crate::Data;
@@ -17,7 +15,7 @@ pub(super) struct Sessions<A, Merge> {
 }
 
 /// Records with no gap between them: the times of the first and the last, and all their values merged.
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 pub(super) struct Session<A> {
     pub first: i64,
     pub last: i64,

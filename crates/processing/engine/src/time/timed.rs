@@ -2,7 +2,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use weir_catalog::Key;
+use weir_state::Key;
 
 use super::FURTHEST;
 use crate::{Data, Keyed, Stream};

@@ -2,7 +2,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::Key;
+use weir_state::Key;
 
 use super::panes::Sliding;
 use super::sessions::{Session, Sessions};
@@ -29,7 +29,7 @@ enum Shape {
 }
 
 /// A stretch of event time, in milliseconds since 1970.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Data)]
 pub struct Window {
     /// The first moment in it.
     pub start: i64,

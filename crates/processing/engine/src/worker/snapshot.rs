@@ -12,11 +12,12 @@ use futures::future::{FutureExt, LocalBoxFuture, try_join_all};
 use weir_catalog::extents::ExtentId;
 use weir_catalog::job::Epoch;
 use weir_runtime::{Host, Task, faults};
-use weir_state::Holds;
+use weir_state::{AddedFields, Holds};
 
 use super::Reporter;
 use crate::checkpoint::{Fingerprints, Offsets, Transaction, WorkerSnapshot};
 use crate::dataflow::{Context, Dataflow, Saved, States, save};
+use crate::layout::added_fields_part;
 use crate::protocol::{Deployment, Failure, Progress, SnapshotCost};
 use crate::report::{Counts, Holdup, StoppedView};
 use crate::time::Position;
@@ -41,17 +42,30 @@ pub(super) async fn restore(context: &Context, states: &States, deployment: &Dep
     };
     let restore = async |(name, state): (&String, &Rc<dyn Saved>)| {
         let restored = async {
+            let added: Option<AddedFields> =
+                crate::dataflow::decode_all(&descriptions(&added_fields_part(name)))?.pop();
             let descriptions = descriptions(name);
             // Made-up keys and values cannot show every change, and after a checkpoint there would be no way back.
             if is_inherited(name) {
                 tracing::info!("another program has saved `{name}`, so this one checks it first");
-                state.contents().check_saved(&descriptions).await?;
+                added.clone().unwrap_or_default().without_during(state.contents().check_saved(&descriptions)).await?;
             }
-            state.restore(descriptions, memory).await
+            match added {
+                Some(added) => {
+                    tracing::info!("the values of `{name}` have gained fields, so they are saved anew");
+                    state.restore_with_added_fields(descriptions, memory, &added).await
+                }
+                None => state.restore(descriptions, memory).await,
+            }
         };
         restored.await.map_err(|error| unrestorable(name, error))
     };
-    try_join_all(states.iter().map(restore)).await?;
+    // Tables may share their pages, so one that is filled anew comes after those that take theirs over.
+    let has_grown = |(name, _): &(&String, _)| !descriptions(&added_fields_part(name)).is_empty();
+    try_join_all(states.iter().filter(|state| !has_grown(state)).map(&restore)).await?;
+    for state in states.iter().filter(has_grown) {
+        restore(state).await?;
+    }
     for (name, state) in states.iter().filter(|(name, _)| is_inherited(name)) {
         state.add_seals().await.map_err(|error| unrestorable(name, error))?;
     }

@@ -20,7 +20,7 @@ use std::rc::Rc;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use weir::Pipeline;
+use weir::{Data, Pipeline};
 use weir_engine::{Common, compacted_part};
 use weir_runtime::faults::planted;
 use weir_views::{Changes, Node, Role};
@@ -70,7 +70,7 @@ enum Kind {
 }
 
 /// What each checkpoint says of the parts.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize, Data)]
 struct Known {
     /// Counts the upgrades that have added parts.
     round: u64,

@@ -5,8 +5,9 @@
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use weir_catalog::{Key, Tokenizer};
+use weir_catalog::Tokenizer;
 use weir_runtime::Host;
+use weir_state::Key;
 
 /// One worker of 120.
 const METERS: u64 = 33_333;

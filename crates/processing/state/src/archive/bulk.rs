@@ -3,16 +3,14 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use weir_catalog::{Key, Token, TokenRange};
+use weir_catalog::{Token, TokenRange};
 
 use super::position::Position;
 use super::schema::Schema;
 use super::writer::RunWriter;
 use super::{ArchiveOptions, ArchiveSnapshot};
-use crate::Storage;
-use crate::encoding::{encoder_for_keys, encoder_for_values, needs_seals, seal_entry};
+use crate::encoding::{Verifier, needs_seals, seal_entry};
+use crate::{Data, Key, Storage};
 
 const ENTRIES_BETWEEN_YIELDS: usize = 32_768;
 
@@ -28,8 +26,8 @@ pub struct BulkWriter<K, V> {
     entries: Vec<Entry>,
     bytes: Vec<u8>,
     entries_since_yield: usize,
-    encode_key: fn(&K, &mut Vec<u8>),
-    encode_value: fn(&V, &mut Vec<u8>),
+    keys: Verifier<K>,
+    values: Verifier<V>,
     needs_seals: bool,
 }
 
@@ -39,7 +37,7 @@ struct Entry {
     value: Range<usize>,
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned + 'static> BulkWriter<K, V> {
+impl<K: Key, V: Data> BulkWriter<K, V> {
     /// A writer for the keys in `range`.
     pub fn new(storage: &Storage, range: TokenRange, options: ArchiveOptions) -> BulkWriter<K, V> {
         let schema = Rc::new(Schema::of::<K, V>(storage.tokenizer, options.kind));
@@ -51,8 +49,8 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> BulkWriter<K, V> {
             entries: Vec::new(),
             bytes: Vec::new(),
             entries_since_yield: 0,
-            encode_key: encoder_for_keys(),
-            encode_value: encoder_for_values(),
+            keys: Verifier::of_keys(),
+            values: Verifier::of_values(),
             needs_seals: needs_seals::<K, V>(),
         }
     }
@@ -68,9 +66,9 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> BulkWriter<K, V> {
             self.write_token().await;
             self.token = token;
         }
-        let key_bytes = self.append(key, self.encode_key);
+        let key_bytes = append(key, &self.keys, &mut self.bytes);
         for (slot, value) in slots {
-            let start = self.append(&value, self.encode_value).start;
+            let start = append(&value, &self.values, &mut self.bytes).start;
             if self.needs_seals {
                 seal_entry(key, &value, &mut self.bytes);
             }
@@ -82,13 +80,6 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> BulkWriter<K, V> {
     pub async fn finish(mut self) -> ArchiveSnapshot {
         self.write_token().await;
         ArchiveSnapshot::of(self.writer.finish(self.range, 0).await.map(Rc::new).as_slice())
-    }
-
-    #[inline]
-    fn append<T>(&mut self, value: &T, encode: fn(&T, &mut Vec<u8>)) -> Range<usize> {
-        let start = self.bytes.len();
-        encode(value, &mut self.bytes);
-        start..self.bytes.len()
     }
 
     async fn write_token(&mut self) {
@@ -107,4 +98,11 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> BulkWriter<K, V> {
             self.storage.host.yield_now().await;
         }
     }
+}
+
+#[inline]
+fn append<T: Data>(value: &T, verifier: &Verifier<T>, out: &mut Vec<u8>) -> Range<usize> {
+    let start = out.len();
+    verifier.encode(value, out);
+    start..out.len()
 }

@@ -1,13 +1,13 @@
 //! Encoded keys or values, split into columns of integers.
 //!
-//! A type's shape says which fields its encoding is likely to begin with. That is only a hint: a row is split for as
+//! A type's schema says which fields its encoding is likely to begin with. That is only a hint: a row is split for as
 //! long as its bytes fit the fields, and the rest is its *tail*. So any bytes come back exactly, and a merge needs no types.
 
 use weir_packed::{pack, put_varint};
 
 use super::alphabet::Alphabet;
 use super::block::{take_integers, take_varint};
-use crate::Shape;
+use crate::Schema;
 use crate::encoding::encode;
 
 const MOST_FIELDS: usize = 24;
@@ -21,32 +21,32 @@ pub type Field = u8;
 /// An integer whose first byte gives its length.
 const INTEGER: Field = 0;
 
-pub fn fields_of(shape: &Shape) -> Vec<Field> {
+pub fn fields_of(schema: &Schema) -> Vec<Field> {
     let mut fields = Vec::new();
-    add_fields(shape, &mut fields);
+    add_fields(schema, &mut fields);
     fields.truncate(MOST_FIELDS);
     fields
 }
 
-/// Says whether what follows a value of this shape is likely to follow these fields.
-fn add_fields(shape: &Shape, fields: &mut Vec<Field>) -> bool {
+/// Says whether what follows a value of this schema is likely to follow these fields.
+fn add_fields(schema: &Schema, fields: &mut Vec<Field>) -> bool {
     let add_parts =
-        |fields: &mut Vec<Field>| shape.parts().all(|it| fields.len() < MOST_FIELDS && add_fields(it, fields));
-    let kind = shape.kind().trim_start_matches("non-zero ");
+        |fields: &mut Vec<Field>| schema.parts().all(|it| fields.len() < MOST_FIELDS && add_fields(it, fields));
+    let kind = schema.encoded_kind();
     match kind.split(' ').next().unwrap_or(kind) {
         "struct" | "tuple" | "()" => {}
         "bool" | "u8" | "i8" | "option" => fields.push(1),
         "f32" => fields.push(4),
         "f64" => fields.push(8),
         "u16" | "u32" | "u64" | "u128" | "i16" | "i32" | "i64" | "i128" | "char" => fields.push(INTEGER),
-        "list" | "set" | "heap" | "map" => {
+        "list" | "map" => {
             fields.push(INTEGER);
             (0..LISTED).all(|_| add_parts(fields));
             return false;
         }
         other => {
             fields.push(INTEGER);
-            return other == "enum" && shape.parts().all(|variant| variant.parts().next().is_none());
+            return other == "enum" && schema.parts().all(|variant| variant.parts().next().is_none());
         }
     }
     add_parts(fields)

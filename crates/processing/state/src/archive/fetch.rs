@@ -12,8 +12,8 @@ use std::collections::btree_map::Entry;
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_catalog::Token;
 use weir_catalog::extents::{BLOCK_BYTES, ExtentId};
-use weir_catalog::{Key, Token};
 use weir_runtime::faults::{planted, reached};
 
 use super::Lookup;
@@ -23,8 +23,8 @@ use super::position::{OwnedPosition, Position};
 use super::range::{self, Listener, Wanted};
 use super::run::{Piece, Run};
 use super::tree::Tree;
-use crate::StateError;
 use crate::encoding::encode;
+use crate::{Key, StateError};
 
 /// The most slots looked for at once, which bounds the blocks that a fetch keeps in memory.
 const SLOTS_PER_ROUND: usize = 512;

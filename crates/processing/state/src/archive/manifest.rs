@@ -4,13 +4,13 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
-use weir_catalog::{Key, TokenRange, Tokenizer};
+use weir_catalog::{TokenRange, Tokenizer};
 use weir_runtime::faults::planted;
 
 use super::run::{Run, SavedRun};
 use crate::encoding::decode;
 use crate::storage::cover_by_extent;
-use crate::{Holds, StateError};
+use crate::{Holds, Key, StateError};
 
 /// A durable snapshot of an archive.
 #[derive(Clone, Default)]

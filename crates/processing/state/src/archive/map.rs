@@ -5,9 +5,6 @@
 use std::ops::{Bound, RangeBounds};
 
 use futures::future::LocalBoxFuture;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use weir_catalog::Key;
 use weir_runtime::faults::planted;
 
 use super::position::{OwnedPosition, Position};
@@ -15,7 +12,7 @@ use super::range::{self, SLOT, Wanted};
 use super::spellings::Heading;
 use super::{Archive, Fetched, LARGEST_FETCH_BYTES, Lookup, Name, WORTH_A_FETCH_BYTES, spell};
 use crate::encoding::decode;
-use crate::{EncodingError, StateError};
+use crate::{Data, EncodingError, Key, StateError};
 
 const BEFORE_NAME: u8 = 0;
 
@@ -40,7 +37,7 @@ impl NameRange {
 }
 
 /// These are for an archive of [maps](super::ArchiveKind::Maps), and all of them must be given one type of name.
-impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
+impl<K: Key, V: Data> Archive<K, V> {
     /// The value of the entry `name` of `key`, if memory knows.
     pub fn get_named(&mut self, key: &K, name: &impl Name) -> Result<Option<V>, Miss> {
         spell(&self.spellings, key, &mut self.scratch).map_err(|heading| Miss(Missed::Spelling(heading)))?;

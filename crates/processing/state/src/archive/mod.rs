@@ -37,9 +37,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use futures::future::{FutureExt, LocalBoxFuture, OptionFuture, join};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use weir_catalog::{Key, TokenRange};
+use weir_catalog::TokenRange;
 use weir_runtime::Task;
 use weir_runtime::faults::planted;
 
@@ -54,11 +52,8 @@ pub use self::schema::ArchiveKind;
 use self::schema::Schema;
 use self::spellings::{Heading, Put, Spellings};
 use self::tree::Tree;
-use crate::Storage;
-use crate::encoding::{
-    Assurance, SEAL_BYTES, check_type, decode_whole, encode_whole, encoder_for_keys, encoder_for_values, expect_end,
-    expect_end_or_note, is_standard, needs_seals, seal_entry,
-};
+use crate::encoding::{SEAL_BYTES, Verifier, decode_whole, encode_whole, expect_end_or_note, needs_seals, seal_entry};
+use crate::{Data, Key, Storage};
 
 /// What is fetched is decoded in one go, which must not hold the worker up for long.
 const LARGEST_FETCH_BYTES: usize = 8 << 20;
@@ -75,15 +70,11 @@ pub struct Archive<K, V> {
     tree: Rc<Tree>,
     /// Room to encode a key and a value in.
     scratch: Vec<u8>,
-    /// How each put is read back, if the types are a job's own.
-    checks: Option<(Encoder<K>, Encoder<V>)>,
-    may_have_notes: bool,
+    verifiers: (Verifier<K>, Verifier<V>),
     needs_seals: bool,
     spellings: Option<Rc<RefCell<Spellings<K>>>>,
     _background: Vec<Task>,
 }
-
-type Encoder<T> = fn(&T, &mut Vec<u8>);
 
 /// What an [`Archive`] can say without waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,7 +137,7 @@ pub struct ArchiveUsage {
     pub compacted_bytes: u64,
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
+impl<K: Key, V: Data> Archive<K, V> {
     /// The keys in `range`, from the manifests that all workers gave at one checkpoint, or none. Reads nothing.
     ///
     /// Later snapshots build on the same runs, so that checkpoint must stay referenced until a later one is.
@@ -160,13 +151,10 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         let tree = Rc::new(Tree::new(storage.clone(), range, options, schema, manifest::inherit(manifests, range)));
         let mut background = vec![storage.host.spawn(flush::run(tree.clone()))];
         background.extend((0..compaction::LANES).map(|_| storage.host.spawn(compaction::run(tree.clone()))));
-        let checks = (!is_standard::<(K, V)>()).then(|| (encoder_for_keys(), encoder_for_values()));
-        let may_have_notes = !matches!(check_type::<(K, V)>(), Ok(Assurance::Full));
         Archive {
             tree,
             scratch: Vec::new(),
-            checks,
-            may_have_notes,
+            verifiers: (Verifier::of_keys(), Verifier::of_values()),
             needs_seals: needs_seals::<K, V>(),
             spellings: None,
             _background: background,
@@ -199,8 +187,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
 
     #[inline]
     fn decode_value(&self, mut bytes: &[u8]) -> V {
-        let check_rest = if self.may_have_notes { expect_end_or_note::<V> } else { expect_end::<V> };
-        let check_rest = |rest: &[u8]| if rest.len() == SEAL_BYTES { Ok(()) } else { check_rest(rest) };
+        let check_rest = |rest: &[u8]| if rest.len() == SEAL_BYTES { Ok(()) } else { expect_end_or_note::<V>(rest) };
         let value = decode_whole(&mut bytes).and_then(|value| check_rest(bytes).map(|()| value));
         value.unwrap_or_else(|error| panic!("{error}"))
     }
@@ -232,20 +219,15 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         let token = key.token(&self.tree.storage.tokenizer);
         assert!(self.tree.range.contains(token), "key {key:?} belongs to another worker");
         self.scratch.clear();
-        match self.checks {
-            Some((encode_key, _)) => encode_key(key, &mut self.scratch),
-            None => encode_whole(key, &mut self.scratch),
-        }
+        self.verifiers.0.encode(key, &mut self.scratch);
         let name_start = self.scratch.len();
         add_name(&mut self.scratch);
         let key_bytes = self.scratch.len();
-        match (value, self.checks) {
-            (Some(value), Some((_, encode_value))) => encode_value(value, &mut self.scratch),
-            (Some(value), None) => encode_whole(value, &mut self.scratch),
-            (None, _) => {}
-        }
-        if let Some(value) = value.filter(|_| self.needs_seals) {
-            seal_entry(key, value, &mut self.scratch);
+        if let Some(value) = value {
+            self.verifiers.1.encode(value, &mut self.scratch);
+            if self.needs_seals {
+                seal_entry(key, value, &mut self.scratch);
+            }
         }
         let (whole_key, value) = self.scratch.split_at(key_bytes);
         let Some(spellings) = &self.spellings else {

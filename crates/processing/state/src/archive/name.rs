@@ -1,14 +1,11 @@
 //! The names of a map's entries, as bytes that sort as the names do.
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-
 /// What the entries of an ordered map are sorted by: an integer, a `bool`, a string, bytes, or a tuple of up to four of those.
 ///
 /// Saved state depends on how these are written, so no other type can be one.
-pub trait Name: Ord + Serialize + DeserializeOwned + sealed::Sortable + 'static {}
+pub trait Name: Ord + Data + sealed::Sortable + 'static {}
 
-impl<T: Ord + Serialize + DeserializeOwned + sealed::Sortable + 'static> Name for T {}
+impl<T: Ord + Data + sealed::Sortable + 'static> Name for T {}
 
 pub(super) mod sealed {
     pub trait Sortable: Sized {
@@ -19,6 +16,7 @@ pub(super) mod sealed {
     }
 }
 
+use crate::Data;
 use sealed::Sortable;
 
 macro_rules! integers {

@@ -13,7 +13,7 @@ use super::block::{Block, PAGE_ENTRIES, PageWriter};
 use super::filter::{Filter, FilterBuilder};
 use super::position::Position;
 use super::schema::Schema;
-use crate::encoding::decode;
+use crate::encoding::decode_serde;
 
 const BLOCK: usize = BLOCK_BYTES as usize;
 
@@ -48,7 +48,7 @@ struct Fence {
 
 impl PartIndex {
     pub fn decode(mut bytes: &[u8]) -> PartIndex {
-        decode(&mut bytes).expect("an index that passed its checksum is one that we wrote")
+        decode_serde(&mut bytes).expect("an index that passed its checksum is one that we wrote")
     }
 
     pub fn blocks(&self) -> usize {

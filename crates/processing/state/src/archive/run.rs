@@ -16,7 +16,7 @@ use super::part::PartIndex;
 use super::position::{OwnedPosition, Position};
 use super::summary::Summary;
 use crate::Holds;
-use crate::encoding::decode;
+use crate::encoding::decode_serde;
 
 /// A run as a manifest describes it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,7 +108,7 @@ impl Run {
 
     /// Takes the bytes of [`Piece::Directory`].
     pub fn set_directory(&self, mut bytes: &[u8]) {
-        self.set_parts(decode(&mut bytes).expect("a directory that passed its checksum is one that we wrote"));
+        self.set_parts(decode_serde(&mut bytes).expect("a directory that passed its checksum is one that we wrote"));
     }
 
     /// Keeps those of `parts` that may hold tokens of the run's range.

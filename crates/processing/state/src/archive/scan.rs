@@ -1,10 +1,9 @@
 //! Reading a saved archive in order, without owning it.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use weir_catalog::{Key, TokenRange};
+use weir_catalog::TokenRange;
 
 use super::Archive;
 use super::compaction::layers;
@@ -13,8 +12,8 @@ use super::merge::Merge;
 use super::position::Position;
 use super::run::Run;
 use super::schema::{ArchiveKind, Schema};
-use crate::encoding::{check_noted, check_value, decode, is_plain, seal_entry, try_decode};
-use crate::{Holds, StateError, Storage};
+use crate::encoding::{check_noted, check_value, decode, seal_entry, try_decode};
+use crate::{AddedFields, Data, Holds, Key, StateError, Storage, Traits};
 
 const ENTRIES_BETWEEN_YIELDS: usize = 8192;
 
@@ -48,7 +47,7 @@ pub async fn scan_archive_in_steps<K: Key>(
 
 /// Reads all that `manifests` have in `range`, and fails if this program would look for a key in another place, or
 /// would make something else of an entry than the one that saved it.
-pub async fn check_archive<K: Key, V: Serialize + DeserializeOwned>(
+pub async fn check_archive<K: Key, V: Data>(
     storage: &Storage,
     range: TokenRange,
     manifests: &[ArchiveManifest],
@@ -57,7 +56,7 @@ pub async fn check_archive<K: Key, V: Serialize + DeserializeOwned>(
 }
 
 /// The same for an archive of [maps](ArchiveKind::Maps).
-pub async fn check_maps<K: Key, V: Serialize + DeserializeOwned>(
+pub async fn check_maps<K: Key, V: Data>(
     storage: &Storage,
     range: TokenRange,
     manifests: &[ArchiveManifest],
@@ -65,13 +64,13 @@ pub async fn check_maps<K: Key, V: Serialize + DeserializeOwned>(
     check::<K, V>(storage, range, manifests, true).await
 }
 
-async fn check<K: Key, V: Serialize + DeserializeOwned>(
+async fn check<K: Key, V: Data>(
     storage: &Storage,
     range: TokenRange,
     manifests: &[ArchiveManifest],
     has_names: bool,
 ) -> Result<(), StateError> {
-    let (is_plain, mut last) = (is_plain::<(K, V)>(), None::<(_, Vec<u8>)>);
+    let (is_plain, mut last) = (Traits::of::<(K, V)>().is_plain, None::<(_, Vec<u8>)>);
     let check = |position: Position<'_>, value: &[u8]| {
         if last.as_ref().is_none_or(|(token, key)| (*token, &key[..]) != (position.token, position.key)) {
             let mut rest = position.key;
@@ -92,7 +91,7 @@ async fn check<K: Key, V: Serialize + DeserializeOwned>(
     scan::<K, _>(storage, range, manifests, check, async || ()).await
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
+impl<K: Key, V: Data> Archive<K, V> {
     /// Gives a seal to each entry that needs one, and was saved without. It must just have been opened from `manifests`.
     pub async fn add_seals(&self, manifests: &[ArchiveManifest]) -> Result<(), StateError> {
         let seal = |position: Position<'_>, saved: &[u8]| {
@@ -107,6 +106,19 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         };
         let manifests = if self.needs_seals { manifests } else { return Ok(()) };
         scan::<K, _>(&self.tree.storage, self.tree.range, manifests, seal, async || self.room().await).await
+    }
+
+    /// Puts all that `manifests` have in its range, whose values lack the `added` fields. It must have been opened empty.
+    pub async fn fill_from(&mut self, manifests: &[ArchiveManifest], added: &AddedFields) -> Result<(), StateError> {
+        let (tree, this) = (self.tree.clone(), RefCell::new(self));
+        let put = |position: Position<'_>, mut saved: &[u8]| {
+            let mut name = position.key;
+            let (key, value): (K, V) = (decode(&mut name)?, added.without(|| decode(&mut saved))?);
+            this.borrow_mut().write(&key, |out| out.extend_from_slice(name), position.slot(), Some(&value));
+            Ok(())
+        };
+        let room = || this.borrow().room();
+        scan::<K, _>(&tree.storage, tree.range, manifests, put, async || room().await).await
     }
 }
 

@@ -3,13 +3,12 @@
 use std::any::TypeId;
 use std::panic::catch_unwind;
 
-use serde::de::DeserializeOwned;
-use weir_catalog::{Key, Token, Tokenizer};
+use weir_catalog::{Token, Tokenizer};
 
 use super::columns::{Field, fields_of};
 use super::position::{OwnedPosition, Position};
 use crate::encoding::{borrow_bytes, decode, encode};
-use crate::{Shape, StateError, try_decode};
+use crate::{Data, Key, StateError, samples, try_decode};
 
 /// How an archive is used, which decides what its filters hold. It must stay the same through restores.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,11 +34,11 @@ pub struct Schema {
 }
 
 impl Schema {
-    pub fn of<K: Key, V: DeserializeOwned>(tokenizer: Tokenizer, kind: ArchiveKind) -> Schema {
+    pub fn of<K: Key, V: Data>(tokenizer: Tokenizer, kind: ArchiveKind) -> Schema {
         Schema {
             kind,
-            key_fields: fields_of(&Shape::of::<K>()),
-            value_fields: fields_of(&Shape::of::<V>()),
+            key_fields: fields_of(&crate::Schema::of::<K>()),
+            value_fields: fields_of(&crate::Schema::of::<V>()),
             tokenizer,
             token: |tokenizer, bytes| match TypeId::of::<K>() == TypeId::of::<Vec<u8>>() {
                 true => Ok(tokenizer.bytes(borrow_bytes(bytes)?)),
@@ -87,7 +86,7 @@ impl Schema {
 fn made_up<K: Key>(tokenizer: Tokenizer) -> Option<OwnedPosition> {
     let place = move || {
         let mut bytes = Vec::new();
-        encode(&Shape::samples::<K>().next()?, &mut bytes);
+        encode(&samples::<K>().next()?, &mut bytes);
         Some(Position::new(decode::<K>(&mut &bytes[..]).ok()?.token(&tokenizer), &bytes, 0).into_owned())
     };
     // A job's own `token` may panic on a key that the job would never make.

@@ -12,23 +12,21 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use weir_catalog::{Key, Token, Tokenizer};
+use weir_catalog::{Token, Tokenizer};
 use weir_runtime::faults::reached;
 
 use super::position::Position;
 use super::tree::Tree;
 use super::{Archive, ArchiveKind, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, Fetched, Lookup, scan};
-use crate::StateError;
 use crate::encoding::{decode, encode, seal_entry, try_decode};
+use crate::{Data, Key, StateError};
 
 /// About what a put that is held back takes beside its bytes.
 const HELD_BYTES: usize = 192;
 const OURS: &str = "what is saved comes back";
 
 /// Where a key is listed. The token is its own, so both archives are shared out alike.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Data)]
 pub(super) struct Heading {
     token: u64,
     hash: u32,
@@ -61,7 +59,7 @@ pub(super) struct Spellings<K> {
     reseal: Option<fn(&mut Put)>,
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
+impl<K: Key, V: Data> Archive<K, V> {
     /// Makes an archive that was just opened from `entries` take equal keys for one, however they are encoded. A read may
     /// then need two fetches in turn.
     ///
@@ -247,7 +245,7 @@ fn spells<K: Key>(mut spelling: &[u8], key: &K) -> bool {
     try_decode::<K>(&mut spelling).expect(OURS) == *key
 }
 
-fn reseal<K: Key, V: Serialize + DeserializeOwned>(put: &mut Put) {
+fn reseal<K: Key, V: Data>(put: &mut Put) {
     let mut seal = &put.value[..];
     let (key, value): (K, V) = try_decode(&mut &put.key[..]).zip(try_decode(&mut seal)).expect(OURS);
     put.value.truncate(put.value.len() - seal.len());

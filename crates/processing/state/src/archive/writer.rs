@@ -14,7 +14,7 @@ use super::run::{Directory, Run, SavedPart, SavedRun};
 use super::schema::{ArchiveKind, Schema};
 use super::summary::{SummaryBuilder, deadline_of_slot};
 use super::tree::Tree;
-use crate::encoding::encode;
+use crate::encoding::encode_serde;
 use crate::storage::cover_by_extent;
 use crate::{FileWriter, Holds};
 
@@ -140,7 +140,7 @@ impl RunWriter {
         {
             Directory::Inline(only.clone(), summary)
         } else {
-            encode(&self.written, &mut self.out);
+            encode_serde(&self.written, &mut self.out);
             Directory::Stored(self.write().await, summary)
         };
         let spans = cover_by_extent(self.written.iter().map(|part| part.span).chain([directory.span()]));
@@ -177,7 +177,7 @@ impl RunWriter {
     fn finish_part(&mut self) {
         let start = self.part.start();
         let index = self.part.finish(&mut self.out, self.part_first.get());
-        encode(&*index, &mut self.out);
+        encode_serde(&*index, &mut self.out);
         self.unwritten.push(UnwrittenPart {
             first: self.part_first.clone(),
             bytes: start as u64..self.out.len() as u64,

@@ -6,12 +6,11 @@
 
 use std::any::type_name;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Tokenizer;
 
 use super::{decode, expect_end, try_encode};
-use crate::StateError;
+use crate::{Data, StateError, Written};
 
 /// A checksum of what a program makes of the values that do not come back as they were saved. Zero if all do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,12 +18,12 @@ pub(crate) struct Drift(u64);
 
 impl Drift {
     /// Takes a value from the front of `bytes`.
-    pub fn of<T: Serialize + DeserializeOwned>(bytes: &mut &[u8]) -> Result<Drift, StateError> {
+    pub fn of<T: Data>(bytes: &mut &[u8]) -> Result<Drift, StateError> {
         let (all, changed) = (*bytes, |_| StateError::TypeChanged(type_name::<T>()));
         let value = decode::<T>(bytes)?;
         let saved = &all[..all.len() - bytes.len()];
         let mut again = Vec::with_capacity(saved.len() + 8);
-        try_encode(&value, &mut again).map_err(changed)?;
+        try_encode(&Written::of(&value), &mut again).map_err(changed)?;
         if are_alike(&again, saved) {
             return Ok(Drift::default());
         }
@@ -46,7 +45,7 @@ impl Drift {
 }
 
 /// Fails if this program would misread the value that was saved as `bytes`, perhaps with a note.
-pub fn check_noted<T: Serialize + DeserializeOwned>(mut bytes: &[u8]) -> Result<(), StateError> {
+pub fn check_noted<T: Data>(mut bytes: &[u8]) -> Result<(), StateError> {
     let is_right = Drift::of::<T>(&mut bytes).is_ok_and(|drift| {
         if drift.is_none() { expect_end_or_note::<T>(bytes).is_ok() } else { bytes == drift.0.to_le_bytes() }
     });
@@ -59,17 +58,17 @@ pub(crate) fn expect_end_or_note<T>(rest: &[u8]) -> Result<(), StateError> {
 }
 
 /// Whether they have the same bytes in any order, as two encodings of a hash map do. Stored checksums rest on this.
-fn are_alike(one: &[u8], other: &[u8]) -> bool {
+pub(crate) fn are_alike(one: &[u8], other: &[u8]) -> bool {
     one == other || counts(one) == counts(other)
 }
 
 /// A checksum of `items` in their order, which is the same for those that [are alike](are_alike).
-pub(crate) fn fingerprint<'a, T: Serialize + 'a>(items: impl IntoIterator<Item = &'a T>) -> Option<[u8; 8]> {
+pub(crate) fn fingerprint<'a, T: Data>(items: impl IntoIterator<Item = &'a T>) -> Option<[u8; 8]> {
     let scatter = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15).swap_bytes();
     let (mut print, mut bytes) = (0, Vec::new());
     for item in items {
         bytes.clear();
-        try_encode(item, &mut bytes).ok()?;
+        try_encode(&Written::of(item), &mut bytes).ok()?;
         let squares = bytes.iter().map(|&byte| scatter(u64::from(byte) + 1).wrapping_pow(2));
         print = squares.fold(scatter(print), u64::wrapping_add);
     }
@@ -88,7 +87,7 @@ mod tests {
     use crate::encode;
 
     /// Text that is read without the `LETTER` at its beginning.
-    #[derive(Serialize, Deserialize)]
+    #[derive(PartialEq, Serialize, Deserialize, Data)]
     #[serde(from = "String")]
     struct Without<const LETTER: char>(String);
 
@@ -101,7 +100,7 @@ mod tests {
     #[test]
     fn a_value_with_a_note_is_read_as_it_was_written_or_as_it_was_read_then_and_in_no_third_way() {
         let mut saved = Vec::new();
-        encode(" a1", &mut saved);
+        encode(&" a1".to_owned(), &mut saved);
         assert!(check_noted::<Without<'a'>>(&saved).is_err());
         let note = Drift::of::<Without<'a'>>(&mut &saved[..]).unwrap().0.to_le_bytes();
         saved.extend(note);

@@ -9,10 +9,6 @@ mod decoder;
 mod digest;
 mod drift;
 mod encoder;
-#[cfg(test)]
-mod loss_tests;
-mod packing;
-mod real_values;
 mod seal;
 #[cfg(test)]
 mod tests;
@@ -22,35 +18,38 @@ use std::any::Any;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::check::{Assurance, Unfit, check_type, encode_checked, skipping_structs};
-pub(crate) use self::check::{encoder_for_keys, encoder_for_values, has_hidden_parts, is_plain, is_standard};
+pub use self::check::{Unfit, Verifier, check_type};
 use self::decoder::Decoder;
-pub(crate) use self::digest::Place;
+use self::digest::digest;
 pub use self::drift::check_noted;
-pub(crate) use self::drift::{Drift, expect_end_or_note, fingerprint};
+pub(crate) use self::drift::{Drift, are_alike, expect_end_or_note, fingerprint};
 use self::encoder::Encoder;
-pub use self::packing::{Given, Proofreader};
-pub use self::real_values::tolerate_skipped_fields;
 pub(crate) use self::seal::{SEAL_BYTES, seal_of};
 pub use self::seal::{check_value, needs_seals, seal_entry};
-use crate::StateError;
+use crate::{Data, Read, StateError, Written};
 pub use weir_packed::Error as EncodingError;
 use weir_packed::{StackLimit, prefetch_growth};
 
 /// Appends `value` to `out`. That takes at least one byte, so whoever counts bytes misses no value.
 ///
 /// # Panics
-/// If its type needs a format that describes itself, as `#[serde(flatten)]` does.
+/// If it is nested too deeply, or has a foreign part that cannot be written.
 #[inline]
-pub fn encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
+pub fn encode<T: Data>(value: &T, out: &mut Vec<u8>) {
     prefetch_growth(out, 192);
-    if let Err(error) = try_encode(value, out) {
-        panic!("{} cannot be encoded: {error}", std::any::type_name::<T>());
+    if let Err(cause) = try_encode(&Written::of(value), out) {
+        panic!("{}", Unfit::of::<T>(cause));
     }
 }
 
+/// The same for Weir's own descriptions of files.
+#[inline]
+pub(crate) fn encode_serde<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
+    try_encode(value, out).expect("it needs no names");
+}
+
 #[inline(always)]
-fn try_encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), EncodingError> {
+pub(crate) fn try_encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), EncodingError> {
     let start = out.len();
     value.serialize(&mut Encoder(out, StackLimit::for_writing()))?;
     if out.len() == start {
@@ -61,13 +60,19 @@ fn try_encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(),
 
 /// Takes a value from the front of `bytes`.
 #[inline]
-pub fn decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, StateError> {
+pub fn decode<T: Data>(bytes: &mut &[u8]) -> Result<T, StateError> {
+    take(bytes).map(Read::<T>::value).map_err(wrong_type::<T>)
+}
+
+/// Undoes [`encode_serde`].
+#[inline]
+pub(crate) fn decode_serde<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, StateError> {
     take(bytes).map_err(wrong_type::<T>)
 }
 
 /// Like [`encode`], but copies a `Vec<u8>` at once, which serde would hand over byte by byte.
 #[inline]
-pub(crate) fn encode_whole<T: Serialize + Any>(value: &T, out: &mut Vec<u8>) {
+pub(crate) fn encode_whole<T: Data>(value: &T, out: &mut Vec<u8>) {
     match (value as &dyn Any).downcast_ref::<Vec<u8>>() {
         Some(bytes) => {
             encode(&bytes.len(), out);
@@ -79,7 +84,7 @@ pub(crate) fn encode_whole<T: Serialize + Any>(value: &T, out: &mut Vec<u8>) {
 
 /// The same for [`decode`].
 #[inline]
-pub(crate) fn decode_whole<T: DeserializeOwned + Any>(bytes: &mut &[u8]) -> Result<T, StateError> {
+pub(crate) fn decode_whole<T: Data>(bytes: &mut &[u8]) -> Result<T, StateError> {
     let mut value = None::<T>;
     if let Some(value) = (&mut value as &mut dyn Any).downcast_mut::<Option<Vec<u8>>>() {
         *value = Some(borrow_bytes(bytes)?.to_vec());
@@ -96,15 +101,15 @@ pub(crate) fn borrow_bytes<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], StateEr
 
 /// Like [`decode`], without the reason for a failure, and quicker for it: the value stays in registers.
 #[inline(always)]
-pub fn try_decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+pub fn try_decode<T: Data>(bytes: &mut &[u8]) -> Option<T> {
     let mut decoder = Decoder(bytes, StackLimit::for_reading());
-    let value = T::deserialize(&mut decoder).ok()?;
+    let value = T::read_data(&mut decoder).ok()?;
     *bytes = after_value(bytes, decoder.0)?;
     Some(value)
 }
 
 #[inline(always)]
-fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, EncodingError> {
+pub(crate) fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, EncodingError> {
     let mut decoder = Decoder(bytes, StackLimit::for_reading());
     let value = T::deserialize(&mut decoder)?;
     *bytes = after_value(bytes, decoder.0).ok_or(EncodingError::Truncated)?;
@@ -128,7 +133,7 @@ fn wrong_type<T>(cause: EncodingError) -> StateError {
 }
 
 /// Stands for a value that has no bytes of its own, such as `()`.
-const FILLER: u8 = 0;
+pub(crate) const FILLER: u8 = 0;
 /// A first byte with no bit set is followed by all 8 bytes of an integer of over 56 bits. Otherwise its lowest
 /// set bit, counted from 1, is the length, and the integer lies above that bit.
 const FULL_WIDTH: u8 = 0;

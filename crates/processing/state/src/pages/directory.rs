@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::{Key, TokenRange, Tokenizer};
+use weir_catalog::{TokenRange, Tokenizer};
 
+use crate::Key;
 use crate::index::Hash32;
 
 /// A key's token, and then the hash of all of it. So even keys that share a token can be in different pages.

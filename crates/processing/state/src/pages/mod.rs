@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
-use weir_catalog::{Key, TokenRange, Tokenizer};
+use weir_catalog::{TokenRange, Tokenizer};
 use weir_runtime::Task;
 use weir_runtime::faults::{planted, reached};
 
@@ -26,6 +26,7 @@ pub(crate) use self::directory::{Address, Addresses};
 pub use self::queues::{Queues, RecordCodec};
 use self::reading::Incoming;
 pub use self::reading::Sweep;
+use crate::Key;
 use crate::index::Hash32;
 
 /// The pages of one operator on one worker.

@@ -4,13 +4,10 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use weir_catalog::Key;
 use weir_runtime::faults::{planted, reached};
 
 use super::{Addresses, PageId, Paged, Pages};
-use crate::encoding::{encoder_for_values, try_decode};
+use crate::{Data, Key, Verifier, try_decode};
 
 /// A queue takes memory a chunk at a time. Each is twice as large as the one before, up to a limit. That is
 /// large enough for the allocator to use the memory that pages have left.
@@ -29,14 +26,16 @@ pub struct Queues<K, T> {
 
 /// Lets records wait encoded. They then take about half as much, and what they point to is counted too.
 pub struct RecordCodec<R> {
-    encode: fn(&R, &mut Vec<u8>),
+    verifier: Verifier<R>,
+    encode: fn(&Verifier<R>, &R, &mut Vec<u8>),
     decode_all: fn(&[u8], &mut Vec<R>),
 }
 
-impl<R: Serialize + DeserializeOwned + 'static> Default for RecordCodec<R> {
-    fn default() -> RecordCodec<R> {
+impl<K: Key, V: Data> Default for RecordCodec<(K, V)> {
+    fn default() -> Self {
         RecordCodec {
-            encode: encoder_for_values(),
+            verifier: Verifier::of_records(),
+            encode: Verifier::encode,
             decode_all: |mut bytes, records| {
                 while !bytes.is_empty() {
                     records.push(try_decode(&mut bytes).expect("a record comes back as it was encoded"));
@@ -93,7 +92,7 @@ impl<K: Key, T: 'static> Queues<K, T> {
             (Some(Chunk::Plain(records)), None) if records.len() < records.capacity() => records.push(record),
             (Some(Chunk::Encoded(bytes)), Some(codec)) if bytes.len() + LAST_RECORD_BYTES <= bytes.capacity() => {
                 let before = bytes.capacity();
-                (codec.encode)(&record, bytes);
+                (codec.encode)(&codec.verifier, &record, bytes);
                 if bytes.capacity() != before {
                     bytes.shrink_to_fit();
                     self.pages.resize_queue(page, before, bytes.capacity());

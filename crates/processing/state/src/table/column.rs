@@ -6,18 +6,13 @@
 use std::any::type_name;
 
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use weir_packed::{Packer, Unpacker, pack, prefetch, put_varint, take_varint, unpack};
 use weir_runtime::faults::{planted, reached};
 
 use super::bitmap::Bitmap;
-use crate::encoding::{
-    Assurance, Drift, Given, Proofreader, SEAL_BYTES, check_type, decode, expect_end, fingerprint, has_hidden_parts,
-    seal_of,
-};
+use crate::encoding::{Drift, SEAL_BYTES, decode, expect_end, fingerprint, seal_of};
 use crate::pages::{Blob, Blobs};
-use crate::{EncodingError, StateError};
+use crate::{Data, EncodingError, Read, StateError, Traits, Unfit, Verifier, Written};
 
 const MOST_PATCHES: usize = 16;
 const NO_PATCH: u8 = u8::MAX;
@@ -155,13 +150,8 @@ fn set_owner(owners: &mut Vec<u8>, len: usize, places: &Bitmap, id: u8) {
 
 /// Writes and reads the patches of one type.
 pub(super) struct Codec<T> {
-    assurance: Assurance,
-    needs_seals: bool,
-    /// Encodes an item as a row, and panics unless it comes back.
-    encode_checked: fn(&T, &mut Vec<u8>),
-    /// Whether an item has come back as it was, beyond being encoded alike.
-    is_same: Option<fn(&T, &T) -> bool>,
-    proofreader: Proofreader<T>,
+    traits: Traits,
+    verifier: Verifier<T>,
     buffers: Buffers,
 }
 
@@ -173,39 +163,37 @@ struct Buffers {
     bytes: Vec<u8>,
 }
 
-impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
-    pub fn new(encode_checked: fn(&T, &mut Vec<u8>), is_same: Option<fn(&T, &T) -> bool>) -> Codec<T> {
-        Codec {
-            assurance: check_type::<T>().unwrap_or(Assurance::Partial),
-            needs_seals: has_hidden_parts::<T>(),
-            encode_checked,
-            is_same,
-            proofreader: Proofreader::default(),
-            buffers: Buffers::default(),
-        }
+impl<T: Data> Codec<T> {
+    pub fn new(verifier: Verifier<T>) -> Codec<T> {
+        Codec { traits: Traits::of::<T>(), verifier, buffers: Buffers::default() }
     }
 
     /// A patch with the `item` at each of `places`.
     ///
-    /// A checkpoint that cannot be read is found out too late, so each item is read back.
+    /// # Panics
+    /// If an item would not come back.
     pub fn write<'a>(&mut self, blobs: &Blobs, places: &Bitmap, item: impl Fn(usize) -> &'a T) -> Blob {
         let Buffers { places: listed, bytes, .. } = &mut self.buffers;
         listed.clear();
         listed.extend(places.iter().map(|place| place as i64));
         bytes.clear();
-        bytes.push(if self.assurance == Assurance::Full { AS_COLUMNS } else { AS_CHECKED_COLUMNS });
+        let encoding = match self.traits {
+            Traits { has_hidden_parts: true, .. } => AS_SEALED_ROWS,
+            Traits { suits_columns: false, .. } => AS_ROWS,
+            Traits { has_own_code: true, .. } => AS_CHECKED_COLUMNS,
+            _ => AS_COLUMNS,
+        };
+        bytes.push(encoding);
         put_varint(listed.len() as u64, bytes);
         pack(listed, bytes);
-        let (start, item) = (bytes.len(), |&place: &i64| item(place as usize));
-        if self.needs_seals || self.write_columns(item).is_none() {
-            let Buffers { packer, places, bytes, .. } = &mut self.buffers;
-            *packer = Packer::default();
-            bytes.truncate(start);
-            bytes[0] = if self.needs_seals { AS_SEALED_ROWS } else { AS_ROWS };
-            for item in places.iter().map(item) {
-                (self.encode_checked)(item, bytes);
-                bytes.extend(self.needs_seals.then(|| seal_of(item)).into_iter().flatten());
+        let item = |&place: &i64| item(place as usize);
+        if let AS_ROWS | AS_SEALED_ROWS = encoding {
+            for item in listed.iter().map(item) {
+                self.verifier.encode(item, bytes);
+                bytes.extend((encoding == AS_SEALED_ROWS).then(|| seal_of(item)).into_iter().flatten());
             }
+        } else {
+            self.write_columns(item, encoding == AS_CHECKED_COLUMNS).unwrap_or_else(|unfit| panic!("{unfit}"));
         }
         let blob = blobs.put(&self.buffers.bytes);
         self.release_buffers(blob.len());
@@ -244,14 +232,14 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
 
     /// Whether any of `patches` was saved before its type had seals.
     pub fn lack_seals(&self, patches: &[Bytes]) -> bool {
-        self.needs_seals && patches.iter().any(|patch| patch.first() != Some(&AS_SEALED_ROWS))
+        self.traits.has_hidden_parts && patches.iter().any(|patch| patch.first() != Some(&AS_SEALED_ROWS))
     }
 
     /// Whether this program makes of each item in `patch` just what was saved.
     pub fn reads_as_saved(&mut self, patch: &[u8]) -> bool {
         let Ok((encoding, mut bytes)) = self.read_places(patch) else { return false };
         // Any type of this shape reads it alike, and another release may have packed the same cells otherwise.
-        if encoding == AS_COLUMNS && self.assurance != Assurance::Partial {
+        if encoding == AS_COLUMNS && !self.traits.has_own_code || encoding != AS_SEALED_ROWS && self.traits.is_plain {
             return true;
         }
         let mut is_same = true;
@@ -262,7 +250,7 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
                 AS_SEALED_ROWS => {
                     decode::<T>(&mut bytes).is_ok_and(|item| bytes.split_off(..SEAL_BYTES) == Some(&seal_of(&item)))
                 }
-                AS_CHECKED_COLUMNS => weir_packed::unpack_values::<T>(&mut bytes).is_ok_and(|items| {
+                AS_CHECKED_COLUMNS => unpack_items::<T>(&mut bytes).is_ok_and(|items| {
                     fingerprint(&items).is_some_and(|print| bytes.split_off(..print.len()) == Some(&print))
                 }),
                 // A hash map has its entries in another order each time, and then this shows nothing.
@@ -274,27 +262,20 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
         is_same
     }
 
-    /// `None` if the type does not come back from columns. It may from rows, which leave it freer in how it reads.
-    fn write_columns<'a>(&mut self, item: impl Fn(&i64) -> &'a T) -> Option<()> {
+    fn write_columns<'a>(&mut self, item: impl Fn(&i64) -> &'a T, is_checked: bool) -> Result<(), Unfit> {
         let Buffers { packer, places, bytes, .. } = &mut self.buffers;
         let mut ahead = places.iter().map(|place| prefetch(item(place)));
         ahead.by_ref().take(ITEMS_PREFETCHED).for_each(drop);
         for batch in places.chunks(ITEMS_IN_A_BATCH) {
-            let (items, mut given) = (batch.iter().map(&item), Given::default());
-            packer.extend(items.clone().inspect(|_| _ = ahead.next())).ok()?;
-            self.proofreader.note(items.clone(), &mut given).ok()?;
-            let (mut written, mut are_same) = (items.clone(), true);
-            let compare = |read: &[T]| {
-                let Some(is_same) = self.is_same else { return };
-                are_same &= read.iter().zip(&mut written).all(|(read, item)| is_same(item, read));
-            };
-            self.proofreader.check(packer, given, compare).ok().filter(|_| are_same)?;
+            let items = batch.iter().map(&item);
+            packer.extend(items.clone().inspect(|_| _ = ahead.next()).map(Written::of)).map_err(Unfit::of::<T>)?;
+            self.verifier.verify(items.clone())?;
             packer.finish(bytes);
-            if self.assurance != Assurance::Full {
-                bytes.extend(fingerprint(items)?);
+            if is_checked {
+                bytes.extend(fingerprint(items).ok_or_else(|| Unfit::of::<T>(EncodingError::TooDeep))?);
             }
         }
-        Some(())
+        Ok(())
     }
 
     fn read_patch(&mut self, patch: &[u8], items: &mut Vec<T>) -> Result<(), StateError> {
@@ -310,11 +291,12 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
             } else {
                 let (mut batch, before) = (bytes, items.len());
                 let count = unpacker.load(&mut bytes).map_err(invalid::<T, _>)?;
-                match unpacker.take_into(items, count) {
-                    // Only these were ever saved without being read back.
+                match unpacker.take_as(items, count, Read::<T>::value) {
+                    // Release 0.2.0 saved these without reading them back.
                     Err(_) if encoding == AS_COLUMNS => {
                         items.truncate(before);
-                        items.extend(Unpacker::take_mixed::<T>(&mut batch).map_err(invalid::<T, _>)?);
+                        let mixed = Unpacker::take_mixed::<Read<T>>(&mut batch).map_err(invalid::<T, _>)?;
+                        items.extend(mixed.into_iter().map(Read::value));
                     }
                     outcome => outcome.map_err(invalid::<T, _>)?,
                 }
@@ -337,15 +319,19 @@ impl<T: Serialize + DeserializeOwned + 'static> Codec<T> {
 
     fn release_buffers(&mut self, bytes: usize) {
         if bytes > MOST_KEPT_BYTES {
-            (self.buffers, self.proofreader) = Default::default();
+            self.buffers = Buffers::default();
         }
     }
 }
 
 /// Takes a batch from the front of `bytes`, and packs what this program reads in it.
-fn repacked<T: Serialize + DeserializeOwned>(bytes: &mut &[u8]) -> Option<Vec<u8>> {
-    let (items, mut again) = (weir_packed::unpack_values::<T>(bytes).ok()?, Vec::new());
-    weir_packed::pack_values(&items, &mut again).ok().map(|()| again)
+fn repacked<T: Data>(bytes: &mut &[u8]) -> Option<Vec<u8>> {
+    let (items, mut again) = (unpack_items::<T>(bytes).ok()?, Vec::new());
+    weir_packed::pack_values(items.iter().map(Written::of), &mut again).ok().map(|()| again)
+}
+
+fn unpack_items<T: Data>(bytes: &mut &[u8]) -> Result<Vec<T>, EncodingError> {
+    Ok(weir_packed::unpack_values::<Read<T>>(bytes)?.into_iter().map(Read::value).collect())
 }
 
 fn invalid<T, E>(_: E) -> StateError {
@@ -358,7 +344,7 @@ mod tests {
 
     #[test]
     fn columns_that_were_saved_with_bytes_in_place_of_a_list_are_read() {
-        #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+        #[derive(Debug, PartialEq, serde::Serialize, Data)]
         struct Account {
             list: Vec<u8>,
             #[serde(serialize_with = "in_one_piece")]
@@ -375,7 +361,7 @@ mod tests {
             let last = (bits & 8 > 0).then(|| Box::new(account(bits >> 4)));
             Account { list: bytes(0), receipt: bytes(1), last, photo: bytes(2) }
         }
-        let mut codec = Codec::<Account>::new(crate::encode, None);
+        let mut codec = Codec::<Account>::new(Verifier::of_values());
         for bits in 0..1 << 14 {
             let (accounts, mut patch) = ([account(bits % 128), account(bits / 128)], vec![AS_COLUMNS, 2]);
             pack(&[0, 1], &mut patch);
@@ -386,7 +372,7 @@ mod tests {
 
     #[test]
     fn a_plain_type_has_not_changed_though_another_release_packed_its_cells_otherwise() {
-        let (mut codec, mut patch) = (Codec::<u64>::new(crate::encode, None), vec![AS_COLUMNS, 1]);
+        let (mut codec, mut patch) = (Codec::<u64>::new(Verifier::of_values()), vec![AS_COLUMNS, 1]);
         pack(&[0], &mut patch);
         let (values, columns, cells, uncoded) = (1, 1, 2, 0x3f);
         patch.extend([values, columns, cells, uncoded].into_iter().chain(7u64.to_le_bytes()));

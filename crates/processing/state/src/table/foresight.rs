@@ -5,9 +5,8 @@
 
 use std::ops::Range;
 
-use weir_catalog::Key;
-
 use super::{Entry, Table};
+use crate::Key;
 use crate::pages::{PageId, Spot};
 use weir_packed::prefetch;
 

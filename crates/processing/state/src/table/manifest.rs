@@ -4,16 +4,14 @@ use std::any::type_name;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use weir_catalog::TokenRange;
 use weir_catalog::extents::Span;
-use weir_catalog::{Key, TokenRange};
 
 use super::paging::{Codecs, SheetCodec};
-use crate::encoding::is_plain;
 use crate::pages::{Addresses, read_spans};
 use crate::storage::cover_by_extent;
-use crate::{StateError, Storage};
+use crate::{Data, Key, StateError, Storage};
 
 const READS_IN_FLIGHT: usize = 4;
 const BYTES_IN_A_READ: u64 = 1 << 20;
@@ -92,7 +90,7 @@ pub(super) fn inherit(manifests: &[TableManifest], tokens: TokenRange) -> Vec<Sa
 }
 
 /// Gives `visit` each entry that `manifests` have in `tokens`. This keeps only a few pages in memory.
-pub async fn scan_table<K: Key, V: Serialize + DeserializeOwned + 'static, E: From<StateError>>(
+pub async fn scan_table<K: Key, V: Data, E: From<StateError>>(
     storage: &Storage,
     tokens: TokenRange,
     manifests: &[TableManifest],
@@ -103,15 +101,15 @@ pub async fn scan_table<K: Key, V: Serialize + DeserializeOwned + 'static, E: Fr
 
 /// Reads all that `manifests` have in `tokens`, and fails if this program would look for a key in another place, or
 /// would make something else of an entry than the one that saved it.
-pub async fn check_table<K: Key, V: Serialize + DeserializeOwned + 'static>(
+pub async fn check_table<K: Key, V: Data>(
     storage: &Storage,
     tokens: TokenRange,
     manifests: &[TableManifest],
 ) -> Result<(), StateError> {
-    scan(storage, tokens, manifests, !is_plain::<(K, V)>(), |_: K, _: V| Ok(())).await
+    scan(storage, tokens, manifests, true, |_: K, _: V| Ok(())).await
 }
 
-async fn scan<K: Key, V: Serialize + DeserializeOwned + 'static, E: From<StateError>>(
+async fn scan<K: Key, V: Data, E: From<StateError>>(
     storage: &Storage,
     tokens: TokenRange,
     manifests: &[TableManifest],

@@ -18,10 +18,6 @@ use std::mem::needs_drop;
 use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use weir_catalog::Key;
-
 use self::bitmap::Bitmap;
 use self::foresight::Foresight;
 pub use self::foresight::Turn;
@@ -31,8 +27,8 @@ use self::sheet::Sheet;
 use self::snapshot::Frozen;
 pub use self::snapshot::TableSnapshot;
 pub use self::weight::heap_bytes;
-use crate::StateError;
 use crate::pages::{Address, Addresses, PageId, Pages, Spot};
+use crate::{Data, Key, StateError};
 use weir_packed::prefetch;
 
 /// A sheet tells its page of a change in size once that is more than this part of it.
@@ -54,12 +50,12 @@ pub struct Table<K, V> {
     weigh: fn(&V) -> usize,
     due: Option<fn(&V) -> i64>,
     merge: Option<fn(&mut V, V)>,
-    /// Spares every method that changes an entry the bound `V: Serialize`.
+    /// Spares every method that changes an entry the bound `V: Data`.
     codec: Box<dyn SheetCodec<K, V>>,
     frozen: Frozen,
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned + 'static> Table<K, V> {
+impl<K: Key, V: Data> Table<K, V> {
     /// An empty table in `pages`. `weigh` says how much a value points to, as [`heap_bytes`] does.
     pub fn new(pages: &Rc<Pages>, name: &str, weigh: fn(&V) -> usize) -> Rc<RefCell<Table<K, V>>> {
         let table = Rc::new(RefCell::new(Table {

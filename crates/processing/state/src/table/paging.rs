@@ -3,9 +3,7 @@
 use std::any::type_name;
 
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use weir_catalog::{Key, Tokenizer};
+use weir_catalog::Tokenizer;
 use weir_runtime::Task;
 use weir_runtime::faults::planted;
 
@@ -15,9 +13,9 @@ use super::column::Codec;
 use super::places::Places;
 use super::sheet::{Absent, Sheet};
 use super::weight::{exact_heap_bytes, heap_bytes};
-use crate::StateError;
-use crate::encoding::{encoder_for_keys, encoder_for_values};
+use crate::Verifier;
 use crate::pages::{Address, Addresses, Blob, Blobs, PageId, Paged};
+use crate::{Data, Key, StateError};
 
 /// [`Codecs`], without the bounds on its types.
 pub(super) trait SheetCodec<K, V> {
@@ -52,13 +50,13 @@ impl<K: Key, V> Unpacked<K, V> {
     }
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned + 'static> Codecs<K, V> {
+impl<K: Key, V: Data> Codecs<K, V> {
     pub fn new() -> Codecs<K, V> {
-        Codecs { keys: Codec::new(encoder_for_keys(), Some(K::eq)), values: Codec::new(encoder_for_values(), None) }
+        Codecs { keys: Codec::new(Verifier::of_keys()), values: Codec::new(Verifier::of_values()) }
     }
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned + 'static> SheetCodec<K, V> for Codecs<K, V> {
+impl<K: Key, V: Data> SheetCodec<K, V> for Codecs<K, V> {
     fn save(&mut self, blobs: &Blobs, sheet: &mut Sheet<K, V>) {
         let Sheet { entries, keys, values, .. } = sheet;
         keys.save(entries.len(), &mut |places| self.keys.write(blobs, places, |place| &entries[place].0));
@@ -141,7 +139,7 @@ impl<K: Key, V> Paged for Table<K, V> {
     }
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned + 'static> Table<K, V> {
+impl<K: Key, V: Data> Table<K, V> {
     /// Reads a copy of the value of `key`, whose page is not in memory, and leaves the table as it is. The budget wakes
     /// the worker once that is done, or has failed.
     pub fn read_copy(&self, key: &K) -> Task<Option<V>> {

@@ -1,11 +1,12 @@
 //! One table's part of one page.
 
-use weir_catalog::{Key, Tokenizer};
+use weir_catalog::Tokenizer;
 use weir_runtime::faults::planted;
 
 use super::bitmap::Bitmap;
 use super::column::Column;
 use super::places::Places;
+use crate::Key;
 use crate::index::Hash32;
 use crate::pages::{Address, Addresses};
 

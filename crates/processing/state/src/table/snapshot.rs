@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 
-use weir_catalog::Key;
 use weir_runtime::faults::planted;
 
 use super::Table;
@@ -10,8 +9,8 @@ use super::bitmap::Bitmap;
 use super::column::Column;
 use super::manifest::{SavedSheet, TableManifest, inherit};
 use super::sheet::{Absent, Sheet};
-use crate::Holds;
 use crate::pages::{Addresses, Blob, PageId};
+use crate::{Holds, Key};
 
 /// If no more sheets than this have to be packed, the first record for each does that. With more, that would add up
 /// to a long pause, so records wait in their pages' queues instead.

@@ -1,10 +1,10 @@
-//! How much memory a value points to, judged by what serde shows of it.
+//! How much memory a value points to, judged by what is saved of it.
 
 use serde::Serialize;
 use serde::ser::{self, Serializer};
 use weir_packed::StackLimit;
 
-use crate::EncodingError;
+use crate::{Data, EncodingError, Written};
 
 /// A collection is judged by this many of its items, so that weighing it does not take longer as it grows.
 const SAMPLED_ITEMS: usize = 8;
@@ -13,13 +13,17 @@ const HANDLE_BYTES: usize = 24;
 
 /// About how many bytes `value` points to. This is asked at every change, and takes a few nanoseconds.
 #[inline]
-pub fn heap_bytes<T: Serialize>(value: &T) -> usize {
-    if std::mem::needs_drop::<T>() { Weight::<SAMPLED_ITEMS>::of(value, StackLimit::for_writing()).heap } else { 0 }
+pub fn heap_bytes<T: Data>(value: &T) -> usize {
+    if std::mem::needs_drop::<T>() {
+        Weight::<SAMPLED_ITEMS>::of(&Written::of(value), StackLimit::for_writing()).heap
+    } else {
+        0
+    }
 }
 
 /// The same, from all of its items.
-pub(super) fn exact_heap_bytes<T: Serialize>(value: &T) -> usize {
-    Weight::<{ usize::MAX }>::of(value, StackLimit::for_writing()).heap
+pub(super) fn exact_heap_bytes<T: Data>(value: &T) -> usize {
+    Weight::<{ usize::MAX }>::of(&Written::of(value), StackLimit::for_writing()).heap
 }
 
 struct Weight<const SAMPLE: usize> {

@@ -3,10 +3,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use weir_catalog::{Key, TokenRange};
+use weir_catalog::TokenRange;
 use weir_runtime::Task;
 use weir_simulator::{Simulation, check_seeds, simulate};
-use weir_state::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, BulkWriter, Fetched, Holds, Lookup};
+use weir_state::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, BulkWriter, Fetched, Holds, Key, Lookup};
 
 use crate::model::{World, assert_caught, assert_reached, round_trip, shares};
 
@@ -246,7 +246,8 @@ fn check(answer: Lookup<Vec<u8>>, model: &Model, retention: Option<u64>, name: &
 #[test]
 #[should_panic(expected = "does not come back")]
 fn a_bulk_writer_takes_no_value_that_could_not_be_read() {
-    #[derive(serde::Serialize, serde::Deserialize)]
+    #[derive(PartialEq, serde::Serialize, serde::Deserialize, weir::Data)]
+    #[weir(opaque)]
     enum WriteOnly {
         Readable,
         #[serde(skip_deserializing)]

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use weir_catalog::{Key, TokenRange};
+use weir_catalog::TokenRange;
 use weir_simulator::simulate;
-use weir_state::{Archive, ArchiveKind, ArchiveOptions, ArchiveSnapshot, BulkWriter, Lookup};
+use weir_state::{Archive, ArchiveKind, ArchiveOptions, ArchiveSnapshot, BulkWriter, Key, Lookup};
 
 use crate::model::{World, shares};
 

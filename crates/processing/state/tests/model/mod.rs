@@ -14,9 +14,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_catalog::{Key, TokenRange, Tokenizer};
+use weir_catalog::{TokenRange, Tokenizer};
 use weir_simulator::{PlantedBug, Simulation, Summary};
-use weir_state::{Budget, Files, Holds, MemoryFiles, Pages, Residency, Storage, Table, TableManifest, heap_bytes};
+use weir_state::{Budget, Files, Holds, Key, MemoryFiles, Pages, Residency, Storage, Table, TableManifest, heap_bytes};
 
 struct World {
     simulation: Simulation,
@@ -50,7 +50,7 @@ struct Owner<K, V> {
     table: Rc<RefCell<Table<K, V>>>,
 }
 
-impl<K: Key, V: serde::Serialize + serde::de::DeserializeOwned + 'static> Owner<K, V> {
+impl<K: Key, V: weir_state::Data> Owner<K, V> {
     fn restore(world: &World, bytes: usize, range: TokenRange, manifests: &[TableManifest]) -> Owner<K, V> {
         let files = world.files.clone();
         let budget = Budget::new(&world.storage, bytes, move || files.writer());

@@ -1,15 +1,15 @@
 //! Tables in the format of 0.1.0. `checks/released` has whole clusters of that release.
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::{Key, Token, TokenRange, Tokenizer};
+use weir_catalog::{Token, TokenRange, Tokenizer};
 use weir_simulator::simulate;
 use weir_state::released::{TableManifest, check_table, read_table};
-use weir_state::{Files, StateError, encode};
+use weir_state::{Files, Key, StateError, encode};
 
 use crate::model::World;
 
 /// A number that is read as another.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize, weir::Data)]
 #[serde(from = "u64")]
 pub struct Plus<const MORE: u64>(u64);
 

@@ -4,17 +4,16 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
-use serde::{Deserialize, Serialize};
-use weir_catalog::{Key, Token, TokenRange, Tokenizer};
+use weir_catalog::{Token, TokenRange, Tokenizer};
 use weir_simulator::{Simulation, check_seeds};
-use weir_state::{Archive, ArchiveKind, ArchiveManifest, ArchiveOptions, Holds, may_have_spellings};
+use weir_state::{Archive, ArchiveKind, ArchiveManifest, ArchiveOptions, Data, Holds, Key, may_have_spellings};
 
 use super::{World, assert_reached, shares};
 
 const KEYS: u64 = 40;
 const NAMES: u64 = 6;
 
-#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Data)]
 struct Caseless(String);
 
 impl Ord for Caseless {
@@ -126,7 +125,7 @@ fn equal_keys_have_one_map_whatever_was_saved_under_each_spelling() {
 /// Declares a key that is compared and hashed by `$essence`.
 macro_rules! key {
     ($name:ident($inner:ty), |$it:ident| $essence:expr) => {
-        #[derive(Clone, Debug, Serialize, Deserialize)]
+        #[derive(Clone, Debug, Data)]
         struct $name($inner);
 
         impl $name {
@@ -172,7 +171,7 @@ macro_rules! key {
 
 #[test]
 fn only_keys_that_are_compared_just_as_they_are_written_do_without_a_list() {
-    #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+    #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Data)]
     enum Owner {
         Nobody,
         Person { name: String, born: Option<u16> },

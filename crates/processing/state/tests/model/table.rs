@@ -2,9 +2,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 use std::time::Duration;
 
-use weir_catalog::{Key, TokenRange};
+use weir_catalog::TokenRange;
 use weir_simulator::{Simulation, check_seeds, simulate};
-use weir_state::{Holds, StateError, TableManifest, check_table, scan_table};
+use weir_state::{Holds, Key, StateError, TableManifest, check_table, scan_table};
 
 use crate::model::released::Plus;
 use crate::model::{Owner, World, assert_caught, assert_reached, shares};

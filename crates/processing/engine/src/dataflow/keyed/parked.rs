@@ -7,9 +7,8 @@ use std::rc::Rc;
 use anyhow::{Result, ensure};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join, join_all};
-use weir_catalog::Key;
 use weir_runtime::{Task, faults};
-use weir_state::{Fetched, PageHold, PageId};
+use weir_state::{Fetched, Key, PageHold, PageId};
 
 use crate::dataflow::Context;
 

@@ -4,7 +4,7 @@ use std::cell::{OnceCell, Ref, RefCell};
 use std::task::Poll;
 
 use futures::FutureExt;
-use weir_catalog::Key;
+use weir_state::Key;
 
 use super::Values;
 use crate::Data;

@@ -7,7 +7,8 @@ mod saved;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use weir_catalog::{Key, TokenRange};
+use weir_catalog::TokenRange;
+use weir_state::Key;
 use weir_state::{PageHold, PageId, Pages, Residency, Sweep, Table, heap_bytes};
 
 pub(crate) use self::copies::Copies;
@@ -56,6 +57,12 @@ impl<K: Key, V: Data> Values<K, V> {
     pub fn broadcast(context: &Rc<Context>, name: &str) -> Values<K, V> {
         let pages = Pages::new(&context.budget, name, TokenRange::ALL, Residency::Always);
         Values::new(context, &pages, name, Kind::Broadcast, heap_bytes)
+    }
+
+    /// Adds an entry of a table that is filled anew as it is restored. Its pages must be settled afterwards.
+    fn insert_restored(&self, key: K, value: V) -> anyhow::Result<()> {
+        self.table.borrow_mut().insert_later(key, value);
+        Ok(if self.pages.has_large_page() { self.context.budget.balance() } else { Ok(()) }?)
     }
 }
 

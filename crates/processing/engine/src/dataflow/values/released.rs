@@ -7,9 +7,9 @@ use std::rc::Rc;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use weir_catalog::{Key, Token, TokenRange};
+use weir_catalog::{Token, TokenRange};
 use weir_state::released::{TableManifest, check_table, read_table, table_bytes};
-use weir_state::{ArchiveManifest, Pages, Storage, check_archive, decode, scan_archive_in_steps};
+use weir_state::{ArchiveManifest, Key, Pages, Storage, check_archive, decode, scan_archive_in_steps};
 
 use super::{Kind, Values};
 use crate::Data;
@@ -42,10 +42,7 @@ impl Released {
 
     /// Puts all of this worker's entries into the pages of `values`, which the next snapshot then writes.
     pub async fn convert<K: Key, V: Data>(&self, values: &Values<K, V>) -> Result<()> {
-        let mut insert = |key, value| {
-            values.table.borrow_mut().insert_later(key, value);
-            Ok(if values.pages.has_large_page() { values.context.budget.balance() } else { Ok(()) }?)
-        };
+        let mut insert = |key, value| values.insert_restored(key, value);
         self.scan(&values.context, values.pages.tokens(), &mut insert, Some(&values.pages)).await?;
         Ok(values.pages.settle().await?)
     }
@@ -66,7 +63,8 @@ impl Released {
         // The budget remembers a failure, so the last `settle` gives it.
         let pause = async || _ = OptionFuture::from(pages.map(Pages::settle)).await;
         self.archives.iter().try_for_each(|archive| archive.check_tokens::<K>(&context.tokenizer))?;
-        for range in self.pieces(context, range) {
+        let (bytes, most_pieces) = self.size(range);
+        for range in pieces(context, range, bytes, most_pieces) {
             let mut table = read_table::<K, V>(&context.storage, range, &self.tables).await?;
             if pages.is_some() {
                 // So each page is filled in one go.
@@ -99,13 +97,22 @@ impl Released {
         Ok(())
     }
 
-    fn pieces(&self, context: &Context, range: TokenRange) -> impl Iterator<Item = TokenRange> + use<> {
-        let piece_bytes = context.environment.settings.memory_budget.div_ceil(BUDGET_SHARE).max(1);
-        let wanted = table_bytes(range, &self.tables).div_ceil(piece_bytes) as usize;
-        let width = u128::from(range.last.0 - range.first.0) + 1;
-        let pieces = (wanted.min(MOST_PIECES_OF_A_DELTA * self.tables.len()) as u128).clamp(1, width);
-        let start = move |piece: u128| u128::from(range.first.0) + width * piece / pieces;
-        (0..pieces)
-            .map(move |it| TokenRange { first: Token(start(it) as u64), last: Token((start(it + 1) - 1) as u64) })
+    /// The bytes of its table in `range`, and the most [`pieces`] to read them in.
+    pub fn size(&self, range: TokenRange) -> (u64, usize) {
+        (table_bytes(range, &self.tables), MOST_PIECES_OF_A_DELTA * self.tables.len())
     }
+}
+
+/// Cuts a `range` that has so many saved `bytes` into pieces, each of which takes a small part of the budget.
+pub(super) fn pieces(
+    context: &Context,
+    range: TokenRange,
+    bytes: u64,
+    most: usize,
+) -> impl Iterator<Item = TokenRange> + use<> {
+    let piece_bytes = context.environment.settings.memory_budget.div_ceil(BUDGET_SHARE).max(1);
+    let width = u128::from(range.last.0 - range.first.0) + 1;
+    let pieces = ((bytes.div_ceil(piece_bytes) as usize).min(most) as u128).clamp(1, width);
+    let start = move |piece: u128| u128::from(range.first.0) + width * piece / pieces;
+    (0..pieces).map(move |it| TokenRange { first: Token(start(it) as u64), last: Token((start(it + 1) - 1) as u64) })
 }

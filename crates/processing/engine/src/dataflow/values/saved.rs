@@ -6,17 +6,18 @@ use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
-use weir_catalog::{Key, Token, TokenRange};
+use weir_catalog::{Token, TokenRange};
+use weir_state::Key;
 use weir_state::{
-    Pages, Residency, Table, TableManifest, Unfit, check_table, decode, encode_checked, needs_seals, scan_table,
+    AddedFields, Pages, Residency, Table, TableManifest, Unfit, Verifier, check_table, decode, needs_seals, scan_table,
     seal_entry,
 };
 
-use super::released::Released;
+use super::released::{Released, pieces};
 use super::{Kind, Values};
 use crate::Data;
-use crate::dataflow::contents::{check_entry, check_types, has_key, locate, show};
-use crate::dataflow::{Contents, Durable, Entry, Saved, Snapshot, Visit, decode_all, encode};
+use crate::dataflow::contents::{check_entry, check_types, has_key, locate, show, value_with_fields};
+use crate::dataflow::{Contents, Durable, Entry, Saved, Snapshot, Visit, decode_all, encode, scan_adding_fields};
 use crate::layout::StateLayout;
 
 /// A description begins with this. None of 0.1.0 does: it would be a zero in two bytes.
@@ -61,6 +62,27 @@ impl<K: Key, V: Data> Saved for Values<K, V> {
         }
         if self.pages.residency() == Residency::Always {
             self.pages.load_all().await?;
+        }
+        Ok(())
+    }
+
+    async fn restore_with_added_fields(
+        &self,
+        descriptions: Vec<Bytes>,
+        memory: usize,
+        added: &AddedFields,
+    ) -> Result<()> {
+        self.restore(Vec::new(), memory).await?;
+        let tokens = self.pages.tokens();
+        let (bytes, most_pieces) = match self.decode(&descriptions)? {
+            Described::Pages(manifests) => (manifests.iter().map(TableManifest::bytes).sum(), usize::MAX),
+            Described::Released(released) => released.size(tokens),
+        };
+        let mut insert =
+            |mut entry: Entry<'_>| self.insert_restored(decode(&mut entry.key)?, decode(&mut entry.value)?);
+        for piece in pieces(&self.context, tokens, bytes, most_pieces) {
+            scan_adding_fields(self, (&descriptions, added), piece, &mut insert).await?;
+            self.pages.settle().await?;
         }
         Ok(())
     }
@@ -110,7 +132,7 @@ impl<K: Key, V: Data> Contents for Values<K, V> {
         })
     }
 
-    fn check_types(&self) -> Result<Vec<&'static str>, Unfit> {
+    fn check_types(&self) -> Result<(), Unfit> {
         check_types::<K, V>()
     }
 
@@ -126,6 +148,10 @@ impl<K: Key, V: Data> Contents for Values<K, V> {
         check_entry::<K, V>(entry)
     }
 
+    fn add_fields(&self, entry: Entry<'_>, added: &AddedFields) -> Result<Vec<u8>> {
+        value_with_fields::<K, V>(entry, added)
+    }
+
     fn locate(&self, key: &Value) -> Option<Token> {
         locate::<K>(key, &self.context.tokenizer)
     }
@@ -136,11 +162,12 @@ impl<K: Key, V: Data> Contents for Values<K, V> {
 
     async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()> {
         let (mut bytes, needs_seals) = (Vec::new(), needs_seals::<K, V>());
+        let (keys, values) = (Verifier::of_keys(), Verifier::of_values());
         let mut visit = |key: K, value: V| {
             bytes.clear();
-            encode_checked(&key, &mut bytes);
+            keys.encode(&key, &mut bytes);
             let key_bytes = bytes.len();
-            encode_checked(&value, &mut bytes);
+            values.encode(&value, &mut bytes);
             if needs_seals {
                 seal_entry(&key, &value, &mut bytes);
             }

@@ -4,13 +4,12 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use serde::{Deserialize, Serialize};
-use weir_catalog::Key;
+use weir_state::Key;
 
 use self::saved::SavedTimers;
 use super::schedule::NEVER;
 use crate::dataflow::{Alarm, Values};
-use crate::{Current, Operator, Output, Setup};
+use crate::{Current, Data, Operator, Output, Setup};
 
 /// Calls [`Operator::on_timer`] for a key when the watermark reaches a time, exactly once, whatever crashes.
 ///
@@ -60,7 +59,7 @@ pub(crate) struct PendingTimers<K> {
 }
 
 /// One key's timers. Most keys have one, which takes no allocation.
-#[derive(Serialize, Deserialize)]
+#[derive(Data)]
 struct Times {
     first: i64,
     later: BTreeSet<i64>,

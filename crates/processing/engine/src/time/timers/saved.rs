@@ -9,7 +9,8 @@ use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
-use weir_catalog::{Key, Token, TokenRange};
+use weir_catalog::{Token, TokenRange};
+use weir_state::Key;
 use weir_state::{Pages, decode, encode, needs_seals, seal_entry};
 
 use super::Times;
@@ -98,10 +99,11 @@ impl<K: Key> Contents for SavedTimers<K> {
             let (key, Times { first, later }): (K, _) = (decode(&mut entry.key)?, decode(&mut entry.value)?);
             [first].into_iter().chain(later).try_for_each(|time| {
                 let (mut pair, mut nothing) = (Vec::new(), Vec::new());
-                encode(&(&key, time), &mut pair);
+                let timer = (key.clone(), time);
+                encode(&timer, &mut pair);
                 encode(&(), &mut nothing);
                 if needs_seals {
-                    seal_entry(&(&key, time), &(), &mut nothing);
+                    seal_entry(&timer, &(), &mut nothing);
                 }
                 visit(Entry { key: &pair, slot: None, value: &nothing })
             })

@@ -7,6 +7,8 @@
 //!
 //! This sees types, and not what their values mean.
 
+mod tracer;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
@@ -19,7 +21,6 @@ use serde::{Deserialize, Serialize};
 use weir_released::Tree;
 use weir_runtime::version::ClusterVersion;
 use weir_runtime::{Sampler, tagged};
-use weir_state::Shape;
 
 /// The newest cluster version that a release has had. Its samples, and all earlier ones, never change again.
 const RELEASED: u16 = 2;
@@ -37,11 +38,12 @@ struct Samples {
 
 impl Samples {
     fn note<T: DeserializeOwned>(&mut self, name: &str, encode: impl Fn(&T) -> Vec<u8>) -> String {
+        let (shape, values) = tracer::trace::<T>();
         // The names of types are in neither encoding.
-        let shape = format!("{:?}", Shape::of::<T>());
+        let shape = format!("{shape:?}");
         let shape = Regex::new(r"(struct|enum|another) \w+").unwrap().replace_all(&shape, "$1");
         let checksum = format!("{:08x}", weir_catalog::Tokenizer::new(0).bytes(shape.as_bytes()).0 as u32);
-        let mut values = Vec::from_iter(Shape::covering::<T>().iter().map(|value| BASE64.encode(encode(value))));
+        let mut values = Vec::from_iter(values.iter().map(|value| BASE64.encode(encode(value))));
         values.dedup();
         let line = format!("{checksum} {}", values.join(" ")).trim_end().to_owned();
         assert!(self.lines.insert(name.to_owned(), line.clone()).is_none(), "two types are called {name}");
