@@ -30,6 +30,7 @@ ones to quote.
 | [sequences](sequences.md) | sequence numbers leave Raft, and a partition's end is the only fence |
 | [topic-rules](topic-rules.md) | where a topic's rules live, and how upgraded clusters get them |
 | [log](log.md) | a sequencer in the catalog, and an index that leaves it |
+| [group-handover](group-handover.md) | a consumer group's members are stored, so that it survives its coordinator |
 | [ledger](ledger.md) | whole epochs, and what a row costs |
 | [sql](sql.md) | what was taken from libraries, and what could not be |
 | [sql-dialect](sql-dialect.md) | PostgreSQL's answer or an error: a binder of our own, and one table of what is admitted |

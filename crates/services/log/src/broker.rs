@@ -50,6 +50,7 @@ pub(crate) struct Broker {
     pub surveyed: Notify,
     /// The consumer groups that this broker coordinates, by id.
     pub groups: RefCell<BTreeMap<String, Group>>,
+    pub handover: crate::group::handover::Handover,
     /// The groups whose members it forgot when another broker took over, and until when those may come back.
     pub displaced_groups: RefCell<BTreeMap<String, Moment>>,
     /// Each user has room of their own, which outlasts their connections.
@@ -99,6 +100,7 @@ impl Broker {
             news: Notify::new(),
             surveyed: Notify::new(),
             groups: RefCell::default(),
+            handover: Default::default(),
             displaced_groups: RefCell::default(),
             gaps: RefCell::default(),
             dismissal: Notify::new(),
@@ -122,10 +124,11 @@ impl Broker {
     pub async fn survey(&self) {
         let (layout, bounds) = self.meta.query(Survey).await;
         let mut view = self.view.borrow_mut();
-        let (was_serving, returned_at) = (view.is_serving(), view.returned_at());
+        let (was_serving, returned_at, handovers) = (view.is_serving(), view.returned_at(), view.layout.handovers);
         view.update(layout, bounds);
-        // While it was down, others had all of its groups. It may never have seen a layout that said so.
-        self.forget_groups(|id| view.returned_at() != returned_at || !view.coordinates(id));
+        // Others may have had any of its groups while it was down, or in a layout that it never saw.
+        let has_missed = view.returned_at() != returned_at || view.layout.handovers > handovers + 1;
+        self.forget_groups(|id| has_missed && !planted("log-overlooks-a-move") || !view.coordinates(id));
         if was_serving && !view.is_serving() {
             // Its clients' requests would otherwise have to cross its slow link, only to be refused.
             reached("log-hands-over");

@@ -161,6 +161,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _reading = host.spawn(rounds::run(broker.clone()));
     let _merging = host.spawn(sequencer::merger::run(broker.clone()));
     let _rewriting = host.spawn(rewriter::run(broker.clone()));
+    let _handing_over = host.spawn(group::handover::run(broker.clone()));
     let _minding = host.spawn(stall::watch(broker.clone()));
     let _measuring = host.spawn(load::watch(broker.clone()));
     let _reporting = host.spawn(broker.clone().keep_time_and_refusals());

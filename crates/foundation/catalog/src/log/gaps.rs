@@ -11,6 +11,8 @@ impl Log {
     /// Gives `offset`, which is beyond every end, to the next record of each partition, even of those that are yet to be made.
     pub(crate) fn jump_to(&mut self, offset: i64) {
         self.first_offset = offset;
+        // Their partitions may have gone to other members in the time that is lost.
+        self.groups.rosters = Default::default();
         self.partitions.iter_mut().for_each(|partition| partition.bounds.end = offset);
     }
 

@@ -3,7 +3,7 @@
 //! A request that was [held up](super::lateness) undoes no later one.
 //!
 //! While a group has members, only they may change it. The broker that coordinates the group knows who they are, and
-//! forgets them when it fails. So the catalog notes that there are some: see [`Presence`].
+//! [stores](super::rosters) that if there is room. In any case the catalog notes that there are some: see [`Presence`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
 use super::lateness::{LastWrites, Late, NO_CONNECTION, Subject, Write};
-use super::{JOB_HOLD, Log, PartitionId, Sharers, Topic, UserId};
+use super::{JOB_HOLD, Log, PartitionId, Sharers, Topic, UserId, rosters::Rosters};
 use crate::sessions::SessionId;
 use crate::{Catalog, Command, Context, Query};
 
@@ -49,6 +49,8 @@ pub(super) struct Groups {
     /// Of groups, by id.
     #[serde(default)]
     deletions: LastWrites,
+    #[serde(default)]
+    pub rosters: Rosters,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -189,6 +191,10 @@ impl Groups {
         self.brokers_changed_in = layout_version.unwrap_or(0);
     }
 
+    pub fn may_have_moved_since(&self, layout_version: u64) -> bool {
+        layout_version < self.brokers_changed_in
+    }
+
     /// Refuses a group whose members the sender is not among. Gives the index up to which the
     /// group was changed by members who have gone since, or 0.
     fn admit(&self, origin: Origin, id: &str, broker: SessionId, clock_ms: u64) -> Result<u64, GroupRefusal> {
@@ -199,8 +205,8 @@ impl Groups {
         }
         let (presence, last_member_index) = group.map_or((None, 0), |it| (it.presence, it.last_member_index));
         match (origin.sender, presence) {
-            // The group may have moved since, and have other members.
-            (Sender::Member { layout_version, .. }, _) if layout_version < self.brokers_changed_in => {
+            // It may have other members by now.
+            (Sender::Member { layout_version, .. }, _) if self.may_have_moved_since(layout_version) => {
                 return Err(GroupRefusal::OldLayout);
             }
             (Sender::Member { .. }, _) => return Ok(0),
@@ -215,6 +221,10 @@ impl Groups {
             }
         }
         Ok(last_member_index)
+    }
+
+    pub fn owner_of(&self, id: &str) -> Option<UserId> {
+        self.by_id.get(id).map(|group| group.founder.user)
     }
 
     /// The ids of all holds.
@@ -376,6 +386,7 @@ impl Groups {
     /// Says whether there was a group `id`.
     fn remove(&mut self, id: &str) -> bool {
         let Some(group) = self.by_id.remove(id) else { return false };
+        self.rosters.remove(id);
         refund(&mut self.used_bytes, group.founder, GROUP_BYTES + SUBSCRIPTION_BYTES * group.subscribed.len());
         group.offsets.values().for_each(|it| refund(&mut self.used_bytes, it.payer, it.committed.bytes()));
         true
@@ -432,7 +443,7 @@ fn note_removal(removals: &mut BTreeMap<UserId, Write>, founder: UserId, origin:
     removals.insert(founder, origin.write_after(removals.get(&founder), index));
 }
 
-fn refund(used_bytes: &mut BTreeMap<Payer, usize>, payer: Payer, bytes: usize) {
+pub(super) fn refund<P: Copy + Ord>(used_bytes: &mut BTreeMap<P, usize>, payer: P, bytes: usize) {
     let used = used_bytes.entry(payer).or_default();
     *used = used.saturating_sub(bytes);
     if *used == 0 {

@@ -23,6 +23,9 @@ pub struct Layout {
     pub brokers: Vec<Broker>,
     /// The topics, by name.
     pub topics: BTreeMap<String, Topic>,
+    /// How often the [serving](Layout::serving) brokers have changed since cluster version 3. Groups move only then.
+    #[serde(default)]
+    pub handovers: u64,
     /// Whether the load is such that all brokers lead.
     pub is_spread: bool,
     /// What the brokers take.

@@ -24,6 +24,7 @@ mod peaks;
 mod producers;
 mod recoding;
 mod retention;
+mod rosters;
 mod rules;
 mod segments;
 mod sequences;
@@ -66,6 +67,7 @@ pub use producers::{NewProducer, ProducerId, Producers, Provenance};
 pub use recoding::{DueRecodings, LogSize, MeasureLog, Recode, RecodedRange, Recoding, StoredDictionary, Unmoved};
 pub(crate) use retention::LastWrite;
 pub use retention::Retention;
+pub use rosters::{Applicant, ListRosters, ReadRosters, Roster, RosterMember, RosterOutcome, RosterPhase, StoreRoster};
 pub use rules::{CountRefusals, DeclareInputs, Hazard, ListRefusals, Refusals, Rules, Ruling, TIMESTAMP_AFTER_MAX_MS};
 pub use segments::{Compaction, CountCompactions, DueCopies, DueRewrites, FULL_SEGMENT_BYTES, Rewrite, Rewriting};
 pub use sequences::{
@@ -214,6 +216,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
                 if serving(log) != before {
                     let layout_version = (plan.version >= ClusterVersion::SECOND).then_some(log.layout.version);
                     log.groups.note_brokers_changed(log.clock_ms, layout_version);
+                    log.layout.handovers += u64::from(plan.version >= ClusterVersion::THIRD);
                 }
             }
         }

@@ -48,6 +48,7 @@ impl Stake {
             | CreateTopic(_)
             | DeleteGroup(_)
             | SubscribeHold(_)
+            | StoreRoster(_)
             | NewProducer(_)
             | Commit(_)
             | CommitMore(_)

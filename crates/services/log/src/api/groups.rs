@@ -1,6 +1,6 @@
 //! The requests by which consumers form groups.
 
-use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use kafka_protocol::messages::{
@@ -10,21 +10,23 @@ use kafka_protocol::messages::{
     leave_group_response::MemberResponse,
 };
 use weir_catalog::log::{
-    CommitOffsets, GroupRefusal, HOLD_PREFIX, JOB_HOLD, Origin, Sender, SubscribeHold, UserId, check_topic_name,
+    Applicant, CommitOffsets, GroupRefusal, HOLD_PREFIX, JOB_HOLD, Origin, Sender, SubscribeHold, UserId,
+    check_topic_name,
 };
 use weir_kafka::ErrorCode;
-use weir_runtime::{Moment, TimedOut, faults::planted, version::ClusterVersion};
+use weir_runtime::{Moment, faults::planted, version::ClusterVersion};
 use weir_security::Right;
 
 use super::{Line, code_of, rights::rights_of, text};
-use crate::group::{Applicant, Group, MOST_MEMBERS, Subscriber, Welcome, size};
+use crate::group::{Group, MOST_MEMBERS, Subscriber, Welcome, size, subscriptions};
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest};
 
 /// Each member's protocols are compared with every other's. Clients know of about four.
 const MOST_PROTOCOLS: usize = 16;
 pub(super) const LONGEST_NAME: usize = 255;
 const LARGEST_SUBSCRIPTIONS: usize = 256 << 10;
-const LONGEST_TIMEOUT_MS: i32 = 1_800_000;
+/// As in Apache Kafka, which has no such bound for a round of joining either.
+const LONGEST_SESSION_MS: i32 = 1_800_000;
 /// How often a member that waits for others looks whether their time is up.
 const RECHECK: Duration = Duration::from_millis(500);
 
@@ -35,7 +37,6 @@ pub(super) async fn join(
     client_id: &str,
     request: JoinGroupRequest,
 ) -> anyhow::Result<JoinGroupResponse> {
-    refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let is_new = request.member_id.is_empty();
     if is_new && request.group_instance_id.is_some() {
         // Its client may know of partitions that this broker has yet to hear of, and would start no round for them.
@@ -66,7 +67,7 @@ async fn welcome(
     request: &JoinGroupRequest,
     id: &str,
 ) -> Result<Welcome, ErrorCode> {
-    if !(1_000..=LONGEST_TIMEOUT_MS).contains(&request.session_timeout_ms) {
+    if !(1_000..=LONGEST_SESSION_MS).contains(&request.session_timeout_ms) {
         return Err(ErrorCode::InvalidSessionTimeout);
     }
     super::offsets::check_group_id(&request.group_id)?;
@@ -87,10 +88,8 @@ async fn welcome(
         protocol_type: request.protocol_type.to_string(),
         partition_ids: broker.view.borrow().layout.partition_ids(),
         protocols,
-        session_timeout,
-        rebalance_timeout: Duration::from_millis(
-            request.rebalance_timeout_ms.clamp(request.session_timeout_ms, LONGEST_TIMEOUT_MS) as u64,
-        ),
+        session_timeout_ms: request.session_timeout_ms as u32,
+        rebalance_timeout_ms: request.rebalance_timeout_ms.max(request.session_timeout_ms) as u32,
     };
     let (group_id, is_new) = (request.group_id.as_str(), request.member_id.is_empty());
     // Any other broker would have the catalog take it for the one that knows the members.
@@ -104,16 +103,20 @@ async fn welcome(
     if is_hold && can_note {
         hold_subscribed_topics(broker, guest, origin, group_id, &applicant).await?;
     }
+    // The group may have moved meanwhile.
+    check_coordinator(broker, group_id)?;
     found_unless_it_has_members(broker, group_id);
     let joined = with_group(broker, group_id, |group, now| match is_new || group.has_member(id) {
         true => {
-            group.has_unnoted_topics = is_hold && !can_note;
+            (group.has_unnoted_topics, group.sharers) = (is_hold && !can_note, origin.sharers);
             group.join(id, applicant, &broker.view.borrow().layout, now)
         }
         false => group.check_not_fenced(id, instance).and(Err(ErrorCode::UnknownMemberId)),
     });
     make_room(broker, guest);
-    joined?;
+    if let Err(code) = joined {
+        return confirmed(broker, group_id, Err(code)).await;
+    }
     let mut newcomer = Newcomer { broker, group_id, id: is_new.then_some(id) };
     let welcome = wait_for(broker, group_id, |group, _| {
         group.check_not_fenced(id, instance)?;
@@ -179,7 +182,7 @@ async fn hold_subscribed_topics(
     hold: &str,
     applicant: &Applicant,
 ) -> Result<(), ErrorCode> {
-    let topics = applicant.subscriptions().take(1).flat_map(|it| it.topics).filter(|it| check_topic_name(it).is_ok());
+    let topics = subscriptions(applicant).take(1).flat_map(|it| it.topics).filter(|it| check_topic_name(it).is_ok());
     let topics = BTreeSet::from_iter(topics.map(str::to_owned));
     match broker.execute_for(guest, SubscribeHold { origin, group: hold.to_owned(), topics }).await {
         Ok(Ok(())) => Ok(()),
@@ -220,7 +223,6 @@ pub(super) async fn sync(
     guest: &Guest,
     request: SyncGroupRequest,
 ) -> anyhow::Result<SyncGroupResponse> {
-    refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let assignments = request.assignments.iter().map(|one| (one.member_id.to_string(), copy(&one.assignment)));
     let assignments: Vec<_> = assignments.collect();
     let _held = guest.memory.hold(size(&assignments));
@@ -241,18 +243,20 @@ pub(super) async fn heartbeat(
     line: Line,
     request: HeartbeatRequest,
 ) -> anyhow::Result<HeartbeatResponse> {
-    refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let (mut is_renewal_due, mut session_timeout) = (false, Duration::ZERO);
     let outcome = with_group(broker, &request.group_id, |group, now| {
         group.check_not_fenced(&request.member_id, request.group_instance_id.as_deref())?;
+        group.hear_from(&request.member_id, request.generation_id, now)?;
+        // Also during a round of joining, which can take hours.
+        session_timeout = group.session_timeout_of(&request.member_id);
+        is_renewal_due = now - group.renewed_at >= broker.settings.group_renewal;
         group.heartbeat(&request.member_id, request.generation_id, now)?;
         if group.has_unnoted_topics && broker.meta.version() >= ClusterVersion::SECOND {
             return Err(ErrorCode::RebalanceInProgress);
         }
-        session_timeout = group.session_timeout_of(&request.member_id);
-        is_renewal_due = now - group.renewed_at >= broker.settings.group_renewal;
         Ok(())
     });
+    let outcome = if outcome.is_ok() { outcome } else { confirmed(broker, &request.group_id, outcome).await };
     let renewal = claim(broker, guest, line.origin(guest, member(broker, session_timeout)), &request.group_id);
     if is_renewal_due && renewal.await != Err(ErrorCode::CoordinatorNotAvailable) {
         let _ = with_group(broker, &request.group_id, |group, now| Ok(std::mem::replace(&mut group.renewed_at, now)));
@@ -272,7 +276,7 @@ pub(super) async fn leave(
     if request.members.len() > MOST_MEMBERS {
         return LeaveGroupResponse::default().with_error_code(ErrorCode::InvalidRequest.code());
     }
-    let outcomes =
+    let mut outcomes =
         Vec::from_iter(request.members.iter().map(|MemberIdentity { member_id, group_instance_id, .. }| {
             with_group(broker, &request.group_id, |group, now| {
                 // A tool removes a static member by its name alone.
@@ -282,6 +286,11 @@ pub(super) async fn leave(
                 group.leave(&id, now)
             })
         }));
+    if confirmed(broker, &request.group_id, outcomes.iter().copied().collect()).await
+        == Err::<(), _>(ErrorCode::NotCoordinator)
+    {
+        outcomes.fill(Err(ErrorCode::NotCoordinator));
+    }
     if let (true, sender @ Sender::Alone { .. }) = (outcomes.contains(&Ok(())), outsider(broker, &request.group_id)) {
         // Otherwise the next coordinator would wait for members that have gone.
         _ = claim(broker, guest, line.origin(guest, sender), &request.group_id).await;
@@ -316,19 +325,7 @@ pub(super) fn with_group<T>(
 }
 
 fn check_coordinator(broker: &Broker, id: &str) -> Result<(), ErrorCode> {
-    if broker.view.borrow().coordinates(id) { Ok(()) } else { Err(ErrorCode::NotCoordinator) }
-}
-
-/// To be fenced stops a static member for good. So a broker that is about to do that first finds out whether the group
-/// has been elsewhere, and its members here are former ones. It fails if it cannot.
-pub(super) async fn refresh_before_fencing(
-    broker: &Broker,
-    group_id: &str,
-    id: &str,
-    instance: Option<&str>,
-) -> Result<(), TimedOut> {
-    let is_fenced = broker.groups.borrow().get(group_id).is_some_and(|it| it.check_not_fenced(id, instance).is_err());
-    if is_fenced && !id.is_empty() { broker.refresh_layout().await } else { Ok(()) }
+    if broker.has_taken_over(id) { Ok(()) } else { Err(ErrorCode::NotCoordinator) }
 }
 
 async fn wait_for<T>(
@@ -336,22 +333,56 @@ async fn wait_for<T>(
     id: &str,
     look: impl Fn(&mut Group, Moment) -> Result<Option<T>, ErrorCode>,
 ) -> Result<T, ErrorCode> {
+    let news = match with_group(broker, id, |group, _| Ok(group.news.clone())) {
+        Ok(news) => news,
+        Err(code) => return confirmed(broker, id, Err(code)).await,
+    };
     loop {
-        let (found, news) = with_group(broker, id, |group, now| Ok((look(group, now)?, group.news.clone())))?;
-        if let Some(found) = found {
-            // What ended this member's wait ends the others' too.
-            news.notify_waiters();
-            return Ok(found);
+        let found = with_group(broker, id, |group, now| match group.is_same_as(&news) {
+            true => look(group, now),
+            false => Err(ErrorCode::NotCoordinator),
+        });
+        if let Some(outcome) = found.transpose() {
+            if outcome.is_ok() {
+                // What ended this member's wait ends the others' too.
+                news.notify_waiters();
+            }
+            return confirmed(broker, id, outcome).await;
+        }
+        let _ = broker.host.timeout(RECHECK, news.notified()).await;
+    }
+}
+
+/// Holds an `outcome` back until any other coordinator of the group would agree with it.
+///
+/// So the catalog must have the present roster. And before a member is turned away, which stops a static one for good, the
+/// broker finds out whether the group has moved meanwhile, and has members that are unknown here.
+pub(super) async fn confirmed<T>(broker: &Broker, id: &str, outcome: Result<T, ErrorCode>) -> Result<T, ErrorCode> {
+    use ErrorCode::{FencedInstanceId, IllegalGeneration, UnknownMemberId};
+    let present = broker.groups.borrow().get(id).map(|group| (group.revision, group.news.clone()));
+    if matches!(outcome, Err(FencedInstanceId | IllegalGeneration | UnknownMemberId)) && !planted("log-expels-unasked")
+    {
+        let handovers = broker.view.borrow().layout.handovers;
+        if broker.confirm_layout().await.is_err() || broker.view.borrow().layout.handovers != handovers {
+            return Err(ErrorCode::NotCoordinator);
+        }
+    }
+    let Some((revision, news)) = present else { return outcome };
+    let awaits_roster = broker.stores_rosters() && !planted("log-tells-unstored-roster");
+    loop {
+        match broker.groups.borrow().get(id).filter(|group| group.is_same_as(&news)) {
+            Some(group) if !awaits_roster || group.stored_revision >= revision => return outcome,
+            Some(_) => broker.handover.wanted.notify_one(),
+            None => return Err(ErrorCode::NotCoordinator),
         }
         let _ = broker.host.timeout(RECHECK, news.notified()).await;
     }
 }
 
 fn found_unless_it_has_members(broker: &Broker, id: &str) {
-    let mut groups = broker.groups.borrow_mut();
-    if groups.get(id).is_none_or(Group::is_empty) {
-        groups.insert(id.to_owned(), Group::default());
+    if broker.groups.borrow_mut().entry(id.to_owned()).or_default().is_empty() {
         broker.displaced_groups.borrow_mut().remove(id);
+        broker.handover.wanted.notify_one();
     }
 }
 
@@ -365,7 +396,9 @@ fn make_room(broker: &Broker, Guest { allowance, .. }: &Guest) {
     groups.retain(|_, group| {
         allowance.charge(LOOKUP_WORK * (1 + group.len()));
         group.advance(now);
-        !group.is_empty()
+        // Whoever waits for its roster to be stored holds its `news`.
+        let is_due = broker.stores_rosters() && (group.is_unstored() || Rc::strong_count(&group.news) > 1);
+        !group.is_empty() || is_due
     });
     let members = || groups.iter().flat_map(|(id, group)| group.members_of(allowance.user).map(move |it| (id, it)));
     let mut used: usize = members().map(|(_, (_, bytes, _))| bytes).sum();

@@ -39,6 +39,9 @@ pub(super) async fn groups(broker: &Broker, guest: &Guest, request: ListGroupsRe
         let Some(last) = last else { break };
         from = last;
     }
+    for id in &ids {
+        broker.finish_taking_over(id).await?;
+    }
     let lowercase = |filter: &[StrBytes]| BTreeSet::from_iter(filter.iter().map(|it| it.to_ascii_lowercase()));
     let (states, types) = (lowercase(&request.states_filter), lowercase(&request.types_filter));
     let passes = |filter: &BTreeSet<_>, value: &str| filter.is_empty() || filter.contains(&value.to_ascii_lowercase());
@@ -70,6 +73,9 @@ pub(super) async fn members(
     let mut groups = Vec::new();
     // Repeats would let a small request ask for a huge response.
     for id in BTreeSet::from_iter(request.groups) {
+        if check_group_id(&id).is_ok() {
+            broker.finish_taking_over(&id).await?;
+        }
         let known = check_group_id(&id).and_then(|()| with_group(broker, &id, |group, _| Ok(describe(group))));
         let described = match known {
             Ok(described) if !described.members.is_empty() => described,

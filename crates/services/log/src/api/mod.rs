@@ -160,6 +160,9 @@ impl Asked<'_> {
     async fn serve<R: Guarded>(self, work: impl AsyncFnOnce(R) -> Result<R::Response>) -> Result<Option<Bytes>> {
         self.guest.allowance.take_turn().await;
         let (request, _held) = self.call.decode_for::<R>(self.guest, self.frame)?;
+        if let Some(group) = request.group().filter(|id| offsets::check_group_id(id).is_ok()) {
+            self.broker.finish_taking_over(group).await?;
+        }
         let rights = rights_of(self.guest)?;
         let mut refusal = request.refusal(rights);
         if let (None, Some(group)) = (&refusal, request.group())

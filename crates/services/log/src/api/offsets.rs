@@ -20,7 +20,7 @@ use weir_kafka::{ErrorCode, is_signed};
 use weir_runtime::version::ClusterVersion;
 
 use super::epochs::{epoch_of, is_of_former_topic};
-use super::groups::{member, outsider, refresh_before_fencing, with_group};
+use super::groups::{confirmed, member, outsider, with_group};
 use super::{Line, check_commands, code_of, outliving, rights, text};
 use crate::allowance::Work;
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
@@ -87,7 +87,6 @@ pub(super) async fn commit(
     if broker.meta.version() < ClusterVersion::SECOND {
         broker.refresh_layout().await?;
     }
-    refresh_before_fencing(broker, &request.group_id, &request.member_id, request.group_instance_id.as_deref()).await?;
     let mut codes = loop {
         match try_commit(broker, guest, line, &request).await? {
             Some(codes) => break codes.into_iter(),
@@ -135,7 +134,7 @@ async fn try_commit(
                 outcome => tell(outcome, ErrorCode::UnknownMemberId)?,
             }
         }
-        Err(code) => Err(code),
+        Err(code) => confirmed(broker, &request.group_id, Err(code)).await,
     };
 
     Ok(Some(checks.into_iter().map(|check| code_of(&check.and(outcome))).collect()))
@@ -313,6 +312,7 @@ pub(super) async fn delete_groups(
         let code = if let Err(code) = check_may_delete(broker, &group) {
             code.code()
         } else {
+            broker.finish_taking_over(&group).await?;
             let command =
                 DeleteGroup { origin: line.origin(guest, outsider(broker, &group)), group: group.to_string() };
             let outcome = match broker.execute_for(guest, command).await? {

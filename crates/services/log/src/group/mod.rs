@@ -1,14 +1,17 @@
 //! The membership of one consumer group, under Kafka's classic protocol. No I/O.
 //!
-//! It is kept only in the coordinating broker's memory. When that broker fails, the members are told that they are
-//! unknown, and join again at the next. Their offsets are in the catalog.
+//! It lives in the coordinating broker's memory. The catalog has its offsets, and a [roster] from which the next
+//! coordinator carries on: see [`handover`].
+
+pub(crate) mod handover;
+mod roster;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use tokio::sync::Notify;
-use weir_catalog::log::{Layout, UserId};
+use weir_catalog::log::{Applicant, Layout, Sharers, UserId};
 use weir_kafka::ErrorCode;
 use weir_runtime::Moment;
 
@@ -36,6 +39,11 @@ pub(crate) struct Group {
     pub renewed_at: Moment,
     /// Whether it is a hold whose members joined before the catalog could note their topics.
     pub has_unnoted_topics: bool,
+    /// Counts the changes to its roster. No member is told of one before it is stored.
+    pub revision: u64,
+    pub stored_revision: u64,
+    /// The users who could have groups when a member last joined.
+    pub sharers: Sharers,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -48,27 +56,12 @@ enum Phase {
     Stable,
 }
 
-/// What a consumer says of itself when it joins.
-pub(crate) struct Applicant {
-    pub user: UserId,
-    pub is_administrator: bool,
-    pub client_id: String,
-    /// A *static* member keeps this name when it restarts.
-    pub instance: Option<String>,
-    /// `consumer`, or another kind of client that forms groups.
-    pub protocol_type: String,
-    /// How many partitions had ever been made when it asked.
-    pub partition_ids: u32,
-    /// The ways of sharing partitions that it knows, best first, each with its subscription.
-    pub protocols: Vec<(String, Bytes)>,
-    pub session_timeout: Duration,
-    pub rebalance_timeout: Duration,
-}
-
 struct Member {
     applicant: Applicant,
     last_heard: Moment,
     is_joining: bool,
+    /// Whether it has ever been welcomed.
+    knows_its_id: bool,
     welcome: Option<Welcome>,
     assignment: Bytes,
     /// The size of all members' assignments, if this one made them.
@@ -129,9 +122,16 @@ impl Group {
     }
 
     /// Refuses a static member whose name a later one has taken, so that the two do not push each other out for ever.
+    ///
+    /// A request without an id is not from such a one. librdkafka sends those once it has given up its session.
     pub fn check_not_fenced(&self, id: &str, instance: Option<&str>) -> Result<(), ErrorCode> {
-        let is_fenced = !self.has_member(id) && instance.and_then(|instance| self.id_of(instance)).is_some();
+        let is_fenced = !id.is_empty() && !self.has_member(id) && instance.and_then(|it| self.id_of(it)).is_some();
         if is_fenced { Err(ErrorCode::FencedInstanceId) } else { Ok(()) }
+    }
+
+    /// Whether it is the group that had these `news`, and has not been forgotten and loaded again since.
+    pub fn is_same_as(&self, news: &Rc<Notify>) -> bool {
+        Rc::ptr_eq(&self.news, news)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -143,11 +143,11 @@ impl Group {
     }
 
     pub fn session_timeout_of(&self, id: &str) -> Duration {
-        self.members.get(id).map_or(Duration::ZERO, |member| member.applicant.session_timeout)
+        self.members.get(id).map_or(Duration::ZERO, Member::session_timeout)
     }
 
     pub fn longest_session_timeout(&self) -> Option<Duration> {
-        self.members.values().map(|member| member.applicant.session_timeout).max()
+        self.members.values().map(Member::session_timeout).max()
     }
 
     /// Whether its members have yet to learn which partitions are theirs.
@@ -174,6 +174,7 @@ impl Group {
     /// Drops all members that `user` brought.
     pub fn expel(&mut self, user: UserId, now: Moment) {
         self.members.retain(|_, member| member.applicant.user != user);
+        self.revision += 1;
         self.start_joining(now);
     }
 
@@ -190,14 +191,7 @@ impl Group {
             return Err(ErrorCode::GroupMaxSizeReached);
         }
         let wait = if self.is_empty() { FIRST_WAIT } else { Duration::ZERO };
-        let mut member = Member {
-            applicant,
-            last_heard: now,
-            is_joining: true,
-            welcome: None,
-            assignment: Bytes::new(),
-            assigned_bytes: 0,
-        };
+        let mut member = Member { is_joining: true, knows_its_id: self.has_member(id), ..Member::new(applicant, now) };
         let former = self.members.remove_entry(&former).filter(|(former, _)| former != id && !self.has_member(id));
         let may_skip_round = self.phase == Phase::Stable && !self.is_empty();
         let changes_nothing =
@@ -233,7 +227,7 @@ impl Group {
     /// If not, `former` may have been about to start a round: to hand over what it had given up, or as the leader who had yet
     /// to hear of new partitions. Its successor knows of neither.
     fn covers_all_with(&self, former: &Member, layout: &Layout) -> bool {
-        let wanted = former.applicant.subscriptions().flat_map(|it| it.topics);
+        let wanted = subscriptions(&former.applicant).flat_map(|it| it.topics);
         let mut assigned = BTreeMap::from_iter(wanted.map(|topic| (topic, 0)));
         let assignments = self.members.values().chain([former]).map(|it| consumer_protocol::assignment(&it.assignment));
         for (topic, numbers) in assignments.flatten().flatten() {
@@ -263,6 +257,7 @@ impl Group {
         self.heartbeat(id, generation, now)?;
         if self.phase == Phase::Assigning && self.leader == id {
             self.phase = Phase::Stable;
+            self.revision += 1;
             for (id, assignment) in assignments {
                 self.members.get_mut(id).into_iter().for_each(|member| member.assignment = assignment.clone());
             }
@@ -284,6 +279,7 @@ impl Group {
 
     pub fn leave(&mut self, id: &str, now: Moment) -> Result<(), ErrorCode> {
         self.members.remove(id).ok_or(ErrorCode::UnknownMemberId)?;
+        self.revision += 1;
         self.start_joining(now);
         Ok(())
     }
@@ -291,8 +287,9 @@ impl Group {
     /// Drops the members that are silent or late, and ends a round of joining if it is complete.
     pub fn advance(&mut self, now: Moment) {
         let is_late = matches!(self.phase, Phase::Joining { latest_end, .. } if now >= latest_end);
-        let is_alive = |member: &Member| !is_late && now - member.last_heard < member.applicant.session_timeout;
+        let is_alive = |member: &Member| !is_late && now - member.last_heard < member.session_timeout();
         if self.members.extract_if(.., |_, member| !member.is_joining && !is_alive(member)).count() > 0 {
+            self.revision += 1;
             self.start_joining(now);
         }
         let may_end = matches!(self.phase, Phase::Joining { earliest_end, .. } if now >= earliest_end);
@@ -303,8 +300,9 @@ impl Group {
 
     fn start_joining(&mut self, earliest_end: Moment) {
         if !matches!(self.phase, Phase::Joining { .. }) {
-            let longest = self.members.values().map(|member| member.applicant.rebalance_timeout).max();
-            self.phase = Phase::Joining { earliest_end, latest_end: earliest_end + longest.unwrap_or_default() };
+            let longest = self.members.values().map(|member| member.applicant.rebalance_timeout_ms).max();
+            let latest_end = earliest_end + Duration::from_millis(longest.unwrap_or(0).into());
+            self.phase = Phase::Joining { earliest_end, latest_end };
             for member in self.members.values_mut() {
                 (member.assignment, member.assigned_bytes) = (Bytes::new(), 0);
             }
@@ -326,11 +324,28 @@ impl Group {
         let subscribers = if leader == id { self.members().map(|(it, ..)| it).collect() } else { Vec::new() };
         let member = self.members.get_mut(id).expect("only members are welcomed");
         member.welcome = Some(Welcome { generation, protocol, leader, subscribers });
-        (member.is_joining, member.last_heard) = (false, now);
+        (member.is_joining, member.knows_its_id, member.last_heard) = (false, true, now);
+        self.revision += 1;
     }
 }
 
 impl Member {
+    fn new(applicant: Applicant, now: Moment) -> Member {
+        Member {
+            applicant,
+            last_heard: now,
+            is_joining: false,
+            knows_its_id: false,
+            welcome: None,
+            assignment: Bytes::new(),
+            assigned_bytes: 0,
+        }
+    }
+
+    fn session_timeout(&self) -> Duration {
+        Duration::from_millis(self.applicant.session_timeout_ms.into())
+    }
+
     fn bytes(&self) -> usize {
         let subscribers = self.welcome.iter().flat_map(|welcome| &welcome.subscribers);
         let welcome_bytes: usize = subscribers.map(|it| size_of::<Subscriber>() + it.subscription.len()).sum();
@@ -338,15 +353,9 @@ impl Member {
     }
 }
 
-impl Applicant {
-    /// One for each of its protocols, if it is a consumer.
-    pub fn subscriptions(&self) -> impl Iterator<Item = Subscription<'_>> {
-        self.protocols.iter().filter_map(|(_, bytes)| consumer_protocol::subscription(bytes))
-    }
-
-    fn subscription(&self, protocol: &str) -> Option<&Bytes> {
-        self.protocols.iter().find(|(name, _)| name == protocol).map(|(_, bytes)| bytes)
-    }
+/// One for each of its protocols, if it is a consumer.
+pub(crate) fn subscriptions(applicant: &Applicant) -> impl Iterator<Item = Subscription<'_>> {
+    applicant.protocols.iter().filter_map(|(_, bytes)| consumer_protocol::subscription(bytes))
 }
 
 pub(crate) fn size(entries: &[(String, Bytes)]) -> usize {

@@ -5,6 +5,7 @@ use weir_kafka::{Connection, ErrorCode};
 use weir_simulator::{PlantedBug, Simulation, simulate};
 
 use crate::groups::{GROUP, commit, commit_as, committed, delete, join, join_request, sync};
+use crate::handover::join_too_large;
 use crate::world::*;
 
 pub async fn answer(connection: &mut Connection, request: &OffsetCommitRequest) -> Option<ErrorCode> {
@@ -15,7 +16,7 @@ pub async fn deletion(connection: &mut Connection) -> Option<ErrorCode> {
     ErrorCode::try_from_code(connection.call(&delete()).await.unwrap().results[0].error_code)
 }
 
-async fn state(world: &World) -> String {
+pub async fn state(world: &World) -> String {
     let request = DescribeGroupsRequest::default().with_groups(vec![GroupId(GROUP.into())]);
     world.connect_to_coordinator(GROUP).await.call_in(2, &request).await.unwrap().groups[0].group_state.to_string()
 }
@@ -41,7 +42,7 @@ pub async fn leave((mut connection, member): (Connection, JoinGroupResponse)) {
     assert_eq!(connection.call(&request).await.unwrap().error_code, 0);
 }
 
-async fn stop_coordinator(world: &World) {
+pub async fn stop_coordinator(world: &World) {
     let found = world.connect().await.call(&FindCoordinatorRequest::default().with_key(GROUP.into())).await.unwrap();
     world.simulation.machine(&found.host).process("log").stop();
     world.simulation.sleep(seconds(5)).await;
@@ -87,7 +88,7 @@ fn nor_while_its_members_have_yet_to_find_its_next_coordinator() {
 /// kafkajs goes by that, and resets a group as its member.
 #[test]
 fn nor_is_it_described_as_empty_meanwhile() {
-    for (leaves, expected) in [(false, "PreparingRebalance"), (true, "Empty")] {
+    for (leaves, expected) in [(false, "Stable"), (true, "Empty")] {
         simulate(0, async move |simulation| {
             let world = World::start(&simulation, 1, |_| {}).await;
             let member = consume(&world).await;
@@ -103,11 +104,11 @@ fn nor_is_it_described_as_empty_meanwhile() {
     }
 }
 
+/// The group is too large to store, so the coordinator does forget its member.
 async fn coordinator_is_quarantined_and_returns(simulation: Simulation) {
     let world = World::start(&simulation, 1, |_| {}).await;
     let mut connection = world.connect_to_coordinator(GROUP).await;
-    let member = connection.call(&join_request().with_session_timeout_ms(600_000)).await.unwrap();
-    sync(&mut connection, &member).await;
+    let member = join_too_large(&mut connection, 600_000).await;
     let found = connection.call(&FindCoordinatorRequest::default().with_key(GROUP.into())).await.unwrap();
     let beat = HeartbeatRequest::default().with_group_id(GroupId(GROUP.into()));
     let beat = beat.with_member_id(member.member_id).with_generation_id(member.generation_id);

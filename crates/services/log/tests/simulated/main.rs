@@ -10,6 +10,7 @@ mod failover;
 mod flushing;
 mod gathering;
 mod groups;
+mod handover;
 mod hanging_up;
 mod holds;
 mod idle_producers;

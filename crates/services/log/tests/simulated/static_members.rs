@@ -88,7 +88,7 @@ fn a_restart_with_other_topics_or_more_partitions_shares_them_out_again() {
 }
 
 #[test]
-fn a_coordinator_that_comes_back_knows_none_of_its_former_members() {
+fn a_coordinator_that_comes_back_knows_the_present_members_and_none_of_its_former_ones() {
     check_seeds(0..6, async |simulation| {
         let (world, former, _) = start(&simulation).await;
         let request = FindCoordinatorRequest::default().with_key(GROUP.into());
@@ -102,9 +102,36 @@ fn a_coordinator_that_comes_back_knows_none_of_its_former_members() {
         while coordinator().await != first {
             simulation.sleep(seconds(1)).await;
         }
-        assert_eq!(heartbeat(&world, "one", &present).await, Some(ErrorCode::UnknownMemberId));
+        assert_eq!(heartbeat(&world, "one", &present).await, None);
         let late = world.connect_to_coordinator(GROUP).await.call(&commit_as(&former, 5)).await.unwrap();
         assert_eq!(late.topics[0].partitions[0].error_code, ErrorCode::UnknownMemberId.code());
+    });
+}
+
+/// librdkafka clears its id when its heartbeats go unanswered, and goes on beating until its application polls.
+#[test]
+fn a_member_that_has_given_up_its_id_is_not_fenced_by_itself() {
+    check_seeds(0..1, async |simulation| {
+        let (world, one, two) = start(&simulation).await;
+        let nameless = one.clone().with_member_id("".into());
+        assert_eq!(heartbeat(&world, "one", &nameless).await, Some(ErrorCode::UnknownMemberId));
+        let commit = commit_as(&nameless, 5).with_group_instance_id(Some("one".into()));
+        let answer = crate::live_groups::answer(&mut world.connect_to_coordinator(GROUP).await, &commit).await;
+        assert_eq!(answer, Some(ErrorCode::UnknownMemberId));
+        let again = join(&world, "one", b"\0\0\0\0\0\x01\0\x01t").await;
+        assert_eq!((heartbeat(&world, "one", &again).await, heartbeat(&world, "two", &two).await), (None, None));
+    });
+}
+
+#[test]
+fn the_next_coordinator_fences_the_former_run_and_not_the_present_one() {
+    check_seeds(0..6, async |simulation| {
+        let (world, one, two) = start(&simulation).await;
+        let again = join(&world, "one", b"\0\0\0\0\0\x01\0\x01t").await;
+        crate::live_groups::stop_coordinator(&world).await;
+        assert_eq!((heartbeat(&world, "one", &again).await, heartbeat(&world, "two", &two).await), (None, None));
+        assert_eq!(heartbeat(&world, "one", &one).await, Some(ErrorCode::FencedInstanceId));
+        assert_eq!(sync(&world, &again).await, one.member_id.as_bytes());
     });
 }
 
