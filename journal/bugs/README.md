@@ -500,6 +500,7 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [Leads on answers](leads-on-answers.md)
 - [Leads on brokers](leads-on-brokers.md)
 - [Leads on copies, and on the operator's tools](leads-on-copies.md)
+- [A hold without members held nothing, and a delayed request could lift one](a-hold-without-members-held-nothing.md)
 - [Leads on producers](leads-on-producers.md)
 - [Leads on stalls](leads-on-stalls.md)
 - [Leads from the independent tests of state](leads-on-state.md)

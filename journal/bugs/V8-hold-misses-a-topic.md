@@ -19,6 +19,7 @@
 **Left.** A consumer that picks its own partitions tells the broker nothing that a tool does not. It has to commit once.
 No fix exists for one that names its own first offsets: no request of it has both the group and the topic. One that asks for the group's offsets sends just what a tool that reports lag does.
 `a_topic_is_held_for_a_consumer_that_is_no_member_and_has_yet_to_commit` is expected to fail. `a_tool_that_asks_for_a_holds_offsets_in_another_topic_keeps_nothing_there` sends that same request, and needs the opposite.
+That was [fixed later](a-hold-without-members-held-nothing.md).
 
 **Test.** `a_topic_that_a_member_subscribed_to_is_held_without_any_commit_until_it_is_released` in `log/tests/simulated/holds.rs`.
 

@@ -236,6 +236,7 @@ commands! {
     log::DeleteGroup = 16,
     log::SubscribeHold = 550 since 2,
     log::StoreRoster = 252 since 3,
+    log::AskOfHold = 253 since 3,
     log::NarrowJobHold = 17,
     log::NewProducer = 18,
     log::VouchForTime = 530 since 2,

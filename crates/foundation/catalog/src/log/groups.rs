@@ -5,11 +5,14 @@
 //! While a group has members, only they may change it. The broker that coordinates the group knows who they are, and
 //! [stores](super::rosters) that if there is room. In any case the catalog notes that there are some: see [`Presence`].
 
+mod subscriptions;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
+pub use self::subscriptions::{AskOfHold, SubscribeHold};
 use super::lateness::{LastWrites, Late, NO_CONNECTION, Subject, Write};
 use super::{JOB_HOLD, Log, PartitionId, Sharers, Topic, UserId, rosters::Rosters};
 use crate::sessions::SessionId;
@@ -67,9 +70,12 @@ struct Group {
     /// The last change to its offsets by a client that was no member. Members may have overwritten it since.
     #[serde(default)]
     last_outsider: Option<Write>,
-    /// If it is a hold: the topics that its members have subscribed to. They need not exist, and take the founder's room.
+    /// If it is a hold: the topics that its consumers have [named](subscriptions). They need not exist, and take the founder's room.
     #[serde(default)]
     subscribed: BTreeSet<String>,
+    /// If it is a hold that began with [a question](AskOfHold): the last such on that connection.
+    #[serde(default)]
+    asked: Option<Write>,
     /// Whether the holder of a certificate has used it. As a founder, that has the same id as all clients of an open cluster.
     #[serde(default)]
     is_certified: bool,
@@ -255,7 +261,9 @@ impl Groups {
 
     /// Forgets all that groups have of a deleted `topic`, whose partitions are gone.
     pub fn forget(&mut self, topic: &str, is_gone: impl Fn(PartitionId) -> bool) {
-        self.by_id.values_mut().for_each(|group| group.unsubscribe(topic, &mut self.used_bytes));
+        // Members go on in the next topic of that name, and do not subscribe again.
+        let stopped = self.by_id.iter_mut().filter(|(id, _)| !self.rosters.has_members(id));
+        stopped.for_each(|(_, group)| group.unsubscribe(topic, &mut self.used_bytes));
         let gone = self.by_id.values_mut().flat_map(|group| group.offsets.extract_if(.., |&id, _| is_gone(id)));
         gone.for_each(|(_, offset)| refund(&mut self.used_bytes, offset.payer, offset.committed.bytes()));
     }
@@ -325,6 +333,12 @@ impl Groups {
         Ok(())
     }
 
+    /// Whether it may undo a later request although it sets no offset back: by a deletion, or by moving a hold on.
+    fn may_give_up_a_place(&self, CommitOffsets { group, offsets, .. }: &CommitOffsets) -> bool {
+        let is_hold = group.starts_with(HOLD_PREFIX) && group != JOB_HOLD;
+        self.by_id.contains_key(group) && offsets.iter().any(|(_, new)| is_hold || new.offset == NO_OFFSET)
+    }
+
     fn commit(
         &mut self,
         payer: Payer,
@@ -345,6 +359,7 @@ impl Groups {
                 last_member_index: 0,
                 last_outsider: None,
                 subscribed: BTreeSet::new(),
+                asked: None,
                 is_certified: false,
             }
         });
@@ -511,6 +526,9 @@ impl Command for CommitOffsets {
         }
         self.origin = admitted;
         log.groups.check_order(&self)?;
+        if plan.version >= ClusterVersion::THIRD && origin.is_unanswered && log.groups.may_give_up_a_place(&self) {
+            return Err(GroupRefusal::MayBeLate);
+        }
         let write = Write { connection: origin.connection, index: context.index };
         let is_members = matches!(origin.sender, Sender::Member { .. });
         let is_outsiders = !is_members && !self.offsets.is_empty();
@@ -532,36 +550,6 @@ impl Command for CommitOffsets {
             let topics = log.layout.topics.iter().filter(|(_, topic)| topic.has_any(&removed));
             topics.for_each(|(name, topic)| log.groups.leave_if_released(&hold, name, topic, &removed));
         }
-        Ok(())
-    }
-}
-
-/// Has a hold cover the topics that a member subscribes to. Clients commit nothing in a topic until they have read some.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SubscribeHold {
-    /// The member.
-    pub origin: Origin,
-    /// The hold's id.
-    pub group: String,
-    /// They are added to those that it has.
-    pub topics: BTreeSet<String>,
-}
-
-impl Command for SubscribeHold {
-    type Reply = Result<(), GroupRefusal>;
-
-    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        let SubscribeHold { origin, group: id, topics } = self;
-        CommitOffsets { origin, group: id.clone(), offsets: Vec::new() }.apply(catalog, context)?;
-        let Groups { by_id, used_bytes, .. } = &mut catalog.log.groups;
-        let Some(hold) = by_id.get_mut(&id).filter(|it| it.founder.for_holds) else { return Ok(()) };
-        let used = used_bytes.entry(hold.founder).or_default();
-        let growth = SUBSCRIPTION_BYTES * topics.difference(&hold.subscribed).count();
-        if growth > 0 && *used + growth > MOST_BYTES {
-            return Err(GroupRefusal::TooManyGroups);
-        }
-        *used += growth;
-        hold.subscribed.extend(topics);
         Ok(())
     }
 }
@@ -589,6 +577,7 @@ impl Command for DeleteGroup {
         origin.check_may_undo(
             subscribed.map(|it| Write { connection: NO_CONNECTION, index: it.last_member_index }).as_ref(),
         )?;
+        origin.check_may_undo(group.and_then(|group| group.asked.as_ref()))?;
         let founder = group.map_or(origin.user, |group| group.founder.user);
         note_removal(&mut log.groups.removals, founder, origin, context.index);
         if plan.version >= ClusterVersion::SECOND {

@@ -49,8 +49,8 @@ pub use config::{LEAST_COMPACTION_LAG_MS, TopicConfig};
 pub use coverage::Coverage;
 pub use forerunners::FormerPartitions;
 pub use groups::{
-    AwaitsMembers, CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX,
-    IsCommitted, ListGroups, Origin, Sender, SubscribeHold,
+    AskOfHold, AwaitsMembers, CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge,
+    HOLD_PREFIX, IsCommitted, ListGroups, Origin, Sender, SubscribeHold,
 };
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};

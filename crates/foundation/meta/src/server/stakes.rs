@@ -48,6 +48,7 @@ impl Stake {
             | CreateTopic(_)
             | DeleteGroup(_)
             | SubscribeHold(_)
+            | AskOfHold(_)
             | StoreRoster(_)
             | NewProducer(_)
             | Commit(_)

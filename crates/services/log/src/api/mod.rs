@@ -7,6 +7,7 @@ mod deleting;
 mod epochs;
 mod fetch;
 mod groups;
+mod holds;
 mod line;
 mod list_offsets;
 mod listing;
@@ -122,7 +123,7 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
         ApiKey::InitProducerId => asked.serve(async |it| Ok(produce::new_producer(broker, guest, it).await)).await,
         ApiKey::FindCoordinator => asked.serve(async |it| Ok(offsets::find_coordinator(broker, it, version))).await,
         ApiKey::OffsetCommit => asked.serve(async |it| offsets::commit(broker, guest, line, it).await).await,
-        ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, guest, it).await).await,
+        ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, guest, line, it).await).await,
         ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, guest, line, it).await).await,
         ApiKey::OffsetDelete => asked.serve(async |it| offsets::delete(broker, guest, line, it).await).await,
         ApiKey::JoinGroup => asked.serve(async |it| groups::join(broker, guest, line, &client_id, it).await).await,

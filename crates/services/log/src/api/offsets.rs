@@ -21,7 +21,7 @@ use weir_runtime::version::ClusterVersion;
 
 use super::epochs::{epoch_of, is_of_former_topic};
 use super::groups::{confirmed, member, outsider, with_group};
-use super::{Line, check_commands, code_of, outliving, rights, text};
+use super::{Line, check_commands, code_of, holds, outliving, rights, text};
 use crate::allowance::Work;
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
 
@@ -195,11 +195,13 @@ fn check(
 pub(super) async fn fetch(
     broker: &Rc<Broker>,
     guest: &Guest,
+    line: Line,
     request: OffsetFetchRequest,
 ) -> Result<OffsetFetchResponse> {
     let (committed, _held) = committed_offsets(broker, guest, &request.group_id).await?;
     // A view that lacked a topic would pass its offsets off as never committed.
     broker.refresh_layout().await?;
+    let unheld = holds::cover_asked_topics(broker, guest, line, &request, &committed).await?;
     guest.allowance.take_turn().await;
     let view = broker.view.borrow();
     let find = |topic: &str, number| committed.get(&view.find(topic, number).ok()?);
@@ -222,7 +224,8 @@ pub(super) async fn fetch(
     let topics = asked.into_iter().map(|(name, numbers)| {
         let answers = numbers.into_iter().map(|number| {
             let (offset, note) = find(&name, number).map_or((-1, ""), |found| (found.offset, &found.note));
-            let answer = OffsetFetchResponsePartition::default().with_partition_index(number);
+            let code = if unheld.contains(name.as_str()) { ErrorCode::PolicyViolation.code() } else { 0 };
+            let answer = OffsetFetchResponsePartition::default().with_partition_index(number).with_error_code(code);
             let epoch = view.find(&name, number).ok().filter(|_| has_epochs && offset > 0).map_or(-1, epoch_of);
             answer.with_committed_offset(offset).with_committed_leader_epoch(epoch).with_metadata(Some(text(note)))
         });

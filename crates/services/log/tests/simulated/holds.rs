@@ -1,7 +1,7 @@
 //! A hold covers every partition of the topics that it reads.
 
 use kafka_protocol::messages::{GroupId, OffsetFetchRequest, offset_fetch_request::OffsetFetchRequestTopic};
-use weir_kafka::{ErrorCode, Position, TopicPartition};
+use weir_kafka::{Connection, ErrorCode, Position, TopicPartition};
 use weir_log::{LogLimits, LogPolicy, Retention};
 use weir_simulator::simulate;
 
@@ -168,9 +168,7 @@ fn a_hold_at_the_earliest_offset_of_an_empty_partition_keeps_nothing_else() {
     });
 }
 
-// Expected to fail: a known issue in README.md. A tool that reports lag sends the same.
 #[test]
-#[should_panic(expected = "its records have expired")]
 fn a_topic_is_held_for_a_consumer_that_is_no_member_and_has_yet_to_commit() {
     simulate(0, async |simulation| {
         let world = World::start(&simulation, 2, |_| {}).await;
@@ -181,15 +179,81 @@ fn a_topic_is_held_for_a_consumer_that_is_no_member_and_has_yet_to_commit() {
     });
 }
 
+/// The answer for partition 0 of `topic`.
+async fn ask(connection: &mut Connection, topic: &'static str) -> Result<i64, ErrorCode> {
+    let asked = OffsetFetchRequestTopic::default().with_name(topic_name(topic)).with_partition_indexes(vec![0]);
+    let asked = OffsetFetchRequest::default().with_group_id(GroupId(HOLD.into())).with_topics(Some(vec![asked]));
+    let answer = connection.call(&asked).await.unwrap().topics.remove(0).partitions.remove(0);
+    ErrorCode::try_from_code(answer.error_code).map_or(Ok(answer.committed_offset), Err)
+}
+
+/// A consumer would ask the same, so it is refused unless the hold has members.
 #[test]
 fn a_tool_that_asks_for_a_holds_offsets_in_another_topic_keeps_nothing_there() {
+    for has_members in [false, true] {
+        simulate(0, async move |simulation| {
+            let world = World::start(&simulation, 2, |_| {}).await;
+            configure(&world, &[("retention.ms", "10000")]).await.unwrap();
+            let mut consumer = world.connect_to_coordinator(HOLD).await;
+            if has_members {
+                join_alone(&mut consumer, crate::groups::join_request().with_group_id(GroupId(HOLD.into()))).await;
+            } else {
+                assert_eq!([ask(&mut consumer, "one").await, ask(&mut consumer, "two").await], [Ok(-1), Ok(-1)]);
+            }
+            let mut tool = world.connect_to_coordinator(HOLD).await;
+            assert_eq!(ask(&mut tool, "two").await, Ok(-1));
+            assert_eq!(ask(&mut tool, TOPIC).await, if has_members { Ok(-1) } else { Err(ErrorCode::PolicyViolation) });
+            assert_eq!(start_after_retention(&world).await, 1);
+            assert_eq!(delete_topic(&world).await, Ok(()));
+        });
+    }
+}
+
+#[test]
+fn neither_a_question_nor_a_deletion_undoes_a_later_one_of_the_other() {
     simulate(0, async |simulation| {
         let world = World::start(&simulation, 2, |_| {}).await;
         configure(&world, &[("retention.ms", "10000")]).await.unwrap();
-        assert_eq!(world.client.fetch_offsets(HOLD, &world.partitions).await.unwrap(), [None, None]);
-        assert_eq!(start_after_retention(&world).await, 1);
-        assert_eq!(delete_topic(&world).await, Ok(()));
+        let deletion = crate::groups::delete().with_groups_names(vec![GroupId(HOLD.into())]);
+        let (mut tool, mut old) = (world.connect_to_coordinator(HOLD).await, world.connect_to_coordinator(HOLD).await);
+        assert_eq!(ask(&mut world.connect_to_coordinator(HOLD).await, TOPIC).await, Ok(-1));
+        _ = old.call(&deletion).await;
+        assert_eq!(start_after_retention(&world).await, 0);
+
+        world.connect_to_coordinator(HOLD).await.call(&deletion).await.unwrap();
+        assert_eq!(ask(&mut tool, TOPIC).await, Err(ErrorCode::PolicyViolation));
+        assert_eq!(start_after_retention(&world).await, 2);
     });
+}
+
+#[test]
+fn a_running_member_holds_its_topic_when_that_is_made_again() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let request = subscribing(&[]).with_group_id(GroupId(HOLD.into()));
+        join_alone(&mut world.connect_to_coordinator(HOLD).await, request).await;
+        delete_topic(&world).await.unwrap();
+        world.client.create_topic(TOPIC, 2).await.unwrap();
+        configure(&world, &[("retention.ms", "10000")]).await.unwrap();
+        let start = world.client.list_offsets(&world.partitions[1..], Position::Earliest).await.unwrap()[0];
+        assert_eq!(start_after_retention(&world).await, start);
+    });
+}
+
+#[test]
+fn a_request_that_is_held_up_with_its_whole_connection_lifts_no_hold_at_the_earliest_offset() {
+    for late in [-1, 1] {
+        simulate(0, async move |simulation| {
+            let world = World::start(&simulation, 2, |_| {}).await;
+            configure(&world, &[("retention.ms", "10000")]).await.unwrap();
+            world.client.commit_offsets(HOLD, &[(world.partitions[1].clone(), -2)]).await.unwrap();
+            simulation.sleep(seconds(5)).await;
+            let mut request = crate::groups::commit(late).with_group_id(GroupId(HOLD.into()));
+            request.topics[0].partitions[0].partition_index = 1;
+            world.connect().await.call(&request).await.unwrap();
+            assert_eq!(start_after_retention(&world).await, 0, "the hold is lifted by {late}");
+        });
+    }
 }
 
 #[test]
