@@ -510,6 +510,7 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [A dump ended well with a part of a stream](dumps-took-part-of-a-stream.md)
 - [A deletion written as `null` left its row, and an envelope became a row of `NULL`s](null-deletions-and-envelopes.md)
 - [State that an import had loaded counted restated records again](loaded-state-counted-restated-records.md)
+- [MirrorMaker could change no setting, so a mirror deleted what its source kept](a-mirror-kept-its-old-retention.md)
 - [The old `AlterConfigs` dropped the retention that a job had set](old-alter-configs-drops-retention.md)
 - [Four stories that fail on some seeds](stories-that-fail-on-other-seeds.md)
 - [A short outage of the bucket hid a rollback](W1-a-short-outage-hid-a-rollback.md)

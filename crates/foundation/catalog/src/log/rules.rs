@@ -76,9 +76,19 @@ impl Rules {
     }
 
     /// Adds what a job has asked for to the `config` of `topic`, unless that says otherwise.
-    pub fn add_defaults(&self, topic: &str, config: &mut TopicConfig) {
+    pub(super) fn add_defaults(&self, topic: &str, config: &mut TopicConfig) {
         if self.by_topic.get(topic).is_some_and(|rules| rules.is_lasting) {
             config.0.entry("retention.ms".to_owned()).or_insert_with(|| "-1".to_owned());
+        }
+    }
+
+    /// Has each setting that `changes` take from the `present` ones of `topic` return to what a job has asked for.
+    pub fn keep_defaults(&self, topic: &str, present: &TopicConfig, changes: &mut BTreeMap<String, Option<String>>) {
+        let mut jobs = TopicConfig::default();
+        self.add_defaults(topic, &mut jobs);
+        for (name, value) in changes.iter_mut().filter(|(name, value)| value.is_none() && present.0.contains_key(*name))
+        {
+            *value = jobs.0.remove(name);
         }
     }
 

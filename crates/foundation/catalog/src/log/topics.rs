@@ -137,7 +137,7 @@ impl Command for AddPartitions {
 pub struct ConfigureTopic {
     /// Its name.
     pub name: String,
-    /// The new values. A setting without one returns to its default.
+    /// The new values. A setting without one returns to what a job has asked for, or else to its default.
     pub changes: BTreeMap<String, Option<String>>,
     /// Only says whether they could be changed.
     pub is_trial: bool,
@@ -146,10 +146,14 @@ pub struct ConfigureTopic {
 impl Command for ConfigureTopic {
     type Reply = Result<(), TopicRefusal>;
 
-    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+    fn apply(mut self, Catalog { log, plan, .. }: &mut Catalog, _: &Context) -> Self::Reply {
         let feeds_job = log.feeds_job(&self.name);
         let topic = log.layout.topics.get_mut(&self.name).ok_or(TopicRefusal::Unknown)?;
         let mut config = topic.config.clone();
+        // Its broker has done this too, but may not have heard of the job yet.
+        if plan.version >= ClusterVersion::THIRD {
+            log.layout.rules.keep_defaults(&self.name, &config, &mut self.changes);
+        }
         for (name, value) in self.changes {
             config.0.remove(&name);
             config.0.extend(value.map(|value| (name, value)));

@@ -74,8 +74,9 @@ fn describe_resource(
         BROKER => None,
         _ => Some(config_of(broker, *resource_type, resource_name)?),
     };
-    let described = options.iter().map(|option| {
-        let value = own.as_ref().and_then(|own| own.0.get(option.name));
+    let value_of = |option: &TopicOption| own.as_ref().and_then(|own| own.0.get(option.name));
+    let described = options.iter().filter(|option| option.has_default() || value_of(option).is_some()).map(|option| {
+        let value = value_of(option);
         DescribeConfigsResourceResult::default()
             .with_name(if own.is_some() { option.name } else { option.broker_name }.into())
             .with_value(Some(text(value.unwrap_or(&option.default))))
@@ -95,7 +96,7 @@ fn config_of(broker: &Broker, kind: i8, name: &str) -> Result<TopicConfig, Failu
     broker.view.borrow().layout.topics.get(name).map(|it| it.config.clone()).ok_or(refuse(TopicRefusal::Unknown))
 }
 
-/// What the request leaves out returns to its default, or to what the job has set: its client never chose to drop that.
+/// What the request leaves out is deleted.
 pub(super) async fn replace(
     broker: &Broker,
     guest: &Guest,
@@ -105,16 +106,11 @@ pub(super) async fn replace(
     check_commands(request.resources.len())?;
     let (options, mut responses) = (current_options(broker).await?, Vec::new());
     let changes = request.resources.iter().map(|resource| {
-        let changes = config_of(broker, resource.resource_type, &resource.resource_name).and_then(|old| {
+        let changes = config_of(broker, resource.resource_type, &resource.resource_name).and_then(|_| {
             let mut new = checked(&options, resource.configs.iter().map(|it| (&*it.name, it.value.as_deref())))?;
-            let mut jobs = TopicConfig::default();
-            broker.view.borrow().layout.rules.add_defaults(&resource.resource_name, &mut jobs);
-            for (name, value) in jobs.0.into_iter().filter(|(name, _)| old.0.contains_key(name)) {
-                new.0.entry(name).or_insert(value);
-            }
             Ok(options.iter().map(|option| (option.name.into(), new.0.remove(option.name))).collect())
         });
-        changes.map(|changes| configuring(&resource.resource_name, changes, request.validate_only))
+        changes.map(|changes| configuring(broker, &resource.resource_name, changes, request.validate_only))
     });
     let outcomes = submit(broker, guest, line, changes.collect()).await?;
     for (resource, outcome) in request.resources.into_iter().zip(outcomes) {
@@ -146,7 +142,7 @@ pub(super) async fn change(
     let changes = request.resources.iter().map(|resource| {
         let changes = config_of(broker, resource.resource_type, &resource.resource_name)
             .and_then(|config| changes_to(config, &options, &resource.configs));
-        changes.map(|changes| configuring(&resource.resource_name, changes, request.validate_only))
+        changes.map(|changes| configuring(broker, &resource.resource_name, changes, request.validate_only))
     });
     let outcomes = submit(broker, guest, line, changes.collect()).await?;
     for (resource, outcome) in request.resources.into_iter().zip(outcomes) {
@@ -161,7 +157,11 @@ pub(super) async fn change(
 fn changes_to(mut config: TopicConfig, options: &[TopicOption], asked: &[AlterableConfig]) -> Result<Changes, Failure> {
     let mut changes = Changes::new();
     for AlterableConfig { name, config_operation, value, .. } in asked {
-        let (option, value) = (find(options, name)?, value.as_deref().unwrap_or_default());
+        let (option, value) = match find(options, name) {
+            // MirrorMaker deletes every setting that its source knows of and has not set.
+            Err(_) if *config_operation == DELETE => continue,
+            found => (found?, value.as_deref().unwrap_or_default()),
+        };
         let before = config.0.remove(option.name).unwrap_or_else(|| option.default.clone());
         let stays = |item: &&str| !value.split(',').any(|other| other.trim() == *item);
         let after = match *config_operation {
@@ -177,6 +177,11 @@ fn changes_to(mut config: TopicConfig, options: &[TopicOption], asked: &[Alterab
     Ok(changes)
 }
 
-fn configuring(name: &str, changes: Changes, is_trial: bool) -> TopicChange {
+/// A setting that is deleted returns to what the job has set. Tools delete all that they were not told of.
+fn configuring(broker: &Broker, name: &str, mut changes: Changes, is_trial: bool) -> TopicChange {
+    let layout = &broker.view.borrow().layout;
+    if let Some(topic) = layout.topics.get(name) {
+        layout.rules.keep_defaults(name, &topic.config, &mut changes);
+    }
     TopicChange::Configure(ConfigureTopic { name: name.into(), changes, is_trial })
 }

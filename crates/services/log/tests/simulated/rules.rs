@@ -158,9 +158,23 @@ fn a_job_has_a_topic_kept_for_ever_until_an_administrator_says_otherwise() {
             world.cluster.query(Survey).await.0.topics[TOPIC].config.age_ms()
         };
         assert_eq!(age_after_a_start().await, Some(u64::MAX));
-        let changes = [("retention.ms".to_owned(), None)].into();
-        world.cluster.meta.execute(ConfigureTopic { name: TOPIC.to_owned(), changes, is_trial: false }).await.unwrap();
-        assert_eq!(age_after_a_start().await, None);
+        for (value, age_ms) in [(Some("5000".to_owned()), 5000), (None, u64::MAX)] {
+            let changes = [("retention.ms".to_owned(), value)].into();
+            let command = ConfigureTopic { name: TOPIC.to_owned(), changes, is_trial: false };
+            world.cluster.meta.execute(command).await.unwrap();
+            assert_eq!(age_after_a_start().await, Some(age_ms));
+        }
+    });
+}
+
+#[test]
+fn a_deleted_retention_returns_to_the_jobs_even_before_the_clusters_version_is_raised() {
+    simulate(0, async |simulation| {
+        let world = World::start_at_first_version(&simulation).await;
+        let lasting = [TOPIC.to_owned()].into();
+        world.cluster.meta.execute(DeclareInputs { release: Default::default(), topics: [].into(), lasting }).await;
+        crate::topics::delete_settings(&world, &["retention.ms"], &[]).await;
+        assert_eq!(setting(&world, "retention.ms").await, "-1");
     });
 }
 

@@ -84,8 +84,16 @@ fn a_setting_is_honoured_or_refused_with_all_beside_it() {
             configure(&world, &[("retention.ms", " +060000"), ("cleanup.policy", "delete, compact")]).await,
             Ok(())
         );
-        for bad in [("retention.ms", "-2"), ("retention.ms", "1h"), ("max.message.bytes", "9999999"), ("flush.ms", "1")]
-        {
+        for bad in [
+            ("retention.ms", "-2"),
+            ("retention.ms", "1h"),
+            ("max.compaction.lag.ms", "1"),
+            ("message.timestamp.before.max.ms", "1"),
+            ("message.timestamp.after.max.ms", "1"),
+            ("message.timestamp.type", "LogAppendTime"),
+            ("min.insync.replicas", "4"),
+            ("retension.ms", "1"),
+        ] {
             assert_eq!(configure(&world, &[("cleanup.policy", "delete"), bad]).await, Err(ErrorCode::InvalidConfig));
         }
         assert_eq!(setting(&world, "retention.ms").await, "60000");
@@ -98,6 +106,38 @@ fn a_setting_is_honoured_or_refused_with_all_beside_it() {
         simulation.sleep(seconds(1)).await;
         assert_eq!(send(first).await, Ok(0), "a retry of what is stored is not refused");
         assert_eq!(send(first.after(1)).await, Err(ErrorCode::MessageTooLarge));
+    });
+}
+
+pub async fn delete_settings(world: &World, names: &[&'static str], and_set: &[(&'static str, &str)]) {
+    let mut request = configuring(and_set);
+    let deletions =
+        names.iter().map(|&name| AlterableConfig::default().with_name(name.into()).with_config_operation(1));
+    request.resources[0].configs.extend(deletions);
+    let response = world.greet(&world.leader().await).await.unwrap().call(&request).await.unwrap();
+    assert_eq!(outcome(response.responses[0].error_code), Ok(()));
+}
+
+#[test]
+fn what_a_mirror_sets_and_deletes_is_taken_and_lets_no_more_in() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let values = [
+            ("retention.ms", "-1"),
+            ("flush.ms", "1"),
+            ("compression.type", "zstd"),
+            ("preallocate", "true"),
+            ("max.message.bytes", "9999999"),
+            ("message.timestamp.after.max.ms", "9223372036854775807"),
+        ];
+        delete_settings(&world, &["segment.jitter.ms", "some.later.setting"], &values).await;
+        for (name, value) in values {
+            assert_eq!(setting(&world, name).await, value);
+        }
+        let mut connection = world.connect().await;
+        let (large, early) = (batch(&"x".repeat(2 << 20), 0, None), batch("a reading", i64::MAX / 2, None));
+        assert_eq!(write(&mut connection, produce(large)).await, Err(ErrorCode::MessageTooLarge));
+        assert_eq!(write(&mut connection, produce(early)).await, Err(ErrorCode::InvalidTimestamp));
     });
 }
 
