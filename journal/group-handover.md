@@ -54,12 +54,22 @@ Heartbeats during a round now renew the group too, since a round can outlast the
 | a user with few rights | The owner of the group pays for the roster. Each member's user is stored, so other users stay shut out after a move |
 | a crash between storing a welcome and sending it | A new member that never got its id is waited for for one session. A static one takes its own place |
 
+## What it gains
+
+Three groups of three librdkafka consumers each (eager, cooperative and static) committed after every batch, while a producer wrote 1,000 records a second to three machines.
+The cluster went through `weir restart`, and then each broker was killed once and paused once for 5 s. This is one run of each build.
+
+| | records read twice, in the three groups | failed commits | assignments after the first |
+| --- | --- | --- | --- |
+| 0.3.0 | 1,392, 726 and 1,492 of 71,400 | 23 | 23 |
+| with rosters | none of 71,600 | 0 | 0 |
+
 ## Tests, and what they found
 
 `log/tests/simulated/handover.rs` has the cases. In its last story, static members restart and start rounds while their coordinators crash and pause: none may be expelled, and no former generation may commit.
 The planted bugs `log-tells-unstored-roster`, `log-overlooks-a-move` and `log-expels-unasked` take out rules 1, 3 and 4, and are caught.
 
-- I had thought three rules enough. Seed 5 of that story failed: a member got its id from the new coordinator, and 8 ms later a broker that was behind led it to the former one, which was behind too and did not know it. Hence rule 4.
+- I had thought three rules enough. Seed 5 of that story failed: a member got its id from the new coordinator, and 8 ms later a broker that was behind led it to the former one, which was behind too and did not know it. Hence rule 4. With it, 200 more seeds passed.
 - The test of a raised version failed at first. The storing task slept while there were no members, and at version 2 nothing woke it.
 - The first story for rule 3 did not catch its planted bug. A broker that is killed is marked down only after the paused one has woken and seen the layout in between. The story now ends that session on purpose.
 - Three tests had asserted that members are forgotten. Two now assert that they are known. The third tests the guard for forgotten members, and now uses a group that is too large to store.

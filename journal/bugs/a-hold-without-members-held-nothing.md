@@ -22,7 +22,7 @@ A question founds no hold that was deleted after its connection began, and a del
 
 ## The lead on a hold at -2 was true
 
-A connection that has had no answer may have been held up whole, so its requests may not set an offset back. That was tested as "the new offset is lower". A deletion is -1, which is above -2, so it passed, and released the partition.
+A connection that has had no answer may have been held up whole, so its requests may not set an offset back. That was tested as "the new offset is lower". A deletion is -1, which is above -2, so it passed, and released the partition. A raw client showed it on 0.3.0.
 A delayed commit of a higher offset passed too, and lifted a hold that had since been reset. Now such a request deletes no offset and moves no hold. It gets `COORDINATOR_LOAD_IN_PROGRESS`, and a client that is still there sends it again.
 
 ## A topic that is made again
