@@ -188,7 +188,6 @@ impl From<DataFusionError> for SqlError {
                     .error("the query needs more memory than it may have; narrow it with WHERE or LIMIT");
             }
             DataFusionError::ArrowError(inner, _) => state_of_arrow(inner),
-            DataFusionError::SQL(..) => SqlState::SYNTAX,
             DataFusionError::NotImplemented(_) => SqlState::NOT_SUPPORTED,
             DataFusionError::SchemaError(inner, _) => match **inner {
                 SchemaError::FieldNotFound { .. } => SqlState::UNKNOWN_COLUMN,
