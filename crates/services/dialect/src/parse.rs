@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::mem::replace;
 use std::ops::ControlFlow;
 
-use sqlparser::ast::{Expr, Statement, visit_expressions_mut};
+use sqlparser::ast::{Expr, Statement};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::ParserError;
@@ -16,7 +16,7 @@ use crate::error::{Result, SqlError, SqlState, unsupported};
 /// The statements in `text`. It is a syntax error only if it is one in PostgreSQL.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
     let mut statements = parse_tokens(text)?;
-    let outcome = visit_expressions_mut(&mut statements, |expression| match expression {
+    let outcome = weir_parser::edit_expressions(&mut statements, |expression| match expression {
         // The parser takes it for a plain call, whose arguments would be the other way round.
         Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("position") => {
             ControlFlow::Break(syntax_error("write position(part IN text)"))

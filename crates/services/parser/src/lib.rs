@@ -3,6 +3,8 @@
 //! `sqlparser` tries some constructs in several ways, so the time for nested ones doubles with each level. This is a
 //! crate apart so that it can be fuzzed without building DataFusion again.
 
+mod walk;
+
 use std::any::TypeId;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -14,6 +16,8 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use squawk_parser::{EntryPoint, LexedStr, StrStep};
+
+pub use walk::{Node, NodeMut, Syntax, edit, edit_expressions, walk, walk_expressions};
 
 /// How deeply the parser may recurse. A statement may be 100 deep, and a level such as `1 + (SELECT …)` takes several calls.
 pub const MOST_NESTED_CALLS: usize = 410;

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
-use sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, TableAlias, TableFactor, visit_expressions};
+use sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, TableAlias, TableFactor};
 
 use super::call::Call;
 use super::each_row::Shape;
@@ -58,7 +58,7 @@ pub(super) fn is_lateral(factor: &TableFactor) -> bool {
     };
     match factor {
         TableFactor::Derived { lateral, .. } => *lateral,
-        _ => matches!(FunctionItem::of(factor), Ok(Some(_))) && visit_expressions(factor, find).is_break(),
+        _ => matches!(FunctionItem::of(factor), Ok(Some(_))) && weir_parser::walk_expressions(factor, find).is_break(),
     }
 }
 

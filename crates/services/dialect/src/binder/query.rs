@@ -8,9 +8,9 @@ use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::logical_expr::logical_plan::RecursiveQuery;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use sqlparser::ast::{
-    self, Distinct, Expr, LimitClause, ObjectName, OrderByExpr, OrderByKind, SetExpr, SetOperator, SetQuantifier,
-    Visit, visit_relations,
+    self, Distinct, Expr, LimitClause, OrderByExpr, OrderByKind, SetExpr, SetOperator, SetQuantifier,
 };
+use weir_parser::{Node, Syntax};
 
 use super::names::{Scope, identifier, name_in};
 use super::plan::Ordered;
@@ -146,12 +146,12 @@ impl Binder<'_> {
         }
         for (index, (table, name)) in with.cte_tables.iter().zip(names).enumerate() {
             refuse_if(table.from.is_some(), "this form of WITH")?;
-            let mut relation = match with.recursive && times_read(&table.query, &name) > 0 {
+            let mut relation = match with.recursive && times_read(&*table.query, &name) > 0 {
                 true => self.recursive(table, first + index)?,
                 false => self.query(&table.query).and_then(|relation| self.finish(relation))?,
             };
             relation.rename(&table.alias)?;
-            if times_read(query, &name) - times_read(&table.query, &name) > 1 {
+            if times_read(query, &name) - times_read(&*table.query, &name) > 1 {
                 relation.plan = share(relation.plan)?;
             }
             match with.recursive {
@@ -202,7 +202,7 @@ impl Binder<'_> {
             _ => matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Filter(_)),
         };
         let mut steps = std::iter::successors(Some(&next), |node| node.inputs().first().copied());
-        if !is_bare || times_read(right, &name) != 1 {
+        if !is_bare || times_read(&**right, &name) != 1 {
             return Err(refused());
         }
         let is_distinct = *set_quantifier != SetQuantifier::All;
@@ -280,10 +280,10 @@ fn reads_round_plainly(next: &SetExpr, name: &str) -> bool {
 }
 
 /// How often `syntax` names the table `name`, or another that hides it.
-fn times_read(syntax: &impl Visit, name: &str) -> usize {
+fn times_read(syntax: &impl Syntax, name: &str) -> usize {
     let mut count = 0;
-    let _ = visit_relations(syntax, |table: &ObjectName| {
-        count += usize::from(name_in("", table).is_ok_and(|table| table == name));
+    let _ = weir_parser::walk(syntax, |node| {
+        count += usize::from(matches!(node, Node::Table(table) if name_in("", table).is_ok_and(|table| table == name)));
         ControlFlow::<()>::Continue(())
     });
     count

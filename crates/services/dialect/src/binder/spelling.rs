@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr as Planned, LogicalPlan};
-use sqlparser::ast::{Expr, GroupByExpr, Ident, visit_expressions_mut};
+use sqlparser::ast::{Expr, GroupByExpr, Ident};
 
 use super::Binder;
 use super::group::Grouping;
@@ -189,7 +189,7 @@ impl Binder<'_> {
 /// Without case, and without the names of columns, which the plan tells apart.
 fn spelling(expression: &Expr) -> Rc<str> {
     let mut expression = expression.clone();
-    let _ = visit_expressions_mut(&mut expression, |part| {
+    let _ = weir_parser::edit_expressions(&mut expression, |part| {
         if matches!(part, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) {
             *part = Expr::Identifier(Ident::new("_"));
         }

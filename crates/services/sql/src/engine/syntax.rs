@@ -2,10 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use sqlparser::ast::{
-    self, BinaryOperator, Expr, Ident, Select, SelectItem, Statement, Value, Visit, VisitMut, Visitor, VisitorMut,
-    visit_expressions, visit_expressions_mut,
-};
+use sqlparser::ast::{self, BinaryOperator, Expr, Ident, SelectItem, Statement, Value};
+use weir_parser::{Node, NodeMut, Syntax, edit_expressions, walk_expressions};
 
 use crate::error::{Result, SqlError, SqlState, read_only};
 
@@ -34,48 +32,35 @@ pub(super) fn parse(text: &str) -> Result<Statement> {
         Ok(_) => return Err(weir_dialect::refusal(text, format_args!("this form of {}", verb.to_uppercase()))),
         Err(error) => return Err(error),
     };
-    Visit::visit(&statement, &mut Checker { depth: 0, parentheses: 0 }).break_value().map_or(Ok(statement), Err)
+    check(&statement).break_value().map_or(Ok(statement), Err)
 }
 
-struct Checker {
-    depth: usize,
-    parentheses: usize,
-}
-
-impl Visitor for Checker {
-    type Break = SqlError;
-
-    fn pre_visit_statement(&mut self, statement: &Statement) -> ControlFlow<SqlError> {
-        match statement {
-            Statement::Query(_) | Statement::Explain { .. } => ControlFlow::Continue(()),
-            _ => ControlFlow::Break(read_only()),
-        }
-    }
-
-    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<SqlError> {
-        if query.locks.is_empty() { ControlFlow::Continue(()) } else { ControlFlow::Break(read_only()) }
-    }
-
-    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<SqlError> {
-        if select.into.is_none() { ControlFlow::Continue(()) } else { ControlFlow::Break(read_only()) }
-    }
-
-    fn pre_visit_expr(&mut self, expression: &Expr) -> ControlFlow<SqlError> {
-        self.depth += nesting(expression);
-        self.parentheses += usize::from(matches!(expression, Expr::Nested(_)));
-        if self.depth.max(self.parentheses) > MAX_DEPTH {
+fn check(statement: &Statement) -> ControlFlow<SqlError> {
+    let (mut depth, mut parentheses) = (0, 0);
+    weir_parser::walk(statement, |node| {
+        let writes = match node {
+            Node::Statement(statement) => !matches!(statement, Statement::Query(_) | Statement::Explain { .. }),
+            Node::Query(query) => !query.locks.is_empty(),
+            Node::Select(select) => select.into.is_some(),
+            Node::Table(_) => false,
+            Node::Expression(expression) => {
+                depth += nesting(expression);
+                parentheses += usize::from(matches!(expression, Expr::Nested(_)));
+                false
+            }
+            Node::EndOfExpression(expression) => {
+                depth -= nesting(expression);
+                parentheses -= usize::from(matches!(expression, Expr::Nested(_)));
+                false
+            }
+        };
+        if depth.max(parentheses) > MAX_DEPTH {
             return ControlFlow::Break(
                 SqlState::TOO_COMPLEX.error(format!("an expression may be {MAX_DEPTH} operators or parentheses deep")),
             );
         }
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expression: &Expr) -> ControlFlow<SqlError> {
-        self.depth -= nesting(expression);
-        self.parentheses -= usize::from(matches!(expression, Expr::Nested(_)));
-        ControlFlow::Continue(())
-    }
+        if writes { ControlFlow::Break(read_only()) } else { ControlFlow::Continue(()) }
+    })
 }
 
 /// Long chains of conditions are common, and cheaper to plan. Parentheses are counted apart.
@@ -90,7 +75,7 @@ fn nesting(expression: &Expr) -> usize {
 /// The highest `n` of any `$n`.
 pub(super) fn parameter_count(statement: &Statement) -> usize {
     let mut count = 0;
-    let _ = visit_expressions(statement, |expression| {
+    let _ = walk_expressions(statement, |expression| {
         count = count.max(parameter_number(expression).unwrap_or(0));
         ControlFlow::<()>::Continue(())
     });
@@ -98,7 +83,7 @@ pub(super) fn parameter_count(statement: &Statement) -> usize {
 }
 
 /// Whether its expressions do nothing but pass values to `set_config` and `current_setting`.
-pub(super) fn only_handles_settings(statement: &impl ast::Visit) -> bool {
+pub(super) fn only_handles_settings(statement: &impl Syntax) -> bool {
     let is_about_settings = |expression: &Expr| match expression {
         Expr::Value(_) | Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Nested(_) => true,
         // A column may hold times.
@@ -112,14 +97,14 @@ pub(super) fn only_handles_settings(statement: &impl ast::Visit) -> bool {
         other => is_call_of(other, "set_config") || is_call_of(other, "current_setting"),
     };
     let visit = |it: &Expr| if is_about_settings(it) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) };
-    visit_expressions(statement, visit).is_continue()
+    walk_expressions(statement, visit).is_continue()
 }
 
 /// Whether each column of its result is a call of `set_config`, and nothing is computed after one that could change it.
 pub(super) fn only_gives_settings(statement: &Statement) -> bool {
     let Statement::Query(query) = statement else { return false };
     let (mut may_have_changed, mut calls) = (false, 0);
-    let _ = visit_expressions(statement, |it| {
+    let _ = walk_expressions(statement, |it| {
         calls += usize::from(is_call_of(it, "set_config"));
         ControlFlow::<()>::Continue(())
     });
@@ -156,9 +141,9 @@ fn parameter_number(expression: &Expr) -> Option<usize> {
 
 /// Puts `constants` in the place of the parameters that have one.
 pub(super) fn bind(statement: &mut Statement, constants: &[Option<Expr>]) -> Result<()> {
-    let _ = VisitMut::visit(statement, &mut NameParameters);
+    let _ = weir_parser::edit(statement, name_parameters);
     let mut budget = MAX_BOUND_BYTES;
-    let outcome = visit_expressions_mut(statement, |expression| {
+    let outcome = edit_expressions(statement, |expression| {
         if let Some(constant) = parameter_number(expression).and_then(|number| constants.get(number - 1)?.as_ref()) {
             let Some(left) = budget.checked_sub(constant.to_string().len()) else {
                 return ControlFlow::Break(SqlState::LIMIT_EXCEEDED.error("the parameters are too large"));
@@ -172,22 +157,17 @@ pub(super) fn bind(statement: &mut Statement, constants: &[Option<Expr>]) -> Res
 }
 
 /// Keeps the name of a column that is only a parameter. The cast in its place would give it the name of its type.
-struct NameParameters;
-
-impl VisitorMut for NameParameters {
-    type Break = ();
-
-    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
-        fn is_parameter(expression: &Expr) -> bool {
-            matches!(expression, Expr::Nested(inner) if is_parameter(inner)) || parameter_number(expression).is_some()
-        }
-        for item in &mut select.projection {
-            if let SelectItem::UnnamedExpr(expr) = item
-                && is_parameter(expr)
-            {
-                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', "?column?") };
-            }
-        }
-        ControlFlow::Continue(())
+fn name_parameters(node: NodeMut) -> ControlFlow<()> {
+    fn is_parameter(expression: &Expr) -> bool {
+        matches!(expression, Expr::Nested(inner) if is_parameter(inner)) || parameter_number(expression).is_some()
     }
+    let NodeMut::Select(select) = node else { return ControlFlow::Continue(()) };
+    for item in &mut select.projection {
+        if let SelectItem::UnnamedExpr(expr) = item
+            && is_parameter(expr)
+        {
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', "?column?") };
+        }
+    }
+    ControlFlow::Continue(())
 }
