@@ -152,7 +152,7 @@ ones to quote.
 | [cost](cost.md) | the workers' bottlenecks, in turn |
 | [cost-of-durability](cost-of-durability.md) | those of the log, the stores, the voters and the ledger |
 | [backlog](backlog.md) | catching up: finding state, JSON, and fresh pages |
-| [build-time](build-time.md) | fewer test programs, and less of DataFusion |
+| [build-time](build-time.md) | generic code that was compiled again in each crate, less of DataFusion, and how CI schedules tests |
 | [memory](memory.md) | three allocators by size, and what else was resident for nothing |
 | [cost-of-mending](cost-of-mending.md) | what closing the known defects cost the standard run, and how often a fix needed fixing |
 | [cost-of-output](cost-of-output.md) | the sink, merges and readers, and where the other roles' CPU goes |
