@@ -77,4 +77,22 @@ The coordinator sends the set as one more part of a deployment's state, since th
 
 ## Cost
 
-Not yet measured.
+Instructions for each value, by callgrind, for 100,000 values, one run each. `weir-state` and `weir-packed` were fully optimised on both sides, and the crates below them were not. No whole worker was profiled, and no time was taken.
+
+| | four integers, before | after | a text, an option, an enum and a list, before | after |
+| --- | --- | --- | --- | --- |
+| a table's snapshot, with its key | 409 | 264 | 3,208 | 922 |
+| a put into an archive | 894 | 533 | 2,452 | 829 |
+| packing columns to send | 199 | 95 | 2,408 | 771 |
+| unpacking them | 102 | 99 | 1,316 | 1,235 |
+| reading a row | 149 | 148 | 936 | 791 |
+
+| | with one `serde(with)` field, before | after | a converted list like billing's, before | after |
+| --- | --- | --- | --- | --- |
+| a table's snapshot | 781 | 732 | 1,667 | 1,617 |
+| a put into an archive | 949 | 882 | 1,396 | 1,188 |
+
+**One thing got worse.** The table with a `with` field now takes 23.8 bytes for each entry, where it took 13.0, because it is saved as rows. Columns would need each batch to be read back beside the check of each leaf, at an estimated 1,100 instructions. That was not built.
+
+The code grew, where the review had expected it to shrink: about 3,600 lines without tests have taken the place of 2,470. A quarter is the macro and its support, and a sixth the implementations for other types.
+Compile time was not measured: the computer was too busy for single runs to say anything.

@@ -311,3 +311,21 @@ fn a_conversion_may_rebuild_a_cache_and_must_lose_nothing() {
     assert_comes_back([Summed(vec![1, 2], 3)]);
     assert!(!passes(Summed(vec![1, 2], 4)));
 }
+
+#[test]
+fn damaged_bytes_give_an_error_or_a_value_that_comes_back() {
+    type All = (DateTime<FixedOffset>, NaiveTime, Decimal, uuid::Uuid, SocketAddr, [Option<Vec<u8>>; 2]);
+    let odd = DateTime::<Utc>::MAX_UTC.with_timezone(&FixedOffset::east_opt(1).unwrap());
+    let (address, mut sound) = (SocketAddrV6::new(7.into(), 80, 1, 2).into(), Vec::new());
+    encode::<All>(&(odd, NaiveTime::MIN, Decimal::MIN, uuid::Uuid::max(), address, [Some(vec![1]), None]), &mut sound);
+    let mut read = 0;
+    for (place, byte) in (0..sound.len()).flat_map(|place| (0..=255).map(move |byte| (place, byte))) {
+        let mut bytes = sound.clone();
+        bytes[place] = byte;
+        if let Ok(value) = decode::<All>(&mut &bytes[..]) {
+            assert_comes_back([value]);
+            read += 1;
+        }
+    }
+    assert!(read > sound.len());
+}
