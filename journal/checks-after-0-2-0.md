@@ -96,7 +96,7 @@ Three looked at `e3761bf9` for about an hour each, and one read older changes. F
 | the fixes of copies | 7 | 7 |
 | the second fixes of SQL | 4 | 2 |
 
-One run of the last, with workers of two releases, had an epoch cover an offset for which its checker had noted no acknowledgement. That is unexplained. A second run was exact.
+One run of the last, with workers of two releases, had an epoch cover an offset for which its checker had noted no acknowledgement. A second run was exact. [librdkafka acknowledges some records without an offset](bugs/leads-on-producers.md), which would explain it.
 
 **The promise check** ran 26 scenarios on `e3761bf9`: `postgres` with seed 11001, `bucket-outages` with 10002, `kept` with 10001, and the others with 12001. It found P19 and P68 broken, both by earlier fixes, and no other.
 A review of its unreviewed changes (K69) found only P140's wording weaker, which is put back.
