@@ -34,7 +34,7 @@ Weir's own client now always fetches in version 12, so as not to be among them. 
 **Left.**
 
 - A record with neither key nor partition goes to the next partition at each try, and so is stored twice: 4 of 1,529 in one run. The log cannot tell that from an equal record which is sent to another partition.
-  Such a producer may also get stuck. `checks/known/kafkajs-doubles-a-record-without-a-key.py` shows the first.
+  Such a producer may also get stuck. The first is a limit that stands in docs/guarantees.md. At `36dc65a7`, `checks/known/kafkajs-doubles-a-record-without-a-key.py` shows it.
 - At its default of five retries, a call that gives up when it is half stored leaves the producer failing in those partitions. It says so, and nothing is lost.
 - By reading: if the ids get mixed up while a call holds the lock, the producer hangs. And while the first broker is away, an admin client that has named a topic may list some groups twice.
 

@@ -269,8 +269,10 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [L5: a late commit made a consumer skip the start of a topic that was made again](L5-late-commit-into-a-new-topic.md)
 - [L6: a confirmed commit went to the deleted topic](L6-commit-to-a-deleted-topic.md)
 - [L7: an idempotent producer dies when one of its topics was made again](L7-producer-outlives-its-topic.md)
-- [L8 and K7: librdkafka stores a batch twice (open)](L8-new-epochs.md)
+- [L8 and K7: librdkafka and Java stored a batch twice in a new epoch](L8-new-epochs.md)
+- [Two leads on producers: doubles under plain resets, and an offset that nobody had acknowledged](leads-on-producers.md)
 - [L9 and K4: kafkajs lost and doubled records when a broker failed](L9-kafkajs-gets-one-leader.md)
+- [Sound records got the final error of another batch](sound-records-got-anothers-error.md)
 - [L10: A write got two replicas although three stores were up](L10-two-replicas-after-a-power-cut.md)
 - [L11: A deleted key came back after a block had been unreadable](L11-a-deleted-key-came-back.md)
 - [L12: Nothing looked for damage in the bucket, and a backup mishandled it](L12-nothing-scrubbed-the-bucket.md)

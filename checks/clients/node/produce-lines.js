@@ -1,5 +1,6 @@
 // For each line of input, has kafkajs send each of its words to all three partitions of a new topic, in calls that are
 // under way together. It prints "sending", and then how they went. The line "read" prints what a consumer gets.
+// With the word "large", the last partition gets a record that is too large.
 const { Kafka, logLevel } = require("kafkajs");
 
 async function read(kafka, admin, topic) {
@@ -23,8 +24,9 @@ async function main([address, topic]) {
       console.log(await read(kafka, admin, topic));
       continue;
     }
-    const send = (value) => producer.send({ topic, messages: [0, 1, 2].map((partition) => ({ partition, value })) });
-    const outcome = Promise.all(line.split(" ").map(send)).then(() => "stored", (error) => error.name);
+    const record = (value, partition) => ({ partition, value: value == "large" && partition == 2 ? "x".repeat(2 << 20) : value });
+    const send = (value) => producer.send({ topic, messages: [0, 1, 2].map((partition) => record(value, partition)) });
+    const outcome = Promise.all(line.split(" ").map(send)).then(() => "stored", (error) => error.type ?? error.name);
     console.log("sending");
     console.log(await outcome);
   }

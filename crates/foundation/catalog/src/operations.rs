@@ -244,6 +244,7 @@ commands! {
     log::DeclareInputs = 70,
     log::KeepOrder = 470 since 2,
     log::CountRefusals = 71,
+    log::CountDuplicates = 240 since 3,
     log::MergeSequences = 60,
     log::TakeLogTime = 480 since 2,
 
@@ -360,6 +361,7 @@ queries! {
     log::LayoutVersion = 15,
     log::Survey = 16,
     log::ListRefusals = 70,
+    log::ListDuplicates = 240 since 3,
     log::ReadClockErrors = 250,
     log::ReadVouchedTime = 530 since 2,
     log::LatestStamp = 470 since 2,

@@ -55,6 +55,8 @@ pub(crate) struct Broker {
     pub displaced_groups: RefCell<BTreeMap<String, Moment>>,
     /// Each user has room of their own, which outlasts their connections.
     pub gaps: RefCell<BTreeMap<UserId, Gaps>>,
+    /// The same holds for the batches that may be duplicates.
+    pub suspects: RefCell<BTreeMap<UserId, crate::duplicates::Suspects>>,
     /// Closes every connection.
     pub dismissal: Notify,
     /// Kept for the sake of its buffer.
@@ -103,6 +105,7 @@ impl Broker {
             handover: Default::default(),
             displaced_groups: RefCell::default(),
             gaps: RefCell::default(),
+            suspects: RefCell::default(),
             dismissal: Notify::new(),
             is_sequencing: Cell::new(false),
             sequenced: Notify::new(),

@@ -1,8 +1,8 @@
 //! Keeps a refusal from making an idempotent producer store other batches twice.
 //!
 //! After a final error, librdkafka and Java's client begin a new epoch, and number afresh the batches that they still
-//! hold. librdkafka also does after "out of order". If one of those batches is stored already, nothing tells its copy
-//! from new records. So a client that was told to send something again is refused nothing until it has done so
+//! hold. librdkafka also does after "out of order". If one of those batches is stored already, its copy
+//! can at best be [refused](crate::duplicates). So a client that was told to send something again is refused nothing until it has done so
 //! ([`Doubt`]). Another broker may have told it that, so it hears of a gap only once it has shown that it will not fill
 //! it ([`Gaps`]).
 
@@ -41,6 +41,8 @@ pub(crate) struct Stream {
 pub(crate) struct Sent {
     pub stream: Stream,
     is_first: bool,
+    /// Whether it is [known not to be stored](crate::sequencer::Fate::Withheld), so that its error leaves no doubt.
+    pub is_withheld: bool,
 }
 
 /// The stream of each batch in `request`. Only an idempotent producer's batches have one.
@@ -50,7 +52,8 @@ pub(crate) fn streams_of(request: &ProduceRequest) -> Vec<Option<Sent>> {
         topic.partition_data.iter().map(move |data| {
             let Sequence { producer, epoch, first } =
                 Batch::split_from(&mut data.records.clone()?).ok()??.sequence()?;
-            Some(Sent { stream: Stream { producer, epoch, topic_hash, partition: data.index }, is_first: first == 0 })
+            let stream = Stream { producer, epoch, topic_hash, partition: data.index };
+            Some(Sent { stream, is_first: first == 0, is_withheld: false })
         })
     });
     streams.collect()
@@ -68,7 +71,8 @@ pub(crate) fn screen(
     for (answer, sent) in answers(response).zip(streams) {
         sent.iter().for_each(|&sent| doubt.track_beginning(sent, answer));
     }
-    let errors = Vec::from_iter(answers(response).filter_map(|answer| ErrorCode::try_from_code(answer.error_code)));
+    let telling = answers(response).zip(streams).filter(|(_, sent)| !sent.is_some_and(|sent| sent.is_withheld));
+    let errors = Vec::from_iter(telling.filter_map(|(answer, _)| ErrorCode::try_from_code(answer.error_code)));
     let is_in_doubt = doubt.note(&errors, asked_at, now);
     for (answer, sent) in answers(response).zip(streams) {
         let error = ErrorCode::try_from_code(answer.error_code);
@@ -109,7 +113,7 @@ pub(crate) struct Doubt {
 impl Doubt {
     /// A producer that the log may have forgotten is told so, unless it begins at 0. But if it has tried to, its later
     /// batches only lie behind a gap.
-    fn track_beginning(&mut self, Sent { stream, is_first }: Sent, answer: &mut PartitionProduceResponse) {
+    fn track_beginning(&mut self, Sent { stream, is_first, .. }: Sent, answer: &mut PartitionProduceResponse) {
         match ErrorCode::try_from_code(answer.error_code) {
             Some(UnknownProducerId) if !is_first && self.unbegun.contains(&stream) => {
                 answer.error_code = OutOfOrderSequenceNumber.code();

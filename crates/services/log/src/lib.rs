@@ -22,6 +22,7 @@ mod consumer_protocol;
 mod cores;
 mod door;
 mod doubt;
+mod duplicates;
 mod errand;
 mod expansion;
 mod flusher;

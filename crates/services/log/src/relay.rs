@@ -11,7 +11,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::{rc::Rc, time::Duration};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TopicName};
@@ -20,14 +20,18 @@ use weir_kafka::{Connection, ErrorCode};
 use weir_runtime::faults::reached;
 use weir_security::Caller;
 
-use crate::{broker::Broker, door::Guest, sequencer::Fate, staging::Pending};
+use crate::sequencer::{Fate, StreamEnd};
+use crate::staging::{Pending, ValidBatch};
+use crate::{broker::Broker, door::Guest};
 
 /// The first version of the request that has tagged fields.
 const VERSION: i16 = 9;
 /// The field that marks a request as relayed, and names its user. Apache Kafka's own tags count up from 0.
 const USER_TAG: i32 = 22_354;
-/// The field that marks a batch which [carries on](crate::staging::ValidBatch::carries_on).
+/// The field that marks a batch which [carries on](ValidBatch::carries_on).
 const CARRYOVER_TAG: i32 = 22_355;
+/// The field that says what a batch was [compared with](ValidBatch::compared_with).
+const COMPARED_TAG: i32 = 22_356;
 /// A request is full with so many batches or bytes.
 const MOST_BATCHES: usize = 8192;
 const MOST_BYTES: usize = 8 << 20;
@@ -81,9 +85,20 @@ pub(crate) fn user_of(request: &ProduceRequest, guest: &Guest) -> Option<UserId>
     Some(UserId(u64::from_be_bytes(user[..].try_into().ok()?)))
 }
 
-/// Only the broker to which a client talks can tell.
-pub(crate) fn carries_on(route: Route, data: &PartitionProduceData) -> bool {
-    route.relayed_for().is_some() && data.unknown_tagged_fields.contains_key(&CARRYOVER_TAG)
+/// What the broker to which the client talks has found out about `batch`, for its leader.
+fn marks_of(batch: &ValidBatch) -> BTreeMap<i32, Bytes> {
+    let encode = |StreamEnd { epoch, next }| [&epoch.to_be_bytes()[..], &next.to_be_bytes()].concat().into();
+    let compared = batch.compared_with.map(|end| (COMPARED_TAG, encode(end)));
+    batch.carries_on.then_some((CARRYOVER_TAG, Bytes::new())).into_iter().chain(compared).collect()
+}
+
+/// Gives `batch` the marks in `data`, if another broker has relayed it.
+pub(crate) fn read_marks(batch: &mut ValidBatch, data: &PartitionProduceData) {
+    if batch.route.relayed_for().is_some() {
+        let decode = |mut it: Bytes| Some(StreamEnd { epoch: it.try_get_i16().ok()?, next: it.try_get_u32().ok()? });
+        batch.carries_on = data.unknown_tagged_fields.contains_key(&CARRYOVER_TAG);
+        batch.compared_with = data.unknown_tagged_fields.get(&COMPARED_TAG).cloned().and_then(decode);
+    }
 }
 
 /// The broker to which this one relays batches for `partition`, if it does.
@@ -202,9 +217,7 @@ fn request(broker: &Broker, user: UserId, batches: &[Pending]) -> Option<Produce
             PartitionProduceData::default()
                 .with_index(number)
                 .with_records(Some(it.batch.storable.sent().bytes().clone()))
-                .with_unknown_tagged_fields(
-                    it.batch.carries_on.then_some((CARRYOVER_TAG, Bytes::new())).into_iter().collect(),
-                )
+                .with_unknown_tagged_fields(marks_of(&it.batch))
         };
         topics.last_mut().expect("there is one").partition_data.extend(batches.iter().map(data));
     }

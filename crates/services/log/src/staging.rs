@@ -12,7 +12,7 @@ use weir_catalog::log::PartitionId;
 use weir_kafka::Storable;
 use weir_runtime::Moment;
 
-use crate::sequencer::{Claim, Fate, Offer};
+use crate::sequencer::{Claim, Fate, Offer, StreamEnd};
 use crate::{allowance::Allowance, memory::Pinned};
 
 /// What a batch counts for beyond its size: the memory and the work of keeping track of it.
@@ -64,6 +64,9 @@ pub(crate) struct ValidBatch {
     pub breaks_rule: bool,
     /// Whether it follows what its producer stored in a deleted topic of the same name. It may then begin its stream.
     pub carries_on: bool,
+    /// Where its stream ended when it was found to be no [duplicate](crate::duplicates), if it had to be. A batch from a
+    /// connection that has died may yet be stored before it.
+    pub compared_with: Option<StreamEnd>,
     pub route: crate::relay::Route,
     pub max_timestamp: i64,
     pub storable: Storable,
@@ -73,7 +76,8 @@ impl ValidBatch {
     pub fn offer(&self, max_record_bytes: usize) -> Offer {
         let is_too_large = self.largest_record_bytes > max_record_bytes;
         let refusal = if self.breaks_rule { Some(Fate::BreaksRule) } else { is_too_large.then_some(Fate::TooLarge) };
-        Offer { records: self.records, claim: self.claim, refusal, carries_on: self.carries_on }
+        let ValidBatch { records, claim, carries_on, compared_with, .. } = *self;
+        Offer { records, claim, refusal, carries_on, compared_with }
     }
 }
 

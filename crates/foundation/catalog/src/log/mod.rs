@@ -9,6 +9,7 @@ mod append;
 mod clock_errors;
 mod config;
 mod coverage;
+mod duplicates;
 mod forerunners;
 mod gaps;
 mod groups;
@@ -47,6 +48,7 @@ pub use append::{Append, Appended, StagedPage, StagedPiece, StagedRange};
 pub use clock_errors::{ClockErrors, ReadClockErrors, TakeLogTime};
 pub use config::{LEAST_COMPACTION_LAG_MS, TopicConfig};
 pub use coverage::Coverage;
+pub use duplicates::{CountDuplicates, Duplicates, ListDuplicates};
 pub use forerunners::FormerPartitions;
 pub use groups::{
     AskOfHold, AwaitsMembers, CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge,
@@ -113,6 +115,9 @@ pub struct Log {
     first_offset: i64,
     #[serde(default)]
     refusals: rules::RefusalCounts,
+    /// By topic.
+    #[serde(default)]
+    duplicates: BTreeMap<String, Duplicates>,
     /// For each topic with settings of its own.
     #[serde(default)]
     aging: BTreeMap<String, aging::Aging>,

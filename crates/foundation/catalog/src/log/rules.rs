@@ -18,7 +18,8 @@ pub const TIMESTAMP_AFTER_MAX_MS: i64 = 3_600_000;
 /// Something that the log keeps from a job, unless the job tolerates it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Hazard {
-    /// Producers that are not idempotent. Each retry of theirs may store a record again.
+    /// Producers that are not idempotent, and batches that an idempotent one sends again in a new epoch. Both may store a
+    /// record again.
     Repeats,
     /// Adding partitions. A key then moves to another partition, and its newer records may be read before older ones.
     Reordering,
@@ -90,6 +91,11 @@ impl Rules {
         {
             *value = jobs.0.remove(name);
         }
+    }
+
+    /// Whether the job reads `topic`, and has said that it copes with `hazard` there.
+    pub fn is_tolerated(&self, topic: &str, hazard: Hazard) -> bool {
+        self.is_input(topic) && self.on(topic, hazard) == Ruling::Allowed
     }
 
     /// What `topic` does about `hazard`.

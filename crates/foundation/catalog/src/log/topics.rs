@@ -205,6 +205,7 @@ impl Command for DeleteTopic {
         forgotten.iter().for_each(|id| log.partitions[id.0 as usize].sequences.clear(extents));
         log.groups.forget(&name, |partition| ids.binary_search(&partition).is_ok());
         log.refusals.retain(|(topic, _), _| *topic != name);
+        log.duplicates.remove(&name);
         log.aging.remove(&name);
         log.layout.topics.remove(&name);
         log.layout.deleted_partitions += ids.len() as u32;

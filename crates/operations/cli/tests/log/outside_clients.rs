@@ -27,6 +27,16 @@ fn java_carries_on_when_the_log_does_not_know_it() {
 }
 
 #[test]
+fn java_is_refused_a_duplicate_in_a_new_epoch_and_the_status_counts_it() {
+    let cluster = start_cluster();
+    run_java(&cluster, "NewEpoch");
+    assert_eq!(succeeded(kcat(&cluster, "-C -t orders -e -q", "")), "order\nnext\n");
+    let has_heard = |status: &Status| !status.duplicates.is_empty();
+    let status = cluster.wait_until("it is counted", Duration::from_secs(30), has_heard).unwrap().to_string();
+    assert!(status.contains("`orders`: 1 refused, 0 let through"), "{status}");
+}
+
+#[test]
 fn kcat_produces_and_consumes() {
     let cluster = start_cluster();
     let mut sent = Vec::new();

@@ -11,6 +11,32 @@ fn kafkajs_stores_each_record_once_though_a_broker_fails() {
     assert!(["m1", "m2"].map(send_while_broker_fails).contains(&true), "no broker has died with a request");
 }
 
+/// It heeds only an answer's first error. After a retriable one it would end with `KafkaJSNumberOfRetriesExceeded`.
+#[test]
+fn a_call_with_one_large_record_fails_with_that_error_and_the_next_is_stored() {
+    let site = Site::new();
+    site.weir("up --dir live --machines 2 --workers 1 --partitions 1");
+    let (_node, mut input, mut output) = start_kafkajs(site.status("live")["kafka"].as_str().unwrap());
+    for (line, outcome) in
+        [("a", "stored"), ("large", "MESSAGE_TOO_LARGE"), ("large", "MESSAGE_TOO_LARGE"), ("b", "stored")]
+    {
+        writeln!(input, "{line}").unwrap();
+        assert_eq!(output.nth(1).unwrap(), outcome);
+    }
+    writeln!(input, "read").unwrap();
+    assert_eq!(output.next().unwrap(), "a a a b b b");
+}
+
+/// Gives the process, its input and the lines of its output.
+fn start_kafkajs(brokers: &str) -> (Background, impl Write + use<>, impl Iterator<Item = String> + use<>) {
+    let mut node = Command::new("node");
+    node.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../checks/clients/node/produce-lines.js"));
+    node.env("NODE_PATH", format!("{}/.cache/weir-clients/node/node_modules", std::env::var("HOME").unwrap()));
+    let mut node = node.args([brokers, "lines"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (input, output) = (node.stdin.take().unwrap(), BufReader::new(node.stdout.take().unwrap()));
+    (Background(node), input, output.lines().map(Result::unwrap))
+}
+
 /// Gives whether the broker had a request unread when it died.
 fn send_while_broker_fails(machine: &str) -> bool {
     let site = Site::new();
@@ -21,13 +47,7 @@ fn send_while_broker_fails(machine: &str) -> bool {
         let pid = &processes.find(|it| it["machine"] == machine && it["role"] == role).unwrap()["pid"];
         assert!(Command::new("kill").args([signal, &pid.to_string()]).status().unwrap().success());
     };
-    let mut node = Command::new("node");
-    node.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../checks/clients/node/produce-lines.js"));
-    node.env("NODE_PATH", format!("{}/.cache/weir-clients/node/node_modules", std::env::var("HOME").unwrap()));
-    node.args([status["kafka"].as_str().unwrap(), "lines"]).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut node = Background(node.spawn().unwrap());
-    let mut input = node.0.stdin.take().unwrap();
-    let mut output = BufReader::new(node.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let (_node, mut input, mut output) = start_kafkajs(status["kafka"].as_str().unwrap());
     writeln!(input, "a").unwrap();
     assert_eq!(output.nth(1).unwrap(), "stored");
 

@@ -9,7 +9,7 @@ use weir_catalog::health::{ListSuspects, Suspect};
 use weir_catalog::incarnations::{ListSystems, SYSTEM_TIMEOUT, Standing, System};
 use weir_catalog::job::{Diary, ImportProgress, ImportState, JobRelease, ReadDiary, Release};
 use weir_catalog::ledger::Head;
-use weir_catalog::log::{Layout, ListRefusals, Refusals, Survey};
+use weir_catalog::log::{Duplicates, Layout, ListDuplicates, ListRefusals, Refusals, Survey};
 use weir_catalog::plan::{Plan, ReadPlan};
 use weir_catalog::sessions::{ListSessions, Session};
 use weir_meta::Voters;
@@ -27,6 +27,7 @@ pub(super) struct Catalog {
     pub(super) room: Option<InputRoom>,
     pub(super) log: Layout,
     pub(super) refusals: Vec<Refusals>,
+    pub(super) duplicates: BTreeMap<String, Duplicates>,
     pub(super) epoch: u64,
     pub(super) import: ImportProgress,
     pub(super) diary: Diary,
@@ -101,8 +102,10 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         voters.query(ReadRoom)
     );
     let plan = plan?;
-    let systems =
-        if plan.version >= ClusterVersion::THIRD { voters.query(ListSystems).await? } else { BTreeMap::new() };
+    let (systems, duplicates) = match plan.version >= ClusterVersion::THIRD {
+        true => tokio::try_join!(voters.query(ListSystems), voters.query(ListDuplicates))?,
+        false => Default::default(),
+    };
     Ok(Catalog {
         systems,
         sessions: sessions?,
@@ -111,6 +114,7 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         room: room?,
         log: log?.0,
         refusals: refusals?,
+        duplicates,
         epoch: epoch?.0,
         import: import?,
         diary: diary?,

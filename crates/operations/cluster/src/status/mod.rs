@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use weir_catalog::extents::Health;
 use weir_catalog::health::Verdict;
 use weir_catalog::job::{Diary, ImportProgress, Program};
-use weir_catalog::log::Refusals;
+use weir_catalog::log::{Duplicates, Refusals};
 use weir_catalog::plan::{Flaw, ReadPlan, Survival};
 use weir_engine::report::{JobReport, inspect};
 use weir_meta::{ClockSetting, VoterStatus, Voters};
@@ -90,6 +90,9 @@ pub struct Status {
     pub suspects: BTreeMap<String, Verdict>,
     /// What the topics' rules have refused since the cluster was founded. Empty without a quorum.
     pub refusals: Vec<Refusals>,
+    /// By topic, the batches that began a producer's new epoch with a record that it had stored. Empty without a quorum.
+    #[serde(default)]
+    pub duplicates: BTreeMap<String, Duplicates>,
     /// Whether input outruns the disks or the job.
     pub outlook: Outlook,
     /// All that is amiss, in words.
@@ -267,6 +270,7 @@ impl Status {
             status.examine_zones(config, catalog);
             status.lacks_stand_in = whole::lacks_stand_in(config, catalog);
             status.refusals = catalog.refusals.clone();
+            status.duplicates = catalog.duplicates.clone();
             status.problems.extend(input::recent_refusals(&catalog.refusals));
             status.problems.extend(catalog.unheard_systems(config));
         }

@@ -6,6 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::Serializer;
 use weir_runtime::Address;
 
+use weir_catalog::log::Duplicates;
+
 use super::Status;
 use crate::{Process, overview::show_duration};
 
@@ -33,6 +35,9 @@ impl fmt::Display for Status {
             writeln!(out, "bucket          keeps the former incarnation's objects until `weir take-over`")?;
         }
         self.refusals.iter().try_for_each(|it| writeln!(out, "refused         {}", super::input::describe(it)))?;
+        for (topic, Duplicates { refused, let_through }) in &self.duplicates {
+            writeln!(out, "duplicates      batches for `{topic}`: {refused} refused, {let_through} let through")?;
+        }
         if let Some(bytes) = self.outlook.input_room_bytes {
             let lasts = self.outlook.input_room_seconds.filter(|&seconds| seconds > 0).map(Duration::from_secs);
             let lasts = lasts.map(|time| format!(", for about {}", show_duration(time))).unwrap_or_default();

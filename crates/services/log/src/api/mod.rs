@@ -12,6 +12,7 @@ mod line;
 mod list_offsets;
 mod listing;
 mod login;
+mod new_epochs;
 mod offsets;
 mod options;
 mod outliving;

@@ -16,7 +16,7 @@ use weir_runtime::{faults::reached, version::ClusterVersion};
 use weir_security::Rights;
 
 use super::whole_requests::{self, Settled};
-use super::{Answer, Call, Failure, carryover, rights, rights::check_producer, rules::Inspector};
+use super::{Answer, Call, Failure, carryover, new_epochs, rights, rights::check_producer, rules::Inspector};
 use crate::sequencer::{Claim, Fate};
 use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
 use crate::{cores, cores::Checked, relay, relay::Route, repeats::Resent, staging::Haste, view::Reach};
@@ -24,7 +24,7 @@ use crate::{cores, cores::Checked, relay, relay::Route, repeats::Resent, staging
 /// After a flush has taken this long, the stores are full or away, and further writes are refused.
 const STUCK: Duration = Duration::from_secs(5);
 /// So many of a request's batches are compared with the log at a time.
-const PARALLEL_JUDGEMENTS: usize = 16;
+pub(super) const PARALLEL_JUDGEMENTS: usize = 16;
 
 /// Validates and stages a request's batches. The answer waits for their flush.
 pub(super) async fn begin<'a>(
@@ -42,30 +42,35 @@ pub(super) async fn begin<'a>(
         return Ok(ready(call.encode(&whole_requests::refuse_empty(guest))).boxed_local());
     }
     let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
-    let (asked_at, streams) = (host.now(), doubt::streams_of(&request));
+    let (asked_at, mut streams) = (host.now(), doubt::streams_of(&request));
     let route = match (relay::user_of(&request, guest), guest.habits.reach(ApiKey::Produce, call.version)) {
         (Some(user), _) => Route::Relayed(user),
         (None, Reach::Led) => Route::AfterMove,
         (None, Reach::All) => Route::Always,
     };
     let (mut valid, mut checks) = check_all(broker, guest, rights, &request, route, frame_bytes, timeout / 2).await;
+    let (is_relayed, mut duplicates) = (route.relayed_for().is_some(), None);
+    if !is_relayed && valid.batches.iter().any(new_epochs::begins_epoch) {
+        let refusing = new_epochs::refuse_duplicates(broker, guest, &mut valid.batches, &mut checks, timeout / 2);
+        duplicates = Some(Box::pin(refusing).await);
+    }
     let valid_streams = streams.iter().zip(&checks).filter_map(|(stream, check)| check.is_ok().then_some(stream));
     carryover::mark(broker, guest, valid.batches.iter_mut().zip(valid_streams)).await;
     let mut settled = guest.habits.fails_requests_whole(call.version).then(|| Settled::take(broker, guest));
+    let mut foreseen = None;
     if let Some(settled) = &mut settled
         && streams.iter().flatten().count() > 1
-        && let Err(failure) = Box::pin(settled.try_out(broker, guest, &request, &valid.batches, &checks)).await
+        && let Err(fates) = Box::pin(settled.try_out(broker, guest, &request, &valid.batches, &checks)).await
     {
         reached("log-refuses-request-whole");
-        valid = ValidBatches::default();
-        checks.fill(Err(failure));
+        whole_requests::mark_withheld(&mut streams, &checks, &fates);
+        (valid, foreseen) = (ValidBatches::default(), Some(fates));
     }
     rights::confirm(guest, rights)?;
-    // A relayed batch has waited for a flush already.
-    let is_relayed = route.relayed_for().is_some();
     let checked_at = host.now();
     let is_held_up = request.acks != 0 && pace.borrow_mut().on_request(checked_at, frame_bytes);
     let usual = if broker.cadence.on_request(checked_at, frame_bytes) { Haste::Quiet } else { Haste::OnBeat };
+    // A relayed batch has waited for a flush already.
     let haste = if is_held_up || is_relayed { Haste::Urgent } else { usual };
     let flushed = stage(broker, guest, valid, frame_bytes, haste).await.unwrap_or_else(|refusal| {
         checks.iter_mut().filter(|check| check.is_ok()).for_each(|check| *check = Err(refusal.clone().into()));
@@ -73,12 +78,13 @@ pub(super) async fn begin<'a>(
     });
     if request.acks == 0 {
         // Such a client hears of trouble only by losing its connection.
-        ensure!(checks.iter().all(Result::is_ok), "a batch that asked for no answer was refused");
+        ensure!(foreseen.is_none() && checks.iter().all(Result::is_ok), "a batch that asked for no answer was refused");
         return Ok(ready(Ok(None)).boxed_local());
     }
     let deadline = host.now() + timeout;
     Ok(Box::pin(async move {
         let _held = held;
+        let is_refused_whole = foreseen.is_some();
         let fates = match flushed {
             Some(flushed) => tokio::select! {
                 biased;
@@ -86,7 +92,7 @@ pub(super) async fn begin<'a>(
                 () = host.sleep_until(deadline) => None,
                 () = broker.isolation() => None,
             },
-            None => None,
+            None => foreseen,
         };
         let may_wait = !is_relayed && pace.borrow().can_be_slowed();
         let slowing = if may_wait { broker.intake.delay(host.now()).min(timeout / 3) } else { Duration::ZERO };
@@ -106,6 +112,12 @@ pub(super) async fn begin<'a>(
             let mut gaps = broker.gaps.borrow_mut();
             let (doubt, gaps) = (&mut guest.doubt.borrow_mut(), gaps.entry(guest.allowance.user).or_default());
             doubt::screen(&mut response, &streams, doubt, gaps, asked_at, host.now());
+        }
+        if let Some(duplicates) = duplicates {
+            duplicates.note_answer(broker, guest, &response);
+        }
+        if is_refused_whole {
+            whole_requests::put_final_errors_first(&mut response);
         }
         call.encode(&response)
     }))
@@ -142,7 +154,7 @@ async fn stage(
     broker.host.timeout(STUCK, pushed).await.map(Some).map_err(|_| refuse_while_stuck())
 }
 
-pub(super) fn refuse_while_stuck() -> Failure {
+fn refuse_while_stuck() -> Failure {
     reached("log-refuses-while-stuck");
     let message = "too few stores are up and have free space, or this user writes more than they can take; nothing \
                    was stored. See `weir status`";
@@ -187,7 +199,7 @@ async fn check_all<'a>(
                 };
                 let inspect = async |batch: &Batch, latest| inspector.check(&topic.name, batch, latest).await;
                 let breach = accept(broker, guest, route, partition, checked, inspect, &mut valid).await?;
-                valid.batches.last_mut().expect("it was accepted").carries_on = relay::carries_on(route, data);
+                relay::read_marks(valid.batches.last_mut().expect("it was accepted"), data);
                 Ok((partition, breach.map(Box::new)))
             };
             checks.push(check.await.map_err(Box::<Failure>::new));
@@ -299,6 +311,7 @@ async fn accept<'a>(
         breaks_rule,
         route,
         carries_on: false,
+        compared_with: None,
         max_timestamp,
         storable,
     };
@@ -363,7 +376,7 @@ fn response(broker: &Broker, request: ProduceRequest, checks: Vec<Check>, fates:
     ProduceResponse::default().with_responses(topics.collect())
 }
 
-pub(super) fn offset_of(fate: Option<Fate>, breach: Option<Failure>) -> Result<i64, Failure> {
+fn offset_of(fate: Option<Fate>, breach: Option<Failure>) -> Result<i64, Failure> {
     let code = match fate {
         Some(Fate::Appended(offset) | Fate::Repeated(offset) | Fate::Relayed(Ok(offset))) => return Ok(offset),
         Some(Fate::Relayed(Err(code))) => return Err(breach.filter(|it| it.code == code).unwrap_or(code.into())),
@@ -380,6 +393,15 @@ pub(super) fn offset_of(fate: Option<Fate>, breach: Option<Failure>) -> Result<i
         Some(Fate::Unsequenced) => {
             let message = "the producers' sequence numbers could not be read from the stores in time; nothing was \
                            stored. See `weir status`";
+            return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
+        }
+        Some(Fate::Uncompared) => {
+            let message = "the batch begins a new epoch, and could not yet be compared with its producer's latest \
+                           batches; nothing was stored. Send it again";
+            return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
+        }
+        Some(Fate::Withheld) => {
+            let message = "another batch of the request has failed; nothing of this one was stored. Send it again";
             return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
         }
         // The batch may yet be committed, so this must be neither a success nor a final failure.

@@ -8,7 +8,7 @@ use super::{Failure, text};
 use crate::{broker::Broker, door::Guest, expansion::Expansion};
 
 /// In one answer. A few bytes can hold thousands of records, and each that is named takes a message.
-const MOST_NAMED_RECORDS: usize = 10_000;
+pub(super) const MOST_NAMED_RECORDS: usize = 10_000;
 
 /// Checks the batches of one request.
 pub(super) struct Inspector<'a> {

@@ -7,9 +7,9 @@ use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
 use weir_catalog::log::PartitionId;
 use weir_kafka::ErrorCode;
 
-use super::Failure;
-use super::produce::{Check, judge_repeats, offset_of, refuse_while_stuck};
-use crate::{broker::Broker, door::Guest, sequencer, staging::ValidBatch};
+use super::produce::{Check, judge_repeats};
+use crate::sequencer::{self, Fate, Offer};
+use crate::{broker::Broker, door::Guest, doubt::Sent, staging::ValidBatch};
 
 /// A connection that has written to more partitions starts afresh.
 const MOST_SETTLED: usize = 4096;
@@ -30,10 +30,13 @@ impl Settled {
         if holds { settled } else { Settled { layout_version, partitions: BTreeSet::new() } }
     }
 
-    /// Fails if any batch of `request` would, so that none need be stored.
+    /// Fails if any batch of `request` would, so that none need be stored. It then gives the fates of `batches`.
     ///
     /// Otherwise two calls could each get the next number of one partition. Neither could then ever succeed, nor could any
     /// later one. Only progress depends on this: each leader still judges its batches.
+    ///
+    /// The client may be another than it seems, and heed each answer. So no batch gets the error of another, and one that is
+    /// stored already is acknowledged: its producer might otherwise send it again under a new id.
     pub(super) async fn try_out(
         &mut self,
         broker: &Rc<Broker>,
@@ -41,11 +44,15 @@ impl Settled {
         request: &ProduceRequest,
         batches: &[ValidBatch],
         checks: &[Check],
-    ) -> Result<(), Box<Failure>> {
-        let passed: Vec<_> = checks.iter().cloned().collect::<Result<_, _>>()?;
-        let limit = broker.view.borrow().layout.limits.max_record_bytes;
+    ) -> Result<(), Vec<Fate>> {
+        let (are_valid, limit) =
+            (checks.iter().all(Result::is_ok), broker.view.borrow().layout.limits.max_record_bytes);
         let offers = Vec::from_iter(batches.iter().map(|batch| (batch.partition, batch.offer(limit))));
-        if offers.iter().all(|(partition, offer)| self.partitions.contains(partition) && offer.refusal.is_none()) {
+        let is_settled =
+            |(partition, offer): &(_, Offer)| self.partitions.contains(partition) && offer.refusal.is_none();
+        if offers.is_empty() {
+            return Err(Vec::new());
+        } else if are_valid && offers.iter().all(is_settled) {
             return Ok(());
         }
         self.partitions.extend(batches.iter().map(|batch| batch.partition));
@@ -53,16 +60,35 @@ impl Settled {
             let _slot = guest.allowance.history_read().await;
             sequencer::foresee(broker, &offers).await
         };
-        let fates = broker.patiently(foreseeing).await.map_err(|_| refuse_while_stuck())?;
+        let unread = |_| vec![Fate::Unsequenced; offers.len()];
+        let fates = broker.patiently(foreseeing).await.map_err(unread)?;
         // A search of the log goes by the view's ends, which lag where this broker does not lead.
         let named =
             request.topic_data.iter().flat_map(|it| it.partition_data.iter().map(|data| (&**it.name, data.index)));
-        broker.refresh(&Vec::from_iter(named)).await.map_err(|_| refuse_while_stuck())?;
-        for (fate, (_, breach)) in judge_repeats(broker, guest, request, checks, fates).await.into_iter().zip(passed) {
-            offset_of(Some(fate), breach.map(|it| *it))?;
+        broker.refresh(&Vec::from_iter(named)).await.map_err(unread)?;
+        let fates = judge_repeats(broker, guest, request, checks, fates).await;
+        if are_valid && fates.iter().all(|fate| matches!(fate, Fate::Appended(_) | Fate::Repeated(_))) {
+            return Ok(());
         }
-        Ok(())
+        Err(fates.into_iter().map(|fate| if let Fate::Appended(_) = fate { Fate::Withheld } else { fate }).collect())
     }
+}
+
+/// `fates` has one for each check that passed.
+pub(super) fn mark_withheld(streams: &mut [Option<Sent>], checks: &[Check], fates: &[Fate]) {
+    let valid = streams.iter_mut().zip(checks).filter(|(_, check)| check.is_ok());
+    for ((sent, _), fate) in valid.zip(fates) {
+        sent.iter_mut().for_each(|sent| sent.is_withheld = *fate == Fate::Withheld);
+    }
+}
+
+/// kafkajs heeds only the first error of an answer. If that were retriable, it would send the same call for ever.
+pub(super) fn put_final_errors_first(response: &mut ProduceResponse) {
+    let is_final = |it: &PartitionProduceResponse| {
+        ErrorCode::try_from_code(it.error_code).is_some_and(|code| !code.is_retriable())
+    };
+    response.responses.iter_mut().for_each(|topic| topic.partition_responses.sort_by_key(|it| !is_final(it)));
+    response.responses.sort_by_key(|topic| !topic.partition_responses.first().is_some_and(is_final));
 }
 
 /// kafkajs can come to know its one leader by that broker's other id. It then finds no records for it, sends a request

@@ -21,7 +21,7 @@ mod tests;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{rc::Rc, time::Duration};
+use std::{ops::Range, rc::Rc, time::Duration};
 
 use futures::future::join_all;
 use tokio::sync::Notify;
@@ -33,7 +33,7 @@ use weir_store::ReadError;
 
 use crate::{Settings, broker::Broker};
 pub(crate) use note::Placed;
-pub(crate) use stream::{Claim, Fate};
+pub(crate) use stream::{Claim, Fate, StreamEnd};
 pub(crate) use table::{Draft, Offer};
 use table::{Opening, Table};
 
@@ -217,6 +217,24 @@ async fn open(
     let blocks = store.read_many(&opening.table.blocks_of(&ids)).await?;
     opening.table.learn(&ids, &blocks);
     Ok(opening.finish())
+}
+
+/// Where a stream ends, and the offsets of its last five batches in that epoch, whoever leads the partition.
+pub(crate) async fn recent_batches(
+    broker: &Broker,
+    partition: PartitionId,
+    id: StreamId,
+) -> Result<(StreamEnd, Vec<Range<i64>>), ReadError> {
+    let leads = broker.view.borrow().leads(partition);
+    let cached = table(broker, partition).filter(|_| leads).and_then(|table| table.stream(id).cloned());
+    let stream = match cached {
+        Some(stream) => stream,
+        None => {
+            let (end, sequences) = broker.meta.query(ReadSequences(vec![partition])).await.1.remove(0);
+            open(broker, end, sequences, [id].into()).await?.stream(id).expect("it has been learnt").clone()
+        }
+    };
+    Ok((stream.end(), stream.recent.iter().map(|it| it.offset..it.offset + i64::from(it.records)).collect()))
 }
 
 /// The fate that each of `offers` would have if it came next, whoever leads its partition. Nothing is stored.

@@ -30,6 +30,19 @@ impl From<Stream> for log::Stream {
     }
 }
 
+/// How far a stream has got, which changes with each batch. The default is that of a stream without any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct StreamEnd {
+    pub epoch: i16,
+    pub next: u32,
+}
+
+impl Stream {
+    pub fn end(&self) -> StreamEnd {
+        StreamEnd { epoch: self.epoch, next: self.next }
+    }
+}
+
 /// What an idempotent producer says of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Claim {
@@ -62,6 +75,10 @@ pub(crate) enum Fate {
     TooLarge,
     /// It is no repeat, and breaks one of its topic's rules.
     BreaksRule,
+    /// It begins a new epoch, and has not been compared with its producer's latest batches.
+    Uncompared,
+    /// It is sound and new, but its request was refused whole for another batch's sake.
+    Withheld,
     /// The partition's leader gave this answer, when this broker [passed it on](crate::relay).
     Relayed(Result<i64, ErrorCode>),
     /// Another broker leads the partition.

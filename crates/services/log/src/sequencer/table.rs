@@ -8,7 +8,7 @@ use weir_catalog::log::{Merge, MergedInto, Producers, Provenance, Run, Sequences
 use weir_runtime::faults::planted;
 
 use super::run::{self, Directory};
-use super::{Claim, Fate, Placed, note, stream, stream::Stream};
+use super::{Claim, Fate, Placed, StreamEnd, note, stream, stream::Stream};
 
 /// Clients choose the ids, so the hash has a random key. Nothing may depend on the map's order.
 type ByStream<T> = HashMap<StreamId, T, foldhash::fast::RandomState>;
@@ -54,6 +54,8 @@ pub(crate) struct Offer {
     pub refusal: Option<Fate>,
     /// Whether it may begin its stream, whatever its sequence number.
     pub carries_on: bool,
+    /// If present, it may be stored only while its stream ends there.
+    pub compared_with: Option<StreamEnd>,
 }
 
 /// A [`Table`] whose notes have yet to be applied. They need their streams from the runs.
@@ -95,6 +97,11 @@ impl Table {
     /// How many streams are in memory.
     pub fn len(&self) -> usize {
         self.streams.len()
+    }
+
+    /// The stream, if it is in memory.
+    pub fn stream(&self, id: StreamId) -> Option<&Stream> {
+        self.streams.get(&id).map(|cached| &cached.stream)
     }
 
     /// The blocks that may have those of `ids` that are not in memory, from the newest run to the oldest.
@@ -147,6 +154,10 @@ impl Table {
                 && let Err(fate) = stream::check(stream, claim, provenance)
             {
                 return Some(fate);
+            } else if offer.compared_with.is_some_and(|end| end != stream.end())
+                && !planted("log-trusts-old-comparison")
+            {
+                return Some(Fate::Uncompared);
             }
             let mut stream = stream.clone();
             stream::advance(&mut stream, claim, offset);

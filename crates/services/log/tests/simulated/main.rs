@@ -6,6 +6,7 @@ mod clocks;
 mod columns;
 mod crowd;
 mod cut_pages;
+mod duplicates;
 mod failover;
 mod flushing;
 mod gathering;

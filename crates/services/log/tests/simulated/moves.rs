@@ -11,9 +11,9 @@ use weir_simulator::check_seeds;
 use crate::world::*;
 
 /// It moves when the leaders spread, and has the same leader as partition 0 before.
-const MOVING: i32 = 4;
+pub const MOVING: i32 = 4;
 
-fn to_moving(mut request: ProduceRequest) -> ProduceRequest {
+pub fn to_moving(mut request: ProduceRequest) -> ProduceRequest {
     request.topic_data[0].partition_data[0].index = MOVING;
     request
 }

@@ -195,28 +195,33 @@ fn requests_that_a_paused_broker_finds_are_one_try() {
     });
 }
 
+/// It cannot be told from a [duplicate](crate::duplicates), so its producer hears of a failure. It is never dropped.
 #[test]
-fn an_equal_record_in_a_new_epoch_is_a_new_record() {
+fn an_equal_record_in_a_new_epoch_is_refused_until_it_is_insisted_on() {
     check_seeds(0..1, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
         let (mut connection, first) = (world.connect().await, world.new_producer().await);
         assert_eq!(write(&mut connection, small(first)).await, Ok(0));
         assert_eq!(write(&mut connection, large(first.after(1))).await, Err(MessageTooLarge));
-        assert_eq!(write(&mut connection, small(Sequence { epoch: 1, ..first })).await, Ok(1));
+        for epoch in 1..4 {
+            assert_eq!(write(&mut connection, small(Sequence { epoch, ..first })).await, Err(ErrorCode::InvalidRecord));
+        }
+        assert_eq!(write(&mut connection, small(Sequence { epoch: 4, ..first })).await, Ok(1));
     });
 }
 
 /// The log gets the same batches as in the test above, and cannot know that its answer was lost. librdkafka does this when
-/// any of its records times out, or another broker refuses one. Only an id tells the two apart: see `dedup_by`.
+/// any of its records times out, or another broker refuses one.
 #[test]
-fn a_batch_that_is_sent_again_in_a_new_epoch_is_kept_for_the_job_to_judge() {
+fn a_batch_that_is_sent_again_in_a_new_epoch_is_stored_once() {
     check_seeds(0..1, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
         let (mut lost, first) = (world.connect().await, world.new_producer().await);
         lost.send(&small(first)).await.unwrap();
         simulation.sleep(seconds(1)).await;
         drop(lost);
-        write(&mut world.connect().await, small(Sequence { epoch: 1, ..first })).await.unwrap();
-        assert_eq!(world.values().await, ["small", "small"]);
+        let answer = write(&mut world.connect().await, small(Sequence { epoch: 1, ..first })).await;
+        assert_eq!(answer, Err(ErrorCode::InvalidRecord));
+        assert_eq!(world.values().await, ["small"]);
     });
 }

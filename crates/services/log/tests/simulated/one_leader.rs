@@ -48,7 +48,8 @@ async fn send_to(
     sequence: Sequence,
 ) -> [Option<ErrorCode>; 2] {
     let answer = connection.call_in(7, &to_both(topic, values, sequence)).await.unwrap();
-    [0, 1].map(|number| ErrorCode::try_from_code(answer.responses[0].partition_responses[number].error_code))
+    let of = |number| answer.responses[0].partition_responses.iter().find(|it| it.index == number).unwrap();
+    [0, 1].map(|number| ErrorCode::try_from_code(of(number).error_code))
 }
 
 async fn expect_in_both(world: &World, values: &[&str]) {
@@ -123,9 +124,43 @@ fn a_refused_record_uses_up_no_number_of_another_partition() {
         let world = World::start(&simulation, 2, |_| {}).await;
         let (producer, mut connection) = (world.new_producer().await, world.connect().await);
         let large = "x".repeat(2 << 20);
-        assert_eq!(send(&mut connection, ["small", &large], producer).await, [Some(MessageTooLarge); 2]);
+        // The retriable error must not put the final one off, in this answer or the next.
+        for _ in 0..2 {
+            let errors = send(&mut connection, ["small", &large], producer).await;
+            assert_eq!(errors, [Some(NotEnoughReplicas), Some(MessageTooLarge)]);
+        }
         assert_eq!(send(&mut connection, ["a"; 2], producer).await, [None; 2]);
         expect_in_both(&world, &["a"]).await;
+    });
+}
+
+#[test]
+fn the_final_error_of_a_request_comes_first_whichever_topic_and_partition_have_it() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        world.client.create_topic("other", 2).await.unwrap();
+        let (producer, mut connection) = (world.new_producer().await, world.connect().await);
+        let mut request = to_both(TOPIC, ["small"; 2], producer);
+        request.topic_data.extend(to_both("other", ["small", &"x".repeat(2 << 20)], producer).topic_data);
+        let topics = connection.call_in(7, &request).await.unwrap().responses;
+        assert_eq!((topics[0].name.as_str(), topics[0].partition_responses[0].index), ("other", 1));
+        let codes = Vec::from_iter(topics.iter().flat_map(|it| &it.partition_responses).map(|it| it.error_code));
+        assert_eq!(
+            codes,
+            [MessageTooLarge, NotEnoughReplicas, NotEnoughReplicas, NotEnoughReplicas].map(|it| it.code())
+        );
+    });
+}
+
+/// With any error, a client that heeds each answer would take it for unstored, or send it again under a new id.
+#[test]
+fn a_retry_of_a_stored_batch_is_acknowledged_beside_a_refused_one() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let (producer, mut connection) = (world.new_producer().await, world.connect().await);
+        assert_eq!(write(&mut connection, produce(batch("a", 0, Some(producer)))).await, Ok(0));
+        assert_eq!(send(&mut connection, ["a", &"x".repeat(2 << 20)], producer).await, [None, Some(MessageTooLarge)]);
+        assert_eq!(world.values().await, ["a"]);
     });
 }
 
@@ -170,22 +205,24 @@ fn another_leader_serves_no_record_whose_deletion_is_confirmed() {
     });
 }
 
-/// Set to an old version of Kafka, it sends no greeting, and its requests have the versions of kafkajs's.
+/// Set to an old version of Kafka, they send no greeting, and their requests have the versions of kafkajs's.
 #[test]
-fn sarama_is_shown_the_true_leaders_and_its_batches_fail_one_by_one() {
+fn clients_that_name_other_software_are_shown_the_true_leaders_and_their_batches_fail_one_by_one() {
     check_seeds(0..1, async |simulation| {
         let world = World::start(&simulation, 2, |_| {}).await;
-        let partitions = call_as_sarama(&world, 6, who_leads()).await.topics.remove(0).partitions;
-        assert_ne!(partitions[0].leader_id, partitions[1].leader_id);
-        let request = to_both(TOPIC, ["small", &"x".repeat(2 << 20)], world.new_producer().await);
-        assert_eq!(call_as_sarama(&world, 7, request).await.responses[0].partition_responses[0].error_code, 0);
+        for name in ["sarama", "kafka-python-producer-1"] {
+            let partitions = call_as(name, &world, 6, who_leads()).await.topics.remove(0).partitions;
+            assert_ne!(partitions[0].leader_id, partitions[1].leader_id);
+            let request = to_both(TOPIC, ["small", &"x".repeat(2 << 20)], world.new_producer().await);
+            assert_eq!(call_as(name, &world, 7, request).await.responses[0].partition_responses[0].error_code, 0);
+        }
     });
 }
 
-async fn call_as_sarama<R: Request>(world: &World, version: i16, request: R) -> R::Response {
+async fn call_as<R: Request>(name: &'static str, world: &World, version: i16, request: R) -> R::Response {
     let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
     let mut frame = BytesMut::new();
-    header.with_client_id(Some("sarama".into())).encode(&mut frame, R::header_version(version)).unwrap();
+    header.with_client_id(Some(name.into())).encode(&mut frame, R::header_version(version)).unwrap();
     request.encode(&mut frame, version).unwrap();
     let address = world.leader().await.address(weir_log::SimulatedBrokers::PORT);
     let mut link = world.simulation.host().connect(&address, 1 << 20).await.unwrap();

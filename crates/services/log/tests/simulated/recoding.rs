@@ -169,6 +169,8 @@ async fn shrink(simulation: &Simulation) -> f64 {
         assert_eq!(write(&mut world.connect().await, request).await, Ok(first.into()), "a retry is not recognised");
     }
     world.expect_gap(&mut world.connect().await, request(&sent[1..5_001], Compression::Lz4, Some(producer))).await;
+    let duplicate = request(&sent[5_007..5_100], Compression::None, Some(Sequence { epoch: 1, ..producer }));
+    assert_eq!(write(&mut world.connect().await, duplicate).await, Err(ErrorCode::InvalidRecord));
     size.disk_bytes as f64 / 3.0 / sent.len() as f64
 }
 

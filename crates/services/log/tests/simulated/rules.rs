@@ -15,7 +15,7 @@ const HOUR_MS: i64 = 3_600_000;
 const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
 
 /// Has a job read the topic.
-async fn declare(world: &World, tolerated: &[Hazard]) {
+pub async fn declare(world: &World, tolerated: &[Hazard]) {
     let topics = [(TOPIC.to_owned(), BTreeSet::from_iter(tolerated.iter().copied()))].into();
     world.cluster.meta.execute(DeclareInputs { release: Default::default(), topics, lasting: BTreeSet::new() }).await;
     world.simulation.sleep(seconds(1)).await;

@@ -328,44 +328,80 @@ async fn restart_behind_bucket(simulation: &Simulation, ahead: u64) -> (Trial, S
     (trial, of_lost_future)
 }
 
+/// A producer that has sent eight records, with their numbers for timestamps, which have all moved to the bucket since.
+struct Pulses {
+    simulation: Simulation,
+    client: Client,
+    producer: i64,
+}
+
+impl Pulses {
+    async fn moved(simulation: &Simulation, trial: &Trial) -> Pulses {
+        let client = Client::new(&simulation.host(), trial.cluster.brokers());
+        client.create_topic("pulses", 1).await.unwrap();
+        simulation.sleep(SECOND).await;
+        let mut pulses = Pulses { simulation: simulation.clone(), client, producer: 0 };
+        let request = InitProducerIdRequest::default().with_transactional_id(None);
+        pulses.producer = pulses.connect().await.call(&request).await.unwrap().producer_id.0;
+        for number in 0..8 {
+            assert_eq!(pulses.send(number).await, Some(number.into()));
+        }
+        until_all_has_moved(simulation, trial).await;
+        pulses
+    }
+
+    async fn connect(&self) -> Connection {
+        let metadata = self.client.metadata(&["pulses"]).await.unwrap();
+        let leader = metadata.leader(&TopicPartition::new("pulses", 0)).unwrap();
+        Connection::open(&self.simulation.host(), leader).await.unwrap()
+    }
+
+    async fn send(&self, number: i32) -> Option<i64> {
+        self.send_as(0, number, number.into()).await?.ok()
+    }
+
+    async fn send_as(&self, epoch: i16, first: i32, timestamp: i64) -> Option<Result<i64, ErrorCode>> {
+        let mut batch = BatchBuilder::default();
+        batch.push(timestamp, None, Some(b"pulse"));
+        let batch = batch.finish(Compression::None, Some(Sequence { producer: self.producer, epoch, first }));
+        let data = PartitionProduceData::default().with_records(Some(batch.bytes().clone()));
+        let topic = TopicProduceData::default().with_name(TopicName("pulses".into())).with_partition_data(vec![data]);
+        let request = ProduceRequest::default().with_acks(-1).with_timeout_ms(10_000).with_topic_data(vec![topic]);
+        let answer = self.connect().await.call(&request).await.ok()?.responses.remove(0).partition_responses.remove(0);
+        Some(ErrorCode::try_from_code(answer.error_code).map_or(Ok(answer.base_offset), Err))
+    }
+}
+
 // Expected to fail: a known issue in README.md. Only the stored records show whether an old number is that of a retry.
 #[test]
 #[should_panic(expected = "the retry waits for the bucket")]
 fn a_retry_of_records_that_have_moved_is_answered_without_the_bucket() {
     check_seeds(0..1, async |simulation| {
         let trial = offloading(&simulation).await;
-        let (host, client) = (simulation.host(), Client::new(&simulation.host(), trial.cluster.brokers()));
-        client.create_topic("pulses", 1).await.unwrap();
-        simulation.sleep(SECOND).await;
-        let connect = async || {
-            let metadata = client.metadata(&["pulses"]).await.unwrap();
-            Connection::open(&host, metadata.leader(&TopicPartition::new("pulses", 0)).unwrap()).await.unwrap()
-        };
-        let request = InitProducerIdRequest::default().with_transactional_id(None);
-        let producer = connect().await.call(&request).await.unwrap().producer_id.0;
-        let send = async |first| {
-            let mut batch = BatchBuilder::default();
-            batch.push(0, None, Some(b"pulse"));
-            let batch = batch.finish(Compression::None, Some(Sequence { producer, epoch: 0, first }));
-            let data = PartitionProduceData::default().with_records(Some(batch.bytes().clone()));
-            let topic =
-                TopicProduceData::default().with_name(TopicName("pulses".into())).with_partition_data(vec![data]);
-            let request = ProduceRequest::default().with_acks(-1).with_timeout_ms(10_000).with_topic_data(vec![topic]);
-            let answer = connect().await.call(&request).await.ok()?.responses.remove(0).partition_responses.remove(0);
-            (answer.error_code == 0).then_some(answer.base_offset)
-        };
-        for number in 0..8 {
-            assert_eq!(send(number).await, Some(number.into()));
-        }
-        until_all_has_moved(&simulation, &trial).await;
+        let pulses = Pulses::moved(&simulation, &trial).await;
         trial.cluster.bucket.set_away(true);
         simulation.sleep(SECOND * 30).await;
-        assert_eq!([send(7).await, send(8).await], [Some(7), Some(8)]);
-        let in_outage = host.timeout(MINUTE, send(0)).await;
+        assert_eq!([pulses.send(7).await, pulses.send(8).await], [Some(7), Some(8)]);
+        let in_outage = simulation.host().timeout(MINUTE, pulses.send(0)).await;
         trial.cluster.bucket.set_away(false);
         simulation.sleep(MINUTE).await;
-        assert_eq!(send(0).await, Some(0));
+        assert_eq!(pulses.send(0).await, Some(0));
         assert!(matches!(in_outage, Ok(Some(0))), "the retry waits for the bucket");
+    });
+}
+
+#[test]
+fn a_duplicate_of_records_that_have_moved_is_refused_and_a_later_record_needs_no_bucket() {
+    check_seeds(0..1, async |simulation| {
+        let trial = offloading(&simulation).await;
+        let pulses = Pulses::moved(&simulation, &trial).await;
+        // The brokers are starting again.
+        simulation.sleep(SECOND * 30).await;
+        assert_eq!(pulses.send_as(1, 0, 6).await, Some(Err(ErrorCode::InvalidRecord)));
+        trial.cluster.bucket.set_away(true);
+        simulation.sleep(SECOND * 30).await;
+        assert_eq!(pulses.send_as(2, 0, 7).await, Some(Err(ErrorCode::NotEnoughReplicas)));
+        assert_eq!(pulses.send_as(3, 0, 8).await, Some(Ok(8)));
     });
 }
 
