@@ -137,13 +137,9 @@ impl Habits {
         self.software.get().is_some()
     }
 
-    /// kafkajs greets on its first connection only. sarama, if it is set to an old version of Kafka, never does.
+    /// kafkajs greets on its first connection only. sarama and kafka-python, if set to an old version of Kafka, never do.
     fn may_be_kafkajs(&self) -> bool {
-        matches!(self.greeting.get(), None | Some(2)) && !self.is_sarama()
-    }
-
-    fn is_sarama(&self) -> bool {
-        self.software.get() == Some(Software::Sarama)
+        matches!(self.greeting.get(), None | Some(2)) && self.software.get().is_none()
     }
 
     /// Whether one broker is to pass for the leader of all partitions.
