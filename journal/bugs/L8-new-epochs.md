@@ -60,8 +60,8 @@ A batch that could not be compared in half of its request's timeout carries the 
 Only refusals that were sent count towards the three. `doubt.rs` puts refusals off for 5 s, and a librdkafka whose records time out begins several epochs in that time, which would use them all up unheard.
 The count lives in that broker's memory. To lose it only makes for more refusals.
 
-**Cost.** An ordinary batch pays for a look at its epoch, and one at an empty `Option` in the sequencer. That was not timed. The first batch of a new epoch costs up to five queries of the index.
-Records are read only if the index allows for the first record's timestamp there, so a producer that has been idle needs no bucket.
+**Cost.** An ordinary batch pays for a look at its epoch, and one at an empty `Option` in the sequencer. That was not timed. The first batch of a new epoch costs a query of the catalog.
+Records are read only if the index allows for the first record's timestamp there, so a producer that has been idle needs no bucket. The first build went down the index's pages for that, and the test with the bucket away failed, since old pages move there too.
 
 **Measured** with `checks/clients/resets.py`: 12 librdkafka 2.17 producers, 1,200 records a second, three machines and a job in SQL. One run of each, with the same seed, on a loaded computer.
 

@@ -5,14 +5,12 @@
 
 use std::{ops::Range, rc::Rc, time::Duration};
 
-use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use kafka_protocol::messages::ProduceResponse;
 use kafka_protocol::messages::produce_response::BatchIndexAndErrorMessage;
-use weir_catalog::log::{Hazard, PartitionId, Ruling, Want};
+use weir_catalog::log::{FindRecords, Hazard, PartitionId, Ruling, Want};
 use weir_kafka::{Batch, ErrorCode};
 use weir_runtime::faults::reached;
-use weir_store::ReadError;
 
 use super::produce::{Check, PARALLEL_JUDGEMENTS};
 use super::{Failure, rules::MOST_NAMED_RECORDS};
@@ -129,9 +127,7 @@ impl Examination<'_> {
             sent.push(fingerprint);
         })
         .await?;
-        let timestamp = timestamp?;
-        let searches = recent.iter().map(|offsets| self.may_have(offsets.clone(), timestamp));
-        if !try_join_all(searches).await.ok()?.contains(&true) {
+        if !self.may_have(&recent, timestamp?).await {
             return Some(Finding::Passes(end));
         }
         drop(slot);
@@ -159,17 +155,14 @@ impl Examination<'_> {
         verdict.is_refused
     }
 
-    /// Whether the index allows for a record with `timestamp` at `offsets`.
+    /// Whether the catalog's part of the index allows for a record with `timestamp` in `ranges`.
     ///
-    /// A producer that has been idle has later timestamps now, so its old batches need not be fetched from a bucket.
-    async fn may_have(&self, mut offsets: Range<i64>, timestamp: i64) -> Result<bool, ReadError> {
-        while !offsets.is_empty() {
-            match history::entries(self.broker, self.want(offsets.start)).await?.first() {
-                Some(entry) if entry.base_offset < offsets.end && entry.max_timestamp >= timestamp => return Ok(true),
-                entry => offsets.start = entry.map_or(offsets.end, |entry| entry.next_offset),
-            }
-        }
-        Ok(false)
+    /// A producer that has been idle has later timestamps now, so nothing need be fetched from a bucket. Even the index's
+    /// pages may lie there.
+    async fn may_have(&self, ranges: &[Range<i64>], timestamp: i64) -> bool {
+        let wants = ranges.iter().map(|range| Want { timestamp, ..self.want(range.start) });
+        let found = self.broker.meta.query(FindRecords(wants.collect())).await;
+        ranges.iter().zip(found).any(|(range, (_, entries))| entries.iter().any(|entry| entry.base_offset < range.end))
     }
 
     /// The records at `ranges`, which rise, but for those that retention or compaction has deleted.
