@@ -467,7 +467,7 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [V212: a reader of shared groups failed on a row that it leaves out (partly open)](V212-a-shared-reader-failed-on-a-row-that-it-leaves-out.md)
 - [V213: an unchanged view of 0.2.0 lost its past](V213-an-unchanged-view-of-0-2-0-lost-its-past.md)
 - [V214: a view lost a past that the job had](V214-a-view-lost-a-past-that-the-job-had.md)
-- [V215: the reserve went after the way back was accepted (partly open)](V215-the-reserve-went-after-the-way-back-was-accepted.md)
+- [V215: the reserve went after the way back was accepted](V215-the-reserve-went-after-the-way-back-was-accepted.md)
 - [V220: a commit of any negative offset was taken for a deletion](V220-a-negative-offset-was-a-deletion.md)
 - [V221: a leader went on serving records that kafkajs had deleted](V221-a-leader-served-deleted-records.md)
 - [V222: a group was described as empty after its coordinator had failed](V222-a-group-looked-empty-after-its-coordinator-failed.md)

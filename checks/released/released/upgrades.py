@@ -53,6 +53,11 @@ def upgrade(site: Site, statements: str, options: str = "") -> None:
     site.weir(f"upgrade --job job.sql {options}")
 
 
+def check(site: Site, statements: str) -> str:
+    (site.folder / "job.sql").write_text(statements)
+    return site.run("weir upgrade --dir cluster --job job.sql --check 2>&1 || true")
+
+
 def error_of(site: Site, query: str) -> str:
     """Its SQLSTATE, or nothing."""
     return site.run(f"psql -Xq -v VERBOSITY=sqlstate -c '{query}' 2>&1 >/dev/null || true").strip()
@@ -84,6 +89,10 @@ def resume_undoable(site: Site) -> None:
     site.settle(TOPICS)
     site.note("the failing view", error_of(site, "SELECT * FROM prices"))
     site.note("a follower of the changed view", error_of(site, "SELECT * FROM totals_changes WHERE epoch > 1"))
+    # From 0.4.0 on, only cluster version 3 goes back once records have expired.
+    if "raise-version" in check(site, SECOND):
+        site.weir("raise-version")
+        wait_until("the way back", lambda: "raise-version" not in check(site, SECOND))
     upgrade(site, SECOND)
     wait_until("the old view", lambda: has_answer(site, "prices"))
     tables = [*TABLES, "plan, units FROM most", "topic, log_partition, log_offset FROM rejects"]

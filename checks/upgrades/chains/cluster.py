@@ -14,6 +14,8 @@ import psycopg
 
 PATIENCE_S = 120
 Connection = Any
+PROBE = """CREATE SOURCE s (n INT) WITH (topic = 's', start_offsets = '0:0');
+CREATE MATERIALIZED VIEW v AS SELECT n FROM s"""
 
 
 def wait_until(what: str, is_so: Callable[[], object]) -> None:
@@ -34,6 +36,12 @@ class Cluster:
     def weir(self, *words: str) -> subprocess.CompletedProcess[str]:
         command = [str(self.program), *words, "--dir", "cluster"]
         return subprocess.run(command, cwd=self.folder, capture_output=True, text=True, check=False)
+
+    def has_starts(self) -> bool:
+        """Whether its program is of 0.4.0 or later."""
+        (self.folder / "probe.sql").write_text(PROBE)
+        command = [str(self.program), "explain", "probe.sql"]
+        return subprocess.run(command, cwd=self.folder, capture_output=True, check=False).returncode == 0
 
     def start(self, *options: str) -> None:
         started = self.weir("up", *options)

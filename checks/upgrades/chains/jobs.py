@@ -1,62 +1,110 @@
 """The jobs that a chain goes through, and the changes that lead from one to the next."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from random import Random
 
-SOURCES = ("events", "payments", "plans")
+TOPICS = ("events", "payments", "plans")
+# Before a topic's name, it names a second source of that.
+LATER = "later_"
 VIEW_NAMES = ("north", "east", "south", "west", "middle")
-# The sources that a query reads, its three values, the rest of it, and whether the first value is its key.
+
+
+@dataclass(frozen=True)
+class Query:
+    topics: tuple[str, ...]
+    values: tuple[str, str, str]
+    # All after FROM. `{base}` is another materialized view, and `totals` is the plain one.
+    rest: str
+    # Whether the first value is its key.
+    has_key: bool = True
+
+
+# A product can fail, so each reader has a copy of its own unless there is an index.
+TOTALS = "SELECT k, count(*) AS c, sum(n * 2) AS t, max(id) AS m FROM events GROUP BY k"
 QUERIES = (
-    (("events",), ("k", "sum(n)", "count(*)"), "events GROUP BY k", True),
-    (("events",), ("k", "min(n)", "max(id)"), "events GROUP BY k", True),
-    (("events",), ("k", "n", "id % 3"), "events WHERE n > 5", False),
-    (("payments",), ("k", "count(DISTINCT n)", "sum(id)"), "payments GROUP BY k", True),
-    (("payments",), ("k", "id", "n"), "payments WHERE n < 4", False),
-    (("plans",), ("k", "n", "id"), "plans", True),
-    (("events", "plans"), ("k", "sum(e.n * p.n)", "count(*)"), "events e JOIN plans p USING (k) GROUP BY k", True),
-    (("plans", "payments"), ("k", "count(m.n)", "max(p.n)"), "plans p LEFT JOIN payments m USING (k) GROUP BY k", True),
+    Query(("events",), ("k", "sum(n)", "count(*)"), "{events} GROUP BY k"),
+    Query(("events",), ("k", "min(n)", "max(id)"), "{events} GROUP BY k"),
+    Query(("events",), ("k", "n", "id % 3"), "{events} WHERE n > 5", has_key=False),
+    Query(("payments",), ("k", "count(DISTINCT n)", "sum(id)"), "{payments} GROUP BY k"),
+    Query(("payments",), ("k", "id", "n"), "{payments} WHERE n < 4", has_key=False),
+    Query(("plans",), ("k", "n", "id"), "{plans}"),
+    Query(("events", "plans"), ("k", "sum(e.n * p.n)", "count(*)"), "{events} e JOIN {plans} p USING (k) GROUP BY k"),
+    Query(
+        ("plans", "payments"), ("k", "count(m.n)", "max(p.n)"), "{plans} p LEFT JOIN {payments} m USING (k) GROUP BY k"
+    ),
+    Query((), ("k", "c + t", "m"), "totals"),
+    # These two have the same groups, if their sources are the same.
+    Query((), ("k", "t", "m"), "totals"),
+    Query(("events",), ("k", "sum(n * 2)", "max(id)"), "{events} GROUP BY k"),
+    Query((), ("k", "sum(r.a)", "count(*)"), "{base} r GROUP BY k"),
+    Query((), ("k", "r.b", "r.a"), "{base} r WHERE k > 2", has_key=False),
+    Query((), ("k", "max(t)", "sum(m) + sum(r.a)"), "totals JOIN {base} r USING (k) GROUP BY k"),
 )
 # The fourth and fifth differ only in their apostrophes. The last fails while there is a row with the key 0.
 TERMS = ("+ 0", "+ 1", "* 2", "+ length('''')", "+ length('''''')", "+ 100 / k")
+
+
+def topic_of(source: str) -> str:
+    return source.removeprefix(LATER)
 
 
 @dataclass(frozen=True)
 class Source:
     takes_fractions: bool = False
     drops_repeats: bool = False
-    # Names a column, so that a source which does without records shares no state with any other.
+    # For each partition an offset, or else a time in RFC 3339.
+    start: tuple[int, ...] | str | None = None
+    # If it allows compaction: the numbers of the records that were gone when it was added.
+    lacks: frozenset[int] | None = None
+    # Names a column, so that such a source shares no state with one that lacks others.
     version: int = 0
-    # The numbers of those records.
-    lacks: frozenset[int] = frozenset()
 
     def columns(self, name: str) -> str:
-        key = "PRIMARY KEY" if name == "plans" else "NOT NULL"
+        key = "PRIMARY KEY" if topic_of(name) == "plans" else "NOT NULL"
         number = "NUMERIC(10, 1)" if self.takes_fractions else "BIGINT"
         return f"k BIGINT {key}, id BIGINT, n {number}, spare_{self.version} TEXT"
 
-    def statement(self, name: str, topic: str) -> str:
-        repeats = ", dedup_by = 'id', dedup_for = '1 day'" if self.drops_repeats else ""
-        return f"CREATE SOURCE {name} ({self.columns(name)}) WITH (topic = '{topic}'{repeats})"
+    def statement(self, name: str, prefix: str) -> str:
+        options = [f"topic = '{prefix}{topic_of(name)}'"]
+        options += ["dedup_by = 'id'", "dedup_for = '1 day'"] * self.drops_repeats
+        options += ["compacted = 'allow'"] * (self.lacks is not None)
+        if isinstance(self.start, str):
+            options.append(f"start_at = '{self.start}'")
+        elif self.start:
+            options.append(f"start_offsets = '{', '.join(f'{at}:{it}' for at, it in enumerate(self.start))}'")
+        return f"CREATE SOURCE {name} ({self.columns(name)}) WITH ({', '.join(options)})"
 
 
 @dataclass(frozen=True)
 class View:
-    query: int
+    number: int
     term: str = TERMS[0]
     swaps_names: bool = False
+    # Whether it reads the second sources of its topics.
+    is_later: bool = False
+    base: str | None = None
+
+    @property
+    def query(self) -> Query:
+        return QUERIES[self.number]
+
+    @property
+    def reads_totals(self) -> bool:
+        return self.query.rest.startswith("totals")
 
     @property
     def sources(self) -> tuple[str, ...]:
-        return QUERIES[self.query][0]
-
-    @property
-    def has_key(self) -> bool:
-        return QUERIES[self.query][3]
+        return tuple(LATER * self.is_later + topic for topic in self.query.topics) + ("events",) * self.reads_totals
 
     def select(self) -> str:
-        _, (key, first, second), rest, _ = QUERIES[self.query]
-        names = "ba" if self.swaps_names else "ab"
+        (key, first, second), names = self.query.values, "ba" if self.swaps_names else "ab"
+        rest = self.query.rest.format(base=self.base, **{it: LATER * self.is_later + it for it in TOPICS})
         return f"SELECT {key}, {first} {self.term} AS {names[0]}, {second} AS {names[1]} FROM {rest}"
+
+
+# All that decides a view's rows.
+Meaning = tuple[object, ...]
 
 
 @dataclass(frozen=True)
@@ -65,44 +113,76 @@ class Job:
     views: dict[str, View]
     # The view that has the sink.
     sunk: str
+    has_index: bool = False
+
+    def in_order(self) -> list[tuple[str, View]]:
+        return sorted(self.views.items(), key=lambda it: it[1].base is not None)
+
+    def meaning(self, name: str) -> Meaning:
+        view = self.views[name]
+        base = view.base and (self.meaning(view.base), self.views[view.base].swaps_names)
+        return view.number, view.term, *(self.sources[it] for it in view.sources), base
 
     def text(self, number: int, prefix: str, has_sink: bool) -> str:
         """The view `job_NUMBER` shows which job an epoch is of."""
-        statements = [source.statement(name, prefix + name) for name, source in self.sources.items()]
-        statements += [f"CREATE MATERIALIZED VIEW {name} AS {view.select()}" for name, view in self.views.items()]
+        statements = [source.statement(name, prefix) for name, source in self.sources.items()]
+        if "events" in self.sources:
+            statements += [f"CREATE VIEW totals AS {TOTALS}"] + ["CREATE INDEX ON totals"] * self.has_index
+        statements += [f"CREATE MATERIALIZED VIEW {name} AS {view.select()}" for name, view in self.in_order()]
         statements.append(f"CREATE MATERIALIZED VIEW job_{number} AS SELECT 1 AS one")
         statements += [f"CREATE SINK news FROM {self.sunk} WITH (topic = 'news')"] * has_sink
         return "".join(f"{statement};\n" for statement in statements)
 
 
-FIRST = Job({"events": Source(), "plans": Source()}, {"north": View(0), "east": View(5), "south": View(2)}, "north")
+FIRST = Job(
+    {"events": Source(), "plans": Source()},
+    {"north": View(0), "east": View(5), "south": View(2), "west": View(8)},
+    "north",
+)
+# Gives some start in a topic.
+Starts = Callable[[str, Random], tuple[int, ...] | str | None]
+CHANGES = ["add"] * 5 + ["term", "rename", "sink"] * 2 + ["swap", "drop", "twin", "type", "ids", "cut"]
 
 
-def change(job: Job, chance: Random) -> Job:
-    """A job that differs in one respect, if in any."""
-    sources, views, sunk = dict(job.sources), dict(job.views), job.sunk
+def change(job: Job, chance: Random, starts: Starts | None) -> Job:
+    """A job that differs in one respect, if in any. Without `starts`, it has nothing that 0.3.0 lacks."""
+    sources, views, sunk, has_index = dict(job.sources), dict(job.views), job.sunk, job.has_index
     view, name, source = chance.choice(list(views)), chance.choice(VIEW_NAMES), chance.choice(list(sources))
-    match chance.choice(["add", "add", "term", "term", "swap", "rename", "drop", "sink", "type", "ids", "cut", "cut"]):
+    match chance.choice(CHANGES + ["start", "start", "index"] * bool(starts)):
         case "add":
-            views[name] = View(chance.randrange(len(QUERIES)), chance.choice(TERMS))
-            sources = {it: Source() for it in views[name].sources} | sources
+            number, is_later = chance.randrange(len(QUERIES)), bool(starts) and chance.random() < 0.3
+            base = view if "{base}" in QUERIES[number].rest else None
+            views[name] = View(number, chance.choice(TERMS), is_later=is_later, base=base)
+            for it in views[name].sources:
+                start = starts(topic_of(it), chance) if starts and it.startswith(LATER) else None
+                sources.setdefault(it, Source(start=start))
         case "term":
             neighbour = TERMS[(TERMS.index(views[view].term) + chance.choice([-1, 1, 3])) % len(TERMS)]
             views[view] = replace(views[view], term=neighbour)
         case "swap":
             views[view] = replace(views[view], swaps_names=not views[view].swaps_names)
         case "rename":
-            names = {view: name, name: view}
-            views, sunk = {names.get(old, old): it for old, it in views.items()}, names.get(sunk, sunk)
+            names: dict[str | None, str] = {view: name, name: view}
+            views = {names.get(old, old): replace(it, base=names.get(it.base, it.base)) for old, it in views.items()}
+            sunk = names.get(sunk, sunk)
         case "drop":
             del views[view]
         case "sink":
             sunk = view
+        case "twin":
+            views[name] = views[view]
         case "type":
             sources[source] = replace(sources[source], takes_fractions=not sources[source].takes_fractions)
-        case "ids" if source != "plans":
-            sources[source] = replace(sources[source], drops_repeats=not sources[source].drops_repeats)
+        case "ids":
+            for it in [it for it in sources if topic_of(it) == topic_of(source) != "plans"]:
+                sources[it] = replace(sources[it], drops_repeats=not job.sources[source].drops_repeats)
         case "cut":
             del sources[source]
             views = {name: it for name, it in views.items() if source not in it.sources}
-    return Job(sources, views, sunk if sunk in views else next(iter(views))) if views else job
+        case "start" if starts:
+            sources[source] = replace(sources[source], start=starts(topic_of(source), chance))
+        case "index":
+            has_index = not has_index
+    # A base has none of its own.
+    views = {name: it for name, it in views.items() if not it.base or it.base in views and not views[it.base].base}
+    return Job(sources, views, sunk if sunk in views else next(iter(views)), has_index) if views else job

@@ -18,15 +18,16 @@ def main() -> None:
     parser.add_argument("--postgres", required=True, help="the URL of a database, which gets only temporary tables")
     parser.add_argument("--kafka", help="HOST:PORT of the only broker of an Apache Kafka, to read in place of the log")
     parser.add_argument("--steps", type=int, default=12)
+    parser.add_argument("--after", type=Path, help="the program of an earlier release, which takes as many steps first")
     options = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(prefix="weir-chain-") as folder,
         psycopg.connect(options.postgres, autocommit=True, prepare_threshold=None) as postgres,
     ):
-        cluster = Cluster(options.weir.resolve(), Path(folder))
+        cluster = Cluster((options.after or options.weir).resolve(), Path(folder))
         try:
             story = Story(options.seed, cluster, postgres, options.kafka)
-            story.run(options.steps)
+            story.run(options.steps, options.after and options.weir.resolve())
         finally:
             cluster.weir("down")
     print(f"seed {options.seed}: {', '.join(f'{count} {what}' for what, count in sorted(story.seen.items()))}")

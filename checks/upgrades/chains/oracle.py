@@ -8,7 +8,7 @@ from decimal import Decimal
 import psycopg
 
 from .cluster import Connection
-from .jobs import Job, Source
+from .jobs import TOTALS, Job, Source, topic_of
 from .topics import PARTITIONS, Record, Topic
 
 CATCHING_UP, NO_SUCH_TABLE = "55000", "42P01"
@@ -23,9 +23,12 @@ class Release:
     """A job that the cluster has accepted."""
 
     job: Job
+    # That of each source.
     topics: dict[str, Topic]
     # For each source that the job before it lacked, where the topic ended by then.
     backlogs: Offsets
+    # The views that a release before 0.4.0 was told to let lack records.
+    excused: frozenset[str] = frozenset()
 
 
 def row_of(values: Iterable[object]) -> Row:
@@ -53,19 +56,25 @@ def covered(ledger: Connection, release: Release, epoch: int) -> Offsets:
     rows = ledger.execute(f"SELECT topic, log_partition, next_offset FROM epoch_offsets WHERE epoch = {epoch}")
     offsets = {(topic, partition): offset for topic, partition, offset in rows}
     return {
-        name: tuple(offsets.get((topic.name, partition), 0) for partition in range(PARTITIONS))
+        name: topic.places(tuple(offsets.get((topic.name, partition), 0) for partition in range(PARTITIONS)))
         for name, topic in release.topics.items()
     }
 
 
 def fits(record: Record, name: str, source: Source) -> bool:
-    return source.takes_fractions or record.value[1] % 1 == 0 if record.value else name == "plans"
+    return source.takes_fractions or record.value[1] % 1 == 0 if record.value else topic_of(name) == "plans"
+
+
+def records_of(source: Source, topic: Topic, ends: tuple[int, ...]) -> Iterator[tuple[int, int, Record]]:
+    """Each with its partition and its offset."""
+    for partition, (first, end) in enumerate(zip(topic.places(source.start), ends, strict=True)):
+        records = enumerate(topic.partitions[partition][first:end], topic.bases[partition] + first)
+        yield from ((partition, offset, it) for offset, it in records if it.number not in (source.lacks or ()))
 
 
 def rows_of(name: str, source: Source, topic: Topic, ends: tuple[int, ...]) -> list[tuple[int, int, float]]:
-    records = [record for partition, end in zip(topic.partitions, ends, strict=True) for record in partition[:end]]
-    records = [it for it in records if fits(it, name, source) and it.number not in source.lacks]
-    if name == "plans":
+    records = [record for *_, record in records_of(source, topic, ends) if fits(record, name, source)]
+    if topic_of(name) == "plans":
         records = list({it.key: it for it in sorted(records, key=lambda it: it.number)}.values())
     rows = [(it.key, *it.value) for it in records if it.value]
     # All records of an id are alike.
@@ -79,8 +88,16 @@ def right_answers(postgres: Connection, release: Release, offsets: Offsets) -> d
         with postgres.cursor().copy(f"COPY {name} (k, id, n) FROM STDIN") as copy:
             for row in rows_of(name, source, release.topics[name], offsets[name]):
                 copy.write_row(row)
-    views = release.job.views.items()
-    return {name: answer(postgres, f"SELECT k, a, b FROM ({view.select()}) v") for name, view in views}
+    if "events" in release.job.sources:
+        postgres.execute(f"CREATE TEMP VIEW totals AS {TOTALS}")
+    answers: dict[str, Answer] = {}
+    for name, view in release.job.in_order():
+        if view.base and isinstance(answers[view.base], str):
+            answers[name] = answers[view.base]
+            continue
+        postgres.execute(f"CREATE TEMP VIEW {name} AS {view.select()}")
+        answers[name] = answer(postgres, f"SELECT k, a, b FROM {name}")
+    return answers
 
 
 def judge_epochs(
@@ -99,7 +116,7 @@ def judge_epochs(
         for name, view in release.job.views.items():
             found, place = answer(ledger, f"SELECT k, a, b FROM {name}"), f"{name} of job {number}, in epoch {epoch},"
             seen["answers" if isinstance(found, Counter) else f"errors {found}"] += 1
-            if found == CATCHING_UP and number > 0:
+            if found == CATCHING_UP and number > 0 or name in release.excused:
                 continue
             if found != known[state][name]:
                 yield f"wrong view: {place} {difference(found, known[state][name])}"
@@ -116,9 +133,8 @@ def judge_rejects(ledger: Connection, releases: list[Release]) -> Iterator[str]:
             ((topic.name, partition, offset), source, topic)
             for name, source in release.job.sources.items()
             for topic in [release.topics[name]]
-            for partition, records in enumerate(topic.partitions)
-            for offset, record in enumerate(records)
-            if not fits(record, name, source) and record.number not in source.lacks
+            for partition, offset, record in records_of(source, topic, topic.ends())
+            if not fits(record, name, source)
         }
 
     listed = Counter(ledger.execute("SELECT topic, log_partition, log_offset FROM rejects"))

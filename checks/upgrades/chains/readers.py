@@ -22,21 +22,23 @@ class Follower:
         self.connection: Connection = cluster.connect()
         self.copies: dict[str, tuple[int, Counter[Row]]] = {}
 
-    def follow(self, job: Job) -> Iterator[str]:
+    def follow(self, job: Job, number: int) -> Iterator[str]:
         for name, view in job.views.items():
             try:
                 if self.connection.closed:
                     self.connection = self.cluster.connect()
-                yield from self.follow_view(name, view.has_key)
+                yield from self.follow_view(name, view.query.has_key, number)
             except psycopg.Error as error:
                 if error.sqlstate == MUST_READ_AGAIN:
                     self.copies.pop(name, None)
 
-    def follow_view(self, name: str, has_key: bool) -> Iterator[str]:
+    def follow_view(self, name: str, has_key: bool, number: int) -> Iterator[str]:
         ledger, whole = self.connection, f"SELECT k, a, b FROM {name}"
         ledger.execute("RESET weir.epoch")
         (epoch,) = ledger.execute("SELECT max(epoch) FROM epochs").fetchone()
         ledger.execute(f"SET weir.epoch = {epoch}")
+        # This fails in an epoch of the job before, whose view may have another key.
+        ledger.execute(f"SELECT one FROM job_{number}")
         rows = Counter(map(row_of, ledger.execute(whole)))
 
         # It stays prepared for as long as the connection is open.

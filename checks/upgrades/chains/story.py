@@ -3,14 +3,16 @@
 import re
 from collections import Counter
 from dataclasses import replace
+from pathlib import Path
 from random import Random
 from threading import Timer
 
 from . import jobs
 from .cluster import Cluster, Connection, wait_until
-from .jobs import Job
-from .oracle import CATCHING_UP, Release, answer, covered, judge_epochs, judge_rejects, right_answers
+from .jobs import Job, Meaning, topic_of
+from .oracle import CATCHING_UP, Release, answer, covered, judge_epochs, judge_rejects
 from .readers import Follower, read_sink
+from .refusals import follow_advice, has_lost, needs_the_log
 from .topics import PARTITIONS, Topic
 
 
@@ -22,16 +24,22 @@ class Story:
         self.scatters_keys = not kafka and self.chance.random() < 0.5
         self.findings: list[str] = []
         self.seen: Counter[str] = Counter()
+        self.is_strict = cluster.has_starts()
+        # What an earlier release has been told to let lack records: sources, and views by their meaning.
+        self.partial: set[object] = set()
+        # The views that it has left to this one with other rows than they should have.
+        self.spoilt: set[tuple[str, Meaning]] = set()
+        self.has_inherited = self.awaits_successor = False
 
         self.write(jobs.FIRST, 0)
         options = f"--job job.sql --machines 1 --workers 2 --interval 300ms --partitions {PARTITIONS}".split()
         if kafka:
-            self.topics = {name: Topic(kafka, self.prefix + name) for name in jobs.SOURCES}
+            self.topics = {name: Topic(kafka, self.prefix + name) for name in jobs.TOPICS}
             (cluster.folder / "kafka.toml").write_text(f"[kafka]\nbrokers = ['{kafka}']\n")
             cluster.start(*options, "--connections", "kafka.toml")
         else:
             cluster.start(*options)
-            self.topics = {name: Topic(cluster.log, name) for name in jobs.SOURCES}
+            self.topics = {name: Topic(cluster.log, name) for name in jobs.TOPICS}
         self.releases = [Release(jobs.FIRST, {name: self.topics[name] for name in jobs.FIRST.sources}, {})]
         self.follower = Follower(cluster, self.seen)
 
@@ -41,19 +49,34 @@ class Story:
         (self.cluster.folder / "job.sql").write_text(text)
         return text
 
-    def run(self, steps: int) -> None:
+    def run(self, steps: int, successor: Path | None) -> None:
         """A job that stalls has its epochs judged all the same."""
+        self.awaits_successor = bool(successor)
         try:
             self.settle()
-            for _ in range(steps):
+            for number in range(steps * (2 if successor else 1)):
+                if successor and number == steps:
+                    self.hand_over(successor)
                 self.step(Random(self.chance.random()))
             self.settle()
             with self.cluster.connect() as ledger:
-                self.findings += judge_rejects(ledger, self.releases)
+                self.findings += judge_rejects(ledger, self.releases) if not self.partial else []
         except TimeoutError as error:
             self.findings.append(f"stall: {error}\n{self.cluster.weir('status').stdout}")
         with self.cluster.connect() as ledger:
             self.findings += judge_epochs(ledger, self.postgres, self.releases, self.seen)
+
+    def hand_over(self, program: Path) -> None:
+        """What the earlier release has done is not judged, but no wrong row may spread from there."""
+        self.settle()
+        for release in self.releases:
+            release.excused = frozenset(release.job.views)
+        self.spoilt = {(name, it.job.meaning(name)) for it in self.releases for name in it.job.views if self.partial}
+        self.cluster.weir("down")
+        self.cluster.program, self.is_strict, self.has_inherited, self.findings = program, True, True, []
+        self.cluster.start()
+        wait_until("the version is raised", lambda: self.cluster.weir("raise-version").returncode == 0)
+        print("the next release takes over")
 
     def step(self, chance: Random) -> None:
         job = self.releases[-1].job
@@ -61,13 +84,13 @@ class Story:
         if chance.random() < 0.6:
             self.settle()
             self.damage(chance)
-        self.findings += self.follower.follow(job)
+        self.findings += self.follower.follow(job, len(self.releases) - 1)
 
-        if chance.random() < 0.3:
+        if chance.random() < 0.2:
             job = chance.choice(self.releases[-4:-1] or self.releases).job
         else:
-            for _ in range(chance.randint(1, 3)):
-                job = jobs.change(job, chance)
+            for _ in range(chance.choice([1, 1, 2, 3])):
+                job = jobs.change(job, chance, self.some_start if self.is_strict else None)
         victim = chance.choice(["worker", "coordinator", "nobody", "nobody", "nobody"])
         crash = Timer(chance.random() * 1.5, self.cluster.kill, [victim])
         crash.start()
@@ -77,25 +100,30 @@ class Story:
             print("the cluster is stopped and started")
             self.cluster.weir("down")
             self.cluster.start()
-        self.findings += self.follower.follow(self.releases[-1].job)
+        self.findings += self.follower.follow(self.releases[-1].job, len(self.releases) - 1)
 
     def send(self, chance: Random) -> None:
         for topic in self.topics.values():
             topic.send_some(chance, self.scatters_keys)
+            topic.pause()
+
+    def some_start(self, topic: str, chance: Random) -> tuple[int, ...] | str | None:
+        return self.topics[topic].some_start(chance)
 
     def last_read(self, name: str) -> Topic | None:
-        return next((it.topics[name] for it in reversed(self.releases) if name in it.topics), None)
+        read = (it for release in reversed(self.releases) for it in release.topics.values())
+        return next((it for it in read if it.name == self.topics[name].name), None)
 
     def damage(self, chance: Random) -> None:
         """A topic that the job has never read is left whole, since a new source takes that as it finds it."""
         for name, topic in self.topics.items():
-            dice, is_read = chance.random(), name in self.releases[-1].topics
+            dice, is_read = chance.random(), topic in self.releases[-1].topics.values()
             if topic is not self.last_read(name):
                 continue
-            if dice < 0.06:
+            if dice < 0.25:
                 print(f"records of {name} expire")
                 topic.expire(chance.randrange(PARTITIONS))
-            elif dice < (0.16 if is_read else 0.4) and self.kafka:
+            elif dice < (0.35 if is_read else 0.45) and self.kafka:
                 print(f"{name} is compacted")
                 topic.compact()
             elif dice > 0.5 and not is_read:
@@ -104,35 +132,73 @@ class Story:
                 self.topics[name] = Topic(topic.broker, topic.name)
 
     def upgrade(self, job: Job, drops: set[str], accepts_losses: bool) -> None:
-        """Gives up what a refusal asks for, if that has really been lost."""
+        """Does what a refusal advises, if records have really been lost."""
         number, last = len(self.releases), self.releases[-1]
+        topics = {name: self.topics[topic_of(name)] for name in job.sources}
+        for name, source in job.sources.items():
+            if source.lacks is not None and source != last.job.sources.get(name):
+                renewed = replace(source, lacks=topics[name].lost, version=number)
+                job = replace(job, sources=job.sources | {name: renewed})
         text = self.write(job, number)
         views = {f"job_{number - 1}", *last.job.views} - job.views.keys()
         done = self.cluster.weir("upgrade", "--job", "job.sql", *(f"--drop={name}" for name in drops | views))
         if done.returncode == 0:
             print(f"job {number} drops {sorted(drops)}:\n{text}")
-            topics = {name: self.topics[name] for name in job.sources}
             backlogs = {name: topic.ends() for name, topic in topics.items() if name not in last.topics}
-            self.releases.append(Release(job, topics, backlogs))
+            self.releases.append(Release(job, topics, backlogs, self.excuse(job, drops)))
             self.seen["upgrades"] += 1
+            self.seen["upgrades after a loss"] += any(topic.lost for topic in topics.values())
             return
 
         print(f"refused: {done.stderr}")
         self.seen["refusals"] += 1
-        asked = re.search(rf"--drop '((\w+) \w+ of {self.prefix}(\w+))'", done.stderr)
+        asked = re.search(rf"--drop '((\w+) (?:\w+ )?of (?:{self.prefix})?(\w+))'", done.stderr)
         drop, kind, name = asked.groups() if asked and asked[1] not in drops else ("", "", "")
         if kind == "former" and self.last_read(name) is not self.topics[name]:
             self.upgrade(job, drops | {drop}, accepts_losses)
-        elif kind in ("expired", "compacted") and self.topics[name].lost:
+        elif self.is_strict and self.may_be_refused(job, done.stderr):
+            advised = follow_advice(job, done.stderr, self.topics, number)
+            if advised == job:
+                self.findings.append(f"useless advice: {done.stderr}")
+            elif advised and accepts_losses:
+                self.seen["advice"] += 1
+                self.upgrade(advised, drops, accepts_losses)
+        elif not self.is_strict and (kind == "past" or kind in ("expired", "compacted") and self.topics[name].lost):
             if accepts_losses:
-                source = replace(job.sources[name], version=number, lacks=self.topics[name].lost)
-                self.upgrade(replace(job, sources=job.sources | {name: source}), drops | {drop}, accepts_losses)
+                self.upgrade(job, drops | {drop}, accepts_losses)
                 # A further upgrade that lacked the drop would stop the replay.
                 self.settle()
-        elif lacking := re.search(rf"needs all records of the topic '{self.prefix}(\w+)'", done.stderr):
-            self.findings += [] if self.topics[lacking[1]].lost else [f"false refusal: {done.stderr}"]
         elif "still catching up" not in done.stderr:
             self.findings.append(f"false refusal: {done.stderr}")
+
+    def may_be_refused(self, job: Job, refusal: str) -> bool:
+        named = re.search(rf"the topic '{self.prefix}(\w+)'", refusal)
+        if not named:
+            return False
+        name, topic = named[1], self.topics[named[1]]
+        if "does not exist yet" in refusal:
+            starts = (topic.places(it.start) for source, it in job.sources.items() if topic_of(source) == name)
+            return any(any(map(int.__gt__, start, topic.ends())) for start in starts)
+        if "earlier release" in refusal:
+            return self.has_inherited and bool(topic.lost)
+        return has_lost(job, name, topic) and (self.has_inherited or needs_the_log(job, self.releases[-1].job))
+
+    def excuse(self, job: Job, drops: set[str]) -> frozenset[str]:
+        """The views of the next `job` that may lack records. From 0.4.0 on, only those that it has found so do."""
+        if self.is_strict:
+            return frozenset(name for name in job.views if (name, job.meaning(name)) in self.spoilt)
+        last = self.releases[-1].job
+        if any(drop.startswith(("expired", "compacted")) for drop in drops):
+            self.partial |= job.sources.items() - last.sources.items()
+            self.partial |= {job.meaning(name) for name, view in job.views.items() if last.views.get(name) != view}
+            self.partial.add("some rejects")
+
+        def is_excused(name: str) -> bool:
+            view = job.views[name]
+            is_partial = {job.meaning(name), *((it, job.sources[it]) for it in view.sources)} & self.partial
+            return bool(is_partial or view.base and is_excused(view.base))
+
+        return frozenset(filter(is_excused, job.views))
 
     def settle(self) -> None:
         """Waits until the views and the sink have all records."""
@@ -149,10 +215,11 @@ class Story:
         wait_until("the views have all records", has_all)
         if self.kafka:
             return
-        right = right_answers(self.postgres, release, ends)[release.job.sunk]
         with self.cluster.connect() as ledger:
-            # A wrong view is reported with its epoch.
-            if isinstance(right, Counter) and answer(ledger, f"SELECT k, a, b FROM {release.job.sunk}") == right:
-                wait_until("the sink has the rows of its view", lambda: read_sink(self.cluster)[0] == right)
-                self.seen["states of the sink"] += 1
+            rows = answer(ledger, f"SELECT k, a, b FROM {release.job.sunk}")
+        # A wrong view is reported with its epoch.
+        is_spoilt = self.has_inherited and release.job.sunk in release.excused
+        if isinstance(rows, Counter) and not is_spoilt and (self.is_strict or not self.awaits_successor):
+            wait_until("the sink has the rows of its view", lambda: read_sink(self.cluster)[0] == rows)
+            self.seen["states of the sink"] += 1
         self.findings += [f"repeated record of the sink: {line}" for line in read_sink(self.cluster)[1]]

@@ -4,7 +4,9 @@ import itertools
 import json
 import socket
 import subprocess
+import time
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from random import Random
 from typing import Any
 
@@ -15,6 +17,7 @@ from .cluster import PATIENCE_S, wait_until
 PARTITIONS = 2
 DELETE_TOPICS, DELETE_RECORDS, ALTER_SETTINGS = 20, 21, 44
 ALREADY_EXISTS = 36
+PAUSE_S = 0.03
 NUMBERS = itertools.count()
 
 
@@ -32,7 +35,7 @@ class Record:
 
 
 def kcat(broker: str, topic: str, *options: str, lines: str = "") -> list[str]:
-    command = ["kcat", "-qZ", "-m", "60", "-b", broker, "-t", topic, *options]
+    command = ["kcat", "-qZ", "-m", "60", "-b", broker, *options, "-t", topic]
     done = subprocess.run(command, input=lines, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
     if done.returncode:
         raise OSError(f"{command}: {done.stderr}")
@@ -54,6 +57,36 @@ class Topic:
         request = array([text(name) + pack("ihii", PARTITIONS, -1, 0, 0)]) + pack("ib", 30_000, 0)
         wait_until(f"{name} is made", lambda: self.manage(CREATE_TOPICS, 4, request) in (0, ALREADY_EXISTS))
         wait_until(f"{name} can be read", lambda: not consume(broker, name, "%o"))
+        # The offset of each partition's first record.
+        self.bases = [self.next_offset(partition) for partition in range(PARTITIONS)]
+        # For each time at which nothing was being sent, how many records each partition had by then.
+        self.pauses: dict[str, tuple[int, ...]] = {}
+
+    def next_offset(self, partition: int) -> int:
+        return int(kcat(self.broker, f"{self.name}:{partition}:-1", "-Q")[0].split()[-1])
+
+    def pause(self) -> None:
+        time.sleep(PAUSE_S)
+        self.pauses[datetime.now(UTC).isoformat(timespec="milliseconds")] = self.ends()
+        time.sleep(PAUSE_S)
+
+    def some_start(self, chance: Random) -> tuple[int, ...] | str | None:
+        if self.pauses and chance.random() < 0.4:
+            return chance.choice(list(self.pauses))
+        offsets = tuple(base + chance.randint(0, end) for base, end in zip(self.bases, self.ends(), strict=True))
+        return offsets if chance.random() < 0.8 else None
+
+    def places(self, start: tuple[int, ...] | str | None) -> tuple[int, ...]:
+        """How many records of each partition lie before `start`. A time may be from before the topic was made anew."""
+        if isinstance(start, tuple):
+            return tuple(max(offset - base, 0) for offset, base in zip(start, self.bases, strict=True))
+        return self.pauses.get(start or "", (0,) * PARTITIONS)
+
+    def has_lost_from(self, start: tuple[int, ...] | str | None) -> bool:
+        """Only a record before a time shows that none after it has gone."""
+        places = (max(place - isinstance(start, str), 0) for place in self.places(start))
+        needed = (it for records, place in zip(self.partitions, places, strict=True) for it in records[place:])
+        return any(it.number in self.lost for it in needed)
 
     def ends(self) -> tuple[int, ...]:
         return tuple(map(len, self.partitions))
@@ -84,7 +117,7 @@ class Topic:
 
     def expire(self, partition: int) -> None:
         """Deletes the older half of a partition, unless Weir's log still holds that for the job."""
-        offsets = array([pack("iq", partition, len(self.partitions[partition]) // 2)])
+        offsets = array([pack("iq", partition, self.bases[partition] + len(self.partitions[partition]) // 2)])
         with self.link() as link:
             link.call(DELETE_RECORDS, 1, array([text(self.name) + offsets]) + pack("i", 30_000))
         self.lost = self.find_lost()
@@ -112,7 +145,7 @@ class Topic:
 
     def find_lost(self) -> frozenset[int]:
         places = (map(int, line.split()) for line in consume(self.broker, self.name, "%p %o"))
-        left = {self.partitions[partition][offset].number for partition, offset in places}
+        left = {self.partitions[partition][offset - self.bases[partition]].number for partition, offset in places}
         return frozenset(it.number for records in self.partitions for it in records) - left
 
     def configure(self, settings: dict[str, str]) -> None:

@@ -262,11 +262,29 @@ impl<Decode: Decoder> Source for Topic<Decode> {
             settings.fingerprints.extend(batch.map(|batch| (partition.clone(), batch)));
             settings.testimonies.extend(testimony.map(|testimony| (partition, testimony)));
         }
+        self.reader(settings, offsets, self.excused.take().and_then(|excused| self.gaps(excused)))
+    }
+}
+
+impl<Decode: Decoder> Topic<Decode> {
+    /// A second reader, from `offsets` on, that insists on all records before `ends` and vouches for none.
+    #[doc(hidden)]
+    pub fn open_beside(&self, offsets: &BTreeMap<u32, i64>, ends: &BTreeMap<u32, i64>) -> TopicReader<Decode> {
+        let excused = ends.iter().map(|(&partition, &end)| (partition, end..i64::MAX)).collect();
+        self.reader(self.consumer_settings(), offsets.clone(), self.gaps(excused))
+    }
+
+    fn reader(
+        &self,
+        settings: ConsumerSettings,
+        offsets: BTreeMap<u32, i64>,
+        gaps: Option<Gaps>,
+    ) -> TopicReader<Decode> {
         TopicReader {
             consumer: Consumer::new(&self.client, settings, self.locate(&offsets)),
             batches: BatchDecoder::default(),
             stretch: None,
-            gaps: self.excused.take().and_then(|excused| self.gaps(excused)),
+            gaps,
             latest_read: (0, Vec::new()),
             latest_batches: Vec::new(),
             offsets: offsets.into_iter().collect(),

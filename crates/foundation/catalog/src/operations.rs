@@ -275,6 +275,7 @@ commands! {
     job::DiscardParts = 39,
     job::OfferFirstProgram = 40,
     job::Upgrade = 41,
+    job::EndReserve = 261 since 3,
     job::OpenSinks = 42,
     job::CloseSinks = 43,
     job::TakeSavepoint = 44,

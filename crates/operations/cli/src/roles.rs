@@ -60,6 +60,11 @@ fn job() -> Result<impl Fn(&weir::Pipeline) + Clone + Sync + 'static> {
 fn plan(PlanRequest { statements, previous, release, drops, version, parts }: PlanRequest) -> Result<Planned> {
     let previous = previous.as_deref().map(SqlJob::load).transpose()?;
     let mut job = SqlJob::plan(&statements, previous.as_ref(), release)?.dropping(previous.as_ref(), &drops)?;
+    anyhow::ensure!(
+        release == 1 || version >= weir_runtime::version::ClusterVersion::THIRD || !job.needs_version_3()?,
+        "the options `start_at`, `start_offsets`, `compacted` and `inherited`, and a second source of a topic, need \
+         `weir raise-version` first"
+    );
     if let Some(previous) = previous.as_ref().filter(|_| version >= weir_runtime::version::ClusterVersion::SECOND) {
         job = job.inheriting(previous, parts.as_deref(), &drops)?;
     }

@@ -34,9 +34,8 @@ fn a_copy_of_a_cluster_of_any_release_is_closed_and_leaves_its_bucket_alone() {
 }
 
 macro_rules! cases {
-    ($($(#[$mark:meta])* $case:ident)*) => {
+    ($($case:ident)*) => {
         $(#[test]
-        $(#[$mark])*
         fn $case() {
             releases().iter().for_each(|release| open(release, stringify!($case)));
         })*
@@ -54,8 +53,5 @@ macro_rules! cases {
 cases! {
     billing spilled export upgraded secured bucket postgres timers windows join sessions
     recoded offloaded compacted maps sql backup replaying
-    idle kafka remade restored
-    // Expected to fail: going back is refused once records have expired.
-    #[should_panic(expected = "the job can no longer go back")]
-    undoable
+    idle undoable kafka remade restored
 }

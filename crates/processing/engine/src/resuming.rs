@@ -39,6 +39,15 @@ fn start_note(name: &str) -> String {
     format!("excused start of {name}")
 }
 
+/// The note of its [starts](Partitions::fix_starts), as JSON.
+fn starts_note(name: &str) -> String {
+    format!("starts of {name}")
+}
+
+pub(crate) fn starts(notes: &Identities, name: &str) -> Offsets {
+    notes.get(&starts_note(name)).map(|note| serde_json::from_str(note).expect("it is JSON")).unwrap_or_default()
+}
+
 /// The note of its [census](Partitions::take_census), from when an upgrade last dropped its compacted records.
 pub(crate) fn census_note(name: &str) -> String {
     format!("census of {name}")
@@ -146,7 +155,8 @@ impl Resuming<'_> {
     /// Before an upgrade: refuses a source that `checkpoint` lacks, if it could not go on where the job once left it.
     pub async fn check_addition_to(&self, checkpoint: &Manifest) -> Result<()> {
         let Some(former) = self.former(checkpoint, &self.source.identity().await?).await? else { return Ok(()) };
-        let offsets = self.go_on(&former.offsets, self.source.would_start().await?)?;
+        let (oldest, mut starts) = (self.source.would_start().await?, starts(&checkpoint.identities, self.name));
+        let offsets = self.go_on(&self.skip(&former.offsets, &oldest, &mut starts, false).await?, oldest)?;
         if offsets.is_empty() {
             return Ok(());
         }
@@ -154,7 +164,7 @@ impl Resuming<'_> {
         for (partition, offset) in &offsets {
             ensure!(ends.get(partition).is_none_or(|end| end >= offset), self.lost(*partition, *offset));
         }
-        match self.drops.contains(&compacted_part(self.name)) {
+        match self.drops.contains(&compacted_part(self.name)) || self.source.allows_compaction() {
             true => Ok(()),
             false => self.source.look_for_gaps(&offsets).await,
         }
@@ -165,7 +175,13 @@ impl Resuming<'_> {
         let Resuming { name, source, drops } = *self;
         let identity = source.identity().await.with_context(|| self.failure())?;
         checkpoint.check_source(name, identity.as_ref())?;
-        let was_read = checkpoint.offsets.contains_key(name) || self.add(checkpoint, identity).await?;
+        let (is_added, mut starts) = (!checkpoint.offsets.contains_key(name), starts(&checkpoint.identities, name));
+        let was_read = !is_added || self.add(checkpoint, identity, &mut starts).await?;
+        source.fix_starts(&mut starts, &checkpoint.offsets[name], false).await.with_context(|| self.failure())?;
+        checkpoint.identities.remove(&starts_note(name));
+        if !starts.is_empty() {
+            checkpoint.identities.insert(starts_note(name), serde_json::to_string(&starts)?);
+        }
         if !checkpoint.identities.contains_key(&edition_note(name)) {
             checkpoint.identities.extend(source.edition().await.map(|edition| (edition_note(name), edition.id)));
         }
@@ -180,7 +196,8 @@ impl Resuming<'_> {
                 }
             }
         }
-        let excused = match source.can_be_compacted() && (!was_read || drops.contains(&compacted_part(name))) {
+        let takes_what_is_left = !was_read || is_added && source.allows_compaction();
+        let excused = match source.can_be_compacted() && (takes_what_is_left || drops.contains(&compacted_part(name))) {
             true => source.ends(offsets).await.with_context(|| self.failure())?,
             false => excused_ends(&checkpoint.identities, name),
         };
@@ -213,21 +230,48 @@ impl Resuming<'_> {
     }
 
     /// Gives `checkpoint` the offsets of a source that it lacks. Says whether the job has read this input before.
-    async fn add(&self, checkpoint: &mut Manifest, identity: Option<String>) -> Result<bool> {
+    async fn add(&self, checkpoint: &mut Manifest, identity: Option<String>, starts: &mut Offsets) -> Result<bool> {
         let former = self.former(checkpoint, &identity).await?.cloned();
         let mut offsets = self.source.start().await.with_context(|| self.failure())?;
         let was_read = former.is_some();
         if let Some(mut former) = former {
-            offsets = self.go_on(&former.offsets, offsets)?;
+            offsets = self.go_on(&self.skip(&former.offsets, &offsets, starts, false).await?, offsets)?;
             // A fingerprint says nothing of any other offset than its own.
             former.fingerprints.retain(|partition, _| offsets.get(partition) == former.offsets.get(partition));
             checkpoint.fingerprints.insert(self.name.to_owned(), former.fingerprints);
+        } else {
+            starts.clear();
+            offsets = self.skip(&offsets, &offsets, starts, true).await?;
         }
         checkpoint.former_sources.remove(self.name);
         checkpoint.identities.remove(&edition_note(self.name));
         checkpoint.identities.extend(identity.map(|identity| (self.name.to_owned(), identity)));
         checkpoint.offsets.insert(self.name.to_owned(), offsets);
         Ok(was_read)
+    }
+
+    /// Moves `offsets` past the records that the source does not want. Its input now has these `oldest`.
+    async fn skip(
+        &self,
+        offsets: &ByPartition,
+        oldest: &ByPartition,
+        starts: &mut Offsets,
+        is_first_read: bool,
+    ) -> Result<ByPartition> {
+        let (source, mut offsets) = (self.source, offsets.clone());
+        if !oldest.is_empty() {
+            source.fix_starts(starts, oldest, is_first_read).await.with_context(|| self.failure())?;
+        }
+        let mut wanted = ByPartition::from_iter(oldest.keys().map(|&it| (it, source.first_wanted(starts, it))));
+        wanted.retain(|partition, first| *first > offsets.get(partition).copied().unwrap_or(0));
+        if !wanted.is_empty() {
+            let ends = source.ends(oldest).await.with_context(|| self.failure())?;
+            for (partition, first) in wanted {
+                let offset = offsets.entry(partition).or_default();
+                *offset = first.min(ends[&partition]).max(*offset);
+            }
+        }
+        Ok(offsets)
     }
 
     /// How far the job had read this very input when an upgrade dropped the source. Refuses another input in its place,

@@ -13,9 +13,11 @@ use crate::catch_up::{CatchUp, Part};
 use crate::copying::Copying;
 use crate::health::{self, Failed};
 use crate::job::Output;
+use crate::lending::{self, Loans};
 use crate::lineage::Lineage;
 use crate::order::{Order, keyed_topics};
 use crate::reserve::Parts;
+use crate::starts::Origins;
 use crate::{publish, rejects, sightings, sink, source, steps, table};
 
 /// More would keep a barrier waiting.
@@ -26,6 +28,7 @@ pub(crate) struct Graph<'a> {
     pub pipeline: &'a Pipeline,
     pub plan: Rc<Plan>,
     pub catch_up: Rc<CatchUp>,
+    pub loans: Rc<Loans>,
     pub failures: SideOutput<Failed>,
     /// How much input each part with state may gather and net, before it works on that.
     pub buffer_bytes: usize,
@@ -54,6 +57,7 @@ pub(crate) fn lay_out(
         pipeline,
         plan: plan.clone(),
         catch_up: catch_up.clone(),
+        loans: Rc::default(),
         failures: pipeline.side_output(),
         buffer_bytes,
         order,
@@ -65,17 +69,18 @@ pub(crate) fn lay_out(
     let (mut streams, mut sources) = (Vec::new(), BTreeMap::new());
     for (part, node) in plan.nodes.iter().enumerate() {
         let inputs = Vec::from_iter(node.inputs.iter().map(|&input| branch(&mut streams[input])));
-        streams.push(Some(match node.role() {
+        let changes = match node.role() {
             Role::Source(source) => {
-                if !catch_up.parts[part].is_former {
+                if !sources.contains_key(&part) {
                     sources.extend(source::read(&graph, &source.topic, &rejects));
                 }
-                sources.remove(&part).expect("a former source comes after its topic's own")
+                sources.remove(&part).expect("it reads that topic")
             }
             Role::Constant(rows) => steps::constant(&graph, part, rows),
             Role::Stateless => steps::stateless(&graph, part, inputs),
             Role::Keyed => steps::keyed(&graph, part, inputs),
-        }));
+        };
+        streams.push(Some(lending::borrow(&graph, part, changes)));
     }
     rejects::listed(&graph, rejects.into_stream()).count_by(rejects::REJECTS, |_| "malformed").write_to(ledger.table());
 
@@ -86,7 +91,8 @@ pub(crate) fn lay_out(
     let views = views.map(|(part, it)| (part, it.view.clone())).collect();
     // Workers of cluster version 1 have no such state.
     let lineage = (order != Order::Arrival).then(|| Lineage::new(pipeline));
-    let (health, judged) = health::judge(pipeline, &catch_up, graph.failures.into_stream(), views, lineage);
+    let origins = catch_up.is_third.then(|| Origins::of(pipeline, &plan));
+    let (health, judged) = health::judge(pipeline, &catch_up, graph.failures.into_stream(), views, (lineage, origins));
     let mut judged = Some(judged);
     branch(&mut judged).write_to(ledger.table());
     let topics = (!plan.sinks.is_empty()).then(|| Topics::new(pipeline));
@@ -94,8 +100,15 @@ pub(crate) fn lay_out(
     for ((part, output), sent) in outputs().zip(sent) {
         // This puts the view in the stage in which its health is known.
         let sent = sent.merge(branch(&mut judged).flat_map(|_| None));
-        let edits =
-            publish::show(&copying, part, sent, output, &plan.nodes[output.node].types, health.of(part), output_bytes);
+        let edits = publish::show(
+            (&copying, &graph.loans),
+            part,
+            sent,
+            output,
+            &plan.nodes[output.node].types,
+            health.of(part),
+            output_bytes,
+        );
         match topics.as_ref().zip(output.topic.as_ref()) {
             _ if output.is_former => {}
             Some((topics, topic)) => sink::write(pipeline, edits, output, health.of(part), topics, topic),

@@ -13,7 +13,7 @@ use anyhow::Result;
 use weir::ledger::{Cells, Row, TableSchema};
 use weir::{Emitter, Environment, Pipeline, Stream};
 use weir_catalog::TokenRange;
-use weir_catalog::job::JobRelease;
+use weir_catalog::job::{EndReserve, Epoch, JobRelease};
 use weir_dialect::{SqlError, SqlState};
 use weir_engine::report::{Stoppage, StoppedView};
 use weir_engine::{BatchOperator, BatchOutput, BatchSetup, Maps};
@@ -25,12 +25,14 @@ use crate::catch_up::CatchUp;
 use crate::exchange::{Hashed, deliver};
 use crate::graph::Graph;
 use crate::lineage::Lineage;
+use crate::starts::Origins;
 
 /// What PostgreSQL says of a materialized view that has not been filled.
 const NOT_READY: SqlState = SqlState::new("55000");
 /// The entry with the sum of a part's weights. It comes back to 0 even if a new release words a failure otherwise.
 const TOTAL: &[u8] = &[];
-/// Stands among the failed parts of a [`Report`] for an upgrade that waits. Only a job with a reserve says so.
+/// Stands among the failed parts of a [`Report`] for an upgrade that waits. Only a job with a reserve says so,
+/// and only before cluster version 3, which has [`EndReserve`].
 const UPGRADE: usize = usize::MAX;
 
 /// A part, an error that names a row, and that row's weight.
@@ -87,7 +89,7 @@ pub(crate) fn judge(
     catch_up: &Rc<CatchUp>,
     failures: Stream<Failed>,
     views: Vec<(usize, StoredView)>,
-    lineage: Option<Lineage>,
+    (lineage, origins): (Option<Lineage>, Option<Origins>),
 ) -> (Health, Stream<Directory>) {
     let ((here, workers), health, keying) = (pipeline.share(), Health::default(), catch_up.clone());
     // A part that is dropped and added again begins with no failures.
@@ -100,7 +102,7 @@ pub(crate) fn judge(
         changed: (0..catch_up.parts.len()).collect(),
         catch_up: catch_up.clone(),
         workers,
-        asks: (here == 0).then(|| pipeline.environment().clone()),
+        asks: (here == 0 && !catch_up.is_third).then(|| pipeline.environment().clone()),
     });
     let reports = deliver(reports.map(|report| with_errors(report, SqlError::into_parts)));
     let directory = reports.map(|report| with_errors(report, SqlError::from_parts)).process_batches(
@@ -117,6 +119,9 @@ pub(crate) fn judge(
                 catch_up: catch_up.clone(),
                 views,
                 lineage,
+                origins,
+                environment: pipeline.environment().clone(),
+                epoch: pipeline.first_epoch(),
                 writes_directory: here == 0,
                 written: None,
             }
@@ -201,7 +206,11 @@ struct Judging {
     health: Health,
     catch_up: Rc<CatchUp>,
     views: Vec<(usize, StoredView)>,
+    /// The first epoch uses these up.
     lineage: Option<Lineage>,
+    origins: Option<Origins>,
+    environment: Environment,
+    epoch: Epoch,
     writes_directory: bool,
     written: Option<Directory>,
 }
@@ -223,6 +232,7 @@ impl BatchOperator for Judging {
         let mut failures = BTreeMap::from_iter(self.reports.drain(..).flat_map(|(failures, _)| failures));
         // Its check may have counted on the reserve.
         let awaits_upgrade = failures.remove(&UPGRADE).is_some();
+        let failing = Vec::from_iter(failures.keys().copied());
         let failures = failures.into_iter().filter(|(part, _)| !is_behind(*part));
         let failures = BTreeMap::from_iter(failures.map(|(part, error)| (shown_by(part), error)));
         let mut problems: Vec<Option<SqlError>> = Vec::new();
@@ -236,8 +246,17 @@ impl BatchOperator for Judging {
                 }
             });
         }
-        self.catch_up.end_epoch(is_replaying, awaits_upgrade, |part| problems[part].is_none());
+        let (meta, ending) = (self.environment.meta.clone(), EndReserve(self.epoch));
+        let may_retire = || match self.catch_up.is_third {
+            true => output.wait(async move { meta.execute(ending).await }),
+            false => !awaits_upgrade,
+        };
+        self.epoch = self.epoch.next();
+        self.catch_up.end_epoch(is_replaying, may_retire, &failing, |part| problems[part].is_none());
         let views = &mut self.views;
+        if let Some(origins) = self.origins.take().filter(|_| self.writes_directory) {
+            origins.list(&self.catch_up, views);
+        }
         if let Some(lineage) = self.lineage.take() {
             let is_new = self.catch_up.round() == 1 && self.catch_up.duty(0).is_new;
             let has_new_table = |part| self.catch_up.duty(part).is_new || self.catch_up.duty(part).refills;

@@ -94,7 +94,7 @@ impl SqlJob {
     pub fn plan(statements: &str, previous: Option<&SqlJob>, release: u64) -> Result<SqlJob> {
         let plans = previous.iter().flat_map(|it| [&it.plan[..]].into_iter().chain(it.inheritance.reserve.plans()));
         let plans = plans.map(Plan::from_bytes).collect::<Result<Vec<_>, _>>()?;
-        let (earlier, mut plan) = (plans.first(), Plan::after_all(&plans, statements)?);
+        let (earlier, plan) = (plans.first(), Plan::after_all(&plans, statements)?);
         check_shape(&plan)?;
         let (mut names, mut names_made) = (BTreeMap::new(), previous.map_or(0, |it| it.names_made));
         let outputs = outputs(&plan, |view, signature| {
@@ -113,13 +113,12 @@ impl SqlJob {
             };
             names.extend(first.map(|first| (first_name_of(topic), first.clone())));
         }
-        let forerunners = previous.map(SqlJob::with_reserve).transpose()?.unwrap_or_default();
-        plan.provenance = Some(provenance::trace(&forerunners, (&plan, &outputs), release));
         let views = outputs.into_iter().map(|output| output.view.name).collect();
         let (sinks, partial_topics) = (plan.sinks.iter().map(|sink| sink.topic.clone()).collect(), BTreeSet::new());
         let former_sinks = previous.map(|it| &it.former_sinks | &(&it.sinks - &sinks)).unwrap_or_default();
         let (plan, inheritance) = (plan.to_bytes(), Inheritance::default());
         let job = SqlJob { plan, names, names_made, views, partial_topics, sinks, former_sinks, inheritance };
+        let job = job.traced(previous, release <= FIRST_RELEASE)?;
         ensure!(job.store().len() <= MOST_STORED_BYTES, "the plan is too large: put long lists of values in a source");
         Ok(job)
     }
@@ -167,12 +166,26 @@ impl SqlJob {
         reserve.jobs.retain(|_| !drops.contains(WAY_BACK));
         let keyed_topics = &previous.inheritance.keyed_topics | &keyed_topics(&old.0);
         self.inheritance = Inheritance { reserve, keyed_topics };
+        // It may have taken over states.
+        self = self.traced(Some(previous), false)?;
         ensure!(
             self.store().len() <= MOST_STORED_BYTES,
             "the plan is too large to keep the old views until the changed ones have caught up. Change fewer at once, \
              or do without the old ones with `--drop '{WAY_BACK}'`"
         );
         Ok(self)
+    }
+
+    /// Notes where its parts come from. Without a `previous` job in SQL, it may be the cluster's `first`.
+    fn traced(self, previous: Option<&SqlJob>, is_first: bool) -> Result<SqlJob> {
+        let (forerunners, (mut plan, outputs)) = (previous.map(SqlJob::with_reserve).transpose()?, self.read()?);
+        plan.provenance = Some(provenance::trace(&forerunners.unwrap_or_default(), (&plan, &outputs), is_first));
+        Ok(SqlJob { plan: plan.to_bytes(), ..self })
+    }
+
+    /// Whether its statements use what 0.3.0 could not run.
+    pub fn needs_version_3(&self) -> Result<bool> {
+        Ok(Plan::from_bytes(&self.plan)?.needs_version_3())
     }
 
     /// What the catalog keeps.
@@ -267,10 +280,7 @@ fn check_shape(plan: &Plan) -> Result<()> {
     }
     ensure!(!topics.is_empty(), "the job would read nothing: add a CREATE SOURCE");
     topics.extend(plan.sinks.iter().map(|sink| &sink.topic));
-    for (place, topic) in topics.iter().enumerate() {
-        check_topic_name(topic)?;
-        ensure!(!topics[..place].contains(topic), "the topic '{topic}' can have only one source or sink");
-    }
+    topics.into_iter().try_for_each(|topic| check_topic_name(topic))?;
     Ok(())
 }
 
@@ -281,22 +291,16 @@ pub(crate) fn outputs(plan: &Plan, mut name_of: impl FnMut(&Relation, &str) -> O
         let columns = columns_of(relation).with_context(|| format!("the ledger cannot hold \"{}\"", relation.name))?;
         let sinks = plan.sinks.iter().filter(|sink| sink.view == relation.name);
         for topic in [None].into_iter().chain(sinks.map(|sink| Some(sink.topic.clone()))) {
-            let (name, key, id) = (relation.name.clone(), relation.key.clone(), plan.nodes[relation.node].id);
+            let node = if topic.is_some() { relation.node_for_readers() } else { relation.node };
+            let (name, key, id) = (relation.name.clone(), relation.key.clone(), plan.nodes[node].id);
             let fields = topic.as_ref().map(|_| Vec::from_iter(columns.iter().map(|column| &column.name)));
             let signature = serde_json::to_string(&(topic.as_ref().unwrap_or(&name), fields, format!("{id:x}"), &key))?;
             let state = name_of(relation, &signature).context("the job lacks a name")?;
             let (table, columns) = (state.clone(), columns.clone());
             let key_may_be_null = key.iter().flatten().any(|&column| nullable[relation.node][column]);
-            let view = StoredView { name, table, columns, key, problem: None, changed_in: None, key_may_be_null };
-            outputs.push(Output {
-                node: relation.node,
-                view,
-                topic,
-                signature,
-                state,
-                first_release: 0,
-                is_former: false,
-            });
+            let (problem, changed_in, sources) = Default::default();
+            let view = StoredView { name, table, columns, key, problem, changed_in, key_may_be_null, sources };
+            outputs.push(Output { node, view, topic, signature, state, first_release: 0, is_former: false });
         }
     }
     Ok(outputs)

@@ -12,6 +12,7 @@
 //! The operators pass changes on as they come. A view shows them at the end of an epoch, and only if it has an answer: no
 //! row fails above it, and it has all of its input's past. `docs/sql-jobs.md` is for users.
 
+mod backfill;
 mod backlog;
 mod catch_up;
 mod copying;
@@ -19,6 +20,7 @@ mod exchange;
 mod graph;
 mod health;
 mod job;
+mod lending;
 mod lineage;
 mod order;
 mod order_trial;
@@ -32,6 +34,7 @@ mod reserve;
 mod sightings;
 mod sink;
 mod source;
+mod starts;
 mod steps;
 mod table;
 

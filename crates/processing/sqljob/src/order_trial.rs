@@ -9,10 +9,12 @@ use anyhow::Result;
 use weir::log::Record;
 use weir::{Environment, Partitions, Reader, Source};
 use weir_catalog::log::ReadChronicles;
+use weir_engine::Offsets;
 use weir_views::{Changes, Failure, Plan, Position, RelationKind, Role, Rules, Runner};
 
 use crate::order::{Order, stamped_position};
 use crate::source::About;
+use crate::starts::{first_offset, look_up};
 
 /// Followed by a topic, it is what an upgrade drops in order to do without this trial.
 pub(crate) const KNOWN_ORDER_OF: &str = "known order of ";
@@ -27,7 +29,7 @@ const BYTES_BESIDE_A_ROW: usize = 800;
 pub(crate) async fn find_conflict(
     environment: &Environment,
     plan: &Plan,
-    source: usize,
+    (source, mut looked_up): (usize, Offsets),
     order: Order,
     rules: Rules,
 ) -> Result<Option<Failure>> {
@@ -43,11 +45,15 @@ pub(crate) async fn find_conflict(
     let (topic, mut runner) =
         (weir::log::locate(environment, &statement.topic, decode).without_witness(), Runner::new(alone));
     let read = async {
-        let starts = topic.would_start().await?;
+        let mut starts = topic.would_start().await?;
         if starts.len() < 2 {
             return Ok(());
         }
         let ends = topic.ends(&starts).await?;
+        look_up(&environment.host, &topic, statement, &mut looked_up).await?;
+        for (&partition, start) in &mut starts {
+            *start = first_offset(&looked_up, statement, partition).min(ends[&partition]).max(*start);
+        }
         let chronicles = match order {
             Order::Stamps => Some(environment.meta.query(ReadChronicles(statement.topic.clone())).await),
             _ => None,

@@ -33,7 +33,7 @@ pub(crate) struct Marks {
 }
 
 impl Marks {
-    fn new(pipeline: &Pipeline, name: String) -> Marks {
+    pub fn new(pipeline: &Pipeline, name: String) -> Marks {
         Marks { offsets: pipeline.marks(&name).into(), name, raised: pipeline.raised_marks() }
     }
 
@@ -41,7 +41,7 @@ impl Marks {
         self.offsets.borrow().get(&partition).copied()
     }
 
-    fn set(&self, partition: u32, offset: i64) {
+    pub fn set(&self, partition: u32, offset: i64) {
         if self.offsets.borrow_mut().insert(partition, offset) != Some(offset) {
             self.raised.borrow_mut().entry(self.name.clone()).or_default().insert(partition, offset);
         }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_views::{Plan, Provenance, Relation, Role};
+use weir_views::{Node, Plan, Provenance, Role};
 
 use crate::catch_up::name_of;
 use crate::job::{FIRST_RELEASE, Output, release_in};
@@ -16,13 +16,13 @@ use crate::job::{FIRST_RELEASE, Output, release_in};
 pub(crate) fn trace(
     forerunners: &[(Plan, Vec<Output>)],
     (plan, outputs): (&Plan, &[Output]),
-    release: u64,
+    is_first: bool,
 ) -> Provenance {
     let began_in_sql = match forerunners.first() {
         Some((Plan { provenance: Some(provenance), .. }, _)) => provenance.began_in_sql,
         _ => forerunners.iter().flat_map(|it| &it.1).any(|it| release_in(&it.state) <= FIRST_RELEASE),
     };
-    if forerunners.is_empty() && release <= FIRST_RELEASE {
+    if forerunners.is_empty() && is_first {
         return Provenance { is_unbroken: true, began_in_sql: true, ..Provenance::default() };
     }
     // For each part, whether the newest job that has it keeps it in reserve, and has proved it.
@@ -40,29 +40,49 @@ pub(crate) fn trace(
 
     let mut to_prove = BTreeMap::new();
     for relation in plan.relations.iter().filter(|it| it.is_kept()) {
-        if !forerunners.iter().any(|(earlier, _)| is_unchanged(relation, plan, earlier)) {
-            let nodes = plan.nodes.iter().zip(plan.needed_by([relation.node])).filter(|(_, is_needed)| *is_needed);
-            let own = outputs.iter().filter(|it| it.view.name == relation.name).map(|it| it.signature.clone());
-            let parts = nodes.map(|(node, _)| name_of(node)).chain(own);
-            to_prove.extend(parts.filter(|part| unproved.remove(part)).map(|part| (part, relation.name.clone())));
+        let is_as_in = |earlier: &Plan| relation.is_unchanged_in(earlier);
+        let (mut nodes, mut own) =
+            (Vec::new(), Vec::from_iter(outputs.iter().filter(|it| it.view.name == relation.name)));
+        if !forerunners.iter().any(|(earlier, _)| is_as_in(earlier)) {
+            nodes.push(relation.node);
+        } else if forerunners.iter().any(|(earlier, theirs)| is_as_in(earlier) && own.iter().all(|it| has(theirs, it)))
+        {
+            continue;
+        } else if relation.inherited.is_some() {
+            own.retain(|it| it.topic.is_some());
         }
+        nodes.extend(own.iter().map(|it| it.node));
+        let parts = upstream(plan, nodes).map(name_of).chain(own.iter().map(|it| it.state.clone()));
+        to_prove.extend(parts.filter(|part| unproved.remove(part)).map(|part| (part, relation.name.clone())));
     }
     Provenance { unproved, to_prove, returning, is_unbroken, began_in_sql }
 }
 
-/// A sink that a view gains is a change, since it may have come from another.
-fn is_unchanged(relation: &Relation, plan: &Plan, earlier: &Plan) -> bool {
-    let mut sinks = plan.sinks.iter().filter(|sink| sink.view == relation.name);
-    relation.is_unchanged_in(earlier)
-        && sinks.all(|sink| earlier.sinks.iter().any(|old| old.view == sink.view && old.topic == sink.topic))
+/// A sink that has moved from another view is not the same, even if it has kept its state.
+fn has(outputs: &[Output], output: &Output) -> bool {
+    outputs.iter().any(|old| old.view.name == output.view.name && old.signature == output.signature)
+}
+
+/// These `nodes` and all that they read, but for what they inherit.
+fn upstream(plan: &Plan, nodes: Vec<usize>) -> impl Iterator<Item = &Node> {
+    let mut pending = BTreeSet::from_iter(nodes);
+    std::iter::from_fn(move || {
+        let node = &plan.nodes[pending.pop_last()?];
+        pending.extend(node.inputs.iter().filter(|_| node.inherits_from().is_none()));
+        Some(node)
+    })
 }
 
 /// Those that keep anything of their input.
 fn parts_of<'a>(plan: &'a Plan, outputs: &'a [Output]) -> impl Iterator<Item = String> + 'a {
-    let nodes = plan.nodes.iter().filter(|node| match node.role() {
+    let nodes = plan.nodes.iter().filter(|node| keeps_input(node));
+    nodes.map(name_of).chain(outputs.iter().filter(|it| it.holds_its_rows()).map(|it| it.state.clone()))
+}
+
+pub(crate) fn keeps_input(node: &Node) -> bool {
+    match node.role() {
         Role::Source(source) => source.dedup.is_some(),
         Role::Keyed => true,
         Role::Constant(_) | Role::Stateless => false,
-    });
-    nodes.map(name_of).chain(outputs.iter().filter(|it| it.holds_its_rows()).map(|it| it.signature.clone()))
+    }
 }

@@ -21,6 +21,7 @@ use crate::exchange::{BUCKETS, Inbox, Outbox, Parcel, bucket_of, deliver};
 use crate::graph::Graph;
 use crate::health::{Failing, add};
 use crate::job::Output;
+use crate::lending::Loans;
 use crate::sink;
 
 /// The ledger holds no longer text.
@@ -124,7 +125,7 @@ impl BatchOperator for Sending {
 
 /// Gives the edits that lead from the view's last answer to its next, at the end of each epoch in which it `has_answer`.
 pub(crate) fn show(
-    copying: &Rc<Copying>,
+    (copying, loans): (&Rc<Copying>, &Rc<Loans>),
     part: usize,
     sent: Stream<Bytes>,
     output: &Output,
@@ -137,6 +138,7 @@ pub(crate) fn show(
         part,
         catch_up: catch_up.clone(),
         copying: copying.clone(),
+        loans: loans.clone(),
         types: types.into(),
         has_key: output.view.key.is_some(),
         has_answer,
@@ -144,8 +146,12 @@ pub(crate) fn show(
         buffer_bytes,
         maps: copying.add(
             part,
-            if output.holds_its_rows() { catch_up.parts[part].maps(setup) } else { setup.minor_maps(&output.state) },
+            match output.holds_its_rows() {
+                true => loans.offer(part, catch_up.parts[part].maps(setup)),
+                false => setup.minor_maps(&output.state),
+            },
         ),
+        has_ended_an_epoch: false,
         may_hold_any: !planted("held-changes-are-forgotten"),
     })
 }
@@ -154,6 +160,7 @@ struct Showing {
     part: usize,
     catch_up: Rc<CatchUp>,
     copying: Rc<Copying>,
+    loans: Rc<Loans>,
     types: Vec<DataType>,
     has_key: bool,
     has_answer: Box<dyn Fn() -> bool>,
@@ -161,6 +168,7 @@ struct Showing {
     buffer: Inbox,
     buffer_bytes: usize,
     maps: Maps<u16>,
+    has_ended_an_epoch: bool,
     /// Whether `maps` may have changes that are held back.
     may_hold_any: bool,
 }
@@ -174,19 +182,21 @@ impl BatchOperator for Showing {
         let duty = self.catch_up.duty(self.part);
         if duty.is_new && duty.copies.is_none() {
             self.maps.clear();
-        } else if duty.refills {
-            reached("view-is-filled-from-its-own-state");
-            self.take_all(COPIES, |it, bucket, row, copies| hold_back_row(&mut it.maps, bucket, row, copies))?;
         }
         Ok(())
     }
 
     fn process(&mut self, parcels: Vec<Bytes>, _: &BatchOutput<Edits>) -> Result<()> {
         parcels.into_iter().for_each(|parcel| self.buffer.add(0, parcel));
-        if self.buffer.bytes > self.buffer_bytes { self.hold_back() } else { Ok(()) }
+        let is_due = self.buffer.bytes > self.buffer_bytes && !self.loans.is_open(&self.catch_up, self.part);
+        if is_due { self.hold_back() } else { Ok(()) }
     }
 
     fn end_epoch(&mut self, output: &BatchOutput<Edits>) -> Result<()> {
+        if !std::mem::replace(&mut self.has_ended_an_epoch, true) && self.catch_up.duty(self.part).refills {
+            reached("view-is-filled-from-its-own-state");
+            self.take_all(COPIES, |it, bucket, row, copies| hold_back_row(&mut it.maps, bucket, row, copies))?;
+        }
         if self.catch_up.is_retired(self.part) {
             self.buffer = Inbox::default();
             self.maps.clear();
@@ -310,14 +320,26 @@ fn hold_back_row(maps: &mut Maps<u16>, bucket: u16, row: &[u8], copies: i64) -> 
 }
 
 /// Makes `copy` the state of an output that has yet to show any of the rows of the `original`. Neither has a key.
-pub(crate) fn hold_back_all_of(mut original: Maps<u16>, mut copy: Maps<u16>) -> Result<()> {
+pub(crate) fn hold_back_all_of(original: Maps<u16>, mut copy: Maps<u16>) -> Result<()> {
     copy.clear();
-    for (kind, row_at) in [(HELD, Change::KEY_AT - Change::NAME_AT), (COPIES, 1)] {
-        let mut sweep = original.sweep(0..BUCKETS, (Bound::Excluded(&[kind]), Bound::Excluded(&[kind + 1])));
-        while let Some(entries) = sweep.take_some(&mut original, ROWS_AT_ONCE) {
-            for (bucket, name, count) in entries {
-                hold_back_row(&mut copy, bucket, &name[row_at..], postcard::from_bytes(&count)?)?;
-            }
+    visit_rows(original, |rows| {
+        rows.iter().try_for_each(|&(bucket, row, copies)| hold_back_row(&mut copy, bucket, row, copies))
+    })
+}
+
+/// Goes through the `state` of an output without a key, some rows at a time: each with its bucket and its copies. A row
+/// comes twice if it is shown and has a change that is held back.
+pub(crate) fn visit_rows(
+    mut state: Maps<u16>,
+    mut visit: impl FnMut(&[(u16, &[u8], i64)]) -> Result<()>,
+) -> Result<()> {
+    for (kind, row_at) in [(COPIES, 1), (HELD, Change::KEY_AT - Change::NAME_AT)] {
+        let mut sweep = state.sweep(0..BUCKETS, (Bound::Excluded(&[kind]), Bound::Excluded(&[kind + 1])));
+        while let Some(entries) = sweep.take_some(&mut state, ROWS_AT_ONCE) {
+            let rows = entries
+                .iter()
+                .map(|(bucket, name, count)| Ok((*bucket, &name[row_at..], postcard::from_bytes(count)?)));
+            visit(&rows.collect::<Result<Vec<_>>>()?)?;
         }
     }
     Ok(())

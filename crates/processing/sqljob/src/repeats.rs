@@ -27,7 +27,8 @@ const ASK_FOR_EXPIRY_EVERY: Duration = Duration::from_secs(300);
 
 /// Takes repeats and history, each on the worker that owns its partition's number. Gives the history that has counted.
 pub(crate) fn sift(graph: &Graph<'_>, part: usize, topic: &str, rows: Stream<Row>) -> Stream<Row> {
-    let source = if graph.catch_up.parts[part].is_former { graph.label(part) } else { topic.to_owned() };
+    let is_first = graph.plan.sources().find(|(_, it)| it.topic == topic).is_some_and(|(first, _)| first == part);
+    let source = if is_first { topic.to_owned() } else { graph.label(part) };
     rows.process_batches(&format!("repeats of {source}"), |setup| Repeats {
         offsets: setup.minor_maps(&format!("repeats of {}", graph.catch_up.parts[part].name)),
         recent: BTreeMap::new(),

@@ -1,7 +1,8 @@
 //! A topic that can be read again from its beginning, without the job's offsets going back.
 //!
-//! The offsets stand still at where the upgrade found them. How far a reader has come on its way back there is [`Kept`]
-//! with each of them, so a replay goes on after a crash, and with any number of workers.
+//! How far a reader has come on its way back is [`Kept`] with each offset, so a replay goes on after a crash, and with any
+//! number of workers. A [`Backfill`] does that beside the job's own reader. But a new source needs its records in their
+//! order, so for that the job's own reader goes back, and the offsets stand still until it has returned.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -9,38 +10,89 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use async_trait::async_trait;
 use weir::log::{Decoder, Kept, Replay, Topic, TopicReader};
 use weir::{Appended, Edition, Partitions, Reader, Source};
-use weir_runtime::Moment;
 use weir_runtime::faults::{planted, reached, show};
+use weir_runtime::{Host, Moment};
 
+use crate::backfill::Backfill;
 use crate::backlog::Backlog;
-use crate::catch_up::CatchUp;
-use crate::progress::Progress;
+use crate::catch_up::{CatchUp, Duty};
+use crate::graph::Graph;
+use crate::progress::{Marks, Progress};
 use crate::source::Read;
+use crate::starts;
 
 type Offsets = BTreeMap<u32, i64>;
 type Excused = BTreeMap<u32, Range<i64>>;
 
+/// While records keep coming, a backfill gets one read in so many.
+const BACKFILL_TURNS: u32 = 8;
 const WAY_BACK: &str = "a changed view cannot catch up, and an upgrade to the old file would bring the old one back";
 
 /// Shown to the simulator after each read of so many records of history, so that a test can make a replay last.
 #[doc(hidden)]
 pub struct HistoryRead(pub usize);
 
+/// The sources of one topic.
+struct Sources {
+    catch_up: Rc<CatchUp>,
+    /// Each with its part.
+    all: Vec<(usize, weir_views::Source)>,
+    /// What has been looked up of their starts.
+    starts: weir_engine::Offsets,
+    /// Where history ends, in a round that has a [`Backfill`].
+    ends_of_history: Marks,
+}
+
+impl Sources {
+    fn any(&self, is_meant: impl Fn(Duty) -> bool) -> bool {
+        self.all.iter().any(|(part, _)| is_meant(self.catch_up.duty(*part)))
+    }
+
+    /// The first offset of `partition` that any needs again, of those that are meant.
+    fn first_needed(&self, partition: u32, is_meant: impl Fn(&weir_views::Source, Duty) -> bool) -> i64 {
+        let all = self.all.iter().map(|(part, source)| (source, self.catch_up.duty(*part)));
+        let replaying = all.filter(|(source, duty)| duty.replays && is_meant(source, *duty));
+        replaying.map(|(source, _)| starts::first_offset(&self.starts, source, partition)).min().unwrap_or(i64::MAX)
+    }
+
+    fn first_part(&self) -> usize {
+        self.all[0].0
+    }
+}
+
 pub(crate) struct Replayable<D> {
-    pub topic: Rc<Topic<D>>,
-    /// What new views wait for, if the source is new too.
-    pub backlog: Option<Backlog>,
-    pub catch_up: Rc<CatchUp>,
-    pub part: usize,
-    /// That of each source of the topic.
-    pub progress: Vec<Rc<Progress>>,
-    pub fingerprints: Cell<BTreeMap<u32, String>>,
-    pub excused: Cell<Excused>,
-    pub starts: Cell<Offsets>,
+    host: Host,
+    topic: Rc<Topic<D>>,
+    /// What new views wait for, if a source is new too.
+    backlog: Option<Backlog>,
+    sources: Rc<Sources>,
+    /// That of each source.
+    progress: Vec<Rc<Progress>>,
+    fingerprints: Cell<BTreeMap<u32, String>>,
+    excused: Cell<Excused>,
+    excused_starts: Cell<Offsets>,
+}
+
+impl<D> Replayable<D> {
+    /// For `all` sources of the `topic`, each with its part.
+    pub fn new(
+        graph: &Graph<'_>,
+        topic: Rc<Topic<D>>,
+        backlog: Option<Backlog>,
+        all: Vec<(usize, weir_views::Source)>,
+        progress: Vec<Rc<Progress>>,
+    ) -> Self {
+        let (pipeline, name) = (graph.pipeline, &all[0].1.topic);
+        let (starts, ends_of_history) =
+            (pipeline.starts_of(name), Marks::new(pipeline, format!("the history of {name}")));
+        let sources = Rc::new(Sources { catch_up: graph.catch_up.clone(), all, starts, ends_of_history });
+        let (host, (fingerprints, excused, excused_starts)) = (pipeline.environment().host.clone(), Default::default());
+        Replayable { host, topic, backlog, sources, progress, fingerprints, excused, excused_starts }
+    }
 }
 
 #[async_trait(?Send)]
@@ -59,6 +111,32 @@ impl<D: Decoder> Partitions for Replayable<D> {
 
     fn can_replay(&self) -> bool {
         true
+    }
+
+    async fn fix_starts(&self, known: &mut weir_engine::Offsets, offsets: &Offsets, is_first_read: bool) -> Result<()> {
+        if !self.sources.catch_up.is_third {
+            return Ok(());
+        }
+        starts::note_partitions(known, offsets, is_first_read);
+        for (_, source) in self.sources.all.iter().filter(|(_, source)| source.start.is_some()) {
+            if (starts::look_up(&self.host, &self.topic, source, known).await? || is_first_read)
+                && let Some((partition, offset)) = starts::first_loss(known, source, &self.topic.earliest().await?)
+            {
+                bail!(
+                    "a source may need records before offset {offset} of partition {partition}, which have expired. \
+                     Give it a later start"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn first_wanted(&self, known: &weir_engine::Offsets, partition: u32) -> i64 {
+        self.sources.all.iter().map(|(_, source)| starts::first_offset(known, source, partition)).min().unwrap_or(0)
+    }
+
+    fn allows_compaction(&self) -> bool {
+        self.sources.all.iter().all(|(_, source)| source.allows_compaction)
     }
 
     fn still_needs(&self, offset: i64, fingerprint: &str) -> i64 {
@@ -107,20 +185,18 @@ impl<D: Decoder<Output = Read>> Source for Replayable<D> {
     type Reader = ReplayingReader<D>;
 
     fn open(&self, offsets: Offsets) -> ReplayingReader<D> {
-        let (topic, catch_up, fingerprints) = (self.topic.clone(), self.catch_up.clone(), self.fingerprints.take());
-        let (part, excused, backlog) = (self.part, self.excused.take(), self.backlog.clone());
-        let (starts, progress) = (self.starts.take(), self.progress.clone().into());
         ReplayingReader {
-            topic,
-            backlog,
-            catch_up,
-            part,
-            progress,
+            topic: self.topic.clone(),
+            backlog: self.backlog.clone(),
+            sources: self.sources.clone(),
+            progress: self.progress.clone().into(),
             offsets,
-            fingerprints,
-            excused,
-            starts,
+            fingerprints: self.fingerprints.take(),
+            excused: self.excused.take(),
+            excused_starts: self.excused_starts.take(),
             reader: None,
+            backfill: None,
+            live_reads: 1,
         }
     }
 
@@ -141,8 +217,8 @@ impl<D: Decoder<Output = Read>> Source for Replayable<D> {
     }
 
     fn excuse_before(&self, starts: Offsets) {
-        if self.catch_up.parts[self.part].may_lack_expired {
-            self.starts.set(starts);
+        if self.sources.catch_up.parts[self.sources.first_part()].may_lack_expired {
+            self.excused_starts.set(starts);
         }
     }
 
@@ -154,38 +230,63 @@ impl<D: Decoder<Output = Read>> Source for Replayable<D> {
 pub(crate) struct ReplayingReader<D> {
     topic: Rc<Topic<D>>,
     backlog: Option<Backlog>,
-    catch_up: Rc<CatchUp>,
-    part: usize,
+    sources: Rc<Sources>,
     /// That of each source of the topic, until it has begun.
     progress: Cell<Vec<Rc<Progress>>>,
-    /// The checkpoint's. Records before these are history.
+    /// The checkpoint's.
     offsets: Offsets,
     fingerprints: BTreeMap<u32, String>,
     excused: Excused,
-    /// Where the topic began at the upgrade, if that lets the replay do without expired records.
-    starts: Offsets,
+    /// Where the topic began at an upgrade of an earlier release, if that lets the replay do without expired records.
+    excused_starts: Offsets,
     /// The first read opens it, since where to begin is known only once the state has been restored.
     reader: Option<TopicReader<D>>,
+    backfill: Option<Backfill<D>>,
+    /// Counts the reads since the backfill's last.
+    live_reads: u32,
 }
 
 impl<D: Decoder<Output = Read>> ReplayingReader<D> {
-    /// Where this generation begins to read `partition`.
-    fn beginning(&self, partition: u32) -> i64 {
-        // Rounds are counted anew after a job in Rust, so what a new source finds may be of another with the same number.
-        let replay = self.kept(partition).replay.filter(|_| !self.catch_up.duty(self.part).is_new);
-        let replay = replay.filter(|replay| replay.round == self.catch_up.round());
-        let start = self.starts.get(&partition).map_or(0, |&start| start.min(self.offsets[&partition]));
-        match self.catch_up.duty(self.part).replays {
-            true => replay.map_or(0, |replay| replay.position).max(start),
+    /// Whether the job's own reader goes through history.
+    fn goes_back(&self) -> bool {
+        self.sources.any(|duty| duty.replays && !duty.reads_beside)
+    }
+
+    fn reads_beside(&self) -> bool {
+        self.sources.any(|duty| duty.reads_beside)
+    }
+
+    /// Records before this are history.
+    fn end_of_history(&self, partition: u32) -> i64 {
+        match self.reads_beside() && !self.sources.catch_up.opens_round() && !planted("history-grows-with-the-job") {
+            true => self.sources.ends_of_history.get(partition).unwrap_or(0),
             false => self.offsets[&partition],
         }
     }
 
+    /// The first offset of `partition` that this generation reads.
+    fn beginning(&self, partition: u32) -> i64 {
+        // Rounds are counted anew after a job in Rust, so what a new source finds may be of another with the same number.
+        let catch_up = &self.sources.catch_up;
+        let replay = self.kept(partition).replay.filter(|it| !catch_up.opens_round() && it.round == catch_up.round());
+        let start = self.sources.first_needed(partition, |_, _| true);
+        let start = start.max(self.excused_starts.get(&partition).copied().unwrap_or(0));
+        replay.map_or(0, |replay| replay.position).max(start).min(self.offsets[&partition])
+    }
+
+    fn each_partition(&self, offset_of: impl Fn(u32) -> i64) -> Offsets {
+        self.offsets.keys().map(|&partition| (partition, offset_of(partition))).collect()
+    }
+
+    /// This comes before the first record and the first barrier.
     fn begin_progress(&self) {
         for progress in self.progress.take() {
-            self.offsets
-                .iter()
-                .for_each(|(&partition, &offset)| progress.begin(partition, self.beginning(partition), offset));
+            for (&partition, &offset) in &self.offsets {
+                progress.begin(partition, self.beginning(partition), offset);
+                if self.reads_beside() {
+                    self.sources.ends_of_history.set(partition, self.end_of_history(partition));
+                }
+            }
         }
     }
 
@@ -195,48 +296,80 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
 
     /// What the job may lack excuses nothing in its history, which compaction may have thinned since it was read.
     fn excused_gaps(&self) -> Excused {
-        let may_lack = self.catch_up.parts[self.part].may_lack_compacted;
-        let excused = self.offsets.iter().map(|(&partition, &end_of_history)| {
-            let end = self.excused.get(&partition).map_or(0, |it| it.end).max(end_of_history);
-            (partition, if may_lack { 0..end } else { end_of_history..end })
+        let may_lack = self.sources.catch_up.parts[self.sources.first_part()].may_lack_compacted;
+        let excused = self.offsets.iter().map(|(&partition, &offset)| {
+            let end = self.excused.get(&partition).map_or(0, |it| it.end).max(offset);
+            let strict = self.sources.first_needed(partition, |it, duty| !(it.allows_compaction && duty.is_behind));
+            let offsets = match self.goes_back() {
+                true if may_lack || strict >= offset => 0..end,
+                true if end == offset => 0..strict,
+                _ => offset..end,
+            };
+            (partition, offsets)
         });
         excused.collect()
     }
 
-    fn open(&self) -> TopicReader<D> {
-        let mut beginnings = Offsets::new();
-        for (&partition, &end_of_history) in &self.offsets {
-            let offset = self.beginning(partition);
-            if 0 < offset && offset < end_of_history {
-                reached("replay-is-resumed");
-            }
-            beginnings.insert(partition, offset);
+    fn open(&mut self) {
+        let (beginnings, ends) =
+            (self.each_partition(|it| self.beginning(it)), self.each_partition(|it| self.end_of_history(it)));
+        if beginnings.iter().any(|(partition, offset)| (1..ends[partition]).contains(offset)) {
+            reached("replay-is-resumed");
         }
         self.topic.resume_after(self.fingerprints.clone());
         self.topic.read_again_up_to(self.offsets.clone());
         self.topic.insist_on_all_but(self.excused_gaps());
-        self.topic.open(beginnings)
+        self.reader = Some(self.topic.open(if self.goes_back() { beginnings.clone() } else { self.offsets.clone() }));
+        self.backfill = self.reads_beside().then(|| Backfill::new(self.topic.clone(), beginnings, ends));
     }
 
     fn is_replaying(&self, unused: usize) -> bool {
-        self.catch_up.duty(self.part).replays
-            && match &self.reader {
-                Some(reader) => reader.offsets(unused).iter().any(|(partition, read)| *read < self.offsets[partition]),
-                None => self.offsets.iter().any(|(&partition, &end)| self.beginning(partition) < end),
+        match (&self.reader, &self.backfill) {
+            (_, Some(backfill)) => !backfill.is_over(),
+            (Some(reader), None) => {
+                self.goes_back() && reader.offsets(unused).iter().any(|(at, read)| *read < self.offsets[at])
             }
+            (None, None) => self.offsets.keys().any(|&it| self.beginning(it) < self.end_of_history(it)),
+        }
     }
 
     fn has_backlog(&self, unused: usize) -> bool {
-        let backlog = self.backlog.as_ref().filter(|_| self.catch_up.duty(self.part).is_behind);
+        let backlog = self.backlog.as_ref().filter(|_| self.sources.any(|duty| duty.is_behind));
         backlog.is_some_and(|backlog| backlog.is_unread(&self.offsets(unused)))
     }
 
     /// Where the topic's `reader` is at a barrier, given one of [`Reader::offsets`].
     fn position(&self, reader: &TopicReader<D>, partition: u32, offset: i64) -> i64 {
-        match self.catch_up.duty(self.part).replays {
-            true => offset.min(reader.offsets(0)[&partition]),
-            false => offset,
+        if self.goes_back() { offset.min(reader.offsets(0)[&partition]) } else { offset }
+    }
+
+    /// The one that gave the latest records, if that was not the job's own reader.
+    fn latest_backfill(&self) -> Option<&Backfill<D>> {
+        self.backfill.as_ref().filter(|_| self.live_reads == 0)
+    }
+
+    fn poll_own(&mut self, task: &mut Context<'_>, records: &mut Vec<Read>) -> Poll<Result<()>> {
+        let (before, is_replaying) = (records.len(), self.backfill.is_none() && self.is_replaying(0));
+        let outcome = ready!(self.reader.as_mut().expect("it has been opened").poll_read(task, records));
+        outcome.map_err(|error| if is_replaying { self.explain(error) } else { error })?;
+        self.live_reads = self.live_reads.saturating_add(1);
+        if is_replaying {
+            records[before..].iter_mut().for_each(|read| read.is_history = read.offset < self.offsets[&read.partition]);
+            show(|| HistoryRead(records.len() - before));
         }
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_backfill(&mut self, task: &mut Context<'_>, records: &mut Vec<Read>) -> Poll<Result<()>> {
+        let (Some(backfill), before) = (&mut self.backfill, records.len()) else { return Poll::Pending };
+        ready!(backfill.poll_read(task, records)).map_err(|error| self.explain(error))?;
+        self.live_reads = 0;
+        show(|| HistoryRead(records.len() - before));
+        Poll::Ready(Ok(()))
+    }
+
+    fn explain(&self, error: anyhow::Error) -> anyhow::Error {
+        if self.sources.catch_up.has_reserve() { error.context(WAY_BACK) } else { error }
     }
 }
 
@@ -246,34 +379,40 @@ impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
             // It asks now, so that the first barrier has the answer.
             self.has_backlog(0);
             self.begin_progress();
-            self.reader = Some(self.open());
+            self.open();
         }
-        let (before, is_replaying) = (records.len(), self.is_replaying(0));
-        let outcome = ready!(self.reader.as_mut().expect("it has just been opened").poll_read(task, records));
-        outcome.map_err(
-            |error| if is_replaying && self.catch_up.has_reserve() { error.context(WAY_BACK) } else { error },
-        )?;
-        if is_replaying {
-            records[before..].iter_mut().for_each(|read| read.is_history = read.offset < self.offsets[&read.partition]);
-            show(|| HistoryRead(records.len() - before));
+        let Some(backfill) = self.backfill.as_ref().filter(|it| !it.is_over()) else {
+            return self.poll_own(task, records);
+        };
+        // Neither may be left where no barrier can fall.
+        if backfill.owed() > 0 {
+            return self.poll_backfill(task, records);
+        } else if self.reader.as_ref().is_some_and(|reader| reader.owed(0) > 0) {
+            return self.poll_own(task, records);
         }
-        Poll::Ready(Ok(()))
+        let mut turns = [Self::poll_own, Self::poll_backfill];
+        turns.rotate_left(usize::from(self.live_reads >= BACKFILL_TURNS));
+        turns.into_iter().map(|poll| poll(self, task, records)).find(Poll::is_ready).unwrap_or(Poll::Pending)
     }
 
     fn offsets(&self, unused: usize) -> Offsets {
         let Some(reader) = &self.reader else { return self.offsets.clone() };
-        let offsets = reader.offsets(unused).into_iter();
+        let offsets = reader.offsets(if self.latest_backfill().is_some() { 0 } else { unused }).into_iter();
         offsets.map(|(partition, read)| (partition, read.max(self.offsets[&partition]))).collect()
     }
 
-    /// No barrier falls inside a read of history, so at a barrier the topic's reader is where the job is.
+    /// No barrier falls inside a read of history, so at a barrier the topic's readers are where the job is.
     ///
     /// The engine asks this last of all before each barrier, so it also notes whether the replay is over.
     fn owed(&self, unused: usize) -> usize {
         self.begin_progress();
         let is_replaying = self.is_replaying(unused);
-        self.catch_up.is_replaying[self.part].set(is_replaying || self.has_backlog(unused));
-        self.reader.as_ref().map_or(0, |reader| reader.owed(unused)).max(if is_replaying { unused } else { 0 })
+        self.sources.catch_up.is_replaying[self.sources.first_part()].set(is_replaying || self.has_backlog(unused));
+        if let Some(backfill) = self.latest_backfill() {
+            return backfill.owed().max(unused);
+        }
+        let is_history = is_replaying && self.backfill.is_none();
+        self.reader.as_ref().map_or(0, |reader| reader.owed(unused)).max(if is_history { unused } else { 0 })
     }
 
     fn fingerprint(&self, partition: u32, offset: i64) -> Option<String> {
@@ -281,12 +420,15 @@ impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
             Some(reader) => (self.position(reader, partition, offset), reader.fingerprint(partition, offset)),
             None => (self.beginning(partition), Some(self.kept(partition).proof.to_owned())),
         };
-        Kept { replay: Some(Replay { round: self.catch_up.round(), position }), proof: &proof.unwrap_or_default() }
-            .write()
+        let position = self.backfill.as_ref().and_then(|it| it.position(partition)).unwrap_or(position);
+        let replay = Some(Replay { round: self.sources.catch_up.round(), position });
+        Kept { replay, proof: &proof.unwrap_or_default() }.write()
     }
 
+    /// The source has judged history before, so that needs no times.
     fn poll_appended(&mut self, task: &mut Context<'_>, unused: usize) -> Poll<Option<Appended>> {
-        self.reader.as_mut().map_or(Poll::Ready(None), |reader| reader.poll_appended(task, unused))
+        let is_live = self.latest_backfill().is_none();
+        self.reader.as_mut().filter(|_| is_live).map_or(Poll::Ready(None), |reader| reader.poll_appended(task, unused))
     }
 
     fn gather_until(&self, moment: Moment) {

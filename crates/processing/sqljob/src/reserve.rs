@@ -63,12 +63,28 @@ impl Reserve {
         let jobs = Vec::from_iter(self.jobs.iter().map(|job| (job, whole)).chain([(&newest, None)]));
 
         let (mut next, mut own) = (Reserve::default(), BTreeSet::from_iter(plan.nodes.iter().map(name_of)));
-        for output in outputs.iter().filter(|it| it.holds_its_rows()) {
-            let state = jobs.iter().rev().find_map(|(job, _)| job.states.get(&output.signature));
-            let (table, state) = (&output.view.table, state.unwrap_or(&output.view.table));
-            next.states.extend((state != table).then(|| (table.clone(), state.clone())));
-            own.insert(state.clone());
+        let mut pending = Vec::from_iter(outputs.iter().filter(|it| it.holds_its_rows()));
+        let mut claim = |state_of: &dyn Fn(&Output) -> Vec<String>| {
+            pending.retain(|output| {
+                let Some(state) = state_of(output).into_iter().find(|it| own.insert(it.clone())) else { return true };
+                next.states.extend((state != output.view.table).then(|| (output.view.table.clone(), state)));
+                false
+            });
+        };
+        for (job, _) in jobs.iter().rev() {
+            claim(&|output| Vec::from_iter(job.states.get(&output.signature).cloned()));
         }
+        // A view that is renamed takes the rows of its old self, if no node has them.
+        claim(&|output| {
+            let is_alike = |old: &&Output| {
+                let are_views = old.topic.is_none() && output.topic.is_none() && old.holds_its_rows();
+                are_views
+                    && previous.0.nodes[old.node].id == plan.nodes[output.node].id
+                    && plan.reads_the_log(output.node, |_| true)
+            };
+            previous.1.iter().filter(is_alike).map(|old| old.state.clone()).collect()
+        });
+        claim(&|output| vec![output.view.table.clone()]);
         for (job, whole) in jobs {
             next.jobs.extend(job.narrowed(plan, &own, whole)?);
         }
@@ -87,7 +103,7 @@ impl Reserve {
         for job in &self.jobs {
             let (former, former_outputs) = job.read()?;
             for (node, is_needed) in
-                former.nodes.iter().zip(former.needed_by(former.relations.iter().map(|it| it.node)))
+                former.nodes.iter().zip(former.needed_by(former.relations.iter().map(Relation::node_for_readers)))
             {
                 if is_needed && *places.entry(node.id).or_insert(plan.nodes.len()) == plan.nodes.len() {
                     let mut copy = node.clone();

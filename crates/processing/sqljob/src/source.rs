@@ -15,7 +15,7 @@ use weir::{Data, Key, Pipeline, SideOutput, Stream, Token, Tokenizer};
 use weir_columns::Malformed;
 use weir_engine::{BatchOperator, BatchOutput};
 use weir_runtime::faults::{planted, show};
-use weir_views::{Changes, Decoded, Role, Source};
+use weir_views::{Changes, Decoded, Source};
 
 use crate::backlog::Backlog;
 use crate::catch_up::{Batch, CatchUp};
@@ -24,6 +24,7 @@ use crate::graph::Graph;
 use crate::progress::Progress;
 use crate::rejects::Reject;
 use crate::replay::Replayable;
+use crate::starts::first_offsets;
 use crate::{order, repeats};
 
 const FULL_BATCH_BYTES: usize = 1 << 20;
@@ -42,8 +43,14 @@ pub(crate) struct Read {
     pub offset: i64,
     pub is_history: bool,
     own: Verdict,
-    /// Those of the sources in reserve.
-    former: Vec<Verdict>,
+    /// Those of the topic's other sources.
+    others: Vec<Verdict>,
+}
+
+impl Read {
+    pub fn into_history(self) -> Read {
+        Read { is_history: true, ..self }
+    }
 }
 
 /// A source's part, and its row for a record, or why it has none.
@@ -70,17 +77,13 @@ pub(crate) struct About {
     pub appended_ms: Option<i64>,
 }
 
-/// The rows of each source of `topic`, by its part. The first is the job's own, and any others are in reserve.
+/// The rows of each source of `topic`, by its part. The job's own come before those in reserve.
 pub(crate) fn read(
     graph: &Graph<'_>,
     topic: &str,
     rejects: &SideOutput<(usize, Reject)>,
 ) -> Vec<(usize, Stream<Batch>)> {
-    let sources = graph.plan.nodes.iter().enumerate().filter_map(|(part, node)| match node.role() {
-        Role::Source(source) if source.topic == topic => Some((part, source)),
-        _ => None,
-    });
-    let sources = Vec::from_iter(sources);
+    let sources = Vec::from_iter(graph.plan.sources().filter(|(_, source)| source.topic == topic));
     let horizons =
         BTreeMap::from_iter(sources.iter().filter_map(|(part, it)| Some((*part, it.dedup.as_ref()?.horizon))));
     let mut rows = decode(graph, topic, &sources).divert_errors(rejects);
@@ -102,7 +105,7 @@ pub(crate) fn read(
 }
 
 fn decode(graph: &Graph<'_>, name: &str, sources: &[(usize, &Source)]) -> Stream<Result<Row, (usize, Reject)>> {
-    let (pipeline, catch_up, part) = (graph.pipeline, graph.catch_up.clone(), sources[0].0);
+    let (pipeline, catch_up) = (graph.pipeline, graph.catch_up.clone());
     let read_bytes = Rc::default();
     let progress = Vec::from_iter(sources.iter().map(|(part, _)| Rc::new(Progress::of(graph, *part, name))));
     let decoders = sources.iter().zip(progress.clone());
@@ -112,14 +115,21 @@ fn decode(graph: &Graph<'_>, name: &str, sources: &[(usize, &Source)]) -> Stream
     let decoder =
         Decoder { decoders: decoders.into(), room: RefCell::default(), read_bytes, catch_up: catch_up.clone() };
     let topic = Rc::new(weir::log::locate(pipeline.environment(), name, decoder));
-    let (fingerprints, excused, starts) = Default::default();
     // A job's first views follow its input from the start.
     let backlog = (pipeline.first_epoch().0 > 1).then(|| Backlog::of(&pipeline.environment().host, topic.clone()));
-    let replayable =
-        Replayable { topic, backlog, catch_up: catch_up.clone(), part, progress, fingerprints, excused, starts };
+    let all = sources.iter().map(|(part, source)| (*part, (*source).clone())).collect();
+    let replayable = Replayable::new(graph, topic, backlog, all, progress);
+    let starts = pipeline.starts_of(name);
+    let later = sources.iter().filter(|(_, source)| source.start.is_some() && !planted("source-ignores-its-start"));
+    let later = BTreeMap::from_iter(later.map(|(part, source)| (*part, first_offsets(&starts, source))));
     let (topic, append_time) = (name.to_owned(), pipeline.append_time());
     let with_ids = Vec::from_iter(sources.iter().filter(|(_, it)| it.dedup.is_some()).map(|(part, _)| *part));
     let sort = move |(part, row): Verdict, partition, offset, is_history: bool| {
+        let is_early = later.get(&part).and_then(|starts| starts.get(&partition)).is_some_and(|&start| offset < start);
+        // Another source of the topic may be the one that needs it.
+        if is_early || is_history && !catch_up.duty(part).replays {
+            return None;
+        }
         let is_history = is_history && !catch_up.duty(part).is_behind;
         match row {
             Ok(row) => {
@@ -135,9 +145,8 @@ fn decode(graph: &Graph<'_>, name: &str, sources: &[(usize, &Source)]) -> Stream
     if sources.len() == 1 {
         return records.flat_map(move |read| sort(read.own, read.partition, read.offset, read.is_history));
     }
-    records.flat_map(move |Read { partition, offset, is_history, own, former }| {
-        let former = former.into_iter().filter(|_| !is_history).filter_map(|it| sort(it, partition, offset, false));
-        sort(own, partition, offset, is_history).into_iter().chain(Vec::from_iter(former))
+    records.flat_map(move |Read { partition, offset, is_history, own, others }| {
+        Vec::from_iter([own].into_iter().chain(others).filter_map(|it| sort(it, partition, offset, is_history)))
     })
 }
 
@@ -153,7 +162,7 @@ fn drop_repeats(graph: &Graph<'_>, topic: &str, horizons: BTreeMap<usize, Durati
     let with_ids = divert(rows, &without_ids, |row| row.id_bytes.is_none());
     let news = divert(with_ids, &history, |row| row.about.is_history);
     // A source that is changed judges all records again, with ids of its own.
-    let round = move |row: &Row| Some(catch_up.duty(row.part).added);
+    let round = move |row: &Row| Some(catch_up.duty(row.part).id_space());
     let (all, catch_up) = (horizons.clone(), graph.catch_up.clone());
     let horizon = move |row: Option<&Row>| match row {
         Some(row) => all[&row.part],
@@ -214,26 +223,26 @@ impl weir::log::Decoder for Decoder {
             self.verdict(*part, origin, offset, it.record_by(progress.rules(partition)(offset), key, value))
         });
         let own = verdicts.next().expect("the job's own source runs");
-        Read { partition, offset, is_history: false, own, former: verdicts.collect() }
+        Read { partition, offset, is_history: false, own, others: verdicts.collect() }
     }
 
     fn rows(&self, rows: Rows<'_>, output: &mut Vec<Read>) -> Result<(), Malformed> {
         let Rows { objects, mut indexes, printer, origin, base_offset } = rows;
         let (first, partition, mut decoders) = (output.len(), origin.partition, self.decoders.borrow_mut());
         for (part, decoder, progress) in decoders.iter_mut().filter(|(part, ..)| !self.catch_up.is_retired(*part)) {
-            let (is_former, rules) = (output.len() > first, progress.rules(partition));
+            let (is_other, rules) = (output.len() > first, progress.rules(partition));
             decoder.rows(
                 objects,
-                indexes.clone().take_while(|_| is_former || self.has_room()),
+                indexes.clone().take_while(|_| is_other || self.has_room()),
                 |index| rules(base_offset + index as i64),
                 printer,
                 &mut |index, decoded| {
                     let offset = base_offset + index as i64;
                     let verdict = self.verdict(*part, origin, offset, decoded);
                     match output.get_mut(first + index - indexes.start) {
-                        Some(read) => read.former.push(verdict),
+                        Some(read) => read.others.push(verdict),
                         None => {
-                            output.push(Read { partition, offset, is_history: false, own: verdict, former: Vec::new() })
+                            output.push(Read { partition, offset, is_history: false, own: verdict, others: Vec::new() })
                         }
                     }
                 },

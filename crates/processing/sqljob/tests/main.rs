@@ -1,5 +1,6 @@
 //! Jobs in SQL on the simulated engine. Each epoch of each view must be the batch answer for that epoch's part of the log.
 
+mod backfills;
 mod backlog;
 mod clocks;
 mod judge;
@@ -13,6 +14,7 @@ mod repeats;
 mod replays;
 mod rules;
 mod sinks;
+mod starts;
 mod stored;
 mod stories;
 mod storm;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_simulator::{Simulation, check_seeds};
 
-use crate::stories::keep_log_for;
+use crate::starts::{expire_all, listed_sources};
 use crate::trial::{Trial, as_of_0_3_0, plan, settings};
 use crate::way_back::expire;
 
@@ -42,9 +42,7 @@ async fn start(simulation: &Simulation, statements: &str) -> Trial {
 /// 0.3.0 has run the `first` job on 1,010 sales, and has added the rest of the `second` when 1,000 had expired.
 async fn after_a_drop(simulation: &Simulation, first: &str, second: &str) -> Trial {
     let trial = start(simulation, first).await;
-    expire(&trial).await;
-    simulation.sleep(Duration::from_secs(120)).await;
-    keep_log_for(&trial, 86_400_000).await;
+    expire_all(&trial).await;
     sell(&trial, 1000..1010).await;
     trial.upgrade_as_0_3_0(second, "events").await.unwrap();
     trial.settle().await;
@@ -165,4 +163,33 @@ fn groups_of_an_earlier_upgrade_that_were_proved_while_the_log_had_all_records_s
             }
         });
     }
+}
+
+#[test]
+fn a_view_that_is_marked_as_inherited_gives_its_own_rows_to_those_who_name_it_and_to_no_others() {
+    check_seeds(0..1, async |simulation| {
+        let (recent, big, twin) = (format!("recent AS {RECENT}"), format!("big AS {BIG}"), format!("twin AS {BIG}"));
+        let trial = after_a_drop(&simulation, &job(&[&big]), &job(&[&big, &recent, &twin])).await;
+        let with = |more: &[&str]| job(&[&[&*big, &recent, &twin], more].concat());
+        let mark = |view: &str| format!("ALTER MATERIALIZED VIEW {view} SET (inherited = 'allow');");
+        let lately = "lately AS SELECT sum(total) FROM recent";
+        refuse(&trial, &with(&[lately]), &mark("recent")).await;
+        refuse(&trial, &(with(&[]) + &sink("twin")), &mark("twin")).await;
+
+        let marks = mark("recent") + &mark("twin");
+        let both = "both AS SELECT t.total, r.total AS lately FROM totals t JOIN recent r USING (customer)";
+        refuse(&trial, &(with(&[both]) + &marks), UNPROVED).await;
+        let readers = with(&[lately, both, "few AS SELECT count(*) FROM twin", "many AS SELECT count(*) FROM big"]);
+        trial.upgrade(&[&readers, &marks, "CREATE INDEX ON totals;", &sink("twin")].concat()).await.unwrap();
+        sell(&trial, 1010..1020).await;
+        for (view, row) in [("lately", "200"), ("both", "10200|200"), ("few", "20"), ("many", "1020")] {
+            assert_eq!(trial.view(view).await.unwrap(), [row], "{view}");
+        }
+        assert_eq!(rows_in_sink(&trial).await, 20);
+
+        let listed = listed_sources(&trial).await;
+        let unknown = listed.iter().filter_map(|it| it.strip_suffix("|sales|events|0|NULL"));
+        assert_eq!(Vec::from_iter(unknown), ["recent", "twin", "lately", "both", "few"]);
+        assert!(listed.contains(&"many|sales|events|0|0".to_owned()), "{listed:?}");
+    });
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir::Job;
 use weir::ask::Changes;
-use weir_catalog::job::Program;
+use weir_catalog::job::{EndReserve, Program};
 use weir_engine::stored::{self, Export};
 use weir_kafka::{Position, TopicPartition};
 use weir_ledger::Scan;
@@ -60,9 +60,7 @@ async fn states(trial: &Trial, savepoint: &str) -> (usize, usize) {
     (all, filled)
 }
 
-// Expected to fail: going back is refused once records have expired.
 #[test]
-#[should_panic(expected = "the job can no longer go back")]
 fn a_changed_view_can_be_changed_back_if_its_records_expire_while_it_catches_up() {
     check_seeds(0..1, async |simulation| {
         let trial = Trial::start(&simulation, settings(), TOTAL).await;
@@ -89,9 +87,7 @@ fn a_changed_view_can_be_changed_back_if_its_records_expire_while_it_catches_up(
     });
 }
 
-// Expected to fail: going back is refused once records have expired.
 #[test]
-#[should_panic(expected = "the job can no longer go back")]
 fn old_views_and_sources_miss_no_record_for_as_long_as_their_successors_fail() {
     let failing = OLD.replace("+ 0", "/ 0");
     let other_sources = [
@@ -185,9 +181,7 @@ fn a_view_that_is_retired_with_the_last_checkpoint_before_it_comes_back_starts_a
     PlantedBug::new("retired-part-comes-back-with-its-state", "it counts twice").assert_caught(0..2, story);
 }
 
-// Expected to fail: going back is refused once records have expired.
 #[test]
-#[should_panic(expected = "the job can no longer go back")]
 fn the_way_back_stays_open_while_a_changed_view_fails_whose_old_form_needs_no_record() {
     let story = async |simulation: Simulation| {
         let old = format!("{TOTAL}; {SHARES}");
@@ -204,9 +198,7 @@ fn the_way_back_stays_open_while_a_changed_view_fails_whose_old_form_needs_no_re
     PlantedBug::new("reserve-waits-only-for-its-successors", "there is no way back").assert_caught(0..1, story);
 }
 
-// Expected to fail: going back is refused once records have expired.
 #[test]
-#[should_panic(expected = "the job can no longer go back")]
 fn the_way_back_stays_open_through_an_upgrade_that_leaves_the_failing_view_as_it_is() {
     check_seeds(0..1, async |simulation| {
         let old = format!("{TOTAL}; {SHARES}");
@@ -238,9 +230,7 @@ async fn fail_beyond_the_log(simulation: &Simulation) -> (Trial, String) {
     (trial, old)
 }
 
-// Expected to fail: going back is refused once records have expired.
 #[test]
-#[should_panic(expected = "the job can no longer go back")]
 fn a_way_back_that_has_been_accepted_stays_though_the_last_checkpoint_mends_the_view() {
     check_seeds(0..2, async |simulation| {
         let (trial, old) = fail_beyond_the_log(&simulation).await;
@@ -253,7 +243,7 @@ fn a_way_back_that_has_been_accepted_stays_though_the_last_checkpoint_mends_the_
 
 #[test]
 fn a_way_back_is_refused_if_the_reserve_goes_during_its_check() {
-    check_seeds(0..1, async |simulation| {
+    let story = async |simulation: Simulation| {
         let (trial, old) = fail_beyond_the_log(&simulation).await;
         let (tool, job) =
             (trial.cluster.tool(), Job::new(lay_out(trial.plan_next(&old, "nothing").await.unwrap().1, None)));
@@ -263,11 +253,28 @@ fn a_way_back_is_refused_if_the_reserve_goes_during_its_check() {
         let check = async || {
             let fit = stored::check_fit(&tool, &job, &program.drops).await;
             if is_first.take() {
+                assert!(fit.is_ok(), "{fit:?}");
                 trial.send("plans", [(r#"{"id":0}"#.to_owned(), None)]).await;
                 trial.view("total").await.unwrap();
             }
             fit
         };
         assert!(stored::upgrade(&tool.meta, &program, check).await.is_err(), "it is accepted without its reserve");
+    };
+    check_seeds(0..1, story);
+    PlantedBug::new("upgrade-counts-on-an-ended-reserve", "without its reserve").assert_caught(0..1, story);
+}
+
+#[test]
+fn a_way_back_takes_over_at_once_if_the_epoch_that_ends_the_reserve_is_under_way() {
+    check_seeds(0..2, async |simulation| {
+        let (trial, old) = fail_beyond_the_log(&simulation).await;
+        let (meta, next) = (trial.cluster.tool().meta, trial.snapshot().await.epoch().next());
+        trial.send("plans", [(r#"{"id":0}"#.to_owned(), None)]).await;
+        // As one worker has done, while the others have yet to close that epoch.
+        assert!(meta.execute(EndReserve(next)).await);
+        trial.upgrade(&old).await.unwrap();
+        assert_eq!(trial.snapshot().await.epoch().next(), next, "the old program has completed that epoch");
+        assert_eq!(trial.view("total").await.unwrap(), ["45"]);
     });
 }

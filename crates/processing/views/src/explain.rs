@@ -5,7 +5,7 @@ use std::fmt::Write;
 use weir_dialect::{Formula, quote_identifier};
 
 use crate::operators::{Aggregate, Function, Join, Numbering, Operator, Rank};
-use crate::plan::{Node, Plan, Relation, RelationKind, Source};
+use crate::plan::{Node, Plan, Relation, RelationKind, Source, Start};
 
 const LONGEST_NAME: usize = 60;
 
@@ -73,6 +73,11 @@ impl Plan {
                 Some(key) => format!("one row for each {}", tuple(&picked(&names, key))),
             };
             _ = writeln!(text, "  {name} ({}) from {}: {key}", names.join(", "), described[view.node].label);
+            let is_needed = self.needed_by([view.node]);
+            for (node, source) in self.sources().filter(|(node, _)| is_needed[*node]) {
+                let (name, start) = (quote_identifier(&self.nodes[node].owner), source.start.as_ref());
+                start.iter().for_each(|it| _ = writeln!(text, "       has {name} only from {}", it.option().1));
+            }
             for sink in self.sinks.iter().filter(|sink| sink.view == view.name) {
                 _ = writeln!(
                     text,
@@ -124,6 +129,9 @@ fn describe(node: &Node, inputs: &[&Described]) -> Described {
         Operator::Filter(condition) => {
             Described { step: format!("filter {label} by {}", condition.describe(names)), ..same }
         }
+        Operator::Inherited(_) => {
+            Described { step: format!("take {label} as it is, though it may lack records"), ..same }
+        }
         Operator::Union => Described {
             step: format!("unite {}", Vec::from_iter(inputs.iter().map(|it| &*it.label)).join(", ")),
             ..same
@@ -154,7 +162,10 @@ fn describe_source(source: &Source, name: &str) -> Described {
         format!("each {} for {} {unit}, to drop repeats", tuple(&picked(&names, &dedup.columns)), seconds / length)
     });
     let growth = Some(format!("every record of {}", quote_identifier(name)));
-    Described { step: format!("read the topic {}", source.topic), names, keeps, growth, ..Default::default() }
+    let mut step = format!("read the topic {}", source.topic);
+    source.start.iter().map(Start::option).for_each(|(name, value)| _ = write!(step, ", with {name} = '{value}'"));
+    step += if source.allows_compaction { ", but for what compaction has removed" } else { "" };
+    Described { step, names, keeps, growth, ..Default::default() }
 }
 
 fn describe_join(join: &Join, inputs: &[&Described], same: Described) -> Described {

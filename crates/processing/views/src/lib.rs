@@ -28,7 +28,7 @@ pub use self::decoder::{Decoded, Decoder, Rules};
 pub use self::entries::{Entries, Names};
 pub use self::failures::{Failure, Failures};
 pub use self::operators::{Receiver, Role, Sender};
-pub use self::plan::{Dedup, Node, Plan, Provenance, Relation, RelationKind, Sink, Source};
+pub use self::plan::{Dedup, Node, Plan, Provenance, Relation, RelationKind, Sink, Source, SourceColumn, Start};
 pub use self::position::Position;
 pub use self::rows::Rows;
 pub use self::runner::{Message, Runner};

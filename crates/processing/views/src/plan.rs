@@ -15,6 +15,9 @@ use weir_dialect::{Result, SqlState, StoredType};
 use crate::operators::{Operator, Role};
 
 const FORMAT: u32 = 1;
+/// That of a plan that needs cluster version 3: a source has a start or allows compaction, a topic has several, or a
+/// node inherits.
+const SECOND_FORMAT: u32 = 2;
 
 /// A job that has been checked, and can run.
 #[derive(Clone, Serialize, Deserialize)]
@@ -84,9 +87,17 @@ pub struct Relation {
     /// If it is new or changed: a plain view that it reads, and whose index the job could fill without the log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub free_index: Option<String>,
+    /// If `ALTER` has marked it: the position of the node that [inherits](Node::inherits_from) its rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inherited: Option<usize>,
 }
 
 impl Relation {
+    /// The one that its sinks read, and views that are new or changed.
+    pub fn node_for_readers(&self) -> usize {
+        self.inherited.unwrap_or(self.node)
+    }
+
     /// Whether its node runs even if nothing reads it.
     pub fn is_kept(&self) -> bool {
         self.kind != RelationKind::View || self.is_indexed
@@ -129,7 +140,23 @@ pub struct Source {
     pub key: Vec<usize>,
     /// How it drops repeats.
     pub dedup: Option<Dedup>,
-    pub(crate) columns: Vec<SourceColumn>,
+    /// In the order of its statement.
+    pub columns: Vec<SourceColumn>,
+    /// Without one, it starts where the topic began when the job first read it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start: Option<Start>,
+    /// Whether it does without the records that compaction had removed before it read them for the first time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allows_compaction: bool,
+}
+
+/// The options `start_at` and `start_offsets`.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Start {
+    /// In each partition, the first record whose timestamp is at least so many milliseconds after 1970.
+    At(i64),
+    /// By partition. The others start as they would without this.
+    Offsets(BTreeMap<u32, i64>),
 }
 
 /// The options `dedup_by` and `dedup_for`.
@@ -141,15 +168,16 @@ pub struct Dedup {
     pub columns: Vec<usize>,
 }
 
+/// One column of a [`Source`].
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct SourceColumn {
-    pub name: String,
-    pub kind: StoredType,
-    pub not_null: bool,
+pub struct SourceColumn {
+    pub(crate) name: String,
+    pub(crate) kind: StoredType,
+    pub(crate) not_null: bool,
     /// The precision and the scale of a `numeric`.
-    pub digits: Option<(i32, i32)>,
+    pub(crate) digits: Option<(i32, i32)>,
     /// That of a `varchar`.
-    pub length: Option<usize>,
+    pub(crate) length: Option<usize>,
 }
 
 /// `CREATE SINK`
@@ -168,6 +196,26 @@ impl Plan {
         Self { format: FORMAT, nodes: Vec::new(), relations: Vec::new(), sinks: Vec::new(), provenance: None }
     }
 
+    /// Gives it the earliest format that has all of its nodes.
+    pub(crate) fn choose_format(&mut self) {
+        let mut topics = BTreeSet::new();
+        let is_plain = |it: &Source| it.start.is_none() && !it.allows_compaction;
+        let fits_first = self.sources().all(|(_, source)| is_plain(source) && topics.insert(&source.topic));
+        let inherits = self.nodes.iter().any(|node| node.inherits_from().is_some());
+        self.format = if fits_first && !inherits { FORMAT } else { SECOND_FORMAT };
+    }
+
+    /// Whether 0.3.0 could not run it.
+    pub fn needs_version_3(&self) -> bool {
+        self.format >= SECOND_FORMAT
+    }
+
+    /// Each with the position of its node.
+    pub fn sources(&self) -> impl Iterator<Item = (usize, &Source)> {
+        let nodes = self.nodes.iter().enumerate();
+        nodes.filter_map(|(place, node)| if let Role::Source(it) = node.role() { Some((place, it)) } else { None })
+    }
+
     /// The form in which it is stored.
     pub fn to_bytes(&self) -> Vec<u8> {
         json(self)
@@ -181,8 +229,8 @@ impl Plan {
         }
         let unreadable = |cause: String| SqlState::UNREADABLE.error(format!("cannot read the job's plan: {cause}"));
         match serde_json::from_slice(bytes) {
-            Ok(Head { format }) if format != FORMAT => Err(unreadable(format!(
-                "it has format {format}, and this release reads {FORMAT}. Run the newer release"
+            Ok(Head { format }) if !(FORMAT..=SECOND_FORMAT).contains(&format) => Err(unreadable(format!(
+                "it has format {format}, and this release reads up to {SECOND_FORMAT}. Run the newer release"
             ))),
             _ => serde_json::from_slice(bytes).map_err(|cause| unreadable(cause.to_string())),
         }
@@ -201,7 +249,7 @@ impl Plan {
     }
 
     /// Whether any rows of `node` would have to come from a topic, given which nodes with state `are_filled`.
-    pub(crate) fn reads_the_log(&self, node: usize, are_filled: impl Fn(&Node) -> bool) -> bool {
+    pub fn reads_the_log(&self, node: usize, are_filled: impl Fn(&Node) -> bool) -> bool {
         let mut pending = BTreeSet::from([node]);
         while let Some(node) = pending.pop_last().map(|position| &self.nodes[position]) {
             match node.role() {

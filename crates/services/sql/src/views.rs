@@ -4,7 +4,10 @@
 //! table, and one more hidden table, the [`DIRECTORY`], says how to show those. It commits with them, so each epoch
 //! has its own views, and its own reasons why some cannot be read.
 
-use datafusion::arrow::array::ArrayRef;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
@@ -48,7 +51,8 @@ pub fn write_directory<'a>(views: impl Iterator<Item = &'a StoredView>) -> serde
     // Serde must not skip these fields itself: views also travel to the queries' processes, in a form without names.
     Ok(serde_json::to_string(&Vec::from_iter(views))?
         .replace(r#","changed_in":null"#, "")
-        .replace(r#","key_may_be_null":false"#, ""))
+        .replace(r#","key_may_be_null":false"#, "")
+        .replace(r#","sources":[]"#, ""))
 }
 
 /// One materialized view.
@@ -70,6 +74,43 @@ pub struct StoredView {
     /// Then its key is unique, but no primary key.
     #[serde(default)]
     pub key_may_be_null: bool,
+    /// All that its rows come from. They are listed from cluster version 3 on.
+    #[serde(default)]
+    pub sources: Vec<StoredSource>,
+}
+
+/// One source of a [`StoredView`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredSource {
+    /// What the job's statements call it.
+    pub name: String,
+    /// Where its records are.
+    pub topic: String,
+    /// False if the view may lack records after the source's start.
+    pub is_known: bool,
+    /// Each partition, and where the source starts in it. Only the first view of a source has these.
+    pub first_offsets: Vec<(u32, i64)>,
+}
+
+/// The rows of `weir.view_sources`.
+pub fn view_sources(views: &[StoredView]) -> Result<RecordBatch> {
+    let (mut rows, mut starts) = (Vec::new(), HashMap::new());
+    for (view, source) in views.iter().flat_map(|view| view.sources.iter().map(move |source| (view, source))) {
+        for &(partition, offset) in *starts.entry(&source.name).or_insert(&source.first_offsets) {
+            let numbers = [Some(i64::from(partition)), source.is_known.then_some(offset)];
+            rows.push(([&view.name, &source.name, &source.topic], numbers));
+        }
+    }
+    let text = |at: usize| Arc::new(StringArray::from_iter_values(rows.iter().map(|row| row.0[at]))) as ArrayRef;
+    let number = |at: usize| Arc::new(Int64Array::from_iter(rows.iter().map(|row| row.1[at]))) as ArrayRef;
+    let columns = [
+        ("view", text(0)),
+        ("source", text(1)),
+        ("topic", text(2)),
+        ("log_partition", number(0)),
+        ("first_offset", number(1)),
+    ];
+    Ok(RecordBatch::try_from_iter_with_nullable(columns.map(|(name, values)| (name, values, true)))?)
 }
 
 /// One column of a [`StoredView`].

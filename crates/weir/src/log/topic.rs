@@ -141,6 +141,16 @@ impl<Decode> Topic<Decode> {
         self.list(&self.beginnings().await?, Position::Earliest).await
     }
 
+    /// In each partition, the offset of the first record whose timestamp is at least `time_ms`, or else the end.
+    #[doc(hidden)]
+    pub async fn offsets_at(&self, time_ms: i64) -> anyhow::Result<BTreeMap<u32, i64>> {
+        // Asking for the ends first passes no record that comes in between.
+        let mut offsets = self.list(&self.beginnings().await?, Position::Latest).await?;
+        let found = self.list(&offsets, Position::Timestamp(time_ms)).await?;
+        offsets.extend(found.into_iter().filter(|(_, offset)| *offset >= 0));
+        Ok(offsets)
+    }
+
     /// Where each partition begins and ends. It is sure to have each that had taken a record before the call.
     #[doc(hidden)]
     pub async fn bounds(&self) -> anyhow::Result<Vec<Range<i64>>> {

@@ -26,7 +26,7 @@ pub use self::import::{
     BeginImport, DiscardParts, ImportCheckpoint, ImportPart, ImportPlan, ImportProgress, ImportState, StagePart,
     StagedParts,
 };
-pub use self::program::{JobRelease, OfferFirstProgram, Program, Release, ReleaseId, Upgrade};
+pub use self::program::{EndReserve, JobRelease, OfferFirstProgram, Program, Release, ReleaseId, Upgrade};
 pub use self::savepoints::{
     CheckpointWanted, DeleteSavepoint, KeepLatestCheckpoint, ListSavepoints, Savepoint, TakeSavepoint,
 };
@@ -55,6 +55,9 @@ pub struct Job {
     /// The generation that completed the latest checkpoint. An import counts as generation 0.
     completed_by: Option<Generation>,
     release: Release,
+    /// The epochs with which the job has said that it would [end a reserve](EndReserve): the last that is past, and all to come.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    reserve_ends: BTreeSet<Epoch>,
     /// What each machine has offered as the first program, until that is named.
     offers: BTreeMap<String, Program>,
     sinks: sinks::Sinks,

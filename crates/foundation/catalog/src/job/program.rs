@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::{Generation, Job, Refusal};
+use super::{Epoch, Generation, Job, Refusal};
 use crate::jobs::JobId;
 use crate::plan::{Duty, PlannedMachine};
 use crate::sessions::Role;
@@ -89,6 +89,9 @@ pub struct Upgrade {
     pub sinks: BTreeSet<String>,
     /// The topics of the sources that it adds. Nothing expires from them until it can hold them itself.
     pub added_topics: BTreeSet<String>,
+    /// The epoch of the checkpoint that it was found to fit. Earlier releases do not say.
+    #[serde(default)]
+    pub checked: Option<Epoch>,
 }
 
 impl JobCommand for Upgrade {
@@ -98,7 +101,9 @@ impl JobCommand for Upgrade {
     fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
         let Catalog { jobs, log, sessions, .. } = catalog;
         let job = &mut jobs[job_id].job;
-        if !job.was_completed_by(self.fits) {
+        let latest = job.latest_epoch();
+        let missed_an_end = self.checked.is_some_and(|it| job.reserve_ends.range(..=latest).any(|&end| it < end));
+        if !job.was_completed_by(self.fits) || missed_an_end && !planted("upgrade-counts-on-an-ended-reserve") {
             reached("upgrade-was-checked-too-early");
             return Err(Refusal::CheckedAnother);
         }
@@ -108,11 +113,13 @@ impl JobCommand for Upgrade {
         if job_id == JobId::FIRST {
             log.promise_to_job(self.added_topics);
         }
+        // The checkpoint that ends a reserve must not come between the check and the new program.
+        let is_ending = job.reserve_ends.last().is_some_and(|&end| end > latest);
         let is_led = job.coordinator.is_some_and(|coordinator| sessions.is_up(coordinator));
         if !job.sinks_to_close().is_empty() {
             // Whichever coordinator of the old program comes next closes them, and runs no further.
             catalog.depose_coordinator(job_id, reason);
-        } else if is_led && job.is_established() && job.release.outdated.is_none() {
+        } else if is_led && job.is_established() && job.release.outdated.is_none() && !is_ending {
             job.checkpoints_asked_for += 1;
         } else {
             reached("upgrade-takes-over-at-once");
@@ -122,7 +129,32 @@ impl JobCommand for Upgrade {
     }
 }
 
+/// Asks whether the checkpoint of this epoch may be the first without the state that the job keeps in reserve.
+///
+/// It may not while an upgrade waits, whose check may have counted on that state. All workers get the same answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndReserve(pub Epoch);
+
+impl JobCommand for EndReserve {
+    type Reply = bool;
+
+    fn apply_to(self, job_id: JobId, catalog: &mut Catalog, _context: &Context) -> bool {
+        let job = &mut catalog.jobs[job_id].job;
+        if job.awaits_upgrade() || self.0 <= job.latest_epoch() {
+            return false;
+        }
+        let last_past = job.reserve_ends.range(..=job.latest_epoch()).next_back().copied();
+        job.reserve_ends.retain(|&end| Some(end) >= last_past);
+        job.reserve_ends.insert(self.0);
+        true
+    }
+}
+
 impl Job {
+    fn latest_epoch(&self) -> Epoch {
+        self.latest.map_or(Epoch(0), |checkpoint| checkpoint.epoch)
+    }
+
     /// Whether a program waits to take over.
     pub(crate) fn awaits_upgrade(&self) -> bool {
         self.release.next.is_some()

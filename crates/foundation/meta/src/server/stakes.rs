@@ -60,6 +60,7 @@ impl Stake {
             | StagePart(_)
             | DiscardParts(_)
             | Upgrade(_)
+            | EndReserve(_)
             | TakeSavepoint(_)
             | KeepLatestCheckpoint(_)
             | DeleteSavepoint(_)

@@ -173,6 +173,11 @@ impl Pipeline {
         self.dataflow().outline.chart.marks.clone()
     }
 
+    /// Its [starts](crate::Partitions::fix_starts).
+    pub fn starts_of(&self, source: &str) -> Offsets {
+        crate::resuming::starts(&self.context().identities.borrow(), source)
+    }
+
     /// Whether a `source` that can replay goes on where this program or any earlier one has stopped.
     pub fn is_resumed(&self, source: &str) -> bool {
         self.identity_of(&resumption_note(source)).is_some()

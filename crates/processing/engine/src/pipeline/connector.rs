@@ -73,6 +73,32 @@ pub trait Partitions: 'static {
         false
     }
 
+    /// For a source whose readers begin at offsets that have to be looked up once: adds those to `starts`, under names of
+    /// its own. Checkpoints hand them on for as long as the input is the same.
+    ///
+    /// `offsets` has each partition. It is what [`Partitions::start`] gave, if this `is_first_read`.
+    #[doc(hidden)]
+    async fn fix_starts(
+        &self,
+        _starts: &mut crate::Offsets,
+        _offsets: &BTreeMap<u32, i64>,
+        _is_first_read: bool,
+    ) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    /// The first offset of a partition for which its readers have any use, given those `starts`.
+    #[doc(hidden)]
+    fn first_wanted(&self, _starts: &crate::Offsets, _partition: u32) -> i64 {
+        0
+    }
+
+    /// Whether, if it comes back to an input, it does without what compaction has removed meanwhile.
+    #[doc(hidden)]
+    fn allows_compaction(&self) -> bool {
+        false
+    }
+
     /// The offset to release, for a reader that has got to `offset` and left this [fingerprint](Reader::fingerprint). It
     /// is an earlier one while the reader goes through old records again.
     fn still_needs(&self, offset: i64, _fingerprint: &str) -> i64 {

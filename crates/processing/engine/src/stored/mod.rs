@@ -45,6 +45,9 @@ pub struct Fit {
     pub sinks: BTreeSet<String>,
     /// The topics that are held for the sources which the checkpoint lacks, or which it will read again.
     pub added_topics: BTreeSet<String>,
+    /// That checkpoint's epoch. A program of an earlier release does not say.
+    #[serde(default)]
+    pub epoch: Option<Epoch>,
 }
 
 /// Fails unless `job` can carry on from the latest checkpoint, losing nothing but what it `drops`.
@@ -55,7 +58,11 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
         let manifest = read(environment, checkpoint).await?;
         let changes = manifest.admit(&program.layout, drops).with_context(|| misfit(checkpoint.epoch))?;
         let restored = program.restored_for_checks(environment, job, &manifest).await?;
-        Ok((Fit { generation: Some(generation), changes, ..Fit::default() }, manifest, restored))
+        Ok((
+            Fit { generation: Some(generation), epoch: Some(checkpoint.epoch), changes, ..Fit::default() },
+            manifest,
+            restored,
+        ))
     });
     let (fit, mut manifest, restored) = fit.await?;
     let outline = &program.dataflow.outline;
@@ -99,7 +106,9 @@ impl Program {
         if self.dataflow.upgrade_checks.is_empty() {
             return Ok(Dataflow::default());
         }
-        let Program { dataflow, .. } = Program::new(environment, job)?;
+        let context = Context::new(environment, WorkerIndex(0), 1);
+        context.identities.replace(manifest.identities.clone());
+        let dataflow = job.instantiate(&context)?;
         for name in dataflow.upgrade_checks.keys() {
             let parts = manifest.state.iter().filter(|part| part.name == *name);
             let (state, descriptions) = (&dataflow.states[name], parts.map(|part| part.description.clone()).collect());

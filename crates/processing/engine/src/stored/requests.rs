@@ -18,8 +18,8 @@ pub async fn upgrade(
     check: impl AsyncFn() -> Result<Fit>,
 ) -> Result<(ReleaseId, Changes)> {
     for _ in 0..ATTEMPTS {
-        let Fit { generation, changes, sinks, added_topics } = check().await?;
-        match meta.execute(Upgrade { program: program.clone(), fits: generation, sinks, added_topics }).await {
+        let Fit { generation, changes, sinks, added_topics, epoch: checked } = check().await?;
+        match meta.execute(Upgrade { program: program.clone(), fits: generation, sinks, added_topics, checked }).await {
             Err(Refusal::CheckedAnother) => {}
             outcome => return Ok((outcome?, changes)),
         }

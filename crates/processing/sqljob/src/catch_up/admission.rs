@@ -1,17 +1,17 @@
 //! What is asked of a job before it may take over a checkpoint.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use anyhow::{Result, bail, ensure};
-use weir::log::Record;
-use weir::{Environment, Source};
+use weir::{Environment, Partitions, Source};
 use weir_catalog::job::RunningTime;
 use weir_catalog::log::Survey;
-use weir_engine::Replays;
-use weir_views::{Plan, Role, Rules};
+use weir_engine::{Offsets, Replays};
+use weir_views::{Plan, Role, Rules, Start};
 
-use super::{Duties, Known, NO_PARTIAL_PAST, Part};
+use super::duties::{Duties, Known};
+use super::{NO_PARTIAL_PAST, Part};
 use crate::job::EARLIER_RECORDS_OF;
 use crate::order::Order;
 use crate::order_trial::{self, KNOWN_ORDER_OF};
@@ -24,6 +24,8 @@ pub(super) struct Admission {
     pub drops: BTreeSet<String>,
     /// The topics that an earlier job has read with a primary key.
     pub once_keyed: BTreeSet<String>,
+    /// Those that the checkpoint has, by topic.
+    pub starts: BTreeMap<String, Offsets>,
     pub order: Order,
     pub rules: Rules,
 }
@@ -43,8 +45,8 @@ impl Admission {
         }
         self.check_provenance(&known).await?;
         self.check_way_back(&known, &read).await?;
-        let (last_round, duties) = (known.round, Duties::new(&self.parts, known, &read.keys().cloned().collect())?);
-        let replayed = self.check_history(&duties.parts, duties.round > last_round, &read);
+        let duties = Duties::new(&self.parts, known, &read.keys().cloned().collect(), false)?;
+        let replayed = self.check_history(&duties, &read);
         let changed = duties.parts.iter().enumerate().filter(|(_, duty)| duty.is_new && duty.replays);
         for (source, _) in changed.clone() {
             self.check_ids(source).await?;
@@ -70,19 +72,24 @@ impl Admission {
     }
 
     /// A changed source reads all of its past at once. Where ids are timed by reading, it then counts each only once.
-    async fn check_ids(&self, source: usize) -> Result<()> {
-        let Role::Source(weir_views::Source { topic, dedup: Some(dedup), .. }) = self.plan.nodes[source].role() else {
+    async fn check_ids(&self, place: usize) -> Result<()> {
+        let Role::Source(source @ weir_views::Source { topic: name, dedup: Some(dedup), start: None, .. }) =
+            self.plan.nodes[place].role()
+        else {
             return Ok(());
         };
         // Ids expire by the running time, and ten minutes late, which leaves the upgrade that long to take over.
-        ensure!(
-            !weir::log::locate(&self.environment, topic, |_: Record<'_>| ()).is_timed_by_reading()
-                || self.environment.meta.query(RunningTime).await <= dedup.horizon,
-            "the changed source would read the topic '{topic}' again, and on Apache Kafka it would then count each id \
-             only once. So totals would fall if an id was used again after `dedup_for`. Leave the source as it was. \
-             {NO_PARTIAL_PAST}"
-        );
-        Ok(())
+        let topic = self.locate(name);
+        if !topic.is_timed_by_reading() || self.environment.meta.query(RunningTime).await <= dedup.horizon {
+            return Ok(());
+        }
+        let start = Some(Start::Offsets(topic.ends(&BTreeMap::new()).await?));
+        bail!(
+            "the changed source would read the topic '{name}' again, and on Apache Kafka it would then count each id only \
+             once. So totals would fall if an id was used again after `dedup_for`. Leave the source as it was. For views \
+             of the records from now on, add `{}`. {NO_PARTIAL_PAST}",
+            self.statement(place, &weir_views::Source { start, ..source.clone() })
+        )
     }
 
     async fn check_order(&self, source: usize) -> Result<()> {
@@ -92,7 +99,8 @@ impl Admission {
         if self.order == Order::Arrival || may_be_known || self.drops.contains(&format!("{KNOWN_ORDER_OF}{topic}")) {
             return Ok(());
         }
-        match order_trial::find_conflict(&self.environment, &self.plan, source, self.order, self.rules).await? {
+        let (environment, starts) = (&self.environment, self.starts[topic].clone());
+        match order_trial::find_conflict(environment, &self.plan, (source, starts), self.order, self.rules).await? {
             None => Ok(()),
             Some(conflict) => bail!(
                 "the views of a changed source would fail, for the key {} and perhaps for others: {}. Leave the source \

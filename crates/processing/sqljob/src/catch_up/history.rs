@@ -1,58 +1,123 @@
 //! The check that every view gets all of its past. Nothing overrides it.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
 use weir::Partitions;
-use weir::log::Record;
+use weir::log::{Record, Topic};
 use weir_dialect::quote_identifier;
-use weir_engine::Replays;
+use weir_engine::{Offsets, Replays};
+use weir_views::{Relation, RelationKind, Role, Source, Start};
 
 use super::admission::Admission;
-use super::{Duties, Duty, Kind, Known, NO_PARTIAL_PAST};
+use super::duties::{Duties, Duty, Known};
+use super::{Kind, NO_PARTIAL_PAST, topics_feeding};
+use crate::starts::{self, ByPartition};
+
+/// A partition, and an offset in it.
+enum Loss {
+    Expired(u32, i64),
+    Compacted(u32, i64),
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Loss::Expired(partition, offset) => {
+                write!(formatter, "those before offset {offset} of partition {partition} have expired")
+            }
+            Loss::Compacted(partition, offset) => {
+                write!(formatter, "compaction has removed offset {offset} of partition {partition}")
+            }
+        }
+    }
+}
 
 impl Admission {
     /// Refuses an upgrade whose new parts could not get all of their history. Gives the topics that it will read again.
-    pub async fn check_history(&self, duties: &[Duty], adds_parts: bool, read: &Replays) -> Result<BTreeSet<String>> {
-        let (mut replayed, mut trials) = (BTreeSet::new(), Vec::new());
-        for (place, part) in self.parts.iter().enumerate().filter(|(place, _)| duties[*place].replays) {
-            let topic = part.topic().expect("only a source replays");
-            let source = weir::log::locate(&self.environment, topic, |_: Record<'_>| ());
-            let mut beginnings = source.would_start().await?;
-            // An upgrade that adds nothing lets the reader go on where it is.
-            let needed = |partition: &u32| match adds_parts {
-                true => Some(0),
-                false => Some(read.get(topic)?.get(partition)?.start),
-            };
-            let is_lacking = |(partition, offset): &(&u32, &i64)| needed(partition).is_some_and(|it| it < **offset);
-            if let Some((partition, offset)) = beginnings.iter().find(is_lacking).filter(|_| !part.may_lack_expired) {
-                let loss = format!("those before offset {offset} of partition {partition} have expired");
-                bail!(self.lack(duties, place, &loss));
-            }
-            beginnings.retain(|partition, offset| needed(partition).map(|it| *offset = it.max(*offset)).is_some());
-            if !part.may_lack_compacted && !beginnings.is_empty() {
-                trials.push(async move {
-                    let Some((partition, offset)) = source.find_gap(&beginnings).await? else { return Ok(()) };
-                    let loss = format!("compaction has removed offset {offset} of partition {partition}");
-                    bail!(self.lack(duties, place, &loss))
-                });
-            }
-            replayed.insert(topic.clone());
-        }
-        futures::future::try_join_all(trials).await?;
-        Ok(replayed)
+    pub async fn check_history(&self, duties: &Duties, read: &Replays) -> Result<BTreeSet<String>> {
+        let sources = duties.parts.iter().zip(&self.plan.nodes).enumerate().filter_map(|(place, (duty, node))| {
+            let Role::Source(source) = node.role() else { return None };
+            (duty.replays || duty.is_new && source.start.is_some()).then_some((place, source))
+        });
+        let checks = sources.map(async |(place, source)| {
+            self.check_source(duties, (place, source), read).await.map(|()| source.topic.clone())
+        });
+        Ok(futures::future::try_join_all(checks).await?.into_iter().collect())
     }
 
-    /// Says which view suffers this `loss` of records of `source`, and what would do.
-    fn lack(&self, duties: &[Duty], source: usize, loss: &str) -> String {
-        let (topic, output) = (self.parts[source].topic().expect("it is a source"), self.needing(duties, source));
+    async fn check_source(&self, duties: &Duties, (place, source): (usize, &Source), read: &Replays) -> Result<()> {
+        let (part, topic) = (&self.parts[place], self.locate(&source.topic));
+        let (earliest, mut starts) = (topic.would_start().await?, self.starts[&source.topic].clone());
+        if !read.contains_key(&source.topic) {
+            starts = Offsets::new();
+            starts::note_partitions(&mut starts, &earliest, true);
+        }
+        let ends = if earliest.is_empty() { ByPartition::new() } else { topic.ends(&earliest).await? };
+        if !earliest.is_empty() {
+            starts::look_up(&self.environment.host, &topic, source, &mut starts).await?;
+        }
+        if let (Some(Start::Offsets(listed)), true) = (&source.start, duties.parts[place].is_new) {
+            for (partition, offset) in listed {
+                ensure!(
+                    ends.get(partition).map_or(*offset == 0, |end| offset <= end),
+                    "the source \"{}\" would start at offset {offset} of partition {partition} of the topic '{}', which \
+                     does not exist yet",
+                    self.plan.nodes[place].owner,
+                    source.topic
+                );
+            }
+        }
+        // An upgrade that adds nothing lets the reader go on where it is.
+        let position = |partition: &u32| match duties.opens_round {
+            true => Some(0),
+            false => Some(read.get(&source.topic)?.get(partition)?.start),
+        };
+        let (mut beginnings, mut loss) = (ByPartition::new(), None);
+        for (&partition, &earliest) in &earliest {
+            let Some(position) = position(&partition) else { continue };
+            let needed = position.max(starts::first_offset(&starts, source, partition));
+            loss = loss.or((needed < earliest && !part.may_lack_expired).then_some(Loss::Expired(partition, earliest)));
+            beginnings.insert(partition, needed.max(earliest).min(ends[&partition]));
+        }
+        // Only a source that is being filled takes the topic as it finds it. A later reader would get other rows.
+        let may_lack = part.may_lack_compacted || source.allows_compaction && duties.parts[place].is_behind;
+        if loss.is_none() && !may_lack && !beginnings.is_empty() {
+            loss = topic.find_gap(&beginnings).await?.map(|(partition, offset)| Loss::Compacted(partition, offset));
+        }
+        let Some(loss) = loss else { return Ok(()) };
+        let other = match loss {
+            Loss::Expired(..) => Source { start: Some(Start::Offsets(beginnings)), ..source.clone() },
+            Loss::Compacted(..) if !source.allows_compaction => Source { allows_compaction: true, ..source.clone() },
+            Loss::Compacted(..) => Source { start: Some(Start::Offsets(ends)), ..source.clone() },
+        };
+        bail!(self.refusal(&duties.parts, place, &loss, &other))
+    }
+
+    /// Says which view suffers this `loss` of records of the source at `place`, and what would do.
+    fn refusal(&self, duties: &[Duty], place: usize, loss: &Loss, other: &Source) -> String {
+        let output = self.needing(duties, place);
         let index = output.and_then(|(_, view)| self.plan.relation(view)?.free_index.as_deref());
         let advice = match index.map(quote_identifier) {
             Some(view) => format!("The job has all of the view {view}: share that with `CREATE INDEX ON {view};`"),
-            None => "Leave the source as it was, and build on a view that groups or joins it".to_owned(),
+            None => format!(
+                "Build on a materialized view that the job has. Or, for a view of just what the log has left, keep the \
+                 job's sources as they were, and read `{}`",
+                self.statement(place, other)
+            ),
         };
         let subject = output.map_or("the new job".into(), |(label, _)| format!("the {label}"));
-        format!("{subject} needs all records of the topic '{topic}', and {loss}. {advice}. {NO_PARTIAL_PAST}")
+        format!("{subject} needs all records of the topic '{}', and {loss}. {advice}. {NO_PARTIAL_PAST}", other.topic)
+    }
+
+    /// That of `source`, under a name that the one at `place` leaves free.
+    pub fn statement(&self, place: usize, source: &Source) -> String {
+        source.statement(&format!("recent_{}", self.plan.nodes[place].owner))
+    }
+
+    pub fn locate(&self, topic: &str) -> Topic<fn(Record<'_>)> {
+        weir::log::locate(&self.environment, topic, |_| ())
     }
 
     /// The label and the view of an output that the history of `source` has to reach.
@@ -74,45 +139,53 @@ impl Admission {
         let Some(provenance) = &self.plan.provenance else { return Ok(()) };
         let mut intact = BTreeSet::new();
         for (place, part) in self.parts.iter().enumerate() {
-            let Some((view, &round)) = provenance.to_prove.get(&part.identity).zip(known.added.get(&part.name)) else {
+            let Some((view, &round)) = provenance.to_prove.get(&part.name).zip(known.added.get(&part.name)) else {
                 continue;
             };
-            let topics = self.topics_feeding(place).into_iter().filter(|_| round > 1 || !provenance.began_in_sql);
+            let topics =
+                topics_feeding(&self.parts, place).into_iter().filter(|_| round > 1 || !provenance.began_in_sql);
             for topic in topics.filter(|topic| intact.insert(*topic)) {
                 ensure!(
-                    weir::log::locate(&self.environment, topic, |_: Record<'_>| ()).is_intact().await?,
+                    self.locate(topic).is_intact().await?,
                     "\"{view}\" or a sink of it would use state that an upgrade under an earlier release of Weir has \
                      built, and that may lack records of the topic '{topic}'. The log no longer has them all. Leave the \
-                     view and its sinks as they were. {NO_PARTIAL_PAST}"
+                     view and its sinks as they were.{} {NO_PARTIAL_PAST}",
+                    self.holder_of(place).map_or(String::new(), |it| format!(
+                        " To give \"{}\" new readers or sinks, whatever it may lack, add `{}`.",
+                        it.name,
+                        it.inheriting_statement()
+                    ))
                 );
             }
         }
         Ok(())
     }
 
-    /// The topics whose records reach `part` through no state.
-    fn topics_feeding(&self, part: usize) -> BTreeSet<&String> {
-        let (mut pending, mut topics) = (BTreeSet::from([part]), BTreeSet::new());
-        while let Some(place) = pending.pop_last() {
-            topics.extend(self.parts[place].topic());
-            if place == part || self.parts[place].kind == Kind::Stateless {
-                pending.extend(&self.parts[place].inputs);
+    /// The first source or materialized view that `part` belongs to, unless that is marked already.
+    fn holder_of(&self, part: usize) -> Option<&Relation> {
+        let holder = match &self.parts[part].kind {
+            Kind::Output { view, .. } => self.plan.relation(view),
+            _ => {
+                let mut relations = self.plan.relations.iter().filter(|it| it.kind != RelationKind::View);
+                relations.find(|it| self.plan.needed_by([it.node])[part])
             }
-        }
-        topics
+        };
+        holder.filter(|it| it.inherited.is_none())
     }
 
-    /// The reserve may be retired between this check and the takeover, so going back must be possible without it.
+    /// Before cluster version 3, the reserve may be retired between this check and the takeover. So going back must be
+    /// possible without it.
     pub async fn check_way_back(&self, known: &Known, read: &Replays) -> Result<()> {
         let (Some(provenance), mut without) = (&self.plan.provenance, known.clone()) else { return Ok(()) };
-        for part in self.parts.iter().filter(|part| provenance.returning.contains(&part.identity)) {
+        for part in self.parts.iter().filter(|part| provenance.returning.contains(&part.name)) {
             without.added.remove(&part.name);
         }
-        if without == *known {
+        // Only a generation of that version notes starts.
+        if without == *known || self.starts.values().any(|starts| !starts.is_empty()) {
             return Ok(());
         }
         without.behind.clear();
-        let duties = Duties::new(&self.parts, without, &read.keys().cloned().collect())?;
-        self.check_history(&duties.parts, true, read).await.map(drop).context("the job can no longer go back")
+        let duties = Duties::new(&self.parts, without, &read.keys().cloned().collect(), false)?;
+        self.check_history(&duties, read).await.map(drop).context("to go back now, run `weir raise-version` first")
     }
 }

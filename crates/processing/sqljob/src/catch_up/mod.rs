@@ -3,31 +3,35 @@
 //! A part's name covers all that leads to it. So one that the checkpoint knows is *kept*, with its state, and all after
 //! a new part are new. Those are *behind* until they have had each kept input's *history*: all of its rows as of the upgrade.
 //! A node with state gives that from its state, in the first epoch. A source reads its topic again, over any number of
-//! epochs. A node without state passes history on.
+//! epochs. A node without state passes history on, unless a view has all of its rows and [lends](crate::lending) them.
 //!
-//! A view and its sinks must have one past. So where a topic may lack records, a new one of them is
+//! A view and its sinks must have one past. So where an earlier release has let a topic lack records, a new one of them is
 //! [copied](crate::copying) from one that is kept.
 //!
 //! A *former* part is one of the [reserve](crate::reserve). It runs only if the checkpoint knows it as whole. Once it has
 //! been *retired*, none does, so it can come back only as a new part.
 
 mod admission;
+mod duties;
 mod history;
 
 use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use anyhow::{Result, ensure};
-use serde::{Deserialize, Serialize};
-use weir::{Data, Pipeline};
+use anyhow::Result;
+use weir::Pipeline;
 use weir_engine::{Common, compacted_part};
 use weir_runtime::faults::planted;
-use weir_views::{Changes, Node, Role};
+use weir_runtime::version::ClusterVersion;
+use weir_views::{Changes, Node, Provenance, Role};
 
 use self::admission::Admission;
+pub(crate) use self::duties::Duty;
+use self::duties::{Duties, Fact, Known};
 use crate::job::{Output, release_in};
 use crate::order::Order;
+use crate::provenance::keeps_input;
 use crate::reserve::Parts;
 
 /// Ends each refusal of an upgrade that 0.3.0 would have let lack records.
@@ -45,8 +49,6 @@ pub(crate) struct Part {
     /// That of its state.
     pub name: String,
     pub inputs: Vec<usize>,
-    /// What a [`Provenance`](weir_views::Provenance) calls it.
-    identity: String,
     /// It is a source whose history may begin wherever its topic now does. Only earlier releases plan this, or the next.
     pub may_lack_expired: bool,
     /// It is a source whose history may lack what compaction has removed.
@@ -58,6 +60,12 @@ pub(crate) struct Part {
     is_on_trial: bool,
     /// It is an output, and can take its rows from the state of any of these.
     twins: Vec<usize>,
+    /// It is a node whose rows come from the log, and these views have them all.
+    pub lenders: Vec<usize>,
+    /// It is a node that takes a source or a view as it is, whatever that lacks.
+    inherits: bool,
+    /// It is known to lack no records, if it was added in this round or an earlier one.
+    whole_through: u64,
     kind: Kind,
 }
 
@@ -69,49 +77,13 @@ enum Kind {
     Output { label: String, view: String, table: String },
 }
 
-/// What each checkpoint says of the parts.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize, Data)]
-struct Known {
-    /// Counts the upgrades that have added parts.
-    round: u64,
-    /// The round in which each part was added. An output is here under the name of its table too.
-    added: BTreeMap<String, u64>,
-    behind: BTreeSet<String>,
-    /// All that a source has ever read.
-    topics: BTreeSet<String>,
-}
-
-/// What follows from that for one generation.
-struct Duties {
-    round: u64,
-    parts: Vec<Duty>,
-    topics: BTreeSet<String>,
-}
-
-/// Where one part stands as a generation begins.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Duty {
-    /// The round in which it was added.
-    pub added: u64,
-    /// No checkpoint has it yet.
-    pub is_new: bool,
-    pub is_behind: bool,
-    /// It is kept, and has to give its history, or to pass that of its inputs on.
-    pub gives_history: bool,
-    /// It is a source that has to read its topic from the beginning.
-    pub replays: bool,
-    /// It is an output that is kept, but has a new table to fill.
-    pub refills: bool,
-    /// It is a new output, and begins with the rows of this one.
-    pub copies: Option<usize>,
-    is_retired: bool,
-}
-
 pub(crate) struct CatchUp {
     pub parts: Rc<[Part]>,
     known: Common<Known>,
     /// The topics in which the engine goes on. A job in Rust hands that on, but not what is `known`.
     resumed: BTreeSet<String>,
+    /// Whether its workers are those of cluster version 3.
+    pub is_third: bool,
     duties: OnceCell<Duties>,
     /// For each source, whether at the latest barrier this worker had yet to read some of the topic's past.
     pub is_replaying: Vec<Cell<bool>>,
@@ -141,9 +113,21 @@ impl CatchUp {
         let Parts { plan, own_nodes, outputs, changed, oldest_release } = parts;
         // Only workers of cluster version 2 can.
         let can_copy = order != Order::Arrival;
+        let is_third = can_copy && pipeline.cluster_version() >= ClusterVersion::THIRD;
+        let lenders = |node: usize| {
+            let is_of_node =
+                |it: &Output| plan.nodes[node].inherits_from().map_or(it.node == node, |name| it.view.name == *name);
+            let has_rows = |it: &Output| is_of_node(it) && it.holds_its_rows() && it.topic.is_none() && !it.is_former;
+            let views = (plan.nodes.len()..).zip(outputs).filter(|(_, it)| is_third && has_rows(it));
+            Vec::from_iter(views.map(|(part, _)| part).filter(|_| plan.reads_the_log(node, |_| true)))
+        };
+        let whole_through = |name: &String| match &plan.provenance {
+            Some(Provenance { unproved, .. }) if !unproved.contains(name) => u64::MAX,
+            Some(provenance) => provenance.began_in_sql.into(),
+            None => 0,
+        };
         let nodes = plan.nodes.iter().enumerate().map(|(place, node)| Part {
             name: name_of(node),
-            identity: name_of(node),
             inputs: node.inputs.clone(),
             may_lack_expired: matches!(node.role(), Role::Source(source) if partial_topics.contains(&source.topic)),
             may_lack_compacted: matches!(node.role(), Role::Source(it) if partial_topics.contains(&compacted_part(&it.topic))),
@@ -151,6 +135,9 @@ impl CatchUp {
             is_former: place >= *own_nodes,
             is_on_trial: plan.relations.iter().any(|it| it.node == place && changed.contains(&it.name)),
             twins: Vec::new(),
+            lenders: lenders(place),
+            inherits: node.inherits_from().is_some(),
+            whole_through: if keeps_input(node) { whole_through(&name_of(node)) } else { u64::MAX },
             kind: match node.role() {
                 Role::Source(source) => Kind::Source { topic: source.topic.clone() },
                 Role::Stateless => Kind::Stateless,
@@ -178,7 +165,6 @@ impl CatchUp {
         let view_of = |sink: &Output| outputs.iter().position(|it| it.view.name == sink.view.name);
         let outputs = outputs.iter().map(|output| Part {
             name: output.state.clone(),
-            identity: output.signature.clone(),
             inputs: vec![output.node],
             may_lack_expired: false,
             may_lack_compacted: false,
@@ -188,6 +174,9 @@ impl CatchUp {
             is_former: output.is_former,
             is_on_trial: !output.is_former && (changed.contains(&output.view.name) || is_recent(output)),
             twins: if can_copy { twins(output) } else { Vec::new() },
+            lenders: Vec::new(),
+            inherits: false,
+            whole_through: whole_through(&output.state),
             kind: Kind::Output {
                 label: output.label(),
                 view: output.view.name.clone(),
@@ -201,6 +190,7 @@ impl CatchUp {
             parts: parts.clone(),
             drops: partial_topics.clone(),
             once_keyed: once_keyed.clone(),
+            starts: parts.iter().filter_map(Part::topic).map(|it| (it.clone(), pipeline.starts_of(it))).collect(),
             order,
             rules: crate::progress::rules_now(pipeline, order),
         };
@@ -208,7 +198,16 @@ impl CatchUp {
         let resumed = parts.iter().filter_map(Part::topic).filter(|it| pipeline.is_resumed(it)).cloned().collect();
         let is_replaying = vec![Cell::new(false); parts.len()];
         let (is_over, needs_reserve) = (Cell::new(false), Cell::new(true));
-        Rc::new(CatchUp { parts, known, resumed, duties: OnceCell::new(), is_replaying, is_over, needs_reserve })
+        Rc::new(CatchUp {
+            parts,
+            known,
+            resumed,
+            is_third,
+            duties: OnceCell::new(),
+            is_replaying,
+            is_over,
+            needs_reserve,
+        })
     }
 
     /// This and what follows may be called only once the state has been restored.
@@ -218,6 +217,11 @@ impl CatchUp {
 
     pub fn round(&self) -> u64 {
         self.duties().round
+    }
+
+    /// Whether this generation is the first of its round.
+    pub fn opens_round(&self) -> bool {
+        self.duties().opens_round
     }
 
     /// Tells `part` from one of the same name that has been dropped before.
@@ -231,6 +235,20 @@ impl CatchUp {
 
     pub fn has_reserve(&self) -> bool {
         (0..self.parts.len()).any(|part| self.parts[part].is_former && !self.is_retired(part))
+    }
+
+    /// The sources of the output `part`, each with whether it is known to have all of that.
+    pub fn sources_of(&self, part: usize) -> BTreeMap<usize, bool> {
+        let (mut pending, mut sources, mut doubted) = (BTreeSet::from([part]), Vec::new(), BTreeSet::new());
+        while let Some(place) = pending.pop_last() {
+            let part = &self.parts[place];
+            if self.duty(place).added > part.whole_through {
+                doubted.extend(topics_feeding(&self.parts, place));
+            }
+            sources.extend(part.topic().map(|topic| (place, topic)));
+            pending.extend(part.inputs.iter().chain(part.lenders.iter().filter(|_| part.inherits)));
+        }
+        sources.into_iter().map(|(source, topic)| (source, !doubted.contains(topic))).collect()
     }
 
     /// Whether `part` takes no more input, and has no use for its state.
@@ -251,18 +269,30 @@ impl CatchUp {
     }
 
     /// Notes at the end of an epoch whether any worker `is_replaying`, and for each part whether it `has_answer`.
-    /// While the job `awaits_upgrade`, its reserve stays.
-    pub fn end_epoch(&self, is_replaying: bool, awaits_upgrade: bool, has_answer: impl Fn(usize) -> bool) {
+    /// Its reserve stays until it `may_retire` that. In the `failing` parts themselves, some rows fail.
+    pub fn end_epoch(
+        &self,
+        is_replaying: bool,
+        may_retire: impl FnOnce() -> bool,
+        failing: &[usize],
+        has_answer: impl Fn(usize) -> bool,
+    ) {
         self.is_over.set(!is_replaying);
-        if !awaits_upgrade && (0..self.parts.len()).all(|part| !self.parts[part].is_on_trial || has_answer(part)) {
+        let have_answers = (0..self.parts.len()).all(|part| !self.parts[part].is_on_trial || has_answer(part));
+        if have_answers && (!self.has_reserve() || may_retire()) {
             self.needs_reserve.set(false);
         }
-        let Duties { round, parts, topics } = self.duties();
+        let Duties { round, parts, topics, .. } = self.duties();
         let parts = || (0..parts.len()).filter(|&it| !self.is_retired(it)).map(|it| (&self.parts[it], parts[it]));
         let behind = parts().filter(|(_, duty)| duty.is_behind && is_replaying);
+        let names = parts().flat_map(|(part, duty)| part.names().map(move |name| (name.clone(), duty.added)));
+        let facts =
+            parts().flat_map(|(part, duty)| Vec::from_iter(duty.facts().map(|(fact, value)| (fact.of(part), value))));
+        let is_lender = |view: &&usize| self.parts.iter().any(|part| part.lenders.contains(view));
+        let flaws = failing.iter().filter(is_lender).map(|&view| (Fact::Flawed.of(&self.parts[view]), 1));
         let known = Known {
             round: *round,
-            added: parts().flat_map(|(part, duty)| part.names().map(move |name| (name.clone(), duty.added))).collect(),
+            added: names.chain(facts).chain(flaws).collect(),
             behind: behind.map(|(part, _)| part.name.clone()).collect(),
             topics: topics.clone(),
         };
@@ -273,7 +303,8 @@ impl CatchUp {
 
     fn duties(&self) -> &Duties {
         self.duties.get_or_init(|| {
-            Duties::new(&self.parts, self.known.get(), &self.resumed).unwrap_or_else(|error| panic!("{error}"))
+            Duties::new(&self.parts, self.known.get(), &self.resumed, self.is_third)
+                .unwrap_or_else(|error| panic!("{error}"))
         })
     }
 }
@@ -289,44 +320,14 @@ impl Part {
     }
 }
 
-impl Duties {
-    fn new(parts: &[Part], known: Known, resumed: &BTreeSet<String>) -> Result<Duties> {
-        let own = || parts.iter().filter(|part| !part.is_former);
-        let has_new = own().any(|part| !known.added.contains_key(&part.name));
-        ensure!(
-            !has_new || !own().any(|part| known.behind.contains(&part.name)),
-            "the views of the last upgrade are still catching up. Wait until they can be read, or leave them out"
-        );
-        let (round, mut topics) = (known.round + u64::from(has_new), &known.topics | resumed);
-        let (mut duties, mut is_wanted) = (Vec::new(), vec![false; parts.len()]);
-        for (place, part) in parts.iter().enumerate().rev() {
-            let added = known.added.get(&part.name).copied();
-            let copies =
-                part.twins.iter().copied().find(|&it| added.is_none() && known.added.contains_key(&parts[it].name));
-            let is_behind = added.is_none() && copies.is_none() || known.behind.contains(&part.name);
-            if part.is_former {
-                duties.push(Duty { added: added.unwrap_or(round), is_retired: is_behind, ..Duty::default() });
-                continue;
-            }
-            // State gives all of its history before the round's first checkpoint.
-            let gives_history = !is_behind && is_wanted[place] && (has_new || part.kind != Kind::Stateful);
-            if is_behind || gives_history && part.kind == Kind::Stateless {
-                part.inputs.iter().for_each(|&input| is_wanted[input] = true);
-            }
-            let was_read = matches!(&part.kind, Kind::Source { topic } if !topics.insert(topic.clone()));
-            let replays = was_read && (is_behind || gives_history);
-            duties.push(Duty {
-                added: added.unwrap_or(round),
-                is_new: added.is_none(),
-                is_behind,
-                gives_history,
-                replays,
-                refills: added.is_some() && part.names().any(|name| !known.added.contains_key(name)),
-                copies,
-                is_retired: false,
-            });
+/// The topics whose records reach `part` through no state.
+fn topics_feeding(parts: &[Part], part: usize) -> BTreeSet<&String> {
+    let (mut pending, mut topics) = (BTreeSet::from([part]), BTreeSet::new());
+    while let Some(place) = pending.pop_last() {
+        topics.extend(parts[place].topic());
+        if place == part || parts[place].kind == Kind::Stateless {
+            pending.extend(&parts[place].inputs);
         }
-        duties.reverse();
-        Ok(Duties { round, parts: duties, topics })
     }
+    topics
 }

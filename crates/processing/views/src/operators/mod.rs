@@ -49,6 +49,8 @@ pub(crate) enum Operator {
     Threshold(Threshold),
     Aggregate(Aggregate),
     Rank(Rank),
+    /// Passes on the rows of the source or view of this name, which an earlier release may have let lack records.
+    Inherited(String),
 }
 
 /// What whoever runs a plan has to do for a node.
@@ -80,9 +82,14 @@ impl Node {
             Operator::Constant { rows, decoded } => Role::Constant(
                 decoded.get_or_init(|| Changes::from_rows(rows.iter().map(|row| (&row[..], 1)), &self.types)),
             ),
-            Operator::Project(_) | Operator::Filter(_) | Operator::Union => Role::Stateless,
+            Operator::Project(_) | Operator::Filter(_) | Operator::Union | Operator::Inherited(_) => Role::Stateless,
             _ => Role::Keyed,
         }
+    }
+
+    /// The name of the source or view whose rows it takes as they are, though they may lack records.
+    pub fn inherits_from(&self) -> Option<&String> {
+        if let Operator::Inherited(name) = &*self.operator { Some(name) } else { None }
     }
 
     /// Emits what a node that is [stateless](Role::Stateless) makes of one batch, in several pieces if that is large.
@@ -90,7 +97,7 @@ impl Node {
         match &*self.operator {
             Operator::Project(values) => evaluate(values, input, failures).for_each(|(_, piece)| emit(piece)),
             Operator::Filter(condition) => emit(input.take(&select(condition, input, failures))),
-            Operator::Union => emit(input.clone()),
+            Operator::Union | Operator::Inherited(_) => emit(input.clone()),
             _ => unreachable!("the node is not stateless"),
         }
     }

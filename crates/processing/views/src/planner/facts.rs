@@ -37,7 +37,7 @@ impl Facts {
         let (input, unknown) = (|number: usize| known[node.inputs[number]].clone(), || Self::unknown(node.types.len()));
         let (facts, keeps_adding) = match &*node.operator {
             Operator::Source(_) | Operator::Constant { .. } | Operator::Union => (unknown(), true),
-            Operator::Filter(_) => (input(0), true),
+            Operator::Filter(_) | Operator::Inherited(_) => (input(0), true),
             Operator::Threshold(_) => (input(0), false),
             Operator::Latest(key) => {
                 let mut facts = unknown();

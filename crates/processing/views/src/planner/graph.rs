@@ -1,6 +1,6 @@
 //! The nodes of a plan that is being made. Equal nodes are one, and neighbouring projections are merged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
@@ -10,7 +10,7 @@ use super::facts::Facts;
 use super::refuse;
 use crate::expressions::types_of;
 use crate::operators::Operator;
-use crate::plan::{Node, Plan, fingerprint};
+use crate::plan::{Node, Plan, Relation, fingerprint};
 
 const MOST_NODES: usize = 20_000;
 
@@ -20,12 +20,20 @@ pub(super) struct Graph {
     pub facts: Vec<Facts>,
     /// That of new nodes.
     pub owner: String,
+    /// The nodes of the views that the statement reads, and whose rows nothing before them keeps. Its own stay after these.
+    pub fences: BTreeSet<usize>,
     by_id: BTreeMap<u128, usize>,
 }
 
 impl Graph {
     pub fn new() -> Self {
-        Self { plan: Plan::empty(), facts: Vec::new(), owner: String::new(), by_id: BTreeMap::new() }
+        Self {
+            plan: Plan::empty(),
+            facts: Vec::new(),
+            owner: String::new(),
+            fences: BTreeSet::new(),
+            by_id: BTreeMap::new(),
+        }
     }
 
     pub fn add(&mut self, operator: Operator, inputs: &[usize], types: Vec<DataType>) -> Result<usize> {
@@ -45,6 +53,7 @@ impl Graph {
             return Ok(input);
         }
         if let Operator::Project(inner) = &*below.operator
+            && !self.fences.contains(&input)
             && (only_copy(inner) || only_copy(&values) && self.plan.relations.iter().all(|view| view.node != input))
         {
             return self.project(below.inputs[0], values.iter().map(|it| it.over(inner)).collect::<Result<_>>()?);
@@ -80,7 +89,7 @@ impl Graph {
     /// Without the nodes that no source, materialized view or index needs.
     pub fn finish(self) -> Plan {
         let mut plan = self.plan;
-        let is_needed = plan.needed_by(plan.relations.iter().filter(|it| it.is_kept()).map(|it| it.node));
+        let is_needed = plan.needed_by(plan.relations.iter().filter(|it| it.is_kept()).map(Relation::node_for_readers));
         let mut positions = Vec::new();
         for (mut node, is_needed) in std::mem::take(&mut plan.nodes).into_iter().zip(&is_needed) {
             positions.push(plan.nodes.len());
@@ -88,7 +97,10 @@ impl Graph {
             plan.nodes.extend(is_needed.then_some(node));
         }
         plan.relations.retain(|relation| is_needed[relation.node]);
-        plan.relations.iter_mut().for_each(|relation| relation.node = positions[relation.node]);
+        for Relation { node, inherited, .. } in &mut plan.relations {
+            [node].into_iter().chain(inherited).for_each(|node| *node = positions[*node]);
+        }
+        plan.choose_format();
         plan
     }
 }

@@ -4,9 +4,11 @@ mod calls;
 mod facts;
 mod graph;
 mod indexes;
+mod inherited;
 mod lazy;
 mod query;
 mod source;
+mod starts;
 mod statements;
 mod subqueries;
 mod tested;
@@ -26,6 +28,7 @@ use weir_dialect::{Bound, Context, Result, SqlError, SqlState};
 use self::graph::Graph;
 use self::lazy::View;
 use self::statements::Statement;
+use crate::operators::Operator;
 use crate::plan::{Plan, Relation, RelationKind, fingerprint};
 
 /// Planning recurses as deeply as expressions nest. Untouched stack costs no memory.
@@ -37,6 +40,8 @@ struct Planner<'a> {
     earlier: &'a [Plan],
     /// The names of the views that the text gives an index.
     indexed: BTreeSet<String>,
+    /// And those of the relations that it marks as [`inherited`].
+    inherited: BTreeSet<String>,
     /// For the definition of each relation so far, the one that 0.2.0 would have given it.
     prints: BTreeMap<u128, u128>,
     /// The relations so far, for the binder. They have no rows.
@@ -88,6 +93,7 @@ fn plan_here(text: &str, earlier: &[Plan]) -> Result<Plan> {
         graph: Graph::new(),
         earlier,
         indexed: statements.iter().filter_map(indexes::indexed_by).collect(),
+        inherited: statements.iter().filter_map(inherited::marked_by).collect(),
         tables: MemorySchemaProvider::new(),
         sessions: [false, true].map(weir_dialect::planning_session),
         is_lazy: false,
@@ -108,7 +114,10 @@ fn plan_here(text: &str, earlier: &[Plan]) -> Result<Plan> {
 impl Planner<'_> {
     fn statement(&mut self, statement: &Statement) -> Result<()> {
         self.read_relations.clear();
-        if !statement.has(0, "create") {
+        self.graph.fences.clear();
+        if statement.has(0, "alter") {
+            return self.alter(statement);
+        } else if !statement.has(0, "create") {
             return Err(unknown_statement());
         } else if statement.has(1, "sink") {
             return self.sink(statement);
@@ -205,10 +214,24 @@ impl Planner<'_> {
         }
         self.prints.insert(definition, printed);
         let is_indexed = kind == RelationKind::View && self.indexed.contains(&name);
+        let types = self.graph.plan.nodes[node].types.clone();
+        let is_inherited = kind != RelationKind::View && self.inherited.contains(&name);
+        let inherited =
+            is_inherited.then(|| self.graph.add(Operator::Inherited(name.clone()), &[node], types)).transpose()?;
         let fields = columns.iter().zip(&self.graph.plan.nodes[node].types);
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.map(|(name, it)| Field::new(name, it.clone(), true)))));
         self.tables.register_table(name.clone(), Arc::new(EmptyTable::new(schema.clone())))?;
-        self.graph.plan.relations.push(Relation { name, schema, kind, node, key, definition, is_indexed, free_index });
+        self.graph.plan.relations.push(Relation {
+            name,
+            schema,
+            kind,
+            node,
+            key,
+            definition,
+            is_indexed,
+            free_index,
+            inherited,
+        });
         Ok(())
     }
 }

@@ -16,6 +16,7 @@ use weir_dialect::{Formula, Result, SqlError, Type};
 use super::{Planner, calls, refuse, tested};
 use crate::changes::Changes;
 use crate::operators::{Aggregate, Call, Function, Join, Numbering, Operator, Rank};
+use crate::plan::RelationKind;
 
 pub(super) const IN_THE_READER: &str = "Compute it in the query that reads the view";
 /// A call's number is one byte.
@@ -121,7 +122,9 @@ impl Planner<'_> {
         let node = if let (Some(relation), true) = (relation, table.is::<EmptyTable>()) {
             self.read_relations.insert(relation.definition);
             self.read_names.insert(relation.name.clone());
-            relation.node
+            let (node, is_shown) = (relation.node_for_readers(), relation.kind == RelationKind::MaterializedView);
+            self.graph.fences.extend((is_shown && self.graph.plan.reads_the_log(node, |_| true)).then_some(node));
+            node
         } else if let Some((_, node)) = self.kept.iter().find(|(known, _)| Arc::ptr_eq(known, &table)) {
             *node
         } else if let Some(plan) = weir_dialect::kept_plan(&*table) {

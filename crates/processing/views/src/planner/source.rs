@@ -13,6 +13,7 @@ use sqlparser::ast::{
 use sqlparser::tokenizer::Token;
 use weir_dialect::{Argument, Declared, Interval, Result, SqlError, SqlState, StoredType, Type, TypeName};
 
+use super::starts::{allows_compaction, start_of};
 use super::statements::Statement;
 use super::{Planner, folded};
 use crate::operators::Operator;
@@ -20,6 +21,7 @@ use crate::plan::{Dedup, RelationKind, Sink, Source, SourceColumn};
 
 /// As in PostgreSQL.
 const MOST_COLUMNS: usize = 1600;
+const OPTIONS: [&str; 6] = ["topic", "dedup_by", "dedup_for", "start_at", "start_offsets", "compacted"];
 const FORM_OF_SOURCE: &str = "cannot read this source. Write CREATE SOURCE name (column TYPE, …) WITH (topic = 'NAME')";
 
 impl Planner<'_> {
@@ -38,7 +40,8 @@ impl Planner<'_> {
         let mut columns = table.columns.iter().map(|column| self.column(column)).collect::<Result<Vec<_>>>()?;
         let (mut options, key) = (options_of(table)?, key_of(table, &names)?);
         key.iter().for_each(|&column| columns[column].not_null = true);
-        let topic = self.new_topic(options.remove("topic").ok_or_else(|| invalid(FORM_OF_SOURCE))?)?;
+        let topic = self.new_topic(options.remove("topic").ok_or_else(|| invalid(FORM_OF_SOURCE))?, true)?;
+        let (start, allows_compaction) = (start_of(&options)?, allows_compaction(&options)?);
         let dedup = dedup_of(options, &names)?;
         if dedup.is_some() && !key.is_empty() {
             return Err(invalid(
@@ -58,7 +61,7 @@ impl Planner<'_> {
             )));
         }
         let types = Vec::from_iter(columns.iter().map(|column| column.kind.0.clone()));
-        let source = Source { topic: topic.clone(), key: key.clone(), dedup, columns };
+        let source = Source { topic: topic.clone(), key: key.clone(), dedup, columns, start, allows_compaction };
         let mut node = self.graph.add(Operator::Source(source), &[], types.clone())?;
         if !key.is_empty() {
             node = self.graph.add(Operator::Latest(key.clone()), &[node], types)?;
@@ -82,18 +85,19 @@ impl Planner<'_> {
         if self.graph.plan.relation(&view).is_none_or(|it| it.kind != RelationKind::MaterializedView) {
             return Err(invalid(&format!("\"{view}\" is no materialized view. Make it one, before its sink")));
         }
-        let sink = Sink { name: self.new_name(&name)?, view, topic: self.new_topic(topic.clone())? };
+        let sink = Sink { name: self.new_name(&name)?, view, topic: self.new_topic(topic.clone(), false)? };
         self.graph.plan.sinks.push(sink);
         Ok(())
     }
 
-    fn new_topic(&self, topic: String) -> Result<String> {
+    /// Only sources may share one.
+    fn new_topic(&self, topic: String, is_read: bool) -> Result<String> {
         let plan = &self.graph.plan;
         let reads = |kind: &RelationKind| matches!(kind, RelationKind::Source { topic: known, .. } if *known == topic);
-        let reader = plan.relations.iter().find(|it| reads(&it.kind)).map(|it| &it.name);
+        let reader = plan.relations.iter().find(|it| !is_read && reads(&it.kind)).map(|it| &it.name);
         let is_legal = |it: u8| it.is_ascii_alphanumeric() || b"._-".contains(&it);
         match reader.or(plan.sinks.iter().find(|it| it.topic == topic).map(|it| &it.name)) {
-            Some(user) => Err(invalid(&format!("{user} has the topic '{topic}' already. Use each topic once"))),
+            Some(user) => Err(invalid(&format!("{user} has the topic '{topic}' already. A sink needs one to itself"))),
             None if (1..250).contains(&topic.len()) && topic.bytes().all(is_legal) => Ok(topic),
             None => Err(invalid(
                 "this \"topic\" is no topic's name. Use 1 to 249 letters, digits, dots, hyphens and underscores",
@@ -131,9 +135,7 @@ fn options_of(table: &CreateTable) -> Result<BTreeMap<String, String>> {
         let (key, text) =
             (folded(key), if let Expr::Value(it) = value { it.value.clone().into_string() } else { None });
         let problem = match text {
-            _ if !["topic", "dedup_by", "dedup_for"].contains(&&*key) => {
-                "is unknown. There are topic, dedup_by and dedup_for"
-            }
+            _ if !OPTIONS.contains(&&*key) => &format!("is unknown. There are {}", OPTIONS.join(", ")),
             None => "needs a text. Put its value in single quotes",
             Some(_) if options.contains_key(&key) => "is given twice. Leave one out",
             Some(text) => {

@@ -56,7 +56,7 @@ fn the_stored_plan_gives_the_same_answers_and_the_same_state() {
 fn a_plan_of_a_later_release_is_refused() {
     let stored = json(&Plan::new(TEXT).unwrap());
     for (old, new, words) in
-        [("\"format\":1", "\"format\":2", "Run the newer release"), ("date_trunc", "later", "with later")]
+        [("\"format\":1", "\"format\":3", "Run the newer release"), ("date_trunc", "later", "with later")]
     {
         let error = Plan::from_bytes(stored.replace(old, new).as_bytes()).err().unwrap();
         assert!(error.message.contains(words), "{error}");

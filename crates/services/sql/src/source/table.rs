@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{SchemaProvider, Session, TableProvider};
 use datafusion::common::Result;
-use datafusion::datasource::TableType;
+use datafusion::datasource::{MemTable, TableType};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, lit};
 use datafusion::physical_plan::ExecutionPlan;
@@ -24,6 +24,9 @@ use crate::variables::EXPIRED_CHANGES;
 
 /// A table with this before its name is in the schema `log`.
 const TOPIC_PREFIX: &str = "log.";
+
+/// It is not listed among the tables, so that a dump leaves it out.
+const VIEW_SOURCES: &str = "weir.view_sources";
 
 /// What the catalog calls a topic. PostgreSQL's clients cut names to 63 bytes, so a longer one gets a short form.
 pub(crate) fn table_of_topic(topic: &str) -> String {
@@ -85,11 +88,14 @@ impl SchemaProvider for LedgerTables {
     }
 
     fn table_exist(&self, name: &str) -> bool {
-        self.relation(name).is_some() || self.view(name).is_some() || self.topic(name).is_some()
+        name == VIEW_SOURCES || self.relation(name).is_some() || self.view(name).is_some() || self.topic(name).is_some()
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
-        if let Some(topic) = self.topic(name) {
+        if name == VIEW_SOURCES {
+            let rows = crate::views::view_sources(self.contents.views.as_ref().map_or(&[], |it| &it.views))?;
+            return Ok(Some(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]])?)));
+        } else if let Some(topic) = self.topic(name) {
             return Ok(Some(Arc::new(Topic::new(topic, self.loan.clone()))));
         }
         let (relation, shown, problem, changed_in) = match (self.view(name), self.relation(name)) {

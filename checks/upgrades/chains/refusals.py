@@ -1,0 +1,45 @@
+"""Whether an upgrade may be refused for records that are gone, and what its refusal advises."""
+
+import re
+from dataclasses import replace
+
+from .jobs import Job, topic_of
+from .topics import Topic
+
+
+def has_lost(job: Job, name: str, topic: Topic) -> bool:
+    """Whether a source of the topic `name` needs a record that is gone, or cannot know that it does not."""
+    starts = [source.start for it, source in job.sources.items() if topic_of(it) == name]
+    return any(topic.has_lost_from(start) for start in starts)
+
+
+def needs_the_log(job: Job, last: Job) -> bool:
+    """False only if the manual promises that the state of the `last` job will do."""
+    kept = {last.meaning(name) for name in last.views}
+
+    def is_served(name: str) -> bool:
+        view = job.views[name]
+        # An unchanged reader keeps its own groups, and any other needs the index.
+        if view.reads_totals and not (job.has_index and last.has_index):
+            return last.views.get(name) == view and not view.base and job.meaning(name) == last.meaning(name)
+        if view.base:
+            return job.meaning(view.base) in kept and is_served(view.base)
+        return job.meaning(name) in kept or view.reads_totals or view.query.topics == ("plans",)
+
+    has_sources = all(last.sources.get(name) == source for name, source in job.sources.items())
+    return not (has_sources and job.has_index <= last.has_index and all(map(is_served, job.views)))
+
+
+def follow_advice(job: Job, refusal: str, topics: dict[str, Topic], version: int) -> Job | None:
+    """The job with the statement that `refusal` prints. A source takes the place of the one that it was made from."""
+    if "`CREATE INDEX ON totals;`" in refusal:
+        return replace(job, has_index=True)
+    advice = re.search(r"`CREATE SOURCE recent_(\w+) (.*?);`", refusal)
+    if not advice:
+        return None
+    name, source = advice[1], job.sources[advice[1]]
+    if offsets := re.search(r"start_offsets = '(.*?)'", advice[2]):
+        source = replace(source, start=tuple(int(it.split(":")[1]) for it in offsets[1].split(",")))
+    if "compacted = 'allow'" in advice[2]:
+        source = replace(source, lacks=topics[topic_of(name)].lost, version=version)
+    return replace(job, sources=job.sources | {name: source})

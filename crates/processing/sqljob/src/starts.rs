@@ -1,0 +1,98 @@
+//! Where each source begins in its topic.
+//!
+//! A source's statement says that, so its node's id covers it. Two kinds of start have to be looked up in the log: where
+//! the topic began when the job first read it, and a time. The coordinator does so once, and every checkpoint hands the
+//! answer on.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use weir::Pipeline;
+use weir::log::Topic;
+use weir_engine::Offsets;
+use weir_runtime::Host;
+use weir_sql::views::{StoredSource, StoredView};
+use weir_views::{Plan, Source, Start};
+
+use crate::catch_up::CatchUp;
+
+pub(crate) type ByPartition = BTreeMap<u32, i64>;
+
+/// Names the start that a source has unless it says otherwise. A time names its own.
+const FIRST_READ: &str = "first read";
+
+/// The first offset of `partition` that `source` has, given the `starts` that have been looked up for its topic.
+pub(crate) fn first_offset(starts: &Offsets, source: &Source, partition: u32) -> i64 {
+    let looked_up = |name: &str| starts.get(name).and_then(|offsets| offsets.get(&partition).copied()).unwrap_or(0);
+    match &source.start {
+        Some(Start::At(time_ms)) => looked_up(&time_ms.to_string()),
+        Some(Start::Offsets(listed)) if let Some(&offset) = listed.get(&partition) => offset,
+        _ => looked_up(FIRST_READ),
+    }
+}
+
+/// That of each partition that the job reads. It is empty before cluster version 3.
+pub(crate) fn first_offsets(starts: &Offsets, source: &Source) -> ByPartition {
+    let partitions = starts.get(FIRST_READ).into_iter().flat_map(BTreeMap::keys);
+    partitions.map(|&partition| (partition, first_offset(starts, source, partition))).collect()
+}
+
+/// Notes the partitions in `offsets`. Those are where the topic begins, if this `is_first_read`.
+pub(crate) fn note_partitions(starts: &mut Offsets, offsets: &ByPartition, is_first_read: bool) {
+    let known = starts.entry(FIRST_READ.to_owned()).or_default();
+    for (&partition, &offset) in offsets {
+        known.entry(partition).or_insert(if is_first_read { offset } else { 0 });
+    }
+}
+
+/// Looks up the time at which `source` starts, unless it has none or `starts` has it. Says whether it has done so.
+///
+/// Only a record before that time shows that none after it has expired. Without one, the source needs all of a partition.
+pub(crate) async fn look_up<D>(host: &Host, topic: &Topic<D>, source: &Source, starts: &mut Offsets) -> Result<bool> {
+    let Some(Start::At(time_ms)) = source.start else { return Ok(false) };
+    if starts.contains_key(&time_ms.to_string()) {
+        return Ok(false);
+    }
+    ensure!(
+        time_ms <= host.wall_clock_ms(),
+        "a source of the topic '{}' has a \"start_at\" in the future. Wait until then, or give an earlier time",
+        source.topic
+    );
+    let (mut offsets, earliest) = (topic.offsets_at(time_ms).await?, topic.earliest().await?);
+    for (partition, offset) in &mut offsets {
+        *offset = if earliest.get(partition).is_some_and(|earliest| earliest < offset) { *offset } else { 0 };
+    }
+    starts.insert(time_ms.to_string(), offsets);
+    Ok(true)
+}
+
+/// The first partition in which `source` starts before the `earliest` record, and the offset of that.
+pub(crate) fn first_loss(starts: &Offsets, source: &Source, earliest: &ByPartition) -> Option<(u32, i64)> {
+    let mut partitions = earliest.iter().map(|(&partition, &offset)| (partition, offset));
+    partitions.find(|&(partition, offset)| first_offset(starts, source, partition) < offset)
+}
+
+/// What `weir.view_sources` says of each source, by its part.
+pub(crate) struct Origins(BTreeMap<usize, StoredSource>);
+
+impl Origins {
+    pub fn of(pipeline: &Pipeline, plan: &Plan) -> Origins {
+        let describe = |(part, source): (usize, &Source)| {
+            let first_offsets = first_offsets(&pipeline.starts_of(&source.topic), source).into_iter().collect();
+            let (name, topic) = (plan.nodes[part].owner.clone(), source.topic.clone());
+            (part, StoredSource { name, topic, is_known: true, first_offsets })
+        };
+        Origins(plan.sources().map(describe).collect())
+    }
+
+    /// Gives each of `views`, which come with their parts, its sources.
+    pub fn list(mut self, catch_up: &CatchUp, views: &mut [(usize, StoredView)]) {
+        for (part, view) in views {
+            for (source, is_known) in catch_up.sources_of(*part) {
+                let stored = self.0.get_mut(&source).expect("it is a source");
+                let first_offsets = std::mem::take(&mut stored.first_offsets);
+                view.sources.push(StoredSource { is_known, first_offsets, ..stored.clone() });
+            }
+        }
+    }
+}
