@@ -267,10 +267,9 @@ impl<Decode: Decoder> Source for Topic<Decode> {
 }
 
 impl<Decode: Decoder> Topic<Decode> {
-    /// A second reader, from `offsets` on, that insists on all records before `ends` and vouches for none.
+    /// A second reader, from `offsets` on, that insists on all but the `excused` records and vouches for none.
     #[doc(hidden)]
-    pub fn open_beside(&self, offsets: &BTreeMap<u32, i64>, ends: &BTreeMap<u32, i64>) -> TopicReader<Decode> {
-        let excused = ends.iter().map(|(&partition, &end)| (partition, end..i64::MAX)).collect();
+    pub fn open_beside(&self, offsets: &BTreeMap<u32, i64>, excused: BTreeMap<u32, Range<i64>>) -> TopicReader<Decode> {
         self.reader(self.consumer_settings(), offsets.clone(), self.gaps(excused))
     }
 

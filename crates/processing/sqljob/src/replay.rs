@@ -1,8 +1,8 @@
 //! A topic that can be read again from its beginning, without the job's offsets going back.
 //!
 //! How far a reader has come on its way back is [`Kept`] with each offset, so a replay goes on after a crash, and with any
-//! number of workers. A [`Backfill`] does that beside the job's own reader. But a new source needs its records in their
-//! order, so for that the job's own reader goes back, and the offsets stand still until it has returned.
+//! number of workers. A [`Backfill`] does that beside the job's own reader. But if all of the topic's sources are
+//! new, or before cluster version 3, the job's own reader goes back, and the offsets stand still until it has returned.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -22,11 +22,11 @@ use crate::backlog::Backlog;
 use crate::catch_up::{CatchUp, Duty};
 use crate::graph::Graph;
 use crate::progress::{Marks, Progress};
-use crate::source::Read;
+use crate::source::{Audience, Read};
 use crate::starts;
 
 type Offsets = BTreeMap<u32, i64>;
-type Excused = BTreeMap<u32, Range<i64>>;
+pub(crate) type Excused = BTreeMap<u32, Range<i64>>;
 
 /// While records keep coming, a backfill gets one read in so many.
 const BACKFILL_TURNS: u32 = 8;
@@ -256,6 +256,17 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
         self.sources.any(|duty| duty.reads_beside)
     }
 
+    /// Whether the backfill has to catch up with the job's own reader.
+    fn chases(&self) -> bool {
+        self.sources.any(|duty| duty.reads_beside && duty.is_behind)
+    }
+
+    /// Whether this generation begins with any of `partition` to read again.
+    fn has_past(&self, partition: u32) -> bool {
+        self.beginning(partition)
+            < if self.chases() { self.offsets[&partition] } else { self.end_of_history(partition) }
+    }
+
     /// Records before this are history.
     fn end_of_history(&self, partition: u32) -> i64 {
         match self.reads_beside() && !self.sources.catch_up.opens_round() && !planted("history-grows-with-the-job") {
@@ -295,12 +306,16 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
     }
 
     /// What the job may lack excuses nothing in its history, which compaction may have thinned since it was read.
-    fn excused_gaps(&self) -> Excused {
+    fn excused_gaps(&self, reads_history: bool) -> Excused {
         let may_lack = self.sources.catch_up.parts[self.sources.first_part()].may_lack_compacted;
         let excused = self.offsets.iter().map(|(&partition, &offset)| {
             let end = self.excused.get(&partition).map_or(0, |it| it.end).max(offset);
             let strict = self.sources.first_needed(partition, |it, duty| !(it.allows_compaction && duty.is_behind));
-            let offsets = match self.goes_back() {
+            // The job's own reader judges all from its offset on, and a backfill may find more of that gone later.
+            let is_backfill = reads_history && self.reads_beside();
+            let offsets = match reads_history {
+                true if is_backfill && strict == i64::MAX => 0..i64::MAX,
+                true if is_backfill && !self.chases() => self.end_of_history(partition)..i64::MAX,
                 true if may_lack || strict >= offset => 0..end,
                 true if end == offset => 0..strict,
                 _ => offset..end,
@@ -311,16 +326,19 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
     }
 
     fn open(&mut self) {
-        let (beginnings, ends) =
-            (self.each_partition(|it| self.beginning(it)), self.each_partition(|it| self.end_of_history(it)));
-        if beginnings.iter().any(|(partition, offset)| (1..ends[partition]).contains(offset)) {
+        let beginnings = self.each_partition(|it| self.beginning(it));
+        let pending = Offsets::from_iter(beginnings.clone().into_iter().filter(|(it, _)| self.has_past(*it)));
+        if pending.values().any(|&offset| offset > 0) {
             reached("replay-is-resumed");
         }
         self.topic.resume_after(self.fingerprints.clone());
         self.topic.read_again_up_to(self.offsets.clone());
-        self.topic.insist_on_all_but(self.excused_gaps());
-        self.reader = Some(self.topic.open(if self.goes_back() { beginnings.clone() } else { self.offsets.clone() }));
-        self.backfill = self.reads_beside().then(|| Backfill::new(self.topic.clone(), beginnings, ends));
+        self.topic.insist_on_all_but(self.excused_gaps(self.goes_back()));
+        self.reader = Some(self.topic.open(if self.goes_back() { beginnings } else { self.offsets.clone() }));
+        if self.reads_beside() {
+            let ends = self.each_partition(|it| self.end_of_history(it));
+            self.backfill = Some(Backfill::new(self.topic.clone(), pending, ends, self.excused_gaps(true)));
+        }
     }
 
     fn is_replaying(&self, unused: usize) -> bool {
@@ -329,7 +347,7 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
             (Some(reader), None) => {
                 self.goes_back() && reader.offsets(unused).iter().any(|(at, read)| *read < self.offsets[at])
             }
-            (None, None) => self.offsets.keys().any(|&it| self.beginning(it) < self.end_of_history(it)),
+            (None, None) => self.offsets.keys().any(|&it| self.has_past(it)),
         }
     }
 
@@ -353,16 +371,24 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
         let outcome = ready!(self.reader.as_mut().expect("it has been opened").poll_read(task, records));
         outcome.map_err(|error| if is_replaying { self.explain(error) } else { error })?;
         self.live_reads = self.live_reads.saturating_add(1);
-        if is_replaying {
-            records[before..].iter_mut().for_each(|read| read.is_history = read.offset < self.offsets[&read.partition]);
+        if let Some(backfill) = &mut self.backfill {
+            backfill.let_go();
+            let is_ahead = |read: &&mut Read| {
+                backfill.position(read.partition).is_some() && !planted("new-source-gets-records-twice")
+            };
+            records[before..].iter_mut().filter(is_ahead).for_each(|read| read.audience = Audience::Kept);
+        } else if is_replaying {
+            let is_history = |read: &&mut Read| read.offset < self.offsets[&read.partition];
+            records[before..].iter_mut().filter(is_history).for_each(|read| read.audience = Audience::Replaying);
             show(|| HistoryRead(records.len() - before));
         }
         Poll::Ready(Ok(()))
     }
 
     fn poll_backfill(&mut self, task: &mut Context<'_>, records: &mut Vec<Read>) -> Poll<Result<()>> {
-        let (Some(backfill), before) = (&mut self.backfill, records.len()) else { return Poll::Pending };
-        ready!(backfill.poll_read(task, records)).map_err(|error| self.explain(error))?;
+        let (ends, before) = (self.chases().then(|| self.offsets(0)), records.len());
+        let backfill = self.backfill.as_mut().expect("it has a turn");
+        ready!(backfill.poll_read(task, records, ends.as_ref())).map_err(|error| self.explain(error))?;
         self.live_reads = 0;
         show(|| HistoryRead(records.len() - before));
         Poll::Ready(Ok(()))
@@ -425,10 +451,17 @@ impl<D: Decoder<Output = Read>> Reader<Read> for ReplayingReader<D> {
         Kept { replay, proof: &proof.unwrap_or_default() }.write()
     }
 
-    /// The source has judged history before, so that needs no times.
     fn poll_appended(&mut self, task: &mut Context<'_>, unused: usize) -> Poll<Option<Appended>> {
-        let is_live = self.latest_backfill().is_none();
-        self.reader.as_mut().filter(|_| is_live).map_or(Poll::Ready(None), |reader| reader.poll_appended(task, unused))
+        match (&mut self.backfill, &mut self.reader) {
+            (Some(backfill), _) if self.live_reads == 0 => backfill.poll_appended(task, unused),
+            (_, Some(reader)) => reader.poll_appended(task, unused),
+            _ => Poll::Ready(None),
+        }
+    }
+
+    /// A new source must not forget an id while its repeats may be to come.
+    fn lags_at_ms(&self, partition: u32) -> Option<i64> {
+        self.backfill.as_ref().filter(|_| self.chases())?.lags_at_ms(partition)
     }
 
     fn gather_until(&self, moment: Moment) {

@@ -18,7 +18,7 @@ use weir_runtime::faults::{planted, show};
 use weir_views::{Changes, Decoded, Source};
 
 use crate::backlog::Backlog;
-use crate::catch_up::{Batch, CatchUp};
+use crate::catch_up::{Batch, CatchUp, Duty};
 use crate::exchange::{Hashed, Outbox, Parcel, deliver, unpack};
 use crate::graph::Graph;
 use crate::progress::Progress;
@@ -41,15 +41,33 @@ pub struct RowsRead {
 pub(crate) struct Read {
     pub partition: u32,
     pub offset: i64,
-    pub is_history: bool,
+    pub audience: Audience,
     own: Verdict,
     /// Those of the topic's other sources.
     others: Vec<Verdict>,
 }
 
-impl Read {
-    pub fn into_history(self) -> Read {
-        Read { is_history: true, ..self }
+/// Which of its topic's sources a [`Read`] is for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Audience {
+    All,
+    /// All but those that are new, and have yet to get here.
+    Kept,
+    /// Those that are new. The others have had it since the upgrade.
+    New,
+    /// Those that read the topic again. It is history to those that are kept.
+    Replaying,
+}
+
+impl Audience {
+    fn includes(self, source: Duty) -> bool {
+        let is_new = source.replays && source.is_behind;
+        match self {
+            Audience::All => true,
+            Audience::Kept => !is_new,
+            Audience::New => is_new,
+            Audience::Replaying => source.replays,
+        }
     }
 }
 
@@ -124,13 +142,12 @@ fn decode(graph: &Graph<'_>, name: &str, sources: &[(usize, &Source)]) -> Stream
     let later = BTreeMap::from_iter(later.map(|(part, source)| (*part, first_offsets(&starts, source))));
     let (topic, append_time) = (name.to_owned(), pipeline.append_time());
     let with_ids = Vec::from_iter(sources.iter().filter(|(_, it)| it.dedup.is_some()).map(|(part, _)| *part));
-    let sort = move |(part, row): Verdict, partition, offset, is_history: bool| {
+    let sort = move |(part, row): Verdict, partition, offset, audience: Audience| {
         let is_early = later.get(&part).and_then(|starts| starts.get(&partition)).is_some_and(|&start| offset < start);
-        // Another source of the topic may be the one that needs it.
-        if is_early || is_history && !catch_up.duty(part).replays {
+        if is_early || audience != Audience::All && !audience.includes(catch_up.duty(part)) {
             return None;
         }
-        let is_history = is_history && !catch_up.duty(part).is_behind;
+        let is_history = audience == Audience::Replaying && !catch_up.duty(part).is_behind;
         match row {
             Ok(row) => {
                 let appended_ms = if with_ids.contains(&part) { append_time() } else { row.about.appended_ms };
@@ -143,10 +160,10 @@ fn decode(graph: &Graph<'_>, name: &str, sources: &[(usize, &Source)]) -> Stream
     };
     let records = pipeline.source(name, replayable);
     if sources.len() == 1 {
-        return records.flat_map(move |read| sort(read.own, read.partition, read.offset, read.is_history));
+        return records.flat_map(move |read| sort(read.own, read.partition, read.offset, read.audience));
     }
-    records.flat_map(move |Read { partition, offset, is_history, own, others }| {
-        Vec::from_iter([own].into_iter().chain(others).filter_map(|it| sort(it, partition, offset, is_history)))
+    records.flat_map(move |Read { partition, offset, audience, own, others }| {
+        Vec::from_iter([own].into_iter().chain(others).filter_map(|it| sort(it, partition, offset, audience)))
     })
 }
 
@@ -223,7 +240,7 @@ impl weir::log::Decoder for Decoder {
             self.verdict(*part, origin, offset, it.record_by(progress.rules(partition)(offset), key, value))
         });
         let own = verdicts.next().expect("the job's own source runs");
-        Read { partition, offset, is_history: false, own, others: verdicts.collect() }
+        Read { partition, offset, audience: Audience::All, own, others: verdicts.collect() }
     }
 
     fn rows(&self, rows: Rows<'_>, output: &mut Vec<Read>) -> Result<(), Malformed> {
@@ -241,9 +258,13 @@ impl weir::log::Decoder for Decoder {
                     let verdict = self.verdict(*part, origin, offset, decoded);
                     match output.get_mut(first + index - indexes.start) {
                         Some(read) => read.others.push(verdict),
-                        None => {
-                            output.push(Read { partition, offset, is_history: false, own: verdict, others: Vec::new() })
-                        }
+                        None => output.push(Read {
+                            partition,
+                            offset,
+                            audience: Audience::All,
+                            own: verdict,
+                            others: Vec::new(),
+                        }),
                     }
                 },
             )?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 
 use crate::judge::covered;
-use crate::starts::{expire_all, send};
+use crate::starts::{event, expire_all, send};
 use crate::trial::{Trial, settings, view};
 
 const SOURCE: &str = "CREATE SOURCE events (id BIGINT NOT NULL) WITH (topic = 'events');";
@@ -34,8 +34,7 @@ fn once_records_have_expired_a_view_without_a_key_gives_its_rows_to_readers_sink
         let sunk = [SOURCE, HALVES, COUNTS, "CREATE SINK copy FROM halves WITH (topic = 'out')"].concat();
         let renamed = sunk.replace("halves", "shares").replace("half", "share");
         for (step, statements) in (1..).zip([[SOURCE, HALVES, COUNTS].concat(), sunk, renamed]) {
-            let ids =
-                (8900 + 100 * step..9000 + 100 * step).map(|id| (id.to_string(), Some(format!(r#"{{"id":{id}}}"#))));
+            let ids = (8900 + 100 * step..9000 + 100 * step).map(event);
             let (outcome, ()) = futures::join!(trial.upgrade(&statements), trial.send("events", ids));
             outcome.unwrap();
             trial.rescale(simulation.number(1..=5) as usize);
@@ -77,9 +76,11 @@ fn unchanged_views_take_new_records_while_a_topic_is_read_again_through_crashes(
         trial.upgrade(&[&old, COUNTS, LATEST].concat()).await.unwrap();
         for (step, workers) in [(1, 2), (2, 3)] {
             let end = 60_000 + 100 * step;
-            trial.send("events", (end - 100..end).map(|id| (id.to_string(), Some(format!(r#"{{"id":{id}}}"#))))).await;
+            trial.send("events", (end - 100..end).map(event)).await;
             trial
-                .until("they count", async || covered(&trial.snapshot().await).await.values().sum::<usize>() == end)
+                .until("they count", async || {
+                    covered(&trial.snapshot().await).await.values().sum::<usize>() as u64 == end
+                })
                 .await;
             assert!(is_behind(&trial, "latest").await, "new records have waited for the old");
             assert_eq!(view(&trial.snapshot().await, "total").await.unwrap(), [end.to_string()]);
@@ -92,4 +93,43 @@ fn unchanged_views_take_new_records_while_a_topic_is_read_again_through_crashes(
     for bug in ["history-grows-with-the-job", "loan-is-forgotten"] {
         PlantedBug::new(bug, "a view is wrong").assert_caught(0..1, story);
     }
+}
+
+#[test]
+fn unchanged_views_take_new_records_while_a_second_source_of_their_topic_catches_up_through_crashes() {
+    let story = async |simulation: Simulation| {
+        let old = [SOURCE, "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM events;"].concat();
+        let trial = Trial::start(&simulation, settings(), &old).await;
+        send(&trial, 0..40_000).await;
+        send(&trial, 30_000..50_000).await;
+        slow_history(&simulation);
+        let second = "CREATE SOURCE once (id BIGINT) WITH (topic = 'events', dedup_by = 'id', dedup_for = '1 day');
+            CREATE SOURCE each (id BIGINT) WITH (topic = 'events', start_offsets = '0:0');
+            CREATE MATERIALIZED VIEW counts AS SELECT (SELECT count(*) FROM once) AS once, count(*) FROM each";
+        trial.upgrade(&[&old, LATEST, second].concat()).await.unwrap();
+        for (step, workers) in [(1, 2), (2, 3)] {
+            let (ids, end) = (49_850 + 100 * step..49_950 + 100 * step, 60_000 + 100 * step);
+            trial.send("events", ids.map(event)).await;
+            trial
+                .until("they count", async || {
+                    covered(&trial.snapshot().await).await.values().sum::<usize>() as u64 == end
+                })
+                .await;
+            assert!(is_behind(&trial, "counts").await, "new records have waited for the old");
+            assert_eq!(view(&trial.snapshot().await, "total").await.unwrap(), [end.to_string()]);
+            trial.rescale(workers);
+        }
+        // These come while partitions are handed over.
+        let mut next = 50_150;
+        while is_behind(&trial, "counts").await {
+            trial.send("events", (next..next + 7).map(event)).await;
+            next += 7;
+            simulation.sleep(Duration::from_millis(200)).await;
+        }
+        let all = next + 10_050;
+        assert_eq!(trial.view("counts").await.unwrap(), [format!("{next}|{all}")], "a view is wrong");
+        assert_eq!(trial.view("latest").await.unwrap(), [format!("{all}|{}", next - 1)], "a view is wrong");
+    };
+    check_seeds(0..2, story);
+    PlantedBug::new("new-source-gets-records-twice", "a view is wrong").assert_caught(0..1, story);
 }

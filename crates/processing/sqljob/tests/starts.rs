@@ -10,7 +10,7 @@ use weir_sql::views::{read_directory, view_sources};
 
 use crate::judge::lines;
 use crate::stories::keep_log_for;
-use crate::trial::{PARTITIONS, Trial, settings};
+use crate::trial::{PARTITIONS, Record, Trial, settings};
 use crate::way_back::expire;
 
 const ALL: &str = "CREATE SOURCE events (id BIGINT NOT NULL) WITH (topic = 'events');
@@ -23,8 +23,12 @@ fn later(name: &str, options: &str) -> String {
     )
 }
 
+pub fn event(id: u64) -> Record {
+    (id.to_string(), Some(format!(r#"{{"id":{id}}}"#)))
+}
+
 pub async fn send(trial: &Trial, ids: Range<u64>) {
-    trial.send("events", ids.map(|id| (id.to_string(), Some(format!(r#"{{"id":{id}}}"#))))).await;
+    trial.send("events", ids.map(event)).await;
     trial.settle().await;
 }
 
@@ -156,7 +160,7 @@ fn a_topic_whose_records_expired_while_the_job_did_without_it_comes_back_with_a_
         send(&trial, 0..100).await;
         trial.upgrade("CREATE SOURCE others (id BIGINT) WITH (topic = 'others')").await.unwrap();
         simulation.sleep(Duration::from_secs(30)).await;
-        trial.send("events", (100..200).map(|id| (id.to_string(), Some(format!(r#"{{"id":{id}}}"#))))).await;
+        trial.send("events", (100..200).map(event)).await;
         expire_all(&trial).await;
         let start = from_now(&trial);
         assert!(trial.upgrade(ALL).await.unwrap_err().contains(&start));
@@ -172,7 +176,7 @@ fn a_source_without_a_start_can_be_read_again_from_where_the_job_first_found_its
         let trial =
             Trial::start(&simulation, settings(), "CREATE SOURCE others (id BIGINT) WITH (topic = 'others')").await;
         trial.cluster.log().create_topic("events", PARTITIONS as i32).await.unwrap();
-        trial.send("events", (0..100).map(|id| (id.to_string(), Some(format!(r#"{{"id":{id}}}"#))))).await;
+        trial.send("events", (0..100).map(event)).await;
         expire_all(&trial).await;
         trial.upgrade(ALL).await.unwrap();
         send(&trial, 100..110).await;

@@ -179,6 +179,9 @@ impl<S: Source> Input for SourceInput<S> {
             let is_at_end = self.is_at_end(partition, offset);
             match &self.clock {
                 Some(clock) => clock.append_times(partition, is_at_end),
+                None if let Some(at_ms) = self.reader.as_ref().and_then(|reader| reader.lags_at_ms(partition)) => {
+                    AppendTimes::of_partition(Some(at_ms), false)
+                }
                 None => AppendTimes::of_partition(self.last_appended_ms.get(&partition).copied(), is_at_end),
             }
         });

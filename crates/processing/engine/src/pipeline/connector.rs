@@ -203,6 +203,12 @@ pub trait Reader<T>: 'static {
         0
     }
 
+    /// If it is reading older records of `partition` beside the newest: an append time that those have reached.
+    #[doc(hidden)]
+    fn lags_at_ms(&self, _partition: u32) -> Option<i64> {
+        None
+    }
+
     /// For an input that can lose its newest records and give their offsets to others: what tells the records before
     /// `offset`, which is one of [`Reader::offsets`], from any such others. Checkpoints keep it.
     fn fingerprint(&self, _partition: u32, _offset: i64) -> Option<String> {

@@ -62,7 +62,7 @@ pub(crate) struct Duty {
     pub lender: Option<usize>,
     /// It is a source that has to read its topic from its start.
     pub replays: bool,
-    /// It does that beside the job's own reader, which so does not wait.
+    /// It does that beside the job's own reader, since views of a kept source would otherwise wait.
     pub reads_beside: bool,
     /// It is an output that is kept, but has a new table to fill.
     pub refills: bool,
@@ -108,11 +108,11 @@ impl Duties {
             // The past of a node that inherits must come from its view, and not from whatever its input may give.
             let is_as_kept = copies.is_some() || part.inherits && !is_new(&parts[part.inputs[0]]);
             let is_behind = added.is_none() && !is_as_kept || known.behind.contains(&part.name);
-            let new_siblings = |among| {
-                let is_sibling = |it: &&Part| part.topic().is_some() && it.topic() == part.topic();
-                <[Part]>::iter(among).filter(is_sibling).filter(|it| !it.is_former && is_new(it)).count() as u64
+            let is_sibling = |it: &&Part| it.topic() == part.topic() && !it.is_former && is_new(it);
+            let siblings = match (part.topic(), added) {
+                (Some(_), None) => parts[..place].iter().filter(is_sibling).count() as u64,
+                _ => fact(Fact::Siblings, part),
             };
-            let siblings = if added.is_none() { new_siblings(&parts[..place]) } else { fact(Fact::Siblings, part) };
             let duty = Duty { added: added.unwrap_or(round), siblings, ..Duty::default() };
             if part.is_former {
                 duties[place] = Duty { is_retired: is_behind, ..duty };
@@ -127,9 +127,9 @@ impl Duties {
                 part.inputs.iter().for_each(|&input| is_wanted[input] = true);
             }
             let replays = part.topic().is_some_and(|topic| read.contains(topic)) && (is_behind || gives_history);
-            // A new source must judge its records in their order.
+            let is_shown = |it: &Part| it.topic() == part.topic() && !is_new(it);
             let reads_beside = match has_new {
-                true => replays && can_read_beside && new_siblings(parts) == 0,
+                true => replays && can_read_beside && own().any(is_shown),
                 false => replays && fact(Fact::Beside, part) > 0,
             };
             let refills = added.is_some() && part.names().any(|name| !known.added.contains_key(name));
