@@ -80,6 +80,25 @@ fn a_new_view_never_passes_compacted_records_and_a_job_that_was_down_only_if_tol
 }
 
 #[test]
+fn the_sources_that_refusals_print_give_views_of_what_compaction_has_left_and_of_what_is_to_come() {
+    let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
+    story.run("add 0 1 2; wait_for 2; add 0 2 3; wait_for 4; compacted_to 3");
+    for (view, query, source) in [("remains", "sum(n + 0)", "s"), ("coming", "max(n), count(*)", "recent_s")] {
+        let start = format!("CREATE MATERIALIZED VIEW {view} AS SELECT {query} FROM");
+        let refusal =
+            story.run(&format!("(cat job.sql; echo '{start} {source}') > next.sql; upgrade next.sql || true"));
+        let advice = refusal.split('`').find(|it| it.starts_with("CREATE SOURCE")).expect(&refusal);
+        story.run(&format!(r#"echo "{advice} {start} recent_{source};" >> job.sql; upgrade job.sql"#));
+        story.run(&format!("caught_up 'SELECT 1 FROM {view}'"));
+    }
+    story.run("add 0 4; wait_for 5");
+    assert_eq!(story.run("caught_up 'SELECT total.sum, remains.sum, count FROM total, remains, coming'"), "12|10|1");
+    let starts = "SELECT view, source, topic, log_partition, first_offset FROM weir.view_sources ORDER BY 1";
+    let listed = "coming|recent_recent_s|t|0|4\nremains|recent_s|t|0|0\ntotal|s|t|0|0";
+    assert_eq!(story.run(&format!("ask '{starts}'")), listed);
+}
+
+#[test]
 fn a_drop_of_compacted_records_excuses_none_that_are_compacted_while_the_view_catches_up() {
     let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
     // The new view is slow for a record with 1, and quick for one with 0.
@@ -149,7 +168,7 @@ fn once_records_are_gone_a_changed_reader_is_told_of_the_index_that_gives_it_the
             cat job.sql - > reader.sql <<< "CREATE VIEW parts AS SELECT n, count(*), sum(6 / n) FROM s GROUP BY 1;
                 CREATE MATERIALIZED VIEW v AS SELECT $1"
         }
-        add 0 1 2; wait_for 2; reader '* FROM parts'; upgrade reader.sql; caught_up 'SELECT FROM v'
+        add 0 1 2; wait_for 2; reader '* FROM parts'; upgrade reader.sql; caught_up 'SELECT 1 FROM v'
         add 0 2 3; wait_for 4; compacted_to 3; reader 'sum FROM parts WHERE n > 0'"#,
     );
     let refusal = story.run("upgrade reader.sql || true");

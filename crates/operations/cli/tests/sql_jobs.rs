@@ -118,7 +118,7 @@ fn an_upgrade_adds_changes_and_drops_views_and_a_kept_epoch_has_the_old_ones() {
     fs::write(&job, format!("\u{feff}{}{added}", first.replace("credit, 0", "credit, 1")).replace('\n', "\r\n"))
         .unwrap();
     assert!(succeed(&dir, upgrade).contains("New: days"));
-    run("caught_up 'SELECT FROM days'");
+    run("caught_up 'SELECT 1 FROM days'");
     assert_eq!(
         run(r#"ask 'SELECT "Day", odd, pg_typeof(odd), avg, part FROM days ORDER BY odd'"#),
         "2027-01-01|1|integer|2.0000000000000000|-12\n2027-01-01||integer|2.0000000000000000|-12"

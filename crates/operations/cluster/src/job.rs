@@ -21,6 +21,7 @@ use weir_catalog::job::{
     ReleaseId,
 };
 pub use weir_catalog::job::{Program, Release, Savepoint};
+use weir_catalog::ledger::Head;
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::ListSessions;
 use weir_catalog::settings::Settings;
@@ -196,7 +197,12 @@ async fn first_checkpoint(site: &Site, id: ReleaseId, program: &Program) -> Resu
         release = site.voters.watch(JobRelease, &release).await?;
     }
     ensure!(release.program.as_ref() == Some(program), "another upgrade has taken this one's place");
-    next_checkpoint(site).await
+    let (epoch, mut visible) = (next_checkpoint(site).await?, site.voters.query(Head).await?);
+    // Whoever reads a view next must find the new one.
+    while program.plan.is_some() && visible < epoch {
+        visible = site.voters.watch(Head, &visible).await?;
+    }
+    Ok(epoch)
 }
 
 pub(crate) async fn next_checkpoint(site: &Site) -> Result<Epoch> {

@@ -20,7 +20,7 @@ pub(crate) fn trace(
 ) -> Provenance {
     let began_in_sql = match forerunners.first() {
         Some((Plan { provenance: Some(provenance), .. }, _)) => provenance.began_in_sql,
-        _ => forerunners.iter().flat_map(|it| &it.1).any(|it| release_in(&it.state) <= FIRST_RELEASE),
+        _ => forerunners.iter().any(|(_, outputs)| began_in_sql(outputs)),
     };
     if forerunners.is_empty() && is_first {
         return Provenance { is_unbroken: true, began_in_sql: true, ..Provenance::default() };
@@ -56,6 +56,11 @@ pub(crate) fn trace(
         to_prove.extend(parts.filter(|part| unproved.remove(part)).map(|part| (part, relation.name.clone())));
     }
     Provenance { unproved, to_prove, returning, is_unbroken, began_in_sql }
+}
+
+/// Whether a job of an earlier release with these `outputs` still shows that the cluster began with it.
+pub(crate) fn began_in_sql(outputs: &[Output]) -> bool {
+    outputs.iter().any(|it| release_in(&it.state) <= FIRST_RELEASE)
 }
 
 /// A sink that has moved from another view is not the same, even if it has kept its state.

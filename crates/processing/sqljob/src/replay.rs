@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use async_trait::async_trait;
 use weir::log::{Decoder, Kept, Replay, Topic, TopicReader};
 use weir::{Appended, Edition, Partitions, Reader, Source};
@@ -115,6 +115,8 @@ impl<D: Decoder> Partitions for Replayable<D> {
 
     async fn fix_starts(&self, known: &mut weir_engine::Offsets, offsets: &Offsets, is_first_read: bool) -> Result<()> {
         if !self.sources.catch_up.is_third {
+            let has_starts = self.sources.all.iter().any(|(_, source)| source.start.is_some());
+            ensure!(!has_starts, "a source with a start needs `weir raise-version` first");
             return Ok(());
         }
         starts::note_partitions(known, offsets, is_first_read);

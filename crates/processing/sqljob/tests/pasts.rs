@@ -170,6 +170,11 @@ fn a_view_that_is_marked_as_inherited_gives_its_own_rows_to_those_who_name_it_an
     check_seeds(0..1, async |simulation| {
         let (recent, big, twin) = (format!("recent AS {RECENT}"), format!("big AS {BIG}"), format!("twin AS {BIG}"));
         let trial = after_a_drop(&simulation, &job(&[&big]), &job(&[&big, &recent, &twin])).await;
+        let unknown = async || {
+            let listed = listed_sources(&trial).await;
+            Vec::from_iter(listed.iter().filter_map(|it| it.strip_suffix("|sales|events|0|NULL")).map(String::from))
+        };
+        assert_eq!(unknown().await, ["recent", "twin"]);
         let with = |more: &[&str]| job(&[&[&*big, &recent, &twin], more].concat());
         let mark = |view: &str| format!("ALTER MATERIALIZED VIEW {view} SET (inherited = 'allow');");
         let lately = "lately AS SELECT sum(total) FROM recent";
@@ -187,9 +192,7 @@ fn a_view_that_is_marked_as_inherited_gives_its_own_rows_to_those_who_name_it_an
         }
         assert_eq!(rows_in_sink(&trial).await, 20);
 
-        let listed = listed_sources(&trial).await;
-        let unknown = listed.iter().filter_map(|it| it.strip_suffix("|sales|events|0|NULL"));
-        assert_eq!(Vec::from_iter(unknown), ["recent", "twin", "lately", "both", "few"]);
-        assert!(listed.contains(&"many|sales|events|0|0".to_owned()), "{listed:?}");
+        assert_eq!(unknown().await, ["recent", "twin", "lately", "both", "few"]);
+        assert!(listed_sources(&trial).await.contains(&"many|sales|events|0|0".to_owned()));
     });
 }

@@ -31,7 +31,7 @@ pub(crate) use self::duties::Duty;
 use self::duties::{Duties, Fact, Known};
 use crate::job::{Output, release_in};
 use crate::order::Order;
-use crate::provenance::keeps_input;
+use crate::provenance::{began_in_sql, keeps_input};
 use crate::reserve::Parts;
 
 /// Ends each refusal of an upgrade that 0.3.0 would have let lack records.
@@ -114,17 +114,19 @@ impl CatchUp {
         // Only workers of cluster version 2 can.
         let can_copy = order != Order::Arrival;
         let is_third = can_copy && pipeline.cluster_version() >= ClusterVersion::THIRD;
+        // An upgrade that an earlier release has planned is carried out as that would.
+        let can_lend = is_third && plan.provenance.is_some();
         let lenders = |node: usize| {
             let is_of_node =
                 |it: &Output| plan.nodes[node].inherits_from().map_or(it.node == node, |name| it.view.name == *name);
             let has_rows = |it: &Output| is_of_node(it) && it.holds_its_rows() && it.topic.is_none() && !it.is_former;
-            let views = (plan.nodes.len()..).zip(outputs).filter(|(_, it)| is_third && has_rows(it));
+            let views = (plan.nodes.len()..).zip(outputs).filter(|(_, it)| can_lend && has_rows(it));
             Vec::from_iter(views.map(|(part, _)| part).filter(|_| plan.reads_the_log(node, |_| true)))
         };
         let whole_through = |name: &String| match &plan.provenance {
             Some(Provenance { unproved, .. }) if !unproved.contains(name) => u64::MAX,
             Some(provenance) => provenance.began_in_sql.into(),
-            None => 0,
+            None => began_in_sql(outputs).into(),
         };
         let nodes = plan.nodes.iter().enumerate().map(|(place, node)| Part {
             name: name_of(node),
