@@ -37,11 +37,14 @@ def confluent_python_admins_share_a_topic(t: str) -> None:
 @case
 def confluent_python_empties_a_topic_that_it_made_again(t: str) -> None:
     admin = AdminClient(BASE)
+    origin = 0
     for _ in range(3):
         admin.create_topics([NewTopic(t, 4)])[t].result(20)
         sh("kcat", "-b", KAFKA, "-P", "-t", t, stdin=LINES)
         answers = admin.delete_records([ck.TopicPartition(t, number, ck.OFFSET_END) for number in range(4)])
-        same(sum(answer.result(20).low_watermark for answer in answers.values()), 100)
+        ends = [answer.result(20).low_watermark for answer in answers.values()]
+        same(sum(end - origin for end in ends), 100)
+        origin = max(ends)
         admin.delete_topics([t])[t].result(20)
 
 
@@ -50,11 +53,6 @@ def make_again(admin: AdminClient, topic: str, partitions: int = 1) -> None:
     admin.delete_topics([topic])[topic].exception(20)
     admin.create_topics([NewTopic(topic, partitions)])[topic].result(20)
     sh("kcat", "-b", KAFKA, "-P", "-t", topic, "-p", "0", stdin=LINES)
-
-
-def offset_of(admin: AdminClient, group: str, topic: str) -> int:
-    asked = ck.ConsumerGroupTopicPartitions(group, [ck.TopicPartition(topic, 0)])
-    return int(admin.list_consumer_group_offsets([asked])[group].result(20).topic_partitions[0].offset)
 
 
 @case
@@ -69,7 +67,10 @@ def confluent_python_consumers_outlive_their_topic(t: str) -> None:
     make_again(admin, t)
     for reader in readers:
         reader.close()
-    same([offset_of(admin, group, t) for group in groups], [ck.OFFSET_INVALID] * 2)
+    for group in groups:
+        successor = ck.Consumer({**BASE, "group.id": group, "auto.offset.reset": "earliest"})
+        successor.assign([ck.TopicPartition(t, 0)])
+        same([record.offset() for record in successor.consume(100, 30)], list(range(100, 200)))
 
 
 @case
@@ -83,7 +84,7 @@ def confluent_python_reads_all_of_a_topic_that_was_made_again(t: str) -> None:
         reader.pause(own)
         make_again(admin, t, partitions)
         reader.resume(own)
-    same([record.offset() for record in reader.consume(100, 30)], list(range(100)))
+    same([record.offset() for record in reader.consume(100, 30)], list(range(300, 400)))
 
 
 @case
@@ -100,17 +101,17 @@ def confluent_python_goes_on_or_seeks_in_a_topic_that_was_made_again(t: str) -> 
     reader.unassign()
     make_again(admin, t)
     sh("kcat", "-b", KAFKA, "-P", "-t", t, "-p", "0", stdin=LINES)
-    reader.assign([ck.TopicPartition(t, 0, 100)])
-    same([record.offset() for record in reader.consume(100, 30)], list(range(100, 200)))
+    reader.assign([ck.TopicPartition(t, 0, 300)])
+    same([record.offset() for record in reader.consume(100, 30)], list(range(300, 400)))
 
 
 @case
 def kafka_python_reads_all_of_a_topic_that_was_made_again(t: str) -> None:
     admin, reader = AdminClient(BASE), kafka.KafkaConsumer(bootstrap_servers=KAFKA, auto_offset_reset="earliest")
     reader.assign([kafka.TopicPartition(t, 0)])
-    for _ in range(3):
+    for origin in 0, 100, 200:
         make_again(admin, t)
-        same([next(reader).offset for _ in range(100)], list(range(100)))
+        same([next(reader).offset for _ in range(100)], list(range(origin, origin + 100)))
 
 
 @case

@@ -503,6 +503,8 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [Leads on brokers](leads-on-brokers.md)
 - [Leads on copies, and on the operator's tools](leads-on-copies.md)
 - [A hold without members held nothing, and a delayed request could lift one](a-hold-without-members-held-nothing.md)
+- [Consumers skipped records of a recreated topic, after seven fixes](a-recreated-topic-goes-on-above-its-name.md)
+- [Every topic had the id zero, and `log.TOPIC` went by names](every-topic-had-the-id-zero.md)
 - [Leads on producers](leads-on-producers.md)
 - [Leads on stalls](leads-on-stalls.md)
 - [Leads from the independent tests of state](leads-on-state.md)

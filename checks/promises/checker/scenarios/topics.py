@@ -17,12 +17,12 @@ from .changes import any_blow
 
 
 def remake(world: Any, _: Random) -> None:
-    """Each life of one topic must have its own records, from offset 0."""
+    """Each life of one topic must have its own records, from just where the last one ended."""
     for life in itertools.takewhile(lambda _: not world.stop_writing.wait(3), itertools.count()):
         topics.create(world, "remade", {"retention.ms": "-1"}, plain.PARTITIONS)
         plain.send_now(world, "remade", [(it, life, 0) for it in range(plain.PARTITIONS)] * 2)
         for place, found in plain.read_input(world, "remade").items():
-            expect("P114", f"the records of {place}", found["records"], [[0, str(life)], [1, str(life)]])
+            expect("P114", f"the records of {place}", found["records"], [[2 * life + it, str(life)] for it in range(2)])
         topics.insist(world, lambda link: link.delete_topics(["remade"]), KafkaError.UNKNOWN_TOPIC_OR_PART)
 
 

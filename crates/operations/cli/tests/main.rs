@@ -19,5 +19,6 @@ mod released;
 mod s3;
 mod sql;
 mod sql_jobs;
+mod topic_identity;
 mod tutorial;
 mod upgrade_chains;

@@ -59,7 +59,7 @@ pub async fn list(site: &Site) -> Result<Listing> {
     }
     let records_from = |id: weir_catalog::log::PartitionId, offset: i64| {
         let held = bounds[id.0 as usize];
-        let count = |it: &Range<i64>| (it.end.min(held.end) - it.start.max(held.start).max(offset)).max(0);
+        let count = |it: &Range<i64>| (it.end.min(held.end) - it.start.max(held.earliest()).max(offset)).max(0);
         count(&(0..held.end)) - gaps.get(&Some(id)).into_iter().flatten().map(count).sum::<i64>()
     };
     let record_end = |id: weir_catalog::log::PartitionId| {

@@ -169,6 +169,10 @@ impl<D: Decoder> Partitions for Replayable<D> {
         self.topic.held_topic()
     }
 
+    fn is_outside(&self) -> bool {
+        self.topic.is_outside()
+    }
+
     fn can_be_compacted(&self) -> bool {
         self.topic.can_be_compacted()
     }

@@ -63,7 +63,7 @@ pub struct Metadata {
     pub brokers: Vec<Address>,
     /// For each of the topics that exists, the leader of each partition, if it has one.
     pub leaders: BTreeMap<String, Vec<Option<Address>>>,
-    /// The ids of those that have one. Weir's log gives none.
+    /// The ids of those that have one. Weir's log gave none before 0.4.0.
     pub ids: BTreeMap<String, TopicId>,
     /// For each partition of the topics that have an id, its leader's epoch, which grows with every election.
     pub epochs: BTreeMap<String, Vec<LeaderEpoch>>,
@@ -221,7 +221,8 @@ impl Client {
         self.retry(async |limit| {
             for result in self.ask_any(&request, limit).await?.topics {
                 if result.error_code != ErrorCode::TopicAlreadyExists.code() {
-                    Error::check(result.error_code, format_args!("to create the topic `{topic}`"))?;
+                    let reason = result.error_message.map(|reason| format!(" ({reason})")).unwrap_or_default();
+                    Error::check(result.error_code, format_args!("to create the topic `{topic}`{reason}"))?;
                 }
             }
             // News of a topic takes a moment to reach all of Apache Kafka's brokers.

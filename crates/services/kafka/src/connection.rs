@@ -48,7 +48,7 @@ versions! {
     JoinGroupRequest => 5,
     LeaveGroupRequest => 2,
     ListGroupsRequest => 2,
-    ListOffsetsRequest => 4,
+    ListOffsetsRequest => 6,
     MetadataRequest => 10,
     OffsetCommitRequest => 7,
     OffsetFetchRequest => 5,

@@ -33,7 +33,7 @@ pub use deployment::tell_deployment;
 pub use error::Error;
 pub use kafka_protocol::ResponseError as ErrorCode;
 pub use leaders::LeaderEpoch;
-pub use offsets::Position;
+pub use offsets::{ORIGIN_TAG, Position};
 pub use outside::OutsideKafka;
 pub use producer::{Producer, ProducerSettings, ProducerTopic, Receipt, partition_for_key};
 pub use security::{Mechanism, Sasl};

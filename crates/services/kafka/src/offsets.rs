@@ -22,11 +22,19 @@ use crate::{Client, Connection, Error, ErrorCode, Metadata, TopicPartition};
 
 const READ_UNCOMMITTED: i8 = 0;
 
+/// A partition of Weir's log may begin above 0, though it has lost no record. This tagged field tells that from expiry.
+///
+/// In a request for offsets, it asks for [`Position::AfterExpired`]. In a fetch, it asks that a partition's answer have the
+/// field too, if no record has ever lain between the offset that was asked for and the partition's start.
+pub const ORIGIN_TAG: i32 = 0x574F;
+
 /// A place in a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Position {
     /// The first offset that the log still holds.
     Earliest,
+    /// The same, but 0 where Weir's log still has all that the partition ever took. It serves a reader from there.
+    AfterExpired,
     /// The offset that a reader can get to: that of the next record, or of the first in an open transaction.
     Latest,
     /// The offset that the next record will get, by the word of a broker that is known to lead.
@@ -211,7 +219,7 @@ fn by_leader<'a>(
 
 fn list_request(partitions: BTreeSet<&TopicPartition>, position: Position) -> ListOffsetsRequest {
     let timestamp = match position {
-        Position::Earliest => -2,
+        Position::Earliest | Position::AfterExpired => -2,
         Position::Latest | Position::End => -1,
         Position::Timestamp(timestamp) => timestamp.max(0),
     };
@@ -221,6 +229,9 @@ fn list_request(partitions: BTreeSet<&TopicPartition>, position: Position) -> Li
     ListOffsetsRequest::default()
         .with_replica_id(BrokerId(-1))
         .with_isolation_level(if position == Position::End { READ_UNCOMMITTED } else { READ_COMMITTED })
+        .with_unknown_tagged_fields(
+            (position == Position::AfterExpired).then(|| (ORIGIN_TAG, Default::default())).into_iter().collect(),
+        )
         .with_topics(topics.collect())
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
 use futures::future::OptionFuture;
-use tokio::sync::{Mutex, Notify, OnceCell};
+use tokio::sync::{Mutex, Notify};
 use weir_catalog::Command;
 use weir_catalog::log::{Glance, LayoutVersion, Survey, UserId};
 use weir_kafka::{BatchReader, Restorer};
@@ -66,8 +66,6 @@ pub(crate) struct Broker {
     pub is_sequencing: Cell<bool>,
     /// Tells that it has heard.
     pub sequenced: Notify,
-    /// The number at which the cluster went on after its latest loss, or 0. Another loss ends this broker's session.
-    pub latest_jump: OnceCell<u64>,
     surveying: Mutex<()>,
     confirming: Mutex<()>,
     /// How many times the catalog has been asked for the layout's version.
@@ -82,7 +80,7 @@ pub(crate) struct Dismissal(pub Rc<Broker>);
 impl Broker {
     pub fn new(host: Host, meta: Meta, store: Store, settings: Settings) -> Broker {
         Broker {
-            view: RefCell::new(View::new(meta.session())),
+            view: RefCell::new(View::new(meta.session(), meta.cluster())),
             clock: Clock::new(&host, &meta),
             stamps: Stamps::default(),
             refusals: Refusals::default(),
@@ -109,7 +107,6 @@ impl Broker {
             dismissal: Notify::new(),
             is_sequencing: Cell::new(false),
             sequenced: Notify::new(),
-            latest_jump: OnceCell::new(),
             surveying: Mutex::new(()),
             confirming: Mutex::new(()),
             questions_begun: Cell::new(0),

@@ -28,7 +28,6 @@ pub(crate) struct Guest {
     pub memory: Memory,
     pub doubt: RefCell<Doubt>,
     pub settled: Cell<api::Settled>,
-    pub positions: api::Positions,
     /// By how many times the batches of its last fetch could grow, from columns to what it was sent.
     pub growth: Cell<usize>,
     pub habits: Habits,
@@ -45,7 +44,6 @@ impl Guest {
             allowance,
             doubt: RefCell::default(),
             settled: Cell::default(),
-            positions: Default::default(),
             growth: Cell::new(1),
             habits: Default::default(),
             greeted_after: Cell::new(None),

@@ -267,7 +267,7 @@ async fn commit(
 fn publish(broker: &Broker, partition: PartitionId, mut batches: Bytes) {
     let (mut view, mut tail, now) = (broker.view.borrow_mut(), broker.tail.borrow_mut(), broker.host.now());
     while let Some(batch) = Batch::split_from(&mut batches).expect("the batches were validated") {
-        view.advance(partition, Bounds { start: 0, end: batch.next_offset() });
+        view.advance(partition, Bounds { end: batch.next_offset(), ..Bounds::default() });
         tail.push(partition, batch, now);
     }
 }

@@ -1,11 +1,15 @@
+use std::collections::BTreeMap;
+
 use weir_catalog::log::{Bounds, Broker, BrokerId, Layout, PartitionId};
-use weir_catalog::sessions::SessionId;
-use weir_kafka::ErrorCode;
+use weir_catalog::sessions::{ClusterId, SessionId};
+use weir_kafka::{ErrorCode, TopicId};
 
 /// What a broker knows of the catalog. It may lag, but all in it was committed, and it never goes back.
 pub(crate) struct View {
     session: SessionId,
+    cluster: ClusterId,
     pub layout: Layout,
+    topic_names: BTreeMap<TopicId, String>,
     /// This broker's id, once it is in the layout.
     own_id: Option<BrokerId>,
     leaders: Vec<Option<BrokerId>>,
@@ -23,10 +27,12 @@ pub(crate) enum Reach {
 }
 
 impl View {
-    pub fn new(session: SessionId) -> View {
+    pub fn new(session: SessionId, cluster: ClusterId) -> View {
         View {
             session,
+            cluster,
             layout: Layout::default(),
+            topic_names: BTreeMap::new(),
             own_id: None,
             leaders: Vec::new(),
             has_led: Vec::new(),
@@ -45,6 +51,7 @@ impl View {
                 *has_led |= leader.is_some() && *leader == self.own_id;
             }
             self.layout = layout;
+            self.topic_names = self.layout.topics.keys().map(|name| (self.topic_id(name), name.clone())).collect();
         }
         for (id, bounds) in (0..).zip(bounds) {
             self.advance(PartitionId(id), bounds);
@@ -52,9 +59,10 @@ impl View {
     }
 
     /// Gives whether that was news.
-    pub fn advance(&mut self, partition: PartitionId, Bounds { start, end }: Bounds) -> bool {
+    pub fn advance(&mut self, partition: PartitionId, Bounds { start, origin, end }: Bounds) -> bool {
         let known = &mut self.bounds[partition.0 as usize];
-        let advanced = Bounds { start: known.start.max(start), end: known.end.max(end) };
+        let advanced =
+            Bounds { start: known.start.max(start), origin: known.origin.max(origin), end: known.end.max(end) };
         std::mem::replace(known, advanced) != advanced
     }
 
@@ -65,6 +73,15 @@ impl View {
 
     pub fn leader(&self, partition: PartitionId) -> Option<BrokerId> {
         *self.leaders.get(partition.0 as usize)?
+    }
+
+    /// It is nil if there is no such topic.
+    pub fn topic_id(&self, name: &str) -> TopicId {
+        TopicId::from_u128(self.layout.topics.get(name).map_or(0, |topic| topic.identity(name, self.cluster)))
+    }
+
+    pub fn topic_name(&self, id: TopicId) -> Result<&str, ErrorCode> {
+        self.topic_names.get(&id).map(String::as_str).ok_or(ErrorCode::UnknownTopicId)
     }
 
     pub fn find(&self, topic: &str, number: i32) -> Result<PartitionId, ErrorCode> {
@@ -142,6 +159,6 @@ impl View {
 
 #[test]
 fn a_partition_that_is_newer_than_the_view_is_not_led() {
-    let (view, partition) = (View::new(SessionId::default()), PartitionId(24));
+    let (view, partition) = (View::new(SessionId::default(), ClusterId(0)), PartitionId(24));
     assert_eq!((view.leads(partition), view.bounds(partition)), (false, Bounds::default()));
 }

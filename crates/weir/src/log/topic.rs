@@ -135,10 +135,10 @@ impl<Decode> Topic<Decode> {
         self.is_built_in() || weir_runtime::faults::planted("kafkas-clock-is-believed")
     }
 
-    /// Where each partition begins now. Unlike [`Partitions::start`], this holds nothing.
+    /// The offset after all that has expired in each partition. Unlike [`Partitions::start`], this holds nothing.
     #[doc(hidden)]
     pub async fn earliest(&self) -> anyhow::Result<BTreeMap<u32, i64>> {
-        self.list(&self.beginnings().await?, Position::Earliest).await
+        self.list(&self.beginnings().await?, Position::AfterExpired).await
     }
 
     /// In each partition, the offset of the first record whose timestamp is at least `time_ms`, or else the end.
@@ -233,7 +233,7 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
             // The hold comes first, or the offsets could expire before it. The log extends it to later partitions.
             self.client.commit_offsets(JOB_HOLD, &self.locate(&beginnings)).await?;
         }
-        self.list(&beginnings, Position::Earliest).await
+        self.list(&beginnings, Position::AfterExpired).await
     }
 
     async fn would_start(&self) -> anyhow::Result<BTreeMap<u32, i64>> {
@@ -302,6 +302,10 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
         self.is_built_in().then(|| self.name.clone())
     }
 
+    fn is_outside(&self) -> bool {
+        !self.is_built_in()
+    }
+
     async fn identity(&self) -> anyhow::Result<Option<String>> {
         let Home::Outside { bootstrap, identified_by, .. } = &self.home else {
             check_topic_name(&self.name)?;
@@ -317,8 +321,10 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
                 self.name
             );
         }
-        let id =
-            metadata.ids.get(&self.name).context("the brokers give topics no ids; Weir needs Kafka 3.1 or later")?;
+        let id = metadata
+            .ids
+            .get(&self.name)
+            .context("the brokers give topics no ids; they must run Kafka 3.1 or later, or Weir 0.4.0 or later")?;
         identified_by.replace(metadata.clone());
         Ok(Some(id.to_string()))
     }

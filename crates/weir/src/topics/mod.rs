@@ -10,6 +10,7 @@ use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
 use weir_catalog::log::{AbortOutput, CanOutput, CommitOutput, FenceOutput, OUTPUT_SINK, PrepareOutput};
 use weir_engine::{Commit, Destination, Environment, Pipeline, Sink, Transaction};
+use weir_runtime::version::ClusterVersion;
 
 use self::encoding::{Buffer, Staged, Stager};
 use crate::{Generation, ledger::identify};
@@ -167,6 +168,10 @@ impl Sink for Output {
     }
 
     async fn fence(&self, generation: Generation) -> anyhow::Result<()> {
+        if self.environment.meta.version() < ClusterVersion::THIRD {
+            // Only the query refuses a deleted topic's name.
+            self.check().await?;
+        }
         Ok(self.environment.meta.execute(FenceOutput(generation, self.topics()?)).await?)
     }
 

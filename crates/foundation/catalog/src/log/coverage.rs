@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
-use super::{Layout, Log, Rules};
+use super::{JOB_HOLD, Layout, Log, Rules, Topic};
 use crate::Catalog;
 use crate::job::Epoch;
 use crate::ledger::{Bounds, EpochDescription};
@@ -51,6 +51,9 @@ impl Layout {
             Coverage::Listed
         } else if !is_newest && made_after.is_none_or(|made_after| epoch <= made_after) && follows_a_deletion() {
             Coverage::Namesake
+        } else if made_after.is_some() && read_in.is_none() && self.rules.knows_inputs() {
+            // Each epoch that has read it would have been noted.
+            Coverage::Everything
         } else if may_be_input || made_after.is_none() && !is_newest && self.rules.has_inputs() {
             Coverage::Listed
         } else {
@@ -80,11 +83,16 @@ impl Catalog {
     }
 
     /// Notes the topics that an epoch has read. No broker needs to know, so the layout keeps its version.
+    ///
+    /// A source may have a topic's name, and lie elsewhere. The job's hold is on partitions, and so says which it really reads.
     pub(crate) fn note_topics_read(&mut self, EpochDescription { epoch, offsets, .. }: &EpochDescription) {
-        let (Layout { topics, rules, .. }, last) = (&mut self.log.layout, *epoch);
+        let (Log { layout: Layout { topics, rules, .. }, groups, .. }, last) = (&mut self.log, *epoch);
+        let needs_hold = self.plan.version >= ClusterVersion::THIRD && rules.knows_inputs();
+        let is_read =
+            |topic: &Topic| !needs_hold || topic.epochs.read_in.is_some() || groups.has_offset(JOB_HOLD, topic.first());
         let names = offsets.chunk_by(|a, b| a.topic == b.topic).map(|it| &it[0].topic);
         for name in names.filter(|name| self.plan.version >= ClusterVersion::SECOND && rules.may_be_input(name)) {
-            if let Some(topic) = topics.get_mut(name) {
+            if let Some(topic) = topics.get_mut(name).filter(|topic| is_read(topic)) {
                 topic.epochs.read_in = Some(Bounds { first: topic.epochs.read_in.map_or(last, |it| it.first), last });
             }
         }

@@ -619,7 +619,7 @@ impl Query for CommittedOffsets {
     }
 }
 
-/// Asks whether any group with members has just this offset in the partition.
+/// Asks whether any group with members has just this offset in the partition. Only brokers of 0.3.0 ask.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct IsCommitted(pub PartitionId, pub i64);
 

@@ -34,11 +34,12 @@ impl HeldOffsets {
 impl Catalog {
     pub(super) fn held_offsets(&self) -> HeldOffsets {
         let unknown = self.log.promised_partitions().chain(self.partitions_unknown_to_a_hold());
-        let start_of = |id: PartitionId| self.log.partitions.get(id.0 as usize).map_or(0, |it| it.bounds.start);
-        let whole = unknown.map(|id| (id, start_of(id)));
+        let bounds = |id: PartitionId| self.log.partitions.get(id.0 as usize).map(|it| it.bounds).unwrap_or_default();
+        let whole = unknown.map(|id| (id, bounds(id).earliest()));
         let mut by_partition = BTreeMap::new();
         let offsets = self.log.groups.holds().flat_map(|hold| self.log.groups.offsets_of(hold));
-        let offsets = offsets.map(|(id, offset)| (id, if offset < 0 { start_of(id) } else { offset }));
+        let offsets = offsets
+            .map(|(id, offset)| (id, if offset < 0 { bounds(id).earliest() } else { offset.max(bounds(id).origin) }));
         for (partition, offset) in offsets.chain(whole) {
             by_partition.entry(partition).and_modify(|oldest| *oldest = offset.min(*oldest)).or_insert(offset);
         }

@@ -49,13 +49,23 @@ pub(super) struct Partition {
     cuts: BTreeSet<i64>,
 }
 
-/// The offsets that a partition holds. Both only grow.
+/// The offsets that a partition holds. They only grow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bounds {
-    /// The oldest that retention has left.
+    /// The oldest that retention has left. It is 0 until a record has gone, so a reader from there on misses nothing.
     pub start: i64,
+    /// Where the partition began. Lower offsets may have been [a deleted topic's](super::deleted_topics).
+    #[serde(default)]
+    pub origin: i64,
     /// The one that the next record will get.
     pub end: i64,
+}
+
+impl Bounds {
+    /// The lowest offset that a record can have now.
+    pub fn earliest(self) -> i64 {
+        self.start.max(self.origin)
+    }
 }
 
 /// A stretch of one partition.
@@ -85,9 +95,8 @@ pub struct Page {
 }
 
 impl Partition {
-    /// An empty one, whose first record will get `offset`.
-    pub fn beginning_at(offset: i64) -> Partition {
-        Partition { bounds: Bounds { start: 0, end: offset }, ..Partition::default() }
+    pub fn empty(bounds: Bounds) -> Partition {
+        Partition { bounds, ..Partition::default() }
     }
 
     /// The offset after its last record. That is its end, unless offsets have jumped since.
@@ -161,7 +170,7 @@ impl Partition {
     }
 
     pub fn trim(&mut self, extents: &mut Extents, start: i64) {
-        if start > self.bounds.start {
+        if start > self.bounds.earliest() {
             self.bounds.start = start;
             self.entries.retain(|entry| entry.next_offset > start);
             self.recoded.entries.retain(|entry| entry.next_offset > start);

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use weir_runtime::Address;
+use siphasher::sip128::SipHasher13;
+use weir_runtime::{Address, version::ClusterVersion};
 
 use super::{Bounds, Log, LogLimits, Rules, TopicConfig, Write};
-use super::{forerunners::Forerunners, index::Partition};
+use super::{deleted_topics::Forerunners, index::Partition};
 use crate::plan::Blueprint;
-use crate::sessions::{Session, SessionId, Sessions};
+use crate::sessions::{ClusterId, Session, SessionId, Sessions};
 use crate::{Catalog, Event, Query};
 
 /// One would cost less. But a client whose only connection goes silent may wait long before it asks another broker.
@@ -88,6 +89,9 @@ pub struct Topic {
     pub(super) epochs: super::coverage::Epochs,
     #[serde(default)]
     pub(super) forerunners: Option<Forerunners>,
+    /// The [timeline](crate::timelines) on which it was made. It is 0 if that was before cluster version 3.
+    #[serde(default)]
+    pub(super) timeline: u64,
 }
 
 impl Topic {
@@ -106,12 +110,17 @@ impl Topic {
         self.id(0)
     }
 
-    /// Whether a deleted topic has had its name.
-    pub fn was_made_again(&self) -> bool {
-        self.forerunners.is_some()
+    /// Its topic id, if it is called `name` in `cluster`.
+    ///
+    /// A restore or a copy keeps the ids of the topics that it has. It gives partitions' ids out again, but on another timeline.
+    pub fn identity(&self, name: &str, cluster: ClusterId) -> u128 {
+        let made_as = [name.as_bytes(), &self.first().0.to_le_bytes()].concat();
+        // Kafka's tools would take an id for an option if its Base64 began with a hyphen, which needs the highest bit.
+        SipHasher13::new_with_keys(cluster.fingerprint(), self.timeline).hash(&made_as).as_u128() >> 1
     }
 
-    /// The highest position that a consumer can have brought along from partition `number` of a deleted topic of its name.
+    /// Where partition `number` of a deleted topic of its name has ended, if this one began at 0 all the same. That was so
+    /// before cluster version 3.
     pub fn former_end(&self, number: i32) -> i64 {
         self.forerunners.as_ref().and_then(|it| it.ends.get(number as usize)).copied().unwrap_or(0)
     }
@@ -219,13 +228,23 @@ impl Log {
     }
 
     /// Gives the topic `count` partitions in all.
-    pub(super) fn grow_topic(&mut self, name: String, count: u32) {
-        let forerunners = self.forerunners_of(&name);
-        let (topic, first) = (self.layout.topics.entry(name).or_default(), self.partitions.len());
-        self.partitions.resize(first + (count - topic.partitions) as usize, Partition::beginning_at(self.first_offset));
+    pub(super) fn grow_topic(&mut self, name: String, count: u32, version: ClusterVersion) -> &mut Topic {
+        let mut forerunners = self.forerunners_of(&name);
+        let mut bounds = Bounds { end: self.first_offset, ..Bounds::default() };
+        if version >= ClusterVersion::THIRD {
+            let origin = self.origin_for(&name);
+            bounds = Bounds { start: 0, origin, end: origin };
+            forerunners = match self.layout.topics.get(&name) {
+                Some(grown) => grown.forerunners.clone(),
+                None => forerunners.map(|it| Forerunners { ends: Vec::new(), ..it }),
+            };
+        }
+        let (topic, first) = (self.layout.topics.entry(name.clone()).or_default(), self.partitions.len());
+        self.partitions.resize(first + (count - topic.partitions) as usize, Partition::empty(bounds));
         topic.runs.push((topic.partitions, PartitionId(first as u32)));
         (topic.partitions, topic.forerunners) = (count, forerunners);
         self.layout_changed();
+        self.layout.topics.entry(name).or_default()
     }
 
     pub(super) fn layout_changed(&mut self) {

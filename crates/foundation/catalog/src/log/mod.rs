@@ -9,8 +9,8 @@ mod append;
 mod clock_errors;
 mod config;
 mod coverage;
+mod deleted_topics;
 mod duplicates;
-mod forerunners;
 mod gaps;
 mod groups;
 mod holds;
@@ -48,8 +48,8 @@ pub use append::{Append, Appended, StagedPage, StagedPiece, StagedRange};
 pub use clock_errors::{ClockErrors, ReadClockErrors, TakeLogTime};
 pub use config::{LEAST_COMPACTION_LAG_MS, TopicConfig};
 pub use coverage::Coverage;
+pub use deleted_topics::FormerPartitions;
 pub use duplicates::{CountDuplicates, Duplicates, ListDuplicates};
-pub use forerunners::FormerPartitions;
 pub use groups::{
     AskOfHold, AwaitsMembers, CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge,
     HOLD_PREFIX, IsCommitted, ListGroups, Origin, Sender, SubscribeHold,
@@ -79,8 +79,8 @@ pub use sequences::{
 pub use spread::SpreadLeaders;
 pub use topic_requests::{ChangeTopic, CheckTopicChanges, TopicChange};
 pub use topics::{
-    AddPartitions, ConfigureTopic, CreateTopic, DeleteRecords, DeleteTopic, MOST_TOPIC_PARTITIONS, PartitionSizes,
-    ReadLogPolicy, TopicRefusal, check_topic_name,
+    AddPartitions, ConfigureTopic, CreateTopic, DeleteRecords, DeleteTopic, MOST_TOPIC_PARTITIONS, NAME_WAS_USED,
+    PartitionSizes, ReadLogPolicy, TopicRefusal, check_topic_name,
 };
 pub use user::{Sharers, UserId};
 pub use vouched_time::{ReadVouchedTime, VouchForTime, VouchedTime};
@@ -95,7 +95,7 @@ pub struct Log {
     partitions: Vec<index::Partition>,
     producers: Producers,
     #[serde(default)]
-    deleted_topics: forerunners::DeletedTopics,
+    deleted_topics: deleted_topics::DeletedTopics,
     groups: groups::Groups,
     /// The topics that an upgrade adds to the job. They are kept whole until the new program has a checkpoint.
     promised_topics: BTreeSet<String>,

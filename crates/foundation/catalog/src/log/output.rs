@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 use weir_runtime::version::ClusterVersion;
 
-use super::{BrokerId, CreateTopic, Log, Page, PartitionId, StagedPiece, TopicRefusal};
+use super::{BrokerId, CreateTopic, Log, NAME_WAS_USED, Page, PartitionId, StagedPiece, TopicRefusal};
 use crate::extents::{self, ExtentId, Span};
 use crate::job::{Epoch, Generation};
 use crate::jobs::JobId;
@@ -44,7 +44,7 @@ pub struct OutputChunk {
 pub enum OutputRefusal {
     #[error("{0} is over")]
     Fenced(Generation),
-    #[error("cannot make the topic `{0}`: {1}")]
+    #[error("cannot make the topic `{0}`: {reason}", reason = why_not_made(*.1))]
     Topic(String, TopicRefusal),
     #[error("producers have written to the topic `{0}`, so it cannot be the job's; delete it, or choose another name")]
     Foreign(String),
@@ -52,6 +52,11 @@ pub enum OutputRefusal {
     Missing(TransactionId),
     #[error(transparent)]
     Extent(#[from] extents::Refusal),
+}
+
+/// See [`CanOutput`].
+fn why_not_made(refusal: TopicRefusal) -> String {
+    if refusal == TopicRefusal::Exists { NAME_WAS_USED.to_owned() } else { refusal.to_string() }
 }
 
 impl Output {
@@ -72,13 +77,25 @@ impl Catalog {
 }
 
 /// Asks whether the job could have these topics, each of which would be made with so many partitions.
+///
+/// Before cluster version 3, a deleted topic's name counts as one that [exists](TopicRefusal::Exists). Brokers ask for that too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CanOutput(pub BTreeMap<String, u32>);
 
 impl Query for CanOutput {
     type Reply = Result<(), OutputRefusal>;
 
-    fn answer(&self, Catalog { log, .. }: &Catalog) -> Self::Reply {
+    fn answer(&self, Catalog { log, plan, .. }: &Catalog) -> Self::Reply {
+        let mut new = self.0.keys().filter(|name| !log.layout.topics.contains_key(*name));
+        match new.find(|name| plan.version < ClusterVersion::THIRD && log.may_have_used(name)) {
+            Some(name) => Err(OutputRefusal::Topic(name.clone(), TopicRefusal::Exists)),
+            None => self.check(log),
+        }
+    }
+}
+
+impl CanOutput {
+    fn check(&self, log: &Log) -> Result<(), OutputRefusal> {
         self.0.iter().try_for_each(|(name, &partitions)| match log.layout.topics.get(name) {
             None => log.check_new_topic(name, partitions).map_err(|it| OutputRefusal::Topic(name.clone(), it)),
             Some(topic) => {
@@ -99,7 +116,7 @@ impl JobCommand for FenceOutput {
     fn apply_to(self, job_id: JobId, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let FenceOutput(generation, topics) = self;
         catalog.jobs[job_id].output.check_current(generation)?;
-        topics.answer(catalog)?;
+        topics.check(&catalog.log)?;
         for (name, &partitions) in &topics.0 {
             let made = CreateTopic { name: name.clone(), partitions, ..Default::default() }.apply(catalog, context);
             if let Some(refusal) = made.err().filter(|&refusal| refusal != TopicRefusal::Exists) {

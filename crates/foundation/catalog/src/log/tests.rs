@@ -1,3 +1,4 @@
+mod recreated;
 mod sequencer;
 mod users;
 
@@ -178,7 +179,7 @@ fn retention_by_size_keeps_the_newest_bytes() {
         log.append([0]);
         log.pass(MINUTE_MS);
     }
-    assert_eq!(log.bounds(), Bounds { start: 400, end: 500 });
+    assert_eq!(log.bounds(), Bounds { start: 400, origin: 0, end: 500 });
 }
 
 #[test]
@@ -193,7 +194,7 @@ fn refused_and_repeated_batches_push_no_records_out() {
         assert_eq!(log.append_ranges(vec![stale.clone()]), [false]);
         assert_eq!(log.append_ranges(vec![StagedRange { pieces: Vec::new(), ..log.range(0) }]), [true]);
     }
-    assert_eq!(log.bounds(), Bounds { start: 0, end: 10 });
+    assert_eq!(log.bounds(), Bounds { start: 0, origin: 0, end: 10 });
 
     log.catalog.log.policy.retention.age_ms = 1000;
     log.pass(2 * MINUTE_MS);
@@ -210,7 +211,7 @@ fn nothing_expires_while_a_job_has_yet_to_run() {
         log.append([0]);
         log.pass(MINUTE_MS);
     }
-    assert_eq!(log.bounds(), Bounds { start: 0, end: 500 });
+    assert_eq!(log.bounds(), Bounds { start: 0, origin: 0, end: 500 });
 }
 
 /// Flushes are a minute apart, to save time. The index of a real week has two more levels.
@@ -228,7 +229,7 @@ fn the_catalog_levels_off_over_weeks_of_1024_partitions() {
     }
     println!("the catalog's largest encoded size in each week: {largest:?}");
     assert!(largest[2] < largest[1] + largest[1] / 10 && largest[2] < 10 << 20, "{largest:?}");
-    let Bounds { start, end } = log.bounds();
+    let Bounds { start, end, .. } = log.bounds();
     assert!((7 * 24..7 * 24 + 2).contains(&((end - start) / 600)), "a week is kept");
 
     log.hold(end - 1);
@@ -263,5 +264,5 @@ fn a_shorter_retention_frees_what_a_stuck_job_has_committed() {
     }
     log.catalog.log.policy.retention.age_ms = 1000;
     log.pass(MINUTE_MS);
-    assert_eq!(log.bounds(), Bounds { start: 200, end: 2200 });
+    assert_eq!(log.bounds(), Bounds { start: 200, origin: 0, end: 2200 });
 }

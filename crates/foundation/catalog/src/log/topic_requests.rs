@@ -74,7 +74,7 @@ impl TopicChange {
                 let start = Subject::Start(records.partition);
                 settles.push(start);
                 undoes.extend(matches!(self, TopicChange::Empty(_)).then_some(start));
-                log.partitions.get(records.partition.0 as usize).is_some_and(|it| records.before > it.bounds.start)
+                log.partitions.get(records.partition.0 as usize).is_some_and(|it| records.before > it.bounds.earliest())
             }
         };
         undoes.push(deletion);

@@ -14,6 +14,10 @@ const MOST_PARTITIONS: usize = 100_000;
 /// broker reads no request that names over about 15,000.
 pub const MOST_TOPIC_PARTITIONS: u32 = 4096;
 
+/// Why a name cannot be used again yet. The catalog cannot refuse that, since voters of 0.3.0 would apply the command.
+pub const NAME_WAS_USED: &str = "a deleted topic has had this name, or may have, and its consumers would skip records of \
+     the new one. Finish the upgrade with `weir raise-version`, and then try again";
+
 /// Creates a topic.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CreateTopic {
@@ -74,8 +78,11 @@ impl Command for CreateTopic {
         }
         if !self.is_trial {
             log.layout.rules.add_defaults(&self.name, &mut self.config);
-            log.layout.topics.entry(self.name.clone()).or_default().config = self.config;
-            log.grow_topic(self.name.clone(), self.partitions);
+            let topic = log.grow_topic(self.name.clone(), self.partitions, catalog.plan.version);
+            topic.config = self.config;
+            if catalog.plan.version >= ClusterVersion::THIRD {
+                topic.timeline = catalog.history.timelines.latest().timeline;
+            }
             catalog.date_topic(&self.name);
         }
         Ok(())
@@ -118,7 +125,7 @@ impl Command for AddPartitions {
         match (log.layout.rules.on(&self.name, Hazard::Reordering), self.is_trial) {
             (Ruling::Allowed, true) => {}
             (Ruling::Allowed, false) => {
-                log.grow_topic(self.name.clone(), self.partitions);
+                log.grow_topic(self.name.clone(), self.partitions, catalog.plan.version);
                 catalog.date_growth(self.name, present);
             }
             (Ruling::Refused, true) => return Err(TopicRefusal::FeedsJob),
@@ -231,11 +238,11 @@ impl Command for DeleteRecords {
         let bounds = catalog.log.partitions[self.partition.0 as usize].bounds;
         if !(0..=bounds.end).contains(&self.before) {
             return Err(TopicRefusal::OutOfRange);
-        } else if self.before > bounds.start {
+        } else if self.before > bounds.earliest() {
             catalog.check_may_delete(name, [(self.partition, self.before)])?;
             catalog.log.partitions[self.partition.0 as usize].trim(&mut catalog.extents, self.before);
         }
-        Ok(self.before.max(bounds.start))
+        Ok(self.before.max(bounds.earliest()))
     }
 }
 

@@ -80,6 +80,20 @@ fn only_the_topics_that_the_job_reads_end_with_the_epoch_whatever_their_names() 
     assert_eq!(fixture.client().row(counts), "750|0");
 }
 
+/// A source of a job's own need not say where it lies, so its name counts as an input of the log.
+#[test]
+fn a_topic_that_the_job_does_not_hold_is_not_cut_at_the_offsets_of_a_source_of_its_name() {
+    let mut fixture = Fixture::start(1, 10, std::time::Duration::from_secs(3600));
+    with_voters(&fixture, async |meta| {
+        let (release, topics) =
+            (meta.query(weir_catalog::job::JobRelease).await.id, [("readings".into(), Default::default())].into());
+        meta.execute(DeclareInputs { release, topics, lasting: Default::default() }).await;
+    });
+    produce(&fixture, "readings", (0..750).map(|it| (it % 3, 0, None, None)));
+    fixture.commit();
+    assert_eq!(fixture.client().row("SELECT count(*) FROM log.readings"), "750");
+}
+
 #[test]
 fn topics_whose_names_begin_with_the_same_63_characters_are_told_apart() {
     let (fixture, stem) = (Fixture::small(), "x".repeat(63));

@@ -169,6 +169,11 @@ pub trait Partitions: 'static {
     fn held_topic(&self) -> Option<String> {
         None
     }
+
+    /// Whether it lies outside Weir's own log. A topic there that has its name then takes no notice of the job.
+    fn is_outside(&self) -> bool {
+        false
+    }
 }
 
 /// See [`Partitions::edition`].
@@ -185,7 +190,7 @@ pub struct Edition {
 
 /// Every name under which the source `name` may hold a topic of Weir's own log.
 pub(crate) fn held_topics(name: &str, source: &dyn Partitions) -> impl Iterator<Item = String> + use<> {
-    source.held_topic().into_iter().chain([name.to_owned()])
+    source.held_topic().into_iter().chain((!source.is_outside()).then(|| name.to_owned()))
 }
 
 /// One worker's side of a [`Source`].

@@ -62,7 +62,7 @@ impl Admission {
         for topic in self.plan.sinks.iter().map(|sink| &sink.topic) {
             let mut partitions = layout.topics.get(topic).into_iter().flat_map(|it| it.ids());
             ensure!(
-                partitions.all(|id| bounds[id.0 as usize].end == 0)
+                partitions.all(|id| bounds[id.0 as usize].end == bounds[id.0 as usize].origin)
                     || self.drops.contains(&format!("{EARLIER_RECORDS_OF}{topic}")),
                 "the topic '{topic}' has been written to, and a new sink would not delete the rows that have gone since. \
                  Use another topic, or give `--drop '{EARLIER_RECORDS_OF}{topic}'`"

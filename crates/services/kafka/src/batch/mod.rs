@@ -150,11 +150,11 @@ impl Batch {
         }
     }
 
-    /// Batches of the log as a consumer gets them: one after another, and with this leader's `epoch` or none.
-    pub fn join_for_consumer(batches: &[Batch], epoch: Option<crate::LeaderEpoch>) -> Bytes {
+    /// Batches of the log as a consumer gets them: one after another, and with this leader's `epoch`.
+    pub fn join_for_consumer(batches: &[Batch], epoch: crate::LeaderEpoch) -> Bytes {
         let mut bytes = Vec::with_capacity(batches.iter().map(|batch| batch.0.len()).sum());
         for Batch(batch) in batches {
-            for piece in [&batch[..LEADER_EPOCH], &epoch.unwrap_or(-1).to_be_bytes(), &batch[MAGIC..]] {
+            for piece in [&batch[..LEADER_EPOCH], &epoch.to_be_bytes(), &batch[MAGIC..]] {
                 bytes.extend_from_slice(piece);
             }
         }

@@ -25,7 +25,7 @@ use crate::client::{RETRY_PAUSE, by_topic};
 use crate::routing::{DueAt, Lanes, route};
 use crate::{
     Batch, BatchError, COLUMNS_TAG, Client, Connection, Error, ErrorCode, HINDERED_TAG, LeaderEpoch, Metadata,
-    TopicPartition, Versioned,
+    ORIGIN_TAG, TopicPartition, Versioned,
 };
 
 /// The first version of a fetch that names topics by their ids.
@@ -356,6 +356,7 @@ impl Fetcher {
             .with_unknown_tagged_fields(
                 self.settings.takes_columns.then_some((COLUMNS_TAG, Bytes::new())).into_iter().collect(),
             )
+            .with_unknown_tagged_field(ORIGIN_TAG, Bytes::new())
     }
 
     /// Ends the wait at a tick, so that all readers share the broker's wake-ups and its question to the voters.
@@ -490,6 +491,9 @@ impl Fetcher {
             fingerprints.forget_before(last.next_offset);
         }
         let fingerprints = fingerprints.following(last_read);
+        // No record is missing before the offset at which the partition began.
+        let begins_later = data.unknown_tagged_fields.contains_key(&ORIGIN_TAG);
+        let offset = if begins_later { offset.max(data.log_start_offset) } else { offset };
         let Committed { batches, between_batches, next_offset } = committed_batches(data, offset)
             .map_err(|cause| Error::Unreadable { partition: partition.clone(), offset, cause })?;
         Ok(Fetched { index, from_offset: offset, next_offset, high_watermark, batches, between_batches, fingerprints })

@@ -12,7 +12,7 @@ use kafka_protocol::messages::{
     TopicName,
 };
 use weir_catalog::log::{DeleteRecords, TopicChange};
-use weir_kafka::{Connection, ErrorCode};
+use weir_kafka::{Connection, ErrorCode, TopicId};
 
 use super::{Failure, Line, check_commands, text, told};
 use super::{changes::submit, list_offsets::EARLIEST, topics::possible_name};
@@ -27,16 +27,35 @@ pub(super) async fn topics(
     line: Line,
     request: DeleteTopicsRequest,
 ) -> Result<DeleteTopicsResponse> {
-    check_commands(request.topic_names.len())?;
+    check_commands(asked_in(&request).count())?;
     broker.refresh_layout().await?;
-    let mut results = Vec::new();
-    let changes = request.topic_names.iter().map(|name| possible_name(name).map(TopicChange::Delete)).collect();
-    for (name, outcome) in request.topic_names.into_iter().zip(submit(broker, guest, line, changes).await?) {
-        let (code, message) = told(&outcome);
-        let result = DeletableTopicResult::default().with_name(Some(name));
-        results.push(result.with_error_code(code).with_error_message(message));
+    // If the name passes to another topic from here on, the catalog refuses this request as overtaken.
+    let asked = Vec::from_iter(asked_in(&request).map(|(name, id)| {
+        let view = broker.view.borrow();
+        let found = match name.as_ref().filter(|name| !name.is_empty()) {
+            _ if id.is_nil() => possible_name(name.as_ref().map_or("", |name| name.as_str())),
+            None => view.topic_name(id).map(str::to_owned).map_err(Failure::from),
+            Some(_) => Err(Failure::new(ErrorCode::InvalidRequest, "give a topic's name or its id, but not both")),
+        };
+        let result = match &found {
+            Ok(name) => DeletableTopicResult::default()
+                .with_name(Some(TopicName(text(name))))
+                .with_topic_id(view.topic_id(name)),
+            Err(_) => DeletableTopicResult::default().with_name(name).with_topic_id(id),
+        };
+        (result, found.map(TopicChange::Delete))
+    }));
+    let (mut results, changes): (Vec<_>, _) = asked.into_iter().unzip();
+    for (result, outcome) in results.iter_mut().zip(submit(broker, guest, line, changes).await?) {
+        (result.error_code, result.error_message) = told(&outcome);
     }
     Ok(DeleteTopicsResponse::default().with_responses(results))
+}
+
+/// Each topic's name, if it is given, and its id, which may be nil.
+pub(super) fn asked_in(request: &DeleteTopicsRequest) -> impl Iterator<Item = (Option<TopicName>, TopicId)> {
+    let by_name = request.topic_names.iter().map(|name| (Some(name.clone()), TopicId::nil()));
+    by_name.chain(request.topics.iter().map(|topic| (topic.name.clone(), topic.topic_id)))
 }
 
 pub(super) async fn records(

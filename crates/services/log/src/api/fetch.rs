@@ -8,14 +8,16 @@ use anyhow::Result;
 use futures::FutureExt;
 use futures::future::{maybe_done, select};
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
-use kafka_protocol::messages::{FetchRequest, FetchResponse, fetch_request::FetchPartition};
+use kafka_protocol::messages::{
+    FetchRequest, FetchResponse, TopicName,
+    fetch_request::{FetchPartition, FetchTopic},
+};
 use weir_catalog::log::{PartitionId, Want};
 use weir_health::timeouts::BEAT;
-use weir_kafka::{Batch, BatchBuilder, COLUMNS_TAG, Compression, ErrorCode, HINDERED_TAG, MOST_FOOTPRINT};
+use weir_kafka::{Batch, BatchBuilder, COLUMNS_TAG, Compression, ErrorCode, HINDERED_TAG, MOST_FOOTPRINT, ORIGIN_TAG};
 use weir_runtime::faults::{planted, reached};
 
-use super::epochs::epoch_of;
-use super::outliving::{Place, check_fetch};
+use super::text;
 use crate::allowance::{Allowance, LOOKUP_WORK};
 use crate::{broker::Broker, door::Guest, history, restoring::restore, stretch::Stretch, view::Reach};
 
@@ -24,6 +26,9 @@ const LONGEST_WAIT_MS: i32 = 30_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Less than this for a partition is not worth a read from the stores.
 const SMALLEST_SHARE: usize = 64 << 10;
+/// Weir's leaders need no epochs. But batches have had this plus their partition's id there, and librdkafka 2.2 silently
+/// stops committing if that goes back while it runs.
+const FIRST_EPOCH: i32 = 1 << 30;
 
 /// One partition of a fetch.
 struct Cursor {
@@ -41,9 +46,10 @@ pub(super) async fn fetch(
     broker: &Rc<Broker>,
     guest: &Guest,
     reach: Reach,
-    request: FetchRequest,
+    mut request: FetchRequest,
     version: i16,
 ) -> Result<FetchResponse> {
+    name_topics(broker, &mut request).await?;
     let takes_columns = takes_columns(&request);
     let mut response = fetch_as_stored(broker, guest, reach, request).await?;
     if !takes_columns {
@@ -76,6 +82,23 @@ fn cut_after_empty_batches(response: &mut FetchResponse) -> bool {
         }
     }
     has_any
+}
+
+/// Gives the topics that are asked for by id their names, as far as they exist. [`resolve`] checks the ids again.
+async fn name_topics(broker: &Broker, request: &mut FetchRequest) -> Result<()> {
+    let mut by_id = Vec::from_iter(request.topics.iter_mut().filter(|topic| !topic.topic_id.is_nil()));
+    if by_id.iter().any(|topic| broker.view.borrow().topic_name(topic.topic_id).is_err()) {
+        broker.refresh_layout().await?;
+    }
+    for topic in &mut by_id {
+        topic.topic = TopicName(text(broker.view.borrow().topic_name(topic.topic_id).unwrap_or_default()));
+    }
+    Ok(())
+}
+
+/// Each version has either the name or the id.
+pub(super) fn answer_about(topic: &FetchTopic) -> FetchableTopicResponse {
+    FetchableTopicResponse::default().with_topic(topic.topic.clone()).with_topic_id(topic.topic_id)
 }
 
 fn takes_columns(request: &FetchRequest) -> bool {
@@ -116,15 +139,6 @@ async fn fetch_as_stored(
         allowance.take_turn().await;
         cursors = resolve(broker, reach, &request);
     }
-    if guest.habits.is_foreign() {
-        for ((topic, asked), cursor) in asked_in(&request).zip(&mut cursors) {
-            if let Ok(Cursor { partition, .. }) = *cursor
-                && let Err(code) = check_fetch(broker, guest, Place::of(topic, asked.partition), partition, asked).await
-            {
-                *cursor = Err(code);
-            }
-        }
-    }
     let max_bytes = (request.max_bytes.max(1) as usize).min(LARGEST_RESPONSE);
     broker.tail.borrow_mut().evict(broker.host.now());
     broker.surplus.borrow_mut().evict(broker.host.now());
@@ -133,6 +147,11 @@ async fn fetch_as_stored(
         return Ok(respond(broker, guest, request, cursors, BTreeMap::new(), max_bytes));
     }
     let (stretches, _held) = history::read_each(broker, guest, wants, 2 * max_bytes as u64).await;
+    if cursors.iter().flatten().any(|it| it.offset < broker.view.borrow().bounds(it.partition).start) {
+        // The whole topic may have gone. Its consumer is then to keep its position for the next of that name.
+        broker.refresh_layout().await?;
+        cursors = resolve(broker, reach, &request);
+    }
     // Many waits can end at once. Connections that one answer gets evicted must be gone before the next is made.
     allowance.take_turn().await;
     Ok(respond(broker, guest, request, cursors, stretches, max_bytes))
@@ -148,23 +167,18 @@ fn respond(
     max_bytes: usize,
 ) -> FetchResponse {
     let mut room = Room { bytes: max_bytes, footprint: MOST_FOOTPRINT, is_untouched: true, taken: (0, 0) };
-    // Weir's own client knows its topics in another way, and would take an epoch for one of Apache Kafka's.
-    let place_of = |(topic, number)| guest.habits.is_foreign().then(|| Place::of(topic, number));
-    let places = Vec::from_iter(named_in(&request).into_iter().map(place_of));
-    let mut answers = cursors.into_iter().zip(places).map(|(cursor, place)| {
+    let tells_origin = request.unknown_tagged_fields.contains_key(&ORIGIN_TAG);
+    let mut answers = cursors.into_iter().map(|cursor| {
         let answered = cursor.and_then(|cursor| {
             let stretch = stretches.remove(&cursor.partition).transpose()?;
-            answer(broker, guest, &cursor, place, stretch, &mut room)
+            answer(broker, guest, &cursor, tells_origin, stretch, &mut room)
         });
-        if let (Some(place), Err(ErrorCode::OffsetOutOfRange)) = (place, &answered) {
-            guest.positions.forget(place);
-        }
         answered.unwrap_or_else(|code| PartitionData::default().with_error_code(code.code()).with_high_watermark(-1))
     });
     let topics = request.topics.into_iter().map(|topic| {
         let numbers = topic.partitions.iter().map(|asked| asked.partition);
         let answers = numbers.zip(answers.by_ref()).map(|(number, answer)| answer.with_partition_index(number));
-        FetchableTopicResponse::default().with_partitions(answers.collect()).with_topic(topic.topic)
+        answer_about(&topic).with_partitions(answers.collect())
     });
     let response = FetchResponse::default().with_responses(topics.collect());
     if let Some(ratio) = room.taken.1.checked_div(room.taken.0) {
@@ -173,19 +187,22 @@ fn respond(
     response
 }
 
-fn asked_in(request: &FetchRequest) -> impl Iterator<Item = (&str, &FetchPartition)> {
-    request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (topic.topic.as_str(), asked)))
+fn asked_in(request: &FetchRequest) -> impl Iterator<Item = (&FetchTopic, &FetchPartition)> {
+    request.topics.iter().flat_map(|topic| topic.partitions.iter().map(move |asked| (topic, asked)))
 }
 
 fn named_in(request: &FetchRequest) -> Vec<(&str, i32)> {
-    asked_in(request).map(|(topic, asked)| (topic, asked.partition)).collect()
+    asked_in(request).map(|(topic, asked)| (topic.topic.as_str(), asked.partition)).collect()
 }
 
 fn resolve(broker: &Broker, reach: Reach, request: &FetchRequest) -> Cursors {
     let (view, mut named) = (broker.view.borrow(), BTreeSet::new());
     let size_of = if takes_columns(request) { |batch: &Batch| batch.bytes().len() } else { Batch::restored_size };
     let cursors = asked_in(request).map(|(topic, asked)| {
-        let partition = view.find_within(reach, topic, asked.partition)?;
+        if !topic.topic_id.is_nil() && view.topic_name(topic.topic_id)? != topic.topic.as_str() {
+            return Err(ErrorCode::UnknownTopicId);
+        }
+        let partition = view.find_within(reach, &topic.topic, asked.partition)?;
         if !named.insert(partition) {
             return Err(ErrorCode::InvalidRequest);
         }
@@ -324,9 +341,9 @@ impl Room {
 /// Answers from `stretch` if the stores were read for this cursor, or else from the tail or from an earlier read.
 fn answer(
     broker: &Broker,
-    Guest { allowance, positions, .. }: &Guest,
+    Guest { allowance, .. }: &Guest,
     cursor @ &Cursor { partition, offset, .. }: &Cursor,
-    place: Option<Place>,
+    tells_origin: bool,
     stretch: Option<Stretch>,
     room: &mut Room,
 ) -> Result<PartitionData, ErrorCode> {
@@ -349,13 +366,11 @@ fn answer(
         }
     };
     allowance.charge(LOOKUP_WORK * batches.len());
-    if let Some(place) = place {
-        positions.note(place, partition, offset, &batches);
-    }
-    let epoch = place.map(|_| epoch_of(partition));
+    let origin_tag = (tells_origin && offset < bounds.origin).then(|| (ORIGIN_TAG, Default::default()));
     Ok(PartitionData::default()
         .with_high_watermark(bounds.end)
         .with_last_stable_offset(bounds.end)
-        .with_log_start_offset(bounds.start)
-        .with_records(Some(Batch::join_for_consumer(&batches, epoch))))
+        .with_log_start_offset(bounds.earliest())
+        .with_unknown_tagged_fields(origin_tag.into_iter().collect())
+        .with_records(Some(Batch::join_for_consumer(&batches, FIRST_EPOCH + partition.0 as i32))))
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use kafka_protocol::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use weir_catalog::log::{PartitionId, Want};
-use weir_kafka::{Batch, BatchError, ErrorCode, Progress};
+use weir_kafka::{Batch, BatchError, ErrorCode, ORIGIN_TAG, Progress};
 use weir_runtime::faults::planted;
 
 use super::code_of;
@@ -27,12 +27,15 @@ pub(super) async fn list(
     }
     guest.allowance.take_turn().await;
     let (mut topics, mut named) = (Vec::new(), BTreeSet::new());
+    let knows_origins = request.unknown_tagged_fields.contains_key(&ORIGIN_TAG);
     for topic in request.topics {
         let mut answers = Vec::new();
         for asked in topic.partitions {
             let found = broker.view.borrow().find(&topic.name, asked.partition_index);
             let outcome = match found {
-                Ok(partition) if named.insert(partition) => look_up(broker, guest, partition, asked.timestamp).await,
+                Ok(partition) if named.insert(partition) => {
+                    look_up(broker, guest, partition, asked.timestamp, knows_origins).await
+                }
                 Ok(_) => Err(ErrorCode::InvalidRequest),
                 Err(code) => Err(code),
             };
@@ -51,11 +54,12 @@ async fn look_up(
     guest: &Guest,
     partition: PartitionId,
     timestamp: i64,
+    knows_origins: bool,
 ) -> Result<(i64, i64), ErrorCode> {
     let bounds = broker.view.borrow().bounds(partition);
     match timestamp {
         LATEST => Ok((bounds.end, NONE)),
-        EARLIEST => Ok((bounds.start, NONE)),
+        EARLIEST => Ok((if knows_origins { bounds.start } else { bounds.earliest() }, NONE)),
         0.. => search(broker, guest, partition, timestamp).await,
         _ => Err(ErrorCode::UnsupportedVersion),
     }

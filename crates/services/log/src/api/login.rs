@@ -41,7 +41,7 @@ async fn agree_on_mechanism(link: &mut Connection, habits: &Habits) -> Result<()
                 let response = versions(&[VERSIONS, LOGIN_VERSIONS].concat());
                 let is_served = call.is_served(ApiKey::ApiVersions);
                 if is_served && let Ok(greeting) = call.decode::<ApiVersionsRequest>(frame) {
-                    habits.note_greeting(&greeting);
+                    habits.note_name(&greeting.client_software_name);
                 }
                 send(link, if is_served { call.encode(&response)? } else { call.offer_older(response)? }).await?;
             }

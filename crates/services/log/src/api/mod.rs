@@ -4,7 +4,6 @@ mod carryover;
 mod changes;
 mod configs;
 mod deleting;
-mod epochs;
 mod fetch;
 mod groups;
 mod holds;
@@ -15,7 +14,6 @@ mod login;
 mod new_epochs;
 mod offsets;
 mod options;
-mod outliving;
 mod produce;
 mod rationed;
 mod rights;
@@ -36,7 +34,7 @@ use kafka_protocol::protocol::{Encodable, HeaderVersion, Request, StrBytes};
 use weir_kafka::ErrorCode;
 use weir_security::Rights;
 
-pub(crate) use self::{line::Line, login::log_in, outliving::Positions, whole_requests::Settled};
+pub(crate) use self::{line::Line, login::log_in, whole_requests::Settled};
 use self::{rationed::Rationed, rights::Guarded, rights::rights_of};
 use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace, stall};
 
@@ -51,7 +49,6 @@ const VERSIONS: &[(ApiKey, i16, i16)] = &[
     (ApiKey::Produce, 0, 9),
     (ApiKey::Fetch, 4, 12),
     (ApiKey::ListOffsets, 1, 6),
-    (ApiKey::OffsetForLeaderEpoch, 2, 4),
     (ApiKey::Metadata, 0, 12),
     (ApiKey::OffsetCommit, 2, 8),
     (ApiKey::OffsetFetch, 1, 7),
@@ -68,7 +65,7 @@ const VERSIONS: &[(ApiKey, i16, i16)] = &[
     (ApiKey::OffsetDelete, 0, 0),
     (ApiKey::ListGroups, 0, 5),
     (ApiKey::DescribeGroups, 0, 5),
-    (ApiKey::DeleteTopics, 1, 5),
+    (ApiKey::DeleteTopics, 1, 6),
     (ApiKey::DeleteRecords, 0, 2),
     (ApiKey::DescribeConfigs, 1, 4),
     (ApiKey::AlterConfigs, 0, 2),
@@ -77,6 +74,10 @@ const VERSIONS: &[(ApiKey, i16, i16)] = &[
     // It is only ever refused. If it were not listed, librdkafka would wait in silence.
     (ApiKey::ConsumerGroupHeartbeat, 0, 1),
 ];
+
+/// Jobs of other clusters send this. It is not listed, because franz-go would use it, and then stop for good at a recreated
+/// topic. By its name, it goes on with the first record.
+const FETCH_BY_ID: (ApiKey, i16, i16) = (ApiKey::Fetch, 13, 13);
 
 /// The rest of a request's work, which gives the response unless the client wants none.
 pub(crate) type Answer<'a> = LocalBoxFuture<'a, Result<Option<Bytes>>>;
@@ -117,9 +118,8 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
         ApiKey::ApiVersions => asked.serve(async |it| Ok(greet(broker, guest, it).await)).await,
         ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, guest, reach, it, version).await).await,
         ApiKey::ListOffsets => asked.serve(async |it| list_offsets::list(broker, guest, it).await).await,
-        ApiKey::OffsetForLeaderEpoch => asked.serve(async |it| epochs::ends(broker, it).await).await,
         ApiKey::Metadata => asked.serve(async |it| topics::describe(broker, guest, it, version).await).await,
-        ApiKey::CreateTopics => asked.serve(async |it| topics::create(broker, guest, line, it).await).await,
+        ApiKey::CreateTopics => asked.serve(async |it| topics::create(broker, guest, line, it, version).await).await,
         ApiKey::CreatePartitions => asked.serve(async |it| topics::grow(broker, guest, line, it).await).await,
         ApiKey::InitProducerId => asked.serve(async |it| Ok(produce::new_producer(broker, guest, it).await)).await,
         ApiKey::FindCoordinator => asked.serve(async |it| Ok(offsets::find_coordinator(broker, it, version))).await,
@@ -197,7 +197,10 @@ impl Call {
     }
 
     fn is_served(self, key: ApiKey) -> bool {
-        VERSIONS.iter().any(|&(served, min, max)| served == key && (min..=max).contains(&self.version))
+        VERSIONS
+            .iter()
+            .chain([&FETCH_BY_ID])
+            .any(|&(served, min, max)| served == key && (min..=max).contains(&self.version))
     }
 
     /// A client that is newer than the broker learns from this what to send instead.
@@ -234,7 +237,7 @@ impl Call {
 }
 
 async fn greet(broker: &Broker, guest: &Guest, request: ApiVersionsRequest) -> ApiVersionsResponse {
-    guest.habits.note_greeting(&request);
+    guest.habits.note_name(&request.client_software_name);
     // A client waits for this answer, so all else that it sends is later.
     if guest.habits.has_only_greeted() && guest.greeted_after.get().is_none() {
         guest.greeted_after.set(Some(Line::present_date(broker).await));

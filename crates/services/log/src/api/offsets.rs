@@ -17,13 +17,12 @@ use weir_catalog::log::{
     CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, JOB_HOLD, PartitionId, Sender,
 };
 use weir_kafka::{ErrorCode, is_signed};
-use weir_runtime::version::ClusterVersion;
+use weir_runtime::{TimedOut, version::ClusterVersion};
 
-use super::epochs::{epoch_of, is_of_former_topic};
 use super::groups::{confirmed, member, outsider, with_group};
-use super::{Line, check_commands, code_of, holds, outliving, rights, text};
+use super::{Line, check_commands, code_of, holds, rights, text};
 use crate::allowance::Work;
-use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
+use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held, view::View};
 
 const LONGEST_GROUP_ID: usize = 255;
 const LONGEST_NOTE: usize = 4096;
@@ -114,7 +113,7 @@ async fn try_commit(
     if asked.clone().any(|(topic, asked)| broker.view.borrow().find(topic, asked.partition_index).is_err()) {
         broker.refresh_layout().await?;
     }
-    outliving::refresh_ends(broker, request).await?;
+    refresh_ends(broker, request).await?;
     let mut offsets = Vec::new();
     let checks = Vec::from_iter(asked.map(|(topic, asked)| check(broker, topic, asked).map(|it| offsets.push(it))));
     let group = request.group_id.to_string();
@@ -180,9 +179,7 @@ fn check(
 ) -> Result<(PartitionId, Committed), ErrorCode> {
     let (view, number, offset) = (broker.view.borrow(), asked.partition_index, asked.committed_offset);
     let partition = view.find(topic, number)?;
-    if is_of_former_topic(asked.committed_leader_epoch, partition)
-        || outliving::is_only_former(&view, topic, number, offset)
-    {
+    if is_only_former(&view, topic, number, offset) {
         return Err(ErrorCode::IllegalGeneration);
     }
     let note = asked.committed_metadata.as_deref().unwrap_or_default();
@@ -190,6 +187,22 @@ fn check(
         return Err(ErrorCode::OffsetMetadataTooLarge);
     }
     Ok((partition, Committed { offset: asked.committed_offset, note: note.to_owned() }))
+}
+
+/// Whether a deleted topic of that name has reached `offset`, and the present one has not. Only one that was recreated
+/// before cluster version 3 can be behind.
+fn is_only_former(view: &View, topic: &str, number: i32, offset: i64) -> bool {
+    view.find(topic, number)
+        .is_ok_and(|it| view.bounds(it).end < offset && offset <= view.layout.topics[topic].former_end(number))
+}
+
+/// Brings the view up to date wherever [`is_only_former`] would refuse an offset of `request`.
+async fn refresh_ends(broker: &Broker, request: &OffsetCommitRequest) -> Result<(), TimedOut> {
+    let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|it| (topic.name.as_str(), it)));
+    let doubtful = asked
+        .filter(|(topic, it)| is_only_former(&broker.view.borrow(), topic, it.partition_index, it.committed_offset));
+    let doubtful = Vec::from_iter(doubtful.map(|(topic, it)| (topic, it.partition_index)));
+    if doubtful.is_empty() { Ok(()) } else { broker.refresh(&doubtful).await }
 }
 
 pub(super) async fn fetch(
@@ -205,10 +218,6 @@ pub(super) async fn fetch(
     guest.allowance.take_turn().await;
     let view = broker.view.borrow();
     let find = |topic: &str, number| committed.get(&view.find(topic, number).ok()?);
-    // A consumer needs the epoch to notice a topic that is made again before it has read a record. A tool might take it to
-    // another cluster, and librdkafka 2.2 would commit no later position that lacks one.
-    let is_consumer = request.topics.is_some() && (request.require_stable || guest.habits.has_worked());
-    let has_epochs = is_consumer && guest.habits.checks_epochs() && broker.meta.version() >= ClusterVersion::SECOND;
     // Repeats would let a small request ask for a huge response.
     let mut asked = BTreeMap::<TopicName, BTreeSet<i32>>::new();
     match request.topics {
@@ -226,8 +235,7 @@ pub(super) async fn fetch(
             let (offset, note) = find(&name, number).map_or((-1, ""), |found| (found.offset, &found.note));
             let code = if unheld.contains(name.as_str()) { ErrorCode::PolicyViolation.code() } else { 0 };
             let answer = OffsetFetchResponsePartition::default().with_partition_index(number).with_error_code(code);
-            let epoch = view.find(&name, number).ok().filter(|_| has_epochs && offset > 0).map_or(-1, epoch_of);
-            answer.with_committed_offset(offset).with_committed_leader_epoch(epoch).with_metadata(Some(text(note)))
+            answer.with_committed_offset(offset).with_metadata(Some(text(note)))
         });
         OffsetFetchResponseTopic::default().with_partitions(answers.collect()).with_name(name)
     });

@@ -353,7 +353,7 @@ fn response(broker: &Broker, request: ProduceRequest, checks: Vec<Check>, fates:
     let mut answer = |index| {
         let check = checks.next().expect("each partition was checked");
         // Without this, Java takes "unknown producer" for a passing doubt, and retries until its record fails.
-        let start = check.as_ref().map_or(-1, |&(partition, _)| broker.view.borrow().bounds(partition).start);
+        let start = check.as_ref().map_or(-1, |&(partition, _)| broker.view.borrow().bounds(partition).earliest());
         let answer = PartitionProduceResponse::default().with_index(index).with_log_start_offset(start);
         let fate = check.as_ref().ok().and_then(|_| fates.next());
         match check.map_err(|it| *it).and_then(|(_, breach)| offset_of(fate, breach.map(|it| *it))) {

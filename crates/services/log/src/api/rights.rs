@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
 use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
-use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic};
 use kafka_protocol::messages::offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic};
@@ -115,7 +115,7 @@ impl Guarded for FetchRequest {
         let topics = self.topics.iter().map(|topic| {
             let answer = |number| PartitionData::default().with_partition_index(number).with_error_code(for_topic());
             let answers = topic.partitions.iter().map(|asked| answer(asked.partition).with_high_watermark(-1));
-            FetchableTopicResponse::default().with_topic(topic.topic.clone()).with_partitions(answers.collect())
+            super::fetch::answer_about(topic).with_partitions(answers.collect())
         });
         (!rights.allow(Right::Read)).then(|| FetchResponse::default().with_responses(topics.collect()))
     }
@@ -129,13 +129,6 @@ impl Guarded for ListOffsetsRequest {
             ListOffsetsTopicResponse::default().with_name(topic.name.clone()).with_partitions(answers.collect())
         });
         (!rights.allow(Right::Read)).then(|| ListOffsetsResponse::default().with_topics(topics.collect()))
-    }
-}
-
-impl Guarded for OffsetForLeaderEpochRequest {
-    fn refusal(&self, rights: Rights) -> Option<OffsetForLeaderEpochResponse> {
-        let refusal = offset_for_leader_epoch_response::EpochEndOffset::default().with_error_code(for_topic());
-        (!rights.allow(Right::Read)).then(|| super::epochs::answer_each(self, |_, _, _| refusal.clone()))
     }
 }
 
@@ -199,7 +192,8 @@ impl Guarded for DeleteTopicsRequest {
     fn refusal(&self, rights: Rights) -> Option<DeleteTopicsResponse> {
         let result = delete_topics_response::DeletableTopicResult::default().with_error_code(for_topic());
         let result = result.with_error_message(Some(text(lacks(Right::Administer))));
-        let results = self.topic_names.iter().map(|name| result.clone().with_name(Some(name.clone())));
+        let results =
+            super::deleting::asked_in(self).map(|(name, id)| result.clone().with_name(name).with_topic_id(id));
         (!rights.allow(Right::Administer)).then(|| DeleteTopicsResponse::default().with_responses(results.collect()))
     }
 }

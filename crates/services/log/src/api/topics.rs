@@ -10,11 +10,15 @@ use kafka_protocol::messages::{
     create_partitions_response::CreatePartitionsTopicResult, create_topics_request::CreatableTopic,
     create_topics_response::CreatableTopicResult,
 };
-use weir_catalog::log::{AddPartitions, CreateTopic, Topic, TopicChange, TopicConfig, TopicRefusal, check_topic_name};
-use weir_kafka::{ErrorCode, tell_deployment};
+use weir_catalog::log::{
+    AddPartitions, CanOutput, CreateTopic, MOST_TOPIC_PARTITIONS, NAME_WAS_USED, OutputRefusal, Topic, TopicChange,
+    TopicConfig, TopicRefusal, check_topic_name,
+};
+use weir_kafka::{ErrorCode, TopicId, tell_deployment};
+use weir_runtime::version::ClusterVersion;
 
 use super::configs::{checked, current_options};
-use super::{Failure, Line, changes::submit, check_commands, epochs::Lead, text};
+use super::{Failure, Line, changes::submit, check_commands, text};
 use crate::{broker::Broker, door::Guest, view::View};
 
 const COPIES: i16 = 3;
@@ -32,18 +36,29 @@ pub(super) async fn describe(
 ) -> Result<MetadataResponse> {
     broker.refresh_layout().await?;
     guest.allowance.take_turn().await;
-    let needs_epochs =
-        guest.habits.is_foreign() && broker.view.borrow().layout.topics.values().any(Topic::was_made_again);
-    let lead = if needs_epochs { Some(Lead::of(broker).await?) } else { None };
     let view = broker.view.borrow();
     ensure!(view.is_up(), "the catalog takes this broker for down");
     let response = tell_deployment(&request, broker.meta.realm().deployment());
     // kafkajs also produces by its first answer, which is about all topics, if its next question fails.
     let only_leader = guest.habits.needs_one_leader(version).then_some(only_leader(&request));
-    let names: BTreeSet<_> = match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
-        Some(topics) => topics.into_iter().map(|topic| topic.name).collect(),
-        None => view.layout.topics.keys().map(|name| Some(TopicName(text(name)))).collect(),
-    };
+    let (mut names, mut unknown_ids) = (BTreeSet::new(), BTreeSet::new());
+    match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
+        Some(topics) => {
+            for topic in topics {
+                match (topic.name.filter(|_| topic.topic_id.is_nil()), view.topic_name(topic.topic_id)) {
+                    (Some(name), _) => names.insert(name),
+                    (None, Ok(name)) => names.insert(TopicName(text(name))),
+                    (None, Err(_)) => unknown_ids.insert(topic.topic_id),
+                };
+            }
+        }
+        None => names.extend(view.layout.topics.keys().map(|name| TopicName(text(name)))),
+    }
+    let unknown = unknown_ids.into_iter().map(|id| {
+        // A name may be null only from this version on.
+        let topic = MetadataResponseTopic::default().with_name((version < 12).then(TopicName::default));
+        topic.with_topic_id(id).with_error_code(ErrorCode::UnknownTopicId.code())
+    });
     let serving = || view.layout.serving().map(|up| (BrokerId(up.id.0), up));
     // It comes last, since kafkajs knows its first connection by the last id that has that address.
     let alias = only_leader.filter(|&id| serving().all(|it| it.0 != id)).zip(view.layout.serving().next());
@@ -58,7 +73,7 @@ pub(super) async fn describe(
         .with_cluster_id(Some(text(broker.meta.cluster().log_id())))
         .with_controller_id(BrokerId(view.layout.serving().next().map_or(-1, |first| first.id.0)))
         .with_brokers(brokers.collect())
-        .with_topics(names.into_iter().map(|name| describe_topic(&view, lead, name, only_leader)).collect()))
+        .with_topics(names.into_iter().map(|name| describe_topic(&view, name, only_leader)).chain(unknown).collect()))
 }
 
 /// The id under which the first broker that serves passes for the leader of all partitions.
@@ -70,18 +85,11 @@ fn only_leader(request: &MetadataRequest) -> BrokerId {
     BrokerId(if request.allow_auto_topic_creation { 0 } else { 1 })
 }
 
-fn describe_topic(
-    view: &View,
-    lead: Option<Lead>,
-    name: Option<TopicName>,
-    only_leader: Option<BrokerId>,
-) -> MetadataResponseTopic {
-    let Some(topic) = name.as_ref().and_then(|name| view.layout.topics.get(name.as_str())) else {
-        let code = if name.is_some() { ErrorCode::UnknownTopicOrPartition } else { ErrorCode::UnknownTopicId };
-        return MetadataResponseTopic::default().with_name(name).with_error_code(code.code());
+fn describe_topic(view: &View, name: TopicName, only_leader: Option<BrokerId>) -> MetadataResponseTopic {
+    let described = MetadataResponseTopic::default().with_topic_id(view.topic_id(&name)).with_name(Some(name.clone()));
+    let Some(topic) = view.layout.topics.get(name.as_str()) else {
+        return described.with_error_code(ErrorCode::UnknownTopicOrPartition.code());
     };
-    // A client ignores metadata whose epoch has gone back, as it may in a new cluster. So only those that need one have one.
-    let lead = lead.filter(|_| topic.was_made_again());
     let partitions = (0..).map_while(|number| {
         let partition = topic.partition(number)?;
         let leader = view.leader(partition).map(|id| only_leader.unwrap_or(BrokerId(id.0)));
@@ -90,12 +98,11 @@ fn describe_topic(
             .with_partition_index(number)
             .with_error_code(if leader.is_some() { 0 } else { ErrorCode::LeaderNotAvailable.code() })
             .with_leader_id(leader.unwrap_or(BrokerId(-1)))
-            .with_leader_epoch(lead.map_or(-1, |lead| lead.announced_epoch(partition)))
             .with_replica_nodes(Vec::from_iter(leader))
             .with_isr_nodes(Vec::from_iter(leader));
         Some(described)
     });
-    MetadataResponseTopic::default().with_name(name).with_partitions(partitions.collect())
+    described.with_partitions(partitions.collect())
 }
 
 pub(super) async fn create(
@@ -103,6 +110,7 @@ pub(super) async fn create(
     guest: &Guest,
     line: Line,
     request: CreateTopicsRequest,
+    version: i16,
 ) -> Result<CreateTopicsResponse> {
     check_commands(request.topics.len())?;
     let count = |topic: &CreatableTopic| if topic.num_partitions == -1 { 1 } else { topic.num_partitions };
@@ -110,8 +118,11 @@ pub(super) async fn create(
     for topic in &request.topics {
         changes.push(creation(broker, topic, count(topic), request.validate_only).await);
     }
-    let results = request.topics.iter().zip(submit(broker, guest, line, changes).await?).map(|(topic, outcome)| {
-        let result = CreatableTopicResult::default().with_name(topic.name.clone());
+    let outcomes = submit(broker, guest, line, changes).await?;
+    let tells_ids = version >= 7 && !request.validate_only && broker.refresh_layout().await.is_ok();
+    let results = request.topics.iter().zip(outcomes).map(|(topic, outcome)| {
+        let id = if tells_ids && outcome.is_ok() { broker.view.borrow().topic_id(&topic.name) } else { TopicId::nil() };
+        let result = CreatableTopicResult::default().with_name(topic.name.clone()).with_topic_id(id);
         match outcome {
             Ok(_) => result.with_error_message(None).with_num_partitions(count(topic)).with_replication_factor(COPIES),
             Err(failure) => result.with_error_code(failure.code.code()).with_error_message(failure.message),
@@ -125,6 +136,14 @@ async fn creation(broker: &Broker, topic: &CreatableTopic, count: i32, is_trial:
     check_topic_name(&topic.name).map_err(refuse)?;
     if !topic.assignments.is_empty() {
         return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, NO_ASSIGNMENTS));
+    }
+    if broker.meta.version() < ClusterVersion::THIRD {
+        let asking = broker.meta.query(CanOutput([(topic.name.to_string(), 1)].into()));
+        if let Err(OutputRefusal::Topic(_, TopicRefusal::Exists)) =
+            broker.patiently(asking).await.map_err(|_| ErrorCode::RequestTimedOut)?
+        {
+            return Err(Failure::new(ErrorCode::PolicyViolation, NAME_WAS_USED));
+        }
     }
     let mut config = TopicConfig::default();
     if !topic.configs.is_empty() {
@@ -146,7 +165,10 @@ pub(super) async fn grow(
     request: CreatePartitionsRequest,
 ) -> Result<CreatePartitionsResponse> {
     check_commands(request.topics.len())?;
-    let changes = request.topics.iter().map(|topic| growth(topic, request.validate_only)).collect();
+    if broker.meta.version() < ClusterVersion::THIRD {
+        broker.refresh_layout().await?;
+    }
+    let changes = request.topics.iter().map(|topic| growth(broker, topic, request.validate_only)).collect();
     let results = request.topics.iter().zip(submit(broker, guest, line, changes).await?).map(|(topic, outcome)| {
         let result = CreatePartitionsTopicResult::default().with_name(topic.name.clone());
         match outcome {
@@ -157,9 +179,17 @@ pub(super) async fn grow(
     Ok(CreatePartitionsResponse::default().with_results(results.collect()))
 }
 
-fn growth(topic: &CreatePartitionsTopic, is_trial: bool) -> Result<TopicChange, Failure> {
+fn growth(broker: &Broker, topic: &CreatePartitionsTopic, is_trial: bool) -> Result<TopicChange, Failure> {
     if topic.assignments.as_ref().is_some_and(|assignments| !assignments.is_empty()) {
         return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, NO_ASSIGNMENTS));
+    }
+    let has_used_numbers = |grown: &Topic| {
+        (grown.partitions as i32..topic.count.min(MOST_TOPIC_PARTITIONS as i32)).any(|it| grown.former_end(it) > 0)
+    };
+    if broker.meta.version() < ClusterVersion::THIRD
+        && broker.view.borrow().layout.topics.get(topic.name.as_str()).is_some_and(has_used_numbers)
+    {
+        return Err(Failure::new(ErrorCode::PolicyViolation, NAME_WAS_USED));
     }
     Ok(TopicChange::Grow(AddPartitions {
         name: possible_name(&topic.name)?,

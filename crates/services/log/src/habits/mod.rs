@@ -7,7 +7,7 @@ mod outdating;
 
 use std::cell::Cell;
 
-use kafka_protocol::messages::{ApiKey, ApiVersionsRequest};
+use kafka_protocol::messages::ApiKey;
 use tokio::sync::Notify;
 use weir_runtime::Moment;
 
@@ -63,8 +63,6 @@ impl Purpose {
 #[derive(Default)]
 pub(crate) struct Habits {
     software: Cell<Option<Software>>,
-    is_foreign: Cell<bool>,
-    checks_epochs: Cell<bool>,
     /// The version in which it asked for versions, if it did.
     greeting: Cell<Option<i16>>,
     /// Whether it has taken its one leader by that broker's other id, since it last asked who leads.
@@ -81,26 +79,7 @@ pub(crate) struct Habits {
 impl Habits {
     /// `name` is that of the client's software, or its id.
     pub fn note_name(&self, name: &str) {
-        self.is_foreign.update(|known| known || !["", weir_kafka::CLIENT_ID].contains(&name));
-        self.checks_epochs.update(|known| known || ["apache-kafka-java", "kgo"].contains(&name));
         self.software.update(|known| known.or_else(|| Some(CLIENTS.iter().find(|(it, _)| name.starts_with(it))?.1)));
-    }
-
-    pub fn note_greeting(&self, greeting: &ApiVersionsRequest) {
-        let (name, version) = (greeting.client_software_name.as_str(), greeting.client_software_version.as_str());
-        self.note_name(name);
-        // Some bindings give their own version first.
-        let mut numbers =
-            version.rsplit("rdkafka-").take(1).flat_map(|it| it.split('.')).map(|it| it.parse::<u32>().ok());
-        let is_recent = (numbers.next().flatten(), numbers.next().flatten()) >= (Some(2), Some(8));
-        let is_librdkafka = matches!(self.software.get(), Some(Software::Confluent | Software::Librdkafka));
-        self.checks_epochs.update(|known| known || is_librdkafka && is_recent);
-    }
-
-    /// Whether it asks where the epoch of its position has ended, once it hears of a newer one. sarama, for one, sends the
-    /// newer one without that.
-    pub fn checks_epochs(&self) -> bool {
-        self.checks_epochs.get()
     }
 
     pub fn note_request(&self, key: ApiKey, version: i16) {
@@ -110,11 +89,6 @@ impl Habits {
         self.latest_purpose.update(|purpose| purpose.max(Purpose::of(key)));
         self.purpose.update(|purpose| purpose.max(Purpose::of(key)));
         self.idle_since.set(None);
-    }
-
-    /// Whether it is another client than Weir's own.
-    pub fn is_foreign(&self) -> bool {
-        self.is_foreign.get()
     }
 
     /// Whether it has asked for nothing but the broker's versions.

@@ -299,7 +299,7 @@ fn many_producers_carry_on_long_after_their_topic_was_made_again_twice() {
         let query = weir_catalog::log::ReadSequences(vec![weir_catalog::log::PartitionId(0)]);
         assert!(world.cluster.query(query).await.1[0].1.notes.is_empty(), "notes keep the deleted records' extents");
         // In this version any broker takes them, and relays.
-        for (offset, producer) in (0..).zip(producers) {
+        for (offset, producer) in (12..).zip(producers) {
             let mut connection = world.connect_to(&world.cluster.machines[offset as usize % 5]).await;
             let (request, mut answered) = (produce(batch("new", 0, Some(producer.after(1)))), -1);
             for _ in 0..6 {
@@ -331,7 +331,7 @@ fn a_producer_carries_on_in_order_in_a_topic_that_was_made_again() {
         }
         assert_eq!(
             [send("c", new).await, send("d", new.after(1)).await],
-            [Ok(2), Ok(3)],
+            [Ok(3), Ok(4)],
             "the old producer is shut out"
         );
         assert_eq!(world.values().await, ["a", "b", "c", "d"]);

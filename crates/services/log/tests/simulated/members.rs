@@ -4,14 +4,11 @@ use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::Encodable;
-use weir_kafka::{Batch, Connection, ErrorCode};
-use weir_simulator::{check_seeds, simulate};
+use weir_kafka::Connection;
+use weir_simulator::check_seeds;
 
-use crate::groups::{GROUP, commit, commit_as, committed, join, join_request};
-use crate::late::{make_again, tool};
-use crate::live_groups::{answer, consume};
-use crate::punctual::open_as;
-use crate::topics::fill;
+use crate::groups::{GROUP, commit_as, committed, join, join_request};
+use crate::live_groups::consume;
 use crate::world::*;
 
 fn versioned(message: impl Encodable) -> Bytes {
@@ -70,26 +67,5 @@ fn a_coordinator_that_comes_back_takes_no_commit_that_a_former_member_left_with_
         coordinator.resume();
         simulation.sleep(seconds(5)).await;
         assert_eq!(committed(&world).await, Some(50));
-    });
-}
-
-#[test]
-fn a_consumer_that_is_no_member_commits_only_what_it_read_in_the_present_topic() {
-    simulate(0, async |simulation| {
-        let world = World::start(&simulation, 1, |_| {}).await;
-        let read_one = async || {
-            fill(&world, &["a record"]).await;
-            let mut fetched = open_as(&world, &world.leader().await, "any").await.call(&fetch(0)).await.unwrap();
-            let batch = Batch::all_in(fetched.responses[0].partitions[0].records.take().unwrap()).next().unwrap();
-            let mut request = commit(batch.next_offset());
-            request.topics[0].partitions[0].committed_leader_epoch = batch.leader_epoch().unwrap_or(-1);
-            request
-        };
-        let former = read_one().await;
-        make_again(&mut tool(&world).await).await;
-        let mut connection = tool(&world).await;
-        assert_eq!(answer(&mut connection, &former).await, Some(ErrorCode::IllegalGeneration));
-        assert_eq!(committed(&world).await, None);
-        assert_eq!(answer(&mut connection, &read_one().await).await, None);
     });
 }

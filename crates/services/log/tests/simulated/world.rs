@@ -145,12 +145,14 @@ impl World {
     pub async fn read(&self, number: usize, offset: i64, settings: ConsumerSettings) -> Result<Vec<String>, Error> {
         let end = self.client.list_offsets(&self.partitions[number..=number], Position::Latest).await?[0];
         let mut consumer = Consumer::new(&self.client, settings, vec![(self.partitions[number].clone(), offset)]);
-        let (mut reader, mut values) = (BatchReader::default(), Vec::new());
+        let (mut reader, mut values, mut first) = (BatchReader::default(), Vec::new(), None);
         loop {
             let fetched = consumer.next().await?;
+            // It is `offset`, unless the partition began above that.
+            let first = *first.get_or_insert(fetched.from_offset);
             for batch in &fetched.batches {
                 for record in reader.records(batch, fetched.from_offset).unwrap().map(Result::unwrap) {
-                    assert_eq!(record.offset, offset + values.len() as i64);
+                    assert_eq!(record.offset, first + values.len() as i64);
                     values.push(String::from_utf8(record.value.unwrap().to_vec()).unwrap());
                 }
             }
