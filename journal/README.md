@@ -21,6 +21,7 @@ ones to quote.
 | [formats](formats.md) | replaying old journals with a frozen catalog, converting by names, and six encodings |
 | [cluster-version](cluster-version.md) | one version that is raised by hand, a stand-in for the next release, and stored samples |
 | [large-catalog](large-catalog.md) | snapshots in pieces, and scans in batches, for 1.6 million extents |
+| [paged-views](paged-views.md) | readers get what changed, in pages, and the leader never walks the ledger's runs |
 | [jobs-by-id](jobs-by-id.md) | the catalog keeps each job under an id, in the format of 0.3.0 |
 | [moving-votes](moving-votes.md) | a voter's slot passes to another machine with its journal |
 | [adding-columns](adding-columns.md) | files say how many columns they have |

@@ -71,7 +71,7 @@ Every bill was right. A voter whose journal was then deleted had read the leader
 
 ## What is left
 
-- The first piece, and the clone, grow with the ledger's runs: by 0.1 MB a minute in the run above, until changes expire after two hours. Each commit goes through those runs.
+- The first piece, and the clone, grow with the ledger's runs: by 0.1 MB a minute in the run above, until changes expire after two hours. Each commit goes through those runs. [Mended since](paged-views.md).
 - Extents that are spared for a backup, a checkpoint's extents and a topic's own segments are in plain collections.
 - `Miscounted` and `ListCopies` still scan. Only tests and `weir chaos` ask them.
 - Entries of 0.1.0 are converted on the voter's thread, once for each batch of them. The extents now bypass the tree, but a large old catalog has not been timed.

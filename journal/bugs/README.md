@@ -518,3 +518,4 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [The old `AlterConfigs` dropped the retention that a job had set](old-alter-configs-drops-retention.md)
 - [Four stories that fail on some seeds](stories-that-fail-on-other-seeds.md)
 - [A short outage of the bucket hid a rollback](W1-a-short-outage-hid-a-rollback.md)
+- [A ledger node that started deposed one leader after another](../paged-views.md)

@@ -60,6 +60,12 @@ pub trait Query: Into<AnyQuery> {
     fn answer_in(&self, _job_id: JobId, catalog: &Catalog) -> Self::Reply {
         self.answer(catalog)
     }
+
+    /// Whether the time that the answer takes grows with the extents or the epochs. The voters' leader then leaves it to
+    /// another thread. Such a query is not for watching.
+    fn is_long(&self, _: &Catalog) -> bool {
+        false
+    }
 }
 
 /// A question about one job. As a bare [`Query`] it is about the first job.
@@ -69,6 +75,11 @@ pub trait JobQuery: Into<AnyQuery> {
 
     /// Answers it for the job `job_id`, which exists.
     fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply;
+
+    /// As in [`Query`].
+    fn is_long(&self, _: &Catalog) -> bool {
+        false
+    }
 }
 
 impl<Q: JobQuery> Query for Q {
@@ -80,6 +91,10 @@ impl<Q: JobQuery> Query for Q {
 
     fn answer_in(&self, job_id: JobId, catalog: &Catalog) -> Q::Reply {
         self.answer_for(job_id, catalog)
+    }
+
+    fn is_long(&self, catalog: &Catalog) -> bool {
+        JobQuery::is_long(self, catalog)
     }
 }
 
@@ -179,6 +194,13 @@ macro_rules! queries {
             fn show_formats(sampler: &mut impl Sampler) {
                 $(sampler.tagged::<$module::$name>(concat!("query ", $number));
                 sampler.tagged::<<$module::$name as Query>::Reply>(concat!("reply to query ", $number));)*
+            }
+
+            /// See [`Query::is_long`].
+            pub fn is_long(&self, catalog: &Catalog) -> bool {
+                match self {
+                    $(AnyQuery::$name(query) => Query::is_long(query, catalog),)*
+                }
             }
 
             /// Encodes the answer.

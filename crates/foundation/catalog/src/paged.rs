@@ -1,18 +1,16 @@
-//! A sorted map for the parts of the catalog that grow with the number of extents.
+//! A sorted map for the parts of the catalog that grow with the number of extents or runs.
 //!
 //! Its entries lie in pages, which a clone shares until one side changes them. So a voter can freeze a catalog of
 //! millions of extents at once, and go on applying commands while another thread encodes the frozen one.
 
 use std::collections::BTreeMap;
-use std::ops::Index;
+use std::ops::{Index, Range};
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-const PAGE_ENTRIES: usize = 1024;
-
 #[derive(Clone, Debug)]
-pub(crate) struct PagedMap<K, V> {
+pub(crate) struct PagedMap<K, V, const PAGE_ENTRIES: usize = 1024> {
     /// In order, and none is empty. Each comes with a key that is above all keys before it, and above none of its own.
     pages: Vec<(K, Page<K, V>)>,
     length: usize,
@@ -20,13 +18,13 @@ pub(crate) struct PagedMap<K, V> {
 
 type Page<K, V> = Arc<Vec<(K, V)>>;
 
-impl<K, V> Default for PagedMap<K, V> {
+impl<K, V, const PAGE_ENTRIES: usize> Default for PagedMap<K, V, PAGE_ENTRIES> {
     fn default() -> Self {
         PagedMap { pages: Vec::new(), length: 0 }
     }
 }
 
-impl<K: Copy + Ord, V: Clone> PagedMap<K, V> {
+impl<K: Copy + Ord, V: Clone, const PAGE_ENTRIES: usize> PagedMap<K, V, PAGE_ENTRIES> {
     pub fn len(&self) -> usize {
         self.length
     }
@@ -101,6 +99,15 @@ impl<K: Copy + Ord, V: Clone> PagedMap<K, V> {
         entries.map(|(key, value)| (key, value))
     }
 
+    /// The values whose keys lie in a range. There are none if it ends before it starts.
+    pub fn values_in(&self, Range { start, end }: Range<K>) -> impl Iterator<Item = &V> {
+        let pages = self.pages[self.page_of(&start)..].iter().take_while(move |(bound, _)| *bound < end);
+        pages.flat_map(move |(_, entries)| {
+            let [from, to] = [start, end].map(|limit| entries.partition_point(|(key, _)| *key < limit));
+            entries[from.min(to)..to].iter().map(|(_, value)| value)
+        })
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = &K> {
         self.iter().map(|(key, _)| key)
     }
@@ -132,7 +139,7 @@ impl<K: Copy + Ord, V: Clone> Index<&K> for PagedMap<K, V> {
     }
 }
 
-impl<K: Copy + Ord, V: Clone> FromIterator<(K, V)> for PagedMap<K, V> {
+impl<K: Copy + Ord, V: Clone, const N: usize> FromIterator<(K, V)> for PagedMap<K, V, N> {
     fn from_iter<Entries: IntoIterator<Item = (K, V)>>(entries: Entries) -> Self {
         let mut map = PagedMap::default();
         entries.into_iter().for_each(|(key, value)| _ = map.insert(key, value));
@@ -140,13 +147,15 @@ impl<K: Copy + Ord, V: Clone> FromIterator<(K, V)> for PagedMap<K, V> {
     }
 }
 
-impl<K: Copy + Ord + Serialize, V: Clone + Serialize> Serialize for PagedMap<K, V> {
+impl<K: Copy + Ord + Serialize, V: Clone + Serialize, const N: usize> Serialize for PagedMap<K, V, N> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_map(Vec::from_iter(self.iter()))
     }
 }
 
-impl<'de, K: Copy + Ord + Deserialize<'de>, V: Clone + Deserialize<'de>> Deserialize<'de> for PagedMap<K, V> {
+impl<'de, K: Copy + Ord + Deserialize<'de>, V: Clone + Deserialize<'de>, const N: usize> Deserialize<'de>
+    for PagedMap<K, V, N>
+{
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         BTreeMap::deserialize(deserializer).map(PagedMap::from_iter)
     }
@@ -159,7 +168,7 @@ mod tests {
 
     #[test]
     fn it_behaves_like_a_btree_and_a_clone_never_changes() {
-        let (mut map, mut model, mut clones) = (PagedMap::default(), BTreeMap::new(), Vec::new());
+        let (mut map, mut model, mut clones) = (PagedMap::<_, _>::default(), BTreeMap::new(), Vec::new());
         for step in 0..120_000_u64 {
             let random = Tokenizer::new(0).bytes(&step.to_le_bytes()).0;
             let key = (random >> 8) % 8000;
@@ -172,6 +181,7 @@ mod tests {
             let other = key.wrapping_mul(31) % 8000;
             assert_eq!(map.get_mut(&other).map(|it| *it += 1), model.get_mut(&other).map(|it| *it += 1));
             assert!(map.iter_from(other).take(3).eq(model.range(other..).take(3)));
+            assert!(map.values_in(other..other + 9).eq(model.range(other..other + 9).map(|(_, value)| value)));
             assert_eq!((map.len(), map.last_key()), (model.len(), model.keys().next_back()));
             clones.extend(step.is_multiple_of(7000).then(|| (map.clone(), model.clone())));
         }

@@ -27,4 +27,8 @@ impl Query for Miscounted {
         excess.retain(|_, excess| *excess != 0);
         excess
     }
+
+    fn is_long(&self, _: &Catalog) -> bool {
+        true
+    }
 }

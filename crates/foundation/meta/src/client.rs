@@ -10,6 +10,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use weir_catalog::changes::{Change, Outcome, Registration, Rewound, Submission};
 use weir_catalog::intents::Intent;
 use weir_catalog::jobs::{JobId, NoSuchJob};
+use weir_catalog::pieces::PieceId;
 use weir_catalog::sessions::{ClusterId, Role, SessionId};
 use weir_catalog::timelines::Position;
 use weir_catalog::versions::Rehearse;
@@ -175,11 +176,12 @@ impl Meta {
     pub async fn copy_catalog(&self) -> Vec<Bytes> {
         let ask = |ask| self.shared.ask(ask, Bytes::new());
         loop {
-            let (frozen_at, mut id, mut pieces) = (decode(ask(Ask::Freeze).await), Default::default(), Vec::new());
+            let (frozen_at, mut id, mut pieces) = (decode(ask(Ask::Freeze).await), PieceId::FIRST, Vec::new());
             // A new leader has not got the frozen catalog.
-            while let outcome @ Outcome::Replied(_) = ask(Ask::Piece(frozen_at, id)).await {
-                let CatalogPiece { bytes, next } = decode(outcome);
-                pieces.push(bytes);
+            while let outcome @ Outcome::Replied(_) = ask(Ask::for_piece(frozen_at, id)).await {
+                let piece: CatalogPiece = decode(outcome);
+                let next = piece.next();
+                pieces.push(piece.bytes);
                 let Some(next) = next else { return pieces };
                 id = next;
             }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
 use weir_catalog::changes::Outcome;
-use weir_catalog::pieces::PieceId;
+use weir_catalog::pieces::{PieceId, PlainPieceId, RunPieceId};
 use weir_catalog::plan::{Membership, MembershipVersion};
 use weir_catalog::sessions::SessionId;
 use weir_catalog::timelines::Position;
@@ -121,18 +121,43 @@ pub(crate) enum Ask {
     /// Keeps the catalog as it is now for a while. The answer is its position.
     Freeze,
     /// The answer is a [`CatalogPiece`] of the catalog that was frozen there, or none if that is gone.
-    Piece(Position, PieceId),
+    Piece(Position, PlainPieceId),
     /// The message that is new in [`ClusterVersion::REHEARSAL`].
     Rehearse(Rehearsal),
+    /// As [`Ask::Piece`], for an id that only a leader at cluster version 3 gives out.
+    RunPiece(Position, RunPieceId),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CatalogPiece {
     pub bytes: Bytes,
-    pub next: Option<PieceId>,
+    next: Option<PlainPieceId>,
+    #[serde(default)]
+    next_runs: Option<RunPieceId>,
+}
+
+impl CatalogPiece {
+    pub fn new((bytes, next): (Bytes, Option<PieceId>)) -> CatalogPiece {
+        match next {
+            None => CatalogPiece { bytes, next: None, next_runs: None },
+            Some(PieceId::Plain(id)) => CatalogPiece { bytes, next: Some(id), next_runs: None },
+            Some(PieceId::Runs(id)) => CatalogPiece { bytes, next: None, next_runs: Some(id) },
+        }
+    }
+
+    pub fn next(&self) -> Option<PieceId> {
+        self.next.map(PieceId::Plain).or(self.next_runs.map(PieceId::Runs))
+    }
 }
 
 impl Ask {
+    pub fn for_piece(frozen_at: Position, id: PieceId) -> Ask {
+        match id {
+            PieceId::Plain(id) => Ask::Piece(frozen_at, id),
+            PieceId::Runs(id) => Ask::RunPiece(frozen_at, id),
+        }
+    }
+
     /// Whether the leader may hold it for as long as [`LONGEST_WATCH`].
     pub fn is_slow(self) -> bool {
         matches!(self, Ask::Watch { .. } | Ask::Witness { .. })

@@ -50,11 +50,12 @@ use crate::source::Source;
 /// `host` must be a real one: this uses the operating system's sockets and processes.
 pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> io::Result<Infallible> {
     let listener = protocol::listen(settings.listen)?;
-    let source = Source::new(host.clone(), meta.clone(), Reader::new(host.clone(), meta.clone(), store.clone()));
+    let reader = Reader::new(host.clone(), meta.clone(), store);
+    let source = Source::new(host.clone(), meta, reader.clone());
     let threads = tokio::runtime::Handle::current();
     let offload: Offload = Arc::new(move |work| drop(threads.spawn_blocking(work)));
     let maintenance = weir_ledger::Settings { offload: Some(offload), ..Default::default() };
-    let _maintenance = host.spawn(weir_ledger::maintain(host.clone(), meta, store, maintenance));
+    let _maintenance = host.spawn(weir_ledger::maintain(reader, maintenance));
     Ok(protocol::accept(listener, Rc::new(Node::new(host, source, settings))).await)
 }
 

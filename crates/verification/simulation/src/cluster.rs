@@ -236,7 +236,7 @@ impl Cluster {
             let store = Store::new(host.clone(), meta.clone());
             let reader = weir_ledger::Reader::new(host.clone(), meta.clone(), store.clone());
             let settings = weir_ledger::Settings { period, ..weir_ledger::Settings::default() };
-            let maintenance = weir_ledger::maintain(host, meta.clone(), store, settings);
+            let maintenance = weir_ledger::maintain(weir_ledger::Reader::new(host, meta.clone(), store), settings);
             futures::join!(maintenance, output.keep_reading(&simulation, &meta, reader, curiosity))
         });
     }

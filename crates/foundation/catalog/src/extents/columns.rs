@@ -119,6 +119,10 @@ impl Extents {
         std::mem::take(&mut self.extents).len()
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.extents.is_empty()
+    }
+
     /// Takes in `all`, and says how many they are. Fails if one names a store that there is not.
     pub(crate) fn index(&mut self, Unindexed { extents: all, settled, objects, .. }: Unindexed) -> Option<usize> {
         let (mut lists, mut queue) = (vec![Vec::new(); self.stores.len()], Vec::new());

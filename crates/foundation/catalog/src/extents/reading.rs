@@ -91,4 +91,8 @@ impl Query for ListCopies {
         let stores = catalog.extents.stores.iter().filter(|store| store.machine == self.machine);
         stores.flat_map(|store| store.copies.iter()).map(|(copy, extent)| (*copy, *extent)).collect()
     }
+
+    fn is_long(&self, _: &Catalog) -> bool {
+        true
+    }
 }

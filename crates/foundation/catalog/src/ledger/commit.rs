@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::version::ClusterVersion;
 
 use super::{Bounds, File, Ledger, Readers, Refusal, Run, RunId, TableFiles, TransactionId, digest, release_retired};
 use crate::extents::Extents;
@@ -14,6 +15,9 @@ use crate::{Catalog, Context, JobCommand, JobQuery};
 
 /// A repeated commit is recognised for this many epochs, however briefly changes are kept.
 const FEWEST_REMEMBERED: usize = 256;
+/// One commit lets about this many runs expire at most. Hours of epochs are due at once when a job has stood still or
+/// the retention is shortened, and dropping them all would hold every voter up.
+const MOST_EXPIRING_RUNS: usize = 16 * 1024;
 
 /// Commits some of an epoch's transactions. Repeating it is harmless.
 ///
@@ -172,7 +176,10 @@ fn commit(
         if job_id == JobId::FIRST {
             catalog.note_topics_read(&description);
         }
-        catalog.jobs[job_id].ledger.show(description, context, &mut catalog.readers, &mut catalog.extents);
+        let ledger = &mut catalog.jobs[job_id].ledger;
+        ledger.show(description, context, &mut catalog.readers, &mut catalog.extents);
+        ledger.expire(context.running_ms, catalog.plan.version);
+        ledger.retire_runs(&mut catalog.readers);
     }
     let progress = if catalog.jobs[job_id].ledger.head() >= epoch { Progress::Visible } else { Progress::Pending };
     release_retired(catalog);
@@ -260,15 +267,18 @@ impl Ledger {
         let (committed_at_ms, shown_at_ms) = (decided_at_ms.unwrap_or(context.now_ms), context.running_ms);
         self.visible.push_back(VisibleEpoch { epoch, shown_at_ms, description_digest: digest(&description) });
         self.unarchived.push_back(Arc::new(EpochRecord { epoch, committed_at_ms, offsets: description.offsets }));
-        self.expire(shown_at_ms);
-        self.retire_runs(readers);
     }
 
-    fn expire(&mut self, running_ms: u64) {
+    fn expire(&mut self, running_ms: u64, version: ClusterVersion) {
         let oldest_ms = running_ms.saturating_sub(self.retention.duration.as_millis().try_into().unwrap_or(u64::MAX));
         let too_old = self.visible.partition_point(|visible| visible.shown_at_ms < oldest_ms);
         let too_many = self.retention.epochs.map_or(0, |kept| self.visible.len().saturating_sub(kept.max(1) as usize));
-        let gone = too_old.max(too_many);
+        let mut gone = too_old.max(too_many);
+        if version >= ClusterVersion::THIRD {
+            let gone_before = self.visible.partition_point(|visible| visible.epoch <= self.expired);
+            // More than one, so that it catches up however many tables there are.
+            gone = gone.min(gone_before + (MOST_EXPIRING_RUNS / self.tables.len()).max(2));
+        }
         if let Some(latest_gone) = gone.checked_sub(1) {
             self.expired = self.expired.max(self.visible[latest_gone].epoch);
         }

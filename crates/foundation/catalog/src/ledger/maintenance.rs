@@ -8,9 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
-use super::{
-    Bounds, EPOCH_OFFSETS, EPOCHS, File, Refusal, Run, RunId, check_files, cover, extents_of, release_retired,
-};
+use super::{Bounds, EPOCH_OFFSETS, EPOCHS, File, Refusal, Run, RunId, check_files, extents_of, release_retired};
 use crate::extents::{ExtentId, Extents, Span};
 use crate::job::Epoch;
 use crate::jobs::JobId;
@@ -49,8 +47,11 @@ impl JobCommand for Claim {
             .tables
             .get(&self.table)
             .ok_or_else(|| Refusal::NoSuchTable(self.table.clone()))?;
-        let is_done = |run: &Run| run.id.merged && run.id.epochs.contains(Bounds::only(self.epochs.last));
-        let outdated = table.runs.iter().any(|run| is_done(run) && run.id.epochs.first <= self.epochs.first);
+        let is_done = |run: &Run| run.id.epochs.contains(Bounds::only(self.epochs.last));
+        let outdated = table
+            .runs()
+            .merged_cover(Epoch(u64::MAX))
+            .any(|run| is_done(run) && run.id.epochs.first <= self.epochs.first);
         let rival = |claim: &Claim| claim.table == self.table && claim.epochs.overlaps(self.epochs);
         if outdated || Claims.answer_for(job_id, catalog).iter().any(rival) {
             return Err(Refusal::Overtaken);
@@ -115,9 +116,9 @@ impl JobCommand for InstallMerge {
         let table = ledger.tables.get(&self.table).ok_or_else(|| Refusal::NoSuchTable(self.table.clone()))?;
         let epochs = Bounds::around(self.inputs.iter().map(|input| input.epochs)).ok_or(Refusal::Overtaken)?;
         let id = RunId { epochs, merged: true };
-        let current = cover(&table.runs, ledger.head()).into_iter().map(|run| run.id);
+        let current = table.runs().cover(ledger.head()).map(|run| run.id);
         let unchanged = current.filter(|run| run.epochs.overlaps(epochs)).eq(self.inputs.iter().copied());
-        if table.position(id).is_ok() || !(unchanged || planted("ledger-installs-stale-merge")) {
+        if table.runs().get(id).is_some() || !(unchanged || planted("ledger-installs-stale-merge")) {
             return Err(Refusal::Overtaken);
         }
         check_files(extents, self.indexes.iter().map(|(_, index)| index))?;
@@ -126,12 +127,8 @@ impl JobCommand for InstallMerge {
         let changed = readers.next_version();
         let table = ledger.tables.get_mut(&self.table).expect("it was found above");
         for (input, index) in self.indexes.into_iter().filter(|(input, _)| !input.merged) {
-            if let Ok(position) = table.position(input) {
-                table.put_epoch(
-                    Run { files: vec![index], changed, ..*table.runs[position] },
-                    [index.span.extent],
-                    extents,
-                );
+            if let Some(run) = table.runs().get(input) {
+                table.put_epoch(Run { files: vec![index], changed, ..**run }, [index.span.extent], extents);
             }
         }
         table.add_merged(Run { added: self.added, ..Run::merged(epochs, self.files, changed) }, used, extents);

@@ -8,13 +8,16 @@
 mod commit;
 mod maintenance;
 mod names;
+mod pieces;
 mod prepare;
 mod readers;
 mod reading;
 mod refusal;
+mod run_set;
 mod runs;
 mod schema;
 mod stored;
+mod table;
 #[cfg(test)]
 mod tests;
 
@@ -26,13 +29,15 @@ use serde::{Deserialize, Serialize};
 pub use commit::{Commit, CommitMore, EpochDescription, EpochRecord, Head, Offset, Progress, SkipEpochs};
 pub use maintenance::{Abandon, Claim, Claims, InstallArchive, InstallMerge, Retention};
 pub use names::{DropEpoch, EpochRoom, KeepEpoch, ListNamedEpochs, NamedEpoch, is_epoch_name};
+pub(crate) use pieces::RunPiece;
 pub use prepare::{
     Abort, CanDeclare, Declare, Fence, ListPrepared, Prepare, SurveyWaiting, TableFiles, TransactionId, Waiting,
 };
 pub use readers::{Pin, Readers, Unpin, Version};
 pub use reading::{CountRuns, ReadView, TableUpdate, ViewUpdate};
 pub use refusal::Refusal;
-pub use runs::{Bounds, File, Run, RunId, cover};
+pub use run_set::{Readable, RunSet};
+pub use runs::{Bounds, File, Run, RunId};
 pub use schema::{ColumnSchema, ColumnType, EPOCH_OFFSETS, EPOCHS, LOG_GAPS, TableSchema};
 pub(crate) use stored::StoredLedger;
 
@@ -40,7 +45,7 @@ use crate::extents::{ExtentId, Extents};
 use crate::job::{Epoch, Generation};
 use crate::sessions::SessionId;
 use readers::release_retired;
-use runs::Table;
+use table::Table;
 
 /// What the catalog knows of one job's tables, transactions and epochs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,8 +116,8 @@ impl Ledger {
     fn retire_runs(&mut self, readers: &mut Readers) {
         let first_kept = self.visible.partition_point(|visible| visible.epoch <= self.expired);
         let oldest_kept = self.visible.get(first_kept).map_or(Epoch(0), |oldest| oldest.epoch);
-        let named = self.names.values().map(|named| named.epoch).collect();
-        for extent in self.tables.values_mut().flat_map(|table| table.retire(oldest_kept, &named)) {
+        let readable = Readable { oldest_kept, named: self.names.values().map(|named| named.epoch).collect() };
+        for extent in self.tables.values_mut().flat_map(|table| table.retire(&readable)) {
             readers.retire(extent);
         }
     }

@@ -122,4 +122,8 @@ impl JobQuery for ListNamedEpochs {
         };
         ledger.names.iter().zip(&extra).map(room).collect()
     }
+
+    fn is_long(&self, _: &Catalog) -> bool {
+        true
+    }
 }

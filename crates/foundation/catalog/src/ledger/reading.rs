@@ -1,15 +1,27 @@
-//! What readers learn from the catalog, and how they keep it valid.
+//! What readers learn from the catalog.
+//!
+//! A reader is told which runs were added or changed after the version that it has, and works out for itself which are
+//! [retired](super::RunSet::retire). A reader that is far behind, or new, is told so in pages, oldest change first. A run
+//! that changes meanwhile moves to a later page, so the last page leaves the reader with the ledger of one moment. The
+//! voters keep nothing for a reader, and any leader can answer any page.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EpochRecord, Run, RunId, Table, TableSchema, Version, cover};
+use super::{EpochRecord, Ledger, Run, RunId, Table, TableSchema, Version};
 use crate::incarnations::Gaps;
 use crate::job::Epoch;
 use crate::jobs::JobId;
 use crate::{Catalog, JobQuery};
+
+/// A page has about this many files, this many kept epochs, and this many offsets of epochs.
+const PAGE_ITEMS: usize = 2048;
+/// It also has at least this many versions and epochs, however large. So a reader catches up even if each commit fills a
+/// page, and several come during each round trip.
+const FEWEST_CHANGES: usize = 8;
 
 /// Asks what has changed since the view that the reader has. The answer is `None` if nothing has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,9 +32,15 @@ pub struct ReadView {
     pub head: Epoch,
     /// Its [`ViewUpdate::topics_version`].
     pub topics_version: usize,
+    /// Whether the reader takes pages. A reader of 0.3.0 does not, and a leader of 0.3.0 answers as if none did.
+    #[serde(default)]
+    pub is_paged: bool,
+    /// How many columns the view's tables have in all. Tables and columns are only ever added.
+    #[serde(default)]
+    pub columns: usize,
 }
 
-/// What turns a reader's view into the current one.
+/// What turns a reader's view into the current one, or a page of that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ViewUpdate {
     /// The current version.
@@ -39,7 +57,7 @@ pub struct ViewUpdate {
     pub first_unarchived: Epoch,
     /// The records that are not in a file, and are new to the reader.
     pub new_records: Vec<Arc<EpochRecord>>,
-    /// Every table.
+    /// Every table. A page leaves out those with no change, unless a table or a column has been added.
     pub tables: Vec<TableUpdate>,
     /// A pin below this version holds some extent back.
     pub last_retirement: Version,
@@ -49,6 +67,9 @@ pub struct ViewUpdate {
     pub names: BTreeMap<String, Epoch>,
     /// All of them.
     pub gaps: Gaps,
+    /// What to ask next, if this page is not the last. Until the last, the view lacks runs or epochs, and must not be read.
+    #[serde(default)]
+    pub next: Option<ReadView>,
 }
 
 /// One table in a [`ViewUpdate`].
@@ -56,9 +77,9 @@ pub struct ViewUpdate {
 pub struct TableUpdate {
     /// Its schema.
     pub schema: TableSchema,
-    /// The runs that the reader has, and that have not changed.
+    /// The runs that the reader has, and that have not changed. A page does not list them.
     pub unchanged: Vec<RunId>,
-    /// All its other runs.
+    /// The runs that were added or changed.
     pub changed: Vec<Arc<Run>>,
 }
 
@@ -66,35 +87,99 @@ impl JobQuery for ReadView {
     type Reply = Option<ViewUpdate>;
 
     fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply {
-        let ledger = &catalog.jobs[job_id].ledger;
-        let first_new = || ledger.visible.partition_point(|visible| visible.epoch <= self.head.max(ledger.expired));
+        let (ledger, version) = (&catalog.jobs[job_id].ledger, catalog.readers.version);
         let topics_version = catalog.log.topics_version();
-        let topics = (topics_version != self.topics_version).then(|| catalog.log.topic_names());
-        (catalog.readers.version != self.version || topics.is_some()).then(|| ViewUpdate {
-            topics: topics.map(|names| names.cloned().collect()),
+        if (version, topics_version) == (self.version, self.topics_version) {
+            return None;
+        }
+        let columns = ledger.tables.values().map(|table| table.schema.columns.len()).sum();
+        let last_version = self.is_paged.then(|| ledger.last_version_of_page(self.version)).flatten();
+        let last_epoch = self.is_paged.then(|| ledger.last_epoch_of_page(self.head)).flatten();
+        let head = last_epoch.unwrap_or(ledger.head());
+        let next = (last_version.is_some() || last_epoch.is_some()).then(|| {
+            // A question with the current version would get no answer.
+            let version = last_version.unwrap_or(Version(version.0 - 1));
+            ReadView { version, head, topics_version, is_paged: true, columns }
+        });
+        let tables = ledger
+            .tables
+            .values()
+            .map(|table| (table, table.changed_between(self.version, last_version.unwrap_or(version))));
+        let tables = tables.filter(|(_, changed)| !self.is_paged || self.columns != columns || !changed.is_empty());
+        Some(ViewUpdate {
+            topics: (topics_version != self.topics_version).then(|| catalog.log.topic_names().cloned().collect()),
             topics_version,
-            version: catalog.readers.version,
+            version,
             head: ledger.head(),
             expired: ledger.expired,
-            new_epochs: ledger.visible.range(first_new()..).map(|visible| visible.epoch).collect(),
+            new_epochs: ledger.kept_after(self.head).take_while(|&epoch| epoch <= head).collect(),
             first_unarchived: ledger.unarchived.front().map_or(Epoch(u64::MAX), |record| record.epoch),
-            new_records: ledger.unarchived.iter().filter(|record| record.epoch > self.head).cloned().collect(),
-            tables: ledger.tables.values().map(|table| self.update(table)).collect(),
+            new_records: ledger.records_after(self.head).take_while(|record| record.epoch <= head).cloned().collect(),
+            tables: tables.map(|(table, changed)| self.update(table, changed)).collect(),
             last_retirement: catalog.readers.last_retirement,
             names: ledger.names.iter().map(|(name, named)| (name.clone(), named.epoch)).collect(),
             gaps: catalog.gaps(),
+            next,
         })
+    }
+
+    fn is_long(&self, catalog: &Catalog) -> bool {
+        !self.is_paged && (catalog.readers.version, catalog.log.topics_version()) != (self.version, self.topics_version)
     }
 }
 
 impl ReadView {
-    fn update(&self, table: &Table) -> TableUpdate {
-        TableUpdate {
-            schema: table.schema.clone(),
-            unchanged: table.runs.iter().filter(|run| run.changed <= self.version).map(|run| run.id).collect(),
-            changed: table.runs.iter().filter(|run| run.changed > self.version).cloned().collect(),
-        }
+    fn update(&self, table: &Table, changed: Vec<Arc<Run>>) -> TableUpdate {
+        let listed = if self.is_paged { Vec::new() } else { table.runs().all() };
+        let unchanged = listed.into_iter().filter(|run| run.changed <= self.version).map(|run| run.id).collect();
+        TableUpdate { schema: table.schema.clone(), unchanged, changed }
     }
+}
+
+impl Ledger {
+    fn kept_after(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
+        let first = self.visible.partition_point(|visible| visible.epoch <= epoch.max(self.expired));
+        self.visible.range(first..).map(|visible| visible.epoch)
+    }
+
+    fn records_after(&self, epoch: Epoch) -> impl Iterator<Item = &Arc<EpochRecord>> {
+        self.unarchived.range(self.unarchived.partition_point(|record| record.epoch <= epoch)..)
+    }
+
+    fn last_epoch_of_page(&self, known: Epoch) -> Option<Epoch> {
+        let by_epochs = end_of_page(self.kept_after(known).map(|epoch| (epoch, 1)));
+        let by_records = end_of_page(self.records_after(known).map(|record| (record.epoch, record.offsets.len())));
+        by_epochs.into_iter().chain(by_records).min()
+    }
+
+    pub(super) fn last_version_of_page(&self, known: Version) -> Option<Version> {
+        let mut tables = Vec::from_iter(self.tables.values().map(|table| table.changed_after(known)));
+        let entry =
+            |table: usize, run: Option<&Arc<Run>>| run.map(|run| Reverse((run.changed, run.files.len(), table)));
+        let firsts = tables.iter_mut().enumerate().filter_map(|(table, runs)| entry(table, runs.next()));
+        let mut oldest = BinaryHeap::from_iter(firsts);
+        end_of_page(std::iter::from_fn(|| {
+            let Reverse((version, files, table)) = oldest.pop()?;
+            oldest.extend(entry(table, tables[table].next()));
+            Some((version, files))
+        }))
+    }
+}
+
+/// The key of the last of some sorted `changes` that a page takes, unless it takes them all. Each comes with its number of
+/// items. Changes with the same key stay together.
+fn end_of_page<Key: Copy + Eq>(changes: impl Iterator<Item = (Key, usize)>) -> Option<Key> {
+    let (mut last, mut keys, mut items) = (None, 0, 0);
+    for (key, count) in changes {
+        if last != Some(key) {
+            if keys >= FEWEST_CHANGES && items >= PAGE_ITEMS {
+                return last;
+            }
+            (last, keys) = (Some(key), keys + 1);
+        }
+        items += count.max(1);
+    }
+    None
 }
 
 /// Asks how many runs a reader of each table's newest rows has to merge. Compaction keeps them few.
@@ -106,6 +191,6 @@ impl JobQuery for CountRuns {
 
     fn answer_for(&self, job_id: JobId, catalog: &Catalog) -> Self::Reply {
         let ledger = &catalog.jobs[job_id].ledger;
-        ledger.tables.iter().map(|(name, table)| (name.clone(), cover(&table.runs, ledger.head()).len())).collect()
+        ledger.tables.iter().map(|(name, table)| (name.clone(), table.runs().cover(ledger.head()).count())).collect()
     }
 }

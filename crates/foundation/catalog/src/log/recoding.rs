@@ -193,4 +193,8 @@ impl Query for MeasureLog {
             is_settled: log.history.is_settled(),
         }
     }
+
+    fn is_long(&self, _: &Catalog) -> bool {
+        true
+    }
 }

@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use weir_catalog::Catalog;
 use weir_catalog::changes::Outcome;
 use weir_catalog::pieces::PieceId;
+use weir_catalog::{AnyQuery, Catalog, InJob};
 use weir_consensus::{LogId, Snapshot};
 
 use super::Server;
 use super::journal::Journal;
 use super::replay::{Replay, snapshot_of};
+use super::stakes::Stake;
 use super::voter::{Responder, respond};
 use crate::protocol::{CatalogPiece, encode};
 
@@ -24,7 +25,21 @@ pub(super) enum Work {
     Restore(Snapshot),
     /// Answer with a piece of a frozen catalog.
     Answer(Arc<Catalog>, PieceId, Responder),
+    /// Answer a query from a frozen catalog.
+    Query(Arc<Catalog>, LongQuery),
     Free(Arc<Catalog>),
+}
+
+/// A query that [takes long](AnyQuery::is_long), and whose read was confirmed in `term`.
+pub(super) struct LongQuery {
+    pub term: u64,
+    pub query: Box<InJob<AnyQuery>>,
+    pub stake: Stake,
+    pub responder: Responder,
+}
+
+pub(super) fn outcome_of(query: &InJob<AnyQuery>, catalog: &Catalog) -> Outcome {
+    query.answer(catalog).map_or_else(Outcome::NoSuchJob, |answer| Outcome::Replied(answer.into()))
 }
 
 impl Server {
@@ -62,11 +77,13 @@ impl Server {
             }
             Work::Answer(catalog, id, responder) => {
                 let position = catalog.history.timelines.latest();
-                let piece = host.compute(move || {
-                    let (bytes, next) = catalog.piece(id);
-                    encode(&CatalogPiece { bytes, next })
-                });
+                let piece = host.compute(move || encode(&CatalogPiece::new(catalog.piece(id))));
                 respond(responder, position, Outcome::Replied(piece.await));
+            }
+            Work::Query(catalog, LongQuery { term, query, stake, responder }) => {
+                let position = catalog.history.timelines.latest();
+                let outcome = host.compute(move || outcome_of(&query, &catalog)).await;
+                self.feed(|voter| voter.answered(term, stake, responder, position, outcome));
             }
             Work::Free(catalog) => host.compute(move || drop(catalog)).await,
         }

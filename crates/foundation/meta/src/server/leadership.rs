@@ -1,10 +1,12 @@
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::changes::{Change, Outcome, Rewound};
 use weir_catalog::health::Verdict;
 use weir_catalog::incarnations::{Folders, Reincarnation, Succession};
+use weir_catalog::pieces::PieceId;
 use weir_catalog::timelines::{Position, VoterRuns};
 use weir_catalog::{AnyQuery, InJob};
 use weir_consensus::{LogId, TICK};
@@ -12,6 +14,7 @@ use weir_health::{ConnectionId, Judge, timeouts};
 use weir_runtime::faults::{planted, reached};
 use weir_runtime::tagged;
 
+use super::background::{LongQuery, Work, outcome_of};
 use super::frozen::Frozen;
 use super::stakes::Stake;
 use super::voter::{Call, Responder, State, respond};
@@ -238,7 +241,8 @@ impl Leadership {
                 self.next_reads.push(Read::Query(query, stake, responder));
             }
             Ask::Freeze => self.next_reads.push(Read::Freeze(responder)),
-            Ask::Piece(frozen_at, piece) => self.frozen.answer(state, frozen_at, piece, responder),
+            Ask::Piece(frozen_at, id) => self.frozen.answer(state, frozen_at, PieceId::Plain(id), responder),
+            Ask::RunPiece(frozen_at, id) => self.frozen.answer(state, frozen_at, PieceId::Runs(id), responder),
             Ask::Watch { unlike } => {
                 let Ok(query) = tagged::decode::<InJob<AnyQuery>>(&payload) else { return };
                 let stake = Stake::of_query(&query.1, caller.session.is_some());
@@ -334,7 +338,7 @@ impl Leadership {
     }
 
     /// Every reply to a command, a query or a watch passes here.
-    fn tell(&mut self, stake: Stake, responder: Responder, position: Position, outcome: Outcome) {
+    pub fn tell(&mut self, stake: Stake, responder: Responder, position: Position, outcome: Outcome) {
         // A store needs a session before it can witness, and the plan before it can start.
         if matches!(outcome, Outcome::Replied(_)) && self.vouching.is_none() {
             self.witnesses.hold(stake, responder, position, outcome);
@@ -387,13 +391,15 @@ impl Leadership {
     fn answer_reads(&mut self, state: &mut State) {
         let is_ripe = |round: &mut Round| round.confirmed_at.is_some_and(|index| index <= state.applied);
         let Some(round) = self.round.take_if(is_ripe) else { return };
+        let mut frozen = None;
         for read in round.reads {
             match read {
+                Read::Query(query, stake, responder) if query.1.is_long(&state.catalog) => {
+                    let catalog = Arc::clone(frozen.get_or_insert_with(|| Arc::new(state.catalog.clone())));
+                    state.work.push(Work::Query(catalog, LongQuery { term: self.term, query, stake, responder }));
+                }
                 Read::Query(query, stake, responder) => {
-                    let outcome = query
-                        .answer(&state.catalog)
-                        .map_or_else(Outcome::NoSuchJob, |answer| Outcome::Replied(answer.into()));
-                    self.tell(stake, responder, state.position(), outcome);
+                    self.tell(stake, responder, state.position(), outcome_of(&query, &state.catalog));
                 }
                 Read::Freeze(responder) => {
                     let position = self.frozen.freeze(state);

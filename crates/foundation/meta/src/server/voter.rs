@@ -220,6 +220,13 @@ impl Voter {
         self.state.work.push(Work::Free(Arc::new(std::mem::replace(&mut self.state.catalog, catalog))));
     }
 
+    /// Passes on the answer to a long query. If the term in which it was asked is over, the caller asks again.
+    pub fn answered(&mut self, term: u64, stake: Stake, responder: Responder, position: Position, outcome: Outcome) {
+        if let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == term) {
+            leadership.tell(stake, responder, position, outcome);
+        }
+    }
+
     pub fn rewrite_journal(&mut self) {
         self.state.replica.rewrite_journal();
     }

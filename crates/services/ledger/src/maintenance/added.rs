@@ -24,7 +24,7 @@ impl Maintainer {
         inputs: &[&Run],
         files: &[Listed],
     ) -> Result<Option<u64>, ReadError> {
-        let older = Vec::from_iter(table.current.iter().map(Arc::as_ref).take_while(|run| run.id != inputs[0].id));
+        let older = Vec::from_iter(table.current().iter().map(Arc::as_ref).take_while(|run| run.id != inputs[0].id));
         let rows = |files: &[Listed]| files.iter().map(|listed| listed.file.rows).sum::<u64>();
         if table.schema.deletes || !table.schema.is_keyed() {
             return Ok(None);

@@ -50,8 +50,10 @@ impl Default for Settings {
 }
 
 /// Does this process's share of the ledger's maintenance, for as long as the process lives.
-pub async fn maintain(host: Host, meta: Meta, store: Store, settings: Settings) {
-    let reader = Reader::new(host.clone(), meta.clone(), store.clone());
+///
+/// It keeps `reader` up to date, so queries that share it need not wait for a first view.
+pub async fn maintain(reader: Reader, settings: Settings) {
+    let (host, meta, store) = reader.handles();
     let maintainer = Rc::new(Maintainer { host, meta, store, settings, appenders: RefCell::default() });
     let slots = Arc::new(Semaphore::new(MOST_AT_ONCE));
     loop {

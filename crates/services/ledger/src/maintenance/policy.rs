@@ -48,13 +48,14 @@ pub(super) fn due(view: &View, claims: &[Claim]) -> Vec<Work> {
     };
     let mut work = Vec::new();
     for (name, table) in &view.tables {
-        let free = &table.current[table.current.partition_point(|run| run.id.epochs.first <= claimed(name))..];
+        let current = table.current();
+        let free = &current[current.partition_point(|run| run.id.epochs.first <= claimed(name))..];
         let named = view.names.values().copied().filter(|_| table.schema.is_keyed());
-        let chosen = match before_a_name(&table.current, named) {
-            Some(runs) if runs.start >= table.current.len() - free.len() => &table.current[runs],
+        let chosen = match before_a_name(current, named) {
+            Some(runs) if runs.start >= current.len() - free.len() => &current[runs],
             // Another merge is in the way. None may reach across the name before this one has been done.
             Some(runs) => {
-                let later = &table.current[runs.end.max(table.current.len() - free.len())..];
+                let later = &current[runs.end.max(current.len() - free.len())..];
                 let named = view.names.values().copied();
                 &later[before_a_name(later, named).unwrap_or_else(|| choose(later, view.expired))]
             }

@@ -42,7 +42,7 @@ impl Maintainer {
             epochs: None,
             keys: None,
             // A delete must stay for as long as an older run may have its key.
-            hides_deleted: inputs[0].id == table.current[0].id || planted("ledger-forgets-deletes"),
+            hides_deleted: inputs[0].id == table.current()[0].id || planted("ledger-forgets-deletes"),
         };
         let role = if table.schema.is_keyed() { Role::Merged } else { Role::Alone };
         let files = snapshot.files(&table.schema, &inputs, |_| true).await?.into_iter().flatten();

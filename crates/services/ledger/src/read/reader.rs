@@ -4,9 +4,10 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use weir_catalog::ledger::{Pin, ReadView, Unpin, Version};
+use tokio::sync::Mutex;
+use weir_catalog::ledger::{Pin, Unpin, Version};
 use weir_meta::Meta;
-use weir_runtime::faults::planted;
+use weir_runtime::faults::{planted, reached};
 use weir_runtime::{Host, Task};
 use weir_store::Store;
 
@@ -31,6 +32,9 @@ pub(super) struct Shared {
     id: u64,
     pinned: Cell<Option<Version>>,
     latest: RefCell<Rc<View>>,
+    /// The view that is being fetched page by page. One call fetches while the others wait, and if that call is
+    /// cancelled, the next goes on with the following page.
+    incomplete: Mutex<Option<View>>,
     /// The views that snapshots may still hold.
     given: RefCell<Vec<Weak<View>>>,
     pin_mover: OnceCell<Task>,
@@ -47,9 +51,14 @@ impl Reader {
             indexes: Indexes::default(),
             pinned: Cell::new(None),
             latest: RefCell::default(),
+            incomplete: Mutex::new(Some(View::default())),
             given: RefCell::default(),
             pin_mover: OnceCell::new(),
         }))
+    }
+
+    pub(crate) fn handles(&self) -> (Host, Meta, Store) {
+        (self.0.host.clone(), self.0.meta.clone(), self.0.store.clone())
     }
 
     /// The ledger as it is now: it has every epoch that was visible anywhere before this call began.
@@ -69,13 +78,46 @@ impl Reader {
 
 impl Shared {
     async fn refresh(&self) -> Rc<View> {
-        let known = Rc::clone(&self.latest.borrow());
-        let question = ReadView { version: known.version, head: known.head, topics_version: known.topics_version };
-        let update = self.meta.query(question).await;
-        // Another call may have learnt of a later version meanwhile, and the pin may have followed it.
+        loop {
+            if let Some(view) = self.fetch_pages().await {
+                return self.adopt(view);
+            }
+            let known = Rc::clone(&self.latest.borrow());
+            match self.update_of(&known).await {
+                None => return Rc::clone(&self.latest.borrow()),
+                Some(view) if view.next.is_none() => return self.adopt(view),
+                Some(view) => {
+                    let mut incomplete = self.incomplete.lock().await;
+                    // Otherwise another call has fetched these pages meanwhile.
+                    if Rc::ptr_eq(&known, &self.latest.borrow()) {
+                        incomplete.get_or_insert(view);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Completes the incomplete view, if there is one.
+    async fn fetch_pages(&self) -> Option<View> {
+        let mut incomplete = self.incomplete.lock().await;
+        loop {
+            *incomplete = self.update_of(incomplete.as_ref()?).await;
+            if let Some(view) = incomplete.take_if(|view| view.next.is_none()) {
+                return Some(view);
+            }
+            reached("ledger-reader-takes-another-page");
+        }
+    }
+
+    async fn update_of(&self, known: &View) -> Option<View> {
+        self.meta.query(known.question()).await.map(|update| known.updated(update))
+    }
+
+    /// Makes `view` the latest, unless another call has learnt of a later version meanwhile. The pin may have followed that.
+    fn adopt(&self, view: View) -> Rc<View> {
         let mut latest = self.latest.borrow_mut();
         let age = |view: &View| (view.version, view.topics_version);
-        if let Some(view) = update.map(|update| known.updated(update)).filter(|view| age(view) > age(&latest)) {
+        if age(&view) > age(&latest) {
             *latest = Rc::new(view);
             let mut given = self.given.borrow_mut();
             given.retain(|view| view.strong_count() > 0);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
 use weir_catalog::incarnations::{EpochGap, LogGap};
 use weir_catalog::job::Epoch;
-use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, LOG_GAPS, Run, TableSchema, cover};
+use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, LOG_GAPS, Run, TableSchema};
 
 use super::layers::{Layer, all_rows, first_rows, newest_rows};
 use super::view::gap_columns;
@@ -295,11 +295,11 @@ impl Snapshot {
             self.check_not_lost(scan.epochs)?;
             self.check_not_expired(epochs.first)?;
             epochs.first = epochs.first.max(self.oldest_kept());
-            table.runs.iter().filter(|run| !run.id.merged && epochs.contains(run.id.epochs)).collect()
+            table.runs.changes(epochs).collect()
         } else if !table.schema.is_keyed() {
-            table.current.iter().filter(|run| run.id.epochs.overlaps(epochs)).collect()
+            table.current().iter().filter(|run| run.id.epochs.overlaps(epochs)).collect()
         } else {
-            cover(&table.runs, self.epoch).into_iter().filter(|run| run.id.epochs.last >= epochs.first).collect()
+            table.runs.cover(self.epoch).filter(|run| run.id.epochs.last >= epochs.first).collect()
         };
         let ranks = wanted_ranks(&table.schema, scan);
         let runs =

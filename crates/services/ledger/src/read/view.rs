@@ -1,12 +1,14 @@
 //! A reader's copy of one version of the ledger's metadata.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_catalog::incarnations::{Gaps, LogGap};
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{
-    EPOCH_OFFSETS, EPOCHS, EpochRecord, Run, TableSchema, TableUpdate, Version, ViewUpdate, cover,
+    EPOCH_OFFSETS, EPOCHS, EpochRecord, LOG_GAPS, ReadView, Readable, Run, RunSet, TableSchema, TableUpdate, Version,
+    ViewUpdate,
 };
 
 use super::Relation;
@@ -30,25 +32,47 @@ pub(crate) struct View {
     /// These can be read as of too.
     pub names: BTreeMap<String, Epoch>,
     pub gaps: Gaps,
+    /// The question for its next page, if it lacks some. Such a view is given to no snapshot.
+    pub(super) next: Option<ReadView>,
 }
 
 pub(crate) struct TableView {
     pub schema: Arc<TableSchema>,
-    pub runs: Vec<Arc<Run>>,
+    pub runs: RunSet,
+    head: Epoch,
+    current: OnceCell<Vec<Arc<Run>>>,
+}
+
+impl TableView {
+    fn new(schema: Arc<TableSchema>, runs: RunSet, head: Epoch) -> TableView {
+        TableView { schema, runs, head, current: OnceCell::new() }
+    }
+
     /// The runs that make up the table at the head, oldest first.
-    pub current: Vec<Arc<Run>>,
+    pub fn current(&self) -> &[Arc<Run>] {
+        self.current.get_or_init(|| self.runs.cover(self.head).cloned().collect())
+    }
 }
 
 impl View {
-    /// The view that follows from the catalog's answer about this one.
+    /// What to ask the catalog in order to bring this view up to date.
+    pub(super) fn question(&self) -> ReadView {
+        let View { version, head, topics_version, .. } = *self;
+        let own = || ReadView { version, head, topics_version, is_paged: true, columns: count_columns(&self.tables) };
+        self.next.clone().unwrap_or_else(own)
+    }
+
+    /// The view that follows from the catalog's answer to that question.
     pub(super) fn updated(&self, update: ViewUpdate) -> View {
-        let table = |table: TableUpdate| (table.schema.name.clone(), self.updated_table(table, update.head));
-        let log_gaps = TableUpdate { schema: TableSchema::of_log_gaps(), unchanged: Vec::new(), changed: Vec::new() };
-        let tables: BTreeMap<_, _> = [log_gaps].into_iter().chain(update.tables).map(table).collect();
-        // Tables and columns are only ever added.
-        let columns =
-            |tables: &BTreeMap<_, TableView>| tables.values().map(|it| it.schema.columns.len()).sum::<usize>();
-        let relations = match columns(&tables) == columns(&self.tables) {
+        let kept = &self.kept[self.kept.partition_point(|&epoch| epoch <= update.expired)..];
+        let kept = [kept, &update.new_epochs].concat();
+        let mut tables = self.updated_tables(update.tables, update.head);
+        if update.next.is_none() {
+            let oldest_kept = kept.first().copied().unwrap_or_default();
+            let readable = Readable { oldest_kept, named: update.names.values().copied().collect() };
+            tables.values_mut().for_each(|table| _ = table.runs.retire(&table.schema, &readable));
+        }
+        let relations = match count_columns(&tables) == count_columns(&self.tables) {
             true => Arc::clone(&self.relations),
             false => tables.values().flat_map(|table| Relation::all_of(&table.schema)).collect(),
         };
@@ -57,7 +81,7 @@ impl View {
             version: update.version,
             head: update.head,
             expired: update.expired,
-            kept: self.kept.iter().copied().filter(|&epoch| epoch > update.expired).chain(update.new_epochs).collect(),
+            kept,
             unarchived: records.chain(update.new_records).collect(),
             tables,
             relations,
@@ -66,16 +90,28 @@ impl View {
             topics_version: update.topics_version,
             names: update.names,
             gaps: update.gaps,
+            next: update.next,
         }
     }
 
-    fn updated_table(&self, update: TableUpdate, head: Epoch) -> TableView {
-        let mut known = self.tables.get(&update.schema.name).into_iter().flat_map(|table| &table.runs);
-        let find = |id| Arc::clone(known.find(|run| run.id == id).expect("an unchanged run is in the earlier view"));
-        let mut runs: Vec<_> = update.unchanged.into_iter().map(find).chain(update.changed).collect();
-        runs.sort_by_key(|run| run.id.order());
-        TableView { schema: Arc::new(update.schema), current: cover(&runs, head).into_iter().cloned().collect(), runs }
+    fn updated_tables(&self, updates: Vec<TableUpdate>, head: Epoch) -> BTreeMap<String, TableView> {
+        let carried = |table: &TableView| TableView::new(Arc::clone(&table.schema), table.runs.clone(), head);
+        let mut tables = BTreeMap::from_iter(self.tables.iter().map(|(name, table)| (name.clone(), carried(table))));
+        let empty = |schema| TableView::new(schema, RunSet::default(), head);
+        tables.entry(LOG_GAPS.into()).or_insert_with(|| empty(Arc::new(TableSchema::of_log_gaps())));
+        for TableUpdate { schema, changed, .. } in updates {
+            let schema = Arc::new(schema);
+            let table = tables.entry(schema.name.clone()).or_insert_with(|| empty(Arc::clone(&schema)));
+            table.schema = schema;
+            changed.into_iter().for_each(|run| _ = table.runs.insert(run));
+        }
+        tables
     }
+}
+
+/// See [`ReadView::columns`]. The catalog has no table for `log_gaps`.
+fn count_columns(tables: &BTreeMap<String, TableView>) -> usize {
+    tables.iter().filter(|(name, _)| *name != LOG_GAPS).map(|(_, table)| table.schema.columns.len()).sum()
 }
 
 /// The stored columns that `records` give to `table`, if it is one of the ledger's own.

@@ -39,7 +39,8 @@ impl Cluster {
         cluster.base.found(weir_catalog::settings::Settings { ledger, ..Default::default() }).await;
         for machine in &cluster.machines {
             cluster.run_role(machine, "ledger", Role::Ledger, async move |host, meta| {
-                weir_ledger::maintain(host.clone(), meta.clone(), Store::new(host, meta), Settings::default()).await;
+                let reader = Reader::new(host.clone(), meta.clone(), Store::new(host, meta));
+                weir_ledger::maintain(reader, Settings::default()).await;
             });
         }
         simulation.sleep(SECOND).await;

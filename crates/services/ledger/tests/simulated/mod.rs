@@ -6,6 +6,7 @@ mod commits;
 mod early;
 mod model;
 mod overlap;
+mod pages;
 mod planted;
 mod restores;
 mod traps;

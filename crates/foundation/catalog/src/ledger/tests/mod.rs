@@ -2,6 +2,7 @@
 
 mod commit;
 mod prepare;
+mod reading;
 
 use super::*;
 use crate::extents::{AllocateExtent, Span};

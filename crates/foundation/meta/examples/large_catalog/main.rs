@@ -2,8 +2,11 @@
 //!
 //!     cargo run --release -p weir-meta --example large_catalog -- EXTENTS [DIR]
 //!
-//! Without DIR, it says for how long each step would hold a voter. With it, it adds the extents to the stopped cluster
+//! Without DIR, it says for how long each step would hold a voter, also with two hours of epochs in the ledger.
+//! With it, it adds the extents to the stopped cluster
 //! there. They lie on made-up stores, so that cluster is good only for measuring.
+
+mod ledger;
 
 use std::fs;
 use std::path::Path;
@@ -15,10 +18,11 @@ use weir_catalog::extents::{
     AllocateExtent, Appetite, CanMove, Census, ClaimRepairs, DropHold, DutiesSince, GiveUpOnStore, JoinAsStore, Layout,
     Span, StoreId, StoreReady,
 };
-use weir_catalog::log::{Append, PartitionId, StagedPage};
+use weir_catalog::log::{Append, MeasureLog, PartitionId, StagedPage};
 use weir_catalog::sessions::{NodeId, Role, SessionId};
 use weir_catalog::{Catalog, Command, Context, Query, Tokenizer};
 use weir_runtime::Address;
+use weir_runtime::version::ClusterVersion;
 
 const LAYOUT: Layout = Layout { machines: 5, zones: 5 };
 const EXTENT_BYTES: u32 = 256 << 20;
@@ -39,7 +43,7 @@ fn fill_cluster(dir: &Path, extents: u64) {
     let edited = weir_meta::edit_journals(&journals, |catalog| {
         // The plan would give the made-up machines no copies.
         let machines = std::mem::take(&mut catalog.plan.wanted.machines);
-        let mut voter = Voter { catalog, commands: 0 };
+        let mut voter = Voter { catalog, commands: 0, running_ms: 0 };
         voter.fill(extents).into_iter().for_each(|store| voter.lose(store));
         catalog.plan.wanted.machines = machines;
     });
@@ -47,14 +51,21 @@ fn fill_cluster(dir: &Path, extents: u64) {
 }
 
 fn time_steps(extents: u64) {
-    let mut voter = Voter { catalog: &mut Catalog::default(), commands: 0 };
+    let mut voter = Voter { catalog: &mut Catalog::default(), commands: 0, running_ms: 0 };
     let stores = voter.fill(extents);
     println!("On other threads:");
     let pieces = time("encoding a snapshot", || Vec::from_iter(voter.catalog.pieces()));
     time("decoding it", || Catalog::from_pieces(&pieces).expect("they fit"));
-    println!("It has {} pieces, and {:.1} MB.", pieces.len(), pieces.concat().len() as f64 / 1e6);
+    time("measuring the log", || voter.ask(MeasureLog));
+    println!("The snapshot has {} pieces, and {:.1} MB.", pieces.len(), pieces.concat().len() as f64 / 1e6);
 
-    println!("On the voter's thread:");
+    for (tables, writers) in [(3, 40), (40, 2)] {
+        let catalog = &mut voter.catalog.clone();
+        catalog.plan.version = ClusterVersion::NEWEST;
+        ledger::time_steps(&mut Voter { catalog, ..voter }, tables, writers);
+    }
+
+    println!("With an empty ledger, on the voter's thread:");
     let _frozen = time("freezing the catalog", || voter.catalog.clone());
     time("a census", || voter.ask(Census));
     time("a page of duties", || voter.ask(DutiesSince { store: stores[0].1, revision: None }));
@@ -89,6 +100,7 @@ fn time<T>(step: &str, work: impl FnOnce() -> T) -> T {
 struct Voter<'a> {
     catalog: &'a mut Catalog,
     commands: u64,
+    running_ms: u64,
 }
 
 impl Voter<'_> {
@@ -158,7 +170,7 @@ impl Voter<'_> {
 
     fn execute<C: Command>(&mut self, session: SessionId, command: C) -> C::Reply {
         self.commands += 1;
-        command.apply(self.catalog, &Context { session, index: self.commands, now_ms: 0, running_ms: 0 })
+        command.apply(self.catalog, &Context { session, index: self.commands, now_ms: 0, running_ms: self.running_ms })
     }
 
     fn ask(&self, query: impl Query) -> Vec<u8> {
