@@ -91,6 +91,7 @@ ones to quote.
 | [checks-that-can-fail](checks-that-can-fail.md) | deleted syncs, missing copies, planted bugs and mutants |
 | [review-of-changed-tests](review-of-changed-tests.md) | whether tests were loosened, and how many seeds catch each planted bug |
 | [simulator](simulator.md) | seeded faults on the real code, and the bugs that they found |
+| [where-features-meet](where-features-meet.md) | one story of all that an operator can do, judged by a plain model |
 | [fuzzing](fuzzing.md) | targets that are tests, and that count time and memory |
 | [real-faults](real-faults.md) | `weir chaos`, and the bugs that it found |
 | [limping-faults](limping-faults.md) | narrow links, lost packets, slow disks and a share of the processor, in the simulator |

@@ -6,6 +6,7 @@
 use weir_catalog::Catalog;
 use weir_catalog::incarnations::Reservation;
 use weir_runtime::Host;
+use weir_runtime::faults::planted;
 
 use crate::Place;
 use crate::listing::{Entry, Name};
@@ -60,7 +61,7 @@ impl Register {
 
     async fn entries(&self) -> Vec<Entry> {
         let mut entries = Vec::new();
-        for place in &self.0 {
+        for place in self.0.iter().filter(|_| !planted("restore-knows-of-no-other")) {
             entries.extend(place.list().await.unwrap_or_default().entries());
         }
         entries

@@ -5,10 +5,10 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
-use weir_backup::{Backup, Circumstances, Copier, Origin, Pass, Place, Restore, Summary};
+use weir_backup::{Backup, Circumstances, Copier, Heir, Origin, Pass, Place, Restore, Summary};
 use weir_catalog::extents::{ExtentId, Locate};
 use weir_catalog::incarnations::Succession;
 use weir_catalog::job::Program;
@@ -87,7 +87,7 @@ async fn story_of(simulation: Simulation, shape: Shape) {
 }
 
 /// The place of the backup, and the operator who looks after it.
-struct Vault {
+pub(crate) struct Vault {
     simulation: Simulation,
     cluster: Rc<Cluster>,
     /// Without it, the backup lies in the folder of the process that takes it.
@@ -100,8 +100,12 @@ struct Vault {
 
 impl Vault {
     fn new(simulation: &Simulation, cluster: &Rc<Cluster>) -> Vault {
-        let bucket = simulation.chance(0.5).then(|| SimulatedBucket::new(simulation));
-        let process = simulation.machine("vault").client("operator");
+        Vault::in_bucket(simulation, cluster, simulation.chance(0.5).then(|| SimulatedBucket::new(simulation)))
+    }
+
+    pub fn in_bucket(simulation: &Simulation, cluster: &Rc<Cluster>, bucket: Option<SimulatedBucket>) -> Vault {
+        let process =
+            simulation.machine("vault").client(&format!("operator{}", simulation.machine("vault").processes().len()));
         Vault { simulation: simulation.clone(), cluster: cluster.clone(), bucket, process, told: RefCell::default() }
     }
 
@@ -197,7 +201,14 @@ impl Vault {
         assert!(summary.is_final && names().iter().filter(|name| name.contains("point-")).count() == 1);
     }
 
-    async fn close_and_copy(&self) {
+    /// Makes one pass, and checks the backup.
+    pub async fn copy(&self) -> Summary {
+        let summary = self.insist(async |copier| copier.once().await).await.summary;
+        Backup::check(&self.place(&self.process.host())).await.expect("the backup cannot be restored");
+        summary
+    }
+
+    pub async fn close_and_copy(&self) {
         self.insist(async |copier| copier.close_and_copy(|_| ()).await).await;
     }
 
@@ -222,9 +233,7 @@ impl Vault {
 
     async fn replace_cluster(&self) {
         let Vault { simulation, cluster, .. } = self;
-        cluster.machines.iter().for_each(Machine::wipe);
-        // For the last requests to the bucket to land.
-        simulation.sleep(SECOND * 5).await;
+        self.wipe_cluster().await;
         if simulation.chance(0.5) {
             cluster.bucket.with_contents(|contents| contents.clear());
         }
@@ -234,16 +243,25 @@ impl Vault {
         cluster.machines.iter().for_each(Machine::start);
     }
 
-    /// Fills the folders of the cluster's machines, unless it `only_claims` the backup.
+    pub async fn wipe_cluster(&self) {
+        self.cluster.machines.iter().for_each(Machine::wipe);
+        // For the last requests to the bucket to land.
+        self.simulation.sleep(SECOND * 5).await;
+    }
+
     async fn restore(&self, only_claims: bool) -> Succession {
+        self.restore_for(Heir::default(), only_claims).await
+    }
+
+    /// Fills the folders of the cluster's machines, unless it `only_claims` the backup.
+    pub async fn restore_for(&self, heir: Heir, only_claims: bool) -> Succession {
         let (cluster, host) = (&self.cluster, self.process.host());
         let backup = Backup::open(&self.place(&host)).await.expect("there is a backup");
         let settings = backup.catalog().plan.settings.clone().expect("the cluster was founded");
         let stores =
             cluster.machines.iter().map(|it| (it.name().to_owned(), it.address(Cluster::STORE_PORT))).collect();
-        let restore =
-            Restore::new(&backup, cluster.founding(settings), &stores, Default::default(), Default::default())
-                .expect("the backup cannot be restored");
+        let restore = Restore::new(&backup, cluster.founding(settings), &stores, Default::default(), heir)
+            .expect("the backup cannot be restored");
         let slots = Vec::from_iter(0..cluster.shape.voters());
         let succession = restore.claim(&slots).await.expect("the place takes a claim");
         if only_claims {
@@ -269,8 +287,8 @@ impl Vault {
 
     /// Gives `process` what `write` has made of an empty folder, as a power cut then leaves that.
     async fn fill(&self, process: &Process, write: impl AsyncFnOnce(Host) -> Result<()>) {
-        let writer =
-            self.simulation.machine(&format!("{}-of-{}", process.name(), process.machine().name())).client("restore");
+        let name = format!("{}-of-{}-at-{:?}", process.name(), process.machine().name(), self.simulation.elapsed());
+        let writer = self.simulation.machine(&name).client("restore");
         write(writer.host()).await.expect("the backup cannot be restored");
         writer.machine().cut_power();
         process.disk().restore(&writer.disk().image());
@@ -303,7 +321,7 @@ impl Origin for Simulated {
         Some(Rc::new(self.0.bucket.clone()))
     }
 
-    async fn program(&self, _: &Plan, _: &Program) -> Result<Bytes> {
-        bail!("a simulated job is no file")
+    async fn program(&self, _: &Plan, program: &Program) -> Result<Bytes> {
+        Ok(program.path.clone().into())
     }
 }

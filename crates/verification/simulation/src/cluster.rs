@@ -6,16 +6,18 @@ use std::fmt::Debug;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use weir_catalog::Query;
 use weir_catalog::extents::{Census, Layout, ListCopies};
-use weir_catalog::job::CurrentCoordinator;
+use weir_catalog::job::{CurrentCoordinator, Program};
 use weir_catalog::log::Survey;
 use weir_catalog::plan::PlannedMachine;
 use weir_catalog::sessions::{ClusterId, Role};
 use weir_catalog::settings::{Found, ReadSettings, Settings};
-use weir_engine::Environment;
 use weir_engine::report::{JobReport, inspect};
+use weir_engine::{Environment, Job, stored};
 use weir_meta::{Ended, Identity, Meta, Voters};
+use weir_runtime::faults::reached;
 use weir_runtime::{Address, Host};
 use weir_simulator::{Machine, Process, Simulation};
 use weir_store::Store;
@@ -65,6 +67,11 @@ impl Cluster {
 
     /// Founds a cluster that has no clients yet.
     pub async fn start(simulation: &Simulation, shape: Shape, output: &Rc<Output>) -> Cluster {
+        Cluster::start_read_by(simulation, shape, Some(output)).await
+    }
+
+    /// The same, but a job other than billing has no `output` that could read its tables.
+    pub(crate) async fn start_read_by(simulation: &Simulation, shape: Shape, output: Option<&Rc<Output>>) -> Cluster {
         let host = simulation.host();
         let machines: Vec<_> = (1..=shape.machines).map(|number| simulation.machine(&format!("m{number}"))).collect();
         let id = ClusterId(u128::from(host.random()) << 64 | u128::from(host.random()));
@@ -228,16 +235,17 @@ impl Cluster {
     }
 
     /// The SQL server needs threads, so the readers call the ledger's own reader, from inside its process.
-    fn run_ledger(&self, machine: &Machine, output: &Rc<Output>) {
+    fn run_ledger(&self, machine: &Machine, output: Option<&Rc<Output>>) {
         let period = self.shape.ledger_upkeep_period;
-        let (simulation, output) = (self.simulation.clone(), output.clone());
+        let (simulation, output) = (self.simulation.clone(), output.cloned());
         let curiosity = self.shape.curiosity;
         self.run(machine, Role::Ledger, 0, None, async move |host, meta| {
             let store = Store::new(host.clone(), meta.clone());
             let reader = weir_ledger::Reader::new(host.clone(), meta.clone(), store.clone());
             let settings = weir_ledger::Settings { period, ..weir_ledger::Settings::default() };
             let maintenance = weir_ledger::maintain(weir_ledger::Reader::new(host, meta.clone(), store), settings);
-            futures::join!(maintenance, output.keep_reading(&simulation, &meta, reader, curiosity))
+            let reading = output.as_ref().map(|output| output.keep_reading(&simulation, &meta, reader, curiosity));
+            futures::join!(maintenance, OptionFuture::from(reading))
         });
     }
 
@@ -322,10 +330,44 @@ impl Cluster {
         let mut answer = self.observer().query(query.clone()).await;
         // A restored cluster turns away whoever has heard from the former one since its backup.
         if answer.as_ref().is_err_and(|rewound| rewound.is_given_up) {
-            self.observer.replace(Rc::new(Voters::new(&self.simulation.host(), self.id, &self.tool().voters)));
+            self.forget_history();
             answer = self.observer().query(query).await;
         }
         answer.unwrap_or_else(|rewound| panic!("{rewound}"))
+    }
+
+    /// Has [`Cluster::query`] forget what it has heard, since the machines now have another cluster's folders.
+    pub(crate) fn forget_history(&self) {
+        self.observer.replace(Rc::new(Voters::new(&self.simulation.host(), self.id, &self.tool().voters)));
+    }
+
+    /// Runs `work` in a new session. It gives nothing if that ends first, and no command of it can then take effect later.
+    pub(crate) async fn in_session<T>(&self, work: impl AsyncFnOnce(&Meta) -> T) -> Option<T> {
+        let host = self.simulation.host();
+        let meta = Meta::join(&host, self.tool()).await;
+        let outcome = tokio::select! {
+            biased;
+            _ = meta.ended() => return None,
+            outcome = work(&meta) => outcome,
+        };
+        host.spawn(meta.leave()).detach();
+        Some(outcome)
+    }
+
+    /// Does what `weir upgrade` does, and says whether that is known to be accepted. `job` must fit if it `drops` those.
+    pub(crate) async fn upgrade(&self, job: Job, drops: BTreeSet<String>) -> bool {
+        let file = Program { drops, ..self.programs.add(job.clone()) };
+        let upgrade = async |meta: &Meta| {
+            let mut tool = self.environments()(&self.simulation.host(), meta.clone());
+            tool.settings.program.digest = Some(file.digest.clone());
+            stored::upgrade(meta, &file, async || stored::check_fit(&tool, &job, &file.drops).await).await
+        };
+        let Some(outcome) = self.in_session(upgrade).await else { return false };
+        if let Err(error) = &outcome {
+            reached("upgrade-cannot-be-checked");
+            assert!(!format!("{error:#}").contains("cannot carry on"), "a program that fits is refused: {error:#}");
+        }
+        outcome.is_ok()
     }
 
     pub(crate) fn observer(&self) -> Rc<Voters> {

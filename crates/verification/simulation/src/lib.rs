@@ -3,6 +3,7 @@
 //! Every role runs its real code. A seed of [`story`] draws a cluster's [`Shape`], a workload and a storm of
 //! faults, and then demands progress with one zone away, a right answer in every epoch, and a tidy cluster.
 //! Some seeds also run a job in event time beside billing, whose sources and sinks come and go with upgrades.
+//! [`story_where_features_meet`] draws all that an operator can do instead, and judges it by a plain model.
 //! Scripted tests take the same [`Trial`] through faults of their own.
 //!
 //! ```text
@@ -23,6 +24,7 @@ mod import;
 mod input;
 mod limping;
 mod mangle;
+mod meeting;
 mod offload;
 mod operator;
 mod output;
@@ -45,6 +47,7 @@ pub use hindrance::{Hindrance, Port};
 pub use input::Input;
 pub use limping::{Case, Cost, Victim};
 pub use mangle::mangle;
+pub use meeting::story_where_features_meet;
 pub use operator::Operator;
 pub use output::Output;
 pub use planted::PLANTED_BUGS;

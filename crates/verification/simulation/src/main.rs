@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use clap::{Parser, ValueEnum};
 use weir_simulation::{
-    PLANTED_BUGS, story, story_with_backups, story_with_bucket, story_with_changes, story_with_few_zones,
-    story_with_growth, story_with_import, story_with_import_in_parts, story_with_little_memory,
+    PLANTED_BUGS, story, story_where_features_meet, story_with_backups, story_with_bucket, story_with_changes,
+    story_with_few_zones, story_with_growth, story_with_import, story_with_import_in_parts, story_with_little_memory,
     story_with_moving_votes, story_with_next_release, story_with_offloading,
 };
 use weir_simulator::{Campaign, Counts, Failure, Simulation, Summary, try_simulate};
@@ -89,12 +89,15 @@ enum Story {
     Offloading,
     /// Nearly all of the job's state spills.
     LittleMemory,
+    /// Topics, names, savepoints, upgrades, backups, restores and copies come and go, all at once.
+    Meeting,
 }
 
 impl Story {
     async fn tell(self, simulation: Simulation) {
         match self {
             Story::Plain => story(simulation).await,
+            Story::Meeting => story_where_features_meet(simulation).await,
             Story::Changes => story_with_changes(simulation).await,
             Story::FewZones => story_with_few_zones(simulation).await,
             Story::Backups => story_with_backups(simulation).await,

@@ -77,7 +77,7 @@ impl Operator {
         }
     }
 
-    fn draw_change(&self) -> Change {
+    pub(crate) fn draw_change(&self) -> Change {
         let simulation = &self.simulation;
         let name = simulation.pick(&self.cluster.machines).name().to_owned();
         match simulation.number(0..=11) {

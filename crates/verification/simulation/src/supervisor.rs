@@ -6,7 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use weir_catalog::job::JobRelease;
+use ring::digest::{SHA256, digest};
+use weir_catalog::job::{JobRelease, Program};
 use weir_catalog::sessions::Role;
 use weir_engine::{Environment, Job, ProgramId, Settings, stored};
 use weir_runtime::faults::reached;
@@ -26,6 +27,18 @@ impl Default for Programs {
 impl Programs {
     pub fn install(&self, digest: Option<String>, job: Job) {
         self.0.borrow_mut().insert(digest, job);
+    }
+
+    /// Installs another. What a backup copies as its file is its path.
+    pub fn add(&self, job: Job) -> Program {
+        let path = format!("/job-{}", self.0.borrow().len());
+        let digest = String::from_iter(digest(&SHA256, path.as_bytes()).as_ref().iter().map(|it| format!("{it:02x}")));
+        self.install(Some(digest.clone()), job);
+        Program { path, digest, drops: Default::default(), plan: None }
+    }
+
+    pub fn get(&self, digest: &Option<String>) -> Job {
+        self.0.borrow()[digest].clone()
     }
 }
 
@@ -52,7 +65,7 @@ impl Supervisor {
         }
         let (settings, _) = Settings::from_catalog(&stored::settings(&meta).await);
         let program = self.known.borrow().clone();
-        let (running, job) = (program.release, self.programs.0.borrow()[&program.digest].clone());
+        let (running, job) = (program.release, self.programs.get(&program.digest));
         environment.settings = Settings { workers, program, ..settings };
         let play = async {
             match role {

@@ -96,7 +96,7 @@ async fn read_rows(snapshot: &Snapshot, suffix: &str, epochs: EpochFilter) -> Re
 }
 
 /// The rows of `relation`, sorted.
-async fn scan<T: Ord>(
+pub(crate) async fn scan<T: Ord>(
     snapshot: &Snapshot,
     relation: &str,
     epochs: EpochFilter,
@@ -110,7 +110,7 @@ async fn scan<T: Ord>(
     Ok(rows)
 }
 
-struct Row<'a> {
+pub(crate) struct Row<'a> {
     names: &'a [&'a str],
     values: &'a [Value],
 }
@@ -121,7 +121,7 @@ impl Row<'_> {
         &self.values[column.unwrap_or_else(|| panic!("there is no column `{name}`"))]
     }
 
-    fn integer(&self, name: &str) -> i64 {
+    pub fn integer(&self, name: &str) -> i64 {
         let Value::Integer(integer) = self.value(name) else { panic!("`{name}` is {:?}", self.value(name)) };
         *integer
     }
@@ -136,7 +136,7 @@ impl Row<'_> {
         String::from_utf8_lossy(bytes).parse().unwrap_or_else(|problem| panic!("{problem}"))
     }
 
-    fn epoch(&self) -> u64 {
+    pub fn epoch(&self) -> u64 {
         self.integer("epoch") as u64
     }
 

@@ -11,6 +11,7 @@ mod fuzz;
 mod half_connected;
 mod limping;
 mod lost_zone;
+mod meeting;
 mod progress;
 mod recording;
 mod recovery;

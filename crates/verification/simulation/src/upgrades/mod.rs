@@ -12,12 +12,9 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_catalog::job;
 use weir_catalog::log::Survey;
-use weir_engine::{Job, stored};
-use weir_meta::Meta;
+use weir_engine::Job;
 use weir_runtime::Task;
-use weir_runtime::faults::reached;
 use weir_simulator::Simulation;
 
 use self::events::{Events, Sender};
@@ -41,7 +38,6 @@ struct Run {
     stores: Rc<Stores>,
     events: Rc<RefCell<Events>>,
     is_stopped: Cell<bool>,
-    programs: Cell<u32>,
     /// The last program, and the watermark that its last events must lead to.
     ending: RefCell<Option<(Program, i64)>>,
 }
@@ -49,9 +45,9 @@ struct Run {
 impl Upgrades {
     /// It must be called before the cluster's processes have begun, since it chooses their first program.
     pub fn start(simulation: &Simulation, cluster: &Rc<Cluster>) -> Upgrades {
-        let (stores, events, is_stopped, programs, ending) = Default::default();
+        let (stores, events, is_stopped, ending) = Default::default();
         let (simulation, cluster, rules) = (simulation.clone(), cluster.clone(), Rules::draw(simulation));
-        let run = Rc::new(Run { simulation, cluster, rules, stores, events, is_stopped, programs, ending });
+        let run = Rc::new(Run { simulation, cluster, rules, stores, events, is_stopped, ending });
         run.cluster.programs.install(None, run.job(&Program::draw(&run.simulation)));
         Upgrades { _task: run.simulation.host().spawn(run.clone().play()), run }
     }
@@ -123,25 +119,7 @@ impl Run {
     /// Says whether it is known to be accepted. One that is not cannot take effect later.
     async fn upgrade(&self, program: &Program) -> bool {
         tracing::info!("the operator upgrades to {program:?}");
-        let (host, job) = (self.simulation.host(), self.job(program));
-        let digest = self.programs.replace(self.programs.get() + 1).to_string();
-        self.cluster.programs.install(Some(digest.clone()), job.clone());
-        let file = job::Program { path: format!("/job-{digest}"), digest, drops: Program::droppable(), plan: None };
-        let meta = Meta::join(&host, self.cluster.tool()).await;
-        let mut tool = self.cluster.environments()(&host, meta.clone());
-        tool.settings.program.digest = Some(file.digest.clone());
-        let check = async || stored::check_fit(&tool, &job, &file.drops).await;
-        let outcome = tokio::select! {
-            biased;
-            _ = meta.ended() => return false,
-            outcome = stored::upgrade(&meta, &file, check) => outcome,
-        };
-        host.spawn(meta.leave()).detach();
-        if let Err(error) = &outcome {
-            reached("upgrade-cannot-be-checked");
-            assert!(!format!("{error:#}").contains("cannot carry on"), "a program that fits is refused: {error:#}");
-        }
-        outcome.is_ok()
+        self.cluster.upgrade(self.job(program), Program::droppable()).await
     }
 
     fn job(&self, program: &Program) -> Job {

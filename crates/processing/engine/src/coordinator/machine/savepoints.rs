@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::Moment;
+use weir_runtime::faults::planted;
 
 use crate::checkpoint::Offsets;
 use crate::coordinator::run::Run;
@@ -55,7 +56,9 @@ impl Pursuit {
         let Some(manifest) = newest.filter(|it| self.attempt == Some((run.generation, it.epoch))) else { return };
         let read = |source, partition| manifest.offsets.get(source).and_then(|offsets| offsets.get(partition));
         let mut sources = self.wish.ends.iter();
-        if sources.all(|(source, ends)| ends.iter().all(|(partition, end)| read(source, partition) >= Some(end))) {
+        if sources.all(|(source, ends)| ends.iter().all(|(partition, end)| read(source, partition) >= Some(end)))
+            || planted("savepoint-ignores-backlog")
+        {
             manifest.answers = self.wish.request;
         } else {
             self.attempt = None;

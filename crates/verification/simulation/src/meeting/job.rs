@@ -1,0 +1,70 @@
+//! The job of the story: for each key, how many numbers it has had, and their sum.
+
+use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
+use weir::{Current, Interrupt, Job, Operator, Output, State};
+
+/// Its records have a key and a number, with a space between them.
+pub const TOPIC: &str = "numbers";
+/// The name of its table, and of the operator that has the same in its state.
+pub const TOTALS: &str = "totals";
+
+/// A count and a sum.
+pub type Total = (i64, i64);
+
+/// With `has_spare`, it has a second operator whose state nobody reads, which upgrades add and drop.
+pub fn job(has_spare: bool) -> Job {
+    Job::new(move |pipeline| {
+        let parse = |record: weir::log::Record<'_>| {
+            let (key, number) = str::from_utf8(record.value?).ok()?.split_once(' ')?;
+            Some((key.parse::<i64>().ok()?, number.parse::<i64>().ok()?))
+        };
+        let numbers = weir::log::read(pipeline, TOPIC, move |it| parse(it).expect("the story sends only numbers"));
+        let mut totals = numbers.key_by(|pair| pair).process(TOTALS, |setup| Add(setup.state("all")));
+        if has_spare {
+            totals = totals.process("spare", |setup| Note(setup.state("last")));
+        }
+        totals.into_stream().map(|(key, total)| TotalRow(key, total)).write_to(Ledger::new(pipeline).table());
+    })
+}
+
+struct Add(State<i64, Total>);
+
+impl Operator for Add {
+    type Key = i64;
+    type Input = i64;
+    type Output = Total;
+
+    fn process(&mut self, key: Current<i64>, number: &i64, output: &mut Output<Self>) -> Result<(), Interrupt> {
+        let mut total = self.0.get_mut(key);
+        *total = (total.0 + 1, total.1 + number);
+        output.emit(key, *total);
+        Ok(())
+    }
+}
+
+struct Note(State<i64, Total>);
+
+impl Operator for Note {
+    type Key = i64;
+    type Input = Total;
+    type Output = Total;
+
+    fn process(&mut self, key: Current<i64>, total: &Total, output: &mut Output<Self>) -> Result<(), Interrupt> {
+        *self.0.get_mut(key) = *total;
+        output.emit(key, *total);
+        Ok(())
+    }
+}
+
+struct TotalRow(i64, Total);
+
+impl Row for TotalRow {
+    fn schema() -> TableSchema {
+        let table = TableSchema::new(TOTALS).key("key", ColumnType::BigInt);
+        table.column("count", ColumnType::BigInt).column("sum", ColumnType::BigInt)
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.integer(self.0).integer(self.1.0).integer(self.1.1);
+    }
+}

@@ -1,0 +1,33 @@
+//! The story in which features meet, and the bugs of earlier releases that it catches.
+
+use weir_simulation::story_where_features_meet;
+use weir_simulator::{PlantedBug, check_seeds};
+
+#[test]
+fn seeds_in_which_features_meet_pass() {
+    let summary = check_seeds(0..40, story_where_features_meet);
+    for case in [
+        "topic-is-recreated",
+        "records-expire",
+        "name-outlasts-changes",
+        "savepoint-is-read",
+        "older-backup-is-restored",
+        "final-backup-is-restored",
+        "copy-shares-the-bucket",
+        "copy-is-restored-beside-its-original",
+    ] {
+        assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
+    }
+}
+
+#[test]
+fn bugs_between_features_are_caught() {
+    for (bug, symptom) in [
+        ("recreated-topic-begins-at-zero", "is given out again"),
+        ("savepoint-ignores-backlog", "lacks acknowledged records"),
+        ("final-backup-is-claimed-twice", "two clusters go on from one final backup"),
+        ("log-leaves-added-partition-unheld", "held"),
+    ] {
+        PlantedBug::new(bug, symptom).assert_caught(0..100, story_where_features_meet);
+    }
+}
