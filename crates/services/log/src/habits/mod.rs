@@ -111,9 +111,9 @@ impl Habits {
         self.software.get().is_some()
     }
 
-    /// kafkajs greets on its first connection only. sarama and kafka-python, if set to an old version of Kafka, never do.
+    /// kafkajs greets on its first connection only. sarama, if it is set to an old version of Kafka, never does.
     fn may_be_kafkajs(&self) -> bool {
-        matches!(self.greeting.get(), None | Some(2)) && self.software.get().is_none()
+        matches!(self.greeting.get(), None | Some(2)) && self.software.get() != Some(Software::Sarama)
     }
 
     /// Whether one broker is to pass for the leader of all partitions.
@@ -137,7 +137,9 @@ impl Habits {
     }
 
     /// If one batch of a request fails, kafkajs takes back the sequence numbers of all, and gives them to its next call.
+    ///
+    /// Only its progress depends on this, so a client is believed here if it names other software.
     pub fn fails_requests_whole(&self, produce_version: i16) -> bool {
-        self.may_be_kafkajs() && produce_version == 7
+        self.may_be_kafkajs() && self.software.get().is_none() && produce_version == 7
     }
 }
