@@ -19,6 +19,9 @@ A broker that starts no longer waits at all if the system has already been asked
 
 **Tests.** `they_give_out_no_offset_if_the_bucket_is_back_within_its_timeout` has outages of 4, 17 and 35 s. Two older tests had limits that were made from the 3 s, and now have the same slack above 40 s.
 
+**What the first fix missed.** An independent test upgraded a cluster of 0.3.0 as the manual says, so the job kept its program. That still reported the bucket as away after 3 s, and an offset was acknowledged twice after 4.9 s.
+At version 3 the catalog now ignores that word from an older build. The wait had lived in the processes, one of which Weir does not upgrade.
+
 **Left.** An outage of over 40 s, and clusters with neither system. Both stand in the guarantees.
 
 ## A lead: btrfs and the time of birth

@@ -125,8 +125,12 @@ pub enum ReportSystem {
 impl Command for ReportSystem {
     type Reply = ();
 
-    fn apply(self, catalog: &mut Catalog, _: &Context) {
+    fn apply(self, catalog: &mut Catalog, context: &Context) {
+        // A job's program of 0.3.0 gives up after 3 s. Brokers ask too, and the voters have a timeout of their own.
+        let is_hasty = catalog.plan.version >= ClusterVersion::THIRD
+            && catalog.history.build_of(context.session).newest < ClusterVersion::THIRD;
         let (system, standing, trace) = match self {
+            ReportSystem::Away(_) if is_hasty => return,
             ReportSystem::Away(system) => (system, Standing::Away, None),
             ReportSystem::Heard(system, trace) => (system, Standing::Heard, trace),
         };
@@ -189,16 +193,19 @@ impl Catalog {
 
 #[cfg(test)]
 mod tests {
+    use weir_runtime::version::Versions;
+
     use super::*;
     use crate::backups::{Closure, ReadClosure};
-    use crate::changes::Change;
+    use crate::changes::{Change, Outcome, Registration};
     use crate::incarnations::{Folders, Reincarnation, Succession};
+    use crate::sessions::{NodeId, Role};
     use crate::timelines::VoterRuns;
 
     const NEWER: Trace = Trace::Epoch(Epoch(5 * STRIDE));
 
-    fn change(catalog: &mut Catalog, change: Change) {
-        catalog.apply(catalog.history.timelines.latest().index + 1, 0, change);
+    fn change(catalog: &mut Catalog, change: Change) -> Outcome {
+        catalog.apply(catalog.history.timelines.latest().index + 1, 0, change)
     }
 
     fn report(catalog: &mut Catalog, report: ReportSystem) {
@@ -237,6 +244,20 @@ mod tests {
                 catalog.incarnations.awaits_outside()
             });
             assert_eq!(awaits, [true, false]);
+        }
+    }
+
+    #[test]
+    fn only_a_process_that_waits_for_the_whole_timeout_can_say_that_a_system_is_away() {
+        let mut catalog = restarted([2, 2, 2]);
+        for (index, newest, awaits) in [(0, ClusterVersion::SECOND, true), (1, ClusterVersion::THIRD, false)] {
+            let node = NodeId { machine: "m".into(), role: Role::Coordinator, index };
+            let build = Versions { newest, ..Versions::SOURCE };
+            let registration = Registration { node, zone: "m".into(), address: None, nonce: 0, replaces: None, build };
+            let Outcome::Registered(session) = change(&mut catalog, Change::Register(registration)) else { panic!() };
+            let context = Context { session, index: 0, now_ms: 0, running_ms: 0 };
+            ReportSystem::Away(System::Database).apply(&mut catalog, &context);
+            assert_eq!(catalog.incarnations.awaits_outside(), awaits);
         }
     }
 
