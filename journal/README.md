@@ -158,7 +158,7 @@ ones to quote.
 | [memory](memory.md) | three allocators by size, and what else was resident for nothing |
 | [cost-of-mending](cost-of-mending.md) | what closing the known defects cost the standard run, and how often a fix needed fixing |
 | [cost-of-output](cost-of-output.md) | the sink, merges and readers, and where the other roles' CPU goes |
-| [counting-cost](counting-cost.md) | billed readings, and bytes by purpose and zone |
+| [counting-cost](counting-cost.md) | billed readings, bytes by purpose and zone, and the priced run with its requests |
 | [fixed-cost](fixed-cost.md) | wake-ups by role, and one tick |
 | [third-pass](third-pass.md) | a tenth off the workers, and why the floor is still far |
 | [cost-of-servers](cost-of-servers.md) | the same for brokers, stores and voters |

@@ -86,7 +86,7 @@ pub mod topics;
 pub use anyhow::{Error, Result};
 pub use launch::{Launch, main, main_with_import};
 #[doc(hidden)]
-pub use s3::S3Objects;
+pub use s3::{BUCKET_REQUESTS_VARIABLE, S3Objects};
 pub use weir_allocator::Allocator;
 pub use weir_catalog::job::{Epoch, Generation};
 pub use weir_catalog::{Token, Tokenizer};

@@ -18,8 +18,11 @@ use weir_oracle::{Oracle, Part};
 use crate::billed::{measured_time, readings_in};
 use crate::fault::{Fault, victim};
 use crate::lag::Sighting;
+use crate::lasting::{Imported, Sizes, measure_ledger};
+use crate::priced::WholeRun;
 use crate::readers::{Readers, StopOnDrop};
-use crate::sent::{Purpose, Sent, SentMeter};
+use crate::requests::{RequestMeter, Requests};
+use crate::sent::{Purpose, Sent, SentMeter, zones_of};
 use crate::settling::Settling;
 use crate::tiling::Tiling;
 use crate::{Options, Report};
@@ -30,27 +33,46 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 ///
 /// It fails if a bill is wrong, or if the log does not hold exactly what it acknowledged.
 pub fn bench(weir: &Path, options: &Options) -> Result<Report> {
+    let options = &options.completed();
     options.check()?;
-    let plan = options.plan()?;
-    let (cluster, target) = crate::start_cluster(weir, options.dir.as_deref(), &options.layout())?;
+    let mut plan = options.plan()?;
+    let mut cluster = crate::create_cluster(weir, options.dir.as_deref(), &options.layout()?)?;
+    plan.spread_over(zones_of(cluster.config()));
+    let list = options.is_priced().then(|| cluster.list_bucket_requests());
+    let mut requests = list.as_deref().map(RequestMeter::new).transpose()?;
+    let target = crate::start(&cluster)?;
     let outcome = (|| {
         let meters = import(&cluster, options, &plan.workload)?;
+        let mut sizes = Sizes::default();
+        if !meters.is_empty() {
+            let (disk_bytes, bucket_bytes) = (cluster.bytes_on_stores(), cluster.bytes_in_bucket()?);
+            sizes.imported = Some(Imported { meters: meters.len(), disk_bytes, bucket_bytes });
+        }
         eprintln!("Sending the set-up to the cluster in {}.", cluster.dir().display());
         let receipts = Arc::new(Mutex::new(Vec::new()));
         let shared = receipts.clone();
         let keep = move |batch| shared.lock().expect("no holder panics").push((batch, Instant::now()));
         let load = Load::set_up(&target, &plan, keep)?;
 
-        let (mut record, settling) = Run::new(&cluster, &target, options)?.measure(load)?;
+        let (mut record, settling) = Run::new(&cluster, &target, options, &load, requests.as_mut())?.measure(load)?;
         let receipts = std::mem::take(&mut *receipts.lock().expect("no holder panics"));
         record.batches = receipts.into_iter().map(|(batch, at)| (batch, at - record.start)).collect();
         let mut tiling = Tiling::default();
         record.batches.iter().try_for_each(|(batch, _)| tiling.add(batch))?;
-        tiling.check_fills(&block_on(async |host| target.log_ends(&host).await)?)?;
+        let ends = block_on(async |host| target.log_ends(&host).await)?;
+        tiling.check_fills(&ends)?;
+        if options.has_job() {
+            sizes.ledger_bytes_per_reading = measure_ledger(&target, options, readings_in(&ends))?;
+        }
 
         let started = Instant::now();
         let verdict = options.has_job().then(|| verify(&target, options, &meters));
-        Report::new(options, &record, &settling, verdict.transpose()?, started.elapsed())
+        let mut report = Report::new(options, &record, &settling, &sizes, verdict.transpose()?, started.elapsed())?;
+        if let Some((bucket, requests)) = report.bucket.as_mut().zip(requests.as_mut()) {
+            let kept_bytes = cluster.bytes_in_bucket()?;
+            bucket.whole_run = Some(WholeRun::of(&requests.sample()?, kept_bytes));
+        }
+        anyhow::Ok(report)
     })();
     outcome.inspect_err(|_| eprint!("{}", cluster.log_tails(5)))
 }
@@ -113,6 +135,7 @@ pub(crate) struct Sample {
     pub is_at_commit: bool,
     pub usage: BTreeMap<Role, Usage>,
     pub sent: BTreeMap<Purpose, Sent>,
+    pub requests: Requests,
     pub loopback_bytes: u64,
     pub log: LogSize,
 }
@@ -123,6 +146,8 @@ struct Run<'a> {
     options: &'a Options,
     meter: UsageMeter,
     sent: SentMeter,
+    /// Only if there is a bucket.
+    requests: Option<&'a mut RequestMeter>,
     readers: Arc<Readers>,
     /// The newest that sampling has noticed.
     epoch: u64,
@@ -140,7 +165,13 @@ enum Step {
 
 impl<'a> Run<'a> {
     /// Waits until the set-up is in the ledger and is recoded, and starts the clock.
-    fn new(cluster: &'a LocalCluster, target: &'a Target, options: &'a Options) -> Result<Run<'a>> {
+    fn new(
+        cluster: &'a LocalCluster,
+        target: &'a Target,
+        options: &'a Options,
+        load: &Load,
+        requests: Option<&'a mut RequestMeter>,
+    ) -> Result<Run<'a>> {
         if options.has_job() {
             block_on(async |host| target.drain(&host).await)?;
         }
@@ -157,8 +188,8 @@ impl<'a> Run<'a> {
             tail: Vec::new(),
             victim: None,
         };
-        let (meter, sent, readers) = Default::default();
-        Ok(Run { cluster, target, options, meter, sent, readers, epoch: 0, set_up: (size, began), record })
+        let ((meter, readers), sent) = (Default::default(), SentMeter::new(load.routes()));
+        Ok(Run { cluster, target, options, meter, sent, requests, readers, epoch: 0, set_up: (size, began), record })
     }
 
     fn measure(mut self, load: Load) -> Result<(Record, Settling)> {
@@ -195,7 +226,13 @@ impl<'a> Run<'a> {
         eprintln!("Recoding the log.");
         let before = self.observe(false)?;
         let log = self.cluster.settle_log()?;
-        Ok(Settling { set_up: self.set_up.0, before, after: Sample { log, ..self.observe(false)? } })
+        let (recoded, mut offloaded) = (Sample { log, ..self.observe(false)? }, None);
+        if self.options.is_priced() {
+            eprintln!("Moving it to the bucket.");
+            let log = self.cluster.offload_log()?;
+            offloaded = Some(Sample { log, ..self.observe(false)? });
+        }
+        Ok(Settling { set_up: self.set_up.0, before, recoded, offloaded })
     }
 
     fn keep_pace(&mut self, load: Load) -> Result<()> {
@@ -281,6 +318,7 @@ impl<'a> Run<'a> {
             usage: self.meter.sample(self.cluster),
             loopback_bytes: loopback_bytes().unwrap_or(0),
             sent: self.sent.sample(self.cluster)?,
+            requests: self.requests.as_mut().map(|it| it.sample()).transpose()?.unwrap_or_default(),
             log: if may_have_recoded { self.cluster.log_size()? } else { self.set_up.0 },
         })
     }

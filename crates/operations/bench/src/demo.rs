@@ -40,14 +40,15 @@ pub struct DemoOptions {
 pub fn demo(weir: &Path, options: &DemoOptions) -> Result<()> {
     println!("Starting five machines on this computer, with a checkpoint every {INTERVAL:?}.");
     let layout = Layout { settings: Settings { interval: INTERVAL, ..Settings::default() }, ..Layout::default() };
-    let (cluster, target) = crate::start_cluster(weir, options.dir.as_deref(), &layout)?;
+    let cluster = crate::create_cluster(weir, options.dir.as_deref(), &layout)?;
+    let target = crate::start(&cluster)?;
     println!("{} processes are up, in {}.\n", cluster.processes().len(), cluster.dir().display());
 
     println!("A town of {} meters reports every 10 s. Some readings are repeated, late or invalid.", options.meters);
     let town = Town::starting_now(options.meters.into(), options.seconds.into(), 1);
     let load = Load::set_up(
         &target,
-        &Plan { workload: Workload::Town(town), part: Part::WHOLE, producers: 1, speed: 1.0 },
+        &Plan { workload: Workload::Town(town), part: Part::WHOLE, producers: 1, speed: 1.0, zones: Vec::new() },
         drop,
     )?;
     let mut show = Show { target: &target, start: Instant::now(), epoch: 0 };

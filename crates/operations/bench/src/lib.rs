@@ -6,11 +6,14 @@ mod demo;
 mod fault;
 mod history;
 mod lag;
+mod lasting;
 mod measure;
 mod options;
 mod price;
+mod priced;
 mod readers;
 mod report;
+mod requests;
 mod sent;
 mod settling;
 mod tiling;
@@ -34,15 +37,17 @@ pub use report::Report;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// A new cluster that stops with this process. Its data stays only if it is given a `dir`.
-fn start_cluster(weir: &Path, dir: Option<&Path>, layout: &Layout) -> Result<(LocalCluster, Target)> {
-    let cluster = match dir {
-        Some(dir) => LocalCluster::create(weir, dir, layout)?.stopping_on_drop()?,
-        None => LocalCluster::create_temporary(weir, layout)?,
-    };
+fn create_cluster(weir: &Path, dir: Option<&Path>, layout: &Layout) -> Result<LocalCluster> {
+    match dir {
+        Some(dir) => LocalCluster::create(weir, dir, layout)?.stopping_on_drop(),
+        None => LocalCluster::create_temporary(weir, layout),
+    }
+}
+
+fn start(cluster: &LocalCluster) -> Result<Target> {
     cluster.up()?;
     let access = as_admin(cluster.config()).unwrap_or_default();
-    let target = Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE, access };
-    Ok((cluster, target))
+    Ok(Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE, access })
 }
 
 /// A password, where a certificate would do, so that the checks of a user's rights are part of what is measured.

@@ -4,14 +4,16 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use clap::builder::ArgPredicate;
 use clap::{Args, value_parser};
 use serde::Serialize;
 use weir_clients::load::Plan;
-use weir_cluster::{Layout, Settings};
+use weir_cluster::{Config, Layout, Settings};
+use weir_engine::Connections;
 use weir_oracle::{History, Part};
 
 use crate::fault::Fault;
-use crate::traffic::{Traffic, WORKLOAD_START};
+use crate::traffic::{Shape, Traffic, WORKLOAD_START};
 
 /// The options of a benchmark. The defaults are the standard run.
 #[derive(Args, Clone, Debug, Serialize)]
@@ -34,6 +36,7 @@ pub struct Options {
     pub(crate) partitions: u32,
     /// The time between checkpoints
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(default_value_if("connections", ArgPredicate::IsPresent, "1s"))]
     #[serde(with = "humantime_serde")]
     pub(crate) interval: Duration,
     /// How much memory each worker may use for state
@@ -45,6 +48,11 @@ pub struct Options {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) secure: bool,
+    /// Make the priced run, with the bucket in this file's `[s3]`. It has jitter, and by default a checkpoint every
+    /// second and a producer in each zone
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) connections: Option<PathBuf>,
 
     /// Put the whole workload into the log while the job is stopped, and measure how fast it catches up
     #[arg(long, conflicts_with_all = ["warmup", "fault"])]
@@ -82,6 +90,17 @@ pub struct Options {
 }
 
 impl Options {
+    /// These, with what `--connections` implies. Each machine is a zone.
+    pub(crate) fn completed(&self) -> Options {
+        let mut options = self.clone();
+        if self.is_priced() {
+            let traffic = &mut options.traffic;
+            traffic.jitter |= !matches!(traffic.workload, Shape::Town);
+            traffic.producers.get_or_insert(traffic.producers(self.backlog).next_multiple_of(self.machines));
+        }
+        options
+    }
+
     pub(crate) fn check(&self) -> Result<()> {
         self.traffic.check()?;
         ensure!(
@@ -101,6 +120,11 @@ impl Options {
             "--fault-machine must be m1 to m{}, `leader`, `broker`, or with a job `coordinator`",
             self.machines
         );
+        ensure!(
+            !self.is_priced() || self.traffic.producers(self.backlog).is_multiple_of(self.machines),
+            "--connections spreads the producers evenly over the zones: make --producers a multiple of {}",
+            self.machines
+        );
         Ok(())
     }
 
@@ -117,14 +141,23 @@ impl Options {
         self.workers > 0
     }
 
+    pub(crate) fn is_priced(&self) -> bool {
+        self.connections.is_some()
+    }
+
+    /// How many the stores keep of everything.
+    pub(crate) fn copies(&self) -> f64 {
+        self.machines.min(3).into()
+    }
+
     pub(crate) fn fault_time(&self) -> Duration {
         self.fault_at.unwrap_or(self.traffic.duration() / 2)
     }
 
-    pub(crate) fn layout(&self) -> Layout {
+    pub(crate) fn layout(&self) -> Result<Layout> {
         let Options { machines, workers, partitions, interval, worker_memory_mib, .. } = *self;
-        Layout {
-            connections: Default::default(),
+        Ok(Layout {
+            connections: self.bucket()?,
             is_secure: self.secure,
             machines,
             workers,
@@ -135,7 +168,18 @@ impl Options {
                 awaits_import: self.history().is_some(),
                 ..Settings::default()
             },
+        })
+    }
+
+    fn bucket(&self) -> Result<Connections> {
+        let Some(path) = &self.connections else { return Ok(Connections::default()) };
+        let (connections, path) = (Config::load_connections(path)?, path.display());
+        let Connections { kafka, postgres, s3 } = &connections;
+        for (section, is_there) in [("kafka", kafka.is_some()), ("postgres", postgres.is_some())] {
+            ensure!(!is_there, "`weir bench` measures Weir's own log and ledger: remove `[{section}]` from {path}");
         }
+        ensure!(s3.is_some(), "{path} names no bucket: add a section `[s3]`, or leave out --connections");
+        Ok(connections)
     }
 
     pub(crate) fn plan(&self) -> Result<Plan> {

@@ -14,12 +14,14 @@ use weir_oracle::Topic;
 use crate::Options;
 use crate::bench::Record;
 use crate::lag::{Spread, lags, timeline};
-use crate::price::{BUCKET_GB_MONTH, DISK_GB_MONTH, Price};
+use crate::lasting::{BesideThePrice, Sizes};
+use crate::price::{BUCKET_GB_MONTH, DISK_GB_MONTH, Price, request_dollars};
+use crate::priced::{BucketFigures, Validity, Writes};
 use crate::sent::{Purpose, Sent};
 use crate::settling::Settling;
 
 /// The result of a benchmark, to be printed as JSON. Unless a field says otherwise, it is of the measured time,
-/// with the later recoding of its readings.
+/// with the later recoding of its readings, and their move to the bucket.
 #[derive(Serialize)]
 pub struct Report {
     options: Options,
@@ -35,27 +37,36 @@ pub struct Report {
     #[serde(flatten)]
     job: Option<JobFigures>,
     sent_by_purpose: BTreeMap<Purpose, SentPerReading>,
+    sent_to_stores: Writes,
+    /// The part of all that was sent which came after the measured time.
+    put_off: SentPerReading,
     /// Includes the traffic of all else on this computer.
     loopback_bytes_per_reading: f64,
     #[serde(flatten)]
     sent: SentPerReading,
     #[serde(flatten)]
-    on_disks: Keeping,
-    /// Worked out from the size of one copy, which is what a bucket would keep.
-    with_a_bucket: Keeping,
+    keeping: Keeping,
+    /// Unless there is one. Worked out from the size of one copy, which is what a bucket would keep.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    with_a_bucket: Option<Keeping>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) bucket: Option<BucketFigures>,
+    beside_the_price: BesideThePrice,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    priced_run: Option<Validity>,
     /// All of the cluster's processes together.
     #[serde(flatten)]
     total: Cost,
 }
 
-/// What the log keeps once it has recoded all of the run, and the price of everything.
+/// What the log keeps on the disks once it has recoded all of the run, and the price of everything.
 #[derive(Serialize)]
 struct Keeping {
     log_kept_bytes_per_reading: f64,
     dollars_per_billion_readings: Price,
 }
 
-/// By the cluster and its clients.
+/// By the cluster, its clients and its bucket.
 #[derive(Clone, Copy, Default, Serialize)]
 pub(crate) struct SentPerReading {
     pub sent_bytes_per_reading: f64,
@@ -122,6 +133,7 @@ impl Report {
         options: &Options,
         record: &Record,
         settling: &Settling,
+        sizes: &Sizes,
         verdict: Option<Verdict>,
         took: Duration,
     ) -> Result<Report> {
@@ -136,10 +148,11 @@ impl Report {
         let scale = Scale { readings: record.billed.unwrap_or_else(|| acknowledged.sum()), time: last.at - first.at };
         let mut samples = record.samples.clone();
         settling.charge(&mut samples, scale.readings);
-        let last = &samples[samples.len() - 1];
+        let (uncharged, last) = (last, &samples[samples.len() - 1]);
 
         let sent_for = |is_wanted: &dyn Fn(Purpose) -> bool| scale.sent([&first.sent, &last.sent], is_wanted);
-        let (sent, [on_disks, one_copy]) = (sent_for(&|_| true), settling.kept_bytes());
+        let of_purpose = |purpose| sent_for(&|why| why == purpose);
+        let (sent, kept, requests) = (sent_for(&|_| true), settling.kept(), last.requests.since(&first.requests));
         let total = scale.cost(&samples, |sample| sample.usage.values().copied().sum());
         let cpu_seconds = 1.0 / total.readings_per_cpu_second as f64;
         let keeping = |bytes, gb_month| Keeping {
@@ -150,6 +163,18 @@ impl Report {
                 sent.bytes_between_zones_per_reading,
             ),
         };
+
+        let mut really_kept = keeping(kept.on_disks, DISK_GB_MONTH);
+        if options.is_priced() {
+            let dollars = request_dollars(requests.by_kind(), scale.readings);
+            really_kept.dollars_per_billion_readings =
+                really_kept.dollars_per_billion_readings.with_bucket(kept.in_bucket, dollars);
+        }
+        // A coordinator remembers only its latest checkpoints.
+        let snapshot_bytes = Checkpoints::of(&record.checkpoints).mean_state_bytes * (last.epoch - first.epoch);
+        let snapshots = scale.per_reading(snapshot_bytes.saturating_sub(requests.workers_bytes)) * options.copies();
+        let (log_writes, worker_writes) = (of_purpose(Purpose::LogWrites), of_purpose(Purpose::WorkerWrites));
+        let crossing_reads = of_purpose(Purpose::WorkerReads).bytes_between_zones_per_reading;
 
         let job = verdict.map(|verified| {
             anyhow::Ok(JobFigures {
@@ -169,20 +194,27 @@ impl Report {
         });
         let of_role = |role| scale.cost(&samples, |sample| sample.usage.get(&role).copied().unwrap_or_default());
         let waits = measured().map(|(batch, due, at)| (at.saturating_sub(due), size(batch)));
+        let (job, acknowledgement_seconds) = (job.transpose()?, Spread::of_weighted(waits.collect()));
+        let validity = Validity::of(job.as_ref().map(|job| job.worst_lag_seconds), acknowledgement_seconds.p99);
         Ok(Report {
             options: options.clone(),
             measured_seconds: rounded(scale.time.as_secs_f64()),
             readings: scale.readings,
             readings_per_second: scale.readings_per_second(),
             roles: last.usage.keys().map(|&role| (role, of_role(role))).collect(),
-            acknowledgement_seconds: Spread::of_weighted(waits.collect()),
+            acknowledgement_seconds,
             fault_machine: record.victim.clone(),
-            job: job.transpose()?,
+            job,
             loopback_bytes_per_reading: scale.per_reading(last.loopback_bytes.saturating_sub(first.loopback_bytes)),
-            sent_by_purpose: last.sent.keys().map(|&purpose| (purpose, sent_for(&|why| why == purpose))).collect(),
+            sent_by_purpose: last.sent.keys().map(|&purpose| (purpose, of_purpose(purpose))).collect(),
+            sent_to_stores: Writes::of(log_writes, settling.recoding_writes(), worker_writes, snapshots),
+            put_off: scale.sent([&uncharged.sent, &last.sent], |_| true),
             sent,
-            on_disks: keeping(on_disks, DISK_GB_MONTH),
-            with_a_bucket: keeping(one_copy, BUCKET_GB_MONTH),
+            keeping: really_kept,
+            with_a_bucket: (!options.is_priced()).then(|| keeping(kept.one_copy, BUCKET_GB_MONTH)),
+            bucket: options.is_priced().then(|| BucketFigures::of(&scale, &requests, kept.in_bucket)),
+            beside_the_price: BesideThePrice::of(options, sizes, &scale, &requests, crossing_reads),
+            priced_run: options.is_priced().then_some(validity),
             total,
         })
     }

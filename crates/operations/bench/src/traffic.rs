@@ -30,7 +30,7 @@ pub(crate) struct Traffic {
     /// The workload's seed. For a result to publish, take one that you have not tuned on
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// How many producers [default: 2, or 8 for a backlog]
+    /// How many producers. If they can be spread evenly over the zones, they name them [default: 2, or 8 for a backlog]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub producers: Option<u16>,
     /// Delay each record by up to 2 s, so that meters do not report in one order. Quote bytes only with this
@@ -73,8 +73,12 @@ impl Traffic {
 
     /// A backlog is sent flat out.
     pub fn plan(&self, part: Part, is_backlog: bool) -> Result<Plan> {
-        let (producers, speed) = if is_backlog { (8, 0.0) } else { (2, 1.0) };
-        Ok(Plan { workload: self.workload()?, part, producers: self.producers.unwrap_or(producers).into(), speed })
+        let (producers, speed) = (usize::from(self.producers(is_backlog)), if is_backlog { 0.0 } else { 1.0 });
+        Ok(Plan { workload: self.workload()?, part, producers, speed, zones: Vec::new() })
+    }
+
+    pub fn producers(&self, is_backlog: bool) -> u16 {
+        self.producers.unwrap_or(if is_backlog { 8 } else { 2 })
     }
 
     fn workload(&self) -> Result<Workload> {

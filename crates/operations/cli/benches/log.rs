@@ -77,7 +77,11 @@ fn write(cluster: &LocalCluster, options: &Options) -> Result<u64> {
             noted.lock().expect("no producer panicked").push((Instant::now(), batch));
         }
     };
-    let load = Load::set_up(&target, &Plan { workload, part: weir_oracle::Part::WHOLE, producers, speed: 1.0 }, note)?;
+    let load = Load::set_up(
+        &target,
+        &Plan { workload, part: weir_oracle::Part::WHOLE, producers, speed: 1.0, zones: Vec::new() },
+        note,
+    )?;
 
     let (start, length) = (Instant::now() + Duration::from_secs(1), Duration::from_secs(seconds));
     let readers: Vec<_> = shares(options).map(|share| spawn_reader(cluster.kafka(), share, Some(length))).collect();

@@ -115,7 +115,13 @@ impl Load {
         let real_seconds = if self.speed == 0.0 { 0 } else { (town.seconds as f64 / self.speed) as u64 };
         town.start = town.start.saturating_sub(town.seconds.saturating_sub(real_seconds).saturating_sub(1800));
         let workload = self.workload.map_or(Workload::Town(town), Workload::Program);
-        let plan = Plan { workload, part: Part::WHOLE, producers: self.producers.into(), speed: self.speed };
+        let plan = Plan {
+            workload,
+            part: Part::WHOLE,
+            producers: self.producers.into(),
+            speed: self.speed,
+            zones: Vec::new(),
+        };
 
         let acknowledged = Arc::new(AtomicI64::new(0));
         let counter = acknowledged.clone();

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use weir_cluster::{Layout, LocalCluster, Role, Settings};
+use weir_servers::s3::S3Server;
 
 use crate::command::{WEIR, fail, succeed};
 
@@ -252,6 +253,54 @@ fn the_auditor_finds_every_promise_kept() {
 fn a_benchmark_measures_readers() {
     let report = bench("--workload skew --lookups 5 --tail");
     assert!(report["lookups"]["count"].as_u64() > Some(0) && report["tailed_rows"]["count"].as_u64() > Some(0));
+}
+
+#[test]
+fn a_priced_run_counts_the_bucket_and_what_it_keeps() {
+    let (server, file) = (S3Server::start(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, server.section()).unwrap();
+    let report = bench(&format!("--connections {} --history-days 1", file.path().display()));
+    let figure =
+        |path: &str| report.pointer(path).and_then(Value::as_f64).unwrap_or_else(|| panic!("{path} in {report:#}"));
+    let sent = |path: &str| ["sent_bytes", "bytes_between_zones"].map(|it| figure(&format!("{path}/{it}_per_reading")));
+    assert!(report["options"]["jitter"] == true && report["options"]["producers"] == 5, "{report:#}");
+
+    // Each worker uploads a snapshot for each checkpoint, and the log moves after the measured time.
+    assert!(figure("/bucket/requests/worker/PUT") >= 5.0 * (figure("/checkpoints/count") - 2.0), "{report:#}");
+    assert!(figure("/bucket/requests/log/PUT") > 0.0 && figure("/bucket/requests/log/GET") > 0.0, "{report:#}");
+    assert!(figure("/bucket/whole_run/requests/PUT") >= server.objects().len() as f64, "{report:#}");
+    let kept = figure("/bucket/log_kept_bytes_per_reading");
+    assert!(2.0 < kept && kept * figure("/readings") < figure("/bucket/whole_run/kept_bytes"), "{report:#}");
+
+    let ([to_bucket, crossing], [produced, from_afar]) =
+        (sent("/sent_by_purpose/bucket"), sent("/sent_by_purpose/producers"));
+    assert!(to_bucket > kept && crossing == 0.0, "{report:#}");
+    assert!(from_afar < produced && sent("/sent_by_purpose/readers")[0] > 0.0, "{report:#}");
+    assert!(sent("/sent_to_stores/snapshots")[0] == 0.0 && sent("/sent_to_stores/ledger_rows")[0] > 0.0, "{report:#}");
+
+    let per_million = |kind| figure(&format!("/bucket/requests_per_million_readings/{kind}"));
+    let requests = (per_million("PUT") + per_million("LIST")) * 0.005 + per_million("GET") * 0.0004;
+    let dollars = |part| figure(&format!("/dollars_per_billion_readings/{part}"));
+    assert!((dollars("requests") - requests).abs() < 0.01, "{report:#}");
+    let parts: f64 = ["cpu", "disk", "traffic", "bucket", "requests"].map(dollars).iter().sum();
+    assert!((dollars("total") - parts).abs() < 0.01, "{report:#}");
+    assert!(figure("/beside_the_price/history_of_35_days/kept") > 0.0, "{report:#}");
+    let is_in_time = figure("/worst_lag_seconds") <= 2.0 && figure("/acknowledgement_seconds/p99") <= 0.3;
+    assert_eq!(report["priced_run"]["counts"], is_in_time);
+}
+
+#[test]
+fn a_priced_run_takes_a_bucket_and_nothing_else() {
+    let (bucket, file) =
+        ("[s3]\nbucket = 'b'\nendpoint = 'http://127.0.0.1:1'\n", tempfile::NamedTempFile::new().unwrap());
+    for (text, options, advice) in [
+        (format!("{bucket}[kafka]\nbrokers = ['127.0.0.1:1']"), "", "remove `[kafka]`"),
+        (String::new(), "", "names no bucket"),
+        (bucket.to_owned(), " --producers 2", "a multiple of 5"),
+    ] {
+        std::fs::write(&file, text).unwrap();
+        fail(".", &format!("bench --meters 10 --connections {}{options}", file.path().display()), advice);
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@ use kafka_protocol::protocol::StrBytes;
 use weir_runtime::{Address, Host, Realm};
 
 use crate::acquaintance::Acquaintance;
+use crate::connection::Alias;
 use crate::deployment::{ask_for_deployment, deployment_in};
 use crate::leaders::Leaders;
 use crate::security::Security;
@@ -44,6 +45,7 @@ pub struct Client {
     /// How long the latest answer took.
     pub(crate) answer_time: Rc<Cell<Duration>>,
     security: Rc<Security>,
+    alias: Option<Rc<Alias>>,
     /// Why the latest question is being asked again.
     setback: Rc<RefCell<Option<Error>>>,
     pub(crate) leaders: Rc<Leaders>,
@@ -91,6 +93,7 @@ impl Client {
             unanswered: Rc::default(),
             answer_time: Rc::default(),
             security: Rc::default(),
+            alias: None,
             setback: Rc::default(),
             leaders: Rc::default(),
             acquaintance: None,
@@ -107,6 +110,12 @@ impl Client {
     /// Has the client ask `directory` for brokers whenever all that it knows have failed. They may have been replaced.
     pub fn with_directory(self, directory: impl Fn() -> LocalBoxFuture<'static, Vec<Address>> + 'static) -> Client {
         Client { directory: Some(Rc::new(directory)), ..self }
+    }
+
+    /// Has the client give `id` as its client id, and tell `on_request` of each request's broker and size.
+    pub fn named(self, id: String, on_request: impl Fn(&Address, usize) + 'static) -> Client {
+        let alias = Alias { id: StrBytes::from_string(id), on_request: Box::new(on_request) };
+        Client { alias: Some(Rc::new(alias)), ..self }
     }
 
     /// Has the client take a broker of any cluster but `id` for one that is down. Another may have been given its port.
@@ -325,7 +334,7 @@ impl Client {
         work: impl AsyncFnOnce(Connection) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let exchange = async {
-            let connection = self.within(broker, limit, self.security.connect(&self.host, broker, self.realm)).await?;
+            let connection = self.within(broker, limit, self.open(broker)).await?;
             let connection = self.within(broker, limit, self.check_cluster(broker, connection)).await?;
             self.within(broker, limit, work(connection)).await
         };
@@ -336,7 +345,13 @@ impl Client {
     }
 
     pub(crate) async fn connect(&self, broker: &Address) -> Result<Connection, Error> {
-        self.check_cluster(broker, self.security.connect(&self.host, broker, self.realm).await?).await
+        self.check_cluster(broker, self.open(broker).await?).await
+    }
+
+    async fn open(&self, broker: &Address) -> Result<Connection, Error> {
+        let mut connection = self.security.connect(&self.host, broker, self.realm).await?;
+        connection.alias = self.alias.clone().map(|alias| (alias, broker.clone()));
+        Ok(connection)
     }
 
     async fn check_cluster(&self, broker: &Address, mut connection: Connection) -> Result<Connection, Error> {

@@ -1,3 +1,5 @@
+use std::rc::Rc;
+
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::{
     CreatePartitionsRequest, CreateTopicsRequest, DeleteGroupsRequest, DeleteRecordsRequest, DeleteTopicsRequest,
@@ -18,7 +20,17 @@ pub struct Connection {
     link: weir_runtime::Connection,
     sent: i32,
     received: i32,
+    /// With the broker's address. Without one, requests carry [`crate::CLIENT_ID`].
+    pub(crate) alias: Option<(Rc<Alias>, Address)>,
 }
+
+/// Another client id than Weir's own, and who hears of what is sent under it.
+pub(crate) struct Alias {
+    pub id: StrBytes,
+    pub on_request: Box<OnRequest>,
+}
+
+type OnRequest = dyn Fn(&Address, usize);
 
 /// A request that this client knows, with a version that every broker from Kafka 3.1 to 4 speaks.
 pub trait Versioned: Request {
@@ -59,26 +71,30 @@ versions! {
 }
 
 impl Connection {
+    fn over(link: weir_runtime::Connection) -> Connection {
+        Connection { link, sent: 0, received: 0, alias: None }
+    }
+
     /// Connects to `broker`.
     pub async fn open(host: &Host, broker: &Address) -> Result<Connection, Error> {
         let link = host.connect(broker, LARGEST_RESPONSE).await.map_err(Error::unanswered)?;
-        Ok(Connection { link, sent: 0, received: 0 })
+        Ok(Connection::over(link))
     }
 
     /// Connects to `broker` only if it proves to be of `realm`.
     pub async fn open_within(host: &Host, broker: &Address, realm: Realm) -> Result<Connection, Error> {
         let link = host.connect_as_member(realm, broker, LARGEST_RESPONSE).await.map_err(Error::unanswered)?;
-        Ok(Connection { link, sent: 0, received: 0 })
+        Ok(Connection::over(link))
     }
 
     pub(crate) async fn open_plainly(host: &Host, broker: &Address) -> Result<Connection, Error> {
         let link = host.connect_plainly(broker, LARGEST_RESPONSE).await.map_err(Error::unanswered)?;
-        Ok(Connection { link, sent: 0, received: 0 })
+        Ok(Connection::over(link))
     }
 
     pub(crate) async fn open_securely(host: &Host, broker: &Address, tls: &Tls) -> Result<Connection, Error> {
         let link = host.connect_securely(broker, LARGEST_RESPONSE, tls).await.map_err(Error::from_link)?;
-        Ok(Connection { link, sent: 0, received: 0 })
+        Ok(Connection::over(link))
     }
 
     /// Sends `request` and waits for its answer. No other request may be in flight.
@@ -99,7 +115,11 @@ impl Connection {
 
     async fn send_in<R: Request>(&mut self, version: i16, request: &R) -> Result<(), Error> {
         self.sent = self.sent.wrapping_add(1);
-        let frame = encode(request, version, self.sent).map_err(|cause| Error::Unsendable(cause.to_string()))?;
+        let id = self.alias.as_ref().map_or(StrBytes::from_static_str(crate::CLIENT_ID), |(alias, _)| alias.id.clone());
+        let frame = encode(request, version, self.sent, id).map_err(|cause| Error::Unsendable(cause.to_string()))?;
+        if let Some((alias, broker)) = &self.alias {
+            (alias.on_request)(broker, frame.len());
+        }
         self.link.sender.send(vec![vec![frame]]).await.map_err(Error::unanswered)
     }
 
@@ -119,12 +139,12 @@ impl Connection {
     }
 }
 
-fn encode<R: Request>(request: &R, version: i16, correlation_id: i32) -> anyhow::Result<Bytes> {
+fn encode<R: Request>(request: &R, version: i16, correlation_id: i32, client_id: StrBytes) -> anyhow::Result<Bytes> {
     let header = RequestHeader::default()
         .with_request_api_key(R::KEY)
         .with_request_api_version(version)
         .with_correlation_id(correlation_id)
-        .with_client_id(Some(StrBytes::from_static_str(crate::CLIENT_ID)));
+        .with_client_id(Some(client_id));
     let header_version = R::header_version(version);
     let mut frame = BytesMut::with_capacity(header.compute_size(header_version)? + request.compute_size(version)?);
     header.encode(&mut frame, header_version)?;

@@ -11,6 +11,8 @@ use object_store::client::{
 use quick_xml::Reader;
 use quick_xml::events::Event;
 
+use super::requests;
+
 /// Makes clients that fail unless an answer is a success in its body too.
 #[derive(Debug)]
 pub struct Checking;
@@ -27,9 +29,10 @@ struct CheckingClient(HttpClient);
 #[async_trait]
 impl HttpService for CheckingClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let is_listing = request.uri().query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
+        let is_listing = requests::kind_of(&request) == "LIST";
         // An object's bytes have checksums of their own.
-        let is_download = request.method() == "GET" && !is_listing;
+        let is_download = requests::kind_of(&request) == "GET";
+        requests::note(&request);
         let response = self.0.execute(request).await?;
         if is_download || !response.status().is_success() {
             return Ok(response);

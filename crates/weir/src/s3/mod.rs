@@ -2,6 +2,7 @@
 
 mod answers;
 mod credentials;
+mod requests;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ use weir_engine::connections::S3;
 use weir_engine::{ObjectError, Objects};
 
 use self::credentials::CredentialsFile;
+pub use self::requests::BUCKET_REQUESTS_VARIABLE;
 
 /// Signing an upload hashes all of it, which must not hold up the job's thread and its heartbeats.
 static THREADS: LazyLock<Runtime> = LazyLock::new(|| {

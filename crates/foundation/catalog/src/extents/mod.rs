@@ -272,8 +272,12 @@ impl Extents {
 
     /// What all copies of an extent take, in whole blocks with their checksums.
     pub(crate) fn disk_bytes(&self, extent: ExtentId) -> u64 {
-        let blocks = |extent: &Extent| extent.copies.len() as u64 * extent.confirmed_bytes.div_ceil(BLOCK_BYTES);
-        self.extents.get(&extent).map_or(0, blocks) * BLOCK_BYTES.next_power_of_two()
+        self.extents.get(&extent).map_or(0, |extent| extent.copies.len() as u64) * self.copy_bytes(extent)
+    }
+
+    /// What one copy of `extent` takes, or its object, with checksums.
+    pub(crate) fn copy_bytes(&self, extent: ExtentId) -> u64 {
+        self.confirmed_bytes(extent).div_ceil(BLOCK_BYTES) * BLOCK_BYTES.next_power_of_two()
     }
 
     /// Whether `extent` is alive.

@@ -64,6 +64,11 @@ impl Extents {
         }
     }
 
+    /// Whether `extent` is settled, and still on the stores.
+    pub(crate) fn is_leaving(&self, extent: ExtentId) -> bool {
+        self.offloads.settled.contains_key(&extent)
+    }
+
     /// Whether `extent` has moved to the bucket.
     pub fn is_offloaded(&self, extent: ExtentId) -> bool {
         self.offloads.objects.contains_key(&extent)

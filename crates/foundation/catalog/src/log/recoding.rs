@@ -178,6 +178,15 @@ pub struct LogSize {
     pub recoded_offsets: u64,
     /// Whether all have, and the flushes have been let go.
     pub is_settled: bool,
+    /// What its objects in the bucket take, with checksums.
+    #[serde(default)]
+    pub bucket_bytes: u64,
+    /// What the extents would take there that are to move to the bucket, if the cluster has one.
+    #[serde(default)]
+    pub leaving_bytes: u64,
+    /// The part of `disk_bytes` that those take now.
+    #[serde(default)]
+    pub leaving_disk_bytes: u64,
 }
 
 impl Query for MeasureLog {
@@ -186,7 +195,13 @@ impl Query for MeasureLog {
     fn answer(&self, Catalog { log, extents, .. }: &Catalog) -> LogSize {
         let own = BTreeSet::from_iter(log.record_references());
         let starts = log.partitions.iter().map(|partition| partition.start_of_flushes() as u64);
+        let with_sequences = BTreeSet::from_iter(log.references_of_sequences());
+        let leaving = || own.difference(&with_sequences).copied().filter(|&extent| extents.is_leaving(extent));
+        let offloaded = own.iter().copied().filter(|&extent| extents.is_offloaded(extent));
         LogSize {
+            bucket_bytes: offloaded.map(|extent| extents.copy_bytes(extent)).sum(),
+            leaving_bytes: leaving().map(|extent| extents.copy_bytes(extent)).sum(),
+            leaving_disk_bytes: leaving().map(|extent| extents.disk_bytes(extent)).sum(),
             bytes: own.iter().map(|&extent| extents.confirmed_bytes(extent)).sum(),
             disk_bytes: own.iter().map(|&extent| extents.disk_bytes(extent)).sum(),
             recoded_offsets: starts.fold(0, u64::wrapping_add),

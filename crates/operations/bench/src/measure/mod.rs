@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, sleep_until, timeout};
-use weir_clients::load::{Acknowledged, Load, Running};
+use weir_clients::load::{Acknowledged, Load, Routes, Running};
 use weir_clients::{Ledger, Offsets, Target, block_on, offsets_by_epoch};
 use weir_cluster::{Config, Monitor, Role};
 use weir_oracle::Part;
@@ -29,7 +29,7 @@ use self::tally::Tally;
 use crate::bench::joined;
 use crate::lag::Sighting;
 use crate::readers::{Readers, StopOnDrop};
-use crate::sent::SentMeter;
+use crate::sent::{SentMeter, zones_of};
 
 const TALLY_INTERVAL: Duration = Duration::from_millis(200);
 /// A node gets half of this to tell what an epoch covers. The wait is not counted as lag.
@@ -46,7 +46,7 @@ pub fn measure(config: &Config, options: &MeasureOptions) -> Result<Measurement>
     let target = options.target(config)?;
     let before = block_on(async |host| target.log_ends(&host).await)?;
     let receipts = Inbox::default();
-    let load = set_up(&target, options, &receipts, agreed_start)?;
+    let load = set_up(config, &target, options, &receipts, agreed_start)?;
 
     let start = agreed_start.unwrap_or_else(Instant::now);
     let late = start.elapsed();
@@ -57,6 +57,7 @@ pub fn measure(config: &Config, options: &MeasureOptions) -> Result<Measurement>
         options,
         target,
         start,
+        routes: load.as_ref().map(Load::routes).unwrap_or_default(),
         receipts,
         epochs: Inbox::default(),
         tally: RefCell::new(Tally::new(options.traffic.warmup()..options.traffic.duration(), &before)),
@@ -70,6 +71,7 @@ pub fn measure(config: &Config, options: &MeasureOptions) -> Result<Measurement>
 
 /// Sends the set-up, and waits until it is in the ledger, or until it is time to start.
 fn set_up(
+    config: &Config,
     target: &Target,
     options: &MeasureOptions,
     receipts: &Inbox<Acknowledged>,
@@ -78,7 +80,8 @@ fn set_up(
     let mut load = None;
     if !options.no_load {
         eprintln!("Sending the set-up of part {}.", options.part);
-        let (plan, receipts) = (options.traffic.plan(options.part, false)?, receipts.clone());
+        let (mut plan, receipts) = (options.traffic.plan(options.part, false)?, receipts.clone());
+        plan.spread_over(zones_of(config));
         load = Some(Load::set_up(target, &plan, move |batch| receipts.put(batch, Instant::now()))?);
     }
     eprintln!("Waiting until the ledger covers the log.");
@@ -95,6 +98,7 @@ struct Run<'a> {
     options: &'a MeasureOptions,
     target: Target,
     start: Instant,
+    routes: Routes,
     receipts: Inbox<Acknowledged>,
     epochs: Inbox<u64>,
     tally: RefCell<Tally>,
@@ -179,7 +183,7 @@ impl Run<'_> {
     /// Only the first part looks at the cluster. It goes on for as long as the tally does.
     async fn keep_series(&self, host: &Host) -> Result<()> {
         let mut monitor = (self.options.part.index() == 0).then(|| Monitor::new(host, self.config));
-        let (traffic, mut meter) = (&self.options.traffic, SentMeter::default());
+        let (traffic, mut meter) = (&self.options.traffic, SentMeter::new(self.routes.clone()));
         for time in series::schedule(traffic.warmup(), traffic.duration()) {
             sleep_until((self.start + time).into()).await;
             let Range { start, end } = self.tally.borrow().measured;

@@ -5,6 +5,7 @@ mod line;
 mod tests;
 mod town;
 mod workload;
+mod zones;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::mpsc::{self, SyncSender};
@@ -23,6 +24,7 @@ pub use line::Line;
 pub use town::Town;
 use workload::Lines;
 pub use workload::Workload;
+pub use zones::Routes;
 
 use crate::Target;
 
@@ -40,6 +42,17 @@ pub struct Plan {
     pub producers: usize,
     /// How many times faster than scheduled. At 0 it goes flat out, and a record is due when it is sent.
     pub speed: f64,
+    /// The zones that the producers name in their client ids, in turn. Without any, they name none.
+    pub zones: Vec<String>,
+}
+
+impl Plan {
+    /// Has the producers name `zones`, unless some zones would have more of them than others.
+    pub fn spread_over(&mut self, zones: Vec<String>) {
+        if self.producers.is_multiple_of(zones.len()) {
+            self.zones = zones;
+        }
+    }
 }
 
 /// A batch that the log has acknowledged.
@@ -57,6 +70,7 @@ pub struct Acknowledged {
 pub struct Load {
     shards: Vec<(oneshot::Sender<Instant>, JoinHandle<Result<()>>)>,
     early_end: EarlyEnd,
+    routes: Routes,
 }
 
 /// A load that is being sent.
@@ -78,11 +92,11 @@ impl Load {
     ) -> Result<Load> {
         let observer: Observer = Arc::new(observer);
         let (ready, readiness) = mpsc::sync_channel(plan.producers);
-        let early_end = EarlyEnd::default();
+        let (early_end, routes) = (EarlyEnd::default(), Routes::default());
         let start_shard = |index| {
             let (start, started) = oneshot::channel();
-            let (observer, early_end) = (observer.clone(), early_end.clone());
-            let shard = Shard { target: target.clone(), plan: plan.clone(), index, observer, early_end };
+            let (observer, early_end, routes) = (observer.clone(), early_end.clone(), routes.clone());
+            let shard = Shard { target: target.clone(), plan: plan.clone(), index, observer, early_end, routes };
             let ready = ready.clone();
             (start, thread::spawn(move || crate::block_on(async |host| shard.run(&host, ready, started).await)))
         };
@@ -92,7 +106,12 @@ impl Load {
             Running { threads: shards.into_iter().map(|(_, thread)| thread).collect(), early_end }.finish()?;
             unreachable!("a shard that never became ready has failed");
         }
-        Ok(Load { shards, early_end })
+        Ok(Load { shards, early_end, routes })
+    }
+
+    /// Tells what the producers of each zone send to each broker, from now on too.
+    pub fn routes(&self) -> Routes {
+        self.routes.clone()
     }
 
     /// Sends the rest, with `start` as the time 0 of its schedule.
@@ -129,11 +148,15 @@ struct Shard {
     index: usize,
     observer: Observer,
     early_end: EarlyEnd,
+    routes: Routes,
 }
 
 impl Shard {
     async fn run(&self, host: &Host, ready: SyncSender<()>, started: oneshot::Receiver<Instant>) -> Result<()> {
-        let (client, observer) = (self.target.log(host), self.observer.clone());
+        let (mut client, observer) = (self.target.log(host), self.observer.clone());
+        if let Some(zone) = self.plan.zones.iter().cycle().nth(self.index) {
+            client = self.routes.place(client, zone);
+        }
         let on_receipt = move |receipt: Receipt<'_>| acknowledged(&receipt).into_iter().for_each(&*observer);
         let topics = Topic::ALL.map(Topic::name);
         let producer =

@@ -46,6 +46,8 @@ pub struct LocalCluster {
     /// Machines that read from this pipe end when it closes, even if this process is killed.
     lifeline: Option<(PipeReader, PipeWriter)>,
     temporary: Option<TempDir>,
+    /// What the machines that this process starts get in their environment.
+    variables: Vec<(&'static str, PathBuf)>,
 }
 
 /// The size and settings of a new local cluster.
@@ -157,7 +159,16 @@ impl LocalCluster {
             children: Mutex::default(),
             lifeline: None,
             temporary: None,
+            variables: Vec::new(),
         })
+    }
+
+    /// Has the machines that it starts from now on list their [requests to the bucket](weir::BUCKET_REQUESTS_VARIABLE).
+    /// Gives the file.
+    pub fn list_bucket_requests(&mut self) -> PathBuf {
+        let path = self.dir.join("bucket-requests.txt");
+        self.variables.push((weir::BUCKET_REQUESTS_VARIABLE, path.clone()));
+        path
     }
 
     /// Makes the cluster stop when this is dropped, or this process ends in any way.

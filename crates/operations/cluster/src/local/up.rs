@@ -68,6 +68,7 @@ impl LocalCluster {
         let mut command = Command::new(&self.weir);
         command.arg("machine").arg("--config").arg(self.dir.join(CONFIG_FILE)).args(["--name", machine]);
         command.arg("--dir").arg(&dir).env(LOCAL_VARIABLE, machine).envs(environment.iter().copied());
+        command.envs(self.variables.iter().cloned());
         // In a group of its own, it does not get the signals that a terminal sends to this process.
         command.current_dir(&self.dir).process_group(0).stdout(log.try_clone()?).stderr(log);
         match &self.lifeline {
