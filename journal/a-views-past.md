@@ -40,6 +40,8 @@ The same note has where the topic began at the job's first read. 0.3.0 took that
 The note is not named by the topic's identity. A restore changes that, and the time would be looked up again when its records may have gone. The engine clears it when the input is another.
 
 A look-up that lands on a partition's first record proves nothing if earlier ones have expired. Taking it all the same would let `start_at = '2020-…'` lack six years in silence, so it is refused.
+That alone refused my first try by hand: with 16 partitions, some had lost all their records before the time. So the catalog now keeps the highest timestamp that has expired in each partition, from its index. Apache Kafka cannot say, and there the refusal prints offsets.
+Timestamps are the producers' own. If they are out of order, an expired record may have been later than the time although an earlier one is left. The source then starts where `weir.view_sources` says.
 
 ## How a view without a key gives its rows
 
@@ -65,7 +67,8 @@ While it chases, the partition reports the backfill's append time, or ids would 
 
 `checks/upgrades` now draws starts, second sources, an index, readers of views, twins and renames, lets records expire four times as often, and follows the refusals' advice. PostgreSQL judges each source's records from its start.
 It also has a model of when state will do, so a needless refusal is a finding. On 0.3.0 it excuses just the views that an upgrade with a drop adds or changes. Seed 4 with 20 steps then finds V260: a view loses a column, with no drop, and its sum for one key falls from 102 to 80. That was one of eight seeds.
-One other seed showed a fault of the test: its follower could read the old job's last epoch with the new job's key. It now checks which job an epoch is of.
+Seed 6 showed a misled follower, on 0.3.0 and on this release. I first blamed a race with the old job's last epoch, and closed that. The cause was my model: a filter of a grouped view has a key, and the follower took it for one without.
+Three seeds stalled at a topic's second deletion, on both releases. The test sent each try on a new connection, and the log refuses a connection's first request as delayed.
 
 ## Unproved state
 
@@ -88,7 +91,7 @@ The mark is a statement of its own, since a view's stored hash covers all of its
 | it meets | what happens |
 | --- | --- |
 | a name that is dropped or used again | Nothing goes by a view's name but its table. A topic that is made anew forgets its looked-up starts, and `start_offsets` then count in the new one |
-| a backup and a restore | Starts are in the checkpoint, and do not depend on the log's identity. No test restores a job with a start |
+| a backup and a restore | Starts are in the checkpoint, and do not depend on the log's identity. A restore with a start was tried by hand, and has no test |
 | expiry and compaction | The job's hold follows the backfill's position. Apache Kafka can still delete records under it, which stops the job until it goes back |
 | a rescale, or a crash | Each partition's position and end of history are in the checkpoint. A loan is made again unless the round's first checkpoint is complete |
 | a rolling upgrade | Starts, second sources and marks need version 3, and so do loans and the second reader. An index, a rename and the proof need only the plan, which 0.3.0 runs |

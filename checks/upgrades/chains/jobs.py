@@ -118,6 +118,11 @@ class Job:
     def in_order(self) -> list[tuple[str, View]]:
         return sorted(self.views.items(), key=lambda it: it[1].base is not None)
 
+    def has_key(self, name: str) -> bool:
+        """A filter keeps the key of its base."""
+        view = self.views[name]
+        return view.query.has_key or view.base is not None and self.has_key(view.base)
+
     def meaning(self, name: str) -> Meaning:
         view = self.views[name]
         base = view.base and (self.meaning(view.base), self.views[view.base].swaps_names)

@@ -23,11 +23,11 @@ class Follower:
         self.copies: dict[str, tuple[int, Counter[Row]]] = {}
 
     def follow(self, job: Job, number: int) -> Iterator[str]:
-        for name, view in job.views.items():
+        for name in job.views:
             try:
                 if self.connection.closed:
                     self.connection = self.cluster.connect()
-                yield from self.follow_view(name, view.query.has_key, number)
+                yield from self.follow_view(name, job.has_key(name), number)
             except psycopg.Error as error:
                 if error.sqlstate == MUST_READ_AGAIN:
                     self.copies.pop(name, None)

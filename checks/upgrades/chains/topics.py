@@ -16,7 +16,7 @@ from .cluster import PATIENCE_S, wait_until
 
 PARTITIONS = 2
 DELETE_TOPICS, DELETE_RECORDS, ALTER_SETTINGS = 20, 21, 44
-ALREADY_EXISTS = 36
+ALREADY_EXISTS, NOT_CONTROLLER = 36, 41
 PAUSE_S = 0.03
 NUMBERS = itertools.count()
 
@@ -156,7 +156,9 @@ class Topic:
 
     def manage(self, key: int, version: int, request: bytes) -> int:
         with self.link() as link:
-            return int(link.manage(key, version, request))
+            error = link.manage(key, version, request)
+            # The log may take a connection's first request for a delayed one.
+            return int(link.manage(key, version, request) if error == NOT_CONTROLLER else error)
 
     def link(self) -> Any:
         (host, port), link = self.broker.split(":"), Link.__new__(Link)

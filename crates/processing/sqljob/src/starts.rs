@@ -47,7 +47,8 @@ pub(crate) fn note_partitions(starts: &mut Offsets, offsets: &ByPartition, is_fi
 
 /// Looks up the time at which `source` starts, unless it has none or `starts` has it. Says whether it has done so.
 ///
-/// Only a record before that time shows that none after it has expired. Without one, the source needs all of a partition.
+/// A record before that time shows that none after it has expired, and Weir's own log may know that too. Otherwise the
+/// source needs all of the partition.
 pub(crate) async fn look_up<D>(host: &Host, topic: &Topic<D>, source: &Source, starts: &mut Offsets) -> Result<bool> {
     let Some(Start::At(time_ms)) = source.start else { return Ok(false) };
     if starts.contains_key(&time_ms.to_string()) {
@@ -59,8 +60,12 @@ pub(crate) async fn look_up<D>(host: &Host, topic: &Topic<D>, source: &Source, s
         source.topic
     );
     let (mut offsets, earliest) = (topic.offsets_at(time_ms).await?, topic.earliest().await?);
+    let expired = topic.expired_timestamps().await;
     for (partition, offset) in &mut offsets {
-        *offset = if earliest.get(partition).is_some_and(|earliest| earliest < offset) { *offset } else { 0 };
+        let has_earlier = earliest.get(partition).is_some_and(|earliest| earliest < offset);
+        if !has_earlier && expired.get(partition).is_none_or(|&newest| newest >= time_ms) {
+            *offset = 0;
+        }
     }
     starts.insert(time_ms.to_string(), offsets);
     Ok(true)

@@ -154,6 +154,20 @@ fn a_start_is_refused_unless_the_log_is_known_to_have_all_from_there() {
 }
 
 #[test]
+fn a_time_after_all_that_has_expired_is_a_start_though_no_record_before_it_is_left() {
+    check_seeds(0..1, async |simulation| {
+        let trial = Trial::start(&simulation, settings(), ALL).await;
+        send(&trial, 0..100).await;
+        let time_ms = pause(&simulation).await;
+        expire_all(&trial).await;
+        send(&trial, 100..101).await;
+        trial.upgrade(&(ALL.to_owned() + &later("a", &at(time_ms)))).await.unwrap();
+        send(&trial, 101..110).await;
+        assert_eq!(trial.view("a_total").await.unwrap(), ["10|100"]);
+    });
+}
+
+#[test]
 fn a_topic_whose_records_expired_while_the_job_did_without_it_comes_back_with_a_later_start() {
     check_seeds(0..1, async |simulation| {
         let trial = Trial::start(&simulation, settings(), ALL).await;

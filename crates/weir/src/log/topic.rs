@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use async_trait::async_trait;
-use weir_catalog::log::{JOB_HOLD, Survey, check_topic_name};
+use weir_catalog::log::{JOB_HOLD, ReadChronicles, Survey, check_topic_name};
 use weir_engine::{Edition, Partitions};
 use weir_kafka::{Client, Error, Metadata, OutsideKafka, Position, TopicId, TopicPartition};
 use weir_meta::Meta;
@@ -149,6 +149,14 @@ impl<Decode> Topic<Decode> {
         let found = self.list(&offsets, Position::Timestamp(time_ms)).await?;
         offsets.extend(found.into_iter().filter(|(_, offset)| *offset >= 0));
         Ok(offsets)
+    }
+
+    /// For some partitions of Weir's own log, a timestamp that none of their expired records was above.
+    #[doc(hidden)]
+    pub async fn expired_timestamps(&self) -> BTreeMap<u32, i64> {
+        let Some(catalog) = &self.catalog else { return BTreeMap::new() };
+        let chronicles = (0..).zip(catalog.query(ReadChronicles(self.name.clone())).await);
+        chronicles.filter_map(|(partition, it)| Some((partition, it.expired_timestamp?))).collect()
     }
 
     /// Where each partition begins and ends. It is sure to have each that had taken a record before the call.

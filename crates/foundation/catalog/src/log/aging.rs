@@ -56,7 +56,8 @@ impl Log {
             for (number, id) in topic.ids().enumerate() {
                 let partition = &mut partitions[id.0 as usize];
                 let by_size = config.partition_bytes().and_then(|bytes| partition.start_for_keeping(bytes, version));
-                partition.trim(extents, held.limit(id, expired.get(number).copied().max(by_size).unwrap_or(0)));
+                let start = held.limit(id, expired.get(number).copied().max(by_size).unwrap_or(0));
+                partition.expire(extents, start, version);
                 partition.segments.ripe_end = ripe.get(number).copied().unwrap_or(0);
             }
         }

@@ -8,6 +8,7 @@ use weir::Partitions;
 use weir::log::{Record, Topic};
 use weir_dialect::quote_identifier;
 use weir_engine::{Offsets, Replays};
+use weir_runtime::version::ClusterVersion;
 use weir_views::{Relation, RelationKind, Role, Source, Start};
 
 use super::admission::Admission;
@@ -107,8 +108,13 @@ impl Admission {
                 self.statement(place, other)
             ),
         };
+        let can_follow = index.is_some() || self.environment.meta.version() >= ClusterVersion::THIRD;
+        let first = if can_follow { "" } else { " Run `weir raise-version` first." };
         let subject = output.map_or("the new job".into(), |(label, _)| format!("the {label}"));
-        format!("{subject} needs all records of the topic '{}', and {loss}. {advice}. {NO_PARTIAL_PAST}", other.topic)
+        format!(
+            "{subject} needs all records of the topic '{}', and {loss}. {advice}.{first} {NO_PARTIAL_PAST}",
+            other.topic
+        )
     }
 
     /// That of `source`, under a name that the one at `place` leaves free.
