@@ -96,3 +96,8 @@ Instructions for each value, by callgrind, for 100,000 values, one run each. `we
 
 The code grew, where the review had expected it to shrink: about 3,600 lines without tests have taken the place of 2,470. A quarter is the macro and its support, and a sixth the implementations for other types.
 Compile time was not measured: the computer was too busy for single runs to say anything.
+
+## What an independent test found
+
+- **One NaN switched the read-back off.** A value that did not equal itself passed if its copy did not either, so a skipped field beside a NaN was lost in silence. Nothing can compare the rest of such a value, so it is now refused, and the error names two ways out. To pass it only if it is no larger than its encoding was considered, and would have been a guess.
+- **Defaults were not serde's.** A bare `#[weir(default)]` ignored `serde(default = "f")`, so the advised step for a skipped field rewrote every value with 0. A cache ignored `serde(default)` on its struct. Both now take the default that serde would.

@@ -356,7 +356,7 @@ fn bounded(model: &Model<'_>) -> Generics {
                 bounds.push(parse_quote!(#ty: ::core::convert::From<#saved>));
                 bounds.push(parse_quote!(#saved: for<'__a> ::core::convert::From<&'__a #ty>));
             }
-            if *default == Some(crate::attributes::usual_default()) {
+            if *default == Some(syn::Expr::Path(crate::attributes::usual_default())) {
                 bounds.push(parse_quote!(#ty: ::core::default::Default));
             }
         }

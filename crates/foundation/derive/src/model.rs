@@ -2,7 +2,7 @@
 
 use syn::ext::IdentExt;
 use syn::spanned::Spanned;
-use syn::{DeriveInput, Error, ExprPath, Generics, Ident, LitStr, Member, Result, Type, parse_quote};
+use syn::{DeriveInput, Error, Expr, ExprPath, Generics, Ident, LitStr, Member, Result, Type, parse_quote};
 
 use crate::attributes::{Attributes, Both, Renaming, Target, usual_default};
 use crate::case::renamed;
@@ -35,7 +35,7 @@ pub struct Record {
     pub style: Style,
     pub saved: Vec<Field>,
     /// The fields that are not saved, and what makes each.
-    pub caches: Vec<(Member, ExprPath)>,
+    pub caches: Vec<(Member, Expr)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,7 +53,7 @@ pub struct Field {
     pub ty: Type,
     pub codec: Codec,
     /// What makes it, if older state may lack it.
-    pub default: Option<ExprPath>,
+    pub default: Option<Expr>,
 }
 
 pub enum Codec {
@@ -75,7 +75,8 @@ impl Model<'_> {
         let (name, numbers) = (name(&input.ident, &attributes.rename, &Both::default(), false)?, &mut (0..));
         let body = match (codec(&attributes, numbers), &input.data) {
             (Codec::Own, syn::Data::Struct(data)) => {
-                let record = Record::of(&data.fields, &attributes.rename_all, numbers)?;
+                let record =
+                    Record::of(&data.fields, &attributes.rename_all, attributes.serde_default.as_ref(), numbers)?;
                 match &record.saved[..] {
                     _ if !attributes.is_transparent => Body::Struct(record),
                     [Field { default: None, .. }] => Body::Transparent(record),
@@ -121,7 +122,7 @@ impl Variant {
         let Both { written, read } = attributes.rename_all;
         let Both { written: usually_written, read: usually_read } = outer.rename_all_fields.clone();
         let rules = Both { written: written.or(usually_written), read: read.or(usually_read) };
-        let mut record = Record::of(&variant.fields, &rules, numbers)?;
+        let mut record = Record::of(&variant.fields, &rules, None, numbers)?;
         if variant.fields.len() == 1 && record.style == Style::Tuple {
             record.style = Style::Unit;
         }
@@ -131,13 +132,20 @@ impl Variant {
 }
 
 impl Record {
-    fn of(fields: &syn::Fields, rules: &Renaming, numbers: &mut Numbers) -> Result<Record> {
+    /// `whole` makes the value from which serde takes the fields that have no default of their own.
+    fn of(fields: &syn::Fields, rules: &Renaming, whole: Option<&ExprPath>, numbers: &mut Numbers) -> Result<Record> {
         let (mut saved, mut caches) = (Vec::new(), Vec::new());
         for (field, member) in fields.iter().zip(fields.members()) {
             let attributes = Attributes::of(&field.attrs, Target::Field)?;
             check_field(field, &attributes)?;
+            let as_in_serde = match (attributes.serde_default.clone(), whole) {
+                (None, Some(whole)) => {
+                    Expr::Verbatim(quote::quote!((|| { let __whole: Self = #whole(); __whole.#member })))
+                }
+                (own, _) => Expr::Path(own.unwrap_or_else(usual_default)),
+            };
             if attributes.is_cache {
-                caches.push((member, attributes.serde_default.unwrap_or_else(usual_default)));
+                caches.push((member, as_in_serde));
                 continue;
             }
             let name = match &field.ident {
@@ -145,6 +153,7 @@ impl Record {
                 None => Both { written: saved.len().to_string(), read: saved.len().to_string() },
             };
             let (codec, Attributes { aliases, default, .. }) = (codec(&attributes, numbers), attributes);
+            let default = default.map(|own| if own == usual_default() { as_in_serde } else { Expr::Path(own) });
             saved.push(Field { member, name, aliases, ty: field.ty.clone(), codec, default });
         }
         let style = match fields {

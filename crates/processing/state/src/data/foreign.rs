@@ -134,13 +134,7 @@ fn read_back<T: PartialEq, C: Codec<T>>(value: &T, bytes: &mut Vec<u8>) -> Resul
     // That shows what `==` may overlook, such as the sign of a zero. A hash map has its entries in another order each time.
     try_encode(&Written::<T, C>::by(&read), bytes)?;
     let (written, again) = bytes.split_at(length);
-    (is_whole && are_equal(value, &read) && are_alike(written, again)).then_some(()).ok_or(EncodingError::Invalid)
-}
-
-/// A value that has a NaN equals nothing, so all that can be asked is that its copy has one too.
-#[expect(clippy::eq_op, reason = "it is false for a NaN")]
-fn are_equal<T: PartialEq>(value: &T, copy: &T) -> bool {
-    value == copy || value != value && copy != copy
+    (is_whole && *value == read && are_alike(written, again)).then_some(()).ok_or(EncodingError::Invalid)
 }
 
 /// The [`Codec`] that converts a value to an `S`, and saves that.
@@ -165,6 +159,6 @@ impl<T: Comparable + From<Saved>, Saved: Data + for<'a> From<&'a T>> Codec<T> fo
     fn verify(value: &T) -> Result<(), Unfit> {
         let saved = Saved::from(value);
         Saved::verify_data(&saved)?;
-        are_equal(value, &saved.into()).then_some(()).ok_or_else(|| Unfit::of::<T>(EncodingError::Invalid))
+        (*value == T::from(saved)).then_some(()).ok_or_else(|| Unfit::of::<T>(EncodingError::Invalid))
     }
 }

@@ -212,6 +212,40 @@ fn added_fields_are_absent_only_while_older_state_is_read() {
 }
 
 #[test]
+fn a_field_that_is_not_saved_gets_the_default_that_serde_would_give_it() {
+    #[derive(Data)]
+    #[weir(rename = "Rate")]
+    struct Former {
+        cents: i64,
+    }
+    #[derive(Debug, PartialEq, serde::Deserialize, Data)]
+    #[serde(default = "usual")]
+    struct Rate {
+        cents: i64,
+        #[serde(skip, default = "seven")]
+        #[weir(default)]
+        factor: u8,
+        #[weir(default)]
+        tax: u8,
+        #[serde(skip)]
+        #[weir(cache)]
+        day: i8,
+    }
+    fn seven() -> u8 {
+        7
+    }
+    fn usual() -> Rate {
+        Rate { cents: 0, factor: 1, tax: 20, day: -1 }
+    }
+    let (key, mut saved) = (Schema::of::<u8>(), Vec::new());
+    let comparison =
+        Comparison::of([&key.shape(), &Schema::of::<Former>().shape()], [&key, &Schema::of::<Rate>()], false);
+    encode(&Former { cents: 5 }, &mut saved);
+    let read: Rate = comparison.unwrap().added_fields().without(|| decode(&mut &saved[..])).unwrap();
+    assert_eq!(read, Rate { cents: 5, factor: 7, tax: 20, day: -1 });
+}
+
+#[test]
 fn a_value_that_its_own_code_would_change_is_refused() {
     #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
     enum Step {
@@ -240,7 +274,8 @@ fn a_value_that_its_own_code_would_change_is_refused() {
     assert!(!passes!(Vec<Step>, |steps| BinaryHeap::from(steps).into_sorted_vec(), vec![Step::Pay, Step::Browse]));
     assert!(!passes!(BTreeMap<u8, u8>, |map| map.into_iter().take(3).collect(), (0..4).zip(0..).collect()));
     assert!(!passes!(Duration, |time| Duration::from_secs(time.as_secs()), Duration::from_millis(1500)));
-    assert!(passes!((f32, HashSet<i8>, BTreeSet<u8>), |same| same, (f32::NAN, (0..99).collect(), [1].into())));
+    assert!(passes!((f32, HashSet<i8>, BTreeSet<u8>), |same| same, (0.5, (0..99).collect(), [1].into())));
+    assert!(!passes!((f32, u8), |same| same, (f32::NAN, 5)), "a NaN would hide what else has changed");
 }
 
 #[test]

@@ -21,7 +21,8 @@ enum Flaw {
     #[error(
         "a value of `{0}` does not come back as it was, so a job cannot keep it or send it. Nothing that depends on it was \
          committed. Round and tidy values when they are made, and not as they are written or read. Or let \
-         `#[derive(weir::Data)]` save its fields, in place of its serde code"
+         `#[derive(weir::Data)]` save its fields, in place of its serde code. A NaN equals nothing, so a part that has one \
+         cannot be checked: keep floats outside `opaque` and `saved_as`, or have `==` compare their `to_bits`"
     )]
     Changed(&'static str),
     #[error(
