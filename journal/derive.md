@@ -101,3 +101,12 @@ Compile time was not measured: the computer was too busy for single runs to say 
 
 - **One NaN switched the read-back off.** A value that did not equal itself passed if its copy did not either, so a skipped field beside a NaN was lost in silence. Nothing can compare the rest of such a value, so it is now refused, and the error names two ways out. To pass it only if it is no larger than its encoding was considered, and would have been a guess.
 - **Defaults were not serde's.** A bare `#[weir(default)]` ignored `serde(default = "f")`, so the advised step for a skipped field rewrote every value with 0. A cache ignored `serde(default)` on its struct. Both now take the default that serde would.
+- **A map lost entries when an upgrade made two of its keys equal,** as from `String` to `PathBuf`. A saved map or set has no equal keys, so its reader now fails on one, and the job stops with nothing lost.
+- **A decimal that `rescale` had taken beyond 28 places was saved, and could not be read.** The test had only read the code. It was true, and the reader now takes those zeros.
+
+These lose nothing, and are open:
+
+- A type that is described more than 32 levels deep, or a transparent one that contains itself, needs `declare_version` in every upgrade, and cannot gain a field down there.
+- A newtype cannot gain a `cache`.
+- The errors for a `SystemTime` before 1970, for a field of an associated type, and for a key without `Key` name the wrong step or none.
+- `weir lookup` cannot show a map whose keys are tuples.

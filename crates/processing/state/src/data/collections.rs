@@ -12,7 +12,7 @@ use std::ops::{Bound, Range};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use serde::de::{MapAccess, SeqAccess, VariantAccess, Visitor};
+use serde::de::{Error, MapAccess, SeqAccess, VariantAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -23,6 +23,9 @@ use crate::schema::{Describer, Part, Schema};
 
 /// Damaged bytes cannot make a reader reserve more than this.
 const MOST_RESERVED_BYTES: usize = 1 << 20;
+
+/// What was saved had none, so this is another program's idea of equality, and it would lose entries.
+const MERGED: &str = "two keys of a map or a set are now equal";
 
 /// Defines the four functions of [`Data`] by their bodies.
 macro_rules! functions {
@@ -203,7 +206,10 @@ macro_rules! lists {
             functions! {
                 types => Schema::new($kind, [part::<T>("element", types)]);
                 this, out => T::write_data_list(this.iter(), out), this.iter().try_for_each(T::verify_data);
-                input => input.deserialize_seq(Items::<T>(PhantomData)).map($from_vector)
+                input => input.deserialize_seq(Items::<T>(PhantomData)).and_then(|items| {
+                    let (count, all): (usize, Self) = (items.len(), $from_vector(items));
+                    if all.len() == count { Ok(all) } else { Err(Error::custom(MERGED)) }
+                })
             }
         }
     )*};
@@ -219,7 +225,7 @@ lists! {
     "set": [T: Data + Ord] BTreeSet<T>, Self::from_iter;
     "set": [T: Data + Eq + Hash, H: BuildHasher + Default + 'static] HashSet<T, H>, Self::from_iter;
     // Pushing them moves none, so equal ones leave in the order in which they would have.
-    "heap": [T: Data + Ord] BinaryHeap<T>, |items| items.into_iter().fold(Self::new(), pushed);
+    "heap": [T: Data + Ord] BinaryHeap<T>, |items: Vec<T>| items.into_iter().fold(Self::new(), pushed);
 }
 
 fn pushed<T: Ord>(mut heap: BinaryHeap<T>, item: T) -> BinaryHeap<T> {
@@ -274,7 +280,9 @@ macro_rules! maps {
                 let $room = room_for::<(K, V)>(entries.size_hint());
                 let mut map = $empty;
                 while let Some((key, value)) = entries.next_entry::<Read<K>, Read<V>>()? {
-                    map.insert(key.value(), value.value());
+                    if map.insert(key.value(), value.value()).is_some() {
+                        return Err(Error::custom(MERGED));
+                    }
                 }
                 Ok(map)
             }

@@ -114,7 +114,12 @@ impl Data for Decimal {
 
     fn read_data<'de, D: Deserializer<'de>>(input: D) -> Result<Decimal, D::Error> {
         read_text(input, |text| {
-            let mut decimal = Decimal::from_str_exact(text).ok()?;
+            // `rescale` can add zeros beyond the places that the crate's parser takes.
+            let places = text.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+            let (digits, zeros) =
+                text.split_at_checked(text.len() - places.saturating_sub(Decimal::MAX_SCALE as usize))?;
+            let mut decimal = Decimal::from_str_exact(digits).ok().filter(|_| zeros.bytes().all(|it| it == b'0'))?;
+            decimal.rescale(places as u32);
             // The crate's parser drops the sign of a zero.
             decimal.set_sign_negative(text.starts_with('-'));
             Some(decimal)

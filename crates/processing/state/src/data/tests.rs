@@ -246,6 +246,26 @@ fn a_field_that_is_not_saved_gets_the_default_that_serde_would_give_it() {
 }
 
 #[test]
+fn keys_that_have_become_equal_are_not_read() {
+    for (second, is_read) in [("b", true), ("a/", false)] {
+        let (mut map, mut set) = (Vec::new(), Vec::new());
+        encode(&BTreeMap::from([("a".to_owned(), 1u8), (second.to_owned(), 2)]), &mut map);
+        encode(&BTreeSet::from(["a".to_owned(), second.to_owned()]), &mut set);
+        assert_eq!(decode::<BTreeMap<std::path::PathBuf, u8>>(&mut &map[..]).is_ok(), is_read);
+        assert_eq!(decode::<HashSet<std::path::PathBuf>>(&mut &set[..]).is_ok(), is_read);
+    }
+}
+
+#[test]
+fn a_decimal_that_was_rescaled_beyond_28_places_comes_back() {
+    assert_comes_back([29, 30].map(|scale| {
+        let mut decimal = Decimal::new(-5, 2);
+        decimal.rescale(scale);
+        decimal
+    }));
+}
+
+#[test]
 fn a_value_that_its_own_code_would_change_is_refused() {
     #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
     enum Step {
