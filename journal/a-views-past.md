@@ -63,6 +63,9 @@ The first design gave every batch an audience, so that live rows would pass new 
 So a kept source gives history up to a fixed offset, and its new parts take live rows at once. Only a new source needs order, for its ids and its rejects. There the backfill chases the job's reader, drops what it reads beyond that, and hands the partition over. Neither reader ever pauses, and the checkpoint keeps one position as before.
 While it chases, the partition reports the backfill's append time, or ids would expire by the live one. While records keep coming the backfill gets one read in eight, and otherwise all.
 
+With 6 million records and 500 ms epochs, a view was added that reads them all again. An unchanged view's worst lag was 3.0 s on 0.3.0, and 0.6 s now, against about 0.6 s before the upgrade.
+The new view took 5.2 s and 7.8 s. Each ran once, on a busy computer, and only 0.3.0 was fully optimised, so the second pair says little.
+
 ## The test
 
 `checks/upgrades` now draws starts, second sources, an index, readers of views, twins and renames, lets records expire four times as often, and follows the refusals' advice. PostgreSQL judges each source's records from its start.

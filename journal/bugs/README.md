@@ -464,7 +464,7 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [V200: With the program of 0.2.0, a closed cluster answered lookups](V200-a-lookup-with-an-old-program-ignored-the-closure.md)
 - [V210: a passing fault made a view share another's groups](V210-a-passing-fault-made-a-view-share.md)
 - [V211: a reader with a condition could not use its own groups](V211-a-reader-with-a-condition-lost-its-groups.md)
-- [V212: a reader of shared groups failed on a row that it leaves out (partly open)](V212-a-shared-reader-failed-on-a-row-that-it-leaves-out.md)
+- [V212: a reader of shared groups failed on a row that it leaves out](V212-a-shared-reader-failed-on-a-row-that-it-leaves-out.md)
 - [V213: an unchanged view of 0.2.0 lost its past](V213-an-unchanged-view-of-0-2-0-lost-its-past.md)
 - [V214: a view lost a past that the job had](V214-a-view-lost-a-past-that-the-job-had.md)
 - [V215: the reserve went after the way back was accepted](V215-the-reserve-went-after-the-way-back-was-accepted.md)
@@ -489,9 +489,9 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [V246: a follower that cast `epoch` in a `WITH` was not told that its view had changed](V246-a-follower-that-cast-epoch-was-not-told.md)
 - [V247: a late broker of a rolled-back cluster acknowledged an offset twice](V247-a-late-broker-of-a-rolled-back-cluster-reused-an-offset.md)
 - [V250: a view still lost a past that the job had](V250-a-view-still-lost-its-past.md)
-- [V251: going back makes a view of the first job doubtful (open)](V251-going-back-makes-a-first-view-doubtful.md)
-- [V252: a view cannot leave its failing groups for those that 0.2.0 added (open)](V252-a-view-cannot-leave-its-failing-groups.md)
-- [V253: planning takes the square of a plain view's readers (open)](V253-planning-takes-the-square-of-the-readers.md)
+- [V251: going back makes a view of the first job doubtful](V251-going-back-makes-a-first-view-doubtful.md)
+- [V252: a view cannot leave its failing groups for those that 0.2.0 added](V252-a-view-cannot-leave-its-failing-groups.md)
+- [V253: planning takes the square of a plain view's readers](V253-planning-takes-the-square-of-the-readers.md)
 - [V254: the advised drop did not give a changed view the groups that lack records](V254-a-drop-did-not-unlock-partial-groups.md)
 - [V260: Views and sinks still lose their past in silence, after a `--drop` of expired records](V260-views-still-lose-their-past-after-a-drop.md)
 - [V261: A first backup refused its own folder (open)](V261-a-first-backup-refused-its-own-folder.md)

@@ -14,3 +14,5 @@ Each is right whatever the old view was, and is taken only if its nodes' ids exi
 **Open.** The fix cannot serve a condition that is rewritten, as from `< 99` to `< 50`: no stand-in made from the new query has the old ids. That takes the old condition, and a proof that the new one implies it. A wrong proof is a wrong total, so the upgrade is refused. `< 99 AND < 50` works.
 
 **Tests** in `views/tests/views/sharing.rs`: `a_reader_with_a_condition_keeps_its_groups_…` and `a_reader_that_needs_other_rows_…`. `a_reader_whose_condition_is_tightened_keeps_its_groups` is expected to fail.
+
+**In 0.4.0** the search for other readers' groups is [deleted](../a-views-past.md), and its tests with it. Readers share a plain view's groups, and their failures, only if it has an index. Then any condition can be changed without the log.

@@ -1,4 +1,4 @@
-# V212: a reader of shared groups failed on a row that it leaves out (partly open)
+# V212: a reader of shared groups failed on a row that it leaves out
 
 **Found by** an independent test of the fix of [V134](V134-going-back-planned-a-view-otherwise.md).
 
@@ -12,3 +12,5 @@
 The reader would need groups of its own that begin as a part of the old ones, and to know which failures to inherit. Conditions of joins are not tested early either.
 
 **Tests** in `views/tests/views/sharing.rs`: `a_reader_of_shared_groups_computes_no_value_…`. `a_reader_of_shared_groups_does_not_fail_on_the_argument_…` is expected to fail.
+
+**In 0.4.0** the search for other readers' groups is [deleted](../a-views-past.md), and its tests with it. Readers share a plain view's groups, and their failures, only if it has an index. Then any condition can be changed without the log.

@@ -1,4 +1,4 @@
-# V251: going back makes a view of the first job doubtful (open)
+# V251: going back makes a view of the first job doubtful
 
 **Found by** an independent test of upgrades in SQL.
 
@@ -9,3 +9,5 @@
 **Not fixed.** It was found just before the release, and no fix was built. Adding the reserve's views to `Past::first_views` was ruled out by reading: that goes by name, so it would also vouch for the changed view. The upgrade that goes back should mark the restored view, by its node.
 
 **Test.** `checks/known/going-back-makes-a-first-view-doubtful.py`, which is expected to fail.
+
+**In 0.4.0** the marks and the search that caused this are [deleted](../a-views-past.md), and so is the script, which needs a drop that is now refused.

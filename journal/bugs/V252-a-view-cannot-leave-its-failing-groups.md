@@ -1,4 +1,4 @@
-# V252: a view cannot leave its failing groups for those that 0.2.0 added (open)
+# V252: a view cannot leave its failing groups for those that 0.2.0 added
 
 **Found by** an independent test of upgrades in SQL. It came with the fix for V214.
 
@@ -10,3 +10,5 @@
 But a doubt is settled only by whether records have expired, not by whether any were compacted away. So that alone would trade an error for a wrong total.
 
 **Tests.** `changed-view-cannot-leave-its-failing-groups.py` and `after-going-back-a-view-cannot-leave-its-failing-groups.py` in `checks/known`, which are expected to fail. The second needs no 0.2.0, since [V251](V251-going-back-makes-a-first-view-doubtful.md) makes groups doubtful too.
+
+**In 0.4.0** a changed view is planned as in a first job, since the search is [deleted](../a-views-past.md). The second script then passed, and `a_changed_view_has_the_nodes_that_it_would_have_in_a_first_job` replaces both.
