@@ -92,7 +92,7 @@ def start_unasked(site: Site) -> None:
 
 def open_stored(release: str, name: str, programs: Path, is_recoded: bool, is_unasked: bool) -> None:
     case, archive = CASES[name], archive_of(release, name)
-    with Site(case.ports, programs, release) as site:
+    with Site(case.ports, programs, release, has_later_build=True) as site:
         subprocess.run(["tar", "--xattrs", "--no-same-owner", "-xf", archive, "-C", site.folder], check=True)
         expected = json.loads((site.folder / "seen.json").read_text())
         if is_unasked:

@@ -24,8 +24,9 @@ KAFKA_POM = Path(__file__).resolve().parents[3] / "crates/verification/servers/p
 class Site:
     """The catalog holds the addresses of PostgreSQL, Apache Kafka and the bucket, so each case has fixed ports, which it locks."""
 
-    def __init__(self, first_port: int, programs: Path, release: str) -> None:
+    def __init__(self, first_port: int, programs: Path, release: str, has_later_build: bool = False) -> None:
         self.release, self.is_of_first_release = release, release == "0.1.0"
+        self.has_later_build = has_later_build
         self.first_port, self.server_port, self.programs = first_port, first_port + 60, programs
         self.lock = open(f"/tmp/weir-released-{os.getuid()}-{first_port}", "w")  # noqa: SIM115
         fcntl.flock(self.lock, fcntl.LOCK_EX)

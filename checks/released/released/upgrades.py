@@ -90,7 +90,9 @@ def resume_undoable(site: Site) -> None:
     site.note("the failing view", error_of(site, "SELECT * FROM prices"))
     site.note("a follower of the changed view", error_of(site, "SELECT * FROM totals_changes WHERE epoch > 1"))
     # From 0.4.0 on, only cluster version 3 goes back once records have expired.
-    if "raise-version" in check(site, SECOND):
+    if site.release == "0.3.0" and site.has_later_build:
+        refusal = check(site, SECOND)
+        assert "raise-version" in refusal, refusal
         site.weir("raise-version")
         wait_until("the way back", lambda: "raise-version" not in check(site, SECOND))
     upgrade(site, SECOND)
