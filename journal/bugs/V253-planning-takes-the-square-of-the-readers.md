@@ -8,6 +8,6 @@
 
 **Not fixed.** It was found just before the release, and no fix was built. It costs only time, before anything changes.
 
-**Test.** `checks/known/planning-takes-the-square-of-a-plain-views-readers.py`, which is expected to fail.
+**Test.** `checks/known/planning-takes-the-square-of-a-plain-views-readers.py` was an expected failure in 0.3.0.
 
 **In 0.4.0** the search is [deleted](../a-views-past.md). The script then took 1.0 s for the change, and 0.8 s for the same file, and was deleted too.
