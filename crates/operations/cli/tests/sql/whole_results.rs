@@ -218,3 +218,33 @@ fn a_damaged_temporary_file_fails_the_query() {
     let (_, message) = client.query("MOVE ALL FROM c").error.expect("the damage went unnoticed");
     assert!(message.contains("damaged"), "{message}");
 }
+
+#[test]
+fn each_partition_of_a_topic_has_its_own_bounds_on_offsets() {
+    let fixture = Fixture::small();
+    add_events(&fixture, 10);
+    change_events(&fixture, async |meta, partition| {
+        _ = meta.execute(DeleteRecords { partition, before: 5 }).await.unwrap()
+    });
+    let (mut client, count) = (fixture.client(), "SELECT count(*) FROM log.events WHERE");
+    for (condition, rows) in [
+        ("log_partition = 0 AND log_offset >= 5 OR log_partition = 2 AND log_offset >= 1", "14"),
+        ("log_partition > 0 OR log_offset >= 6", "24"),
+        ("log_partition <> 0", "20"),
+        ("log_partition NOT IN (0, 1)", "10"),
+        ("log_partition NOT IN (0, 2, 7, 8, 9) AND log_offset < 4", "4"),
+        ("log_partition IN (-1, 1, 7, 8, 9)", "10"),
+        ("(log_partition, log_offset) IN ((0, 7), (1, 2))", "2"),
+    ] {
+        assert_eq!(client.row(&format!("{count} {condition}")), rows, "{condition}");
+    }
+    for condition in [
+        "log_partition = 0 AND log_offset >= 4 OR log_partition = 2",
+        "log_partition <> 1",
+        "log_partition NOT IN (1, 2, 7, 8, 9)",
+        "log_partition = 1 OR value = 'on'",
+        "log_partition IN (1, 7, 8, 9, log_offset)",
+    ] {
+        client.fails(&format!("{count} {condition}"), "72000");
+    }
+}

@@ -49,6 +49,48 @@ pub(super) fn range(condition: &Expr, column: &str) -> Range {
     }
 }
 
+/// The [`range`] of `column` among the rows whose `bigint` column `known` has `value`. It is `None` if no such row is wanted.
+pub(super) fn range_where(condition: &Expr, column: &str, known: &str, value: i64) -> Option<Range> {
+    let side = |side: &Expr| range_where(side, column, known, value);
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
+            Some(intersection(side(left)?, side(right)?))
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            side(left).into_iter().chain(side(right)).reduce(hull)
+        }
+        _ => (!rules_out(condition, known, value)).then(|| range(condition, column)),
+    }
+}
+
+/// Whether a comparison or a list is sure not to be true where `column` has `value`.
+fn rules_out(condition: &Expr, column: &str, value: i64) -> bool {
+    let is_outside =
+        |Range { from, through }| from.is_some_and(|it| value < it) || through.is_some_and(|it| value > it);
+    match (condition, comparison(condition, column)) {
+        (Expr::Not(inner), _) => names(inner, column, value),
+        (Expr::InList(list), _) if !list.negated && is_column(&list.expr, column) => {
+            list.list.iter().all(|item| is_outside(compared(Operator::Eq, item.as_literal())))
+        }
+        (_, Some((Operator::NotEq, constant))) => *constant == ScalarValue::Int64(Some(value)),
+        _ => is_outside(range(condition, column)),
+    }
+}
+
+/// Whether `condition` is true where `column` has `value`, because it lists that value.
+fn names(condition: &Expr, column: &str, value: i64) -> bool {
+    let constant = ScalarValue::Int64(Some(value));
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            names(left, column, value) || names(right, column, value)
+        }
+        Expr::InList(list) if !list.negated && is_column(&list.expr, column) => {
+            list.list.iter().any(|item| item.as_literal() == Some(&constant))
+        }
+        _ => comparison(condition, column) == Some((Operator::Eq, &constant)),
+    }
+}
+
 fn compared(operator: Operator, constant: Option<&ScalarValue>) -> Range {
     let Some(&(ScalarValue::Int64(Some(number)) | ScalarValue::TimestampMicrosecond(Some(number), _))) = constant
     else {

@@ -52,17 +52,17 @@ impl TableProvider for Topic {
         _: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let condition = conjunction(conditions.iter().cloned()).unwrap_or_else(|| lit(true));
-        let [partitions, offsets, times] =
-            [rows::PARTITION, rows::OFFSET, rows::TIME].map(|it| filters::range(&condition, it));
+        let times = filters::range(&condition, rows::TIME);
         let errand = Errand::Locate(self.name.clone(), times.from.map(|micros| micros.div_euclid(1000)));
         let Fetched::Stretches(mut stretches) = self.loan.ask(errand).await? else {
             unreachable!("it was asked for those")
         };
         stretches.retain_mut(|Stretch { partition, offsets: own, .. }| {
+            let wanted = filters::range_where(&condition, rows::OFFSET, rows::PARTITION, i64::from(*partition));
+            let Some(offsets) = wanted else { return false };
             own.start = own.start.max(offsets.from.unwrap_or(0));
             own.end = own.end.min(offsets.through.map_or(i64::MAX, |last| last.saturating_add(1)));
-            let wanted = partitions.from.unwrap_or(0)..=partitions.through.unwrap_or(i64::MAX);
-            !own.is_empty() && wanted.contains(&i64::from(*partition))
+            !own.is_empty()
         });
         let threads = stretches.len().clamp(1, session.config().target_partitions());
         let (schema, loan) = (project_schema(&rows::schema(), projection)?, self.loan.clone());
