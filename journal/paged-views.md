@@ -64,6 +64,9 @@ The load average was 66 and 70, and the new build was only lightly optimised. Ea
 | --- | --- | --- | --- |
 | 0.3.0 | 43 | 5 | 52.7 s |
 | this change | 0 | 100 | 1.5 s |
+| this change at cluster version 3, with a load average of 38 | 0 | 217 | 0.5 s |
+
+The restarted node gave its first answer after about 20 s, and `57P03` until then. A backup of that cluster took 18 s, caused no election, and passed its check.
 
 ## Wrong guesses
 
