@@ -120,12 +120,7 @@ impl Command {
                 restart(&watch)?;
                 Ok(say!("The restart is over.")?)
             }
-            Command::RaiseVersion { target } => {
-                let client = target.client()?;
-                client.post_idempotent::<_, ()>("/api/changes", &Request::RaiseVersion)?;
-                let version = client.get::<Progress>(PLAN_PATH)?.version;
-                Ok(say!("The cluster is at version {version}, the newest that its machines run.")?)
-            }
+            Command::RaiseVersion { target } => raise_version(&target.client()?),
             Command::Restart { cancel: true, watch } => {
                 watch.change(&Request::CancelRestart, |_| Ok(None))?;
                 Ok(say!("No more machines will restart.")?)
@@ -137,6 +132,8 @@ impl Command {
 const PLAN_PATH: &str = "/api/plan";
 /// For how long `weir restart` waits for a job that does not run, unless it is given a timeout.
 const JOB_PATIENCE: Duration = Duration::from_secs(60);
+/// For how long `weir raise-version` waits for a job in SQL to take up the new version.
+const RAISE_PATIENCE: Duration = Duration::from_secs(30);
 
 impl Watch {
     /// Asks for a change, and prints what `remaining` makes of the progress until that is nothing.
@@ -205,6 +202,24 @@ fn restart(watch: &Watch) -> Result<()> {
         Ok(progress.restart_hindrance.clone().or(progress.restart.clone()).or(progress.job.clone()))
     };
     watch.change(&Request::Restart, remaining).map(drop)
+}
+
+/// A job in SQL judges records by the rules of its version, for good. So what is sent after this returns must find the new one.
+fn raise_version(client: &Client) -> Result<()> {
+    client.post_idempotent::<_, ()>("/api/changes", &Request::RaiseVersion)?;
+    let (started, mut progress) = (Instant::now(), client.get::<Progress>(PLAN_PATH)?);
+    while progress.is_job_behind_version && started.elapsed() < RAISE_PATIENCE {
+        std::thread::sleep(POLL_PAUSE);
+        // Another machine will answer the next time.
+        progress = client.get(PLAN_PATH).unwrap_or(progress);
+    }
+    say!("The cluster is at version {}, the newest that its machines run.", progress.version)?;
+    if progress.is_job_behind_version {
+        say!(
+            "The job has not yet restarted at that version, and follows the former rules until it has. See `weir status`."
+        )?;
+    }
+    Ok(())
 }
 
 fn drain(name: &str, watch: &Watch) -> Result<()> {

@@ -8,7 +8,7 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::LoadOf;
 use weir_catalog::intents::{Intent, LastIntent};
-use weir_catalog::job::{CurrentCoordinator, ImportProgress, ImportState};
+use weir_catalog::job::{CurrentCoordinator, ImportProgress, ImportState, JobRelease};
 use weir_catalog::log::Survey;
 use weir_catalog::plan::{Change, ChangePlan, Duty, Membership, Plan, PlannedMachine, ReadPlan};
 use weir_catalog::sessions::{self, ListSessions, NodeId};
@@ -57,6 +57,9 @@ pub struct Progress {
     pub interval: Duration,
     /// The cluster version.
     pub version: ClusterVersion,
+    /// Whether a job in SQL may still judge records by the rules of an earlier version.
+    #[serde(default)]
+    pub is_job_behind_version: bool,
     /// Whether the coordinator has put all that is wanted in force.
     pub is_enacted: bool,
     /// Why the job has not yet committed on just the workers that are wanted, and can be had.
@@ -188,17 +191,22 @@ async fn look(site: &Site) -> Result<Progress> {
     let plan = voters.query(ReadPlan).await?;
     let config = site.config().following(&plan);
     let machines: Vec<_> = plan.wanted.machines.iter().filter(|it| it.duty != Duty::Removed).cloned().collect();
-    let (sessions, (log, _), coordinator, import, builds, loads) = tokio::try_join!(
+    let (sessions, (log, _), coordinator, import, builds, release, loads) = tokio::try_join!(
         voters.query(ListSessions::default()),
         voters.query(Survey),
         voters.query(CurrentCoordinator),
         voters.query(ImportState),
         voters.query(ListBuilds),
+        voters.query(JobRelease),
         try_join_all(machines.iter().map(|machine| voters.query(LoadOf(machine.name.clone())))),
     )?;
     let (report, restart_hindrance) =
         tokio::join!(ask_coordinators(&site.host, &config), restart_hindrance(site, &plan, &config));
     let report = report.map(|(_, report)| report);
+    // While the job is being laid out again, no coordinator reports.
+    let is_sql = config.workers() > 0 && release.program.is_some_and(|program| program.plan.is_some());
+    let is_behind = |report: &JobReport| report.cluster_version.is_some_and(|version| version < plan.version);
+    let is_job_behind_version = is_sql && report.as_ref().is_none_or(is_behind);
     let is_up = |name: &str| sessions.iter().any(|session| session.is_up && session.node.machine == name);
     let (up, down): (Vec<_>, Vec<_>) = machines.iter().filter(|it| it.workers > 0).partition(|it| is_up(&it.name));
     let suspects = sessions.iter().filter(|it| it.is_suspect && it.node.role == sessions::Role::Worker);
@@ -247,6 +255,7 @@ async fn look(site: &Site) -> Result<Progress> {
     Ok(Progress {
         interval: config.settings.interval,
         version: plan.version,
+        is_job_behind_version,
         is_enacted: plan.is_enacted(),
         job,
         shortfall,

@@ -134,6 +134,7 @@ async fn finish_epoch(Environment { host, .. }: &Environment, leading: &Leading)
 
 fn report(environment: &Environment, machine: &Coordinator, committer: &Committer) -> JobReport {
     let mut report = machine.report(environment.host.now(), &committer.job.chart.parts);
+    report.cluster_version = committer.job.cluster_version;
     report.bucket_problem = report.bucket_problem.or_else(|| environment.bucket_problem());
     report.holdups = committer.inputs.holdups.borrow().clone();
     report.stopped_views = committer.job.chart.stopped_views.borrow().clone();

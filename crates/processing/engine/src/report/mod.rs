@@ -11,6 +11,7 @@ pub use weir_catalog::job::Recovery as RecoveryReport;
 use weir_catalog::job::{Epoch, Generation, IdleMarks, ReleaseId};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::rpc::{self, Realm};
+use weir_runtime::version::ClusterVersion;
 use weir_runtime::{Address, Host};
 
 pub use self::flow::{Counts, Graph, HotKey, Lag, Load, Part, PartKind, StageReport};
@@ -24,6 +25,9 @@ pub struct JobReport {
     pub generation: Generation,
     /// The release of the job's program and settings that the coordinator runs.
     pub release: ReleaseId,
+    /// The cluster version for which the job is laid out, if that makes a difference to it.
+    #[serde(default)]
+    pub cluster_version: Option<ClusterVersion>,
     /// The newest epoch that readers can see.
     pub committed: Epoch,
     /// How far event time had come at the latest checkpoint, in milliseconds since 1970, if the job has a watermark.
