@@ -67,6 +67,7 @@ The load average was 66 and 70, and the new build was only lightly optimised. Ea
 | this change at cluster version 3, with a load average of 38 | 0 | 217 | 0.5 s |
 
 The restarted node gave its first answer after about 20 s, and `57P03` until then. A backup of that cluster took 18 s, caused no election, and passed its check.
+The script that first showed the fault then ran on a new cluster with this change. It had one leader for all 2,004 epochs, where 0.3.0 had 18, and no election after the kill.
 
 ## Wrong guesses
 
