@@ -1,4 +1,4 @@
-# A first backup refused its own folder (open)
+# A first backup refused its own folder
 
 **Found by** the simulator: seed 45000521 of the story `backups`, one of 840.
 
@@ -6,6 +6,6 @@
 
 **Likely cause,** by reading `make_own` in `backup/src/pass.rs`. The label's write failed after it had become visible, so a later pass trusted it. The power cut then kept a piece and lost the label.
 
-**No fix was tried.** A pass could sync the folder before it trusts a label that has no backup beside it.
+**Fix.** A pass that finds a label with no backup beside it first writes and deletes an empty file, which syncs the folder. To write the label again would change its time of birth, by which a place is told from its copies.
 
-**Test.** `a_first_backup_goes_on_in_its_folder_after_write_errors_and_a_power_cut` is expected to fail.
+**Test.** The seed stopped failing when schedules moved, with the bug still there. So `a_first_backup_goes_on_in_its_folder_after_write_errors_and_a_power_cut` now also starts 60 backups for each seed on disks that give errors, and cuts their power. It catches the bug when that is planted.

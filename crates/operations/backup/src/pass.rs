@@ -208,7 +208,14 @@ impl<'a> Passes<'a> {
         if self.position.is_some_and(|position| catalog.history.timelines.check(position).is_err()) {
             contents.get_or_insert("a backup with changes that this cluster lacks".to_owned());
         }
-        if contents.is_none() && self.listing.labels().next().is_none() {
+        let has_label = self.listing.labels().next().is_some();
+        if contents.is_none() && has_label && self.position.is_none() && !planted("backup-trusts-unsynced-label") {
+            // The label's write may have failed, and yet show. Writing any file syncs the folder.
+            let draft = [Name::Draft(host.random())];
+            place.add(&draft[0], Vec::new()).await?;
+            place.delete(&draft).await?;
+        }
+        if contents.is_none() && !has_label {
             let unlabelled = self.listing.names.iter().find(|name| !matches!(name, Name::Draft(_)));
             let other = self.listing.stray.clone().or(unlabelled.map(Name::to_string));
             contents = other.map(|file| format!("other files, such as {file}"));

@@ -1,7 +1,8 @@
 //! Backups under faults, and restores from final ones.
 
-use weir_simulation::story_with_backups;
-use weir_simulator::{PlantedBug, check_seeds};
+use weir_backup::Place;
+use weir_simulation::{Shape, Trial, copier_of, story_with_backups};
+use weir_simulator::{DiskFaults, PlantedBug, Simulation, check_seeds};
 
 #[test]
 fn seeds_with_backups_pass() {
@@ -28,9 +29,28 @@ fn bugs_planted_in_backups_are_caught() {
     }
 }
 
-// Expected to fail: a known issue in README.md.
 #[test]
-#[should_panic(expected = "Choose an empty place")]
 fn a_first_backup_goes_on_in_its_folder_after_write_errors_and_a_power_cut() {
     weir_simulator::simulate(45_000_521, story_with_backups);
+    let story = async |simulation: Simulation| {
+        let trial = Trial::start(&simulation, Shape::usual(2)).await;
+        trial.expect_progress().await;
+        for number in 0..60 {
+            let process = simulation.machine(&format!("vault{number}")).client("backup");
+            let copier = || {
+                let host = process.host();
+                copier_of(&trial.cluster, Place::folder(&host, host.disk(), "the folder".to_owned()))
+            };
+            process.disk().set_faults(DiskFaults { errors: 0.2, ..DiskFaults::default() });
+            for _ in 0..simulation.number(2..=6) {
+                _ = copier().once().await;
+            }
+            process.machine().cut_power();
+            process.disk().set_faults(DiskFaults::default());
+            process.machine().start();
+            copier().once().await.expect("a backup refuses its own folder");
+        }
+    };
+    check_seeds(0..4, story);
+    PlantedBug::new("backup-trusts-unsynced-label", "Choose an empty place").assert_caught(0..40, story);
 }
