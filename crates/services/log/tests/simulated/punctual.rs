@@ -54,7 +54,7 @@ fn a_client_that_asks_only_once_has_no_outdated_connection_left_when_it_has_made
     });
 }
 
-// Expected to fail: a known issue in README.md. The broker gets just what it would if the reset had been held up.
+// Expected to fail: see "What no system can promise" in docs/guarantees.md. The broker gets just what it would if the reset had been held up.
 #[test]
 #[should_panic(expected = "the tool is refused")]
 fn a_tool_resets_a_group_although_a_consumer_that_is_no_member_has_committed_since_it_connected() {
@@ -66,7 +66,7 @@ fn a_tool_resets_a_group_although_a_consumer_that_is_no_member_has_committed_sin
     });
 }
 
-// Expected to fail: a known issue in README.md. The broker gets just what it would if the change had been held up.
+// Expected to fail: see "What no system can promise" in docs/guarantees.md. The broker gets just what it would if the change had been held up.
 #[test]
 #[should_panic(expected = "the tool is refused")]
 fn a_tool_changes_a_setting_although_another_has_since_it_connected() {
@@ -78,7 +78,7 @@ fn a_tool_changes_a_setting_although_another_has_since_it_connected() {
     });
 }
 
-// Expected to fail: a known issue in README.md. The broker gets just what it would if that were the later one.
+// Expected to fail: see "What no system can promise" in docs/guarantees.md. The broker gets just what it would if that were the later one.
 #[test]
 #[should_panic(expected = "the late setting has taken effect")]
 fn a_late_setting_of_a_client_that_scatters_them_undoes_no_later_one_though_its_hanging_up_is_late_too() {

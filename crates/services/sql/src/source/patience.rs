@@ -78,7 +78,7 @@ mod tests {
         assert_eq!(left_after([(0, 18, 111), (18, 18, 111)]), 2);
     }
 
-    // Expected to fail: a known issue in README.md.
+    // Expected to fail: see docs/known-issues.md.
     #[test]
     #[should_panic(expected = "the error comes after 28 s")]
     fn nor_do_several_that_are_only_slow() {

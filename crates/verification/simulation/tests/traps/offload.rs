@@ -372,7 +372,7 @@ impl Pulses {
     }
 }
 
-// Expected to fail: a known issue in README.md. Only the stored records show whether an old number is that of a retry.
+// Expected to fail: see docs/known-issues.md. Only the stored records show whether an old number is that of a retry.
 #[test]
 #[should_panic(expected = "the retry waits for the bucket")]
 fn a_retry_of_records_that_have_moved_is_answered_without_the_bucket() {
