@@ -17,7 +17,7 @@ All were weighed by reasoning, unless they have numbers.
 | One origin for a name, or one for each partition? | One. It needs nothing stored: it follows from the ends of the last deleted topic. Fewer partitions, more, and growth later are then no special cases | One for each keeps offsets smaller. But 0.3.0's list of ends is copied into every later topic of the name, which is 32 KB each once the name has had 4,096 partitions |
 | What is the partition's start? | 0, until one of its own records goes, with the origin beside it. That is the shape of a partition made after a restore, which retention, recoding, holds and SQL already knew. "The first record is still there" is `start == 0` | The origin. Every reader of "the start is above 0" would take a new topic for one with expired records, and a job in SQL would refuse each new view |
 | What is the earliest offset? | The origin, so that the end minus the start is a count. A job asks with a tagged field, and gets 0 while nothing has gone. Another tag tells it that a fetch has passed no record, so a job in another cluster needs no catalog | A row in `log_gaps`. The manual has readers take its highest epoch for the latest restore, and a job in another cluster cannot see it |
-| A commit below the origin? | Stored. The successor fetches from there, and gets the first record | `ILLEGAL_GENERATION`, as in 0.3.0: the member would join again and start by `auto.offset.reset`, which by default skips everything. Or to acknowledge and drop it: a hold would then hold nothing |
+| A commit below the origin? | Stored as the origin, so the successor gets the first record. At first it was stored as it came. An independent test then saw sarama get 1 of 41 records: it compares the offset with the earliest, and goes to the end without a fetch | `ILLEGAL_GENERATION`, as in 0.3.0: the member would join again and start by `auto.offset.reset`, which by default skips everything. Or to acknowledge and drop it: a hold would then hold nothing |
 | Forget old names? | Never. A deleted topic has used up one of the 100,000 partitions that a cluster may ever make, so the names are bounded already. A name of 20 bytes with one partition takes 60 bytes when packed, and each further use of it 28. In memory it takes 600 bytes and a few small allocations, so under 100 MB at the limit | To fold the oldest into one floor for all names is safe too, and is the way if that limit is ever lifted. It would make every new topic begin above 0 |
 | Before version 3? | The broker refuses the name, after asking the voters. So does a job's sink | To refuse in the command: voters of 0.3.0 would apply it, and old journals must replay as they did. To refuse all new topics once any was deleted: that needs no question, but stops plain use |
 
@@ -34,7 +34,7 @@ Version 1 kept no names of deleted topics, only their partitions. Their highest 
 | --- | --- |
 | a restore | A lost topic's offsets are below the jump, which is the least origin afterwards, for any name |
 | expiry, and deleting records | Nothing at or below the origin moves the start, so a delayed `DeleteRecords` with an old offset does nothing. Once a record has gone, lower fetches are out of range |
-| a hold | An offset below the origin holds all records, and does not keep an empty topic from being deleted |
+| a hold | An offset below the origin holds all records, and does not keep an empty topic from being deleted. A hold goes on covering the name: an independent test saw one without members lose 15 of 20 records of the next topic, since its consumer never subscribes again. The price is that a forgotten hold keeps that topic too |
 | a fetch under way | One that found its partition emptied by the deletion was told "out of range", and its consumer would reset. It now hears that there is no such topic |
 | a job | It reads from 0, passes to the origin, and knows its topic by identity as before. A program built with 0.3.0 takes the offsets below the origin of an added partition for compacted, and stops |
 | a crash, or a command given twice | The origin is set by the command that makes the partition |

@@ -35,6 +35,8 @@ pub struct Trial {
     pub jobs: RefCell<Vec<(String, SqlJob)>>,
     /// By topic and partition.
     pub sent: RefCell<BTreeMap<(String, i64), Vec<Record>>>,
+    /// Where the next topic of each deleted name must begin.
+    origins: RefCell<BTreeMap<String, usize>>,
 }
 
 pub fn settings() -> Settings {
@@ -80,7 +82,8 @@ impl Trial {
         let jobs = RefCell::new(vec![(statements, job.clone())]);
         let cluster = TestCluster::on_with(simulation.clone(), settings, lay_out(job, order)).await;
         let reader = Reader::new(simulation.host(), cluster.tool().meta, cluster.tool().store);
-        let trial = Trial { cluster, reader, order: order.into(), jobs, sent: RefCell::default() };
+        let trial =
+            Trial { cluster, reader, order: order.into(), jobs, sent: RefCell::default(), origins: RefCell::default() };
         trial.settle().await;
         trial
     }
@@ -151,7 +154,8 @@ impl Trial {
         let deletion = DeleteTopicsRequest::default().with_topic_names(vec![TopicName(topic.into())]);
         let mut connection = weir_kafka::Connection::open(&simulation.host(), &broker).await.unwrap();
         assert_eq!(connection.call(&deletion.with_timeout_ms(30_000)).await.unwrap().responses[0].error_code, 0);
-        self.sent.borrow_mut().retain(|(name, _), _| name != topic);
+        let longest = self.sent.borrow_mut().extract_if(.., |(name, _), _| name == topic).map(|it| it.1.len()).max();
+        *self.origins.borrow_mut().entry(topic.to_owned()).or_default() += longest.unwrap_or(0);
     }
 
     /// Stops or starts workers until there are so many.
@@ -186,7 +190,10 @@ impl Trial {
         self.until("all is committed", async || {
             let snapshot = self.snapshot().await;
             let (has_caught_up, covered) = (read_view(&snapshot, &marker).await.is_ok(), covered(&snapshot).await);
-            has_caught_up && self.sent.borrow().iter().all(|(place, sent)| covered.get(place) == Some(&sent.len()))
+            let origins = self.origins.borrow();
+            let end = |topic: &String, sent: &Vec<Record>| origins.get(topic).unwrap_or(&0) + sent.len();
+            has_caught_up
+                && self.sent.borrow().iter().all(|(place, sent)| covered.get(place) == Some(&end(&place.0, sent)))
         })
         .await;
         self.cluster.commit().await
@@ -207,8 +214,10 @@ impl Trial {
         {
             let (mut consumer, mut next) = (Consumer::new(client, Default::default(), vec![(partition.clone(), 0)]), 0);
             while next < end {
-                for batch in &consumer.next().await.unwrap().batches {
-                    let read = reader.records(batch, std::mem::replace(&mut next, batch.next_offset())).unwrap();
+                let fetched = consumer.next().await.unwrap();
+                next = fetched.next_offset;
+                for batch in &fetched.batches {
+                    let read = reader.records(batch, fetched.from_offset).unwrap();
                     records.extend(read.map(Result::unwrap).map(|it| (text(it.key.unwrap()), it.value.map(text))));
                 }
             }

@@ -259,11 +259,19 @@ impl Groups {
         }
     }
 
-    /// Forgets all that groups have of a deleted `topic`, whose partitions are gone.
-    pub fn forget(&mut self, topic: &str, is_gone: impl Fn(PartitionId) -> bool) {
-        // Members go on in the next topic of that name, and do not subscribe again.
-        let stopped = self.by_id.iter_mut().filter(|(id, _)| !self.rosters.has_members(id));
-        stopped.for_each(|(_, group)| group.unsubscribe(topic, &mut self.used_bytes));
+    /// Forgets the offsets that groups have in a deleted `topic`, whose partitions are gone.
+    ///
+    /// From version 3 a hold goes on covering its name. Its consumers go on in the next such topic, and do not say so.
+    pub fn forget(&mut self, topic: &str, is_gone: impl Fn(PartitionId) -> bool, version: ClusterVersion) {
+        for (id, group) in &mut self.by_id {
+            let is_covered =
+                || group.founder.for_holds && id != super::JOB_HOLD && group.committed().any(|(&it, _)| is_gone(it));
+            if version < ClusterVersion::THIRD {
+                group.unsubscribe(topic, &mut self.used_bytes);
+            } else if is_covered() && group.subscribed.insert(topic.to_owned()) {
+                *self.used_bytes.entry(group.founder).or_default() += SUBSCRIPTION_BYTES;
+            }
+        }
         let gone = self.by_id.values_mut().flat_map(|group| group.offsets.extract_if(.., |&id, _| is_gone(id)));
         gone.for_each(|(_, offset)| refund(&mut self.used_bytes, offset.payer, offset.committed.bytes()));
     }

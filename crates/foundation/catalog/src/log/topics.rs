@@ -210,7 +210,7 @@ impl Command for DeleteTopic {
             false => ids.clone(),
         };
         forgotten.iter().for_each(|id| log.partitions[id.0 as usize].sequences.clear(extents));
-        log.groups.forget(&name, |partition| ids.binary_search(&partition).is_ok());
+        log.groups.forget(&name, |partition| ids.binary_search(&partition).is_ok(), plan.version);
         log.refusals.retain(|(topic, _), _| *topic != name);
         log.duplicates.remove(&name);
         log.aging.remove(&name);

@@ -186,7 +186,9 @@ fn check(
     if note.len() > LONGEST_NOTE {
         return Err(ErrorCode::OffsetMetadataTooLarge);
     }
-    Ok((partition, Committed { offset: asked.committed_offset, note: note.to_owned() }))
+    // sarama takes an offset below the earliest for one that has expired, and by default goes to the end.
+    let offset = if offset < 0 { offset } else { offset.max(view.bounds(partition).origin) };
+    Ok((partition, Committed { offset, note: note.to_owned() }))
 }
 
 /// Whether a deleted topic of that name has reached `offset`, and the present one has not. Only one that was recreated

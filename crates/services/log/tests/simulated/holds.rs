@@ -241,6 +241,18 @@ fn a_running_member_holds_its_topic_when_that_is_made_again() {
 }
 
 #[test]
+fn so_does_a_consumer_that_picks_its_own_partitions() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        commit(&world, HOLD, 0).await;
+        delete_topic(&world).await.unwrap();
+        world.client.create_topic(TOPIC, 2).await.unwrap();
+        configure(&world, &[("retention.ms", "10000")]).await.unwrap();
+        assert_eq!(start_after_retention(&world).await, 0);
+    });
+}
+
+#[test]
 fn a_request_that_is_held_up_with_its_whole_connection_lifts_no_hold_at_the_earliest_offset() {
     for late in [-1, 1] {
         simulate(0, async move |simulation| {

@@ -87,7 +87,8 @@ fn a_group_that_commits_its_former_position_goes_on_at_the_first_record() {
         let member = join_alone(&mut world.connect_to_coordinator(GROUP).await, subscribing(&[])).await;
         make_again_with(&world, 10).await;
         assert_eq!(answer(&mut world.connect_to_coordinator(GROUP).await, &commit_as(&member, 4)).await, None);
-        assert_eq!(first_from(&world, committed(&world).await.unwrap()).await, Ok(Some(6)));
+        assert_eq!(committed(&world).await, Some(world.offset(Position::Earliest).await));
+        assert_eq!(first_from(&world, 6).await, Ok(Some(6)));
 
         // No broker remembers the member now. aiokafka then commits under no id.
         world.cluster.machines.iter().for_each(|machine| machine.process("log").crash());
