@@ -134,6 +134,8 @@ pub fn locate<Decode: Decoder>(environment: &Environment, topic: &str, decode: D
         Some(kafka) => {
             let (prefix, cluster) =
                 (kafka.group.as_deref().unwrap_or("weir"), environment.meta.cluster().fingerprint());
+            // In another Weir's log they would be holds too, which nobody has asked for.
+            let prefix = prefix.trim_start_matches(weir_catalog::log::HOLD_PREFIX);
             // What a copy of the cluster commits must not vouch for the log that the original has read.
             let incarnation = match environment.meta.seen().incarnation {
                 0 => String::new(),

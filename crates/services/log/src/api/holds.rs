@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use kafka_protocol::messages::OffsetFetchRequest;
-use weir_catalog::log::{AskOfHold, Committed, HOLD_PREFIX, JOB_HOLD, PartitionId, SubscribeHold, check_topic_name};
+use weir_catalog::log::{
+    AskOfHold, Committed, HOLD_PREFIX, JOB_HOLD, PartitionId, Sender, SubscribeHold, check_topic_name,
+};
 use weir_runtime::version::ClusterVersion;
 
 use super::{Line, groups::outsider, offsets::check_group_id};
@@ -29,9 +31,9 @@ pub(super) async fn cover_asked_topics(
     let mut topics = BTreeSet::from_iter(request.topics.iter().flatten().map(|topic| topic.name.to_string()));
     topics.retain(|name| check_topic_name(name).is_ok() && !has_offset(name));
     let origin = line.origin(guest, outsider(broker, group));
-    // No other user can have a hold, and each commit would say so.
     if topics.is_empty() || !origin.is_administrator {
-        return Ok(BTreeSet::new());
+        // No other user can have a hold, and a consumer may never report that its commits fail.
+        return Ok(if matches!(origin.sender, Sender::Alone { .. }) { topics } else { BTreeSet::new() });
     }
     broker.execute_for(guest, AskOfHold(SubscribeHold { origin, group: group.to_owned(), topics })).await
 }
