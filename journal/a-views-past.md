@@ -40,8 +40,11 @@ The same note has where the topic began at the job's first read. 0.3.0 took that
 The note is not named by the topic's identity. A restore changes that, and the time would be looked up again when its records may have gone. The engine clears it when the input is another.
 
 A look-up that lands on a partition's first record proves nothing if earlier ones have expired. Taking it all the same would let `start_at = '2020-…'` lack six years in silence, so it is refused.
-That alone refused my first try by hand: with 16 partitions, some had lost all their records before the time. So the catalog now keeps the highest timestamp that has expired in each partition, from its index. Apache Kafka cannot say, and there the refusal prints offsets.
-Timestamps are the producers' own. If they are out of order, an expired record may have been later than the time although an earlier one is left. The source then starts where `weir.view_sources` says.
+**Wrong guess.** I then let any earlier record that is left vouch for those that are gone. An independent test of SQL broke that twice: by one late record at a partition's beginning, and by a time that lands just after a compacted gap. Timestamps are the producers' own.
+Now only the catalog's peaks of expired timestamps vouch, which queries of the log use too. On Apache Kafka nothing does, so there a topic that has lost records takes only `start_offsets`, which the refusal prints for that time. Any gap that a trial finds refuses a time too. The trial reads from the oldest record and from just before the answer, for seconds each, so it could miss a lone gap far from both.
+
+The same test found three more. A first job's source with a start passed compacted records, since the engine excuses all of those at a first read: it now excuses only those before such a start.
+`weir.view_sources` gave 0 for a source that 0.3.0 had begun later, and now gives `NULL`. And a later start did not move the reader of a job that had stopped at expired records. It now does, once no source in reserve needs them. The upgrade's check does not know the job's offsets, so it still accepts such an upgrade with a reserve, and the status then names the drop.
 
 ## How a view without a key gives its rows
 

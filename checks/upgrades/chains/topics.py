@@ -83,8 +83,8 @@ class Topic:
         return self.pauses.get(start or "", (0,) * PARTITIONS)
 
     def has_lost_from(self, start: tuple[int, ...] | str | None) -> bool:
-        """Only a record before a time shows that none after it has gone."""
-        places = (max(place - isinstance(start, str), 0) for place in self.places(start))
+        """A record that is gone may have had any time."""
+        places = self.places(None if isinstance(start, str) else start)
         needed = (it for records, place in zip(self.partitions, places, strict=True) for it in records[place:])
         return any(it.number in self.lost for it in needed)
 

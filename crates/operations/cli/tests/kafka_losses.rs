@@ -99,6 +99,25 @@ fn the_sources_that_refusals_print_give_views_of_what_compaction_has_left_and_of
 }
 
 #[test]
+fn a_source_with_a_start_takes_no_compacted_topic_unasked_by_a_time_or_in_a_first_job() {
+    let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
+    story.run(
+        r#"add 0 1; at=$(date -u +%FT%T.%3NZ); add 0 2 2 3; wait_for 4; compacted_to 3
+        later() { echo "CREATE SOURCE r (n INT) WITH (topic = 't', $1); CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM r"; }"#,
+    );
+    let refusal = story.run(r#"(cat job.sql; later "start_at = '$at'") > next.sql; upgrade next.sql || true"#);
+    assert!(
+        refusal.contains("compaction has removed offset 1") && refusal.contains("compacted = 'allow'"),
+        "{refusal}"
+    );
+    story.run(
+        r#"weir down --dir data; rm -r data; later "start_offsets = '0:1'" > job.sql
+        timeout 20 weir up --dir data --job job.sql --machines 1 --interval 500ms --connections kafka.toml || true
+        stops_with 'compaction has removed offset 1'"#,
+    );
+}
+
+#[test]
 fn a_drop_of_compacted_records_excuses_none_that_are_compacted_while_the_view_catches_up() {
     let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
     // The new view is slow for a record with 1, and quick for one with 0.

@@ -178,6 +178,13 @@ impl Resuming<'_> {
         let (is_added, mut starts) = (!checkpoint.offsets.contains_key(name), starts(&checkpoint.identities, name));
         let was_read = !is_added || self.add(checkpoint, identity, &mut starts).await?;
         source.fix_starts(&mut starts, &checkpoint.offsets[name], false).await.with_context(|| self.failure())?;
+        // A job that has stopped at records which are gone may have no use for them any more.
+        let read = checkpoint.offsets[name].clone();
+        let offsets = self.skip(&read, &read, &mut starts, false).await?;
+        if let Some(fingerprints) = checkpoint.fingerprints.get_mut(name) {
+            fingerprints.retain(|partition, _| offsets.get(partition) == read.get(partition));
+        }
+        checkpoint.offsets.insert(name.to_owned(), offsets);
         checkpoint.identities.remove(&starts_note(name));
         if !starts.is_empty() {
             checkpoint.identities.insert(starts_note(name), serde_json::to_string(&starts)?);
@@ -197,10 +204,14 @@ impl Resuming<'_> {
             }
         }
         let takes_what_is_left = !was_read || is_added && source.allows_compaction();
-        let excused = match source.can_be_compacted() && (takes_what_is_left || drops.contains(&compacted_part(name))) {
-            true => source.ends(offsets).await.with_context(|| self.failure())?,
-            false => excused_ends(&checkpoint.identities, name),
-        };
+        let mut excused =
+            match source.can_be_compacted() && (takes_what_is_left || drops.contains(&compacted_part(name))) {
+                true => source.ends(offsets).await.with_context(|| self.failure())?,
+                false => excused_ends(&checkpoint.identities, name),
+            };
+        for (&partition, end) in excused.iter_mut().filter(|_| takes_what_is_left) {
+            *end = source.first_insisted(&starts, partition).min(*end);
+        }
         checkpoint.excuse(name, excused);
         if source.can_replay() && drops.contains(&expired_part(name)) {
             let starts = source.would_start().await.with_context(|| self.failure())?;

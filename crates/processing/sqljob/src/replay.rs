@@ -30,6 +30,8 @@ pub(crate) type Excused = BTreeMap<u32, Range<i64>>;
 
 /// While records keep coming, a backfill gets one read in so many.
 const BACKFILL_TURNS: u32 = 8;
+const OLD_SOURCES: &str =
+    "if only the old sources need records that are gone, upgrade to the same file with `--drop 'way back'`";
 const WAY_BACK: &str = "a changed view cannot catch up, and an upgrade to the old file would bring the old one back";
 
 /// Shown to the simulator after each read of so many records of history, so that a test can make a replay last.
@@ -119,18 +121,34 @@ impl<D: Decoder> Partitions for Replayable<D> {
             ensure!(!has_starts, "a source with a start needs `weir raise-version` first");
             return Ok(());
         }
+        if !is_first_read {
+            starts::note_earlier_read(&self.topic, known).await?;
+        }
         starts::note_partitions(known, offsets, is_first_read);
         for (_, source) in self.sources.all.iter().filter(|(_, source)| source.start.is_some()) {
-            if (starts::look_up(&self.host, &self.topic, source, known).await? || is_first_read)
+            let found = starts::look_up(&self.host, &self.topic, source, known).await?;
+            if (found.is_some() || is_first_read)
                 && let Some((partition, offset)) = starts::first_loss(known, source, &self.topic.earliest().await?)
             {
                 bail!(
                     "a source may need records before offset {offset} of partition {partition}, which have expired. \
-                     Give it a later start"
+                     Give it `start_offsets` from there on"
+                );
+            }
+            // A later gap stops the reader, since it insists on all records from the start.
+            if let Some((partition, offset)) = found.and_then(|it| it.gap) {
+                bail!(
+                    "a source may need offset {offset} of partition {partition}, which compaction has removed. If it \
+                     can do without such records, give it `compacted = 'allow'`"
                 );
             }
         }
         Ok(())
+    }
+
+    fn first_insisted(&self, known: &weir_engine::Offsets, partition: u32) -> i64 {
+        let strict = self.sources.all.iter().filter(|(_, it)| it.start.is_some() && !it.allows_compaction);
+        strict.map(|(_, source)| starts::first_offset(known, source, partition)).min().unwrap_or(i64::MAX)
     }
 
     fn first_wanted(&self, known: &weir_engine::Offsets, partition: u32) -> i64 {
@@ -375,7 +393,13 @@ impl<D: Decoder<Output = Read>> ReplayingReader<D> {
     fn poll_own(&mut self, task: &mut Context<'_>, records: &mut Vec<Read>) -> Poll<Result<()>> {
         let (before, is_replaying) = (records.len(), self.backfill.is_none() && self.is_replaying(0));
         let outcome = ready!(self.reader.as_mut().expect("it has been opened").poll_read(task, records));
-        outcome.map_err(|error| if is_replaying { self.explain(error) } else { error })?;
+        let Sources { catch_up, all, .. } = &*self.sources;
+        let starts_later = || all.iter().all(|(part, it)| it.start.is_some() || catch_up.parts[*part].is_former);
+        outcome.map_err(|error| match is_replaying {
+            true => self.explain(error),
+            false if catch_up.has_reserve() && starts_later() => error.context(OLD_SOURCES),
+            false => error,
+        })?;
         self.live_reads = self.live_reads.saturating_add(1);
         if let Some(backfill) = &mut self.backfill {
             backfill.let_go();

@@ -20,21 +20,32 @@ pub(crate) type ByPartition = BTreeMap<u32, i64>;
 
 /// Names the start that a source has unless it says otherwise. A time names its own.
 const FIRST_READ: &str = "first read";
+/// Stands for such a start if the job first read the topic before cluster version 3, and records have expired.
+const UNKNOWN: i64 = -1;
+
+/// What a time is looked up as. A source that allows compaction may accept another answer.
+fn name_of(time_ms: i64, source: &Source) -> String {
+    format!("{time_ms}{}", if source.allows_compaction { ", compacted" } else { "" })
+}
 
 /// The first offset of `partition` that `source` has, given the `starts` that have been looked up for its topic.
 pub(crate) fn first_offset(starts: &Offsets, source: &Source, partition: u32) -> i64 {
+    noted_offset(starts, source, partition).max(0)
+}
+
+fn noted_offset(starts: &Offsets, source: &Source, partition: u32) -> i64 {
     let looked_up = |name: &str| starts.get(name).and_then(|offsets| offsets.get(&partition).copied()).unwrap_or(0);
     match &source.start {
-        Some(Start::At(time_ms)) => looked_up(&time_ms.to_string()),
+        Some(Start::At(time_ms)) => looked_up(&name_of(*time_ms, source)),
         Some(Start::Offsets(listed)) if let Some(&offset) = listed.get(&partition) => offset,
         _ => looked_up(FIRST_READ),
     }
 }
 
-/// That of each partition that the job reads. It is empty before cluster version 3.
+/// That of each partition that the job reads. It is empty before cluster version 3, and negative if unknown.
 pub(crate) fn first_offsets(starts: &Offsets, source: &Source) -> ByPartition {
     let partitions = starts.get(FIRST_READ).into_iter().flat_map(BTreeMap::keys);
-    partitions.map(|&partition| (partition, first_offset(starts, source, partition))).collect()
+    partitions.map(|&partition| (partition, noted_offset(starts, source, partition))).collect()
 }
 
 /// Notes the partitions in `offsets`. Those are where the topic begins, if this `is_first_read`.
@@ -45,30 +56,56 @@ pub(crate) fn note_partitions(starts: &mut Offsets, offsets: &ByPartition, is_fi
     }
 }
 
-/// Looks up the time at which `source` starts, unless it has none or `starts` has it. Says whether it has done so.
+/// Notes what can still be known of where `topic` began, if the job first read it before anything noted that.
+pub(crate) async fn note_earlier_read<D>(topic: &Topic<D>, starts: &mut Offsets) -> Result<()> {
+    if !starts.contains_key(FIRST_READ) {
+        let earliest = topic.earliest().await?.into_iter();
+        starts
+            .insert(FIRST_READ.to_owned(), earliest.map(|(it, at)| (it, if at == 0 { 0 } else { UNKNOWN })).collect());
+    }
+    Ok(())
+}
+
+/// What the log has at the time of a `start_at`.
+pub(crate) struct Found {
+    pub offsets: ByPartition,
+    /// The partition and the offset of a record that compaction has removed, and that may have been of a later time.
+    pub gap: Option<(u32, i64)>,
+}
+
+/// Looks up the time at which `source` starts, unless it has none or `starts` has it.
 ///
-/// A record before that time shows that none after it has expired, and Weir's own log may know that too. Otherwise the
-/// source needs all of the partition.
-pub(crate) async fn look_up<D>(host: &Host, topic: &Topic<D>, source: &Source, starts: &mut Offsets) -> Result<bool> {
-    let Some(Start::At(time_ms)) = source.start else { return Ok(false) };
-    if starts.contains_key(&time_ms.to_string()) {
-        return Ok(false);
+/// Producers choose timestamps, so the records that are left say nothing of those that are gone. Unless Weir's own log
+/// knows that all which have expired were earlier, the source needs all of the partition.
+pub(crate) async fn look_up<D>(
+    host: &Host,
+    topic: &Topic<D>,
+    source: &Source,
+    starts: &mut Offsets,
+) -> Result<Option<Found>> {
+    let Some(Start::At(time_ms)) = source.start else { return Ok(None) };
+    if starts.contains_key(&name_of(time_ms, source)) {
+        return Ok(None);
     }
     ensure!(
         time_ms <= host.wall_clock_ms(),
         "a source of the topic '{}' has a \"start_at\" in the future. Wait until then, or give an earlier time",
         source.topic
     );
-    let (mut offsets, earliest) = (topic.offsets_at(time_ms).await?, topic.earliest().await?);
+    let (offsets, earliest) = (topic.offsets_at(time_ms).await?, topic.earliest().await?);
     let expired = topic.expired_timestamps().await;
-    for (partition, offset) in &mut offsets {
-        let has_earlier = earliest.get(partition).is_some_and(|earliest| earliest < offset);
-        if !has_earlier && expired.get(partition).is_none_or(|&newest| newest >= time_ms) {
-            *offset = 0;
-        }
+    let is_sure =
+        |partition| earliest.get(partition) == Some(&0) || expired.get(partition).is_some_and(|&it| it < time_ms);
+    let sure = offsets.iter().map(|(partition, &offset)| (*partition, if is_sure(partition) { offset } else { 0 }));
+    starts.insert(name_of(time_ms, source), sure.collect());
+
+    // A trial reads only so far. Compaction begins with the oldest records, and matters most just before the answer.
+    let before = offsets.iter().map(|(it, offset)| (*it, earliest.get(it).map_or(0, |&first| first.max(offset - 1))));
+    let mut gap = None;
+    for from in [&earliest, &before.collect()].into_iter().filter(|_| !source.allows_compaction) {
+        gap = if gap.is_some() { gap } else { topic.find_gap(from).await? };
     }
-    starts.insert(time_ms.to_string(), offsets);
-    Ok(true)
+    Ok(Some(Found { offsets, gap }))
 }
 
 /// The first partition in which `source` starts before the `earliest` record, and the offset of that.

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use datafusion::arrow::array::ArrayRef;
+use weir_kafka::Producer;
 use weir_ledger::Scan;
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 use weir_sql::views::{read_directory, view_sources};
@@ -164,6 +165,23 @@ fn a_time_after_all_that_has_expired_is_a_start_though_no_record_before_it_is_le
         trial.upgrade(&(ALL.to_owned() + &later("a", &at(time_ms)))).await.unwrap();
         send(&trial, 101..110).await;
         assert_eq!(trial.view("a_total").await.unwrap(), ["10|100"]);
+    });
+}
+
+#[test]
+fn a_late_record_does_not_vouch_for_those_that_have_expired_before_it() {
+    check_seeds(0..1, async |simulation| {
+        let trial = Trial::start(&simulation, settings(), ALL).await;
+        let time_ms = pause(&simulation).await;
+        send(&trial, 0..100).await;
+        expire_all(&trial).await;
+        let producer = Producer::new(trial.cluster.log(), Default::default(), &["events"], |_| {}).await.unwrap();
+        for partition in 0..PARTITIONS as i32 {
+            producer.send_to(producer.topic("events").unwrap(), partition, time_ms - 1, None, Some(b"{}"), 0).await;
+        }
+        producer.flush().await.unwrap();
+        let refusal = trial.upgrade(&(ALL.to_owned() + &later("a", &at(time_ms)))).await.unwrap_err();
+        assert!(refusal.contains("have expired"), "{refusal}");
     });
 }
 

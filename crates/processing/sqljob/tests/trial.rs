@@ -210,9 +210,12 @@ impl Trial {
         let (client, mut reader, mut records) = (self.cluster.log(), BatchReader::default(), Vec::new());
         let partitions = Vec::from_iter((0..PARTITIONS as i32).map(|number| TopicPartition::new(topic, number)));
         let text = |bytes: &[u8]| String::from_utf8(bytes.into()).unwrap();
-        for (partition, end) in partitions.iter().zip(client.list_offsets(&partitions, Position::Latest).await.unwrap())
-        {
-            let (mut consumer, mut next) = (Consumer::new(client, Default::default(), vec![(partition.clone(), 0)]), 0);
+        // A recreated topic begins above 0, even in a partition that has no record.
+        let ends = client.list_offsets(&partitions, Position::Latest).await.unwrap();
+        let firsts = client.list_offsets(&partitions, Position::Earliest).await.unwrap();
+        for ((partition, end), first) in partitions.iter().zip(ends).zip(firsts) {
+            let mut next = if first == end { end } else { 0 };
+            let mut consumer = Consumer::new(client, Default::default(), vec![(partition.clone(), 0)]);
             while next < end {
                 let fetched = consumer.next().await.unwrap();
                 next = fetched.next_offset;

@@ -88,7 +88,7 @@ pub struct StoredSource {
     pub topic: String,
     /// False if the view may lack records after the source's start.
     pub is_known: bool,
-    /// Each partition, and where the source starts in it. Only the first view of a source has these.
+    /// Each partition, and where the source starts in it, or -1. Only the first view of a source has these.
     pub first_offsets: Vec<(u32, i64)>,
 }
 
@@ -97,7 +97,7 @@ pub fn view_sources(views: &[StoredView]) -> Result<RecordBatch> {
     let (mut rows, mut starts) = (Vec::new(), HashMap::new());
     for (view, source) in views.iter().flat_map(|view| view.sources.iter().map(move |source| (view, source))) {
         for &(partition, offset) in *starts.entry(&source.name).or_insert(&source.first_offsets) {
-            let numbers = [Some(i64::from(partition)), source.is_known.then_some(offset)];
+            let numbers = [Some(i64::from(partition)), (source.is_known && offset >= 0).then_some(offset)];
             rows.push(([&view.name, &source.name, &source.topic], numbers));
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use async_trait::async_trait;
-use weir_catalog::log::{JOB_HOLD, ReadChronicles, Survey, check_topic_name};
+use weir_catalog::log::{ExpiredPeaks, JOB_HOLD, Survey, check_topic_name};
 use weir_engine::{Edition, Partitions};
 use weir_kafka::{Client, Error, Metadata, OutsideKafka, Position, TopicId, TopicPartition};
 use weir_meta::Meta;
@@ -152,11 +152,14 @@ impl<Decode> Topic<Decode> {
     }
 
     /// For some partitions of Weir's own log, a timestamp that none of their expired records was above.
+    /// It needs cluster version 3.
     #[doc(hidden)]
     pub async fn expired_timestamps(&self) -> BTreeMap<u32, i64> {
         let Some(catalog) = &self.catalog else { return BTreeMap::new() };
-        let chronicles = (0..).zip(catalog.query(ReadChronicles(self.name.clone())).await);
-        chronicles.filter_map(|(partition, it)| Some((partition, it.expired_timestamp?))).collect()
+        let (layout, _) = catalog.query(Survey).await;
+        let ids = layout.topics.get(&self.name).into_iter().flat_map(|topic| topic.ids()).collect();
+        let peaks = (0..).zip(catalog.query(ExpiredPeaks(ids)).await);
+        peaks.filter_map(|(partition, peak)| Some((partition, peak?))).collect()
     }
 
     /// Where each partition begins and ends. It is sure to have each that had taken a record before the call.

@@ -56,8 +56,7 @@ impl Log {
             for (number, id) in topic.ids().enumerate() {
                 let partition = &mut partitions[id.0 as usize];
                 let by_size = config.partition_bytes().and_then(|bytes| partition.start_for_keeping(bytes, version));
-                let start = held.limit(id, expired.get(number).copied().max(by_size).unwrap_or(0));
-                partition.expire(extents, start, version);
+                partition.trim(extents, held.limit(id, expired.get(number).copied().max(by_size).unwrap_or(0)));
                 partition.segments.ripe_end = ripe.get(number).copied().unwrap_or(0);
             }
         }

@@ -44,9 +44,6 @@ pub(super) struct Partition {
     pub is_output: bool,
     #[serde(default)]
     pub sequences: Sequences,
-    /// No record that has expired since cluster version 3 had a higher timestamp. Those before were older.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub expired_timestamp: Option<i64>,
     /// Where a rewrite may have [cut](Entry::starting_at) a page. The size of a page with such an offset is an estimate.
     #[serde(default)]
     cuts: BTreeSet<i64>,
@@ -179,16 +176,6 @@ impl Partition {
             self.recoded.entries.retain(|entry| entry.next_offset > start);
             self.segments.trim(extents, start);
         }
-    }
-
-    /// [Trims](Partition::trim) records that expire, or that a client deletes.
-    pub fn expire(&mut self, extents: &mut Extents, start: i64, version: ClusterVersion) {
-        if start > self.bounds.start && version >= ClusterVersion::THIRD {
-            let all = [&self.segments.entries, &self.recoded.entries, &self.entries].into_iter();
-            let expiring = all.flat_map(|entries| entries.iter().take_while(|entry| entry.base_offset < start));
-            self.expired_timestamp = self.expired_timestamp.max(expiring.map(|entry| entry.max_timestamp).max());
-        }
-        self.trim(extents, start);
     }
 
     /// Lets go of all its records, for good.

@@ -100,9 +100,6 @@ pub struct ReadChronicles(pub String);
 pub struct Chronicle {
     /// It covers the records before this offset.
     pub end: i64,
-    /// No record that has expired had a higher timestamp, if that is known.
-    #[serde(default)]
-    pub expired_timestamp: Option<i64>,
     eras: Eras,
     errors: ClockErrors,
     origin_ms: i64,
@@ -130,7 +127,6 @@ impl Log {
         };
         Chronicle {
             end: partition.bounds.end,
-            expired_timestamp: partition.expired_timestamp,
             eras: partition.eras.clone(),
             errors: partition.clock_errors.clone(),
             origin_ms: self.clock_origin_ms.unwrap_or(0),

@@ -224,20 +224,20 @@ impl Log {
             && let Some(mark) = self.take_expired_mark(held)
         {
             reached("log-trims");
-            self.trim_to(extents, &mark, version);
+            self.trim_to(extents, &mark);
             self.history.releasing = Some((mark.command_index, ExtentId::default()));
         }
         // Their extents wait for another topic's copy, which may take long. The records need not.
         if let Some(mark) = self.due_marks(held).next_back().filter(|_| version >= ClusterVersion::SECOND).cloned() {
-            self.trim_to(extents, &mark, version);
+            self.trim_to(extents, &mark);
         }
         self.advance_goal(command_index, extents.room_for_input());
         self.history.release_batch(extents);
     }
 
-    fn trim_to(&mut self, extents: &mut Extents, mark: &Mark, version: ClusterVersion) {
+    fn trim_to(&mut self, extents: &mut Extents, mark: &Mark) {
         for id in Vec::from_iter(self.partitions_with_own_retention(false)) {
-            self.partitions[id.0 as usize].expire(extents, mark.end_of(id), version);
+            self.partitions[id.0 as usize].trim(extents, mark.end_of(id));
         }
     }
 

@@ -240,8 +240,7 @@ impl Command for DeleteRecords {
             return Err(TopicRefusal::OutOfRange);
         } else if self.before > bounds.earliest() {
             catalog.check_may_delete(name, [(self.partition, self.before)])?;
-            let partition = &mut catalog.log.partitions[self.partition.0 as usize];
-            partition.expire(&mut catalog.extents, self.before, catalog.plan.version);
+            catalog.log.partitions[self.partition.0 as usize].trim(&mut catalog.extents, self.before);
         }
         Ok(self.before.max(bounds.earliest()))
     }

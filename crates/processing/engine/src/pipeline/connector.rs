@@ -90,7 +90,13 @@ pub trait Partitions: 'static {
     /// The first offset of a partition for which its readers have any use, given those `starts`.
     #[doc(hidden)]
     fn first_wanted(&self, _starts: &crate::Offsets, _partition: u32) -> i64 {
-        0
+        i64::MIN
+    }
+
+    /// The first offset of a partition from which they need all records, even if the job has never read the input.
+    #[doc(hidden)]
+    fn first_insisted(&self, _starts: &crate::Offsets, _partition: u32) -> i64 {
+        i64::MAX
     }
 
     /// Whether, if it comes back to an input, it does without what compaction has removed meanwhile.

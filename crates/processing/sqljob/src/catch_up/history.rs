@@ -56,9 +56,10 @@ impl Admission {
             starts::note_partitions(&mut starts, &earliest, true);
         }
         let ends = if earliest.is_empty() { ByPartition::new() } else { topic.ends(&earliest).await? };
-        if !earliest.is_empty() {
-            starts::look_up(&self.environment.host, &topic, source, &mut starts).await?;
-        }
+        let found = match earliest.is_empty() {
+            true => None,
+            false => starts::look_up(&self.environment.host, &topic, source, &mut starts).await?,
+        };
         if let (Some(Start::Offsets(listed)), true) = (&source.start, duties.parts[place].is_new) {
             for (partition, offset) in listed {
                 ensure!(
@@ -84,12 +85,16 @@ impl Admission {
         }
         // Only a source that is being filled takes the topic as it finds it. A later reader would get other rows.
         let may_lack = part.may_lack_compacted || source.allows_compaction && duties.parts[place].is_behind;
+        let compacted = |(partition, offset)| Loss::Compacted(partition, offset);
+        loss = loss.or(found.as_ref().and_then(|it| it.gap).map(compacted));
         if loss.is_none() && !may_lack && !beginnings.is_empty() {
-            loss = topic.find_gap(&beginnings).await?.map(|(partition, offset)| Loss::Compacted(partition, offset));
+            loss = topic.find_gap(&beginnings).await?.map(compacted);
         }
         let Some(loss) = loss else { return Ok(()) };
         let other = match loss {
-            Loss::Expired(..) => Source { start: Some(Start::Offsets(beginnings)), ..source.clone() },
+            Loss::Expired(..) => {
+                Source { start: Some(Start::Offsets(found.map_or(beginnings, |it| it.offsets))), ..source.clone() }
+            }
             Loss::Compacted(..) if !source.allows_compaction => Source { allows_compaction: true, ..source.clone() },
             Loss::Compacted(..) => Source { start: Some(Start::Offsets(ends)), ..source.clone() },
         };
