@@ -12,6 +12,7 @@ use bytes::Bytes;
 use weir_catalog::Catalog;
 use weir_fuzz::{Limit, Target};
 use weir_meta::SimulatedVoters;
+use weir_runtime::tagged;
 use weir_simulation::Cluster;
 use weir_simulator::simulate;
 use weir_store::SimulatedCluster;
@@ -48,7 +49,7 @@ fn commands_and_queries() {
     for run in commands.chunks(commands.len().div_ceil(MOMENTS)) {
         let framed = run.iter().take(8).map(|command| [&(command.len() as u16).to_be_bytes()[..], command].concat());
         seeds.push([snapshots.len() as u8].into_iter().chain(framed.flatten()).collect::<Vec<_>>());
-        snapshots.push((index, postcard::to_stdvec(&catalog).unwrap()));
+        snapshots.push((index, tagged::encode(&catalog)));
         for command in run {
             index += 1;
             apply(&mut catalog, index, command);
@@ -58,7 +59,7 @@ fn commands_and_queries() {
     target.seeds(seeds).run(|input| {
         let Some((&moment, mut rest)) = input.split_first() else { return };
         let (mut index, snapshot) = snapshots[usize::from(moment) % snapshots.len()].clone();
-        let mut catalog = postcard::from_bytes(&snapshot).unwrap();
+        let mut catalog = tagged::decode(&snapshot).unwrap();
         while let Some((length, after)) = rest.split_first_chunk() {
             let command;
             (command, rest) = after.split_at(after.len().min(u16::from_be_bytes(*length).into()));
@@ -67,7 +68,7 @@ fn commands_and_queries() {
         }
         // Time passes, and what a command has left must still fit in a snapshot.
         apply(&mut catalog, 1_000_000_000, &[]);
-        postcard::to_stdvec(&catalog).unwrap();
+        tagged::encode(&catalog);
     });
 }
 

@@ -31,7 +31,7 @@ fn no_other_system_can_be_put_behind_the_offsets_or_the_transactions() {
         let before = trial.cluster.query(ReadSettings).await;
         let kafka = Some(Kafka::at(trial.cluster.brokers().remove(0)));
         let refusal = administrator.connect(Connections { kafka, ..Connections::default() }).await.unwrap_err();
-        assert!(format!("{refusal:#}").contains("cannot open the source"), "{refusal:#}");
+        assert!(format!("{refusal:#}").contains("is not the one that the job has read"), "{refusal:#}");
 
         let [host, database, schema, user] = ["db", "bills", "public", "weir"].map(str::to_owned);
         let postgres = Some(Postgres {

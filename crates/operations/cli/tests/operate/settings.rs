@@ -69,7 +69,7 @@ fn settings_change_under_load_and_outlast_an_old_disk_and_a_restart() {
     assert!(succeed(dir, "set retention 72h --dir .").contains("has that value already"));
     fail(dir, "set retention never --dir .", "nothing was changed");
     let other_log = format!("set kafka.brokers {} --dir .", cluster.kafka()[0]);
-    fail(dir, &other_log, "nothing was changed: cannot open the source");
+    fail(dir, &other_log, "nothing was changed: the source `contracts` is not the one that the job has read");
     fail(dir, "set postgres {host='127.0.0.1',database='d',user='u'} --dir .", "cannot become PostgreSQL");
     assert!(load.wait().unwrap().success());
 
