@@ -15,6 +15,8 @@ use weir_store::{Bucket, Store};
 
 use crate::Settings;
 
+/// Before version 3 a broker cannot learn that a system was asked in vain, so each one that starts waits this long.
+const TIMEOUT_OF_VERSION_2: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// Returns once each system has been heard, or has been asked in vain. The caller [asks the database](crate::database).
@@ -22,7 +24,8 @@ pub async fn wait(host: &Host, meta: &Meta) {
     let version = meta.query(ReadPlan).await.version;
     let Some(settings) = meta.query(ReadSettings).await.filter(|_| version >= ClusterVersion::SECOND) else { return };
     let connections = Settings::from_catalog(&settings).1;
-    let (deadline, mut asking) = (host.now() + SYSTEM_TIMEOUT, None);
+    let timeout = if version >= ClusterVersion::THIRD { SYSTEM_TIMEOUT } else { TIMEOUT_OF_VERSION_2 };
+    let (deadline, mut asking) = (host.now() + timeout, None);
     let is_settled = async |system| match version >= ClusterVersion::THIRD {
         true => matches!(meta.query(ListSystems).await.get(&system), Some(Standing::Heard | Standing::Away)),
         false => meta.query(IsSystemHeard(system)).await,
