@@ -119,6 +119,11 @@ impl Topic {
         SipHasher13::new_with_keys(cluster.fingerprint(), self.timeline).hash(&made_as).as_u128() >> 1
     }
 
+    /// Whether a deleted topic has had its name.
+    pub fn is_recreated(&self) -> bool {
+        self.forerunners.is_some()
+    }
+
     /// Where partition `number` of a deleted topic of its name has ended, if this one began at 0 all the same. That was so
     /// before cluster version 3.
     pub fn former_end(&self, number: i32) -> i64 {

@@ -178,7 +178,10 @@ fn check(
     asked: &OffsetCommitRequestPartition,
 ) -> Result<(PartitionId, Committed), ErrorCode> {
     let (view, number, offset) = (broker.view.borrow(), asked.partition_index, asked.committed_offset);
-    let partition = view.find(topic, number)?;
+    // A member would retry the usual error for minutes, before it joins again.
+    let is_recreated = view.layout.topics.get(topic).is_some_and(|it| it.is_recreated());
+    let partition =
+        view.find(topic, number).map_err(|code| if is_recreated { ErrorCode::IllegalGeneration } else { code })?;
     if is_only_former(&view, topic, number, offset) {
         return Err(ErrorCode::IllegalGeneration);
     }

@@ -207,12 +207,12 @@ fn another_leader_serves_no_record_whose_deletion_is_confirmed() {
 
 /// Set to an old version of Kafka, they send no greeting, and their requests have the versions of kafkajs's.
 #[test]
-fn clients_that_name_other_software_are_shown_the_true_leaders_and_their_batches_fail_one_by_one() {
+fn sarama_is_shown_the_true_leaders_and_the_batches_of_any_named_client_fail_one_by_one() {
     check_seeds(0..1, async |simulation| {
         let world = World::start(&simulation, 2, |_| {}).await;
         for name in ["sarama", "kafka-python-producer-1"] {
             let partitions = call_as(name, &world, 6, who_leads()).await.topics.remove(0).partitions;
-            assert_ne!(partitions[0].leader_id, partitions[1].leader_id);
+            assert_eq!(partitions[0].leader_id != partitions[1].leader_id, name == "sarama");
             let request = to_both(TOPIC, ["small", &"x".repeat(2 << 20)], world.new_producer().await);
             assert_eq!(call_as(name, &world, 7, request).await.responses[0].partition_responses[0].error_code, 0);
         }

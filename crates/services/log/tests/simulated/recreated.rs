@@ -65,6 +65,19 @@ fn any_former_position_gets_the_first_record_for_as_long_as_that_is_there() {
 }
 
 #[test]
+fn a_commit_in_a_partition_that_a_recreated_topic_lacks_is_not_to_be_retried() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 2, |_| {}).await;
+        let mut request = commit(0);
+        request.topics[0].partitions[0].partition_index = 7;
+        let code = async || world.connect().await.call(&request).await.unwrap().topics[0].partitions[0].error_code;
+        assert_eq!(code().await, ErrorCode::UnknownTopicOrPartition.code());
+        make_again_with(&world, 1).await;
+        assert_eq!(code().await, ErrorCode::IllegalGeneration.code());
+    });
+}
+
+#[test]
 fn a_jobs_reader_misses_no_record_below_the_first() {
     simulate(0, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
