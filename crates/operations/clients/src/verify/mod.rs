@@ -192,7 +192,7 @@ impl Verdict {
 
 /// Every total depends on every record that is not `checked` yet.
 async fn check_log_is_whole(host: &Host, target: &Target, checked: &Offsets) -> Result<()> {
-    let starts = target.log_offsets(host, Position::Earliest).await?;
+    let starts = target.log_offsets(host, Position::AfterExpired).await?;
     let cut = starts.iter().find(|(partition, start)| *start > checked.get(partition).unwrap_or(&0));
     cut.map_or(Ok(()), |(&partition, _)| Err(log::expired(partition)))
 }
