@@ -12,17 +12,19 @@ use serde_json::Value;
 use weir::S3Objects;
 use weir_backup::Place;
 use weir_catalog::extents::{DeletableObjects, ExtentId, ForeignObjects};
+use weir_catalog::incarnations::{IsSystemAwaited, SYSTEM_TIMEOUT, System};
 use weir_catalog::intents::Intent;
 use weir_catalog::job::{Epoch, ImportProgress, ImportState};
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::{Catalog, Query, settings};
 use weir_engine::stored;
 use weir_meta::Meta;
+use weir_runtime::version::ClusterVersion;
 use weir_store::Store;
 
 use crate::backups::systems::{Shared, Systems};
 pub use crate::config::show_setting;
-use crate::job::{check_systems, next_checkpoint, query};
+use crate::job::{QUORUM_PATIENCE, check_systems, next_checkpoint, query};
 use crate::machine::Site;
 use crate::{Config, Settings};
 
@@ -72,6 +74,9 @@ pub async fn list(site: &Site) -> Result<BTreeMap<String, Value>> {
 /// Checks a change, makes it, and waits until the job has completed a checkpoint if it had to be restarted.
 pub async fn set(site: &Site, intent: Option<Intent>, Set { name, value, patience, checker }: Set) -> Result<Changed> {
     let config = current(site).await?;
+    if config.with_setting(&name, &value).is_ok_and(|edited| edited.connections.s3 != config.connections.s3) {
+        until_objects_can_be_named(site).await.context("nothing was changed")?;
+    }
     let under = |shared: &settings::Settings| {
         let (settings, connections) = Settings::from_catalog(shared);
         Config { settings, connections, ..config.clone() }
@@ -102,6 +107,22 @@ pub async fn set(site: &Site, intent: Option<Intent>, Set { name, value, patienc
     let values = |name: &String| [&old, &new].map(|settings| settings.get(name).cloned().unwrap_or_default());
     let both = old.keys().chain(new.keys()).map(|name| (name.clone(), values(name).into()));
     Ok(Changed { settings: both.filter(|(_, (old, new))| old != new).collect(), job })
+}
+
+/// The check of a bucket writes an object. After a cold start none is named while an outside system is awaited, and that may
+/// be the lost bucket that is being replaced.
+async fn until_objects_can_be_named(site: &Site) -> Result<()> {
+    if query(site, ReadPlan).await?.version < ClusterVersion::SECOND {
+        return Ok(());
+    }
+    let waiting = async {
+        for system in [System::Bucket, System::Database, System::Sinks] {
+            site.voters.watch(IsSystemAwaited(system), &true).await?;
+        }
+        Ok(())
+    };
+    let waited = site.host.timeout(SYSTEM_TIMEOUT + QUORUM_PATIENCE, waiting).await;
+    waited.context("the cluster still waits for its bucket or its database: see `weir status`")?
 }
 
 /// Fails if `new` leads away from log that has moved to the bucket. Other keys for the same folder do not.
