@@ -150,7 +150,11 @@ fn a_rolling_restart_lets_every_change_be_answered_even_one_that_begins_in_the_l
     waiting.end("late");
     expect(late, "it gave no answer");
     wait_until(|| !store.is_running());
-    waiting.cluster.wait_until_whole(PATIENCE).unwrap();
+    // Its database has never existed.
+    let lacks_only_that = |status: &Status| {
+        status.is_whole() && matches!(&status.problems[..], [it] if it.contains("without an answer from the database"))
+    };
+    waiting.cluster.wait_until("whole", PATIENCE, lacks_only_that).unwrap();
 }
 
 #[test]
