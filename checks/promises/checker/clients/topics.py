@@ -52,10 +52,8 @@ def create(world: Any, topic: str, settings: dict[str, str], partitions: int = P
     insist(world, lambda link: link.create_topics(wanted), KafkaError.TOPIC_ALREADY_EXISTS)
 
 
-def set_retention(world: Any, topic: str, milliseconds: str | None) -> None:
-    """With None, the topic goes back to the cluster's."""
-    operation = AlterConfigOpType.SET if milliseconds else AlterConfigOpType.DELETE
-    entry = ConfigEntry("retention.ms", milliseconds, incremental_operation=operation)
+def set_retention(world: Any, topic: str, milliseconds: str) -> None:
+    entry = ConfigEntry("retention.ms", milliseconds, incremental_operation=AlterConfigOpType.SET)
     change = [ConfigResource("topic", topic, incremental_configs=[entry])]
     insist(world, lambda link: link.incremental_alter_configs(change))
 

@@ -20,7 +20,7 @@ def before_the_load(world, _):
     """Unread input in any held partition stops retention for all, so only an idle log shows that a new one is not held."""
     world.fresh_status(lambda it: (it["epoch"] or 0) >= 3, 60)
     # The job keeps this topic for ever, and then nothing here would depend on the hold.
-    set_retention(world, TOPIC, None)
+    set_retention(world, TOPIC, str(1000 * world.scenario.keeps))
     world.kept_for_ever.remove(TOPIC)
     grow_unnoticed(world, 17, "coordinator")
 
