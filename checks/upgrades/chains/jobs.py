@@ -146,7 +146,7 @@ FIRST = Job(
 )
 # Gives some start in a topic.
 Starts = Callable[[str, Random], tuple[int, ...] | str | None]
-CHANGES = ["add"] * 5 + ["term", "rename", "sink"] * 2 + ["swap", "drop", "twin", "type", "ids", "cut"]
+CHANGES = ["add"] * 5 + ["cut"] * 4 + ["term", "rename", "sink", "type", "ids"] * 2 + ["swap", "drop", "twin"]
 
 
 def change(job: Job, chance: Random, starts: Starts | None) -> Job:

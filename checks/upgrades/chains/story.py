@@ -86,10 +86,10 @@ class Story:
             self.damage(chance)
         self.findings += self.follower.follow(job, len(self.releases) - 1)
 
-        if chance.random() < 0.2:
+        if chance.random() < 0.3:
             job = chance.choice(self.releases[-4:-1] or self.releases).job
         else:
-            for _ in range(chance.choice([1, 1, 2, 3])):
+            for _ in range(chance.randint(1, 3)):
                 job = jobs.change(job, chance, self.some_start if self.is_strict else None)
         victim = chance.choice(["worker", "coordinator", "nobody", "nobody", "nobody"])
         crash = Timer(chance.random() * 1.5, self.cluster.kill, [victim])
@@ -120,10 +120,10 @@ class Story:
             dice, is_read = chance.random(), topic in self.releases[-1].topics.values()
             if topic is not self.last_read(name):
                 continue
-            if dice < 0.25:
+            if chance.random() < 0.25:
                 print(f"records of {name} expire")
                 topic.expire(chance.randrange(PARTITIONS))
-            elif dice < (0.35 if is_read else 0.45) and self.kafka:
+            if dice < (0.1 if is_read else 0.34) and self.kafka:
                 print(f"{name} is compacted")
                 topic.compact()
             elif dice > 0.5 and not is_read:
