@@ -20,6 +20,12 @@ stops_with() { for try in {1..300}; do [[ $(weir status --dir data 2>&1) == *"$1
 upgrade() { weir upgrade --dir data --job "$@" 2>&1; }
 "#;
 
+/// `reader QUERY` writes a job whose view `v` reads the groups of a plain view.
+const READER: &str = r#"reader() {
+    cat job.sql - > reader.sql <<< "CREATE VIEW parts AS SELECT n, count(*), sum(6 / n) FROM s GROUP BY 1;
+        CREATE MATERIALIZED VIEW v AS SELECT $1"
+}"#;
+
 struct Story {
     shell: Shell,
     broker: Broker,
@@ -118,7 +124,7 @@ fn a_source_with_a_start_takes_no_compacted_topic_unasked_by_a_time_or_in_a_firs
 }
 
 #[test]
-fn a_drop_of_compacted_records_excuses_none_that_are_compacted_while_the_view_catches_up() {
+fn no_drop_excuses_records_that_are_compacted_while_a_new_view_catches_up() {
     let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
     // The new view is slow for a record with 1, and quick for one with 0.
     story.run(
@@ -180,14 +186,24 @@ fn a_source_whose_ids_may_have_been_used_again_cannot_be_changed() {
 }
 
 #[test]
+fn a_reader_is_not_changed_while_kafka_is_away_and_gets_all_records_once_it_is_back() {
+    let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
+    story.run(READER);
+    story.run("add 0 1 2; wait_for 2; reader '* FROM parts'; upgrade reader.sql; caught_up 'SELECT 1 FROM v'");
+    story.while_kafka_is_down("reader '* FROM parts WHERE n > 0'; upgrade reader.sql > outcome || true");
+    let outcome = story.run("cat outcome");
+    assert!(outcome.contains("nothing was changed") && !outcome.contains("CREATE INDEX"), "{outcome}");
+    story.run("for try in {1..300}; do kcat -b $BROKER -C -t t -eq > /dev/null && break; sleep 0.2; done");
+    story.run("add 0 0; wait_for 3; upgrade reader.sql");
+    assert_eq!(story.run("caught_up 'SELECT sum(sum) FROM v'"), "9");
+}
+
+#[test]
 fn once_records_are_gone_a_changed_reader_is_told_of_the_index_that_gives_it_the_groups() {
     let mut story = Story::begin("1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
+    story.run(READER);
     story.run(
-        r#"reader() {
-            cat job.sql - > reader.sql <<< "CREATE VIEW parts AS SELECT n, count(*), sum(6 / n) FROM s GROUP BY 1;
-                CREATE MATERIALIZED VIEW v AS SELECT $1"
-        }
-        add 0 1 2; wait_for 2; reader '* FROM parts'; upgrade reader.sql; caught_up 'SELECT 1 FROM v'
+        r#"add 0 1 2; wait_for 2; reader '* FROM parts'; upgrade reader.sql; caught_up 'SELECT 1 FROM v'
         add 0 2 3; wait_for 4; compacted_to 3; reader 'sum FROM parts WHERE n > 0'"#,
     );
     let refusal = story.run("upgrade reader.sql || true");
