@@ -1,5 +1,7 @@
 //! Types whose flaws show only in real values, in columns, or in the order of their parts.
 
+use std::collections::HashMap;
+
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 use weir::{Data, Key, Opaque, Pipeline, Token, Tokenizer};
@@ -173,7 +175,17 @@ impl Serialize for Transfer {
 
 #[test]
 fn so_is_one_whose_fields_are_written_in_another_order() {
+    #[derive(Data)]
+    struct Transfers(HashMap<u8, Transfer>);
+
+    impl Default for Transfers {
+        fn default() -> Transfers {
+            Transfers([(0, Transfer::default())].into())
+        }
+    }
+
     check_stops_everywhere::<Transfer>(["Transfer", "does not come back"]);
+    check_stops_everywhere::<Transfers>(["Transfer", "does not come back"]);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Data)]

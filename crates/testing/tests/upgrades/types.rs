@@ -110,6 +110,12 @@ impl Key for Everything {
     }
 }
 
+impl Key for Skipping {
+    fn token(&self, tokenizer: &Tokenizer) -> Token {
+        tokenizer.integer(0)
+    }
+}
+
 impl Key for Tagged {
     fn token(&self, tokenizer: &Tokenizer) -> Token {
         tokenizer.integer(0)
@@ -218,7 +224,18 @@ fn a_flaw_that_only_real_values_show_keeps_them_out_of_every_checkpoint() {
     check(in_state::<Opaque<(Blank, Tagged)>>(), "Tagged", &["keep/notes"]);
     check(in_state::<Skipping>(), "Skipping", &["keep/notes"]);
     check(in_state::<Sparse>(), "Sparse", &["keep/notes"]);
+    check(in_archive::<Sparse>(), "Sparse", &["keep/all"]);
+    check(in_exchange::<Sparse>(), "Sparse", &[]);
     check(in_state::<Unread>(), "Unread", &["keep/notes"]);
+    check(in_archive::<Unread>(), "Unread", &["keep/all"]);
+    check(in_exchange::<Unread>(), "Unread", &[]);
+    check(in_archive::<Skipping>(), "Skipping", &["keep/all"]);
+    check(in_exchange::<Skipping>(), "Skipping", &[]);
+    let as_a_key = with(|_, counts| {
+        let moved = counts.into_stream().key_by_unordered(|counted| (Skipping::Active, counted));
+        moved.into_stream().key_by_unordered(|(_, counted)| counted)
+    });
+    check(as_a_key, "Skipping", &[]);
     check(in_archive::<(Blank, Skipping)>(), "Skipping", &["keep/all"]);
     check(in_exchange::<(Blank, Skipping)>(), "Skipping", &[]);
 }
