@@ -334,6 +334,6 @@ fn a_producer_carries_on_in_order_in_a_topic_that_was_made_again() {
             [Ok(3), Ok(4)],
             "the old producer is shut out"
         );
-        assert_eq!(world.values().await, ["a", "b", "c", "d"]);
+        assert_eq!(world.values_from(1).await, ["a", "b", "c", "d"]);
     });
 }

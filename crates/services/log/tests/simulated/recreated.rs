@@ -185,6 +185,6 @@ fn the_new_topic_has_none_of_the_former_ones_sequence_numbers() {
         for (value, sequence) in ["same", "other", "older"].into_iter().zip(producers) {
             send(value, sequence).await.unwrap();
         }
-        assert_eq!(world.values().await, ["same", "other", "older"]);
+        assert_eq!(world.values_from(3).await, ["same", "other", "older"]);
     });
 }

@@ -184,11 +184,10 @@ fn a_topic_that_is_made_again_has_nothing_of_the_deleted_one() {
 
         world.client.create_topic(TOPIC, 1).await.unwrap();
         fill(&world, &["new"]).await;
-        assert_eq!(
-            (world.offset(Position::Latest).await - world.offset(Position::Earliest).await, committed(&world).await),
-            (1, None)
-        );
-        assert_eq!(world.values().await, ["new"]);
+        let origin = world.offset(Position::Earliest).await;
+        assert!(matches!(origin, 2 | 3), "the former topic had two records and perhaps the racing one, not {origin}");
+        assert_eq!((world.offset(Position::Latest).await, committed(&world).await), (origin + 1, None));
+        assert_eq!(world.values_from(origin).await, ["new"]);
         simulation.sleep(seconds(20)).await;
         assert!(world.cluster.meta.query(Miscounted).await.is_empty());
     });

@@ -143,13 +143,22 @@ impl World {
 
     /// The values of partition `number` from `offset` to its end. Checks that their offsets have no gaps.
     pub async fn read(&self, number: usize, offset: i64, settings: ConsumerSettings) -> Result<Vec<String>, Error> {
+        self.read_from(number, offset, offset, settings).await
+    }
+
+    /// The same, where the first record must be at `first`, as in a recreated topic that begins above `offset`.
+    async fn read_from(
+        &self,
+        number: usize,
+        offset: i64,
+        first: i64,
+        settings: ConsumerSettings,
+    ) -> Result<Vec<String>, Error> {
         let end = self.client.list_offsets(&self.partitions[number..=number], Position::Latest).await?[0];
         let mut consumer = Consumer::new(&self.client, settings, vec![(self.partitions[number].clone(), offset)]);
-        let (mut reader, mut values, mut first) = (BatchReader::default(), Vec::new(), None);
+        let (mut reader, mut values) = (BatchReader::default(), Vec::new());
         loop {
             let fetched = consumer.next().await?;
-            // It is `offset`, unless the partition began above that.
-            let first = *first.get_or_insert(fetched.from_offset);
             for batch in &fetched.batches {
                 for record in reader.records(batch, fetched.from_offset).unwrap().map(Result::unwrap) {
                     assert_eq!(record.offset, first + values.len() as i64);
@@ -163,7 +172,12 @@ impl World {
     }
 
     pub async fn values(&self) -> Vec<String> {
-        self.read(0, 0, ConsumerSettings::default()).await.unwrap()
+        self.values_from(0).await
+    }
+
+    /// What a reader of partition 0 gets from offset 0 on. The first record must be at `origin`.
+    pub async fn values_from(&self, origin: i64) -> Vec<String> {
+        self.read_from(0, 0, origin, ConsumerSettings::default()).await.unwrap()
     }
 }
 
