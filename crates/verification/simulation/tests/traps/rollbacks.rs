@@ -4,7 +4,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_catalog::backups::{Closure, ReadClosure};
-use weir_catalog::incarnations::SYSTEM_TIMEOUT;
 use weir_kafka::{Client, Position, Producer, TopicPartition};
 use weir_meta::Meta;
 use weir_simulation::{Cluster, Shape};
@@ -204,7 +203,7 @@ fn each_restart_of_the_voters_in_one_outage_of_the_bucket_holds_producers_for_on
             let began = simulation.host().now();
             assert!(world.acknowledges_within(MINUTE).await);
             let wait = simulation.host().now() - began;
-            assert!(wait < SYSTEM_TIMEOUT + SECOND * 9, "restart {restart} holds producers for {wait:?}");
+            assert!(wait < SECOND * 49, "restart {restart} holds producers for {wait:?}");
         }
     });
 }
