@@ -285,11 +285,14 @@ fn an_id_that_is_used_again_after_the_horizon_counts_again_though_that_is_read_f
     });
 }
 
-/// The hours of those copies of an id that count, if there are some at 0, 23 and 25, and the second is read first.
-async fn counted_if_the_middle_copy_is_read_first(cluster: &TestCluster) -> Vec<u32> {
+/// Which partition is read first is a race, so the tests try several backlogs.
+const FILLERS: [u32; 4] = [20_000, 60_000, 100_000, 400_000];
+
+/// The hours of those copies of an id that count, if there are some at 0, 23 and 25, and the first waits behind `fillers`.
+async fn counted_if_the_middle_copy_is_read_first(cluster: &TestCluster, fillers: u32) -> Vec<u32> {
     cluster.commit().await;
     set_workers_running(cluster, false);
-    cluster.send_all("others", (0..20_000).map(|_| ("b", "b 0 filler")).chain([("b", "a 1 0")])).await;
+    cluster.send_all("others", (0..fillers).map(|_| ("b", "b 0 filler")).chain([("b", "a 1 0")])).await;
     let_hours_pass(cluster, 23).await;
     send(cluster, &["a 1 23"]).await;
     let_hours_pass(cluster, 2).await;
@@ -300,22 +303,30 @@ async fn counted_if_the_middle_copy_is_read_first(cluster: &TestCluster) -> Vec<
 
 #[test]
 fn in_any_order_of_reading_just_those_copies_are_dropped_that_lie_within_the_horizon_of_one_that_counts() {
-    run(across_keys, async |cluster| {
-        let counted = counted_if_the_middle_copy_is_read_first(cluster).await;
-        for hour in [0, 23, 25] {
-            let is_repeat = counted.iter().any(|other| (1..=24).contains(&other.abs_diff(hour)));
-            assert_eq!(counted.contains(&hour), !is_repeat, "those of hours {counted:?} count");
-        }
-    });
+    for fillers in FILLERS {
+        run(across_keys, async move |cluster| {
+            let counted = counted_if_the_middle_copy_is_read_first(cluster, fillers).await;
+            for hour in [0, 23, 25] {
+                let is_repeat = counted.iter().any(|other| (1..=24).contains(&other.abs_diff(hour)));
+                assert_eq!(counted.contains(&hour), !is_repeat, "those of hours {counted:?} count");
+            }
+        });
+    }
 }
 
 // Expected to fail: the copy that is read first may be committed before the others are known.
 #[test]
 #[should_panic(expected = "the order of reading decides")]
 fn the_copy_that_was_appended_first_counts_in_any_order_of_reading() {
-    run(across_keys, async |cluster| {
-        assert_eq!(counted_if_the_middle_copy_is_read_first(cluster).await, [0, 25], "the order of reading decides");
-    });
+    for fillers in FILLERS {
+        run(across_keys, async move |cluster| {
+            assert_eq!(
+                counted_if_the_middle_copy_is_read_first(cluster, fillers).await,
+                [0, 25],
+                "the order of reading decides"
+            );
+        });
+    }
 }
 
 #[test]
