@@ -1,6 +1,6 @@
 //! The macro behind `#[derive(weir::Data)]`. The trait, and all that the generated code calls, are in `weir-state`.
 //!
-//! It reads a type's [`attributes`], makes a [`model`] of what is saved, and [writes](generate) the implementation.
+//! It reads a type's `attributes`, makes a `model` of what is saved, and writes the implementation.
 
 mod attributes;
 mod case;

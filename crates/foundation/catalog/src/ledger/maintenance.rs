@@ -95,7 +95,7 @@ impl JobQuery for Claims {
 pub struct InstallMerge {
     /// The table.
     pub table: String,
-    /// The runs that were merged. They must still be neighbours in the [`cover`] of the head.
+    /// The runs that were merged. They must still be neighbours in the cover of the head.
     pub inputs: Vec<RunId>,
     /// The new run's files.
     pub files: Vec<File>,

@@ -54,7 +54,7 @@ pub(super) struct Partition {
 pub struct Bounds {
     /// The oldest that retention has left. It is 0 until a record has gone, so a reader from there on misses nothing.
     pub start: i64,
-    /// Where the partition began. Lower offsets may have been [a deleted topic's](super::deleted_topics).
+    /// Where the partition began. Lower offsets may have been a deleted topic's.
     #[serde(default)]
     pub origin: i64,
     /// The one that the next record will get.
