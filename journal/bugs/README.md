@@ -519,3 +519,4 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [Four stories that fail on some seeds](stories-that-fail-on-other-seeds.md)
 - [A short outage of the bucket hid a rollback](W1-a-short-outage-hid-a-rollback.md)
 - [A ledger node that started deposed one leader after another](../paged-views.md)
+- [A machine did not return from a restart](W2-a-machine-did-not-return-from-a-restart.md)
