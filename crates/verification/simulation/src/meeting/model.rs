@@ -1,6 +1,6 @@
 //! What a cluster must hold, in plain maps. A backup is a clone of it, and a restore puts that clone back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::job::Total;
 
@@ -9,6 +9,8 @@ use super::job::Total;
 pub struct Model {
     /// The topics that no job reads.
     pub topics: BTreeMap<&'static str, Topic>,
+    /// Those that were deleted while they were held. The hold covers the next topic of that name.
+    pub held_names: BTreeSet<&'static str>,
     /// The job's input, in the order of sending.
     pub input: BTreeMap<Number, Input>,
     /// What each epoch that was read has covered.

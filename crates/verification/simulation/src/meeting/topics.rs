@@ -53,7 +53,8 @@ impl World {
         if self.memory.borrow().ends.keys().any(|(topic, _)| topic == name) {
             reached("topic-is-recreated");
         }
-        let topic = Topic { partitions: vec![Partition::default(); count], may_expire: false, is_held: false };
+        let is_held = self.model.borrow().held_names.contains(name);
+        let topic = Topic { partitions: vec![Partition::default(); count], may_expire: false, is_held };
         self.model.borrow_mut().topics.insert(name, topic);
         self.set_retention(name, self.simulation.chance(0.2)).await;
     }
@@ -114,6 +115,7 @@ impl World {
     async fn delete(&self, name: &'static str) {
         if self.topic(name, |topic| topic.is_held) {
             self.hold_from_end(name).await;
+            self.model.borrow_mut().held_names.insert(name);
         }
         let first = self.cluster.query(Survey).await.0.topics[name].first();
         match self.execute(DeleteTopic { first }).await {
