@@ -520,3 +520,4 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [A short outage of the bucket hid a rollback](W1-a-short-outage-hid-a-rollback.md)
 - [A ledger node that started deposed one leader after another](../paged-views.md)
 - [A machine did not return from a restart](W2-a-machine-did-not-return-from-a-restart.md)
+- [A late message stalled a restored cluster](W3-a-late-message-stalled-a-restored-cluster.md)

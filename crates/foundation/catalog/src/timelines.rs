@@ -134,6 +134,12 @@ impl Catalog {
         timelines.check(seen).map_err(|rewound| Rewound { is_given_up: rewound.is_given_up || is_branch, ..rewound })
     }
 
+    /// Whether this catalog is just as a restore has written it, and `seen` is from before that.
+    pub fn is_restored_since(&self, seen: Position) -> bool {
+        let latest = self.history.timelines.latest;
+        latest.is_as_restored() && seen.index > 0 && seen.incarnation < latest.incarnation
+    }
+
     /// Whether `seen` can be judged only once this restored catalog has begun its incarnation, and so has a number.
     pub fn is_too_early_for(&self, seen: Position) -> bool {
         let latest = self.history.timelines.latest;

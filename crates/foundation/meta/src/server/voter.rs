@@ -113,7 +113,10 @@ impl Voter {
 
     /// Whether `seen` is of a history that the operator has given up.
     pub fn has_given_up(&self, seen: Position) -> bool {
-        self.state.catalog.check_seen(seen).is_err_and(|rewound| rewound.is_given_up)
+        // A voter of the original has counted starts that the restored ones know nothing of. One late message from it
+        // would have them all take their disks for old ones.
+        self.state.catalog.is_restored_since(seen)
+            || self.state.catalog.check_seen(seen).is_err_and(|rewound| rewound.is_given_up)
     }
 
     /// Takes an envelope from a voter whose catalog is at `seen`.
