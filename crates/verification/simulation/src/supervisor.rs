@@ -65,7 +65,7 @@ impl Supervisor {
         }
         let (settings, _) = Settings::from_catalog(&stored::settings(&meta).await);
         let program = self.known.borrow().clone();
-        let (running, job) = (program.release, self.programs.get(&program.digest));
+        let (running, job) = (program.clone(), self.programs.get(&program.digest));
         environment.settings = Settings { workers, program, ..settings };
         let play = async {
             match role {
@@ -75,7 +75,10 @@ impl Supervisor {
         };
         let hear_of_another = async {
             let mut release = meta.query(JobRelease).await;
-            while release.id == running {
+            // A restore gives the numbers of releases out again, and this remembers more than a wiped machine would.
+            while release.id == running.release
+                && release.program.as_ref().map(|it| &it.digest) == running.digest.as_ref()
+            {
                 release = meta.watch(JobRelease, &release).await;
             }
             host.sleep(Duration::from_millis(host.random() % LONGEST_DELAY_MS)).await;
