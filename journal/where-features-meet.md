@@ -32,7 +32,7 @@ So a new feature that adds to the model is covered by all of those without more 
 
 ## What it found
 
-Its first run, before topics' offsets went on above their names, had 15 seeds fail because an offset was given out again, which was that open bug. It has found no new one. It did notice when a later fix made holds outlast their topic, which its model had to learn.
+Its first run, before topics' offsets went on above their names, had 15 seeds fail because an offset was given out again, which was that open bug. It has found [one new one](bugs/W4-a-restore-went-below-an-earlier-one.md). It also noticed when a later fix made holds outlast their topic, which its model had to learn.
 
 Each of these bugs was then planted, and the seeds were run from 0 until one failed:
 
