@@ -118,11 +118,12 @@ impl Snapshots {
         let fixed = host.now();
 
         let task = self.uploader.context.environment.host.spawn(async move {
-            let (outcome, longest_step) = longest_step(&host, uploader.make_durable(taken)).await;
+            let (outcome, steps) = time_steps(&host, uploader.make_durable(taken)).await;
             match outcome {
                 Ok((snapshot, state_bytes)) => {
-                    let pause = longest_step.max(fixed - began);
+                    let pause = steps.longest.max(fixed - began);
                     let cost = SnapshotCost { alignment, busy, pause, upload: host.now() - fixed, state_bytes };
+                    log_cost(epoch, cost, steps.total);
                     uploader.is_busy.set(false);
                     uploader.reporter.report(Progress::Prepared(epoch, Box::new(snapshot), cost));
                 }
@@ -238,14 +239,29 @@ impl Uploader {
     }
 }
 
-/// Runs `work`, and says for how long at most it kept the thread, and so the job, from anything else.
-async fn longest_step<T>(host: &Host, work: impl Future<Output = T>) -> (T, Duration) {
-    let (mut work, mut longest) = (pin!(work), Duration::ZERO);
+/// Logs where the time of this worker's part went, for `scripts/time-table`. `encoding` is a part of the upload.
+fn log_cost(epoch: Epoch, cost: SnapshotCost, encoding: Duration) {
+    let [alignment_us, busy_us, encoding_us, upload_us] =
+        [cost.alignment, cost.busy, encoding, cost.upload].map(|time| time.as_micros() as u64);
+    let (epoch, bytes) = (epoch.0, cost.state_bytes);
+    tracing::debug!(target: "phases", epoch, alignment_us, busy_us, encoding_us, upload_us, bytes, "a part is durable");
+}
+
+/// For how long some work has kept the thread, and so the job, from anything else.
+#[derive(Default)]
+struct Steps {
+    longest: Duration,
+    total: Duration,
+}
+
+async fn time_steps<T>(host: &Host, work: impl Future<Output = T>) -> (T, Steps) {
+    let (mut work, mut steps) = (pin!(work), Steps::default());
     let timed = poll_fn(|task| {
         let began = host.now();
         let outcome = work.as_mut().poll(task);
-        longest = longest.max(host.now() - began);
+        let took = host.now() - began;
+        steps = Steps { longest: steps.longest.max(took), total: steps.total + took };
         outcome
     });
-    (timed.await, longest)
+    (timed.await, steps)
 }

@@ -78,6 +78,8 @@ impl Coordinator {
             (counts, latest_counts, watermark_ms);
         let [took_ms, lag_ms] = [total, self.freshness.lag(committed_at_ms).peak].map(|time| time.as_millis() as u64);
         tracing::info!(generation = run.generation.0, epoch = epoch.0, took_ms, lag_ms, "an epoch is committed");
+        let [decision_us, commit_us, total_us] = [decision, commit, total].map(|time| time.as_micros() as u64);
+        tracing::debug!(target: "phases", epoch = epoch.0, decision_us, commit_us, total_us, "a checkpoint is over");
         push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
         (self.report.committed, self.report.problem) = (epoch, None);
         self.failures = 0;
