@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::version::ClusterVersion;
 
 use crate::job::{Epoch, Generation};
 use crate::jobs::JobId;
@@ -33,6 +34,34 @@ pub struct Settings {
     ///
     /// A change is a new [release](crate::job::Release), so no generation ever mixes two.
     pub job: String,
+    /// Which of the ledger's files go to the bucket, if there is one. Before cluster version 3 none does.
+    #[serde(default)]
+    pub ledger_files: LedgerFiles,
+}
+
+/// Which of the ledger's new files go to the cluster's bucket. Those that are written stay where they are until a merge.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LedgerFiles {
+    /// None. Only then do the job's archives go there.
+    #[default]
+    Stores,
+    /// Those that merges write.
+    Merged,
+    /// Also the rows that workers write in each epoch.
+    All,
+}
+
+impl Settings {
+    /// Whether the job's processes have to start again in order to take up `others`.
+    pub fn restart_job_for(&self, others: &Settings) -> bool {
+        (&self.job, self.ledger_files) != (&others.job, others.ledger_files)
+    }
+
+    /// Without what is new after cluster `version`.
+    fn at_version(self, version: ClusterVersion) -> Settings {
+        if version < ClusterVersion::THIRD { Settings { ledger_files: LedgerFiles::Stores, ..self } } else { self }
+    }
 }
 
 /// Gives a new cluster its machines and its settings. Only the first of these does anything.
@@ -63,7 +92,8 @@ impl Command for Found {
         }
         let version = catalog.history.build_of(context.session).newest;
         let membership = std::mem::take(&mut catalog.plan.membership);
-        catalog.plan = Plan { revision: catalog.plan.revision, version, membership, ..self.into_plan() };
+        let plan = Found { settings: self.settings.at_version(version), ..self }.into_plan();
+        catalog.plan = Plan { revision: catalog.plan.revision, version, membership, ..plan };
         catalog.follow_settings();
     }
 }
@@ -101,7 +131,8 @@ impl Command for ChangeSettings {
 
     fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
         let ChangeSettings { from, to, fits, copied } = self;
-        let (changes_job, ends_waiting) = (from.job != to.job, from.awaits_import && !to.awaits_import);
+        let [from, to] = [from, to].map(|settings| settings.at_version(catalog.plan.version));
+        let (changes_job, ends_waiting) = (from.restart_job_for(&to), from.awaits_import && !to.awaits_import);
         let job = &catalog.jobs.first().job;
         let is_copy_behind = copied.zip(job.latest).is_some_and(|(copied, latest)| copied < latest.epoch);
         if catalog.plan.settings != Some(from) || changes_job && !job.was_completed_by(fits) || is_copy_behind {

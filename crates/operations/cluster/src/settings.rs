@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use weir::S3Objects;
@@ -16,6 +16,7 @@ use weir_catalog::incarnations::{IsSystemAwaited, SYSTEM_TIMEOUT, System};
 use weir_catalog::intents::Intent;
 use weir_catalog::job::{Epoch, ImportProgress, ImportState};
 use weir_catalog::plan::ReadPlan;
+use weir_catalog::settings::LedgerFiles;
 use weir_catalog::{Catalog, Query, settings};
 use weir_engine::stored;
 use weir_meta::Meta;
@@ -84,6 +85,10 @@ pub async fn set(site: &Site, intent: Option<Intent>, Set { name, value, patienc
     let change = async |meta: &Meta| {
         let edit = |shared: &settings::Settings| {
             let edited = under(shared).with_setting(&name, &value)?;
+            ensure!(
+                edited.settings.ledger_files == LedgerFiles::Stores || meta.version() >= ClusterVersion::THIRD,
+                "the ledger can use a bucket only after `weir raise-version`"
+            );
             Ok(edited.settings.to_catalog(&edited.connections))
         };
         let check = async |shared: &settings::Settings, systems| {
@@ -96,7 +101,7 @@ pub async fn set(site: &Site, intent: Option<Intent>, Set { name, value, patienc
 
     let (old, new) = (under(&from), under(&to));
     let is_waiting = new.settings.awaits_import && query(site, ImportState).await? != ImportProgress::Over;
-    let job = match from.job != to.job && config.workers() > 0 && !is_waiting {
+    let job = match from.restart_job_for(&to) && config.workers() > 0 && !is_waiting {
         true => match site.host.timeout(patience.unwrap_or_default().min(LONGEST_WAIT), next_checkpoint(site)).await {
             Ok(epoch) => JobOutcome::Restarted(epoch?),
             Err(_) => JobOutcome::Stalled,

@@ -23,6 +23,7 @@ mod columns;
 mod drain;
 mod duties;
 mod fitness;
+mod grace;
 mod growth;
 mod losses;
 mod objects;
@@ -50,6 +51,7 @@ pub use columns::Unindexed;
 pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesFrom, DutiesSince, Duty, News, NewsFor};
 pub use fitness::{Fitness, UnfitStores};
+pub use grace::AllocateLedgerObject;
 pub use losses::{LossOf, ObjectLoss, ReportObject};
 pub use objects::{
     AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, DeletableObjects, ForeignObjects, LastObject, Ownership,
@@ -117,6 +119,8 @@ pub struct Extents {
     bytes: u64,
     #[serde(default)]
     room: room::Room,
+    #[serde(default)]
+    grace: grace::Grace,
 }
 
 /// Why a command may not name some bytes.
@@ -166,6 +170,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
         Event::SessionEnded(session) => catalog.extents.end_session(session),
         Event::Tick => {
             catalog.extents.review_batch();
+            catalog.extents.grace.tick(context.running_ms);
             catalog.reckon_room(context.running_ms);
         }
         _ => {}
@@ -254,6 +259,7 @@ impl Extents {
             self.bytes = self.bytes.wrapping_sub(self.confirmed_bytes(id));
             self.moves.remove(&id);
             self.forget_offload(id);
+            self.grace.note_death(id);
             self.extents.remove(&id);
         }
     }

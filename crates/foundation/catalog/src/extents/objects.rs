@@ -260,8 +260,8 @@ impl Query for DeadObjects {
     }
 }
 
-/// Asks which of some objects are [dead](DeadObjects), and of no use to a former incarnation either. Anybody may delete
-/// those, however late.
+/// Asks which of some objects are [dead](DeadObjects), past the ledger's day of grace, and of no use to a former
+/// incarnation either. Anybody may delete those, however late.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeletableObjects(pub Vec<ExtentId>);
 
@@ -270,7 +270,9 @@ impl Query for DeletableObjects {
 
     fn answer(&self, catalog: &Catalog) -> Vec<ExtentId> {
         let unshared = self.0.iter().copied().filter(|&id| id > catalog.extents.inherited.shared_up_to);
-        DeadObjects(unshared.collect()).answer(catalog)
+        let mut dead = DeadObjects(unshared.collect()).answer(catalog);
+        dead.retain(|&id| !catalog.extents.grace.protects(id));
+        dead
     }
 }
 

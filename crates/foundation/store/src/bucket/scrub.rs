@@ -1,6 +1,6 @@
 //! Slowly reading every object. The bucket has the only copy, so a loss must show while a backup can still make it good.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -45,8 +45,10 @@ impl Bucket {
             let length = |size: u64| size.div_ceil(blocks::stored_bytes(1)) * BLOCK_BYTES;
             let listed = page.iter().filter_map(|(name, size)| Some((self.object_called(name)?, length(*size))));
             let listed = Vec::from_iter(listed.filter(|(id, _)| id.is_object()));
-            let foreign = self.meta.query(ForeignObjects(listed.iter().map(|(id, _)| *id).collect())).await;
-            objects.extend(listed.into_iter().filter(|(id, _)| !foreign.contains(id)));
+            let ids = Vec::from_iter(listed.iter().map(|(id, _)| *id));
+            let (foreign, dead) = (self.meta.query(ForeignObjects(ids.clone())), self.meta.query(DeadObjects(ids)));
+            let unused = BTreeSet::from_iter(foreign.await.into_iter().chain(dead.await));
+            objects.extend(listed.into_iter().filter(|(id, _)| !unused.contains(id)));
             let Some((last, _)) = page.into_iter().nth(PAGE - 1) else { break };
             after = Some(last);
         }

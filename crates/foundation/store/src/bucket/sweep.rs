@@ -1,7 +1,7 @@
 //! Deleting the objects that nobody needs.
 //!
-//! A sweep lists the bucket, and deletes what the catalog says is dead. That is for ever, so a sweep needs no fence
-//! and no grace period, and a deletion may land at any time. An upload that lands after its object has died is
+//! A sweep lists the bucket, and deletes what the catalog says is dead. That is for ever, so a sweep needs no fence,
+//! and a deletion may land at any time. An upload that lands after its object has died is
 //! simply found by a later sweep. But a catalog from old disks may take for dead what its lost future went on to use,
 //! so nothing is deleted while the bucket has an object that the catalog never named. The same goes for a
 //! [copy](super::copies) that runs beside this cluster.
@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use weir_catalog::extents::{DeadObjects, DeletableObjects, ExtentId, Span};
+use weir_catalog::extents::{ClaimedObjects, DeadObjects, DeletableObjects, ExtentId, Span};
 use weir_runtime::faults::crash_point;
 
 use super::{Bucket, PAGE};
@@ -53,7 +53,8 @@ impl Bucket {
             self.keep_away_from_copy(&listed).await;
             let dead = self.meta.query(DeletableObjects(listed.clone())).await;
             swept.kept.extend(listed.into_iter().filter(|object| object.is_object() && !dead.contains(object)));
-            if !dead.is_empty() {
+            // The catalog lists each object until a sweep claims it, and the ledger's leave nothing to delete for a day.
+            if !dead.is_empty() || names.len() < PAGE && self.meta.query(ClaimedObjects).await.len() > 1 {
                 self.meta.witnessed().await;
                 let mut dead: Vec<_> = dead.iter().map(|object| self.name_of(*object)).collect();
                 dead.extend(self.claim().await);

@@ -14,7 +14,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
-use weir_catalog::extents::{AllocateObject, Location, Span, StoreId};
+use weir_catalog::Command;
+use weir_catalog::extents::{AllocateLedgerObject, AllocateObject, ExtentId, Location, Span, StoreId};
 use weir_meta::Meta;
 use weir_runtime::Host;
 
@@ -63,9 +64,18 @@ impl Store {
 
     /// Names and holds an extent whose bytes the caller will keep in a bucket. It may be cancelled.
     pub async fn allocate_object(&self) -> Hold {
+        self.name_object(AllocateObject).await
+    }
+
+    /// The same for one that may hold files of the ledger, and so stays in the bucket for a day after its last use.
+    pub async fn allocate_ledger_object(&self) -> Hold {
+        self.name_object(AllocateLedgerObject).await
+    }
+
+    async fn name_object<C: Command<Reply = ExtentId> + 'static>(&self, command: fn(u64) -> C) -> Hold {
         self.tally.writes.update(|count| count + 1);
         // A clone of a running machine draws the same numbers, but not in the same nanosecond.
-        let command = AllocateObject(self.host.random() ^ u64::from(self.host.now().since_start().subsec_nanos()));
+        let command = command(self.host.random() ^ u64::from(self.host.now().since_start().subsec_nanos()));
         // The command may apply after the caller has gone, and somebody must then let go of the hold.
         let (host, meta, (sender, hold)) = (self.host.clone(), self.meta.clone(), oneshot::channel());
         let allocate = async move { sender.send(Hold::new(host, meta.clone(), meta.execute(command).await)) };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::log::{LogLimits, LogPolicy};
-use weir_catalog::settings;
+use weir_catalog::settings::{self, LedgerFiles};
 use weir_engine::{Connections, QueueBound};
 
 /// What applies to all machines.
@@ -40,6 +40,8 @@ pub struct Settings {
     /// How long the ledger's `_changes` tables keep what an epoch wrote.
     #[serde(with = "humantime_serde")]
     pub kept_changes: Duration,
+    /// Which of the ledger's files go to the bucket, if the cluster has one.
+    pub ledger_files: LedgerFiles,
     /// How much memory each worker may use for state.
     pub worker_memory_mib: u64,
     /// How much of a stage's work may wait in front of it, and so in front of a barrier.
@@ -73,6 +75,7 @@ impl Default for Settings {
             max_record_kib: 1024,
             busy_broker_mib: 96,
             kept_changes: Duration::from_secs(2 * 3600),
+            ledger_files: LedgerFiles::Stores,
             worker_memory_mib: 1024,
             queue_time: None,
             queue_bytes: None,
@@ -97,6 +100,7 @@ impl Settings {
         };
         let mut shared = job.to_catalog(connections);
         shared.first_program = self.job.as_ref().map(|path| path.to_string_lossy().into_owned());
+        shared.ledger_files = self.ledger_files;
         shared.log.retention.age_ms = self.retention.as_millis().try_into().unwrap_or(u64::MAX);
         shared.log.retention.bytes = self.retention_mib.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
         shared.log.recode_ms = self.recode_interval.as_millis().try_into().unwrap_or(u64::MAX);
@@ -125,6 +129,7 @@ impl Settings {
             max_record_kib: (shared.log_limits.max_record_bytes >> 10) as u32,
             busy_broker_mib: (shared.log_limits.busy_bytes >> 20) as u32,
             kept_changes: shared.ledger.duration,
+            ledger_files: shared.ledger_files,
             worker_memory_mib: job.memory_budget >> 20,
             queue_time,
             queue_bytes,

@@ -1,0 +1,126 @@
+//! Keeping the ledger's objects in the bucket for a day of running time after they have died.
+//!
+//! An image of all disks cannot be told from its original until the bucket has an object that only one of them has named.
+//! Either may until then delete what the other needs. Lost state stops a job, but a lost ledger is gone for good.
+//!
+//! A day has hundreds of thousands of such objects. They are no longer extents, and each costs one bit here.
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::planted;
+
+use super::{AllocateObject, ExtentId};
+use crate::paged::PagedMap;
+use crate::{Catalog, Command, Context};
+
+const HOUR_MS: u64 = 3600 * 1000;
+/// Whole hours, after the one in which an object died.
+const GRACE_HOURS: u64 = 24;
+/// The most words that one tick forgets.
+const FORGOTTEN_AT_ONCE: usize = 512;
+
+/// Sets of objects, as words with a bit for each value of the counter in their ids.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Grace {
+    /// The ledger's objects that are alive, by word.
+    alive: PagedMap<u64, u64>,
+    /// Those that have died, by the hour of that and by word.
+    dead: PagedMap<(u64, u64), u64>,
+    /// Of running time, as of the last tick that found any object of the ledger.
+    hour: u64,
+}
+
+fn word_and_bit(object: ExtentId) -> (u64, u64) {
+    (object.count() / 64, 1 << (object.count() % 64))
+}
+
+impl Grace {
+    pub fn note_death(&mut self, extent: ExtentId) {
+        let (word, bit) = word_and_bit(extent);
+        let Some(bits) = self.alive.get(&word).filter(|bits| extent.is_object() && *bits & bit != 0) else { return };
+        match bits & !bit {
+            0 => self.alive.remove(&word),
+            others => self.alive.insert(word, others),
+        };
+        let key = (self.hour, word);
+        self.dead.insert(key, self.dead.get(&key).unwrap_or(&0) | bit);
+    }
+
+    /// Whether a dead `object` has to stay in the bucket for now.
+    pub fn protects(&self, object: ExtentId) -> bool {
+        let (word, bit) = word_and_bit(object);
+        let died_in = |hour| self.dead.get(&(hour, word)).is_some_and(|bits| bits & bit != 0);
+        (self.first_protected_hour()..=self.hour).any(died_in) && !planted("ledger-objects-get-no-grace")
+    }
+
+    pub fn tick(&mut self, running_ms: u64) {
+        if self.alive.is_empty() && self.dead.is_empty() {
+            return;
+        }
+        self.hour = running_ms / HOUR_MS;
+        let expired = self.dead.keys().take_while(|(hour, _)| *hour < self.first_protected_hour());
+        for key in Vec::from_iter(expired.take(FORGOTTEN_AT_ONCE).copied()) {
+            self.dead.remove(&key);
+        }
+    }
+
+    fn first_protected_hour(&self) -> u64 {
+        self.hour.saturating_sub(GRACE_HOURS)
+    }
+}
+
+/// As [`AllocateObject`], for an object that may hold files of the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AllocateLedgerObject(pub u64);
+
+impl Command for AllocateLedgerObject {
+    type Reply = ExtentId;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> ExtentId {
+        let object = AllocateObject(self.0).apply(catalog, context);
+        let ((word, bit), grace) = (word_and_bit(object), &mut catalog.extents.grace);
+        grace.alive.insert(word, grace.alive.get(&word).unwrap_or(&0) | bit);
+        grace.tick(context.running_ms);
+        object
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::extents::{DeadObjects, DeletableObjects, DropHold};
+    use crate::sessions::SessionId;
+    use crate::{Event, Query};
+
+    #[test]
+    fn an_object_of_the_ledger_is_deletable_a_day_after_its_death_and_any_other_at_once() {
+        let at = |running_ms| Context { session: SessionId::default(), index: 0, now_ms: 0, running_ms };
+        let (mut catalog, mut deaths) = (Catalog::default(), Vec::new());
+        let born = at(100 * HOUR_MS);
+        let ledgers = Vec::from_iter((0..200).map(|random| AllocateLedgerObject(random).apply(&mut catalog, &born)));
+        let other = AllocateObject(0).apply(&mut catalog, &born);
+        DropHold(vec![other]).apply(&mut catalog, &born);
+        assert_eq!(DeletableObjects(vec![other]).answer(&catalog), [other]);
+
+        // They die out of order, over more than a day.
+        for step in 0..500 {
+            let now = at(born.running_ms + step * HOUR_MS / 7);
+            crate::extents::handle_event(&mut catalog, Event::Tick, &now);
+            if step < 200 {
+                let object = ledgers[step as usize * 37 % 200];
+                DropHold(vec![object]).apply(&mut catalog, &now);
+                deaths.push((object, now.running_ms));
+            }
+            assert_eq!(DeadObjects(ledgers.clone()).answer(&catalog).len(), deaths.len());
+            let deletable = DeletableObjects(ledgers.clone()).answer(&catalog);
+            for (object, died_ms) in &deaths {
+                match (now.running_ms - died_ms) / HOUR_MS {
+                    ..24 => assert!(!deletable.contains(object), "step {step}"),
+                    24 => {}
+                    25.. => assert!(deletable.contains(object), "step {step}"),
+                }
+            }
+        }
+        let grace = &catalog.extents.grace;
+        assert!(grace.alive.is_empty() && grace.dead.is_empty());
+    }
+}
