@@ -4,21 +4,20 @@
 
 use std::cell::Cell;
 use std::io;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::select;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use weir_catalog::sessions::ClusterId;
 use weir_catalog::timelines::Position;
+use weir_health::Orders;
 use weir_runtime::{Disk, Host};
 
 use crate::protocol::WITNESS_CALLS;
 use crate::{CheckedNames, Vitals, is_of_another_store, mark_of_store};
 
 const NAMES: CheckedNames = CheckedNames::BOOKMARKS;
-/// How often the bookmark is moved, if the catalog has changed and the leader does not ask for it.
+/// The longest rest between two moves, if the catalog has changed. The answer to each beat also ends it.
 const PERIOD: Duration = Duration::from_secs(1);
 /// While the leader waits for a slow disk, it is told this often that the store is still there.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(100);
@@ -59,15 +58,27 @@ impl Bookmark {
     /// Keeps the bookmark at `latest`. That also shows how quick the disk of an idle store is.
     ///
     /// `witness` tells the leader the index that is synced, and whether it is still on its way to the one that was asked
-    /// for. If not, it returns when the leader needs a later one.
-    pub async fn follow(mut self, vitals: &Vitals, latest: impl Fn() -> Position, witness: impl AsyncFn(u64, bool)) {
+    /// for. If not, it returns when the leader needs a later one. Most stores of a large zone are not asked, and
+    /// hear of the latest change only as their `beats` are answered.
+    pub async fn follow(
+        mut self,
+        vitals: &Vitals,
+        mut beats: watch::Receiver<Orders>,
+        latest: impl Fn() -> Position,
+        witness: impl AsyncFn(u64, bool),
+    ) {
         let (host, synced, is_needed, has_moved) = (self.host.clone(), Cell::new(0), Notify::new(), Notify::new());
         let keep_moving = async {
             loop {
                 self.catch_up(vitals, &latest).await;
                 synced.set(self.synced.index);
                 has_moved.notify_waiters();
-                select(pin!(is_needed.notified()), host.tick(PERIOD)).await;
+                tokio::select! {
+                    biased;
+                    () = is_needed.notified() => {}
+                    _ = beats.changed() => {}
+                    () = host.tick(PERIOD) => {}
+                }
             }
         };
         let keep_telling = async || {

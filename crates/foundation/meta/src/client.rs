@@ -394,7 +394,8 @@ impl Shared {
 
     async fn keep_in_touch(self: Rc<Self>, bookmark: Option<Bookmark>) {
         let witness = async |index, is_moving| drop(self.ask(Ask::Witness { index, is_moving }, Bytes::new()).await);
-        let keep_bookmark = bookmark.map(|bookmark| bookmark.follow(&self.vitals, || self.voters.seen.get(), witness));
+        let keep_bookmark = bookmark
+            .map(|bookmark| bookmark.follow(&self.vitals, self.orders.subscribe(), || self.voters.seen.get(), witness));
         // Commits wait for these. A worker ticks on its second thread.
         let is_awaited = matches!(self.identity.role, Role::Store | Role::Log | Role::Coordinator | Role::Prober);
         let keep_ticking = OptionFuture::from(is_awaited.then(|| self.keep_ticking()));

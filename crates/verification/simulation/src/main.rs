@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use clap::{Parser, ValueEnum};
 use weir_simulation::{
     PLANTED_BUGS, story, story_where_features_meet, story_with_backups, story_with_bucket, story_with_changes,
-    story_with_few_zones, story_with_growth, story_with_import, story_with_import_in_parts, story_with_little_memory,
-    story_with_moving_votes, story_with_next_release, story_with_offloading,
+    story_with_few_zones, story_with_growth, story_with_import, story_with_import_in_parts, story_with_large_zones,
+    story_with_little_memory, story_with_moving_votes, story_with_next_release, story_with_offloading,
 };
 use weir_simulator::{Campaign, Counts, Failure, Simulation, Summary, try_simulate};
 
@@ -71,6 +71,8 @@ enum Story {
     Changes,
     /// The machines share one to four zones.
     FewZones,
+    /// Zones have more stores than a reply waits for.
+    LargeZones,
     /// The operator also adds machines and zones.
     Growth,
     /// The operator removes voters' machines, so their votes move.
@@ -100,6 +102,7 @@ impl Story {
             Story::Meeting => story_where_features_meet(simulation).await,
             Story::Changes => story_with_changes(simulation).await,
             Story::FewZones => story_with_few_zones(simulation).await,
+            Story::LargeZones => story_with_large_zones(simulation).await,
             Story::Backups => story_with_backups(simulation).await,
             Story::NextRelease => story_with_next_release(simulation).await,
             Story::Growth => story_with_growth(simulation).await,

@@ -66,7 +66,17 @@ pub async fn story_with_changes(simulation: Simulation) {
 
 /// As [`story`] or [`story_with_changes`], on machines that share one to four zones.
 pub async fn story_with_few_zones(simulation: Simulation) {
-    let (machines, zones) = simulation.pick(&[(2, 2), (3, 1), (4, 2), (6, 2), (5, 3), (5, 3), (6, 4)]);
+    story_of_any_size(simulation, &[(2, 2), (3, 1), (4, 2), (6, 2), (5, 3), (5, 3), (6, 4)]).await;
+}
+
+/// The same, in zones that have more stores than a reply waits for.
+pub async fn story_with_large_zones(simulation: Simulation) {
+    story_of_any_size(simulation, &[(7, 1), (12, 2), (12, 3), (16, 4), (20, 5), (22, 5)]).await;
+}
+
+/// Each of `sizes` is a number of machines, and one of zones.
+async fn story_of_any_size(simulation: Simulation, sizes: &[(usize, usize)]) {
+    let (machines, zones) = simulation.pick(sizes);
     let shape = Shape { is_changeable: simulation.chance(0.3), ..Shape::draw_for(&simulation, machines, zones) };
     story_of(simulation, shape).await;
 }

@@ -1,6 +1,8 @@
 //! Whole-system seeds: they pass, they replay, and they notice bugs.
 
-use weir_simulation::{PLANTED_BUGS, story, story_with_few_zones, story_with_import, story_with_import_in_parts};
+use weir_simulation::{
+    PLANTED_BUGS, story, story_with_few_zones, story_with_import, story_with_import_in_parts, story_with_large_zones,
+};
 use weir_simulator::{check_seeds, simulate};
 
 const SEEDS: u64 = 1000;
@@ -32,6 +34,12 @@ fn the_seed_in_which_a_journal_loses_its_beginning_passes() {
 #[test]
 fn seeds_with_few_zones_pass() {
     check_seeds(0..SEEDS / 10, story_with_few_zones);
+}
+
+#[test]
+fn seeds_with_large_zones_pass() {
+    let summary = check_seeds(0..SEEDS / 25, story_with_large_zones);
+    assert!(summary.passed == 1 || summary.reached.contains_key("juror-is-replaced"));
 }
 
 #[test]

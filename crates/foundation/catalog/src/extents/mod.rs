@@ -63,7 +63,7 @@ pub use reading::{ListCopies, Locate, Location, Replica};
 pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};
 pub use room::{InputLimit, InputRoom, ReadRoom, ReportRoom};
 pub use span::{BLOCK_BYTES, CopyId, ExtentId, Span};
-pub use stores::{GiveUpOnStore, JoinAsStore, StoreId, StoreReady};
+pub use stores::{GiveUpOnStore, JoinAsStore, Standing, StoreId, StoreReady};
 pub use writing::{AllocateExtent, ConfirmSpan, Confirmed, DropHold, TooFewStores};
 
 use crate::paged::PagedMap;

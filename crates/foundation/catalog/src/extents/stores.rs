@@ -25,6 +25,17 @@ impl StoreId {
     }
 }
 
+/// What decides a store's part as a witness of the catalog's changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standing {
+    /// Which store it is.
+    pub id: StoreId,
+    /// The session with which it last joined.
+    pub session: SessionId,
+    /// Whether the cluster counts on it: it has neither been given up on, nor left.
+    pub is_counted: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Store {
     pub(super) machine: String,
@@ -84,22 +95,36 @@ impl Extents {
         !self.stores.is_empty()
     }
 
-    /// The machines, apart from those that are `done`, whose stores the cluster counts on, and whether one zone has all.
-    pub fn stores_other_than(&self, done: impl Fn(&str) -> bool) -> (Vec<&str>, bool) {
-        // A machine may be switched off as soon as it is drained.
-        let has_left =
-            |store: &Store| store.duty == Duty::Removed || store.duty == Duty::Draining && store.copies.is_empty();
-        let counted = self.each_store().filter(|(_, store)| !store.is_given_up && !has_left(store));
-        let others: Vec<_> = counted.filter(|(_, store)| !done(&store.machine)).collect();
-        let is_one_zone = others.iter().all(|(id, _)| !self.adds_to(*id, std::iter::once(others[0].0)));
-        (others.iter().map(|(_, store)| store.machine.as_str()).collect(), is_one_zone)
+    /// Each store's machine, zone and standing.
+    pub fn standings(&self) -> impl Iterator<Item = (&str, &str, Standing)> {
+        self.each_store().map(|(id, store)| {
+            // A machine may be switched off as soon as it is drained.
+            let has_left = store.duty == Duty::Removed || store.duty == Duty::Draining && store.copies.is_empty();
+            let standing = Standing { id, session: store.session, is_counted: !store.is_given_up && !has_left };
+            (store.machine.as_str(), store.zone.as_str(), standing)
+        })
     }
 
-    /// Whether the stores of the machines that are `chosen` could take a write between them. Of two, one will do.
-    pub fn are_enough_to_witness(&self, chosen: impl Fn(&str) -> bool) -> bool {
-        let stores = self.each_store().filter(|(_, store)| chosen(&store.machine));
+    /// The machines, apart from those that are `done`, whose stores the cluster counts on, and whether one zone has all.
+    pub fn stores_other_than(&self, done: impl Fn(&str) -> bool) -> (Vec<&str>, bool) {
+        let others = self.standings().filter(|(machine, _, standing)| standing.is_counted && !done(machine));
+        let (machines, ids): (_, Vec<_>) = others.map(|(machine, _, standing)| (machine, standing.id)).unzip();
+        (machines, self.are_one_zone(ids.into_iter()))
+    }
+
+    /// Whether one zone has all of `stores`. With fewer than three zones, each machine counts as one.
+    pub fn are_one_zone(&self, mut stores: impl Iterator<Item = StoreId>) -> bool {
+        stores.next().is_none_or(|first| stores.all(|id| !self.adds_to(id, std::iter::once(first))))
+    }
+
+    /// Whether `stores` could take a write between them. Of two, one will do.
+    pub fn are_enough_to_witness(&self, mut stores: impl Iterator<Item = StoreId>) -> bool {
         let needed = if self.layout.machines > 2 { self.layout.fewest_copies() } else { 1 };
-        self.independent(stores, |(id, _)| *id).len() >= needed
+        let mut independent = Vec::new();
+        stores.any(|id| {
+            independent.extend(self.adds_to(id, independent.iter().copied()).then_some(id));
+            independent.len() >= needed
+        })
     }
 
     pub(super) fn store_of(&self, session: SessionId) -> Option<StoreId> {

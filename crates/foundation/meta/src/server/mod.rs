@@ -7,6 +7,7 @@ mod founding;
 mod frozen;
 mod handover;
 mod journal;
+mod jury;
 mod leadership;
 mod replay;
 mod stakes;

@@ -3,19 +3,20 @@
 //! A commit needs only a majority of the voters. If just those disks go back, even by a moment, no other voter may know
 //! of it. The stores' bookmarks then stop the cluster: see `vouching.rs`.
 //!
-//! Replies share *rounds*, which overlap only while they are slow. A round is over once the stores of all zones but one have their bookmark
+//! Replies share *rounds*, which overlap only while they are slow. A round is over once the [jurors](super::jury) of all zones but one have their bookmark
 //! there, so a slow machine holds nobody up. Commits must go on with more than that away. So it is also over once as
-//! many stores have it as a write needs, and all others are *excused*. No time ends a round: if all stores are slow or
+//! many stores have it as a write needs, and all others of the zones that lack it are *excused*. No time ends a round: if all stores are slow or
 //! stuck, promises wait for them. Only [housekeeping](Stake::Housekeeping) does not.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use weir_catalog::Catalog;
 use weir_catalog::changes::Outcome;
-use weir_catalog::sessions::Role;
+use weir_catalog::sessions::{NodeId, Role};
 use weir_catalog::timelines::Position;
 use weir_runtime::faults::reached;
 
+use super::jury::{Jury, Member};
 use super::leadership::WATCH_TICKS;
 use super::stakes::Stake;
 use super::voter::{Responder, respond};
@@ -36,6 +37,7 @@ const HOLDING_TICKS: u64 = 6;
 pub(super) struct Witnesses {
     /// By machine.
     stores: BTreeMap<String, Witness>,
+    jury: Jury,
     /// The indexes of the last change that was more than a step, and of the last promise.
     needed: u64,
     promised: u64,
@@ -123,7 +125,8 @@ impl Witnesses {
     pub fn hear(&mut self, machine: &str, index: u64, is_moving: bool, responder: Responder, position: Position) {
         let store = self.stores.entry(machine.to_owned()).or_default();
         store.took_ticks = store.woken_at_ticks.pop_front().map_or(0, |tick| self.ticks - tick);
-        store.behind.take_if(|(lacking, _)| *lacking <= index);
+        let is_called = self.jury.hear(machine, index);
+        store.behind.take_if(|(lacking, _)| *lacking <= index || !is_called);
         (store.index, store.heard_at_tick, self.has_news) = (index, self.ticks, true);
         store.calls.push(responder);
         if store.calls.len() >= WITNESS_CALLS {
@@ -132,22 +135,28 @@ impl Witnesses {
             store.woken_at_ticks.clear();
             store.told = index;
         }
-        if is_moving || store.told < self.asked {
+        if is_moving || is_called && store.told < self.asked {
             store.wake(position, self.ticks);
         }
     }
 
     pub fn tick(&mut self, position: Position) {
         (self.ticks, self.has_news) = (self.ticks + 1, true);
-        for store in self.stores.values_mut().filter(|_| self.ticks.is_multiple_of(WATCH_TICKS)) {
+        // No call may be held for longer. The stores take turns, so that they do not all call back at once.
+        for store in self.stores.values_mut().skip((self.ticks % WATCH_TICKS) as usize).step_by(WATCH_TICKS as usize) {
             (0..WITNESS_CALLS).for_each(|_| store.wake(position, self.ticks));
         }
+        self.call_jury(position);
         self.is_slow |= self.rounds.front().is_some_and(|(_, tick)| self.ticks >= tick + SLOW_ROUND_TICKS);
         std::mem::take(&mut self.held).into_iter().for_each(|held| self.insert(held));
     }
 
     /// Ends and begins rounds, and sends the replies that may go.
     pub fn settle(&mut self, catalog: &Catalog, position: Position) {
+        if self.jury.follow(catalog, |machine| self.stores.get(machine).map_or(0, |store| store.index)) {
+            self.has_news = true;
+            self.call_jury(position);
+        }
         loop {
             let has_news = std::mem::take(&mut self.has_news);
             while let Some(&(index, tick)) = self.rounds.front().filter(|_| has_news)
@@ -164,25 +173,37 @@ impl Witnesses {
             }
             (self.asked, self.has_news) = (position.index, true);
             self.rounds.push_back((self.asked, self.ticks));
-            self.stores.values_mut().for_each(|store| store.wake(position, self.ticks));
+            self.call_jury(position);
+        }
+    }
+
+    /// Tells all that are called, and have yet to hear of it, of the last round.
+    fn call_jury(&mut self, position: Position) {
+        self.jury.review(self.asked, self.ticks);
+        for member in self.jury.called() {
+            if let Some(store) = self.stores.get_mut(&member.machine).filter(|store| store.told < self.asked) {
+                store.wake(position, self.ticks);
+            }
         }
     }
 
     /// Whether `index` has its witnesses. This also notes who is behind.
-    fn is_round_over(&mut self, catalog: &Catalog, index: u64) -> bool {
-        let has_it = |machine: &str| self.stores.get(machine).is_some_and(|store| store.index >= index);
-        if !catalog.extents.are_enough_to_witness(has_it) {
-            return !catalog.extents.has_stores();
+    fn is_round_over(&mut self, Catalog { extents, sessions, .. }: &Catalog, index: u64) -> bool {
+        if !extents.are_enough_to_witness(self.jury.having(index)) {
+            return !extents.has_stores();
         }
-        let (awaited, is_one_zone) = catalog.extents.stores_other_than(has_it);
-        if is_one_zone {
+        if extents.are_one_zone(self.jury.awaited_jurors(index)) {
             return true;
         }
-        for machine in &awaited {
-            self.stores.entry((*machine).to_owned()).or_default().behind.get_or_insert((index, self.ticks));
+        for (member, _) in self.jury.awaited(index).filter(|(_, is_called)| *is_called) {
+            self.stores.entry(member.machine.clone()).or_default().behind.get_or_insert((index, self.ticks));
         }
-        let is_up = |machine| catalog.sessions.up(Role::Store).any(|session| session.node.machine == machine);
-        let is_over = awaited.iter().all(|machine| self.stores[*machine].is_excused(self.ticks) || !is_up(*machine));
+        let is_up = |Member { machine, standing, .. }: &Member| {
+            let successor = || sessions.of_node(&NodeId { machine: machine.clone(), role: Role::Store, index: 0 });
+            sessions.get(standing.session).or_else(successor).is_some_and(|session| session.is_up)
+        };
+        let is_excused = |member: &Member| self.stores.get(&member.machine).is_some_and(|it| it.is_excused(self.ticks));
+        let is_over = self.jury.awaited(index).all(|(member, _)| is_excused(member) || !is_up(member));
         if is_over {
             reached("stores-are-late-to-witness");
         }

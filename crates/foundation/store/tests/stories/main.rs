@@ -7,6 +7,7 @@ mod connections;
 mod damage;
 mod deletions;
 mod histories;
+mod large_zones;
 mod many_extents;
 mod old_disks;
 mod slow_stores;

@@ -280,9 +280,9 @@ fn once_a_loss_is_accepted_four_voters_go_on_from_the_newest_of_their_disks() {
 }
 
 /// A cluster that is about to lose its last moment, in a power cut that follows a reply.
-struct LastMoment {
+pub struct LastMoment {
     simulation: Simulation,
-    cluster: SimulatedCluster,
+    pub cluster: SimulatedCluster,
     /// The voters' machines from the leader's on, and then the others.
     machines: Vec<Machine>,
     /// The disks that will go back, and to what.
@@ -291,20 +291,29 @@ struct LastMoment {
 
 impl LastMoment {
     async fn of(simulation: &Simulation, size: usize) -> LastMoment {
-        let cluster = SimulatedCluster::start(simulation, size).await;
+        LastMoment::in_zones(simulation, size, size).await
+    }
+
+    pub async fn in_zones(simulation: &Simulation, size: usize, zones: usize) -> LastMoment {
+        let cluster = SimulatedCluster::start_with(simulation, Settings::new(size, zones)).await;
         let mut machines = cluster.machines.clone();
         machines[..cluster.voters.processes().len()].rotate_left(cluster.voters.whole().await);
         LastMoment { simulation: simulation.clone(), cluster, machines, images: Vec::new() }
     }
 
     /// The first `count` machines will lose what their `role` writes from now on.
-    fn will_lose(&mut self, role: &str, count: usize) {
-        let processes = self.machines[..count].iter().map(|machine| machine.process(role));
+    pub fn will_lose(&mut self, role: &str, count: usize) {
+        let machines = self.machines[..count].to_vec();
+        self.will_lose_on(role, &machines);
+    }
+
+    pub fn will_lose_on(&mut self, role: &str, machines: &[Machine]) {
+        let processes = machines.iter().map(|machine| machine.process(role));
         self.images.extend(processes.map(|process| (process.clone(), process.disk().image())));
     }
 
     /// Cuts the power as soon as `last` has given a count. The cluster may then stop, but not give a lower one.
-    async fn end_after(self, last: impl AsyncFnOnce(&Meta) -> u64) {
+    pub async fn end_after(self, last: impl AsyncFnOnce(&Meta) -> u64) {
         let SimulatedCluster { voters, meta, store, .. } = self.cluster;
         let told = last(&meta).await;
         drop((meta, store));
@@ -317,7 +326,7 @@ impl LastMoment {
     }
 }
 
-async fn count_once(meta: &Meta) -> u64 {
+pub async fn count_once(meta: &Meta) -> u64 {
     meta.execute(Increment).await;
     1
 }
