@@ -51,7 +51,7 @@ offset, which is what compaction leaves in Apache Kafka. Partitions that are mad
 ### Who has to say it
 
 - The file used to be deleted at the start. A crash before the first change would have lost it, and the cluster would have served without a jump. It now stays until a timeline has begun with that run of the voter.
-  A crash just after that costs a second jump, which is harmless.
+  A crash just after that cost a second jump, which [was not harmless](bugs/W4-a-restore-went-below-an-earlier-one.md).
 - If the leader's own file decided, a machine that was started late could make a running cluster jump, and one that was forgotten could win the election and not jump. So voters tell each other, and most must have it.
 - Formatting does not count as the operator's word. The argument in [founding](bugs/former-founding-halts-the-new.md) stands, and so does its test of voters that are formatted by mistake.
 

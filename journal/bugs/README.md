@@ -521,4 +521,4 @@ L is the log, T state, U upgrades, R copies, Q answers, S stalls, and K what the
 - [A ledger node that started deposed one leader after another](../paged-views.md)
 - [A machine did not return from a restart](W2-a-machine-did-not-return-from-a-restart.md)
 - [A late message stalled a restored cluster](W3-a-late-message-stalled-a-restored-cluster.md)
-- [A restore went below an earlier one (open)](W4-a-restore-went-below-an-earlier-one.md)
+- [A restore went below an earlier one](W4-a-restore-went-below-an-earlier-one.md)

@@ -133,13 +133,17 @@ impl Catalog {
     }
 
     fn next_number(&self, now_ms: i64, random: u64) -> u64 {
+        let (least, by_clock) = (self.least_number(), believed(now_ms) + self.incarnations.lead());
+        if believed(now_ms) > 0 && by_clock >= least { by_clock } else { least + random % STRIDE }
+    }
+
+    /// A stride above every counter.
+    fn least_number(&self) -> u64 {
         let by_offsets = self.log.ends().into_iter().max().map_or(0, |end| end as u64 / OFFSETS_PER_EPOCH);
         let by_objects = self.extents.objects_named() * EPOCHS_PER_OBJECT;
         let by_job = self.jobs.slots().map(|slot| slot.decided_epoch().0.max(slot.job.generation.0)).fold(0, u64::max);
         let by_outside = self.incarnations.outside.newer.map_or(0, Trace::number).min(2 * LATEST_TIME_MS);
-        let least = by_job.max(self.incarnations.number).max(by_offsets).max(by_objects).max(by_outside) + STRIDE;
-        let by_clock = believed(now_ms) + self.incarnations.lead();
-        if believed(now_ms) > 0 && by_clock >= least { by_clock } else { least + random % STRIDE }
+        by_job.max(self.incarnations.number).max(by_offsets).max(by_objects).max(by_outside) + STRIDE
     }
 
     /// What to note so that the cluster is closed as a copy, if it has run without a record of its folders, as 0.1.0 did.

@@ -47,6 +47,7 @@ pub(crate) struct Entry {
     /// It has jumped, and is no rehearsal: the original's clients may follow it.
     pub supersedes: bool,
     /// The [mark](crate::Restore::mark) of a restore, and its first voter's slot. Both are 0 for any other command.
+    /// A copy of a folder has the number that it was copied with in place of a mark.
     pub author: (u64, u64),
 }
 

@@ -16,7 +16,7 @@ use crate::listing::{Entry, Name};
 pub struct Register(pub Vec<Place>);
 
 impl Register {
-    /// Gives the least number for an incarnation that goes on from `catalog`.
+    /// Gives the number for an incarnation that goes on from `catalog`.
     ///
     /// It `supersedes` final backups if it jumps, and the original's clients may follow it.
     pub async fn reserve(&self, host: &Host, catalog: &Catalog, supersedes: bool) -> Reservation {
@@ -34,8 +34,8 @@ impl Register {
         in_bucket: Option<u64>,
         supersedes: bool,
     ) -> Reservation {
-        let is_fellow = |entry: &Entry| entry.author.0 == author.0 && entry.author != author;
-        let (fellows, others): (Vec<_>, Vec<_>) = self.entries().await.into_iter().partition(is_fellow);
+        let (fellows, others): (Vec<_>, Vec<_>) =
+            self.entries().await.into_iter().partition(|it| it.is_fellow_of(author));
         let (mut known, now_ms) = (Vec::from_iter(others.iter().map(|entry| entry.reservation)), host.wall_clock_ms());
         if let Some(number) = in_bucket {
             // A fellow has looked at the same bucket, and has then deleted the record that it went by.
@@ -46,12 +46,25 @@ impl Register {
         let mut reservation = catalog.reserve(&known, now_ms, host.random());
         reservation.number = fellows.iter().map(|it| it.reservation.number).fold(reservation.number, u64::max);
         let outdated = Vec::from_iter(others.into_iter().filter(|it| supersedes || !it.supersedes).map(Name::Entry));
+        self.record(Entry { reservation, supersedes, author }, &outdated).await;
+        reservation
+    }
+
+    /// Gives the number for the voter `slot`, whose folder was copied with this `word` in it.
+    pub async fn renew(&self, host: &Host, word: Reservation, slot: usize) -> Reservation {
+        let author = (word.number, slot as u64);
+        let others = self.entries().await.into_iter().filter(|it| it.reservation != word && !it.is_fellow_of(author));
+        let reservation = word.renewed(&Vec::from_iter(others.map(|it| it.reservation)), host.wall_clock_ms());
+        self.record(Entry { reservation, supersedes: false, author }, &[]).await;
+        reservation
+    }
+
+    async fn record(&self, entry: Entry, outdated: &[Name]) {
         for place in &self.0 {
-            if place.try_to_add(&Name::Entry(Entry { reservation, supersedes, author })).await {
-                _ = place.delete(&outdated).await;
+            if place.try_to_add(&Name::Entry(entry)).await {
+                _ = place.delete(outdated).await;
             }
         }
-        reservation
     }
 
     /// Whether the cluster has gone on with a jump since that time.
@@ -65,5 +78,12 @@ impl Register {
             entries.extend(place.list().await.unwrap_or_default().entries());
         }
         entries
+    }
+}
+
+impl Entry {
+    /// Whether it is of another machine in the same restore.
+    fn is_fellow_of(&self, author: (u64, u64)) -> bool {
+        self.author.0 == author.0 && self.author != author
     }
 }

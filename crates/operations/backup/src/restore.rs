@@ -157,7 +157,7 @@ impl Restore<'_> {
         slots.iter().map(move |&slot| Claim::of_voter(closing, self.mark(), self.heir.attempt, slot))
     }
 
-    /// Records the incarnation that [`Restore::claim`] has `given` the voter `slot`, and says what its number is at least.
+    /// Records the incarnation that [`Restore::claim`] has `given` the voter `slot`, and gives its number.
     pub async fn reserve(&self, given: Succession, slot: usize) -> Reservation {
         let (place, mut register) = (&self.backup.place, self.heir.register.clone());
         register.0.push(place.clone());

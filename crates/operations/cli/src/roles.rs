@@ -165,6 +165,7 @@ impl Place {
         let config = Config::from_environment()?;
         let voter = config.voter(config.machine(&self.name)?).context("this machine is not a voter")?;
         let voter = weir_meta::Settings { folder: Some(weir_cluster::machine::id_of_folder(".".as_ref())?), ..voter };
+        weir_cluster::machine::renew_copied_number(".".as_ref(), config.id.realm().mark(), voter.slot)?;
         std::thread::spawn(|| weir_cluster::machine::keep_outdating_copies(".".as_ref()));
         self.on_host(&config, async |host| Err(weir_meta::serve(&host, voter).await.into()))
     }

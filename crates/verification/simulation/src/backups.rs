@@ -87,7 +87,7 @@ async fn story_of(simulation: Simulation, shape: Shape) {
 }
 
 /// The place of the backup, and the operator who looks after it.
-pub(crate) struct Vault {
+pub struct Vault {
     simulation: Simulation,
     cluster: Rc<Cluster>,
     /// Without it, the backup lies in the folder of the process that takes it.
@@ -103,6 +103,7 @@ impl Vault {
         Vault::in_bucket(simulation, cluster, simulation.chance(0.5).then(|| SimulatedBucket::new(simulation)))
     }
 
+    /// One in `bucket`, or else in a folder.
     pub fn in_bucket(simulation: &Simulation, cluster: &Rc<Cluster>, bucket: Option<SimulatedBucket>) -> Vault {
         let process =
             simulation.machine("vault").client(&format!("operator{}", simulation.machine("vault").processes().len()));
@@ -208,6 +209,7 @@ impl Vault {
         summary
     }
 
+    /// Makes the backup final.
     pub async fn close_and_copy(&self) {
         self.insist(async |copier| copier.close_and_copy(|_| ()).await).await;
     }
@@ -243,6 +245,7 @@ impl Vault {
         cluster.machines.iter().for_each(Machine::start);
     }
 
+    /// Stops all machines, and empties their disks.
     pub async fn wipe_cluster(&self) {
         self.cluster.machines.iter().for_each(Machine::wipe);
         // For the last requests to the bucket to land.

@@ -337,7 +337,7 @@ impl Cluster {
     }
 
     /// Has [`Cluster::query`] forget what it has heard, since the machines now have another cluster's folders.
-    pub(crate) fn forget_history(&self) {
+    pub fn forget_history(&self) {
         self.observer.replace(Rc::new(Voters::new(&self.simulation.host(), self.id, &self.tool().voters)));
     }
 

@@ -40,7 +40,7 @@ mod votes;
 mod workload;
 
 pub use ailment::{Ailment, Symptom};
-pub use backups::{copier_of, story_with_backups, story_with_offloaded_backups};
+pub use backups::{Vault, copier_of, story_with_backups, story_with_offloaded_backups};
 pub use bucket::{Buckets, SimulatedBucket};
 pub use cluster::Cluster;
 pub use hindrance::{Hindrance, Port};

@@ -2,11 +2,13 @@
 //!
 //! The clock alone cannot. Each jump takes a cluster `STRIDE` further ahead of it, so one that was restored twice is
 //! above any that is restored once in the next days. So a command *reserves* the number before the cluster starts, above
-//! all reservations that it can find, and leaves its own outside the cluster's folders.
+//! all reservations that it can find, and leaves its own outside the cluster's folders. The voters then begin with that very
+//! number, whatever their clocks say, and only once. So the record shows what is in use.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::faults::planted;
 
 use super::{EPOCHS_PER_OBJECT, STRIDE, believed};
 use crate::Catalog;
@@ -16,7 +18,7 @@ const ROOM: (u64, u64) = (STRIDE / 1000, STRIDE * 100);
 /// Clocks that differ by more than this cannot both be right.
 const SKEW_MS: u64 = 60_000;
 
-/// Says that an incarnation begins with this number, or as much higher as it starts later.
+/// Says that an incarnation begins with this number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reservation {
     /// The number.
@@ -38,10 +40,17 @@ impl Reservation {
         Reservation { number: numbers.next().unwrap_or(0), at_ms: numbers.next().unwrap_or(0) }
     }
 
-    /// The least number for a start at that time. It moves with the clock, since copies of a folder all have the same word.
-    pub fn number_at(self, now_ms: i64) -> u64 {
-        let waited_ms = if self.at_ms == 0 { 0 } else { believed(now_ms).saturating_sub(self.at_ms) };
-        self.number.saturating_add(waited_ms.min(ROOM.1))
+    /// What a copy of the folder reserves in its place, above the `known` others. The original may have used this one.
+    ///
+    /// It takes no more than the room that [`Catalog::reserve`] leaves this one, which may be all that a backup's place shows.
+    pub fn renewed(self, known: &[Reservation], now_ms: i64) -> Reservation {
+        let at_ms = believed(now_ms);
+        let waited_ms = if self.at_ms == 0 { 0 } else { at_ms.saturating_sub(self.at_ms) };
+        Reservation::above(known, self.number.saturating_add(waited_ms.clamp(1, ROOM.1)), at_ms)
+    }
+
+    fn above(known: &[Reservation], least: u64, at_ms: u64) -> Reservation {
+        Reservation { number: known.iter().map(|other| other.passed(at_ms)).fold(least, u64::max), at_ms }
     }
 
     /// Whether its incarnation can be the one that has got to `number`, by the objects that it has named.
@@ -60,17 +69,26 @@ impl Reservation {
 impl Catalog {
     /// That of an incarnation which goes on from this catalog, and follows the `known` ones.
     pub fn reserve(&self, known: &[Reservation], now_ms: i64, random: u64) -> Reservation {
-        let at_ms = believed(now_ms);
-        let number = known.iter().map(|other| other.passed(at_ms)).fold(self.next_number(now_ms, random), u64::max);
-        Reservation { number, at_ms }
+        let least = self.next_number(now_ms, random).max(self.least_by_stamp() + random % STRIDE);
+        Reservation::above(known, least, believed(now_ms))
     }
 
-    /// The time to stamp a [`Reincarnation`](super::Reincarnation) with, so that its number is at least `reserved`.
+    /// The time to stamp a [`Reincarnation`](super::Reincarnation) with, so that its number is `reserved`.
     ///
-    /// Every release works out the number from the stamp, so this needs no new cluster version.
+    /// Every release works out the number from the stamp, so this needs no new cluster version. Only if nothing was
+    /// reserved does the leader's clock count.
     pub fn stamp_for(&self, reserved: u64, now_ms: i64) -> i64 {
-        let wanted_ms = reserved.saturating_sub(self.incarnations.lead());
-        if wanted_ms > believed(now_ms) { wanted_ms as i64 } else { now_ms }
+        let number = reserved.max(self.least_number()).max(self.least_by_stamp());
+        let stamp_ms = (number - self.incarnations.lead()) as i64;
+        if reserved == 0 || planted("leaders-clock-raises-the-incarnation") && stamp_ms < now_ms {
+            return now_ms;
+        }
+        stamp_ms
+    }
+
+    /// A lower number would need a stamp that is not believed.
+    fn least_by_stamp(&self) -> u64 {
+        self.incarnations.lead() + STRIDE + 1
     }
 }
 
@@ -103,10 +121,11 @@ mod tests {
             let waits_ms = if has_right_clocks { [0, 20 * DAY_MS as i64][below(2) as usize] } else { 0 };
             let succession = if below(4) == 0 { Succession::NothingLost } else { Succession::AfterLoss };
             let change = Reincarnation { succession, runs: VoterRuns(vec![seed, run]), folders: Folders::default() };
-            let stamp_ms = catalog.stamp_for(reservation.number_at(now_ms + waits_ms), now_ms + waits_ms);
+            let stamp_ms = catalog.stamp_for(reservation.number, clocks[below(6) as usize]);
             catalog.apply(catalog.history.timelines.latest().index + 1, stamp_ms, Change::Reincarnate(change));
 
             let number = catalog.incarnations.first_generation().0;
+            assert_eq!(number, reservation.number, "seed {seed}: incarnation {run} is not the one on record");
             let used = copies
                 .iter()
                 .map(|(_, used)| *used)

@@ -46,7 +46,7 @@ pub(super) async fn check_founding(host: &Host, settings: &Settings, journal: &J
     }
 }
 
-/// Makes an empty folder that of a voter which starts from `catalog`, and begins an incarnation at `reserved` or above.
+/// Makes an empty folder that of a voter which starts from `catalog`, and begins an incarnation at `reserved`.
 pub async fn format_restored(
     disk: Rc<dyn Disk>,
     settings: &Settings,

@@ -64,6 +64,8 @@ pub(super) struct Leadership {
     folders: Folders,
     /// It has proposed a halt, and answers nobody until that is committed.
     is_halting: bool,
+    /// The index at which it has proposed an incarnation. A voter that is heard before that is applied begins no second.
+    reincarnates_at: u64,
 }
 
 struct Round {
@@ -112,6 +114,7 @@ impl Leadership {
             frozen: Frozen::default(),
             folders: Folders::default(),
             is_halting: false,
+            reincarnates_at: 0,
         };
         leadership.keep_timeline(state);
         leadership
@@ -123,7 +126,7 @@ impl Leadership {
 
     /// Begins a timeline if a voter has started again, but not before the stores have vouched for the old one.
     fn keep_timeline(&mut self, state: &mut State) {
-        let succession = state.succession();
+        let succession = state.succession().filter(|_| state.applied >= self.reincarnates_at);
         self.vouching.take_if(|vouching| succession == Some(Succession::AfterLoss) || vouching.is_done(&state.catalog));
         if self.vouching.is_some() {
             return;
@@ -133,7 +136,7 @@ impl Leadership {
             let (change, stamp_ms) = match succession {
                 Some(succession) => (
                     Change::Reincarnate(Reincarnation { succession, runs: runs.clone(), folders: folders.clone() }),
-                    state.catalog.stamp_for(state.folders.reserved(self.now_ms), self.now_ms),
+                    state.catalog.stamp_for(state.folders.reserved(), self.now_ms),
                 ),
                 None => (Change::BeginTimeline(runs.clone()), self.now_ms),
             };
@@ -145,6 +148,9 @@ impl Leadership {
                 return;
             }
             self.runs = runs;
+            if succession.is_some() {
+                self.reincarnates_at = state.replica.last().index;
+            }
         }
         // Any entry before a timeline begins would pass for the one that a lost history had in its place.
         if folders != self.folders && state.catalog.incarnations.is_news(&folders) {

@@ -2,10 +2,12 @@
 //!
 //! The operator's word is a file in each voter's folder. It stays there until a timeline has begun with that run of the
 //! voter, so no crash loses it. And it counts only if most voters have it, so a machine that comes late begins nothing.
+//! A word that has outlived the start of its own incarnation is spent: a second jump would be on no record.
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::incarnations::{Folders, Reservation, Succession};
 use weir_catalog::timelines::{Position, VoterRuns};
+use weir_runtime::faults::planted;
 
 /// The name of the file that says so, and may hold the number that was reserved. A store's folder takes the one for a loss too.
 pub const fn file_of(succession: Succession) -> &'static str {
@@ -23,7 +25,7 @@ pub(crate) struct FolderReport {
     /// Where its log ended when this run began, if it then found a loss accepted.
     pub kept_up_to: Option<u64>,
     pub leads: bool,
-    /// The least number for the incarnation that it was told to begin.
+    /// The number for the incarnation that it was told to begin.
     #[serde(default)]
     pub reserved: Reservation,
 }
@@ -75,8 +77,14 @@ impl FolderReports {
         2 * self.incarnations.iter().filter(|it| **it == Some(incarnation)).count() > self.incarnations.len()
     }
 
-    pub fn reserved(&self, now_ms: i64) -> u64 {
-        self.reports.iter().map(|report| report.reserved.number_at(now_ms)).fold(0, u64::max)
+    pub fn reserved(&self) -> u64 {
+        self.reports.iter().map(|report| report.reserved.number).fold(0, u64::max)
+    }
+
+    /// Whether the incarnation with this `number` is the one that was asked for. A word without a number may be newer.
+    pub fn are_spent_on(&self, number: u64) -> bool {
+        let is_unnumbered = |report: &FolderReport| report.succession.is_some() && report.reserved.number == 0;
+        self.reserved() == number && !self.reports.iter().any(is_unnumbered) && !planted("spent-word-jumps-again")
     }
 
     pub fn folders(&self) -> Folders {

@@ -357,7 +357,8 @@ impl State {
 
     /// The incarnation that the operator has asked for, until it has begun.
     pub fn succession(&self) -> Option<Succession> {
-        self.folders.succession(|| self.runs(), self.catalog.history.timelines.runs())
+        let told = self.folders.succession(|| self.runs(), self.catalog.history.timelines.runs());
+        told.filter(|_| !self.folders.are_spent_on(self.catalog.incarnations.number()))
     }
 
     /// Proposes an encoded change, stamped with the leader's wall clock and with the time that the cluster has run.

@@ -22,6 +22,8 @@ use crate::computer::{self, birth_of};
 use crate::config::{forget_plan, remembered_plan};
 
 const BIRTH_NOTE: &str = "birth";
+/// Lies beside an accepted loss whose number was reserved for another folder, of which this is a copy.
+const COPIED_WORD: &str = "copied-with-its-number";
 /// A copy from this long before a voter was killed can still be put back unnoticed.
 const NOTE_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -53,7 +55,7 @@ pub fn reincarnate(dir: &Path, succession: Succession, without_backup: bool) -> 
         // If it lies in an image, it must not count on for its original.
         _ = fs::remove_file(home.join(Sighting::FILE));
         // The word is for this very folder, and not for its copies.
-        if succession == Succession::NothingLost && home.is_dir() {
+        if home.is_dir() {
             id_of_folder(&home)?;
         }
         // The journal that the operator has taken out may have been the only one with those moves.
@@ -72,7 +74,7 @@ pub fn reincarnate(dir: &Path, succession: Succession, without_backup: bool) -> 
     Ok(folders)
 }
 
-/// Tells those outside the `folders` who must know. Gives the least number for the incarnation, if a voter is among them.
+/// Tells those outside the `folders` who must know. Gives the number for the incarnation, if a voter is among them.
 async fn prepare(
     host: &Host,
     folders: &[PathBuf],
@@ -123,6 +125,7 @@ fn mark(home: &Path, succession: Succession, reserved: Option<Reservation>) -> R
         let mut file = create_in(home, &path).with_context(|| format!("cannot create {}", path.display()))?;
         reserved.iter().try_for_each(|reservation| write!(file, "{reservation}"))?;
         file.sync_all()?;
+        _ = fs::remove_file(home.join(COPIED_WORD));
         crate::sync_parent(&path)?;
     }
     Ok(exists)
@@ -164,6 +167,9 @@ pub fn id_of_folder(folder: &Path) -> Result<u64> {
             None => {
                 // That nothing is lost was said of another folder, which may have run since.
                 _ = fs::remove_file(folder.join(weir_meta::file_of(Succession::NothingLost)));
+                if folder.join(weir_meta::file_of(Succession::AfterLoss)).exists() {
+                    create_in(folder, &folder.join(COPIED_WORD))?;
+                }
                 turn.sync_all()?;
                 birth
             }
@@ -183,6 +189,26 @@ pub fn id_of_folder(folder: &Path) -> Result<u64> {
         anyhow::Ok(own ^ salt)
     };
     renew().context("cannot use the voter's folder")
+}
+
+/// If the `folder` of the voter `slot` was copied with a reserved number, reserves another, since the original may have
+/// used that one. `mark` is the cluster's, and [`id_of_folder`] must have looked at the folder.
+pub fn renew_copied_number(folder: &Path, mark: u64, slot: usize) -> Result<()> {
+    let (sign, path) = (folder.join(COPIED_WORD), folder.join(weir_meta::file_of(Succession::AfterLoss)));
+    if !sign.try_exists()? {
+        return Ok(());
+    }
+    let word = if path.try_exists()? { Reservation::parse(&fs::read_to_string(&path)?) } else { Default::default() };
+    if word.number > 0 {
+        let renew = async |host: Host| anyhow::Ok(computer::register(&host, mark).renew(&host, word, slot).await);
+        let (renewed, mut file) = (real::run(folder, renew)?, create_in(folder, &sign)?);
+        write!(file, "{renewed}")?;
+        file.sync_all()?;
+        fs::rename(&sign, &path)?;
+    } else {
+        fs::remove_file(&sign)?;
+    }
+    Ok(crate::sync_parent(&path)?)
 }
 
 /// Has every copy that was made of a voter's `folder` so far change its [id](id_of_folder), if it is put back.

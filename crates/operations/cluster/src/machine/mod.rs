@@ -38,7 +38,7 @@ use folder::Folder;
 pub(crate) use folder::{is_in_use, log_path, open_log};
 pub use gauge::Reading;
 pub(crate) use incarnation::outdate_copies;
-pub use incarnation::{Succession, id_of_folder, keep_outdating_copies, reincarnate};
+pub use incarnation::{Succession, id_of_folder, keep_outdating_copies, reincarnate, renew_copied_number};
 use ownership::Owner;
 pub(crate) use ownership::{is_folder, is_of_first_release};
 use programs::Programs;

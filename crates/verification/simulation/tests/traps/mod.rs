@@ -9,6 +9,7 @@ mod decisions;
 mod lost_objects;
 mod offload;
 mod overlap;
+mod restores;
 mod rollbacks;
 mod snapshots;
 mod testing;
