@@ -16,6 +16,7 @@ ones to quote.
 | [extents](extents.md) | bulk storage, and what a byte costs |
 | [slow-copies](slow-copies.md) | moving away from a slow store, hedging, and repairs that make no queue |
 | [balance](balance.md) | moving copies back to an emptied store |
+| [epochs-in-a-bucket](epochs-in-a-bucket.md) | one object for a worker's epoch, and the stores when the bucket is slow or away |
 | [s3](s3.md) | snapshots in a bucket, and deleting from it with no clock and no fence |
 | [incarnations](incarnations.md) | restores, copies and new foundings: how far numbers jump, and how a copy is told |
 | [formats](formats.md) | replaying old journals with a frozen catalog, converting by names, and six encodings |

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use weir_catalog::job::RunningTime;
 use weir_catalog::ledger::CountRuns;
-use weir_engine::{Commit, Destination, Environment, Pipeline, Sink, Skip, Transaction};
+use weir_engine::{CarrierSlot, Commit, Destination, Environment, Pipeline, Sink, Skip, Transaction};
 pub use weir_ledger::{ColumnType, Row as Cells, TableSchema};
 use weir_ledger::{DIRECTORY, NO_VIEWS, Reader, directory_row, directory_schema};
 use weir_ledger::{Epoch, EpochDescription, Generation, Offset, Progress, RowBuffer, TransactionId};
@@ -96,6 +96,7 @@ impl Ledger {
     pub fn detached(environment: &Environment) -> Ledger {
         let Environment { host, meta, store, settings, connections, .. } = environment;
         let buffers = Buffers::default();
+        let ledger = || weir_ledger::Ledger::new(host.clone(), meta.clone(), store.clone());
         let sink: Rc<dyn Sink> = match &connections.postgres {
             Some(postgres) => {
                 let (realm, meta) = (meta.realm(), meta.clone());
@@ -107,7 +108,8 @@ impl Ledger {
                 Rc::new(sink.parking_in(store))
             }
             None => Rc::new(Tables {
-                ledger: weir_ledger::Ledger::new(host.clone(), meta.clone(), store.clone()),
+                ledger: if environment.has_rows_in_bucket() { ledger().bucket_first() } else { ledger() },
+                carrier: environment.carrier.clone(),
                 buffers: buffers.clone(),
                 spares: Rc::default(),
                 catalog: Some((meta.clone(), Reader::new(host.clone(), meta.clone(), store.clone()))).into(),
@@ -201,6 +203,7 @@ impl<T: Row> Destination<T> for Table<T> {
 
 struct Tables {
     ledger: weir_ledger::Ledger,
+    carrier: CarrierSlot,
     buffers: Buffers,
     /// The last epoch's buffers, emptied. Growing new ones costs more than filling them does.
     spares: Buffers,
@@ -227,12 +230,13 @@ impl Sink for Tables {
         let (ledger, buffers, spares) = (self.ledger.clone(), self.buffers.clone(), self.spares.clone());
         let has_views = written.iter().any(|table| table.schema().name == DIRECTORY);
         let catalog = self.catalog.take().filter(|_| transaction.writer == 0 && !has_views);
+        let carrier = self.carrier.take();
         Box::pin(async move {
             let own_tables = written.len();
             if let Some((catalog, reader)) = catalog {
                 written.extend(drop_former_views(&catalog, &reader).await?);
             }
-            ledger.prepare(identify(&transaction), &written).await?;
+            ledger.prepare_carrying(identify(&transaction), &written, carrier).await?;
             written.truncate(own_tables);
             for (written, open) in written.iter_mut().zip(buffers.borrow_mut().iter_mut()) {
                 written.recycle();

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 use weir_runtime::version::ClusterVersion;
 
+use crate::extents::ExtentId;
 use crate::job::{Epoch, Generation};
 use crate::jobs::JobId;
 use crate::log::{LogLimits, LogPolicy};
@@ -109,6 +110,10 @@ pub struct ChangeSettings {
     pub fits: Option<Generation>,
     /// If they may lead to a copy of a system, which gets no later epochs: the newest that it is known to have.
     pub copied: Option<Epoch>,
+    /// If they may lead to a copy of the bucket: the newest of the job's objects that it is known to have. Epochs tell
+    /// nothing of that, since they go on while the bucket is away. It is new in cluster version 3.
+    #[serde(default)]
+    pub copied_object: Option<ExtentId>,
 }
 
 /// Why the settings were not changed.
@@ -130,11 +135,13 @@ impl Command for ChangeSettings {
     type Reply = Result<(), Refusal>;
 
     fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
-        let ChangeSettings { from, to, fits, copied } = self;
+        let ChangeSettings { from, to, fits, copied, copied_object } = self;
         let [from, to] = [from, to].map(|settings| settings.at_version(catalog.plan.version));
         let (changes_job, ends_waiting) = (from.restart_job_for(&to), from.awaits_import && !to.awaits_import);
         let job = &catalog.jobs.first().job;
-        let is_copy_behind = copied.zip(job.latest).is_some_and(|(copied, latest)| copied < latest.epoch);
+        let copied_object = copied_object.filter(|_| catalog.plan.version >= ClusterVersion::THIRD);
+        let is_copy_behind = copied.zip(job.latest).is_some_and(|(copied, latest)| copied < latest.epoch)
+            || copied_object.is_some_and(|copied| copied < job.newest_object());
         if catalog.plan.settings != Some(from) || changes_job && !job.was_completed_by(fits) || is_copy_behind {
             reached("settings-were-checked-too-early");
             return Err(Refusal::Overtaken);

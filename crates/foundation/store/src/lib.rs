@@ -24,8 +24,12 @@ mod server;
 #[cfg(feature = "simulator")]
 mod simulated;
 
-pub use bucket::{Bucket, ObjectError, Objects, flag_name, folder_of, id_in_name, object_name};
-pub use client::{Appender, AppenderOptions, Hold, PROBE, ReadError, Store, Tally, Written};
+pub use bucket::{
+    Bucket, Haste, ObjectError, Objects, Reader as ObjectReader, flag_name, folder_of, id_in_name, object_name,
+};
+pub use client::{
+    Appender, AppenderOptions, Carried, Carrier, Hold, PROBE, ReadError, Rider, Store, Tally, Written, piggyback,
+};
 pub use protocol::{answers, show_formats};
 pub use server::{Balancing, ServeError, Settings, copy_of_file, file_name, serve};
 #[cfg(feature = "simulator")]

@@ -68,9 +68,8 @@ fn every_bill_is_right_though_workers_the_coordinator_and_the_server_are_killed(
     let verdict = succeed(".", &format!("verify --dir {dir} --imported {HISTORY} --history-meters {dir}/meters"));
     assert!(verdict.starts_with("Every bill is right"), "{verdict}");
 
-    let last = job(&cluster);
-    let in_stores = Vec::from_iter(last.references().filter(|extent| !extent.is_object()));
-    assert_eq!(in_stores, [last.latest.unwrap().manifest.extent], "the stores hold state");
+    // Small writes go to the stores, so only the imported history is sure to be in the bucket.
+    assert!(job(&cluster).references().filter(|extent| extent.is_object()).count() > 1, "the bucket holds no state");
     let present = server.objects();
     let is_swept = |_: &Status| {
         let needed: BTreeSet<_> = job(&cluster).references().map(|object| format!("{:016x}", object.0)).collect();

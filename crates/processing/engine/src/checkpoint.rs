@@ -72,7 +72,7 @@ pub(crate) struct Manifest {
     pub counts: Counts,
     /// Those of Apache Kafka, if the job reads that.
     pub brokers: KnownBrokers,
-    /// The workers' [samples](WorkerSnapshot::sample). With them, no older copy of a bucket has all that this needs.
+    /// Objects that only show that the job has got this far. With them, no older copy of a bucket has all that this needs.
     pub samples: BTreeSet<ExtentId>,
     /// Where epochs go on, if the cluster has been restored since. A recovery learns that from the catalog.
     #[serde(skip)]
@@ -111,7 +111,7 @@ pub(crate) struct WorkerSnapshot {
     pub clock: Position,
     /// Of this epoch alone.
     pub counts: Counts,
-    /// An object that it has written only for the coordinator to find, which shows that both have the same bucket.
+    /// A worker of 0.3.0 that has no other new object writes this one, for the coordinator to find.
     pub sample: Option<ExtentId>,
     pub holdups: Vec<Holdup>,
     /// The latest change of the catalog that it had been told of, once all of this was durable.

@@ -42,6 +42,8 @@ pub use pipeline::{
 };
 #[doc(hidden)]
 pub use pipeline::{BatchOperator, BatchOutput, BatchSetup, Common, Keys, Maps, Names, Sweep};
+#[doc(hidden)]
+pub use settings::CarrierSlot;
 pub use settings::{Environment, ProgramId, Settings};
 pub use time::{Arrival, Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};
 pub use weir_catalog::log::Hazard;

@@ -1,4 +1,4 @@
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::extents::{ExtentId, Span};
 use weir_catalog::job::ReleaseId;
 use weir_catalog::ledger::Retention;
-use weir_catalog::settings;
+use weir_catalog::settings::{self, LedgerFiles};
 use weir_kafka::KnownBrokers;
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};
 use weir_state::{Bucket, Depot, Files, Objects};
-use weir_store::Store;
+use weir_store::{Carrier, Store};
 
 use crate::{Connections, QueueBound};
 
@@ -44,6 +44,9 @@ pub struct Settings {
     pub kept_changes: Duration,
     /// Whether the job waits for an [import](crate::import), rather than starting with no state.
     pub awaits_import: bool,
+    /// Which of the ledger's files go to the bucket. Unless none do, archives stay on the stores.
+    #[serde(skip)]
+    pub ledger_files: LedgerFiles,
     /// Which program this process is.
     #[serde(skip)]
     pub program: ProgramId,
@@ -71,6 +74,7 @@ impl Default for Settings {
             batch_transactions: 128,
             kept_changes: Duration::from_secs(2 * 3600),
             awaits_import: false,
+            ledger_files: LedgerFiles::default(),
             program: ProgramId::default(),
         }
     }
@@ -83,6 +87,7 @@ impl Settings {
             job: serde_json::to_string(&(self, connections)).expect("settings can always be written as JSON"),
             interval: self.interval,
             awaits_import: self.awaits_import,
+            ledger_files: self.ledger_files,
             ledger: Retention { duration: self.kept_changes, ..Retention::default() },
             ..settings::Settings::default()
         }
@@ -91,7 +96,7 @@ impl Settings {
     /// The job's part of a cluster's settings.
     pub fn from_catalog(shared: &settings::Settings) -> (Settings, Connections) {
         let (own, connections) = serde_json::from_str(&shared.job).expect("`to_catalog` wrote the job's settings");
-        (Settings { interval: shared.interval, ..own }, connections)
+        (Settings { interval: shared.interval, ledger_files: shared.ledger_files, ..own }, connections)
     }
 }
 
@@ -114,7 +119,13 @@ pub struct Environment {
     pub connections: Connections,
     /// Remembers the brokers of Apache Kafka from one generation to the next. The configured ones may have retired.
     pub outside_kafka: Rc<OnceCell<weir_kafka::Client>>,
+    #[doc(hidden)]
+    pub carrier: CarrierSlot,
 }
+
+/// Filled while a worker calls [`Sink::pre_commit`](crate::Sink::pre_commit). The sink that takes the carrier writes
+/// the worker's state along with its own rows.
+pub type CarrierSlot = Rc<Cell<Option<Carrier>>>;
 
 impl Environment {
     /// The environment of a process that has joined its cluster as `meta`, and uses no outside system.
@@ -129,13 +140,20 @@ impl Environment {
             settings,
             connections: Connections::default(),
             outside_kafka: Rc::default(),
+            carrier: Rc::default(),
         }
     }
 
-    /// Keeps snapshots among `objects`, and not in the store.
+    /// Keeps snapshots among `objects`, as far as those take them.
     pub fn with_bucket(self, objects: impl Objects + 'static) -> Environment {
         let bucket = Bucket::new(self.host.clone(), self.meta.clone(), self.store.clone(), Rc::new(objects));
-        Environment { bucket: Some(bucket), ..self }
+        Environment { store: self.store.with_own_bucket(bucket.clone()), bucket: Some(bucket), ..self }
+    }
+
+    /// Whether the rows that workers write to the cluster's own ledger go to the bucket.
+    #[doc(hidden)]
+    pub fn has_rows_in_bucket(&self) -> bool {
+        self.bucket.is_some() && self.settings.ledger_files == LedgerFiles::All
     }
 
     /// Fails if the job has a bucket that cannot be used just now, or that has got further than the catalog.
@@ -168,6 +186,7 @@ impl Environment {
     }
 
     pub(crate) fn depot(&self) -> Depot {
-        Depot { store: self.store.clone(), bucket: self.bucket.clone() }
+        let keeps_archives_on_stores = self.settings.ledger_files != LedgerFiles::Stores;
+        Depot { store: self.store.clone(), bucket: self.bucket.clone(), keeps_archives_on_stores }
     }
 }

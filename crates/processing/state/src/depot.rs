@@ -3,51 +3,40 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use weir_catalog::extents::Span;
-use weir_store::{Appender, AppenderOptions, Store, Written};
+use weir_runtime::faults::reached;
+use weir_store::{Appender, AppenderOptions, Haste, Store};
 
+use crate::storage::RUNS;
 use crate::{Bucket, FileWriter, Files, Holds, StateError};
 
 /// An object cannot be appended to, and each is listed in every checkpoint, so they are made large: 16 MB.
 const PARTS_PER_OBJECT: usize = 32;
 
-/// Where a job's snapshots go: to its bucket if it has one, and otherwise to the stores.
+/// Where a job's snapshots go: to its bucket if it has one that takes them in time, and otherwise to the stores.
 ///
-/// A span's id says where it lies, so a job that is given a bucket still reads what it wrote before.
+/// A span's id says where it lies, so a job reads what it wrote before, wherever that went.
 #[derive(Clone)]
 pub struct Depot {
     /// The cluster's stores.
     pub store: Store,
     /// The job's bucket.
     pub bucket: Option<Bucket>,
+    /// Whether archives stay out of the bucket, where each lookup would be a request.
+    pub keeps_archives_on_stores: bool,
 }
 
-/// Writes to a [`Depot`].
-pub enum DepotWriter {
-    /// Appends to extents.
-    Extents(Appender),
-    /// Makes an object of each write.
-    Objects(Bucket),
-}
+/// Writes an archive's runs to the bucket first.
+struct ObjectWriter(Appender);
 
 impl Depot {
-    /// A writer, which keeps to `options` if it writes extents.
-    pub fn appender(&self, options: AppenderOptions) -> DepotWriter {
-        self.bucket.clone().map_or_else(|| DepotWriter::Extents(self.store.appender(options)), DepotWriter::Objects)
+    /// A writer of pages, which keeps to `options` when it writes extents.
+    pub fn appender(&self, options: AppenderOptions) -> Appender {
+        self.store.appender(options).bucket_first(Haste::Epoch)
     }
 
     /// The bytes of `span`.
     pub async fn read(&self, span: Span) -> Result<Bytes, StateError> {
         Ok(self.read_many(&[span]).await?.remove(0))
-    }
-}
-
-impl DepotWriter {
-    /// Makes `parts` durable as one span, however long that takes.
-    pub async fn write_parts(&self, parts: &[Bytes]) -> Written {
-        match self {
-            DepotWriter::Extents(appender) => appender.write_parts(parts).await,
-            DepotWriter::Objects(bucket) => bucket.write_parts(parts).await,
-        }
     }
 }
 
@@ -68,24 +57,19 @@ impl Files for Depot {
         Ok(spans.iter().filter_map(next).collect())
     }
 
-    fn writer(&self) -> Box<dyn FileWriter> {
-        self.bucket.clone().map_or_else(|| self.store.writer(), |bucket| Box::new(bucket))
+    fn writer(&self, haste: Haste) -> Box<dyn FileWriter> {
+        if self.bucket.is_none() || self.keeps_archives_on_stores {
+            return self.store.writer(haste);
+        }
+        Box::new(ObjectWriter(self.store.appender(RUNS).bucket_first(haste)))
     }
 }
 
 #[async_trait(?Send)]
-impl FileWriter for DepotWriter {
+impl FileWriter for ObjectWriter {
     async fn write(&self, parts: &[Bytes]) -> (Span, Holds) {
-        let Written { span, hold } = self.write_parts(parts).await;
-        (span, Holds::of(hold))
-    }
-}
-
-#[async_trait(?Send)]
-impl FileWriter for Bucket {
-    async fn write(&self, parts: &[Bytes]) -> (Span, Holds) {
-        let Written { span, hold } = self.write_parts(parts).await;
-        (span, Holds::of(hold))
+        reached("archive-writes-an-object");
+        FileWriter::write(&self.0, parts).await
     }
 
     fn parts_per_write(&self) -> usize {

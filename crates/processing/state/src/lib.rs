@@ -31,7 +31,7 @@ pub use archive::{
 #[doc(hidden)]
 pub use data::derived;
 pub use data::{AddedFields, Data, Key, Opaque, Read, Written};
-pub use depot::{Depot, DepotWriter};
+pub use depot::Depot;
 pub use encoding::{
     EncodingError, Unfit, Verifier, check_noted, check_type, check_value, decode, encode, needs_seals, seal_entry,
     try_decode,
@@ -44,7 +44,7 @@ pub use schema::{Comparison, Schema, Shape, Traits, echoes, is_traced, may_have_
 pub use storage::{FileWriter, Files, Holds, StateError, Storage};
 pub use table::{Entry, Table, TableManifest, TableSnapshot, Turn, check_table, heap_bytes, scan_table};
 pub use weir_derive::Data;
-pub use weir_store::{Bucket, ObjectError, Objects, object_name};
+pub use weir_store::{Bucket, Haste, ObjectError, Objects, object_name};
 
 /// The encoding of keys and values, of tables' pages, of archives' runs and of their manifests. A checkpoint builds on
 /// files of those before it, so its own manifest names this version for all of them.

@@ -131,7 +131,7 @@ impl Files for MemoryFiles {
         spans.iter().map(|&span| self.read(span)).collect()
     }
 
-    fn writer(&self) -> Box<dyn FileWriter> {
+    fn writer(&self, _: crate::Haste) -> Box<dyn FileWriter> {
         Box::new(MemoryWriter { files: self.clone(), open: RefCell::new(None) })
     }
 }

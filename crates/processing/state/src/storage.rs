@@ -3,13 +3,17 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use weir_catalog::Tokenizer;
 use weir_catalog::extents::Span;
 use weir_runtime::Host;
-use weir_store::{Appender, AppenderOptions, Store, Written};
+use weir_store::{Appender, AppenderOptions, Haste, Store, Written};
+
+/// An extent is freed only whole, so smaller ones keep less that is dead.
+pub(crate) const RUNS: AppenderOptions = AppenderOptions { roll_bytes: 64 << 20, roll_age: Duration::from_secs(600) };
 
 /// All that state needs of the world around it. Clones are cheap.
 #[derive(Clone)]
@@ -33,7 +37,7 @@ pub trait Files {
     async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, StateError>;
 
     /// A writer whose extents hold nobody else's bytes.
-    fn writer(&self) -> Box<dyn FileWriter>;
+    fn writer(&self, haste: Haste) -> Box<dyn FileWriter>;
 }
 
 /// Appends to extents.
@@ -54,9 +58,8 @@ impl Files for Store {
         Store::read_many(self, spans).await.map_err(|error| StateError::Unreadable(error.to_string()))
     }
 
-    fn writer(&self) -> Box<dyn FileWriter> {
-        // An extent is freed only whole, so smaller ones keep less that is dead.
-        Box::new(self.appender(AppenderOptions { roll_bytes: 64 << 20, ..AppenderOptions::default() }))
+    fn writer(&self, _: Haste) -> Box<dyn FileWriter> {
+        Box::new(self.appender(RUNS))
     }
 }
 

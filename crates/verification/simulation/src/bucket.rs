@@ -42,6 +42,8 @@ pub struct SimulatedBucket {
     disguise: Rc<RefCell<Option<Bytes>>>,
     loses_state: Rc<Cell<bool>>,
     listing_time: Rc<Cell<Duration>>,
+    delay: Rc<Cell<Duration>>,
+    least_bytes: Rc<Cell<u64>>,
     gets: Rc<Cell<u64>>,
 }
 
@@ -94,6 +96,8 @@ impl SimulatedBucket {
             disguise: Rc::default(),
             loses_state,
             listing_time,
+            delay: Rc::default(),
+            least_bytes: Rc::default(),
             gets,
         }
     }
@@ -149,6 +153,16 @@ impl SimulatedBucket {
         self.listing_time.set(time);
     }
 
+    /// Makes each request that is sent from now on take that much longer.
+    pub fn set_delay(&self, delay: Duration) {
+        self.delay.set(delay);
+    }
+
+    /// Has smaller writes go to the stores. At first none do, since a simulated job has little state.
+    pub fn set_least_bytes(&self, bytes: u64) {
+        self.least_bytes.set(bytes);
+    }
+
     /// Looks at the objects, or tampers with them.
     pub fn with_contents<T>(&self, work: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T) -> T {
         work(&mut self.contents.borrow_mut())
@@ -195,7 +209,7 @@ impl SimulatedBucket {
         let serving = async move {
             let SimulatedBucket { simulation, contents, .. } = &bucket;
             let longest = if bucket.has_mishap() { SECOND * 30 } else { SECOND / 20 };
-            simulation.sleep(simulation.duration(Duration::ZERO..longest)).await;
+            simulation.sleep(bucket.delay.get() + simulation.duration(Duration::ZERO..longest)).await;
             let is_refused = bucket.refusals.replace(bucket.refusals.get().saturating_sub(1)) > 0;
             if is_refused || bucket.is_away.get() || bucket.has_mishap() {
                 return;
@@ -222,6 +236,10 @@ impl SimulatedBucket {
 impl Objects for SimulatedBucket {
     fn location(&self) -> String {
         "the simulated bucket".to_owned()
+    }
+
+    fn least_bytes(&self) -> u64 {
+        self.least_bytes.get()
     }
 
     async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), ObjectError> {

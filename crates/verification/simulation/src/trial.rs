@@ -122,6 +122,7 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
     let storm = Storm::draw(&simulation, &trial.cluster);
     if trial.cluster.shape.has_bucket {
         trial.cluster.bucket.set_mishaps(simulation.pick(&[0.0, 0.01, 0.05, 0.2]));
+        trial.cluster.bucket.set_least_bytes(simulation.pick(&[0, 0, 100, 1000]));
     }
     let duration = SECOND * simulation.pick(&[5, 10, 10, 15, 15, 20, 30, 100]);
     let operator = trial.cluster.shape.is_changeable.then(|| Operator::new(&simulation, &trial.cluster));

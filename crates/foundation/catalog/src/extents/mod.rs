@@ -202,21 +202,21 @@ impl Extents {
     /// Whether [`Extents::confirm`] may be called for `span`, which its writer has synced on every copy.
     pub fn check_confirm(&self, span: Span) -> Result<(), Refusal> {
         let extent = self.extents.get(&span.extent).ok_or(Refusal::Gone(span.extent))?;
-        if span.extent.is_object() {
-            return Err(Refusal::Unconfirmed(span));
-        }
         if span.end() <= LONGEST_EXTENT && (extent.is_open || planted("catalog-confirms-sealed-extent")) {
             return Ok(());
         }
         self.check(span).inspect_err(|_| reached("extent-sealed-before-confirmation"))
     }
 
-    /// Makes `span`, and all before it in its extent, count as durable.
+    /// Makes `span`, and all before it in its extent, count as durable. An object does so from its upload on.
     ///
     /// # Panics
     /// Unless [`Extents::check_confirm`] allows it.
     pub fn confirm(&mut self, span: Span) {
         self.check_confirm(span).expect("a span is checked before it is confirmed");
+        if span.extent.is_object() {
+            return;
+        }
         let extent = self.extent_mut(span.extent);
         let before = extent.confirmed_bytes;
         extent.confirmed_bytes = before.max(span.end());

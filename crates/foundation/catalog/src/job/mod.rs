@@ -76,6 +76,11 @@ impl Job {
         self.extents.iter().copied().chain(self.pinned()).chain(staged)
     }
 
+    /// The highest of its [references](Job::references) that is an object, or else 0.
+    pub fn newest_object(&self) -> ExtentId {
+        self.references().filter(|extent| extent.is_object()).max().unwrap_or_default()
+    }
+
     /// Whether any generation has completed a checkpoint, and so has held all the input that it needs.
     pub(crate) fn has_run(&self) -> bool {
         self.completed_by > Some(Generation(0))

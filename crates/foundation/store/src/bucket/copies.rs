@@ -39,7 +39,9 @@ struct Sighting {
 
 impl Bucket {
     /// Fails if a sweep has met a copy of the cluster, and that has got further. So one of the two stops.
+    /// It also fails if the end of an outage has shown the bucket to be newer than the catalog.
     pub async fn give_way(&self) -> Result<(), ObjectError> {
+        self.check_not_found_newer()?;
         if self.is_shared.get() { self.check().await } else { Ok(()) }
     }
 

@@ -9,6 +9,7 @@ mod offload;
 mod reading;
 mod retry;
 mod scrub;
+mod standing;
 mod sweep;
 
 use std::cell::Cell;
@@ -26,12 +27,16 @@ use weir_runtime::faults::crash_point;
 
 pub use self::copies::{flag_name, id_in_name};
 use self::retry::{Straggler, Troubles};
-use crate::{Store, Written, blocks};
+use self::standing::Standing;
+pub use self::standing::{Haste, Reader};
+use crate::{Hold, Store, Written, blocks};
 
 /// The most reads that one process has under way.
 const READS_IN_FLIGHT: usize = 32;
 /// The most that S3 lists, or deletes, in one request.
 const PAGE: usize = 1000;
+/// At list prices, a PUT costs as much as sending this to two other zones. See `journal/epochs-in-a-bucket.md`.
+const LEAST_OBJECT_BYTES: u64 = 125_000;
 
 /// The four requests that a [`Bucket`] is built on.
 ///
@@ -40,6 +45,11 @@ const PAGE: usize = 1000;
 pub trait Objects {
     /// Where the objects are, for messages.
     fn location(&self) -> String;
+
+    /// A write of fewer bytes is cheaper on the stores.
+    fn least_bytes(&self) -> u64 {
+        LEAST_OBJECT_BYTES
+    }
 
     /// Stores `pieces`, joined, under `name`. The object appears whole or not at all.
     async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), ObjectError>;
@@ -92,6 +102,7 @@ pub struct Bucket {
     /// For the one read that [goes on](Bucket::read_unless_failing) while requests fail.
     trial: Rc<Mutex<()>>,
     troubles: Rc<Troubles>,
+    standing: Rc<Standing>,
     /// Whether a sweep is held up by objects of a copy of the cluster.
     is_shared: Rc<Cell<bool>>,
     /// How long [`Bucket::check`] waits. It doubles each time that it runs out.
@@ -105,7 +116,7 @@ impl Bucket {
         let folder = folder_of(meta.cluster()).into();
         let reads = Rc::new(Semaphore::new(READS_IN_FLIGHT));
         let check_patience = Rc::new(Cell::new(retry::LEAST_PATIENCE));
-        let (trial, troubles, is_shared, check_straggler) = Default::default();
+        let (trial, troubles, standing, is_shared, check_straggler) = Default::default();
         Bucket {
             host,
             meta,
@@ -115,6 +126,7 @@ impl Bucket {
             reads,
             trial,
             troubles,
+            standing,
             is_shared,
             check_patience,
             check_straggler,
@@ -123,8 +135,10 @@ impl Bucket {
 
     /// Makes `parts` durable as one new object, however long that takes.
     pub async fn write_parts(&self, parts: &[Bytes]) -> Written {
-        let _pending = self.store.tally().begin();
-        let hold = self.store.allocate_object().await;
+        self.write_as(self.store.allocate_object().await, parts).await
+    }
+
+    async fn write_as(&self, hold: Hold, parts: &[Bytes]) -> Written {
         let length = parts.iter().map(|part| part.len() as u64).sum();
         let span = Span { extent: hold.extent(), offset: 0, length };
         let (mut data, mut pieces) = (blocks::Parts::new(parts), Vec::new());

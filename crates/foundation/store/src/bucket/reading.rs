@@ -84,8 +84,18 @@ impl Bucket {
         false
     }
 
+    /// Fails unless the bucket has the last block of `span`. A writer waits for this, so it queues behind no other read.
+    pub async fn check_end(&self, span: Span) -> Result<(), ObjectError> {
+        let last_byte = Span { offset: span.end().max(1) - 1, length: 1, ..span };
+        self.fetch_at_once(&plan(&[last_byte])[0]).await.map(drop)
+    }
+
     async fn fetch(&self, request: &Request) -> Result<Bytes, ObjectError> {
         let _turn = self.reads.acquire().await.expect("the semaphore is never closed");
+        self.fetch_at_once(request).await
+    }
+
+    async fn fetch_at_once(&self, request: &Request) -> Result<Bytes, ObjectError> {
         let name = self.name_of(request.object);
         let range = blocks::stored_bytes(request.blocks.start)..blocks::stored_bytes(request.blocks.end);
         for _ in 0..TRIES_FOR_SOUND_BYTES {

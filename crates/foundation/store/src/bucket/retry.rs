@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use tokio::sync::Notify;
 use weir_runtime::faults::reached;
 use weir_runtime::{Backoff, Moment};
 
@@ -119,6 +120,7 @@ impl Bucket {
 pub struct Troubles {
     /// The latest errors of the requests that are still being tried.
     failing: RefCell<Vec<Weak<ObjectError>>>,
+    failed: Notify,
     loss: RefCell<Option<(Moment, String)>>,
 }
 
@@ -132,6 +134,11 @@ impl Troubles {
         self.failing.borrow().iter().find_map(Weak::upgrade)
     }
 
+    /// Waits until a request has failed so often that it is told.
+    pub async fn until_failing(&self) {
+        self.failed.notified().await;
+    }
+
     pub fn note_loss(&self, now: Moment, loss: String) {
         self.loss.replace(Some((now, loss)));
     }
@@ -141,6 +148,7 @@ impl Troubles {
         let (error, mut failing) = (Rc::new(error), self.failing.borrow_mut());
         failing.retain(|other| other.strong_count() > 0);
         failing.push(Rc::downgrade(&error));
+        self.failed.notify_waiters();
         error
     }
 }

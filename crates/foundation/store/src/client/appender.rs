@@ -16,6 +16,7 @@ use super::directory::Copies;
 use super::open_extent::OpenExtent;
 use super::peer::{Failure, Peer};
 use super::{Hold, Store};
+use crate::{Bucket, Haste};
 
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(1));
 
@@ -26,6 +27,9 @@ const RETRIES: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_
 pub struct Appender {
     store: Store,
     options: AppenderOptions,
+    /// If writes go to [the bucket first](Appender::bucket_first).
+    haste: Option<Haste>,
+    is_for_ledger: bool,
     turn: Mutex<()>,
     /// Empty during a write, so that a failed or cancelled write leaves no extent to go on with.
     open: Rc<RefCell<Option<OpenExtent>>>,
@@ -47,7 +51,7 @@ impl Default for AppenderOptions {
     }
 }
 
-/// Bytes that are synced on every copy of their extent.
+/// Bytes that are synced on every copy of their extent, or are in the bucket.
 #[derive(Clone, Debug)]
 pub struct Written {
     /// Where they are. It starts at a multiple of [`BLOCK_BYTES`].
@@ -58,7 +62,22 @@ pub struct Written {
 
 impl Appender {
     pub(super) fn new(store: Store, options: AppenderOptions) -> Appender {
-        Appender { store, options, turn: Mutex::new(()), open: Rc::default(), abandoned: Cell::new(None) }
+        let (haste, is_for_ledger, turn, open, abandoned) = Default::default();
+        Appender { store, options, haste, is_for_ledger, turn, open, abandoned }
+    }
+
+    /// Makes an object of each write that is large enough, for as long as the process has a bucket that takes those in
+    /// time. All other writes go to the stores, and the span says which it was. An object needs no confirmation.
+    ///
+    /// The bucket then has the only copy, so another machine must [read](Store::check_objects) from an object before
+    /// anything rests on it.
+    pub fn bucket_first(self, haste: Haste) -> Appender {
+        Appender { haste: Some(haste), ..self }
+    }
+
+    /// Has its objects named as [the ledger's](Store::allocate_ledger_object).
+    pub fn for_ledger(self) -> Appender {
+        Appender { is_for_ledger: true, ..self }
     }
 
     /// Makes `bytes` durable, and confirms them in the catalog.
@@ -70,6 +89,9 @@ impl Appender {
     pub async fn write_parts(&self, parts: &[Bytes]) -> Written {
         loop {
             let written = self.stage_parts(parts).await;
+            if written.span.extent.is_object() {
+                return written;
+            }
             crash_point("store-client-before-confirm");
             if self.store.meta.execute(ConfirmSpan(written.span)).await.is_ok() || planted("writer-ignores-seal") {
                 crash_point("store-client-after-confirm");
@@ -89,6 +111,12 @@ impl Appender {
     /// As [`Appender::stage`], for bytes that lie in several buffers. They get one span.
     pub async fn stage_parts(&self, parts: &[Bytes]) -> Written {
         let _pending = self.store.tally.begin();
+        if let Some((bucket, haste)) = self.bucket_for(parts).await
+            && let Some(written) = Box::pin(bucket.try_write(parts, haste, self.is_for_ledger)).await
+        {
+            self.store.tally.writes.update(|count| count + 1);
+            return written;
+        }
         let _turn = self.turn.lock().await;
         let mut retries = RETRIES;
         // A store that fails at once is avoided for no longer than a pause, so the write keeps a list of its own.
@@ -119,6 +147,12 @@ impl Appender {
         }
     }
 
+    /// The bucket to which `parts` would go now, if any.
+    pub(super) async fn bucket_for(&self, parts: &[Bytes]) -> Option<(Bucket, Haste)> {
+        let (haste, bytes) = (self.haste?, parts.iter().map(|part| part.len() as u64).sum());
+        Some((self.store.current_bucket().await.filter(|bucket| bucket.would_take(bytes))?, haste))
+    }
+
     /// Writes to `extent`, and if a copy lags, also to a new one without that store or earlier `laggards`.
     async fn append(
         &self,
@@ -147,6 +181,9 @@ impl Appender {
 
     /// Starts no more writes in `extent`.
     pub fn abandon(&self, extent: ExtentId) {
+        if extent.is_object() {
+            return;
+        }
         // Extents are allocated in order, so only the newest that was abandoned can still be in use.
         self.abandoned.set(self.abandoned.get().max(Some(extent)));
         self.open.borrow_mut().take_if(|open| open.hold.extent() == extent);

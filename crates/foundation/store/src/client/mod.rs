@@ -7,6 +7,7 @@ mod hold;
 mod offloaded;
 mod open_extent;
 mod peer;
+mod piggyback;
 mod reader;
 mod tally;
 
@@ -23,6 +24,7 @@ pub use appender::{Appender, AppenderOptions, Written};
 use directory::Directory;
 use hedge::Hedges;
 pub use hold::Hold;
+pub use piggyback::{Carried, Carrier, Rider, piggyback};
 pub use reader::ReadError;
 pub use tally::Tally;
 
@@ -73,7 +75,6 @@ impl Store {
     }
 
     async fn name_object<C: Command<Reply = ExtentId> + 'static>(&self, command: fn(u64) -> C) -> Hold {
-        self.tally.writes.update(|count| count + 1);
         // A clone of a running machine draws the same numbers, but not in the same nanosecond.
         let command = command(self.host.random() ^ u64::from(self.host.now().since_start().subsec_nanos()));
         // The command may apply after the caller has gone, and somebody must then let go of the hold.

@@ -1,30 +1,49 @@
-//! Following extents that have moved to the bucket.
+//! The way to the bucket: for objects, and for extents that have moved there.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use weir_catalog::extents::{ExtentId, Span};
 use weir_catalog::settings::{ReadSettings, Settings};
 use weir_runtime::faults::reached;
 
 use super::{ReadError, Store, reader};
-use crate::{Bucket, Objects};
+use crate::{Bucket, ObjectError, Objects};
 
 type Open = dyn Fn(&Settings) -> Option<Rc<dyn Objects>>;
 
 /// A process's way to whichever bucket the settings name.
 pub(super) struct BucketAccess {
-    open: Box<Open>,
-    /// The one that was last read from, with the job's settings of that time.
+    /// There is none in a process that restarts when they name another.
+    open: Option<Box<Open>>,
+    /// The one that was last used, with the job's settings of that time.
     latest: RefCell<Option<(String, Bucket)>>,
 }
 
 impl Store {
     /// Lets it read and move offloaded extents. `open` gives the bucket that some settings name, if they name one.
     pub fn with_bucket(self, open: impl Fn(&Settings) -> Option<Rc<dyn Objects>> + 'static) -> Store {
-        Store { bucket: Some(Rc::new(BucketAccess { open: Box::new(open), latest: RefCell::default() })), ..self }
+        Store { bucket: Some(Rc::new(BucketAccess { open: Some(Box::new(open)), latest: RefCell::default() })), ..self }
+    }
+
+    /// The same for a process that has one `bucket` for as long as it runs.
+    pub fn with_own_bucket(self, bucket: Bucket) -> Store {
+        let latest = RefCell::new(Some((String::new(), bucket)));
+        Store { bucket: Some(Rc::new(BucketAccess { open: None, latest })), ..self }
+    }
+
+    /// Fails unless this process finds the end of each of `spans` that is in an object. It asks the bucket itself, and
+    /// waits for as long as that is away.
+    pub async fn check_objects(&self, spans: &[Span]) -> Result<(), ObjectError> {
+        let objects = Vec::from_iter(spans.iter().filter(|span| span.extent.is_object()));
+        if objects.is_empty() {
+            return Ok(());
+        }
+        let bucket = self.current_bucket().await.ok_or_else(|| ObjectError("the cluster has no bucket".to_owned()))?;
+        try_join_all(objects.into_iter().map(|span| bucket.check_end(*span))).await.map(drop)
     }
 
     /// Whether some read of an offloaded extent is being tried again, because the bucket is silent or refuses it.
@@ -41,18 +60,19 @@ impl Store {
     }
 
     pub(crate) fn open_bucket(&self, settings: &Settings) -> Option<Bucket> {
-        let objects = (self.bucket.as_ref()?.open)(settings)?;
+        let objects = self.bucket.as_ref()?.open.as_ref()?(settings)?;
         Some(Bucket::new(self.host.clone(), self.meta.clone(), Store { bucket: None, ..self.clone() }, objects))
     }
 
     /// Reads each span from where its extent is. That may change meanwhile, but only from the stores to the bucket.
     pub(super) async fn read_anywhere(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
-        let (mut outcome, mut objects) = (reader::read(self, spans).await, BTreeMap::new());
+        let objects = spans.iter().map(|span| span.extent).filter(|extent| extent.is_object());
+        let mut objects = BTreeMap::from_iter(objects.map(|object| (object, object)));
+        let mut outcome = self.read_all_but(spans, &objects).await;
         while let Err(ReadError::Offloaded { extent, object }) = outcome {
             let known = |span: &Span| Some((span.extent, self.directory.known(span.extent)?.object?));
             objects.extend(spans.iter().filter_map(known).chain([(extent, object)]));
-            let stored = Vec::from_iter(spans.iter().copied().filter(|span| !objects.contains_key(&span.extent)));
-            outcome = reader::read(self, &stored).await;
+            outcome = self.read_all_but(spans, &objects).await;
         }
         let Some((&extent, &object)) = objects.first_key_value() else { return outcome };
         let mut stored = outcome?.into_iter();
@@ -70,6 +90,15 @@ impl Store {
         Ok(spans.iter().filter_map(next).collect())
     }
 
+    async fn read_all_but(
+        &self,
+        spans: &[Span],
+        objects: &BTreeMap<ExtentId, ExtentId>,
+    ) -> Result<Vec<Bytes>, ReadError> {
+        let stored = Vec::from_iter(spans.iter().copied().filter(|span| !objects.contains_key(&span.extent)));
+        reader::read(self, &stored).await
+    }
+
     /// The error has the object that is lost, if that is its cause.
     async fn read_objects(
         &self,
@@ -82,13 +111,16 @@ impl Store {
         self.current_bucket().await.ok_or(None)?.read_unless_failing(&spans).await
     }
 
-    async fn current_bucket(&self) -> Option<Bucket> {
+    pub(super) async fn current_bucket(&self) -> Option<Bucket> {
         let access = self.bucket.as_ref()?;
-        let settings = self.meta.query(ReadSettings).await?;
-        let mut latest = access.latest.borrow_mut();
-        if latest.as_ref().is_none_or(|(job, _)| *job != settings.job) {
-            *latest = self.open_bucket(&settings).map(|bucket| (settings.job, bucket));
+        if access.open.is_some() {
+            let settings = self.meta.query(ReadSettings).await?;
+            let mut latest = access.latest.borrow_mut();
+            if latest.as_ref().is_none_or(|(job, _)| *job != settings.job) {
+                latest.iter().for_each(|(_, bucket)| bucket.retire());
+                *latest = self.open_bucket(&settings).map(|bucket| (settings.job, bucket));
+            }
         }
-        latest.as_ref().map(|(_, bucket)| bucket.clone())
+        access.latest.borrow().as_ref().map(|(_, bucket)| bucket.clone())
     }
 }

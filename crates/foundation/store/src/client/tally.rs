@@ -8,7 +8,7 @@ use std::rc::Rc;
 pub struct Tally {
     /// How many reads have ended. One from a bucket should be counted here too.
     pub reads: Cell<u64>,
-    /// How many writes have, and how many objects were begun.
+    /// How many writes have.
     pub writes: Cell<u64>,
     /// Each one that is under way has a clone.
     pending: Rc<()>,

@@ -129,7 +129,13 @@ impl<'a> Run<'a> {
         let from = self.meta.query(ReadSettings).await.expect("a cluster that is up has been founded");
         let ledger = Retention { epochs: Some(self.options.keep), ..Retention::default() };
         self.meta
-            .execute(ChangeSettings { to: Settings { ledger, ..from.clone() }, from, fits: None, copied: None })
+            .execute(ChangeSettings {
+                to: Settings { ledger, ..from.clone() },
+                from,
+                fits: None,
+                copied: None,
+                copied_object: None,
+            })
             .await?;
         let mut totals = Totals::default();
         while self.epoch < last {

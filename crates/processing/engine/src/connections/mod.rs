@@ -31,7 +31,7 @@ pub struct Connections {
     pub postgres: Option<Postgres>,
     /// A bucket, in place of the stores for snapshots.
     ///
-    /// The job's state then takes no room on the machines' disks. No gain was measured. It is off because it needs a
-    /// bucket, without which nothing commits. Turn it on if the state outgrows the disks. See `journal/s3.md`.
+    /// The job's state then crosses no zone, and takes no room on the machines' disks. It is off because it needs a
+    /// bucket, without which no large job recovers. Turn it on in a cloud. See `journal/epochs-in-a-bucket.md`.
     pub s3: Option<S3>,
 }

@@ -4,12 +4,12 @@
 //! are committed afterwards, by whichever coordinator gets that far. Every step can be repeated, and a
 //! coordinator that has been replaced can only commit what was decided or abort what never can be.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Context;
-use weir_catalog::extents::{self, ExtentId};
+use weir_catalog::extents;
 use weir_catalog::incarnations::ListGaps;
 use weir_catalog::job::{
     BeginGeneration, Checkpoint, CloseSinks, CompleteCheckpoint, Epoch, Generation, JobRelease, JobState, LastOpened,
@@ -22,6 +22,7 @@ use weir_store::{Appender, AppenderOptions};
 
 use super::inputs::Inputs;
 use super::machine::Event;
+use super::objects::Objects;
 use crate::checkpoint::{Manifest, Offsets};
 use crate::dataflow::Outline;
 use crate::layout::{Layout, drop_option, transactions_part};
@@ -36,20 +37,19 @@ pub(super) struct Committer {
     pub job: Outline,
     layout: Layout,
     pub inputs: Inputs,
+    pub objects: Objects,
     /// They never go to a bucket, since nobody else would look whether they have reached the right server.
     manifests: Appender,
     /// Where the latest checkpoint takes the watermark.
     target: Cell<i64>,
-    /// Those of the latest checkpoint, which were looked for before it was completed.
-    known_extents: RefCell<BTreeSet<ExtentId>>,
 }
 
 impl Committer {
     pub fn new(environment: &Environment, (layout, job): (Layout, Outline)) -> Committer {
         let manifests = environment.store.appender(AppenderOptions::default());
         let inputs = Inputs::new(environment, &job);
-        let (target, known_extents) = Default::default();
-        Committer { environment: environment.clone(), job, layout, inputs, manifests, target, known_extents }
+        let (objects, target) = (Objects::new(environment), Cell::default());
+        Committer { environment: environment.clone(), job, layout, inputs, objects, manifests, target }
     }
 
     /// Begins a generation, and leaves the sinks with exactly the output of the checkpoint that it starts from.
@@ -59,9 +59,9 @@ impl Committer {
         let (generation, latest) = begun?;
         self.inputs.holdups.take();
         faults::crash_point("coordinator-after-new-generation");
-        self.environment.check_bucket().await?;
+        let reaches_bucket = self.objects.check_bucket().await?;
         let mut manifest = match latest {
-            Some(checkpoint) => self.read(checkpoint).await?,
+            Some(checkpoint) => self.read(checkpoint, reaches_bucket).await?,
             None => Manifest::default(),
         };
         let gap = self.environment.meta.query(ListGaps).await.epochs.pop();
@@ -72,7 +72,7 @@ impl Committer {
                 format!("the bucket lacks state of {}: restore it to the same time as the cluster", manifest.epoch)
             })?;
         }
-        self.known_extents.replace(manifest.extents());
+        self.objects.start_from(&manifest);
         self.environment.recall_brokers(&manifest.brokers);
         let dropped = self.check_fit(&manifest).await?;
         let closing = self.environment.meta.query(SinksToClose).await;
@@ -210,6 +210,7 @@ impl Committer {
             return Ok(Event::InputGrew(source));
         }
         faults::crash_point("coordinator-before-manifest");
+        let _sign = self.objects.add_sign(&mut manifest);
         self.decide(generation, &manifest).await?;
         faults::crash_point("coordinator-after-decision");
         manifest.holdups.sort_by_key(|holdup| holdup.partition);
@@ -230,7 +231,7 @@ impl Committer {
             if faults::planted("coordinator-commits-before-deciding") {
                 self.commit(manifest).await?;
             }
-            futures::try_join!(self.check_prepared(manifest), self.check_state(manifest))?;
+            futures::try_join!(self.check_prepared(manifest), self.objects.check(manifest))?;
             faults::crash_point("coordinator-before-decision");
             let (extents, seen, answers) = (manifest.extents(), manifest.seen.clone(), Some(manifest.answers));
             let decision = CompleteCheckpoint { generation, checkpoint, extents, is_staged: true, seen, answers };
@@ -243,20 +244,6 @@ impl Committer {
                 outcome => return Ok(outcome?),
             }
         }
-    }
-
-    /// The bucket's name may lead a worker, or this process, to another server, whose objects the next recovery would not find.
-    async fn check_state(&self, manifest: &Manifest) -> anyhow::Result<()> {
-        if let Some(bucket) = &self.environment.bucket {
-            bucket.give_way().await?;
-        }
-        let mut new = manifest.ends();
-        new.retain(|extent, _| !self.known_extents.borrow().contains(extent));
-        self.environment.check_objects(new).await.with_context(|| {
-            format!("{} is given up. Does the bucket's name lead to the same server on every machine?", manifest.epoch)
-        })?;
-        self.known_extents.replace(manifest.extents());
-        Ok(())
     }
 
     async fn check_prepared(&self, Manifest { epoch, transactions, .. }: &Manifest) -> anyhow::Result<()> {
@@ -275,11 +262,11 @@ impl Committer {
         Ok(())
     }
 
-    async fn read(&self, checkpoint: Checkpoint) -> anyhow::Result<Manifest> {
+    async fn read(&self, checkpoint: Checkpoint, reaches_bucket: bool) -> anyhow::Result<Manifest> {
         let read = async {
             let manifest = Manifest::decode(&self.environment.depot().read(checkpoint.manifest).await?)?;
             // Workers may restore without a read. An older copy of the bucket lacks the newest object, if any.
-            self.environment.check_objects(manifest.ends().pop_last()).await?;
+            self.environment.check_objects(manifest.ends().pop_last().filter(|_| reaches_bucket)).await?;
             anyhow::Ok(manifest)
         };
         read.await.with_context(|| {

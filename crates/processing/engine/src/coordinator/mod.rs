@@ -12,6 +12,7 @@ mod giving_way;
 mod inputs;
 mod loads;
 mod machine;
+mod objects;
 mod outside;
 mod placement;
 mod probe;
@@ -72,20 +73,20 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
         let (environment, leading, committer) = (environment.clone(), leading.clone(), committer.clone());
         move |inquiry, _| {
             let committer = committer.borrow().clone();
-            let probe = if let Inquiry::Probe(probe) = inquiry { Some(probe) } else { None };
-            let report = leading.borrow_mut().as_mut().and_then(|machine| match inquiry {
+            let report = leading.borrow_mut().as_mut().and_then(|machine| match &inquiry {
                 Inquiry::Report => Some(report(&environment, machine, &committer)),
                 Inquiry::Busy(session, worker, idle) => {
-                    machine.busy.note(environment.host.now(), session, worker, idle);
+                    machine.busy.note(environment.host.now(), *session, worker.clone(), *idle);
                     None
                 }
-                Inquiry::Probe(_) => None,
+                Inquiry::Probe(_) | Inquiry::ReadObject(_) => None,
             });
             let environment = environment.clone();
             async move {
-                let answer = match probe {
-                    Some(probe) => Answer::Passes(probe.passes_here(&environment, &committer.job).await),
-                    None => Answer::Report(report.map(Box::new)),
+                let answer = match inquiry {
+                    Inquiry::Probe(probe) => Answer::Passes(probe.passes_here(&environment, &committer.job).await),
+                    Inquiry::ReadObject(span) => Answer::Read(committer.objects.read_for_writer(span).await),
+                    Inquiry::Report | Inquiry::Busy(..) => Answer::Report(report.map(Box::new)),
                 };
                 (answer, Vec::new())
             }

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use weir_catalog::TokenRange;
 use weir_catalog::extents::Span;
 use weir_state::{AddedFields, Holds, Pages};
+use weir_store::Rider;
 
 use super::{Contents, Context};
 use crate::checkpoint::{StatePart, furthest};
@@ -109,7 +110,7 @@ pub(crate) struct SavedState {
 }
 
 /// Encodes frozen `states`, in slices between which the job goes on, and makes them durable.
-pub(crate) async fn save(context: &Context, states: &States) -> Result<SavedState, Failure> {
+pub(crate) async fn save(context: &Context, states: &States, rider: Option<Rider>) -> Result<SavedState, Failure> {
     let (mut bytes, mut snapshots) = (Vec::new(), Vec::new());
     let mut rest = Vec::from_iter(states);
     while !rest.is_empty() {
@@ -125,7 +126,7 @@ pub(crate) async fn save(context: &Context, states: &States) -> Result<SavedStat
             rest.remove(place);
         }
     }
-    let (table_bytes, mut all_holds) = (context.budget.flush().await, Holds::default());
+    let (table_bytes, mut all_holds) = (context.budget.flush_as(rider).await, Holds::default());
     let mut parts = Vec::new();
     for (name, snapshot) in snapshots {
         let Durable { tokens, description, spans, holds } = snapshot(None).await;

@@ -215,7 +215,7 @@ pub async fn build_share(
         pages.settle().await?;
     }
     import.dataflow.states.values().for_each(|state| state.freeze());
-    let SavedState { parts, mut holds, .. } = save(&import.context, &import.dataflow.states).await?;
+    let SavedState { parts, mut holds, .. } = save(&import.context, &import.dataflow.states, None).await?;
     holds.add(&import.holds.borrow());
     (import.progress)(1.0);
     import.imported.borrow().note_in(&mut import.start.borrow_mut());

@@ -7,6 +7,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_catalog::extents::Span;
 pub use weir_catalog::job::Recovery as RecoveryReport;
 use weir_catalog::job::{Epoch, Generation, IdleMarks, ReleaseId};
 use weir_catalog::sessions::SessionId;
@@ -271,6 +272,8 @@ pub(crate) enum Inquiry {
     Busy(SessionId, BusyWorker, Duration),
     /// From the coordinator that leads.
     Probe(Probe),
+    /// From a worker that has just written this to the bucket. It is new in cluster version 3.
+    ReadObject(Span),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -278,6 +281,8 @@ pub(crate) enum Answer {
     /// There is none unless it leads.
     Report(Option<Box<JobReport>>),
     Passes(bool),
+    /// Whether it has found the object's end, or why not.
+    Read(Result<(), String>),
 }
 
 impl rpc::Service for Inspection {

@@ -1,9 +1,10 @@
 //! Asking for an upgrade, new settings or a savepoint. Each is one command, so the asker may die at any moment.
 
 use anyhow::{Context, Result};
+use weir_catalog::extents::LastObject;
 use weir_catalog::job::{
-    Epoch, Generation, KeepLatestCheckpoint, LatestCheckpoint, ListSavepoints, Program, Refusal, ReleaseId, Savepoint,
-    TakeSavepoint, Upgrade,
+    Epoch, Generation, JobState, KeepLatestCheckpoint, LatestCheckpoint, ListSavepoints, Program, Refusal, ReleaseId,
+    Savepoint, TakeSavepoint, Upgrade,
 };
 use weir_catalog::settings::{self, ChangeSettings, ReadSettings, Settings};
 use weir_meta::Meta;
@@ -46,8 +47,8 @@ pub async fn change_settings(
     edit: impl Fn(&Settings) -> Result<Settings>,
     check: impl AsyncFn(&Settings, Systems) -> Result<Option<Generation>>,
 ) -> Result<(Settings, Settings)> {
-    let mut first_seen = None;
-    for _ in 0..ATTEMPTS {
+    let (mut first_seen, mut first_named) = (None, None);
+    for _ in 0..2 * ATTEMPTS {
         let from = settings(meta).await;
         let to = edit(&from).context("nothing was changed")?;
         let [old, new] = [&from, &to].map(|settings| crate::Settings::from_catalog(settings).1);
@@ -60,11 +61,17 @@ pub async fn change_settings(
             // and must not be refused because a check takes longer than an epoch.
             copied = (latest <= first_seen.get_or_insert(latest).next()).then_some(latest);
         }
+        let mut copied_object = None;
+        if systems.bucket {
+            let (named, newest) = (meta.query(LastObject).await, meta.query(JobState).await.newest_object());
+            // Likewise, no copy has an object that was named after this began.
+            copied_object = (newest <= *first_named.get_or_insert(named)).then_some(newest);
+        }
         let fits = match systems == Systems::default() {
             true => meta.query(LatestCheckpoint).await.map(|(_, generation)| generation),
             false => check(&to, systems).await.context("nothing was changed")?,
         };
-        match meta.execute(ChangeSettings { from: from.clone(), to: to.clone(), fits, copied }).await {
+        match meta.execute(ChangeSettings { from: from.clone(), to: to.clone(), fits, copied, copied_object }).await {
             Err(settings::Refusal::Overtaken) => {}
             outcome => return Ok(outcome.map(|()| (from, to))?),
         }

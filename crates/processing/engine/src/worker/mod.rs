@@ -5,6 +5,7 @@
 
 mod pace;
 mod peers;
+mod readback;
 mod share;
 mod snapshot;
 mod watchdog;
@@ -21,6 +22,7 @@ use weir_meta::Crowd;
 use weir_runtime::{Connection, Task, faults};
 
 use self::peers::Switchboard;
+use self::readback::Readback;
 use self::share::Share;
 pub(crate) use self::watchdog::Watchdog;
 use crate::protocol::{Deployment, Failure, Hello, Notice, Order, PeerMessage, Progress};
@@ -33,7 +35,8 @@ pub async fn work(environment: Environment, job: Job) -> anyhow::Result<Infallib
     let mut listener = host.listen_within(meta.realm(), address, link::LARGEST_MESSAGE).await?;
     let (newest, deployed, switchboard) = Default::default();
     let watchdog = Watchdog::start(&host, &meta);
-    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard, watchdog });
+    let readback = Readback::start(&environment);
+    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard, watchdog, readback });
     let mut feeding = pin!(worker.watchdog.keep_feeding(&host, &meta));
     loop {
         tokio::select! {
@@ -62,6 +65,7 @@ struct Worker {
     deployed: RefCell<Option<Deployed>>,
     switchboard: Rc<Switchboard>,
     watchdog: Arc<Watchdog>,
+    readback: Rc<Readback>,
 }
 
 struct Deployed {
@@ -133,6 +137,7 @@ impl Worker {
         }
         self.newest.set(generation);
         self.deployed.take();
+        self.readback.forget_readers();
         if let Some(workers) = deployment.crowd {
             self.environment.meta.set_crowd(Crowd(workers));
         }

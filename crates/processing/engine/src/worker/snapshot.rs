@@ -7,20 +7,24 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{FutureExt, LocalBoxFuture, try_join_all};
-use weir_catalog::extents::ExtentId;
 use weir_catalog::job::Epoch;
-use weir_runtime::{Host, Task, faults};
+use weir_runtime::{Host, Moment, Task, faults};
 use weir_state::{AddedFields, Holds};
+use weir_store::{Rider, piggyback};
 
 use super::Reporter;
+use crate::Environment;
 use crate::checkpoint::{Fingerprints, Offsets, Transaction, WorkerSnapshot};
 use crate::dataflow::{Context, Dataflow, Saved, States, save};
 use crate::layout::added_fields_part;
 use crate::protocol::{Deployment, Failure, Progress, SnapshotCost};
 use crate::report::{Counts, Holdup, StoppedView};
 use crate::time::Position;
+
+/// The least and the most for which a checkpoint waits for the bucket, before it writes to the stores instead.
+const LEAST_BUCKET_PATIENCE: Duration = Duration::from_millis(200);
+const MOST_BUCKET_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Loads this worker's keys of every piece of state.
 pub(super) async fn restore(context: &Context, states: &States, deployment: &Deployment) -> Result<(), Failure> {
@@ -75,6 +79,7 @@ pub(super) async fn restore(context: &Context, states: &States, deployment: &Dep
 pub(super) struct Snapshots {
     uploader: Rc<Uploader>,
     uploading: RefCell<Option<Task>>,
+    last_taken: Cell<Option<Moment>>,
 }
 
 struct Uploader {
@@ -98,14 +103,18 @@ struct Taken {
     stopped_views: Vec<StoppedView>,
     marks: Offsets,
     transaction: Transaction,
-    pre_commits: Vec<(String, LocalBoxFuture<'static, anyhow::Result<()>>)>,
+    pre_commits: Vec<PreCommit>,
+    rider: Rider,
 }
+
+/// With the name of its sink.
+type PreCommit = (String, LocalBoxFuture<'static, anyhow::Result<()>>);
 
 impl Snapshots {
     pub fn new(context: &Rc<Context>, reporter: Reporter) -> Snapshots {
         let (is_busy, writes_of_sinks, holds) = Default::default();
         let uploader = Uploader { context: context.clone(), reporter, is_busy, writes_of_sinks, holds };
-        Snapshots { uploader: Rc::new(uploader), uploading: RefCell::new(None) }
+        Snapshots { uploader: Rc::new(uploader), uploading: RefCell::new(None), last_taken: Cell::new(None) }
     }
 
     /// Fixes the offsets, the state and the output of `epoch`, and starts to make them durable.
@@ -114,6 +123,7 @@ impl Snapshots {
         assert!(!uploader.is_busy.replace(true), "{epoch} closed before the checkpoint before it was prepared");
         let host = uploader.context.environment.host.clone();
         let began = host.now();
+        self.limit_wait_for_bucket(began);
         let taken = uploader.fix(dataflow, epoch);
         let fixed = host.now();
 
@@ -131,6 +141,13 @@ impl Snapshots {
             }
         });
         self.uploading.replace(Some(task));
+    }
+
+    /// Output may lag by two intervals, and a record waits one of them for its barrier. The bucket gets half of the other.
+    fn limit_wait_for_bucket(&self, now: Moment) {
+        let Environment { bucket: Some(bucket), settings, .. } = &self.uploader.context.environment else { return };
+        let interval = self.last_taken.replace(Some(now)).map_or(settings.interval, |last| now - last);
+        bucket.set_patience((interval / 2).clamp(LEAST_BUCKET_PATIENCE, MOST_BUCKET_PATIENCE));
     }
 
     pub fn is_uploading(&self) -> bool {
@@ -160,15 +177,35 @@ impl Uploader {
         let fingerprints = dataflow.inputs.iter().map(|(name, it)| (name.to_string(), it.fingerprints())).collect();
         let transaction =
             Transaction { generation: self.reporter.generation, epoch, writer: self.context.here.0 as u32 };
-        let pre_commits =
-            dataflow.outline.sinks.iter().map(|(name, sink)| (name.clone(), sink.pre_commit(transaction)));
+        let (pre_commits, rider) = self.begin_pre_commits(dataflow, transaction);
         let (states, counts) = (dataflow.states.clone(), dataflow.outline.chart.take_counts());
         let clock = self.context.clock.position();
         let holdups = dataflow.timed_sources.iter().flat_map(|source| source.take_holdups()).collect();
-        let (stopped_views, pre_commits) =
-            (dataflow.outline.chart.stopped_views.borrow().clone(), pre_commits.collect());
+        let stopped_views = dataflow.outline.chart.stopped_views.borrow().clone();
         let marks = dataflow.outline.chart.marks.take();
-        Taken { offsets, fingerprints, states, clock, counts, holdups, stopped_views, marks, transaction, pre_commits }
+        Taken {
+            offsets,
+            fingerprints,
+            states,
+            clock,
+            counts,
+            holdups,
+            stopped_views,
+            marks,
+            transaction,
+            pre_commits,
+            rider,
+        }
+    }
+
+    /// The state goes with the ledger's rows, unless only one of the two belongs in the bucket.
+    fn begin_pre_commits(&self, dataflow: &Dataflow, transaction: Transaction) -> (Vec<PreCommit>, Rider) {
+        let (environment, (rider, carrier)) = (&self.context.environment, piggyback());
+        environment.carrier.set((environment.bucket.is_none() || environment.has_rows_in_bucket()).then_some(carrier));
+        let begun = dataflow.outline.sinks.iter().map(|(name, sink)| (name.clone(), sink.pre_commit(transaction)));
+        let begun = begun.collect();
+        environment.carrier.take();
+        (begun, rider)
     }
 
     /// Also says how many bytes of tables that wrote.
@@ -184,6 +221,7 @@ impl Uploader {
             marks,
             transaction,
             pre_commits,
+            rider,
         } = taken;
         faults::crash_point("worker-before-snapshot");
         let pre_commits =
@@ -200,11 +238,10 @@ impl Uploader {
             self.writes_of_sinks.update(|count| Some(count? + writes.get() - before));
             outcome
         });
-        let saving = save(&self.context, &states).inspect(|_| self.writes_of_sinks.set(Some(0)));
+        let saving = save(&self.context, &states, Some(rider)).inspect(|_| self.writes_of_sinks.set(Some(0)));
         let (saved, transactions) = futures::try_join!(saving, pre_commits)?;
         self.writes_of_sinks.take();
         self.hold(transaction.epoch, &saved.holds);
-        let sample = if saved.table_bytes == 0 { self.write_sample(transaction.epoch).await } else { None };
         faults::crash_point("worker-after-snapshot");
         let (state, seen) = (saved.parts, self.context.environment.meta.seen());
         Ok((
@@ -215,7 +252,7 @@ impl Uploader {
                 state,
                 clock,
                 counts,
-                sample,
+                sample: None,
                 holdups,
                 seen,
                 stopped_views,
@@ -223,15 +260,6 @@ impl Uploader {
             },
             saved.table_bytes,
         ))
-    }
-
-    /// Without a new object of this worker's to look for, the coordinator would not notice that they use different
-    /// servers. Nor would a copy of the cluster see that an idle job has gone on.
-    async fn write_sample(&self, epoch: Epoch) -> Option<ExtentId> {
-        let written = self.context.environment.bucket.as_ref()?.write_parts(&[Bytes::from_static(b"a sample")]).await;
-        let sample = written.span.extent;
-        self.hold(epoch, &Holds::of(written));
-        Some(sample)
     }
 
     fn hold(&self, epoch: Epoch, holds: &Holds) {

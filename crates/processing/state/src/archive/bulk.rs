@@ -44,7 +44,7 @@ impl<K: Key, V: Data> BulkWriter<K, V> {
         BulkWriter {
             storage: storage.clone(),
             range,
-            writer: RunWriter::new(&schema, storage.files.writer().into(), options.part_bytes, None),
+            writer: RunWriter::new(&schema, storage.files.writer(crate::Haste::Epoch).into(), options.part_bytes, None),
             token: range.first,
             entries: Vec::new(),
             bytes: Vec::new(),

@@ -19,7 +19,7 @@ use super::run::Run;
 use super::summary::{Summary, deadline_of_slot, replaced_share};
 use super::tree::Tree;
 use super::writer::{Caching, RunWriter};
-use crate::{FileWriter, StateError};
+use crate::{FileWriter, Haste, StateError};
 
 /// Small merges go on while a large one takes its minutes.
 pub const LANES: usize = 2;
@@ -40,7 +40,7 @@ struct Plan {
 }
 
 pub async fn run(tree: Rc<Tree>) {
-    let short_lived: Rc<dyn FileWriter> = tree.storage.files.writer().into();
+    let short_lived: Rc<dyn FileWriter> = tree.storage.files.writer(Haste::Background).into();
     loop {
         // Waiting first leaves a restored worker to its catching up.
         tree.runs_changed.notified().await;
@@ -49,7 +49,7 @@ pub async fn run(tree: Rc<Tree>) {
             let inputs = plan.layers.concat();
             inputs.iter().for_each(|run| run.is_being_merged.set(true));
             let is_large = bytes_of(&inputs) >= LONG_LIVED_PARTS * tree.options.part_bytes as u64;
-            let file = if is_large { tree.storage.files.writer().into() } else { short_lived.clone() };
+            let file = if is_large { tree.storage.files.writer(Haste::Background).into() } else { short_lived.clone() };
             match merge(&tree, &plan, file).await {
                 Ok(output) => replace(&tree, &inputs, output),
                 Err(error) => {

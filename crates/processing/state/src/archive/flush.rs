@@ -14,13 +14,13 @@ use super::position::Position;
 use super::run::{Probe, Run};
 use super::tree::Tree;
 use super::writer::{Caching, RunWriter};
-use crate::FileWriter;
+use crate::{FileWriter, Haste};
 
 const ENTRIES_BETWEEN_YIELDS: usize = 16_384;
 
 pub async fn run(tree: Rc<Tree>) {
     // These runs are soon merged away, so they share extents with nothing that lives long.
-    let file: Rc<dyn FileWriter> = tree.storage.files.writer().into();
+    let file: Rc<dyn FileWriter> = tree.storage.files.writer(Haste::Epoch).into();
     loop {
         let Some(buffer) = tree.frozen.borrow().front().map(|frozen| frozen.buffer.clone()) else {
             tree.froze.notified().await;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tokio::sync::Mutex;
 use weir_catalog::extents::{BLOCK_BYTES, ExtentId, Span};
 use weir_runtime::faults::{planted, reached};
+use weir_store::{Rider, Written};
 
 use crate::{FileWriter, Holds, StateError, Storage};
 
@@ -60,7 +61,9 @@ type Writer = LazyCell<Box<dyn FileWriter>, Box<dyn FnOnce() -> Box<dyn FileWrit
 /// All blobs of one worker.
 pub(crate) struct Blobs {
     storage: Storage,
-    writer: Mutex<Writer>,
+    writer: Writer,
+    /// Each flush has it until its bytes are durable, so whoever gets it knows that all earlier ones are.
+    turn: Mutex<()>,
     /// What has outlived its neighbours is likely to live on, so it gets extents of its own.
     mover: Writer,
     all: RefCell<Vec<Weak<RefCell<Location>>>>,
@@ -79,7 +82,8 @@ impl Blobs {
         let (all, unwritten, put_bytes, flushed_bytes, written_bytes, ends) = Default::default();
         Blobs {
             storage: storage.clone(),
-            writer: writer.into(),
+            writer,
+            turn: Mutex::new(()),
             mover,
             all,
             unwritten,
@@ -106,11 +110,28 @@ impl Blobs {
 
     /// Makes all that has been put durable.
     pub async fn flush(&self) {
-        let writer = self.writer.lock().await;
-        let (blobs, put_bytes) = (alive(&self.unwritten.take()), self.put_bytes.get());
-        let parts = Vec::from_iter(blobs.iter().filter_map(Blob::unwritten));
-        self.write(&writer, &blobs, parts).await;
+        let _turn = self.turn.lock().await;
+        let put_bytes = self.put_bytes.get();
+        self.write_unwritten(None).await;
         self.flushed_bytes.set(put_bytes);
+    }
+
+    /// The same for a snapshot. It writes beside any flush that is under way, and as `rider` if it can.
+    pub async fn flush_at_once(&self, rider: Option<Rider>) {
+        let put_bytes = self.put_bytes.get();
+        let (_turn, ()) = futures::join!(self.turn.lock(), self.write_unwritten(rider));
+        self.flushed_bytes.update(|flushed| flushed.max(put_bytes));
+    }
+
+    async fn write_unwritten(&self, rider: Option<Rider>) {
+        let blobs = alive(&self.unwritten.take());
+        let parts = Vec::from_iter(blobs.iter().filter_map(Blob::unwritten));
+        if let Some(rider) = rider.filter(|_| !blobs.is_empty())
+            && let Some(Written { span, hold }) = rider.ride(&parts).await
+        {
+            return self.place(&blobs, span, Holds::of(hold));
+        }
+        self.write(&self.writer, &blobs, parts).await;
     }
 
     /// The bytes of each of `blobs`.
@@ -162,10 +183,14 @@ impl Blobs {
     }
 
     async fn write(&self, writer: &Writer, blobs: &[Blob], parts: Vec<Bytes>) {
-        if blobs.is_empty() {
-            return;
+        if !blobs.is_empty() {
+            let (span, holds) = writer.write(&parts).await;
+            self.place(blobs, span, holds);
         }
-        let ((span, holds), mut start) = (writer.write(&parts).await, 0);
+    }
+
+    fn place(&self, blobs: &[Blob], span: Span, holds: Holds) {
+        let mut start = 0;
         self.note_end(span);
         let holds = if planted("page-holds-no-extent") { Holds::default() } else { holds };
         for blob in blobs {

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use tokio::sync::Notify;
 use weir_runtime::Task;
 use weir_runtime::faults::{planted, reached};
+use weir_store::Rider;
 
 use super::blobs::Blobs;
 use super::{PageUsage, Pages, Residency};
@@ -227,7 +228,12 @@ impl Budget {
 
     /// Makes the [snapshots](crate::Table::snapshot) of all tables durable. Says how many bytes were written since the last.
     pub async fn flush(&self) -> u64 {
-        self.blobs.flush().await;
+        self.flush_as(None).await
+    }
+
+    /// The same, in another's write if that takes `rider` along.
+    pub async fn flush_as(&self, rider: Option<Rider>) -> u64 {
+        self.blobs.flush_at_once(rider).await;
         let blobs = self.blobs.clone();
         self.start_unless_running(&self.compacting, async move { blobs.compact().await });
         self.blobs.written_bytes.take()

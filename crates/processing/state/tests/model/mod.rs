@@ -53,7 +53,7 @@ struct Owner<K, V> {
 impl<K: Key, V: weir_state::Data> Owner<K, V> {
     fn restore(world: &World, bytes: usize, range: TokenRange, manifests: &[TableManifest]) -> Owner<K, V> {
         let files = world.files.clone();
-        let budget = Budget::new(&world.storage, bytes, move || files.writer());
+        let budget = Budget::new(&world.storage, bytes, move || files.writer(weir_state::Haste::Epoch));
         let pages = Pages::new(&budget, "operator", range, Residency::WhileThereIsRoom);
         let table = Table::new(&pages, "table", heap_bytes);
         Table::restore(&table, manifests);

@@ -24,8 +24,10 @@ fn what_the_first_release_saved_is_read_as_it_was_written_or_as_it_was_read_then
     simulate(1, async |simulation| {
         let (world, (key, value), mut saved) = (World::new(&simulation, 1 << 20), (7u32, 99u64), Vec::new());
         encode(&(key, value), &mut saved);
-        let ((span, _hold), token) =
-            (world.files.writer().write(&[saved.clone().into()]).await, key.token(&world.tokenizer));
+        let ((span, _hold), token) = (
+            world.files.writer(weir_state::Haste::Epoch).write(&[saved.clone().into()]).await,
+            key.token(&world.tokenizer),
+        );
         let (storage, range) = (&world.storage, TokenRange::ALL);
         let with_drift = |drift: u64| -> [TableManifest; 1] {
             let section = (Token(u64::MAX), 0u64, 1u64, span.length, (token.0 ^ token.0 >> 32) as u32, drift);

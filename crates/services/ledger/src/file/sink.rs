@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use weir_catalog::extents::Span;
-use weir_store::{Appender, Written};
+use weir_store::{Appender, Carried, Carrier, Written};
 
 use super::index::encode_index;
 use super::{EncodedFile, Listed};
@@ -20,11 +20,6 @@ pub(crate) struct FileSink<'a> {
     written: Vec<Written>,
 }
 
-enum Confirmation {
-    Now,
-    Later,
-}
-
 impl<'a> FileSink<'a> {
     pub fn new(appender: &'a Appender) -> Self {
         Self { appender, waiting: Vec::new(), waiting_bytes: 0, files: Vec::new(), written: Vec::new() }
@@ -35,7 +30,7 @@ impl<'a> FileSink<'a> {
         self.waiting.push(bytes);
         self.files.push(listed);
         if self.waiting_bytes >= APPEND_BYTES {
-            self.append(Confirmation::Now).await;
+            self.append().await;
         }
     }
 
@@ -52,14 +47,22 @@ impl<'a> FileSink<'a> {
 
     /// Makes all that was pushed durable, and returns the files pushed since the last call, in order.
     pub async fn finish(&mut self) -> Vec<Listed> {
-        self.append(Confirmation::Now).await;
+        self.append().await;
         std::mem::take(&mut self.files)
     }
 
-    /// As [`Self::finish`], but leaves it to the caller's own command to confirm the last append.
-    pub async fn stage(&mut self) -> Vec<Listed> {
-        self.append(Confirmation::Later).await;
-        std::mem::take(&mut self.files)
+    /// As [`Self::finish`], but leaves it to the caller's own command to confirm the last append, which the
+    /// rider of `carrier` may share.
+    pub async fn stage(&mut self, carrier: Option<Carrier>) -> (Vec<Listed>, Option<Carried>) {
+        if self.waiting.is_empty() {
+            return (std::mem::take(&mut self.files), None);
+        }
+        let (written, carried) = match carrier {
+            Some(carrier) => carrier.stage(self.appender, &self.waiting).await,
+            None => (self.appender.stage_parts(&self.waiting).await, None),
+        };
+        self.place(written);
+        (std::mem::take(&mut self.files), carried)
     }
 
     /// Every append so far.
@@ -72,14 +75,14 @@ impl<'a> FileSink<'a> {
         self.written
     }
 
-    async fn append(&mut self, confirmation: Confirmation) {
-        if self.waiting.is_empty() {
-            return;
+    async fn append(&mut self) {
+        if !self.waiting.is_empty() {
+            let written = self.appender.write_parts(&self.waiting).await;
+            self.place(written);
         }
-        let written = match confirmation {
-            Confirmation::Now => self.appender.write_parts(&self.waiting).await,
-            Confirmation::Later => self.appender.stage_parts(&self.waiting).await,
-        };
+    }
+
+    fn place(&mut self, written: Written) {
         let (first, mut start) = (self.files.len() - self.waiting.len(), 0);
         for Listed { file, .. } in &mut self.files[first..] {
             file.span = written.span.slice(start..start + file.span.length);

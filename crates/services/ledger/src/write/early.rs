@@ -54,7 +54,7 @@ impl Ledger {
     /// Fails if no store has one of the early `appends` any more, though the catalog would still take it.
     pub(super) async fn find_early(&self, appends: &[Span]) -> Result<(), Refusal> {
         let lasts = appends.chunk_by(|one, next| one.extent == next.extent).filter_map(<[Span]>::last);
-        for span in lasts {
+        for span in lasts.filter(|span| !span.extent.is_object()) {
             let length = span.length.min(1);
             self.store
                 .read(Span { offset: span.offset + (span.length - length), length, ..*span })

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use weir_catalog::ledger::Retention;
 use weir_runtime::Moment;
-use weir_store::{Appender, AppenderOptions, ExtentId, Store};
+use weir_store::{Appender, AppenderOptions, ExtentId};
 
 /// The limits on an extent, however long changes are kept.
 pub(crate) const EXTENTS: AppenderOptions =
@@ -28,8 +28,8 @@ struct Use {
 }
 
 impl Extents {
-    pub fn new(store: &Store) -> Self {
-        Self { appender: store.appender(EXTENTS), current: Cell::new(None) }
+    pub fn new(appender: Appender) -> Self {
+        Self { appender, current: Cell::new(None) }
     }
 
     /// Notes that another epoch was prepared, and which extent it wrote to last, if it wrote at all.

@@ -27,7 +27,7 @@ use weir_catalog::ledger::{
 use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_runtime::faults::{crash_point, reached};
-use weir_store::Store;
+use weir_store::{Carried, Carrier, Haste, Store};
 
 use crate::ReadError;
 use crate::file::{Contents, FILE_ROWS, FileSink, Listed};
@@ -52,7 +52,13 @@ type Chains = BTreeMap<String, ChainEnds>;
 impl Ledger {
     /// The ledger of the cluster that `meta` belongs to.
     pub fn new(host: Host, meta: Meta, store: Store) -> Self {
-        Self { host, meta, extents: Rc::new(Extents::new(&store)), store, chains: Rc::default() }
+        Self { host, meta, extents: Rc::new(Extents::new(store.appender(EXTENTS))), store, chains: Rc::default() }
+    }
+
+    /// Has its files go to [the bucket first](weir_store::Appender::bucket_first).
+    pub fn bucket_first(self) -> Self {
+        let appender = self.store.appender(EXTENTS).bucket_first(Haste::Epoch).for_ledger();
+        Self { extents: Rc::new(Extents::new(appender)), ..self }
     }
 
     /// Creates a table, unless the same one exists.
@@ -70,6 +76,16 @@ impl Ledger {
     /// On success the transaction is durable, and stays until it is committed or aborted. If two buffers write the
     /// same key of a table, the later wins.
     pub async fn prepare(&self, id: TransactionId, buffers: &[RowBuffer]) -> Result<(), Refusal> {
+        self.prepare_carrying(id, buffers, None).await
+    }
+
+    /// The same, in one write with the bytes of the rider of `carrier`.
+    pub async fn prepare_carrying(
+        &self,
+        id: TransactionId,
+        buffers: &[RowBuffer],
+        mut carrier: Option<Carrier>,
+    ) -> Result<(), Refusal> {
         let buffers: Vec<_> = buffers.iter().filter(|buffer| buffer.rows() > 0).collect();
         for schema in buffers.iter().map(|buffer| buffer.schema()) {
             schema.validate().map_err(|problem| Refusal::InvalidSchema { table: schema.name.clone(), problem })?;
@@ -77,17 +93,18 @@ impl Ledger {
         let early = early_appends(&buffers);
         loop {
             let mut sink = FileSink::new(&self.extents.appender);
-            let staged = self.stage(&buffers, &mut sink).await;
-            let (tables, chains) =
+            let staged = self.stage(&buffers, &mut sink, carrier.take()).await;
+            let (tables, chains, carried) =
                 staged.map_err(|error| Refusal::Files(format!("parked rows cannot be read: {error}")))?;
             self.find_early(&early).await?;
             let written = [early.clone(), sink.written()].concat();
-            let last_extent = written.last().map(|span| span.extent);
+            let last_extent = written.last().map(|span| span.extent).filter(|extent| !extent.is_object());
 
             crash_point("ledger-before-prepare");
             match self.meta.execute(Prepare { id, tables, written }).await {
                 Ok(retention) => {
                     crash_point("ledger-after-prepare");
+                    carried.into_iter().for_each(Carried::confirm);
                     self.extents.roll_if_due(last_extent, retention, self.host.now());
                     self.chains.replace(chains);
                     return Ok(());
@@ -164,7 +181,8 @@ impl Ledger {
         &self,
         buffers: &[&RowBuffer],
         sink: &mut FileSink<'_>,
-    ) -> Result<(Vec<TableFiles>, Chains), ReadError> {
+        carrier: Option<Carrier>,
+    ) -> Result<(Vec<TableFiles>, Chains, Option<Carried>), ReadError> {
         let (mut earlier, mut parts) = (self.chains.take(), Vec::new());
         for buffer in buffers {
             let parts = parts.push_mut(Vec::new());
@@ -179,7 +197,8 @@ impl Ledger {
                 }
             }
         }
-        let mut staged = sink.stage().await.into_iter().peekable();
+        let (staged, carried) = sink.stage(carrier).await;
+        let mut staged = staged.into_iter().peekable();
         let (mut tables, mut chains) = (Vec::new(), Chains::new());
         for (buffer, parts) in buffers.iter().zip(parts) {
             let schema = buffer.schema();
@@ -195,7 +214,7 @@ impl Ledger {
                 }
             }
         }
-        Ok((tables, chains))
+        Ok((tables, chains, carried))
     }
 
     /// Sorts and encodes one part of a buffer. If it links any file to one of `ends`, an index follows the files.

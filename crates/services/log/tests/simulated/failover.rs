@@ -308,7 +308,12 @@ fn a_stored_batchs_retry_is_acknowledged_though_the_limit_has_been_lowered() {
         let from = world.cluster.query(ReadSettings).await.unwrap();
         let mut to = from.clone();
         to.log_limits.max_record_bytes = 8000;
-        world.cluster.meta.execute(ChangeSettings { from, to, fits: None, copied: None }).await.unwrap();
+        world
+            .cluster
+            .meta
+            .execute(ChangeSettings { from, to, fits: None, copied: None, copied_object: None })
+            .await
+            .unwrap();
         world.brokers.processes().iter().for_each(|broker| broker.start());
         let outcome = producer.flush().await;
         assert_eq!(world.values().await.len(), 1);

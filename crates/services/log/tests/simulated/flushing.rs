@@ -31,7 +31,12 @@ fn a_busy_broker_flushes_as_often_as_the_checkpoint_interval_calls_for() {
         for (interval_ms, expected) in [(10_000, 9..=11), (1000, 15..=17), (250, 25..=81), (60_000, 9..=11)] {
             let from = world.cluster.query(ReadSettings).await.unwrap();
             let to = Settings { interval: Duration::from_millis(interval_ms), ..from.clone() };
-            world.cluster.meta.execute(ChangeSettings { from, to, fits: None, copied: None }).await.unwrap();
+            world
+                .cluster
+                .meta
+                .execute(ChangeSettings { from, to, fits: None, copied: None, copied_object: None })
+                .await
+                .unwrap();
             for number in 0..300 {
                 if number == 100 {
                     flushes.set(0);

@@ -174,7 +174,12 @@ async fn set_retention(world: &World, age_ms: u64) {
     let from = world.cluster.query(ReadSettings).await.unwrap();
     let mut to = from.clone();
     to.log.retention.age_ms = age_ms;
-    world.cluster.meta.execute(ChangeSettings { from, to, fits: None, copied: None }).await.unwrap();
+    world
+        .cluster
+        .meta
+        .execute(ChangeSettings { from, to, fits: None, copied: None, copied_object: None })
+        .await
+        .unwrap();
 }
 
 #[test]

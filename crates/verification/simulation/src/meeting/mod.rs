@@ -133,6 +133,7 @@ impl World {
         let cluster = Rc::new(Cluster::start_read_by(simulation, shape, None).await);
         cluster.programs.install(None, job::job(false));
         let (model, memory, sightings, last_number, restored_epoch, vault, backups) = Default::default();
+        cluster.bucket.set_least_bytes(simulation.pick(&[0, 0, 100]));
         let (register, simulation) = (SimulatedBucket::new(simulation), simulation.clone());
         let world = World {
             simulation,

@@ -162,7 +162,7 @@ fn a_job_waits_for_state_that_is_damaged_or_really_gone_though_the_newest_object
         trial.expect_progress().await;
         simulation.sleep(SECOND * 10).await;
         let (bucket, way) = (&trial.cluster.bucket, simulation.seed() % 4);
-        bucket.set_away(true);
+        super::processes(&trial, "coordinator").iter().for_each(|process| process.stop());
         simulation.sleep(SECOND * 10).await;
         let job = trial.cluster.query(JobState).await;
         let (latest, newest) = (job.latest, format!("{:016x}", job.references().max().unwrap().0));
@@ -176,7 +176,6 @@ fn a_job_waits_for_state_that_is_damaged_or_really_gone_though_the_newest_object
         };
         let spoiled = sound.iter().zip(sound.values().cycle().skip(1)).filter_map(spoil).collect();
         bucket.with_contents(|contents| *contents = spoiled);
-        bucket.set_away(false);
         expect_refusal(&simulation, &trial, if way == 3 { "is missing" } else { "is damaged" }).await;
         assert_eq!(trial.cluster.query(JobState).await.latest, latest);
 

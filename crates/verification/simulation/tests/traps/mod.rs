@@ -5,6 +5,7 @@
 mod bucket;
 mod bucket_copies;
 mod bucket_incarnations;
+mod bucket_outages;
 mod decisions;
 mod lost_objects;
 mod offload;

@@ -55,10 +55,16 @@ fn a_successor_finishes_or_aborts_the_transactions_of_two_epochs() {
 #[test]
 fn the_completion_of_one_checkpoint_does_not_release_the_files_of_the_next() {
     let story = async |simulation: Simulation| {
+        // Pages then leave memory between barriers, and the worker has no more use for what a snapshot saved of them.
+        simulation.plant("tables-have-little-room");
         let trial = running(&simulation, Shape { has_bucket: true, ..breathless() }).await;
-        for _ in 0..3 {
+        for _ in 0..10 {
             let freezing = freeze_two_ahead(&simulation, &trial, "coordinator-after-decision");
             simulation.within(MINUTE, "two checkpoints to overlap", freezing).await.resume();
+            // A file that is released too early must have the time to die before the next decision names it.
+            let coordinator = strike(&simulation, "coordinator-before-decision", Process::pause).await;
+            simulation.sleep(SECOND / 2).await;
+            coordinator.resume();
         }
         simulation.sleep(SECOND).await;
         assert_eq!(simulation.times_reached("decision-names-deleted-extent"), 0, "a snapshot was released early");

@@ -200,7 +200,8 @@ pub(super) fn no_coordinator(overview: &Overview) -> Option<Finding> {
 pub(super) fn failing_job(overview: &Overview) -> Option<Finding> {
     let job = overview.job.as_ref()?;
     if let Some(problem) = &job.bucket_problem {
-        return Finding::new(format!("the bucket fails: {problem}"), "The job goes on once the bucket works again.");
+        let advice = "New data goes to the stores meanwhile. The job waits only if it has to read from the bucket.";
+        return Finding::new(format!("the bucket fails: {problem}"), advice);
     }
     if let Some(problem) = &job.problem {
         let advice = "It goes back to its last checkpoint and tries again by itself, and nothing is counted twice. If \

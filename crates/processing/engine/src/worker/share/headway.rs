@@ -70,9 +70,9 @@ impl Waits {
         let (is_in_doubt, environment) = (self.is_in_doubt.clone(), environment.clone());
         async move {
             is_in_doubt.set(true);
-            let (appender, parts) = (environment.depot().appender(AppenderOptions::default()), [PROBE.into()]);
+            let (appender, parts) = (environment.store.appender(AppenderOptions::default()), [PROBE.into()]);
             let (mut write, writes) = (pin!(appender.write_parts(&parts)), &environment.store.tally().writes);
-            // It is no step itself. A bucket may take it while the output waits for the stores.
+            // It is no step itself.
             poll_fn(|task| {
                 let before = writes.get();
                 let outcome = write.as_mut().poll(task);
