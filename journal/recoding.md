@@ -1,5 +1,7 @@
 # Recoding the log with a dictionary of keys
 
+Large flushes are now [coded from the start](coded-flushes.md), with this codec and these dictionaries. Only what would still shrink is written again.
+
 ## The problem
 
 With [columns](columns.md), a reading took 10.2 bytes in each of three copies, and 8 of those were its meter's id. Keeping that for 35 days was over half of the cost of a billion readings. The aim was 4.3 bytes a copy.

@@ -311,6 +311,8 @@ impl<'a> Run<'a> {
     fn observe(&mut self, is_at_commit: bool) -> Result<Sample> {
         // Asking would cost the voters a little.
         let may_have_recoded = self.set_up.1.elapsed() >= self.cluster.config().settings.recode_interval;
+        let asks = may_have_recoded || self.record.start.elapsed() < self.options.traffic.warmup();
+        let last_known = self.record.samples.last().map_or(self.set_up.0, |sample| sample.log);
         Ok(Sample {
             at: self.record.start.elapsed(),
             epoch: self.readers.newest.load(Relaxed),
@@ -319,7 +321,7 @@ impl<'a> Run<'a> {
             loopback_bytes: loopback_bytes().unwrap_or(0),
             sent: self.sent.sample(self.cluster)?,
             requests: self.requests.as_mut().map(|it| it.sample()).transpose()?.unwrap_or_default(),
-            log: if may_have_recoded { self.cluster.log_size()? } else { self.set_up.0 },
+            log: if asks { self.cluster.log_size()? } else { last_known },
         })
     }
 

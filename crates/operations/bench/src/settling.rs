@@ -5,6 +5,9 @@ use weir_cluster::{LogSize, Role};
 use crate::bench::Sample;
 use crate::sent::Purpose;
 
+/// One of them is in the writer's zone.
+const COPIES: f64 = 3.0;
+
 /// The work that was left after a run.
 pub(crate) struct Settling {
     /// With the set-up recoded, and before the first reading.
@@ -46,11 +49,23 @@ impl Settling {
         let records = |from: &Sample, to: &Sample| (to.log.recoded_offsets - from.log.recoded_offsets) as f64;
         let share = share_of(readings as f64 - records(first, last), records(before, recoded));
         add_work(last, before, recoded, share);
+        self.charge_keys(first, last, readings);
 
         let Some(offloaded) = offloaded else { return };
         let moved = |from: &Sample, to: &Sample| to.log.bucket_bytes as f64 - from.log.bucket_bytes as f64;
         let left = readings as f64 * self.kept().in_bucket - moved(first, last) - share * moved(before, recoded);
         add_work(last, recoded, offloaded, share_of(left, moved(recoded, offloaded)));
+    }
+
+    /// The measured readings are small thanks to the keys that were stored in the warm-up, so they bear their share of those.
+    fn charge_keys(&self, first: &Sample, last: &mut Sample, readings: u64) {
+        let stored = first.log.dictionary_bytes.saturating_sub(self.set_up.dictionary_bytes) as f64;
+        let records = (self.recoded.log.recoded_offsets - self.set_up.recoded_offsets) as f64;
+        let (bytes, total) =
+            (stored * share_of(readings as f64, records), last.sent.entry(Purpose::LogWrites).or_default());
+        total.bytes += COPIES * bytes;
+        total.between_zones += (COPIES - 1.0) * bytes;
+        last.usage.entry(Role::Store).or_default().disk_written_bytes += (COPIES * bytes) as u64;
     }
 
     /// What the brokers sent the stores to recode one record: in all, and between zones.

@@ -43,6 +43,7 @@ pub(crate) struct Broker {
     pub load: Load,
     pub history_patience: crate::history::Patience,
     pub dictionaries: crate::recoded::Dictionaries,
+    pub encoder: crate::recoded::Encoder,
     pub users_memory: Rc<CommonPool>,
     /// Tells waiting fetches that the view or the tail has changed.
     pub news: Notify,
@@ -96,6 +97,7 @@ impl Broker {
             load: Load::default(),
             history_patience: Default::default(),
             dictionaries: Default::default(),
+            encoder: Default::default(),
             users_memory: CommonPool::new(settings.users_bytes),
             news: Notify::new(),
             surveyed: Notify::new(),

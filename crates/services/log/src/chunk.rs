@@ -4,28 +4,46 @@
 
 use std::ops::Range;
 
-use weir_catalog::log::{Page, PartitionId, StagedPage, StagedPiece, StagedRange};
+use bytes::Bytes;
+use weir_catalog::log::{Coding, Page, PartitionId, StagedPage, StagedPiece, StagedRange};
 use weir_kafka::Coder;
-use weir_runtime::{Host, version::ClusterVersion};
+use weir_runtime::{Host, faults::reached};
 
 use crate::allowance::SLICE_WORK;
 use crate::history::encode_page;
 use crate::sequencer::{Placed, note};
 use crate::staging::ValidBatch;
+use crate::{
+    broker::Broker,
+    recoded::{self, Coded},
+};
 
 /// A read takes whole pieces, so batches stop being added to one at this size.
 pub(crate) const FULL_PIECE_BYTES: usize = 256 << 10;
 
-/// One flush's bytes, and what they are.
+/// One flush's batches, as consumers get them.
 #[derive(Default)]
 pub(crate) struct Chunk {
-    pub bytes: Vec<u8>,
-    pub ranges: Vec<StagedRange>,
+    bytes: Vec<u8>,
+    ranges: Vec<StagedRange>,
     /// For each of `ranges`, where the batches of each of its pieces lie.
-    pub batches: Vec<Vec<Range<usize>>>,
-    pub pages: Vec<StagedPage>,
+    batches: Vec<Vec<Range<usize>>>,
     coder: Coder,
     work_at_pause: usize,
+}
+
+/// A chunk that is ready to be written.
+pub(crate) struct Finished {
+    /// What the stores get: the pieces, coded where that pays, and then the pages.
+    pub stored: Vec<Bytes>,
+    pub ranges: Vec<StagedRange>,
+    pub pages: Vec<StagedPage>,
+    /// Whether over an eighth of that is keys which the dictionaries have yet to learn.
+    pub has_new_keys: bool,
+    /// The pieces as they decode.
+    pub plain: Bytes,
+    /// For each of `ranges`, where the batches of each of its pieces lie in that.
+    pub batches: Vec<Vec<Range<usize>>>,
 }
 
 impl Chunk {
@@ -45,7 +63,7 @@ impl Chunk {
         mut batches: &[&ValidBatch],
         now_ms: i64,
     ) {
-        self.ranges.push(StagedRange { partition, base_offset, pieces: Vec::new() });
+        self.ranges.push(StagedRange { partition, base_offset, pieces: Vec::new(), coding: None });
         self.batches.push(Vec::new());
         let mut offset = base_offset;
         while !batches.is_empty() {
@@ -80,11 +98,28 @@ impl Chunk {
         offset
     }
 
-    /// Pages come after all ranges.
-    pub fn add_pages(&mut self, pages: &[Page], version: ClusterVersion) {
-        for (staged, bytes) in pages.iter().map(|page| encode_page(page, version)) {
-            self.pages.push(staged);
-            self.bytes.extend(bytes);
+    /// Codes its pieces, and adds `pages`.
+    pub async fn finish(self, broker: &Broker, pages: &[Page]) -> Finished {
+        let Chunk { bytes, mut ranges, batches, .. } = self;
+        let plain = Bytes::from(bytes.into_boxed_slice());
+        let mut rest = plain.clone();
+        let mut cut = |range: &StagedRange| range.pieces.iter().map(|it| rest.split_to(it.bytes as usize)).collect();
+        let coded = recoded::encode(broker, ranges.iter().map(|range| (range.partition, cut(range))).collect()).await;
+
+        let (mut stored, mut unlearned) = (Vec::new(), 0);
+        for (range, Coded { pieces, dictionary, unlearned_bytes }) in ranges.iter_mut().zip(coded) {
+            let decoded_bytes = Vec::from_iter(range.pieces.iter().map(|piece| piece.bytes));
+            range.pieces.iter_mut().zip(&pieces).for_each(|(piece, bytes)| piece.bytes = bytes.len() as u32);
+            if range.pieces.iter().map(|piece| &piece.bytes).ne(&decoded_bytes) {
+                reached(if dictionary.is_empty() { "log-codes-flush" } else { "log-codes-flush-with-dictionary" });
+                range.coding = Some(Coding { decoded_bytes, dictionary });
+            }
+            stored.extend(pieces);
+            unlearned += unlearned_bytes;
         }
+        let has_new_keys = 8 * unlearned > stored.iter().map(Bytes::len).sum();
+        let (pages, bytes): (_, Vec<_>) = pages.iter().map(|page| encode_page(page, broker.meta.version())).unzip();
+        stored.extend(bytes.into_iter().map(Bytes::from));
+        Finished { stored, ranges, pages, has_new_keys, plain, batches }
     }
 }

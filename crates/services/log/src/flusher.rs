@@ -14,7 +14,11 @@ use weir_store::{Appender, Written};
 
 use crate::sequencer::{self, Draft, Fate, Misses, Sequencer};
 use crate::staging::Pending;
-use crate::{broker::Broker, chunk::Chunk, relay};
+use crate::{
+    broker::Broker,
+    chunk::{Chunk, Finished},
+    relay,
+};
 
 /// A smaller flush takes the time of its syncs, which more brokers would not shorten.
 const LARGE_FLUSH_BYTES: usize = 128 << 10;
@@ -39,7 +43,7 @@ struct Decision {
 
 pub(crate) async fn run(broker: Rc<Broker>) {
     let Broker { host, staging, cadence, settings, .. } = &*broker;
-    let appender = broker.store.appender(settings.extents);
+    let appenders = [(); 2].map(|()| broker.store.appender(settings.extents));
     let (mut pages, mut urgency, mut last_took) = (Vec::new(), Urgency::AtOnce, Duration::ZERO);
     let mut waiting = Waiting::new();
     loop {
@@ -63,7 +67,7 @@ pub(crate) async fn run(broker: Rc<Broker>) {
             continue;
         }
         staging.flushing_since.set(Some(began));
-        let refused = flush(&broker, &appender, decisions, max_record_bytes, &mut pages, urgency).await;
+        let refused = flush(&broker, &appenders, decisions, max_record_bytes, &mut pages, urgency).await;
         if !refused.is_empty() {
             decide_again(&broker, &mut waiting, refused).await;
         }
@@ -142,10 +146,12 @@ fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -
     decisions
 }
 
-/// Puts back the batches of ranges that the catalog did not take. The leader, the limit or the partition's end has changed.
+/// Puts back the batches of ranges that the catalog did not take. The leader, the limit or the partition's end has changed,
+/// or its dictionary has gone.
 async fn decide_again(broker: &Broker, waiting: &mut Waiting, refused: Vec<Decision>) {
     for Decision { partition, batches, .. } in refused {
         broker.sequencer.discard(partition);
+        broker.encoder.forget(partition);
         waiting.entry(partition).or_default().splice(..0, batches.into_iter().map(|(pending, _)| pending));
     }
     _ = broker.refresh_layout().await;
@@ -154,25 +160,27 @@ async fn decide_again(broker: &Broker, waiting: &mut Waiting, refused: Vec<Decis
 }
 
 /// Commits and answers `decisions`, with `pages`, and gives those that were not taken. It leaves the next flush's pages.
+///
+/// Flushes with many new keys go to the second of `appenders`. Only that one's extents are then worth recoding.
 async fn flush(
     broker: &Broker,
-    appender: &Appender,
+    appenders: &[Appender; 2],
     mut decisions: Vec<Decision>,
     max_record_bytes: usize,
     pages: &mut Vec<Page>,
     urgency: Urgency,
 ) -> Vec<Decision> {
     let (mut stamp, mut is_sure) = (broker.stamps.guess(broker), false);
-    let (bytes, written, Chunk { ranges, batches, pages: staged_pages, .. }) = loop {
+    let (appender, written, Finished { stored, ranges, pages: staged_pages, plain: bytes, batches, .. }) = loop {
         let writing = async {
-            let mut chunk = assemble(broker, &decisions, pages, stamp.appended_ms).await;
-            let bytes = Bytes::from(std::mem::take(&mut chunk.bytes).into_boxed_slice());
+            let chunk = assemble(broker, &decisions, stamp.appended_ms).await.finish(broker, pages).await;
+            let appender = &appenders[usize::from(chunk.has_new_keys)];
             // They came in once, and go out to two other machines.
-            broker.meta.vitals().carry(3 * bytes.len());
+            broker.meta.vitals().carry(chunk.plain.len() + 2 * size_of_all(&chunk.stored));
             if planted("log-acknowledges-early") {
                 decisions.iter_mut().flat_map(|it| it.batches.drain(..)).for_each(|(it, fate)| it.settle(fate));
             }
-            (bytes.clone(), stage(broker, appender, &bytes).await, chunk)
+            (appender, stage(broker, appender, &chunk.stored).await, chunk)
         };
         let checking = async { if is_sure { None } else { broker.stamps.correct(broker, stamp).await } };
         match futures::join!(checking, writing) {
@@ -183,7 +191,7 @@ async fn flush(
     let Stamp { era, appended_ms } = stamp;
     broker.sequencer.count_notes(ranges.iter().map(|range| range.pieces.len()).max().unwrap_or(0));
     let append = Append { chunk: Span::default(), max_record_bytes, appended_ms, era, ranges, pages: staged_pages };
-    let appended = commit(broker, appender, &bytes, written, append, urgency).await;
+    let appended = commit(broker, appender, &stored, written, append, urgency).await;
     *pages = appended.pages;
 
     let taken =
@@ -206,7 +214,7 @@ async fn flush(
     refused
 }
 
-async fn assemble(broker: &Broker, decisions: &[Decision], pages: &[Page], now_ms: i64) -> Chunk {
+async fn assemble(broker: &Broker, decisions: &[Decision], now_ms: i64) -> Chunk {
     let all = decisions.iter().flat_map(|decision| &decision.batches);
     let mut chunk = Chunk::with_room_for(all.map(|(pending, _)| &pending.batch));
     for Decision { partition, draft, batches } in decisions {
@@ -214,15 +222,18 @@ async fn assemble(broker: &Broker, decisions: &[Decision], pages: &[Page], now_m
             batches.iter().filter(|(_, fate)| matches!(fate, Fate::Appended(_))).map(|(pending, _)| &pending.batch);
         chunk.add_range(&broker.host, *partition, draft.base_offset, &Vec::from_iter(new), now_ms).await;
     }
-    chunk.add_pages(pages, broker.meta.version());
     chunk
 }
 
-async fn stage(broker: &Broker, appender: &Appender, bytes: &Bytes) -> Option<Written> {
+fn size_of_all(parts: &[Bytes]) -> usize {
+    parts.iter().map(Bytes::len).sum()
+}
+
+async fn stage(broker: &Broker, appender: &Appender, bytes: &[Bytes]) -> Option<Written> {
     crash_point("log-before-staging");
     let began = broker.host.now();
-    let written = if bytes.is_empty() { None } else { Some(appender.stage(bytes.clone()).await) };
-    if bytes.len() >= LARGE_FLUSH_BYTES {
+    let written = if bytes.is_empty() { None } else { Some(appender.stage_parts(bytes).await) };
+    if size_of_all(bytes) >= LARGE_FLUSH_BYTES {
         // One flush that waited for a failed store says nothing of the load.
         broker.load.add_writing((broker.host.now() - began).min(broker.settings.flush_interval));
     }
@@ -232,7 +243,7 @@ async fn stage(broker: &Broker, appender: &Appender, bytes: &Bytes) -> Option<Wr
 async fn commit(
     broker: &Broker,
     appender: &Appender,
-    bytes: &Bytes,
+    bytes: &[Bytes],
     mut written: Option<Written>,
     append: Append,
     urgency: Urgency,

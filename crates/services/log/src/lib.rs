@@ -6,7 +6,7 @@
 //! numbers from the stores.
 //!
 //! ```text
-//! Produce ─► validate ─► staging ─► flusher: sequencer ─► stores, then catalog ─► acknowledge
+//! Produce ─► validate ─► staging ─► flusher: sequencer, encoder ─► stores, then catalog ─► acknowledge
 //!                                      └─► tail ─► Fetch ◄─ history ◄─ catalog, index pages, stores
 //! ```
 
@@ -75,6 +75,8 @@ pub struct Settings {
     pub flush_interval: Duration,
     /// The size at which a flush starts at once.
     pub flush_bytes: usize,
+    /// A piece of a flush is coded if it has so many bytes of columns. Fewer would gain little more than its head takes.
+    pub least_coded_bytes: usize,
     /// From so many light producers on, their connections are read in rounds.
     pub crowd_connections: usize,
     /// A produce request of this size is worth checking on another core.
@@ -121,6 +123,7 @@ impl Settings {
             max_batch_bytes: 32 << 20,
             flush_interval: Duration::from_millis(200),
             flush_bytes: 4 << 20,
+            least_coded_bytes: 1 << 10,
             crowd_connections: 64,
             parallel_bytes: 64 << 10,
             parallel_after: Duration::from_millis(200),
@@ -161,6 +164,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _limiting = host.spawn(intake::follow_limit(broker.clone()));
     let _reading = host.spawn(rounds::run(broker.clone()));
     let _merging = host.spawn(sequencer::merger::run(broker.clone()));
+    let _learning = host.spawn(recoded::learner::run(broker.clone()));
     let _rewriting = host.spawn(rewriter::run(broker.clone()));
     let _handing_over = host.spawn(group::handover::run(broker.clone()));
     let _minding = host.spawn(stall::watch(broker.clone()));

@@ -220,6 +220,7 @@ fn draw_log(simulation: &Simulation) -> weir_log::Settings {
     weir_log::Settings {
         rewrite_interval: if recodes(simulation) { SECOND * 2 } else { usual.rewrite_interval },
         segment_bytes: if simulation.seed() % 5 == 1 { 8_000 } else { usual.segment_bytes },
+        least_coded_bytes: if simulation.seed() % 3 < 2 { 0 } else { usual.least_coded_bytes },
         merge_interval: Duration::from_millis(simulation.pick(&[500, 5_000])),
         cached_streams: simulation.pick(&[2, usual.cached_streams]),
         inline_streams: simulation.pick(&[0, usual.inline_streams]),

@@ -127,6 +127,12 @@ impl Extents {
         Vec::from_iter(self.extents.keys().copied()).into_iter().for_each(|id| self.count(id));
     }
 
+    /// Whether a store that is up has a sound copy of `extent`.
+    pub(crate) fn is_available(&self, extent: ExtentId) -> bool {
+        let mut copies = self.extents.get(&extent).into_iter().flat_map(|extent| &extent.copies);
+        copies.any(|copy| copy.state == CopyState::Sound && self.is_ready(copy.store))
+    }
+
     fn is_ready(&self, store: StoreId) -> bool {
         self.stores[store.index()].is_trusted() && self.unfit.get(&store) != Some(&Fitness::Down)
     }

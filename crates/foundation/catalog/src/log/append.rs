@@ -1,10 +1,12 @@
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 use weir_runtime::version::ClusterVersion;
 
 use super::index::{fold, full_pages};
 use super::{BrokerId, Log, Page, PartitionId, Stamp};
-use crate::extents::{Extents, Refusal, Span};
+use crate::extents::{ExtentId, Extents, Refusal, Span};
 use crate::{Catalog, Command, Context};
 
 /// Commits one flush of a broker. Until this is applied, the staged bytes are no part of the log.
@@ -42,6 +44,20 @@ pub struct StagedRange {
     /// None if the broker has refused every batch, and only needs to know that it was right to.
     #[serde(rename = "s")]
     pub pieces: Vec<StagedPiece>,
+    /// It is new in cluster version 3.
+    #[serde(rename = "c", default, skip_serializing_if = "Option::is_none")]
+    pub coding: Option<Coding>,
+}
+
+/// What the catalog must know of a range with coded pieces.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Coding {
+    /// The size of each piece once it is decoded. Retention, and every limit on memory, go by that.
+    #[serde(rename = "b")]
+    pub decoded_bytes: Vec<u32>,
+    /// Where the parts of the [dictionary](super::StoredDictionary) lie that they need.
+    #[serde(rename = "d")]
+    pub dictionary: BTreeSet<ExtentId>,
 }
 
 /// A part of a range that is small enough to be read whole. It gets an entry in the index.
@@ -92,6 +108,11 @@ impl StagedRange {
     fn bytes(&self) -> u64 {
         self.pieces.iter().map(|piece| u64::from(piece.bytes)).sum()
     }
+
+    fn decoded_sizes(&self) -> impl Iterator<Item = u64> {
+        let decoded = |place: usize| self.coding.as_ref()?.decoded_bytes.get(place).copied();
+        self.pieces.iter().enumerate().map(move |(place, piece)| decoded(place).unwrap_or(piece.bytes).into())
+    }
 }
 
 impl Command for Append {
@@ -114,10 +135,15 @@ impl Command for Append {
         if era > 0 {
             log.latest_stamp = log.latest_stamp.max(Stamp { era, appended_ms: self.appended_ms });
         }
-        let (mut are_taken, mut wasted_bytes) = (Vec::new(), 0);
+        let (mut are_taken, mut new_bytes) = (Vec::new(), self.pages.iter().map(|page| u64::from(page.bytes)).sum());
         for range in &self.ranges {
-            let is_taken = log.take(extents, range, rest.split_off_front(range.bytes()), broker, origin_ms, era);
-            wasted_bytes += if is_taken { 0 } else { range.bytes() };
+            let span = rest.split_off_front(range.bytes());
+            let is_taken = log.may_take(range, broker)
+                && range.coding.iter().all(|coding| log.keep_keys(extents, &coding.dictionary, context));
+            if is_taken {
+                log.take(extents, range, span, origin_ms, era);
+                new_bytes += range.decoded_sizes().sum::<u64>();
+            }
             are_taken.push(is_taken);
             let peak = range.pieces.iter().map(|piece| piece.max_timestamp).max();
             if let Some(peak) = peak.filter(|_| is_taken && plan.version >= ClusterVersion::THIRD) {
@@ -125,7 +151,7 @@ impl Command for Append {
             }
         }
         if chunk.length > 0 {
-            log.history.note_write(extents, chunk, wasted_bytes, context.index);
+            log.history.note_write(extents, chunk.extent, new_bytes, context.index);
         }
         for page in &self.pages {
             let span = rest.split_off_front(page.bytes.into());
@@ -142,17 +168,9 @@ impl Command for Append {
 }
 
 impl Log {
-    fn take(
-        &mut self,
-        extents: &mut Extents,
-        range: &StagedRange,
-        mut span: Span,
-        broker: Option<BrokerId>,
-        origin_ms: i64,
-        era: u32,
-    ) -> bool {
+    fn may_take(&self, range: &StagedRange, broker: Option<BrokerId>) -> bool {
         // Another broker's range would be safe to take, but the leader's readers would not hear of it.
-        let partition = self.partitions.get_mut(range.partition.0 as usize).filter(|partition| !partition.is_output);
+        let partition = self.partitions.get(range.partition.0 as usize).filter(|partition| !partition.is_output);
         let Some(partition) = partition.filter(|partition| broker.is_some() && partition.leader == broker) else {
             reached("log-append-by-former-leader");
             return false;
@@ -161,17 +179,21 @@ impl Log {
             reached("log-refuses-stale-range");
             return false;
         }
-        extents.note_input(range.bytes());
-        for piece in &range.pieces {
+        true
+    }
+
+    fn take(&mut self, extents: &mut Extents, range: &StagedRange, mut span: Span, origin_ms: i64, era: u32) {
+        let partition = &mut self.partitions[range.partition.0 as usize];
+        for (piece, bytes) in range.pieces.iter().zip(range.decoded_sizes()) {
+            extents.note_input(bytes);
             partition.note_clock_error(origin_ms.saturating_sub(*self.clock_origin_ms.get_or_insert(origin_ms)));
             partition.eras.note(partition.bounds.end, era);
             let span = span.split_off_front(piece.bytes.into());
-            let offset = partition.push(span, piece.records, piece.max_timestamp);
+            let offset = partition.push(span, bytes, piece.records, piece.max_timestamp);
             if (1..=piece.bytes).contains(&piece.note_bytes) {
                 partition.sequences.add_note(extents, offset, Span { length: piece.note_bytes.into(), ..span });
             }
         }
-        true
     }
 
     pub(super) fn full_pages(&self, partition: PartitionId) -> impl Iterator<Item = Page> {

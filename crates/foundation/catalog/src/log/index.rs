@@ -160,12 +160,12 @@ impl Partition {
         }
     }
 
-    /// Adds a piece at the end, and gives its offset.
-    pub fn push(&mut self, span: Span, records: u32, max_timestamp: i64) -> i64 {
+    /// Adds a piece that decodes to so many `bytes` at the end, and gives its offset.
+    pub fn push(&mut self, span: Span, bytes: u64, records: u32, max_timestamp: i64) -> i64 {
         let base_offset = self.bounds.end;
         let next_offset = base_offset + i64::from(records);
         self.bounds.end = next_offset;
-        self.entries.push(Entry { level: 0, span, base_offset, next_offset, max_timestamp, bytes: span.length });
+        self.entries.push(Entry { level: 0, span, base_offset, next_offset, max_timestamp, bytes });
         base_offset
     }
 

@@ -10,6 +10,7 @@ mod clock_errors;
 mod config;
 mod coverage;
 mod deleted_topics;
+mod dictionaries;
 mod duplicates;
 mod gaps;
 mod groups;
@@ -44,11 +45,12 @@ use weir_runtime::version::ClusterVersion;
 
 use crate::sessions::{NodeId, Role};
 use crate::{Catalog, Context, Event};
-pub use append::{Append, Appended, StagedPage, StagedPiece, StagedRange};
+pub use append::{Append, Appended, Coding, StagedPage, StagedPiece, StagedRange};
 pub use clock_errors::{ClockErrors, ReadClockErrors, TakeLogTime};
 pub use config::{LEAST_COMPACTION_LAG_MS, TopicConfig};
 pub use coverage::Coverage;
 pub use deleted_topics::FormerPartitions;
+pub use dictionaries::{GrowDictionaries, ReadDictionaries, StoredDictionary};
 pub use duplicates::{CountDuplicates, Duplicates, ListDuplicates};
 pub use groups::{
     AskOfHold, AwaitsMembers, CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge,
@@ -66,7 +68,7 @@ pub use output::{
 };
 pub use peaks::ExpiredPeaks;
 pub use producers::{NewProducer, ProducerId, Producers, Provenance};
-pub use recoding::{DueRecodings, LogSize, MeasureLog, Recode, RecodedRange, Recoding, StoredDictionary, Unmoved};
+pub use recoding::{DueRecodings, LogSize, MeasureLog, Recode, RecodedRange, Recoding, Unmoved};
 pub(crate) use retention::LastWrite;
 pub use retention::Retention;
 pub use rosters::{Applicant, ListRosters, ReadRosters, Roster, RosterMember, RosterOutcome, RosterPhase, StoreRoster};

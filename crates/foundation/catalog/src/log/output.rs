@@ -181,12 +181,12 @@ impl JobCommand for CommitOutput {
         for OutputChunk { mut span, pieces } in
             transactions.iter().filter_map(|id| output.prepared.remove(id)).flatten()
         {
-            history.note_write(extents, span, 0, context.index);
+            history.note_write(extents, span.extent, span.length, context.index);
             extents.release(span.extent);
             for (id, piece) in pieces {
                 let span = span.split_off_front(piece.bytes.into());
                 if let Some(partition) = partitions.get_mut(id.0 as usize) {
-                    let offset = partition.push(span, piece.records, piece.max_timestamp);
+                    let offset = partition.push(span, span.length, piece.records, piece.max_timestamp);
                     if plan.version >= ClusterVersion::THIRD {
                         partition.note_peak(offset, piece.max_timestamp);
                     }

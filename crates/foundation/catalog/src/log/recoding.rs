@@ -1,7 +1,8 @@
 //! Moving records out of the extents that they were flushed to, into a third of the room.
 //!
 //! Every few minutes the catalog takes a [mark](super::retention) as the *goal*. Each leader recodes its partitions up to
-//! that, and once all have got there, the flushes before it are let go.
+//! that, and once all have got there, the flushes before it are let go. Most large flushes were coded well from the start.
+//! Those stay where they are, as [`Unmoved`] entries of new pages.
 //!
 //! Until then recoding only takes room, so a goal waits while the disks lack that. Its flushes may move to the bucket
 //! meanwhile, which makes room, and are then recoded from there.
@@ -14,14 +15,12 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::version::ClusterVersion;
 
 use super::index::{fold, full_pages};
-use super::{BrokerId, Entry, Page, Rewriting, StagedPage};
+use super::{BrokerId, Entry, Page, Rewriting, StagedPage, StoredDictionary};
 use crate::extents::{ExtentId, Span};
 use crate::{Catalog, Command, Context, Query};
-
-/// A dictionary serves for so long. Keys that no longer come then make room, and the others get their present order.
-const DICTIONARY_MS: u64 = 86_400_000;
 
 /// A partition's records after its segments, and before its flushes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,16 +29,8 @@ pub(super) struct Recoded {
     pub end: i64,
     /// Pages, in order of offset. Levels never rise from one to the next.
     pub entries: Vec<Entry>,
-    dictionary: Option<StoredDictionary>,
-}
-
-/// Where a partition's keys lie. Each piece names the parts that it needs, so the catalog knows only the newest dictionary.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StoredDictionary {
-    first_offset: i64,
-    began_ms: u64,
-    /// Oldest first.
-    pub parts: Vec<Span>,
+    /// The newest, which flushes use too.
+    pub dictionary: Option<StoredDictionary>,
 }
 
 /// Asks what a broker has to recode.
@@ -62,7 +53,7 @@ pub struct Recoding {
 impl Query for DueRecodings {
     type Reply = Vec<Recoding>;
 
-    fn answer(&self, Catalog { log, .. }: &Catalog) -> Vec<Recoding> {
+    fn answer(&self, Catalog { log, extents, .. }: &Catalog) -> Vec<Recoding> {
         let topics = log.layout.topics.values().map(|topic| (topic, log.needs_segments(&topic.config)));
         let due =
             topics.flat_map(|(topic, copies)| topic.ids().map(move |id| (id, copies))).filter_map(|(id, copies)| {
@@ -71,15 +62,10 @@ impl Query for DueRecodings {
                     .filter(|it| !copies || it.has_recoded_records() && !planted("log-waits-for-old-copies"))?;
                 let from = partition.start_of_flushes();
                 let to = log.history.goal_of(id).filter(|&to| from < to && !log.history.awaits_room)?;
-                // So the keys of deleted records go too, in the end.
-                let is_young = |it: &StoredDictionary| {
-                    partition.start_of_shared() <= it.first_offset && log.clock_ms - it.began_ms < DICTIONARY_MS
-                };
-                let new = StoredDictionary { first_offset: from, began_ms: log.clock_ms, parts: Vec::new() };
                 Some(Recoding {
                     work: Rewriting { partition: id, version: partition.segments.version, from, to, compaction: None },
                     bytes: partition.bytes_between(from, to),
-                    dictionary: partition.recoded.dictionary.clone().filter(is_young).unwrap_or(new),
+                    dictionary: log.dictionary_of(extents, id, from),
                     pages: full_pages(id, &partition.recoded.entries, log.policy.page_entries).collect(),
                 })
             });
@@ -102,6 +88,9 @@ pub struct RecodedRange {
     pub last_piece: Option<Span>,
     /// The dictionary that those need, if any.
     pub dictionary: Option<StoredDictionary>,
+    /// Whether the step has added no key to that. The partition's may have grown meanwhile, and then stays.
+    #[serde(default)]
+    pub has_no_new_keys: bool,
     /// What else the page refers to.
     pub unmoved: Unmoved,
     /// Those that were asked for, and where they are.
@@ -157,7 +146,8 @@ impl RecodedRange {
         let recoded = &mut partition.recoded;
         self.pages.iter().for_each(|(page, span)| fold(&mut recoded.entries, page, *span));
         recoded.entries.push(entry);
-        (recoded.end, recoded.dictionary) = (to, self.dictionary.or(recoded.dictionary.take()));
+        let dictionary = self.dictionary.filter(|_| !self.has_no_new_keys || plan.version < ClusterVersion::THIRD);
+        (recoded.end, recoded.dictionary) = (to, dictionary.or(recoded.dictionary.take()));
         partition.segments.version += 1;
         true
     }
@@ -187,6 +177,9 @@ pub struct LogSize {
     /// The part of `disk_bytes` that those take now.
     #[serde(default)]
     pub leaving_disk_bytes: u64,
+    /// One copy of each partition's newest dictionary.
+    #[serde(default)]
+    pub dictionary_bytes: u64,
 }
 
 impl Query for MeasureLog {
@@ -198,7 +191,9 @@ impl Query for MeasureLog {
         let with_sequences = BTreeSet::from_iter(log.references_of_sequences());
         let leaving = || own.difference(&with_sequences).copied().filter(|&extent| extents.is_leaving(extent));
         let offloaded = own.iter().copied().filter(|&extent| extents.is_offloaded(extent));
+        let parts = log.partitions.iter().flat_map(|it| &it.recoded.dictionary).flat_map(|it| &it.parts);
         LogSize {
+            dictionary_bytes: parts.map(|part| part.length).sum(),
             bucket_bytes: offloaded.map(|extent| extents.copy_bytes(extent)).sum(),
             leaving_bytes: leaving().map(|extent| extents.copy_bytes(extent)).sum(),
             leaving_disk_bytes: leaving().map(|extent| extents.disk_bytes(extent)).sum(),

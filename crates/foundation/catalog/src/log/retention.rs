@@ -19,7 +19,7 @@ use weir_runtime::faults::{planted, reached};
 use weir_runtime::version::ClusterVersion;
 
 use super::{Log, PartitionId, Topic, Unmoved, holds::HeldOffsets, index::Partition};
-use crate::extents::{ExtentId, Extents, Span};
+use crate::extents::{ExtentId, Extents};
 use crate::paged::PagedMap;
 
 /// How many marks span the retained log. Records outstay their time by about one such part.
@@ -101,7 +101,7 @@ impl Mark {
 }
 
 impl History {
-    /// For records that come under the cluster's retention after their marks have gone. Nothing more may be written.
+    /// For bytes that come under the cluster's retention without a flush. Nothing more may be written.
     pub fn demand_mark(&mut self) {
         self.bytes_written += 1;
     }
@@ -111,11 +111,16 @@ impl History {
         self.marks.iter().map(|mark| (mark.clock_ms, topic.ids().map(|id| mark.end_of(id)).collect()))
     }
 
-    /// Of `chunk`, `wasted_bytes` are of ranges that were not taken. They are no newer data, so they push no records out.
-    pub fn note_write(&mut self, extents: &mut Extents, chunk: Span, wasted_bytes: u64, command_index: u64) {
+    /// The write counts as `bytes`. Ranges that were not taken are no newer data, so they are to push no records out.
+    pub fn note_write(&mut self, extents: &mut Extents, extent: ExtentId, bytes: u64, command_index: u64) {
         // Each write counts for something, or no mark would follow it, and its extent could never expire.
-        self.bytes_written += (chunk.length - wasted_bytes).max(1);
-        self.keep(extents, chunk.extent, LastWrite { command_index, outlasts_recoding: false });
+        self.bytes_written += bytes.max(1);
+        self.keep(extents, extent, LastWrite { command_index, outlasts_recoding: false });
+    }
+
+    /// Keeps the `extent` of a dictionary for as long as the records up to that command.
+    pub fn note_keys(&mut self, extents: &mut Extents, extent: ExtentId, command_index: u64) {
+        self.keep(extents, extent, LastWrite { command_index, outlasts_recoding: true });
     }
 
     /// Keeps `extent`, if it lives, for as long as the records before the goal.

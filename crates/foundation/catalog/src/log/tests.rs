@@ -109,7 +109,7 @@ impl Fixture {
     /// One piece, at the partition's end.
     fn range(&self, partition: u32) -> StagedRange {
         let base_offset = self.catalog.log.partitions[partition as usize].bounds.end;
-        StagedRange { partition: PartitionId(partition), base_offset, pieces: vec![PIECE] }
+        StagedRange { partition: PartitionId(partition), base_offset, pieces: vec![PIECE], coding: None }
     }
 
     fn hold(&mut self, offset: i64) {

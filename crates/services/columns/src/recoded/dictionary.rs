@@ -223,15 +223,47 @@ impl Part {
 pub struct Dictionary {
     pub(super) numbers: Index<Vec<i64>>,
     pub(super) texts: Index<Texts>,
-    /// The memory that more keys may take.
-    pub(super) room: usize,
+    pub(super) room: Room,
+}
+
+/// The memory of a dictionary's keys.
+#[derive(Default)]
+pub(super) struct Room {
+    pub taken: usize,
+    pub most: usize,
+    /// See [`Dictionary::missed_bytes`].
+    pub missed: usize,
 }
 
 impl Dictionary {
     /// One that has all keys of `parts`, and takes more until they have `most_bytes` in all.
     pub fn new(parts: &[Arc<Part>], most_bytes: usize) -> Result<Dictionary, Malformed> {
-        let room = most_bytes.min(LARGEST_DICTIONARY).saturating_sub(parts.iter().map(|it| it.memory_bytes).sum());
-        Ok(Dictionary { numbers: Index::of(parts)?, texts: Index::of(parts)?, room })
+        let room = Room { taken: parts.iter().map(|it| it.memory_bytes).sum(), ..Room::default() };
+        let mut dictionary = Dictionary { numbers: Index::of(parts)?, texts: Index::of(parts)?, room };
+        dictionary.limit_to(most_bytes);
+        Ok(dictionary)
+    }
+
+    /// Has it take more keys until they have `most_bytes` in all.
+    pub fn limit_to(&mut self, most_bytes: usize) {
+        self.room.most = most_bytes.min(LARGEST_DICTIONARY);
+    }
+
+    /// From now on only the keys of `parts`, which are its first, are replaced with ids. It still takes others.
+    pub fn use_only(&mut self, parts: &[Arc<Part>]) {
+        self.numbers.usable = Some(Index::<Vec<i64>>::count_in(parts));
+        self.texts.usable = Some(Index::<Texts>::count_in(parts));
+        self.room.missed = 0;
+    }
+
+    /// The memory of its keys, without their index.
+    pub fn key_bytes(&self) -> usize {
+        self.room.taken
+    }
+
+    /// That of the keys which have come again since [`Self::use_only`], and were not among those that it may use.
+    pub fn missed_bytes(&self) -> usize {
+        self.room.missed
     }
 
     /// The part with all its keys that come after the `earlier` parts, unless there are none.
@@ -245,6 +277,8 @@ impl Dictionary {
 /// A hash table with open addressing. It is ours so that a look-up of many keys can wait for the memory of all at once.
 pub(super) struct Index<List> {
     pub list: List,
+    /// How many of those may be replaced with their ids, unless all may.
+    pub usable: Option<usize>,
     /// At most half of their slots are taken, so nearly all keys are in the first group that is tried.
     groups: Vec<Group>,
     /// Nobody can aim at its collisions, and no id depends on its seed.
@@ -295,7 +329,8 @@ impl Group {
 
 impl<List: KeyList> Index<List> {
     fn of(parts: &[Arc<Part>]) -> Result<Index<List>, Malformed> {
-        let mut index = Index { list: List::default(), groups: Vec::new(), hasher: RandomState::default() };
+        let mut index =
+            Index { list: List::default(), usable: None, groups: Vec::new(), hasher: RandomState::default() };
         for run in parts.iter().map(|part| List::of(part)) {
             require(run.first_id == index.list.count())?;
             run.keys().for_each(|key| index.list.add(key));
@@ -308,9 +343,12 @@ impl<List: KeyList> Index<List> {
         parts.iter().map(|part| List::of(part).list.count()).sum()
     }
 
-    /// Appends the id of each of `keys` to `ids`, or calls `lacks` with its place if it has none by then.
+    /// Appends the id of each of `keys` to `ids`, or calls `lacks` with its place if it has no usable one by then.
+    ///
+    /// That is also told whether the key is in the list all the same.
     #[inline(always)]
-    pub fn find_each(&mut self, keys: &List, ids: &mut Vec<i64>, mut lacks: impl FnMut(&mut Self, usize)) {
+    pub fn find_each(&mut self, keys: &List, ids: &mut Vec<i64>, mut lacks: impl FnMut(&mut Self, usize, bool)) {
+        let usable = self.usable.unwrap_or(usize::MAX);
         let hashes = Vec::from_iter(keys.keys(0..keys.count()).map(|key| self.hasher.hash_one(key)));
         for (start, hashes) in (0..).step_by(STRIDE).zip(hashes.chunks(STRIDE)) {
             let mut guesses = [0; STRIDE];
@@ -323,8 +361,8 @@ impl<List: KeyList> Index<List> {
                 let key = keys.key(place);
                 let is_right = guess < self.list.count() && self.list.key(guess) == key;
                 match if is_right { Some(guess) } else { self.find(hash, key) } {
-                    Some(id) => ids.push(id as i64),
-                    None => lacks(self, place),
+                    Some(id) if id < usable => ids.push(id as i64),
+                    found => lacks(self, place, found.is_some()),
                 }
             }
         }

@@ -4,14 +4,14 @@
 //! written as its distance from the middle of its neighbours', around the circle of all ids.
 //!
 //! ```text
-//! the dictionary's size before these keys | marks | hot ids | centres | distances | the keys that it had no room for
+//! the dictionary's size before these keys | marks | hot ids | centres | distances | the keys that have no id
 //! ```
 
 use std::sync::Arc;
 
 use weir_runtime::faults::planted;
 
-use super::dictionary::{Index, KeyList, Part, Run};
+use super::dictionary::{Index, KeyList, Part, Room, Run};
 use super::lists::{Lists, put_numbers, sample, spread};
 use crate::Malformed;
 use crate::wire::{put_count, take_count};
@@ -36,23 +36,29 @@ const HOT_REPEATS: usize = 6;
 pub(super) fn write<List: KeyList>(
     keys: &List,
     index: &mut Index<List>,
-    room: &mut usize,
+    room: &mut Room,
     output: &mut Vec<u8>,
 ) -> bool {
-    put_count(index.list.count(), output);
+    let usable = |index: &Index<List>| index.usable.unwrap_or(index.list.count());
+    put_count(usable(index), output);
     let (mut marks, mut known, mut left_out) = (vec![KNOWN; keys.count()], Vec::new(), List::default());
     known.reserve(keys.count());
-    index.find_each(keys, &mut known, |index, place| {
-        if let Some(left) = room.checked_sub(List::memory_bytes(keys.key(place))) {
-            index.add(keys.key(place));
-            (marks[place], *room) = (NEW, left);
-        } else {
-            left_out.add(keys.key(place));
-            marks[place] = LEFT_OUT;
+    index.find_each(keys, &mut known, |index, place, is_listed| {
+        let (key, bytes) = (keys.key(place), List::memory_bytes(keys.key(place)));
+        let is_added = !is_listed && room.taken + bytes <= room.most;
+        if is_added {
+            index.add(key);
+            room.taken += bytes;
+        } else if is_listed {
+            room.missed += bytes;
+        }
+        marks[place] = if is_added && index.usable.is_none() { NEW } else { LEFT_OUT };
+        if marks[place] == LEFT_OUT {
+            left_out.add(key);
         }
     });
     let hot = mark_hot(&mut marks, &mut known);
-    let centres = subtract_centres(&mut known, index.list.count() as i64);
+    let centres = subtract_centres(&mut known, usable(index) as i64);
     [marks, hot, centres, known].iter().for_each(|list| put_numbers(list, output));
     left_out.write(0..left_out.count(), output);
     left_out.count() < keys.count()
@@ -110,6 +116,7 @@ pub(super) fn read<List: KeyList>(lists: &mut Lists<'_>, parts: &[Arc<Part>]) ->
     let has_no_new = are_all_known || planted("columns-miscount-ids");
     let added = if has_no_new { 0 } else { marks.iter().filter(|&&mark| mark == NEW).count() };
     let circle = next_id + added as i64;
+    ids.iter_mut().take(usize::from(planted("columns-shift-ids"))).for_each(|id| *id += 1);
     for (group, centre) in ids.chunks_mut(GROUP).zip(centres) {
         group.iter_mut().for_each(|id| *id = wrap(id.wrapping_add(centre), circle));
     }

@@ -1,5 +1,9 @@
-//! Reads pieces that the [rewriter](crate::rewriter) has recoded, and keeps the dictionaries that they need.
+//! Pieces that are coded with a dictionary of keys: by the [`encoder`] as they are flushed, or by the
+//! [rewriter](crate::rewriter) later. This module decodes them, and keeps the parts of dictionaries that they need.
 
+mod encoder;
+pub(crate) mod keys;
+pub(crate) mod learner;
 pub(crate) mod piece;
 
 use std::collections::BTreeMap;
@@ -13,11 +17,10 @@ use weir_catalog::extents::Span;
 use weir_columns::recoded::Part;
 use weir_runtime::{Moment, faults::reached};
 
+pub(crate) use self::encoder::{Coded, Encoder, encode};
 use self::piece::Head;
 use crate::broker::Broker;
 
-/// The dictionaries of one topic's partitions have this much in all: 67 million keys that are numbers.
-pub(crate) const TOPIC_DICTIONARY_BYTES: usize = 512 << 20;
 /// So one of two leaders can serve all its partitions of a topic, without reading any dictionary twice.
 const CACHED_BYTES: usize = 320 << 20;
 /// The next recoding still finds a part.

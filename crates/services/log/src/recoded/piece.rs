@@ -4,6 +4,8 @@
 //! head:  the first offset (8) | the decoded size (8) | format (1) | postcard: the spans of its dictionary's parts
 //! body:  lists of the note's claims, of the batches' envelopes and of the batches that stay whole | the others' blocks
 //! ```
+//!
+//! A flush leaves its note as it is, in front of the head, and has no claims in the body.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +17,7 @@ use weir_columns::Malformed;
 use weir_columns::recoded::{Decoder, Dictionary, Lists, MOST_BYTES, MOST_NUMBERS, Part, Queue, Recoder};
 use weir_columns::recoded::{put_bytes, put_numbers};
 use weir_kafka::{Batch, Envelope, Sequence};
-use weir_runtime::faults::planted;
+use weir_runtime::faults::{planted, reached};
 
 use crate::sequencer::{Claim, Placed, note};
 
@@ -26,28 +28,36 @@ const MOST_GROWTH: usize = 4;
 
 /// What a reader needs before it can decode a piece's body.
 pub(crate) struct Head {
+    /// Empty unless a flush has left it outside the body.
+    pub note: Bytes,
     pub base_offset: i64,
     pub decoded_bytes: usize,
     pub parts: Vec<Span>,
 }
 
 impl Head {
-    pub fn write(&self, output: &mut Vec<u8>) {
+    /// The whole piece.
+    pub fn with_body(&self, body: &[u8]) -> Bytes {
+        let mut output = self.note.to_vec();
         output.put_i64(self.base_offset);
         output.put_u64(self.decoded_bytes as u64);
         output.put_u8(FORMAT);
-        postcard::to_io(&self.parts, output).expect("spans can always be encoded");
+        postcard::to_io(&self.parts, &mut output).expect("spans can always be encoded");
+        [&output, body].concat().into()
     }
 
     /// Takes the head off `piece`, if that is recoded.
     pub fn split_from(piece: &mut Bytes) -> Result<Option<Head>, Malformed> {
-        if piece.get(note::FORMAT_AT) != Some(&FORMAT) {
+        let has_head_at = |start: usize| piece.get(start + note::FORMAT_AT) == Some(&FORMAT);
+        let note_bytes = if has_head_at(0) { 0 } else { note::size_in(piece) };
+        if !has_head_at(note_bytes) {
             return Ok(None);
         }
+        let note = piece.split_to(note_bytes);
         let (base_offset, decoded_bytes) = (piece.get_i64(), piece.get_u64() as usize);
         let (parts, body) = postcard::take_from_bytes(&piece[1..]).map_err(|_| Malformed)?;
         *piece = piece.slice_ref(body);
-        Ok(Some(Head { base_offset, decoded_bytes, parts }))
+        Ok(Some(Head { note, base_offset, decoded_bytes, parts }))
     }
 }
 
@@ -108,6 +118,7 @@ pub(crate) fn decode(head: &Head, body: &[u8], parts: &[Arc<Part>]) -> Result<Ve
         offset = at + i64::from(records);
         Placed { offset: at, claim: Claim { stream, epoch: epoch as i16, first, records, checksum: 0 } }
     });
+    plain.extend_from_slice(&head.note);
     note::write(&mut plain, offset, claims);
 
     let (mut envelopes, mut sequences, sizes) = (take_rows(lists)?, take_rows(lists)?, lists.take_numbers()?);
@@ -134,6 +145,18 @@ pub(crate) fn decode(head: &Head, body: &[u8], parts: &[Arc<Part>]) -> Result<Ve
         offset = Batch::place(&mut plain[start..], offset);
     }
     if plain.len() != size && planted("log-demands-same-size") { Err(Malformed) } else { Ok(plain) }
+}
+
+/// Whether the whole `piece` decodes to `plain`, with `parts`. If not, it must not be stored.
+pub(crate) fn comes_back(piece: &Bytes, parts: &[Arc<Part>], plain: &[u8]) -> bool {
+    let mut body = piece.clone();
+    let Ok(Some(head)) = Head::split_from(&mut body) else { return false };
+    let is_same = decode(&head, &body, parts).is_ok_and(|it| it == plain) || planted("log-trusts-recoding");
+    if !is_same {
+        reached("log-distrusts-recoding");
+        tracing::warn!("the piece at offset {} stays as it is: recoded, it did not come back", head.base_offset);
+    }
+    is_same
 }
 
 fn put_rows<const WIDTH: usize>(rows: &[[i64; WIDTH]], output: &mut Vec<u8>) {

@@ -6,16 +6,14 @@ use bytes::Bytes;
 use weir_catalog::extents::{ExtentId, Span};
 use weir_catalog::log::{Entry, Unmoved};
 use weir_columns::Malformed;
-use weir_columns::recoded::{Dictionary, Part};
+use weir_columns::recoded::Part;
 use weir_kafka::{Batch, BatchReader, Coder};
-use weir_runtime::faults::{planted, reached};
+use weir_runtime::faults::planted;
 
 use crate::chunk::FULL_PIECE_BYTES;
+use crate::recoded::keys::Keys;
 use crate::recoded::piece::{self, Head};
 use crate::sequencer::{Claim, Placed, note};
-
-/// A dictionary with so many parts has its small ones written again as one.
-const MOST_PARTS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Draft {
@@ -36,12 +34,6 @@ struct NewPiece {
     claims: Vec<Placed>,
     batches: Vec<Batch>,
     bytes: usize,
-}
-
-/// A dictionary, and those of its parts that have been written or are about to be.
-pub(super) struct Keys {
-    dictionary: Dictionary,
-    parts: Vec<Arc<Part>>,
 }
 
 /// A draft that is ready to be [written](super::output).
@@ -122,14 +114,9 @@ impl Draft {
         let mut is_needed = false;
         for ((entry, form), body) in pieces.iter_mut().zip(bodies) {
             let (Form::Plain(plain), Some((body, needs_dictionary))) = (&form, body) else { continue };
-            let head = Head { base_offset: entry.base_offset, decoded_bytes: plain.len(), parts: Vec::new() };
-            if !piece::decode(&head, &body, &parts).is_ok_and(|it| it == *plain) && !planted("log-trusts-recoding") {
-                reached("log-distrusts-recoding");
-                tracing::warn!(
-                    "the piece at offset {} stays as it is: recoded, it did not come back",
-                    entry.base_offset
-                );
-            } else if body.len() < plain.len() {
+            let (base_offset, decoded_bytes) = (entry.base_offset, plain.len());
+            let head = Head { note: Bytes::new(), base_offset, decoded_bytes, parts: Vec::new() };
+            if piece::comes_back(&head.with_body(&body), &parts, plain) && body.len() < plain.len() {
                 (*form, is_needed) = (Form::Recoded { body, needs_dictionary }, is_needed || needs_dictionary);
             }
         }
@@ -157,25 +144,5 @@ impl NewPiece {
         }
         let (span, bytes) = (Span::default(), plain.len() as u64);
         (Entry { level: 0, span, base_offset, next_offset, max_timestamp, bytes }, Form::Plain(plain.into()))
-    }
-}
-
-impl Keys {
-    pub fn new(parts: Vec<Arc<Part>>, most_bytes: usize) -> Result<Keys, Malformed> {
-        Ok(Keys { dictionary: Dictionary::new(&parts, most_bytes)?, parts })
-    }
-
-    /// How many parts stay, and the one with all other keys.
-    fn next_part(&self) -> (usize, Option<Vec<u8>>) {
-        let (count, part) = (self.parts.len(), self.dictionary.write_part(&self.parts));
-        if count < MOST_PARTS || part.is_none() {
-            return (count, part);
-        }
-        reached("log-merges-dictionary");
-        // Each part that stays is larger than all after it, so no key is written more than a few times.
-        let bytes = |parts: &[Arc<Part>]| parts.iter().map(|part| part.memory_bytes()).sum::<usize>();
-        let stays = |&place: &usize| self.parts[place].memory_bytes() > bytes(&self.parts[place + 1..]);
-        let count = (0..count - 1).take_while(stays).count();
-        (count, self.dictionary.write_part(&self.parts[..count]))
     }
 }

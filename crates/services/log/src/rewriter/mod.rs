@@ -6,6 +6,7 @@ mod draft;
 mod latest;
 mod output;
 mod pages;
+mod payoff;
 mod recoding;
 mod segments;
 mod source;
@@ -16,8 +17,9 @@ use weir_catalog::Command;
 use weir_catalog::log::{DueRecodings, DueRewrites, PartitionId, Rewriting};
 use weir_runtime::{Moment, faults::crash_point};
 
-use self::draft::{Draft, Encoded, Keys};
-use crate::broker::Broker;
+use self::draft::{Draft, Encoded};
+pub(crate) use self::output::write_each;
+use crate::{broker::Broker, recoded::keys::Keys};
 
 /// One partition's turn lasts so many of the rewriter's intervals.
 const TURN_INTERVALS: u32 = 3;

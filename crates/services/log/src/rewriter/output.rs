@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use weir_catalog::extents::Span;
 use weir_catalog::log::{Entry, Page, PartitionId, StagedPage};
-use weir_store::{Appender, Hold};
+use weir_store::{Appender, Hold, Written};
 
 use super::draft::{Encoded, Form};
 use crate::{broker::Broker, history::encode_page, recoded::piece::Head};
@@ -33,18 +33,9 @@ pub(super) struct Stored {
 pub(super) async fn write(broker: &Broker, outputs: &[Output], appenders: [&Appender; 2]) -> (Vec<Stored>, Vec<Hold>) {
     let mut holds = Vec::new();
     let mut write = async |appender: &Appender, items: Vec<Bytes>| {
-        let mut all = Span::default();
-        if !items.is_empty() {
-            // They go out to two other machines.
-            broker.meta.vitals().carry(2 * items.iter().map(Bytes::len).sum::<usize>());
-            let written = appender.write_parts(&items).await;
-            all = written.span;
-            holds.push(written.hold);
-        }
-        items.into_iter().scan(0, move |end, item| {
-            *end += item.len() as u64;
-            Some(all.slice(*end - item.len() as u64..*end))
-        })
+        let (spans, hold) = write_each(broker, appender, &items).await;
+        holds.extend(hold);
+        spans.into_iter()
     };
 
     let new_parts = outputs.iter().filter_map(|output| output.encoded.dictionary.clone()?.1.map(Bytes::from));
@@ -79,15 +70,29 @@ pub(super) async fn write(broker: &Broker, outputs: &[Output], appenders: [&Appe
     (stored.collect(), holds)
 }
 
+/// Makes `items` durable with one write, unless there are none, and says where each lies.
+pub(crate) async fn write_each(broker: &Broker, appender: &Appender, items: &[Bytes]) -> (Vec<Span>, Option<Hold>) {
+    if items.is_empty() {
+        return (Vec::new(), None);
+    }
+    // They go out to two other machines.
+    broker.meta.vitals().carry(2 * items.iter().map(Bytes::len).sum::<usize>());
+    let Written { span, hold } = appender.write_parts(items).await;
+    let spans = items.iter().scan(0, |end, item| {
+        *end += item.len() as u64;
+        Some(span.slice(*end - item.len() as u64..*end))
+    });
+    (spans.collect(), Some(hold))
+}
+
 fn bytes_of(entry: &Entry, form: &Form, parts: &[Span]) -> Option<Bytes> {
     match form {
         Form::Unmoved => None,
         Form::Plain(plain) => Some(plain.clone()),
         Form::Recoded { body, needs_dictionary } => {
-            let (mut bytes, parts) = (Vec::new(), if *needs_dictionary { parts.to_vec() } else { Vec::new() });
-            Head { base_offset: entry.base_offset, decoded_bytes: entry.bytes as usize, parts }.write(&mut bytes);
-            bytes.extend_from_slice(body);
-            Some(bytes.into())
+            let (base_offset, decoded_bytes) = (entry.base_offset, entry.bytes as usize);
+            let parts = if *needs_dictionary { parts.to_vec() } else { Vec::new() };
+            Some(Head { note: Bytes::new(), base_offset, decoded_bytes, parts }.with_body(body))
         }
     }
 }

@@ -7,18 +7,14 @@ use weir_catalog::log::{PartitionId, Recode, RecodedRange, Recoding, Rewriting, 
 use weir_runtime::faults::reached;
 use weir_store::{Appender, AppenderOptions};
 
-use super::draft::{Draft, Form, Keys};
+use super::draft::{Draft, Encoded};
 use super::output::{self, Output, Stored};
-use super::source::Source;
+use super::{payoff, source::Source};
 use crate::broker::Broker;
-use crate::recoded::{self, TOPIC_DICTIONARY_BYTES};
+use crate::recoded::{self, keys, keys::Keys};
 
 /// A step's page takes no more entries once it has so many.
 const FULL_PAGE: usize = 256;
-/// Sending a byte to two other zones costs about as much as keeping this part of one for a month.
-const LEAST_GAIN: f64 = 0.125;
-const SAMPLES: u64 = 4;
-const SAMPLE_BYTES: u64 = 256 << 10;
 
 /// Steps that have yet to be written.
 struct Steps<'a> {
@@ -33,7 +29,7 @@ struct Steps<'a> {
 }
 
 /// Gives the [versions](Rewriting::version) that its steps have left.
-pub(super) async fn recode(broker: &Broker, due: Vec<Recoding>) -> BTreeMap<PartitionId, u64> {
+pub(super) async fn recode(broker: &Broker, mut due: Vec<Recoding>) -> BTreeMap<PartitionId, u64> {
     let (appenders, full_bytes) =
         ([(); 2].map(|()| broker.store.appender(AppenderOptions::default())), broker.settings.segment_bytes / 4);
     let mut steps = Steps {
@@ -45,8 +41,8 @@ pub(super) async fn recode(broker: &Broker, due: Vec<Recoding>) -> BTreeMap<Part
         full_bytes,
         versions: BTreeMap::new(),
     };
-    let (mut source, bytes) = (Source::new(broker), due.iter().map(|it| it.bytes).sum());
-    source.skips_pieces = bytes >= full_bytes && !would_pay(broker, &due, bytes).await.unwrap_or(true);
+    let mut source = Source::new(broker);
+    source.staying = payoff::staying_extents(broker, &mut due, full_bytes).await.unwrap_or_default();
     for recoding in due {
         let partition = recoding.work.partition;
         if let Err(error) = steps.add(&mut source, recoding).await {
@@ -55,34 +51,6 @@ pub(super) async fn recode(broker: &Broker, due: Vec<Recoding>) -> BTreeMap<Part
     }
     steps.commit().await;
     steps.versions
-}
-
-/// Tries a few pieces, spread evenly over all the `bytes` that are due.
-async fn would_pay(broker: &Broker, due: &[Recoding], bytes: u64) -> Result<bool> {
-    let mut gain = 0.0;
-    for sample in 0..SAMPLES {
-        let mut before = bytes * (2 * sample + 1) / (2 * SAMPLES);
-        let found = due.iter().find(|it| before.checked_sub(it.bytes).map(|left| before = left).is_none());
-        let Some(mut recoding) = found.cloned() else { return Ok(true) };
-        let (Rewriting { from, to, .. }, mut draft, mut source) =
-            (recoding.work, Draft::default(), Source::new(broker));
-        source.bytes = SAMPLE_BYTES;
-        let offset = from + ((to - from) as f64 * before as f64 / recoding.bytes as f64) as i64;
-        fill(&mut draft, &mut source, &mut recoding.work, offset).await?;
-        let (plain_bytes, keys) = (draft.bytes, load_keys(broker, &mut recoding).await?);
-        // New keys do not count, in the hope that they come again.
-        let sizes = super::encode(broker, draft, keys).await?.0.pieces.into_iter().map(|(entry, form)| match form {
-            Form::Recoded { body, .. } => body.len() as u64,
-            Form::Plain(_) => entry.bytes,
-            Form::Unmoved => 0,
-        });
-        gain += (1.0 - sizes.sum::<u64>() as f64 / plain_bytes.max(1) as f64) / SAMPLES as f64;
-        if gain >= LEAST_GAIN {
-            return Ok(true);
-        }
-    }
-    reached("log-leaves-noise");
-    Ok(false)
 }
 
 /// Adds some pieces from `offset` on, and gives the offset after them.
@@ -97,15 +65,16 @@ async fn fill(draft: &mut Draft, source: &mut Source<'_>, work: &mut Rewriting, 
     Ok(next)
 }
 
-async fn load_keys(broker: &Broker, Recoding { work, bytes, dictionary, .. }: &mut Recoding) -> Result<Keys> {
+pub(super) async fn load_keys(
+    broker: &Broker,
+    Recoding { work, bytes, dictionary, .. }: &mut Recoding,
+) -> Result<Keys> {
     let (spans, mut parts, mut most_bytes) = (&mut dictionary.parts, Vec::new(), 0);
     // A few records are not worth indexing many keys for.
     if 64 * *bytes >= spans.iter().map(|span| span.length).sum() {
         // One that cannot be read is begun again.
         parts = recoded::load(broker, spans).await.unwrap_or_default();
-        let layout = &broker.view.borrow().layout;
-        let partitions = layout.name_of(work.partition).map_or(1, |(topic, _)| layout.topics[topic].ids().count());
-        most_bytes = TOPIC_DICTIONARY_BYTES / partitions;
+        most_bytes = keys::most_bytes(broker, work.partition);
     }
     spans.truncate(parts.len());
     Ok(broker.host.compute(move || Keys::new(parts, most_bytes)).await?)
@@ -113,8 +82,7 @@ async fn load_keys(broker: &Broker, Recoding { work, bytes, dictionary, .. }: &m
 
 impl Steps<'_> {
     async fn add(&mut self, source: &mut Source<'_>, mut recoding: Recoding) -> Result<()> {
-        let mut keys =
-            if source.skips_pieces { Keys::new(Vec::new(), 0)? } else { load_keys(self.broker, &mut recoding).await? };
+        let mut keys = load_keys(self.broker, &mut recoding).await?;
         let Recoding { mut work, mut dictionary, mut pages, .. } = recoding;
         while work.from < work.to {
             let (mut draft, mut offset, mut is_full) = (Draft::default(), work.from, false);
@@ -151,7 +119,9 @@ impl Steps<'_> {
             |(((step, mut dictionary), output), Stored { entry, last_piece, parts, pages })| {
                 dictionary.parts = parts;
                 let dictionary = Some(dictionary).filter(|it| !it.parts.is_empty());
-                RecodedRange { step, entry, last_piece, dictionary, unmoved: output.encoded.unmoved, pages }
+                let Encoded { dictionary: growth, unmoved, .. } = output.encoded;
+                let has_no_new_keys = matches!(growth, Some((_, None)));
+                RecodedRange { step, entry, last_piece, dictionary, has_no_new_keys, unmoved, pages }
             },
         ));
         let (last, steps) = (ranges.last().cloned(), Vec::from_iter(ranges.iter().map(|it| it.step)));

@@ -13,11 +13,11 @@ use weir_runtime::{
 };
 use weir_store::AppenderOptions;
 
-use super::draft::{Draft, Keys};
+use super::draft::Draft;
 use super::output::{self, Output};
 use super::source::{Found, Source};
 use super::{end_of_turn, latest::Latest, recoding::recode};
-use crate::broker::Broker;
+use crate::{broker::Broker, recoded::keys::Keys};
 
 #[derive(Debug, thiserror::Error)]
 #[error("the disks lack the room for what a compaction would leave")]

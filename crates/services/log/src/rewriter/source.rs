@@ -1,5 +1,7 @@
 //! Reads the pieces that are to be written again, and gets past those of which no copy is left.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use weir_catalog::extents::ExtentId;
 use weir_catalog::log::{Entry, FindRecords, Rewriting, Want};
@@ -17,13 +19,13 @@ pub(super) struct Source<'a> {
     broker: &'a Broker,
     /// How much it reads at once. That shrinks near a loss.
     pub bytes: u64,
-    /// Whether it leaves all pieces where they are.
-    pub skips_pieces: bool,
+    /// It leaves the pieces of these where they are.
+    pub staying: BTreeSet<ExtentId>,
 }
 
 impl<'a> Source<'a> {
     pub fn new(broker: &'a Broker) -> Source<'a> {
-        Source { broker, bytes: READ_BYTES, skips_pieces: false }
+        Source { broker, bytes: READ_BYTES, staying: BTreeSet::new() }
     }
 
     /// Some whole pieces from `offset` on that begin before `end`, and the offset to go on from. The work grows to have that.
@@ -46,18 +48,19 @@ impl<'a> Source<'a> {
     async fn read_many(&self, want: Want, end: i64) -> Result<Vec<Found>> {
         let mut entries = history::entries(self.broker, want).await?;
         entries.retain(|entry| entry.base_offset < end);
-        if self.skips_pieces {
-            return Ok(entries.into_iter().map(|entry| (entry, Err(entry.span.extent))).collect());
-        }
         self.open(entries).await
     }
 
     async fn open(&self, entries: Vec<Entry>) -> Result<Vec<Found>> {
-        let buffers = history::read_pieces(self.broker, entries.iter()).await?;
-        Ok(Vec::from_iter(entries.into_iter().zip(buffers).map(|(entry, bytes)| {
+        let moves = |entry: &&Entry| !self.staying.contains(&entry.span.extent);
+        let mut buffers = history::read_pieces(self.broker, entries.iter().filter(moves)).await?.into_iter();
+        Ok(Vec::from_iter(entries.iter().map(|entry| {
+            let Some(bytes) = moves(&entry).then(|| buffers.next()).flatten() else {
+                return (*entry, Err(entry.span.extent));
+            };
             let mut piece = Stretch::default();
-            piece.push(&entry, bytes);
-            (entry, Ok(piece))
+            piece.push(entry, bytes);
+            (*entry, Ok(piece))
         })))
     }
 

@@ -223,7 +223,7 @@ impl World {
             max_record_bytes: LogLimits::default().max_record_bytes,
             appended_ms: 0,
             era: 0,
-            ranges: vec![StagedRange { partition: PARTITION, base_offset: draft.base_offset, pieces }],
+            ranges: vec![StagedRange { partition: PARTITION, base_offset: draft.base_offset, pieces, coding: None }],
             pages: Vec::new(),
         };
         if !append.apply(Rc::make_mut(&mut self.catalog), &setting.context).unwrap().are_taken[0] {

@@ -69,9 +69,10 @@ fn records_that_are_copied_under_one_are_neither_lost_nor_doubled() {
 fn one_of_records_that_were_recoded_before_their_topic_was_compacted_holds_up_no_goal() {
     let story = async |simulation: Simulation| {
         let (world, mut sent) = (start(&simulation, 1_000).await, Vec::new());
-        // Its marks of age begin here.
-        configure(&world, &[("retention.ms", "86400000")]).await.unwrap();
         send(&world, 300, &mut sent).await;
+        // Its marks of age begin with the cluster's, which then cover all those records. So the compaction is long.
+        simulation.sleep(seconds(2)).await;
+        configure(&world, &[("retention.ms", "86400000")]).await.unwrap();
         simulation.sleep(seconds(360)).await;
         set_link_delays(&world, 20);
         configure(&world, &COMPACT).await.unwrap();

@@ -3,6 +3,7 @@
 mod bad_input;
 mod chaos;
 mod clocks;
+mod coded_flushes;
 mod columns;
 mod crowd;
 mod cut_pages;

@@ -73,7 +73,7 @@ async fn send(world: &World, rounds: u64, sent: &mut Vec<Sent>, record: fn(&Simu
     }
 }
 
-async fn settle(world: &World) -> LogSize {
+pub async fn settle(world: &World) -> LogSize {
     for _ in 0..30 {
         pass(world, 10).await;
         if let size @ LogSize { is_settled: true, .. } = world.cluster.query(MeasureLog).await {
@@ -128,7 +128,13 @@ fn records_come_back_as_they_were_sent_through_faults_retention_and_compaction()
 #[test]
 fn planted_bugs_are_caught() {
     PlantedBug::new("log-frees-before-recoding", "cannot be read").assert_caught(0..20, story);
-    PlantedBug::new("log-frees-dictionary-early", "cannot be read").assert_caught(0..20, story);
+    // Coded flushes would keep the dictionary too.
+    let with_plain_flushes = async |simulation: Simulation| {
+        simulation.plant("log-codes-no-flush");
+        story(simulation).await;
+    };
+    check_seeds(0..4, with_plain_flushes);
+    PlantedBug::new("log-frees-dictionary-early", "cannot be read").assert_caught(0..20, with_plain_flushes);
     PlantedBug::new("log-keeps-only-the-page", "cannot be read").assert_caught(0..4, interrupted);
     PlantedBug::new("log-takes-stale-recoding", "twice").assert_caught(4..12, interrupted);
     PlantedBug::new("log-frees-unmoved", "cannot be read").assert_caught(0..20, noise);
@@ -146,7 +152,7 @@ fn a_piece_that_does_not_decode_to_itself_is_kept_as_it_was() {
     PlantedBug::new("log-trusts-recoding", "").assert_caught(0..2, with_faulty_codec);
 }
 
-fn request(records: &[Sent], codec: Compression, sequence: Option<Sequence>) -> ProduceRequest {
+pub fn request(records: &[Sent], codec: Compression, sequence: Option<Sequence>) -> ProduceRequest {
     let mut builder = BatchBuilder::default();
     records.iter().for_each(|(timestamp, key, value)| builder.push(*timestamp, key.as_deref(), value.as_deref()));
     produce(builder.finish(codec, sequence).bytes().clone())
@@ -220,7 +226,7 @@ async fn noise(simulation: Simulation) {
     }
     settle(&world).await;
     assert_eq!(read(&world, &sent).await.len(), sent.len());
-    assert!(simulation.times_reached("log-leaves-noise") > 0);
+    assert!(simulation.times_reached("log-leaves-extent") > 0);
 }
 
 #[test]
