@@ -22,6 +22,7 @@ import tempfile
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -44,6 +45,19 @@ def read_status(folder: Path) -> Any:
     return json.loads(
         subprocess.run([WEIR, "status", "--json", "--dir", folder], stdout=subprocess.PIPE, check=False).stdout
     )
+
+
+@contextlib.contextmanager
+def temporary_cluster(machines: int) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(prefix="weir-resets-") as temporary:
+        folder, job = Path(temporary, "cluster"), Path(temporary, "job.sql")
+        job.write_text(JOB)
+        shape = ["--machines", machines, "--workers", 1, "--partitions", 6, "--interval", "2s"]
+        try:
+            run(WEIR, "up", "--dir", folder, *shape, "--job", job)
+            yield folder
+        finally:
+            run(WEIR, "down", "--dir", folder)
 
 
 class Link:
@@ -161,7 +175,7 @@ def write(name: int, servers: str, options: argparse.Namespace, record: Record) 
     tuned = {"request.timeout.ms": 3000, "socket.timeout.ms": 4000, "linger.ms": 50, "reconnect.backoff.max.ms": 1000}
     settings = {"bootstrap.servers": servers, "enable.idempotence": True, "debug": "eos", "message.max.bytes": 4 << 20}
     producer = Producer(
-        settings | (tuned if name % 2 else {}) | dict(it.split("=") for it in options.set), logger=logger
+        settings | (tuned if name % 2 else {}) | dict(it.split("=", 1) for it in options.set), logger=logger
     )
     end, numbers, burst = time.time() + options.seconds, itertools.count(1), [1, 5, 50][name % 3]
     while time.time() < end:
@@ -249,31 +263,10 @@ def main() -> int:
     )
     parser.add_argument("--set", nargs="+", default=[], metavar="NAME=VALUE", help="settings of librdkafka")
     options, record = parser.parse_args(), Record()
-    with tempfile.TemporaryDirectory(prefix="weir-resets-") as temporary:
-        folder, job = Path(temporary, "cluster"), Path(temporary, "job.sql")
-        job.write_text(JOB)
-        try:
-            run(
-                WEIR,
-                "up",
-                "--dir",
-                folder,
-                "--machines",
-                3,
-                "--workers",
-                1,
-                "--partitions",
-                6,
-                "--interval",
-                "2s",
-                "--job",
-                job,
-            )
-            status = read_status(folder)
-            print("faults:", dict(asyncio.run(drive(folder, status["kafka"], options, record))))
-            return 0 if judge(folder, status, record) else 1
-        finally:
-            run(WEIR, "down", "--dir", folder)
+    with temporary_cluster(3) as folder:
+        status = read_status(folder)
+        print("faults:", dict(asyncio.run(drive(folder, status["kafka"], options, record))))
+        return 0 if judge(folder, status, record) else 1
 
 
 if __name__ == "__main__":

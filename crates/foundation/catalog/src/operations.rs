@@ -264,6 +264,7 @@ commands! {
     log::NewProducer = 18,
     log::VouchForTime = 530 since 2,
     log::SpreadLeaders = 19,
+    log::PauseRelaying = 880 since 3,
     log::DeclareInputs = 70,
     log::KeepOrder = 470 since 2,
     log::CountRefusals = 71,

@@ -12,7 +12,7 @@ use weir_runtime::version::ClusterVersion;
 use crate::extents::ExtentId;
 use crate::job::{Epoch, Generation};
 use crate::jobs::JobId;
-use crate::log::{LogLimits, LogPolicy};
+use crate::log::{LogLimits, LogPolicy, Subnet};
 use crate::plan::{Plan, PlannedMachine};
 use crate::{Catalog, Command, Context, Query, ledger};
 
@@ -23,6 +23,9 @@ pub struct Settings {
     pub log: LogPolicy,
     /// What brokers take.
     pub log_limits: LogLimits,
+    /// Where the Kafka clients are that name no zone. There are none before cluster version 3.
+    #[serde(default)]
+    pub subnets: Vec<Subnet>,
     /// How long the ledger keeps changes.
     pub ledger: ledger::Retention,
     /// The time between checkpoints. A running job takes up a new one at once.
@@ -162,7 +165,9 @@ impl Command for ChangeSettings {
 
 impl Catalog {
     fn follow_settings(&mut self) {
-        if let Some(settings) = &self.plan.settings {
+        if let Some(settings) = &mut self.plan.settings {
+            settings.subnets.retain(|_| self.plan.version >= ClusterVersion::THIRD);
+            self.log.follow_subnets(&settings.subnets);
             self.log.follow_settings(settings.log, settings.log_limits);
             self.jobs.slots_mut().for_each(|slot| slot.ledger.retention = settings.ledger);
         }

@@ -80,6 +80,11 @@ pub trait FrameReceiver {
         Ok(0)
     }
 
+    /// The caller's address, if a [`Listener`] has accepted this connection on a network that has such addresses.
+    fn peer(&self) -> Option<std::net::IpAddr> {
+        None
+    }
+
     /// Whether nothing has arrived, not even the connection's end. It may say no although that is so.
     ///
     /// This is for a caller that reads many connections in rounds. From now until a call has to wait, a few kilobytes

@@ -89,6 +89,8 @@ pub async fn set(site: &Site, intent: Option<Intent>, Set { name, value, patienc
                 edited.settings.ledger_files == LedgerFiles::Stores || meta.version() >= ClusterVersion::THIRD,
                 "the ledger can use a bucket only after `weir raise-version`"
             );
+            let is_allowed = edited.settings.subnets.is_empty() || meta.version() >= ClusterVersion::THIRD;
+            ensure!(is_allowed, "`subnets` needs cluster version 3: run `weir raise-version` first");
             Ok(edited.settings.to_catalog(&edited.connections))
         };
         let check = async |shared: &settings::Settings, systems| {

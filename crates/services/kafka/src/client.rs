@@ -344,7 +344,8 @@ impl Client {
         })
     }
 
-    pub(crate) async fn connect(&self, broker: &Address) -> Result<Connection, Error> {
+    /// Opens a connection to `broker` as this client, with its id and its login.
+    pub async fn connect(&self, broker: &Address) -> Result<Connection, Error> {
         self.check_cluster(broker, self.open(broker).await?).await
     }
 

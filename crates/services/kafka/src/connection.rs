@@ -113,7 +113,8 @@ impl Connection {
         self.send_in(R::VERSION, request).await
     }
 
-    async fn send_in<R: Request>(&mut self, version: i16, request: &R) -> Result<(), Error> {
+    /// Like [`Connection::send`], in another version.
+    pub async fn send_in<R: Request>(&mut self, version: i16, request: &R) -> Result<(), Error> {
         self.sent = self.sent.wrapping_add(1);
         let id = self.alias.as_ref().map_or(StrBytes::from_static_str(crate::CLIENT_ID), |(alias, _)| alias.id.clone());
         let frame = encode(request, version, self.sent, id).map_err(|cause| Error::Unsendable(cause.to_string()))?;
@@ -128,7 +129,8 @@ impl Connection {
         self.receive_in::<R>(R::VERSION).await
     }
 
-    async fn receive_in<R: Request>(&mut self, version: i16) -> Result<R::Response, Error> {
+    /// Like [`Connection::receive`], in another version.
+    pub async fn receive_in<R: Request>(&mut self, version: i16) -> Result<R::Response, Error> {
         let mut frame = self.link.receiver.receive().await.map_err(Error::from_link)?;
         self.received = self.received.wrapping_add(1);
         let header = ResponseHeader::decode(&mut frame, R::Response::header_version(version));

@@ -122,6 +122,16 @@ impl Broker {
         }
     }
 
+    /// The spare reader, or a new one.
+    pub fn take_reader(&self) -> Box<BatchReader> {
+        self.spare_reader.take().unwrap_or_else(|| Box::new(BatchReader::with_limit(self.settings.max_batch_bytes)))
+    }
+
+    /// Whether the client of `guest` is in this broker's zone.
+    pub fn is_near(&self, guest: &Guest) -> bool {
+        guest.whereabouts.zone(&self.view.borrow().layout) == Some(&self.meta.identity().zone)
+    }
+
     /// Makes the view at least as new as the catalog was when this was called.
     pub async fn survey(&self) {
         let (layout, bounds) = self.meta.query(Survey).await;
@@ -217,7 +227,7 @@ impl Broker {
     }
 
     /// Brings the layout up to `version`. All who hear of one change share one survey.
-    async fn catch_up(&self, version: u64) {
+    pub async fn catch_up(&self, version: u64) {
         let is_behind = || self.view.borrow().layout.version < version;
         if is_behind() {
             let _turn = self.surveying.lock().await;

@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_runtime::{Connection, Listener, Standing};
 use weir_security::{Caller, Login, USERS_FILE, Users};
 
+use crate::whereabouts::Whereabouts;
 use crate::{
     allowance::Allowance, api, api::Line, broker::Broker, connection, doubt::Doubt, habits::Habits, memory::Memory,
 };
@@ -31,13 +32,14 @@ pub(crate) struct Guest {
     /// By how many times the batches of its last fetch could grow, from columns to what it was sent.
     pub growth: Cell<usize>,
     pub habits: Habits,
+    pub whereabouts: Whereabouts,
     /// How far the catalog had got when its greeting was answered.
     pub greeted_after: Cell<Option<u64>>,
     _seat: OwnedSemaphorePermit,
 }
 
 impl Guest {
-    fn new(caller: Caller, allowance: Rc<Allowance>, seat: OwnedSemaphorePermit) -> Guest {
+    fn new(caller: Caller, allowance: Rc<Allowance>, seat: OwnedSemaphorePermit, link: &Connection) -> Guest {
         Guest {
             caller,
             memory: allowance.memory.join(),
@@ -46,6 +48,7 @@ impl Guest {
             settled: Cell::default(),
             growth: Cell::new(1),
             habits: Default::default(),
+            whereabouts: Whereabouts::at(link.receiver.peer()),
             greeted_after: Cell::new(None),
             _seat: seat,
         }
@@ -72,7 +75,7 @@ pub(crate) async fn keep(broker: Rc<Broker>, mut listener: Box<dyn Listener>) ->
         match standing {
             Standing::Trusted => {
                 if let Ok(seat) = trusted_seats.clone().try_acquire_owned() {
-                    let guest = Guest::new(Caller::Trusted, trusted.clone(), seat);
+                    let guest = Guest::new(Caller::Trusted, trusted.clone(), seat, &link);
                     host.spawn(connection::serve(broker.clone(), link, line, guest)).detach();
                 }
             }
@@ -110,7 +113,7 @@ impl Reception {
         link.receiver.limit_frames(self.broker.settings.max_batch_bytes);
         let allowance = self.allowance(&login)?;
         let seat = self.seats.clone().try_acquire_owned().context("the users have too many connections")?;
-        Ok((Guest { habits, ..Guest::new(Caller::User(self.users.clone(), login), allowance, seat) }, date))
+        Ok((Guest { habits, ..Guest::new(Caller::User(self.users.clone(), login), allowance, seat, link) }, date))
     }
 
     /// One user may take half of the users' seats.

@@ -22,8 +22,7 @@ pub(crate) struct Expansion<'a> {
 
 impl<'a> Expansion<'a> {
     pub fn new(broker: &'a Broker, guest: &'a Guest, batch: &Batch) -> Expansion<'a> {
-        let reader = broker.spare_reader.take();
-        let reader = reader.or_else(|| Some(Box::new(BatchReader::with_limit(broker.settings.max_batch_bytes))));
+        let reader = Some(broker.take_reader());
         Expansion { reader, broker, guest, charged_work: 0, paid_work: WORK_PER_BYTE * batch.bytes().len() }
     }
 

@@ -93,25 +93,16 @@ pub(crate) async fn run(broker: Rc<Broker>) {
 fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -> Vec<Decision> {
     let (mut decisions, mut misses, now) = (Vec::new(), Misses::new(), broker.host.now());
     let has_room = broker.sequencer.has_room(&broker.settings);
-    let (mut all, mut round) = (Waiting::new(), relay::Round::default());
+    let mut all = Waiting::new();
     broker.relay.returned.take().into_iter().for_each(|it| all.entry(it.batch.partition).or_default().push(it));
     for (partition, mut later) in std::mem::take(waiting) {
         all.entry(partition).and_modify(|returned| returned.append(&mut later)).or_insert(later);
     }
-    for (partition, batches) in all {
-        if broker.relay.is_busy_with(partition) {
+    for (partition, mut batches) in all {
+        if relay::sort_out(broker, partition, &mut batches) && !batches.is_empty() {
             waiting.insert(partition, batches);
             continue;
-        } else if !broker.view.borrow().leads(partition) {
-            for pending in batches {
-                match relay::target(broker, partition, pending.batch.route) {
-                    Some(leader) => round
-                        .add(leader, pending)
-                        .into_iter()
-                        .for_each(|it| waiting.entry(partition).or_default().push(it)),
-                    None => pending.settle(Fate::NotLeader),
-                }
-            }
+        } else if batches.is_empty() {
             continue;
         }
         let offers = batches.iter().map(|pending| pending.batch.offer(max_record_bytes));
@@ -142,7 +133,6 @@ fn decide(broker: &Rc<Broker>, waiting: &mut Waiting, max_record_bytes: usize) -
     }
     broker.staging.has_leftovers.set(!waiting.is_empty());
     sequencer::load(broker, misses);
-    round.begin(broker);
     decisions
 }
 

@@ -17,11 +17,13 @@ pub(crate) struct Intake {
     /// In bytes a second, for all brokers together.
     limit: Cell<Option<u64>>,
     budget: Budget,
+    /// Until when the leaders to which it relays have answers wait.
+    leaders_delay: Cell<Moment>,
 }
 
 impl Default for Intake {
     fn default() -> Intake {
-        Intake { limit: Cell::new(None), budget: Budget::with_credit(LONGEST_WAIT) }
+        Intake { limit: Cell::new(None), budget: Budget::with_credit(LONGEST_WAIT), leaders_delay: Cell::default() }
     }
 }
 
@@ -36,9 +38,13 @@ impl Intake {
         self.budget.spend(now, Duration::from_secs_f64((bytes * leaders) as f64 / limit.max(1) as f64));
     }
 
+    pub fn follow_leader(&self, until: Moment) {
+        self.leaders_delay.update(|known| known.max(until));
+    }
+
     /// How long answers must wait for now.
     pub fn delay(&self, now: Moment) -> Duration {
-        self.budget.overdraft(now)
+        self.budget.overdraft(now).max(self.leaders_delay.get() - now)
     }
 }
 

@@ -7,7 +7,7 @@
 //!
 //! ```text
 //! Produce ─► validate ─► staging ─► flusher: sequencer, encoder ─► stores, then catalog ─► acknowledge
-//!                                      └─► tail ─► Fetch ◄─ history ◄─ catalog, index pages, stores
+//!               └─► relay ─► leader    └─► tail ─► Fetch ◄─ history ◄─ catalog, index pages, stores
 //! ```
 
 mod allowance;
@@ -50,6 +50,7 @@ mod stretch;
 mod surplus;
 mod tail;
 mod view;
+mod whereabouts;
 
 use std::convert::Infallible;
 use std::{io, rc::Rc, time::Duration};

@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, rc::Rc};
 
 use tokio::sync::{Notify, oneshot};
-use weir_catalog::log::PartitionId;
+use weir_catalog::log::{PartitionId, UserId};
 use weir_kafka::Storable;
 use weir_runtime::Moment;
 
@@ -33,6 +33,16 @@ pub(crate) enum Haste {
     Urgent,
 }
 
+impl Haste {
+    pub fn of(is_held_up: bool, is_quiet: bool) -> Haste {
+        match (is_held_up, is_quiet) {
+            (true, _) => Haste::Urgent,
+            (false, true) => Haste::Quiet,
+            (false, false) => Haste::OnBeat,
+        }
+    }
+}
+
 pub(crate) struct Staging {
     flush_bytes: usize,
     /// By place, and then in order of arrival.
@@ -55,6 +65,7 @@ pub(crate) struct Staging {
 /// A batch as it is to be stored.
 pub(crate) struct ValidBatch {
     pub partition: PartitionId,
+    pub user: UserId,
     pub records: u32,
     /// Present if its producer is idempotent.
     pub claim: Option<Claim>,
@@ -81,18 +92,20 @@ impl ValidBatch {
     }
 }
 
-/// The batches of one produce request.
+/// Those of one produce request's batches that were not relayed at once.
 pub(crate) struct Request {
-    batches: Vec<ValidBatch>,
-    fates: oneshot::Sender<Vec<Fate>>,
-    /// Its user pays until the flush is over, whether or not anybody still waits for that.
-    memory: Pinned,
+    batches: Vec<Pending>,
+    cost: usize,
+    _answer: Rc<Answer>,
 }
 
-/// A batch that the flusher has taken. Its request is answered once it and all the others have been dropped.
+/// A batch that awaits its fate. Its request is answered once it and all the others have been dropped.
 pub(crate) struct Pending {
     pub batch: ValidBatch,
+    /// When the flusher or the relay took it.
     pub taken_at: Moment,
+    /// Keeps later batches from being [relayed](crate::relay) past it.
+    pub ticket: Option<Rc<()>>,
     answer: Rc<Answer>,
     place: usize,
 }
@@ -100,6 +113,7 @@ pub(crate) struct Pending {
 struct Answer {
     fates: RefCell<Vec<Fate>>,
     sender: Option<oneshot::Sender<Vec<Fate>>>,
+    /// Its user pays until the flush is over, whether or not anybody still waits for that.
     _memory: Pinned,
 }
 
@@ -123,21 +137,36 @@ impl Staging {
 
     /// Waits until the user has room, and queues `batches`, which keep `memory_bytes` in memory.
     ///
-    /// The answer gives their fates, in order.
+    /// `divert` sees each first, and may keep it. The answer gives the fates of all, in order.
     pub async fn push(
         &self,
         allowance: &Allowance,
         batches: Vec<ValidBatch>,
         memory_bytes: usize,
         haste: Haste,
+        divert: impl FnMut(Pending) -> Option<Pending>,
     ) -> oneshot::Receiver<Vec<Fate>> {
         let mut place = allowance.staging_line.lock().await;
         while *place >= self.front.get().after(4 * self.flush_bytes) {
             self.drained.notified().await;
         }
-        let (fates, answer) = oneshot::channel();
-        let memory = allowance.memory.pin(memory_bytes + batches.len() * BATCH_OVERHEAD_BYTES);
-        let request = Request { batches, fates, memory };
+        let ((sender, fates), count) = (oneshot::channel(), batches.len());
+        let memory = allowance.memory.pin(memory_bytes + count * BATCH_OVERHEAD_BYTES);
+        let (bytes, unknown) = (memory.bytes(), RefCell::new(vec![Fate::Unknown; count]));
+        let answer = Rc::new(Answer { fates: unknown, sender: Some(sender), _memory: memory });
+        let pend = |(place, batch)| Pending {
+            batch,
+            taken_at: Moment::default(),
+            ticket: None,
+            answer: answer.clone(),
+            place,
+        };
+        let batches = Vec::from_iter((0..).zip(batches).map(pend).filter_map(divert));
+        let cost = (bytes * batches.len()).checked_div(count).unwrap_or(bytes);
+        if cost == 0 {
+            return fates;
+        }
+        let request = Request { batches, cost, _answer: answer };
         let was_empty = self.bytes.replace(self.bytes.get() + request.cost()) == 0;
         *place = self.front.get().max(*place).after(request.cost());
         self.requests.borrow_mut().insert((*place, self.arrivals.replace(self.arrivals.get() + 1)), request);
@@ -145,7 +174,7 @@ impl Staging {
         if self.haste.replace(haste) != haste || was_empty || self.is_full() {
             self.changed.notify_waiters();
         }
-        answer
+        fates
     }
 
     /// Starts a flush, if the flusher has leftovers. They may now be ready.
@@ -221,13 +250,11 @@ impl Place {
 
 impl Request {
     fn cost(&self) -> usize {
-        self.memory.bytes()
+        self.cost
     }
 
     pub fn into_pending(self, taken_at: Moment) -> impl Iterator<Item = Pending> {
-        let fates = RefCell::new(vec![Fate::Unknown; self.batches.len()]);
-        let answer = Rc::new(Answer { fates, sender: Some(self.fates), _memory: self.memory });
-        (0..).zip(self.batches).map(move |(place, batch)| Pending { batch, taken_at, answer: answer.clone(), place })
+        self.batches.into_iter().map(move |pending| Pending { taken_at, ..pending })
     }
 }
 
@@ -284,7 +311,7 @@ mod tests {
     /// Pushes all `requests` at once, and gives what each flush takes.
     async fn flush_all(host: &Host, staging: &Staging, requests: &[(&Allowance, usize)]) -> Vec<Vec<Request>> {
         let pushes =
-            join_all(requests.iter().map(|&(user, bytes)| staging.push(user, Vec::new(), bytes, Haste::OnBeat)));
+            join_all(requests.iter().map(|&(user, bytes)| staging.push(user, Vec::new(), bytes, Haste::OnBeat, Some)));
         let flushes = async {
             let mut flushes = Vec::new();
             while flushes.iter().map(Vec::len).sum::<usize>() < requests.len() {
@@ -302,7 +329,8 @@ mod tests {
             let (host, staging) = (simulation.host(), Staging::new(10));
             let [hog, other] = ["hog", "other"].map(|name| Allowance::for_user(&host, name, 0));
             let requests = [(&hog, 100), (&hog, 101), (&hog, 102), (&hog, 103), (&other, 50)];
-            let pushes = join_all(requests.map(|(user, bytes)| staging.push(user, Vec::new(), bytes, Haste::OnBeat)));
+            let pushes =
+                join_all(requests.map(|(user, bytes)| staging.push(user, Vec::new(), bytes, Haste::OnBeat, Some)));
             let flushes = async {
                 let mut taken = Vec::new();
                 while taken.len() < requests.len() {

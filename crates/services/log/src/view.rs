@@ -15,7 +15,10 @@ pub(crate) struct View {
     leaders: Vec<Option<BrokerId>>,
     /// Whether this broker has led each partition at some time.
     has_led: Vec<bool>,
+    /// For each partition, the version of the latest layout in which this broker saw that it did not lead.
+    unled_in: Vec<u64>,
     bounds: Vec<Bounds>,
+    can_relay: bool,
 }
 
 /// The partitions for which a broker serves a request.
@@ -36,7 +39,9 @@ impl View {
             own_id: None,
             leaders: Vec::new(),
             has_led: Vec::new(),
+            unled_in: Vec::new(),
             bounds: Vec::new(),
+            can_relay: false,
         }
     }
 
@@ -47,9 +52,14 @@ impl View {
             self.leaders = layout.leaders();
             self.bounds.resize(self.leaders.len(), Bounds::default());
             self.has_led.resize(self.leaders.len(), false);
-            for (has_led, leader) in self.has_led.iter_mut().zip(&self.leaders) {
-                *has_led |= leader.is_some() && *leader == self.own_id;
+            self.unled_in.resize(self.leaders.len(), 0);
+            for (place, leader) in self.leaders.iter().enumerate() {
+                match leader.is_some() && *leader == self.own_id {
+                    true => self.has_led[place] = true,
+                    false => self.unled_in[place] = layout.version,
+                }
             }
+            self.can_relay = layout.broker_of(self.session).is_some_and(Broker::can_relay);
             self.layout = layout;
             self.topic_names = self.layout.topics.keys().map(|name| (self.topic_id(name), name.clone())).collect();
         }
@@ -102,6 +112,16 @@ impl View {
 
     pub fn leads(&self, partition: PartitionId) -> bool {
         self.own_id.is_some() && self.leader(partition) == self.own_id
+    }
+
+    /// Whether it leads `partition`, and has in each layout that it has seen from `version` on.
+    pub fn has_led_since(&self, partition: PartitionId, version: u64) -> bool {
+        self.leads(partition) && self.unled_in[partition.0 as usize] < version
+    }
+
+    /// Whether its zone's clients may take it for the leader of all.
+    pub fn can_relay(&self) -> bool {
+        self.can_relay
     }
 
     /// The leader of a partition that has moved away from this broker, although this one is fit to lead.

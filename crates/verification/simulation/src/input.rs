@@ -311,6 +311,14 @@ impl History {
     }
 }
 
+/// Has `client` name one of the first zones, which the cluster may lack, or else none.
+pub(crate) fn in_drawn_zone(simulation: &Simulation, client: Client) -> Client {
+    match simulation.number(0..=7) {
+        zone @ 0..5 => client.named(format!("weir_zone=z{zone}"), |_, _| {}),
+        _ => client,
+    }
+}
+
 fn position(partition: &TopicPartition, offset: i64) -> Position {
     Position { topic: partition.topic.parse().expect("a billing topic"), partition: partition.partition, offset }
 }
@@ -436,9 +444,10 @@ impl Clients {
         if let Some(timeout) = self.fixed_request_timeout {
             (settings.request_timeout, settings.most_timeouts) = (timeout, 1);
         }
+        let client = in_drawn_zone(&self.simulation, self.client.clone());
         let (history, topics) = (self.history.clone(), Topic::ALL.map(Topic::name));
         let on_receipt = move |receipt: Receipt<'_>| history.borrow_mut().note_receipt(receipt);
-        Producer::new(&self.client, settings, &topics, on_receipt).await.expect("cannot start a producer")
+        Producer::new(&client, settings, &topics, on_receipt).await.expect("cannot start a producer")
     }
 
     async fn send(&self, producer: &Producer, producer_number: usize, message: Message) {

@@ -42,6 +42,9 @@ pub struct Layout {
     /// The latest deletion of a topic that has since been made again. Other connections from before it cannot change that.
     #[serde(default)]
     pub last_remaking: Option<Write>,
+    /// Where the clients are that name no zone.
+    #[serde(default)]
+    pub subnets: Vec<super::Subnet>,
 }
 
 /// One run of a broker.
@@ -62,6 +65,12 @@ pub struct Broker {
     /// The [index](crate::Context::index) at which it was last marked up after being down, or 0.
     #[serde(default)]
     pub returned_at: u64,
+    /// That of its machine, from cluster version 3 on.
+    #[serde(default)]
+    pub zone: Option<String>,
+    /// When its [pause](super::PauseRelaying) ends, by the log's clock.
+    #[serde(default)]
+    pub relays_again_at_ms: Option<u64>,
 }
 
 /// A broker's number, as Kafka clients see it.
@@ -203,18 +212,36 @@ impl Layout {
 }
 
 impl Log {
-    pub(super) fn update_broker(&mut self, session: &Session, event: Event, returns_at: Option<u64>) {
+    pub(super) fn update_broker(
+        &mut self,
+        session: &Session,
+        event: Event,
+        returns_at: Option<u64>,
+        version: ClusterVersion,
+    ) {
         let Some(address) = session.address.clone() else { return };
         let unused = BrokerId(self.broker_ids.len() as i32 + 1);
         let id = *self.broker_ids.entry(session.node.clone()).or_insert(unused);
         let before = self.layout.broker_of(session.id);
         let stands_back = before.is_some_and(|broker| broker.stands_back);
         let returned_at = returns_at.or(before.map(|broker| broker.returned_at)).unwrap_or(0);
+        let relays_again_at_ms = before.and_then(|broker| broker.relays_again_at_ms);
+        let zone = (version >= ClusterVersion::THIRD).then(|| session.zone.clone());
         let brokers = &mut self.layout.brokers;
         brokers.retain(|broker| broker.id != id);
         if !matches!(event, Event::SessionEnded(_)) {
             let Session { is_up, is_suspect, .. } = *session;
-            brokers.push(Broker { id, session: session.id, address, is_up, is_suspect, stands_back, returned_at });
+            brokers.push(Broker {
+                id,
+                session: session.id,
+                address,
+                is_up,
+                is_suspect,
+                stands_back,
+                returned_at,
+                zone,
+                relays_again_at_ms,
+            });
             brokers.sort_by_key(|broker| broker.id);
         }
         self.layout_changed();

@@ -37,6 +37,7 @@ mod topic_requests;
 mod topics;
 mod user;
 mod vouched_time;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -86,6 +87,7 @@ pub use topics::{
 };
 pub use user::{Sharers, UserId};
 pub use vouched_time::{ReadVouchedTime, VouchForTime, VouchedTime};
+pub use zones::{PauseRelaying, Subnet};
 
 /// Everything about the log but its records and the older pages of its index.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -206,6 +208,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
             log.clock_ms = context.running_ms;
             log.groups.expire(log.clock_ms, log.policy.group_idle_ms);
             log.gather_leaders_if_calm();
+            log.review_relays(sessions, plan.version);
             let held = catalog.held_offsets();
             catalog.log.age_topics(&mut catalog.extents, &held, catalog.plan.version);
             catalog.log.apply_retention(&mut catalog.extents, context.index, &held, catalog.plan.version);
@@ -219,7 +222,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
                 let serving = |log: &Log| Vec::from_iter(log.layout.serving().map(|broker| broker.session));
                 let before = serving(log);
                 let returns = matches!(event, Event::SessionUp(_)) && plan.version >= ClusterVersion::SECOND;
-                log.update_broker(session, event, returns.then_some(context.index));
+                log.update_broker(session, event, returns.then_some(context.index), plan.version);
                 if serving(log) != before {
                     let layout_version = (plan.version >= ClusterVersion::SECOND).then_some(log.layout.version);
                     log.groups.note_brokers_changed(log.clock_ms, layout_version);

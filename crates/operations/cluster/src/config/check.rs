@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use weir_catalog::log::MOST_TOPIC_PARTITIONS;
+use weir_catalog::log::{MOST_TOPIC_PARTITIONS, Subnet};
 
 use super::{Config, Machine, Ports, Role, Settings};
 
@@ -15,6 +15,8 @@ const LONGEST_QUEUE_TIME: Duration = Duration::from_secs(60);
 const MOST_QUEUE_BYTES: u64 = 1 << 30;
 /// A name is also that of a folder, and no host has a longer one.
 const LONGEST_NAME_BYTES: usize = 255;
+/// Each request of a client that names no zone is compared with all.
+const MOST_SUBNETS: usize = 256;
 const LEAST_WORKER_MEMORY_MIB: u64 = 16;
 const MOST_WORKER_MEMORY_MIB: u64 = 1 << 24;
 
@@ -49,6 +51,17 @@ impl Config {
     pub(super) fn check_settings(&self) -> Result<()> {
         self.settings.check()?;
         self.connections.postgres.iter().try_for_each(|postgres| postgres.check())
+    }
+
+    /// Refuses a subnet that is not among the `former` ones, if no broker is in its zone.
+    pub(super) fn check_zones_of_subnets(&self, former: &[String]) -> Result<()> {
+        for Subnet { zone, .. } in
+            self.settings.subnets.iter().filter(|it| !former.contains(it)).flat_map(|it| it.parse())
+        {
+            let has_broker = self.machines_with(Role::Log).any(|machine| machine.zone() == zone);
+            ensure!(has_broker, "`subnets` has the zone \"{zone:.100}\", in which no broker is: name another");
+        }
+        Ok(())
     }
 
     fn check_roles(&self) -> Result<()> {
@@ -99,6 +112,12 @@ impl Settings {
             (LEAST_WORKER_MEMORY_MIB..=MOST_WORKER_MEMORY_MIB).contains(&self.worker_memory_mib),
             "`worker_memory_mib` must be from {LEAST_WORKER_MEMORY_MIB} to {MOST_WORKER_MEMORY_MIB}"
         );
+        ensure!(self.subnets.len() <= MOST_SUBNETS, "`subnets` may have {MOST_SUBNETS} entries: merge some");
+        self.subnets
+            .iter()
+            .try_for_each(|it| it.parse::<Subnet>().map(drop))
+            .map_err(anyhow::Error::msg)
+            .context("in `subnets`")?;
         ensure!(self.queue_time.is_none() || self.queue_bytes.is_none(), "set `queue_time` or `queue_bytes`, not both");
         ensure!(self.queue_time != Some(Duration::ZERO), "`queue_time` lets nothing through: try \"400ms\"");
         ensure!(self.queue_bytes != Some(0), "`queue_bytes` lets nothing through: try 65536");

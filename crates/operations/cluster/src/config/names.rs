@@ -43,6 +43,7 @@ impl Config {
         let changed = first.or_else(|error| attempts.find(Result::is_ok).unwrap_or(Err(error)));
         let changed = changed.with_context(|| format!("`{name:.100}` cannot have that value"))?;
         changed.check_settings()?;
+        changed.check_zones_of_subnets(&self.settings.subnets)?;
         changed.check_clear_text(&self.connections)?;
         ensure!(
             self.settings.awaits_import || !changed.settings.awaits_import,

@@ -37,6 +37,8 @@ pub struct Settings {
     pub max_record_kib: u32,
     /// Two brokers lead all partitions until they take in and serve this much a second. Then all brokers do.
     pub busy_broker_mib: u32,
+    /// The zones of the Kafka clients that name none, each like `10.0.1.0/24=east-a`.
+    pub subnets: Vec<String>,
     /// How long the ledger's `_changes` tables keep what an epoch wrote.
     #[serde(with = "humantime_serde")]
     pub kept_changes: Duration,
@@ -74,6 +76,7 @@ impl Default for Settings {
             recode_interval: Duration::from_millis(LogPolicy::default().recode_ms),
             max_record_kib: 1024,
             busy_broker_mib: 96,
+            subnets: Vec::new(),
             kept_changes: Duration::from_secs(2 * 3600),
             ledger_files: LedgerFiles::Stores,
             worker_memory_mib: 1024,
@@ -108,6 +111,7 @@ impl Settings {
             max_record_bytes: (self.max_record_kib as usize) << 10,
             busy_bytes: u64::from(self.busy_broker_mib) << 20,
         };
+        shared.subnets = self.subnets.iter().filter_map(|subnet| subnet.parse().ok()).collect();
         shared
     }
 
@@ -128,6 +132,7 @@ impl Settings {
             recode_interval: Duration::from_millis(shared.log.recode_ms),
             max_record_kib: (shared.log_limits.max_record_bytes >> 10) as u32,
             busy_broker_mib: (shared.log_limits.busy_bytes >> 20) as u32,
+            subnets: shared.subnets.iter().map(ToString::to_string).collect(),
             kept_changes: shared.ledger.duration,
             ledger_files: shared.ledger_files,
             worker_memory_mib: job.memory_budget >> 20,

@@ -11,6 +11,7 @@ mod reader;
 mod recoding;
 mod recompressor;
 mod records;
+mod relaying;
 mod salvage;
 mod sieve;
 mod storing;

@@ -16,6 +16,7 @@ mod offsets;
 mod options;
 mod produce;
 mod rationed;
+mod relayed;
 mod rights;
 mod rules;
 mod topics;
@@ -36,7 +37,7 @@ use weir_security::Rights;
 
 pub(crate) use self::{line::Line, login::log_in, whole_requests::Settled};
 use self::{rationed::Rationed, rights::Guarded, rights::rights_of};
-use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace, stall};
+use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace, stall, view::Reach};
 
 /// Only records need much room.
 const LARGEST_OTHER_REQUEST: usize = 4 << 20;
@@ -94,7 +95,9 @@ pub(crate) async fn begin<'a>(
     let (key, call) = Call::read(&frame)?;
     // A producer's connection may carry nothing else.
     if key == ApiKey::Produce && !guest.habits.has_worked() {
-        guest.habits.note_name(&client_id(&frame)?);
+        let id = client_id(&frame)?;
+        guest.habits.note_name(&id);
+        guest.whereabouts.note_id(&id);
     }
     guest.habits.note_request(key, call.version);
     if !call.is_served(key) {
@@ -113,7 +116,8 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
     let (guest, version) = (asked.guest, asked.call.version);
     let client_id = client_id(&asked.frame)?;
     let line = line.of_client(guest, &client_id);
-    let reach = guest.habits.reach(key, version);
+    guest.whereabouts.note_id(&client_id);
+    let reach = if broker.is_near(guest) { Reach::All } else { guest.habits.reach(key, version) };
     match key {
         ApiKey::ApiVersions => asked.serve(async |it| Ok(greet(broker, guest, it).await)).await,
         ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, guest, reach, it, version).await).await,

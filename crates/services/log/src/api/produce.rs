@@ -12,11 +12,11 @@ use kafka_protocol::messages::{
 use tokio::sync::oneshot;
 use weir_catalog::log::{NewProducer, PartitionId, ProducerId, StreamId};
 use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
-use weir_runtime::{faults::reached, version::ClusterVersion};
+use weir_runtime::{Moment, faults::reached, version::ClusterVersion};
 use weir_security::Rights;
 
 use super::whole_requests::{self, Settled};
-use super::{Answer, Call, Failure, carryover, new_epochs, rights, rights::check_producer, rules::Inspector};
+use super::{Answer, Call, Failure, carryover, new_epochs, relayed, rights, rights::check_producer, rules::Inspector};
 use crate::sequencer::{Claim, Fate};
 use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
 use crate::{cores, cores::Checked, relay, relay::Route, repeats::Resent, staging::Haste, view::Reach};
@@ -38,13 +38,16 @@ pub(super) async fn begin<'a>(
     let (host, frame_bytes) = (&broker.host, frame.len());
     broker.load.add_request(frame_bytes);
     let (request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
-    if guest.habits.fails_requests_whole(call.version) && request.topic_data.is_empty() && request.acks != 0 {
+    if relay::parcel::is_in(&request) {
+        return Box::pin(relayed::begin(broker, guest, call, &request)).await;
+    } else if guest.habits.fails_requests_whole(call.version) && request.topic_data.is_empty() && request.acks != 0 {
         return Ok(ready(call.encode(&whole_requests::refuse_empty(guest))).boxed_local());
     }
     let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
     let (asked_at, mut streams) = (host.now(), doubt::streams_of(&request));
-    let route = match (relay::user_of(&request, guest), guest.habits.reach(ApiKey::Produce, call.version)) {
-        (Some(user), _) => Route::Relayed(user),
+    let route = match (relay::plain::user_of(&request, guest), guest.habits.reach(ApiKey::Produce, call.version)) {
+        (Some(user), _) => Route::Relayed { user, since: u64::MAX },
+        (None, Reach::Led) if broker.is_near(guest) => Route::InZone,
         (None, Reach::Led) => Route::AfterMove,
         (None, Reach::All) => Route::Always,
     };
@@ -69,13 +72,18 @@ pub(super) async fn begin<'a>(
     rights::confirm(guest, rights)?;
     let checked_at = host.now();
     let is_held_up = request.acks != 0 && pace.borrow_mut().on_request(checked_at, frame_bytes);
-    let usual = if broker.cadence.on_request(checked_at, frame_bytes) { Haste::Quiet } else { Haste::OnBeat };
     // A relayed batch has waited for a flush already.
-    let haste = if is_held_up || is_relayed { Haste::Urgent } else { usual };
-    let flushed = stage(broker, guest, valid, frame_bytes, haste).await.unwrap_or_else(|refusal| {
-        checks.iter_mut().filter(|check| check.is_ok()).for_each(|check| *check = Err(refusal.clone().into()));
-        None
-    });
+    let haste = Haste::of(is_held_up || is_relayed, broker.cadence.on_request(checked_at, frame_bytes));
+    let (ValidBatches { batches, recoded, .. }, mut flushed) = (valid, None);
+    if !batches.is_empty() {
+        // Each has a slice of the request, which keeps all of that in memory.
+        let memory_bytes = frame_bytes + recoded.iter().map(Held::bytes).sum::<usize>();
+        flushed = stage(broker, guest, batches, memory_bytes, haste).await;
+        for check in checks.iter_mut().filter(|check| check.is_ok() && flushed.is_none()) {
+            *check = Err(refuse_while_stuck().into());
+        }
+    }
+    drop(recoded);
     if request.acks == 0 {
         // Such a client hears of trouble only by losing its connection.
         ensure!(foreseen.is_none() && checks.iter().all(Result::is_ok), "a batch that asked for no answer was refused");
@@ -86,12 +94,7 @@ pub(super) async fn begin<'a>(
         let _held = held;
         let is_refused_whole = foreseen.is_some();
         let fates = match flushed {
-            Some(flushed) => tokio::select! {
-                biased;
-                fates = flushed => fates.ok(),
-                () = host.sleep_until(deadline) => None,
-                () = broker.isolation() => None,
-            },
+            Some(flushed) => wait_for(broker, flushed, deadline).await,
             None => foreseen,
         };
         let may_wait = !is_relayed && pace.borrow().can_be_slowed();
@@ -102,7 +105,10 @@ pub(super) async fn begin<'a>(
         }
         pace.borrow_mut().on_answer(host.now());
         let fates = judge_repeats(broker, guest, &request, &checks, fates.unwrap_or_default()).await;
-        let mut response = response(broker, request, checks, fates).with_throttle_time_ms(slowing.as_millis() as i32);
+        let is_astray = route != Route::InZone && guest.whereabouts.broker(&broker.view.borrow().layout).is_some();
+        let hints = |fate| is_astray || route != Route::InZone && matches!(fate, Fate::Relayed(_));
+        let mut response =
+            response(broker, request, checks, fates, hints).with_throttle_time_ms(slowing.as_millis() as i32);
         let mut answers = response.responses.iter().flat_map(|topic| &topic.partition_responses);
         if let Some(settled) = settled.filter(|_| answers.all(|it| it.error_code == 0)) {
             guest.settled.set(settled);
@@ -136,22 +142,40 @@ struct ValidBatches<'a> {
 /// Where a valid batch goes, and what to answer if it [breaks a rule](Fate::BreaksRule). Or else what is wrong with it.
 pub(super) type Check = Result<(PartitionId, Option<Box<Failure>>), Box<Failure>>;
 
-/// Waits until there is room for the batches, if there are any. Only now is it known how much they need.
-async fn stage(
-    broker: &Broker,
+/// Waits until there is room for the batches, and gives what will tell their fates. Without that, none was taken.
+pub(super) async fn stage(
+    broker: &Rc<Broker>,
     guest: &Guest,
-    valid: ValidBatches<'_>,
-    frame_bytes: usize,
+    batches: Vec<ValidBatch>,
+    memory_bytes: usize,
     haste: Haste,
-) -> Result<Option<oneshot::Receiver<Vec<Fate>>>, Failure> {
-    let ValidBatches { batches, recoded, .. } = valid;
-    if batches.is_empty() {
-        return Ok(None);
+) -> Option<oneshot::Receiver<Vec<Fate>>> {
+    let pushing = async {
+        if let Some(relayed) = batches.iter().find(|it| relay::target(broker, it.partition, it.route).is_some()) {
+            broker.relay.wait_for_room(relayed.user).await;
+        }
+        let divert = |pending| relay::divert(broker, pending, haste);
+        Some(broker.staging.push(&guest.allowance, batches, memory_bytes, haste, divert).await)
+    };
+    broker.host.timeout(STUCK, pushing).await.ok()?
+}
+
+/// Gives nothing if the flush is taking too long.
+pub(super) async fn wait_for(
+    broker: &Broker,
+    flushed: oneshot::Receiver<Vec<Fate>>,
+    deadline: Moment,
+) -> Option<Vec<Fate>> {
+    tokio::select! {
+        biased;
+        fates = flushed => fates.ok(),
+        () = broker.host.sleep_until(deadline) => None,
+        () = broker.isolation() => None,
     }
-    // Each has a slice of the request, which keeps all of that in memory.
-    let memory_bytes = frame_bytes + recoded.iter().map(Held::bytes).sum::<usize>();
-    let pushed = broker.staging.push(&guest.allowance, batches, memory_bytes, haste);
-    broker.host.timeout(STUCK, pushed).await.map(Some).map_err(|_| refuse_while_stuck())
+}
+
+pub(super) fn is_stuck(broker: &Broker) -> bool {
+    broker.staging.flushing_since.get().is_some_and(|since| broker.host.now() - since > STUCK)
 }
 
 fn refuse_while_stuck() -> Failure {
@@ -199,7 +223,7 @@ async fn check_all<'a>(
                 };
                 let inspect = async |batch: &Batch, latest| inspector.check(&topic.name, batch, latest).await;
                 let breach = accept(broker, guest, route, partition, checked, inspect, &mut valid).await?;
-                relay::read_marks(valid.batches.last_mut().expect("it was accepted"), data);
+                relay::plain::read_marks(valid.batches.last_mut().expect("it was accepted"), data);
                 Ok((partition, breach.map(Box::new)))
             };
             checks.push(check.await.map_err(Box::<Failure>::new));
@@ -243,13 +267,12 @@ async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest, route:
             |_| if broker.is_held_up() { refuse_while_stuck() } else { ErrorCode::NotLeaderOrFollower.into() };
         broker.refresh_layout().await.map_err(refusal)?;
     }
-    let is_stuck = broker.staging.flushing_since.get().is_some_and(|since| broker.host.now() - since > STUCK);
     let has_moved = |topic: &TopicProduceData| {
         let find = |number| broker.view.borrow().find_led(&topic.name, number);
         topic.partition_data.iter().any(|data| find(data.index) == Err(ErrorCode::NotLeaderOrFollower))
     };
-    match is_stuck {
-        // It cannot relay either, and only this error makes a client look for the leader.
+    match is_stuck(broker) {
+        // Only this error makes a client look for the leader.
         true if request.topic_data.iter().any(has_moved) => Err(ErrorCode::NotLeaderOrFollower.into()),
         true => Err(refuse_while_stuck()),
         false => Ok(()),
@@ -282,7 +305,8 @@ async fn accept<'a>(
     inspect: impl AsyncFnOnce(&Batch, i64) -> Result<Option<Failure>, Failure>,
     valid: &mut ValidBatches<'a>,
 ) -> Result<Option<Failure>, Failure> {
-    let (bytes, limit) = (storable.size().max(storable.own_bytes()), broker.settings.max_batch_bytes);
+    let wrapping = relay::target(broker, partition, route).map_or(0, |_| relay::WRAPPING_BYTES);
+    let (bytes, limit) = (storable.size().max(storable.own_bytes()), broker.settings.max_batch_bytes - wrapping);
     if bytes > limit {
         return Err(BatchError::TooLarge { what: "a batch, once compressed again,", limit }.into());
     } else if valid.bytes + bytes > limit {
@@ -296,15 +320,16 @@ async fn accept<'a>(
     valid.bytes += bytes;
     valid.recoded.extend(held);
     let (records, breaks_rule) = (batch.record_count() as u32, breach.is_some());
+    let user = route.relayed_for().unwrap_or(guest.allowance.user);
     let claim = batch.sequence().map(|sent| {
-        let stream =
-            StreamId { user: route.relayed_for().unwrap_or(guest.allowance.user), producer: ProducerId(sent.producer) };
+        let stream = StreamId { user, producer: ProducerId(sent.producer) };
         let is_second = broker.meta.version() >= ClusterVersion::SECOND;
         let checksum = if is_second { batch.timeless_checksum() } else { batch.checksum() };
         Claim { stream, epoch: sent.epoch, first: sent.first as u32, records, checksum }
     });
     let batch = ValidBatch {
         partition,
+        user,
         records,
         claim,
         largest_record_bytes,
@@ -336,7 +361,15 @@ pub(super) async fn judge_repeats(
     if !fates.iter().any(|fate| matches!(fate, Fate::Reused(_))) {
         return fates;
     }
-    let user = relay::user_of(request, guest).unwrap_or(guest.allowance.user);
+    // A search of the log goes by the view's ends, which lag where this broker does not lead.
+    if checks.iter().flatten().any(|&(partition, _)| !broker.view.borrow().leads(partition)) {
+        let named =
+            request.topic_data.iter().flat_map(|it| it.partition_data.iter().map(|data| (&**it.name, data.index)));
+        if Box::pin(broker.refresh(&Vec::from_iter(named))).await.is_err() {
+            return fates;
+        }
+    }
+    let user = relay::plain::user_of(request, guest).unwrap_or(guest.allowance.user);
     let sent = request.topic_data.iter().flat_map(|topic| &topic.partition_data).zip(checks);
     let valid = sent.filter_map(|(data, check)| Some((data.records.clone()?, check.as_ref().ok()?.0)));
     let judging = valid.zip(fates).map(async |((mut bytes, partition), fate)| {
@@ -347,8 +380,15 @@ pub(super) async fn judge_repeats(
     Box::pin(stream::iter(judging).buffered(PARALLEL_JUDGEMENTS).collect()).await
 }
 
-/// `fates` has one for each check that passed, or none if the flush is taking too long.
-fn response(broker: &Broker, request: ProduceRequest, checks: Vec<Check>, fates: Vec<Fate>) -> ProduceResponse {
+/// `fates` has one for each check that passed, or none if the flush is taking too long. `hints` says after which of
+/// them the client should ask again who leads.
+fn response(
+    broker: &Broker,
+    request: ProduceRequest,
+    checks: Vec<Check>,
+    fates: Vec<Fate>,
+    hints: impl Fn(Fate) -> bool,
+) -> ProduceResponse {
     let (mut checks, mut fates) = (checks.into_iter(), fates.into_iter());
     let mut answer = |index| {
         let check = checks.next().expect("each partition was checked");
@@ -358,8 +398,8 @@ fn response(broker: &Broker, request: ProduceRequest, checks: Vec<Check>, fates:
         let fate = check.as_ref().ok().and_then(|_| fates.next());
         match check.map_err(|it| *it).and_then(|(_, breach)| offset_of(fate, breach.map(|it| *it))) {
             // Weir's own producer then asks who leads. Other clients read no message without an error.
-            Ok(offset) if matches!(fate, Some(Fate::Relayed(_))) => {
-                answer.with_base_offset(offset).with_error_message(Some("stored by the partition's new leader".into()))
+            Ok(offset) if fate.is_some_and(&hints) => {
+                answer.with_base_offset(offset).with_error_message(Some("stored, but another broker is nearer".into()))
             }
             Ok(offset) => answer.with_base_offset(offset),
             Err(Failure { code, message, records }) => answer
@@ -384,6 +424,7 @@ fn offset_of(fate: Option<Fate>, breach: Option<Failure>) -> Result<i64, Failure
         Some(Fate::StaleEpoch) => ErrorCode::InvalidProducerEpoch,
         Some(Fate::UnknownProducer) => ErrorCode::UnknownProducerId,
         Some(Fate::NotLeader) => ErrorCode::NotLeaderOrFollower,
+        Some(Fate::Stuck) => return Err(refuse_while_stuck()),
         Some(Fate::BreaksRule) => return Err(breach.expect("only a batch that breaks a rule has this fate")),
         Some(Fate::TooLarge) => {
             let message = "a record is larger than `max_record_kib` allows; nothing of its batch was stored";

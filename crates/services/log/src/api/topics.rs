@@ -41,6 +41,8 @@ pub(super) async fn describe(
     let response = tell_deployment(&request, broker.meta.realm().deployment());
     // kafkajs also produces by its first answer, which is about all topics, if its next question fails.
     let only_leader = guest.habits.needs_one_leader(version).then_some(only_leader(&request));
+    let near = guest.whereabouts.broker(&view.layout);
+    let shown = only_leader.or(near.map(|it| BrokerId(it.id.0)));
     let (mut names, mut unknown_ids) = (BTreeSet::new(), BTreeSet::new());
     match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
         Some(topics) => {
@@ -61,7 +63,7 @@ pub(super) async fn describe(
     });
     let serving = || view.layout.serving().map(|up| (BrokerId(up.id.0), up));
     // It comes last, since kafkajs knows its first connection by the last id that has that address.
-    let alias = only_leader.filter(|&id| serving().all(|it| it.0 != id)).zip(view.layout.serving().next());
+    let alias = only_leader.filter(|&id| serving().all(|it| it.0 != id)).zip(near.or(view.layout.serving().next()));
     let brokers = serving().chain(alias).map(|(id, up)| {
         // kafkajs takes a broker in another rack for a new one.
         let rack =
@@ -73,10 +75,10 @@ pub(super) async fn describe(
         .with_cluster_id(Some(text(broker.meta.cluster().log_id())))
         .with_controller_id(BrokerId(view.layout.serving().next().map_or(-1, |first| first.id.0)))
         .with_brokers(brokers.collect())
-        .with_topics(names.into_iter().map(|name| describe_topic(&view, name, only_leader)).chain(unknown).collect()))
+        .with_topics(names.into_iter().map(|name| describe_topic(&view, name, shown)).chain(unknown).collect()))
 }
 
-/// The id under which the first broker that serves passes for the leader of all partitions.
+/// The id under which the first broker that serves, or one in the client's zone, passes for the leader of all partitions.
 ///
 /// It never changes, since kafkajs guards its sequence numbers with a lock for each id. No real broker has 0. But an admin
 /// client, which allows no topic to be created, would list the groups of a broker with two ids twice. So it gets the first

@@ -62,10 +62,6 @@ impl Settled {
         };
         let unread = |_| vec![Fate::Unsequenced; offers.len()];
         let fates = broker.patiently(foreseeing).await.map_err(unread)?;
-        // A search of the log goes by the view's ends, which lag where this broker does not lead.
-        let named =
-            request.topic_data.iter().flat_map(|it| it.partition_data.iter().map(|data| (&**it.name, data.index)));
-        broker.refresh(&Vec::from_iter(named)).await.map_err(unread)?;
         let fates = judge_repeats(broker, guest, request, checks, fates).await;
         if are_valid && fates.iter().all(|fate| matches!(fate, Fate::Appended(_) | Fate::Repeated(_))) {
             return Ok(());

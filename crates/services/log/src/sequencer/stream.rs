@@ -1,5 +1,6 @@
 //! The rules for one producer's batches to one partition.
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use weir_catalog::log::{self, Provenance, RecentBatch, StreamId};
 use weir_kafka::ErrorCode;
@@ -31,7 +32,7 @@ impl From<Stream> for log::Stream {
 }
 
 /// How far a stream has got, which changes with each batch. The default is that of a stream without any.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StreamEnd {
     pub epoch: i16,
     pub next: u32,
@@ -44,7 +45,7 @@ impl Stream {
 }
 
 /// What an idempotent producer says of a batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Claim {
     pub stream: StreamId,
     pub epoch: i16,
@@ -55,8 +56,8 @@ pub(crate) struct Claim {
     pub checksum: u32,
 }
 
-/// What became of a batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What became of a batch. Leaders tell [relays](crate::relay::parcel) by the variants' numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Fate {
     /// It is in the log, from this offset.
     Appended(i64),
@@ -79,14 +80,17 @@ pub(crate) enum Fate {
     Uncompared,
     /// It is sound and new, but its request was refused whole for another batch's sake.
     Withheld,
-    /// The partition's leader gave this answer, when this broker [passed it on](crate::relay).
-    Relayed(Result<i64, ErrorCode>),
     /// Another broker leads the partition.
     NotLeader,
     /// The partition's sequence numbers could not be read in time.
     Unsequenced,
     /// It may be in the log, or may yet be.
     Unknown,
+    /// The partition's leader cannot write at present, and has not stored it.
+    Stuck,
+    /// The partition's leader gave this answer, when this broker [passed it on](crate::relay).
+    #[serde(skip)]
+    Relayed(Result<i64, ErrorCode>),
 }
 
 /// Fails unless the batch is the next of `stream`.

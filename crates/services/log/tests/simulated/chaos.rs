@@ -33,7 +33,9 @@ fn every_acknowledged_record_is_at_its_offset_once_and_in_order() {
     let summary = check_seeds(0..seeds, story);
     if summary.passed >= 200 {
         let states = ["recognises-repeat", "refuses-sequence-gap", "append-by-former-leader", "reads-runs"];
-        for state in states.iter().chain(&["isolated", "outcome-unknown", "reads-pages", "trims", "gathers-leaders"]) {
+        for state in
+            states.iter().chain(&["relays", "isolated", "outcome-unknown", "reads-pages", "trims", "gathers-leaders"])
+        {
             assert!(summary.reached.contains_key(format!("log-{state}").as_str()), "no seed reached {state}");
         }
     }
@@ -127,7 +129,9 @@ async fn send(world: Rc<World>, id: u64, record: Rc<Record>) {
             assert_eq!(noted.acknowledged.borrow_mut().insert(place, (id, number)), None, "{place:?} was given twice");
         }
     };
-    let producer = Producer::new(&new_client(&world), settings, &[TOPIC], note).await.unwrap();
+    // Each machine is a zone, and one producer in three names none that exists.
+    let client = new_client(&world).named(format!("weir_zone=m{}", (simulation.seed() + 3 * id) % 8), |_, _| {});
+    let producer = Producer::new(&client, settings, &[TOPIC], note).await.unwrap();
     for number in (0u64..).take_while(|_| !record.is_over.get()) {
         let (topic, value) = (producer.topic(TOPIC).unwrap(), format!("{id} {number}"));
         producer.send(topic, 0, Some(&number.to_le_bytes()), Some(value.as_bytes()), number).await;

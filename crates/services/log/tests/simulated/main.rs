@@ -41,3 +41,4 @@ mod static_members;
 mod topic_ids;
 mod topics;
 mod world;
+mod zones;

@@ -91,7 +91,7 @@ fn a_call_that_is_half_stored_keeps_its_numbers_from_the_next() {
         let world = World::start(&simulation, 2, |_| {}).await;
         let (producer, mut connection) = (world.new_producer().await, world.connect().await);
         assert_eq!(send(&mut connection, ["a"; 2], producer).await, [None; 2]);
-        second_leader(&world).await.process("log").stop();
+        second_leader(&world).await.process("log").pause();
         assert_eq!(send(&mut connection, ["b"; 2], producer.after(1)).await, [None, Some(RequestTimedOut)]);
         simulation.sleep(seconds(5)).await;
         world.client.create_topic("other", 2).await.unwrap();

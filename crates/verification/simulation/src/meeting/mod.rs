@@ -240,7 +240,8 @@ impl World {
             let first = outcome.expect("the log has refused a sound record");
             noted.borrow_mut().extend(tags.iter().map(|&tag| tag as Number).zip(first..));
         };
-        let producer = Producer::new(&self.client(), Default::default(), &[topic], note).await.expect("cannot produce");
+        let client = crate::input::in_drawn_zone(&self.simulation, self.client());
+        let producer = Producer::new(&client, Default::default(), &[topic], note).await.expect("cannot produce");
         let topic_id = producer.topic(topic).expect("the producer was made for it");
         for (key, number) in records {
             let value = format!("{key} {number}");

@@ -23,7 +23,7 @@ pub(super) fn connection(
     largest_frame: usize,
     seat: Option<Seat>,
 ) -> Connection {
-    let receiver = Receiver { reader, largest_frame, ahead: Vec::new(), taken: 0, partial: None, _seat: seat };
+    let receiver = Receiver { reader, largest_frame, ahead: Vec::new(), taken: 0, partial: None, seat };
     Connection { sender: Box::new(Sender(writer)), receiver: Box::new(receiver) }
 }
 
@@ -59,11 +59,15 @@ struct Receiver<R> {
     taken: usize,
     /// The frame that is arriving, and where in its buffer it lies. Kept here so that a cancelled call loses nothing.
     partial: Option<(Vec<u8>, Range<usize>)>,
-    _seat: Option<Seat>,
+    seat: Option<Seat>,
 }
 
 #[async_trait(?Send)]
 impl<R: Source> FrameReceiver for Receiver<R> {
+    fn peer(&self) -> Option<std::net::IpAddr> {
+        Some(self.seat.as_ref()?.caller)
+    }
+
     async fn receive(&mut self) -> io::Result<Bytes> {
         let (frame, place) = match &mut self.partial {
             Some(partial) => partial,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -38,15 +38,18 @@ pub(in crate::real) enum Guard {
     Secret(Realm),
 }
 
-/// One of a port's connections. The port counts the clones.
-#[derive(Clone, Default)]
-pub(super) struct Seat(Rc<()>);
+/// One of a port's connections.
+pub(super) struct Seat {
+    pub caller: IpAddr,
+    /// The port counts the clones.
+    _ticket: Rc<()>,
+}
 
 pub(super) struct Port {
     listener: TcpListener,
     largest_frame: usize,
     guard: Option<Guard>,
-    seats: Seat,
+    seats: Rc<()>,
     /// The handshakes that callers begin with.
     first: Handshakes,
     /// At a secured port, the TLS handshakes of the cluster's processes, and those of everybody else.
@@ -84,20 +87,20 @@ impl Listener for Port {
                     }
                 },
                 (stream, caller, stamp) = self.line.next() => {
-                    let handshake = self.line.charge(secure(self.acceptor(), stream));
+                    let handshake = self.line.charge(secure(self.acceptor(), stream, caller));
                     self.others.begin(stamp, shake_hands(handshake.boxed_local(), caller));
                     None
                 }
             };
             match step {
-                Some((Step::Admit(caller), stamp)) => {
-                    if let Some(seat) = self.seat() {
-                        let (connection, standing) = caller.seated(self.largest_frame, seat);
+                Some((Step::Admit(admitted, caller), stamp)) => {
+                    if let Some(seat) = self.seat(caller) {
+                        let (connection, standing) = admitted.seated(self.largest_frame, seat);
                         return (connection, standing, stamp);
                     }
                 }
                 Some((Step::SecureNow(stream, caller), stamp)) => {
-                    let handshake = secure(self.acceptor(), stream).boxed_local();
+                    let handshake = secure(self.acceptor(), stream, caller).boxed_local();
                     self.members.begin(stamp, shake_hands(handshake, caller));
                 }
                 Some((Step::SecureInTurn(stream, caller), stamp)) => self.line.join((stream, caller, stamp)),
@@ -110,7 +113,7 @@ impl Listener for Port {
 impl Port {
     pub fn new(listener: TcpListener, largest_frame: usize, guard: Option<Guard>) -> Port {
         let [first, members, others] = std::array::from_fn(|_| Handshakes::default());
-        Port { listener, largest_frame, guard, seats: Seat::default(), first, members, others, line: Line::new() }
+        Port { listener, largest_frame, guard, seats: Rc::default(), first, members, others, line: Line::new() }
     }
 
     /// Admits a caller at once only if the port has no guard.
@@ -121,13 +124,13 @@ impl Port {
         let is_internal = matches!(self.guard, Some(Guard::Internal(..) | Guard::Secret(_)));
         watch_peer(&stream, if is_internal { Stall::IsAllowed } else { Stall::Ends })?;
         let handshake = match &self.guard {
-            Some(Guard::Internal(None, _)) => secure(self.acceptor(), stream).boxed_local(),
+            Some(Guard::Internal(None, _)) => secure(self.acceptor(), stream, caller).boxed_local(),
             Some(Guard::Internal(Some(realm), _)) => sort(*realm, true, stream, caller).boxed_local(),
             Some(Guard::Public(realm, credentials)) => {
                 sort(*realm, credentials.is_some(), stream, caller).boxed_local()
             }
-            Some(Guard::Secret(realm)) => challenge(*realm, stream).boxed_local(),
-            None => return Ok(Some((Step::Admit(Admitted::Bare(stream)), stamp))),
+            Some(Guard::Secret(realm)) => challenge(*realm, stream, caller).boxed_local(),
+            None => return Ok(Some((Step::Admit(Admitted::Bare(stream), caller), stamp))),
         };
         self.first.begin(stamp, shake_hands(handshake, caller));
         Ok(None)
@@ -141,18 +144,18 @@ impl Port {
         }
     }
 
-    fn seat(&self) -> Option<Seat> {
-        let has_room = Rc::strong_count(&self.seats.0) <= MOST_CONNECTIONS;
+    fn seat(&self, caller: SocketAddr) -> Option<Seat> {
+        let has_room = Rc::strong_count(&self.seats) <= MOST_CONNECTIONS;
         if !has_room && complaints::is_due() {
             tracing::warn!("refused a connection, since the port has {MOST_CONNECTIONS} already");
         }
-        has_room.then(|| self.seats.clone())
+        has_room.then(|| Seat { caller: caller.ip(), _ticket: self.seats.clone() })
     }
 }
 
 /// What comes after a handshake.
 enum Step {
-    Admit(Admitted),
+    Admit(Admitted, SocketAddr),
     SecureNow(TcpStream, SocketAddr),
     SecureInTurn(TcpStream, SocketAddr),
 }
@@ -210,21 +213,21 @@ impl Handshakes {
     }
 }
 
-async fn secure(acceptor: TlsAcceptor, stream: TcpStream) -> io::Result<Step> {
-    Ok(Step::Admit(Admitted::Secured(Box::new(acceptor.accept(Socket::new(stream)).await?))))
+async fn secure(acceptor: TlsAcceptor, stream: TcpStream, caller: SocketAddr) -> io::Result<Step> {
+    Ok(Step::Admit(Admitted::Secured(Box::new(acceptor.accept(Socket::new(stream)).await?)), caller))
 }
 
-async fn challenge(realm: Realm, mut stream: TcpStream) -> io::Result<Step> {
+async fn challenge(realm: Realm, mut stream: TcpStream, caller: SocketAddr) -> io::Result<Step> {
     secret::answer(&mut stream, realm).await?;
-    Ok(Step::Admit(Admitted::Bare(stream)))
+    Ok(Step::Admit(Admitted::Bare(stream), caller))
 }
 
 /// Tells the cluster's processes from a port's other callers, which costs next to nothing.
 async fn sort(realm: Realm, is_secured: bool, mut stream: TcpStream, caller: SocketAddr) -> io::Result<Step> {
     let is_member = tokio::time::timeout(SILENCE, secret::is_greeting(&stream)).await.unwrap_or(Ok(false))?;
     match (is_member, is_secured) {
-        (true, false) => challenge(realm, stream).await,
-        (false, false) => Ok(Step::Admit(Admitted::Bare(stream))),
+        (true, false) => challenge(realm, stream, caller).await,
+        (false, false) => Ok(Step::Admit(Admitted::Bare(stream), caller)),
         (true, true) => {
             secret::answer_between(secret::ANY_ENDS, &mut stream, realm).await?;
             Ok(Step::SecureNow(stream, caller))
