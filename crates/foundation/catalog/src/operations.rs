@@ -265,6 +265,7 @@ commands! {
     log::VouchForTime = 530 since 2,
     log::SpreadLeaders = 19,
     log::PauseRelaying = 880 since 3,
+    log::PlaceReaders = 881 since 3,
     log::DeclareInputs = 70,
     log::KeepOrder = 470 since 2,
     log::CountRefusals = 71,

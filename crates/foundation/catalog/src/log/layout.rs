@@ -101,6 +101,8 @@ pub struct Topic {
     /// The [timeline](crate::timelines) on which it was made. It is 0 if that was before cluster version 3.
     #[serde(default)]
     pub(super) timeline: u64,
+    #[serde(default)]
+    pub(super) readers: super::Readers,
 }
 
 impl Topic {
@@ -145,7 +147,7 @@ impl Topic {
         runs.any(|(&(start, first), end)| ids.range(first..PartitionId(first.0 + end - start)).next().is_some())
     }
 
-    fn id(&self, number: u32) -> PartitionId {
+    pub(super) fn id(&self, number: u32) -> PartitionId {
         let (start, first) = self.runs[self.runs.partition_point(|&(start, _)| start <= number) - 1];
         PartitionId(first.0 + number - start)
     }
@@ -156,7 +158,7 @@ impl Layout {
     ///
     /// Each of the first [`Layout::homes`] brokers is home to an equal, contiguous range of each topic, so that a reader
     /// of neighbouring partitions needs few brokers. While one is down or slow, its range is split among all the others,
-    /// and no other partition moves.
+    /// and no other partition moves. Within that balance, a partition is then led [where it is read](super::PlaceReaders).
     pub fn leaders(&self) -> Vec<Option<BrokerId>> {
         let reluctance = |broker: &Broker| broker.is_up.then_some((broker.is_suspect, broker.stands_back));
         let least = self.brokers.iter().filter_map(reluctance).min();
@@ -166,15 +168,18 @@ impl Layout {
         if up.is_empty() {
             return leaders;
         }
+        let candidates = if self.brokers[..self.homes()].iter().all(can_lead) { &up[..self.homes()] } else { &up };
         for topic in self.topics.values() {
             let first = topic.forerunners.as_ref().map_or(topic.first(), |it| it.first);
             let (first, count, homes) = (first.0 as usize, topic.partitions as usize, self.homes());
-            for number in 0..count {
+            let usual_leader = |number: usize| {
                 // Small topics take turns, or all would start at the first broker.
                 let home = &self.brokers[if count < homes { (first + number) % homes } else { number * homes / count }];
-                let leader = if can_lead(home) { home } else { up[number * homes * up.len() / count % up.len()] };
-                leaders[topic.id(number as u32).0 as usize] = Some(leader.id);
-            }
+                if can_lead(home) { home } else { up[number * homes * up.len() / count % up.len()] }
+            };
+            let mut own = Vec::from_iter((0..count).map(usual_leader));
+            topic.move_to_readers(&mut own, candidates);
+            topic.ids().zip(own).for_each(|(id, leader)| leaders[id.0 as usize] = Some(leader.id));
         }
         leaders
     }

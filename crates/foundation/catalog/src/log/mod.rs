@@ -24,6 +24,7 @@ mod order;
 mod output;
 mod peaks;
 mod producers;
+mod readers;
 mod recoding;
 mod retention;
 mod rosters;
@@ -69,6 +70,7 @@ pub use output::{
 };
 pub use peaks::ExpiredPeaks;
 pub use producers::{NewProducer, ProducerId, Producers, Provenance};
+pub use readers::{PlaceReaders, Readers};
 pub use recoding::{DueRecodings, LogSize, MeasureLog, Recode, RecodedRange, Recoding, Unmoved};
 pub(crate) use retention::LastWrite;
 pub use retention::Retention;

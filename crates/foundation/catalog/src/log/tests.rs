@@ -146,6 +146,29 @@ fn a_failure_spreads_one_brokers_partitions_and_moves_no_others() {
 }
 
 #[test]
+fn partitions_are_led_where_they_are_read_as_far_as_balance_allows() {
+    let mut log = Fixture::new(16);
+    ["m2", "m3", "m4", "m5"].into_iter().for_each(|machine| _ = log.join(machine, Role::Log));
+    log.catalog.log.layout.brokers.iter_mut().for_each(|it| it.zone = Some(it.id.0.to_string()));
+    let place = |log: &mut Fixture, zone_of: fn(u32) -> u32| {
+        let mut readers = Readers::new();
+        (0..16).for_each(|number| readers.entry(zone_of(number).to_string()).or_default().push(number));
+        log.apply(PlaceReaders([("topic".into(), readers), ("unknown".into(), Readers::new())].into()));
+        let (layout, leaders) = (&log.catalog.log.layout, log.catalog.log.layout.leaders());
+        let most = leaders.iter().map(|one| leaders.iter().filter(|it| *it == one).count()).max().unwrap();
+        (layout.crossings().0 * 16.0, most)
+    };
+    assert_eq!(place(&mut log, |number| number % 2 + 1), (0.0, 8));
+    assert_eq!(place(&mut log, |number| 5 - number % 5), (10.0, 8));
+    log.apply(SpreadLeaders);
+    assert_eq!(place(&mut log, |number| 5 - number % 5), (0.0, 4));
+    assert_eq!(place(&mut log, |_| 3), (12.0, 4));
+    assert_eq!(place(&mut log, |_| 9), (16.0, 4));
+    log.change(Change::MarkDown(log.context.session));
+    assert_eq!(place(&mut log, |number| number % 4 + 2), (0.0, 4));
+}
+
+#[test]
 fn two_brokers_lead_while_the_load_is_light() {
     let mut log = Fixture::new(10);
     ["m2", "m3"].into_iter().for_each(|machine| _ = log.join(machine, Role::Log));

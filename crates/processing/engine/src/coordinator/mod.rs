@@ -276,6 +276,9 @@ async fn lead(
             let mut leading = leading.borrow_mut();
             let machine = leading.as_mut().expect("this process leads");
             std::iter::from_fn(|| machine.poll_effect()).for_each(|effect| shell.perform(effect));
+            if has_own_log && environment.meta.version() >= ClusterVersion::THIRD {
+                machine.readers.take().into_iter().for_each(|readers| shell.execute(readers));
+            }
             if !giving_way::has_catalog(environment) {
                 machine.excuse_everyone();
             }

@@ -2,6 +2,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use weir_catalog::job::{Epoch, Generation};
+use weir_catalog::log::PlaceReaders;
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
@@ -174,6 +175,23 @@ impl Run {
             deployments[heirs].iter_mut().for_each(|deployment| deployment.state.push(part.clone()));
         }
         deployments
+    }
+
+    /// Where `deployments`, which are its own, have each source read.
+    pub fn readers(&self, deployments: &[Deployment]) -> PlaceReaders {
+        let mut readers = PlaceReaders::default();
+        for (member, deployment) in self.members.iter().zip(deployments) {
+            for (source, share) in deployment.offsets.iter().filter(|(_, share)| !share.is_empty()) {
+                readers
+                    .0
+                    .entry(source.clone())
+                    .or_default()
+                    .entry(member.zone.clone())
+                    .or_default()
+                    .extend(share.keys());
+            }
+        }
+        readers
     }
 
     pub fn begin_checkpoint(&mut self, now: Moment) {

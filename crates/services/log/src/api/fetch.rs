@@ -64,6 +64,7 @@ pub(super) async fn fetch(
     let partitions = response.responses.iter().flat_map(|topic| &topic.partitions);
     let bytes = partitions.flat_map(|partition| &partition.records).map(|records| records.len()).sum();
     broker.load.add_bytes(bytes);
+    broker.load.add_fetched(if takes_columns { bytes } else { 0 });
     broker.meta.vitals().carry(bytes);
     Ok(response)
 }

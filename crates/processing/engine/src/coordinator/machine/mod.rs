@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use weir_catalog::health::Quarantine;
 use weir_catalog::job::Generation;
+use weir_catalog::log::PlaceReaders;
 use weir_catalog::plan::{Assignment, Enact};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
@@ -69,6 +70,8 @@ pub(super) struct Coordinator {
     report: JobReport,
     pub freshness: Freshness,
     pub busy: Busy,
+    /// Where the latest generation reads, until the log has been told.
+    pub readers: Option<PlaceReaders>,
     effects: VecDeque<Effect>,
 }
 
@@ -182,6 +185,7 @@ impl Coordinator {
             report: JobReport::default(),
             freshness: Freshness::new(wall_clock_ms),
             busy: Busy::default(),
+            readers: None,
             effects: VecDeque::new(),
         };
         if is_planned {
@@ -298,6 +302,7 @@ impl Coordinator {
                 let routes = Routes::new(run.members.len(), self.settings.most_direct_workers);
                 let deployments =
                     run.deployments(routes, patience, self.crowd, &checkpoint, &self.parts, &self.stalls.brokers);
+                self.readers = Some(run.readers(&deployments));
                 for (member, deployment) in run.members.iter().zip(deployments) {
                     self.effects.push_back(Effect::Send(member.session, Order::Deploy(Box::new(deployment))));
                 }
