@@ -38,6 +38,8 @@ pub(crate) struct Broker {
     pub cores: crate::cores::Cores,
     pub intake: crate::intake::Intake,
     pub rounds: crate::rounds::Rounds,
+    /// The small clients that do not send ahead of their answers.
+    pub patient_clients: crate::census::Census,
     pub sequencer: crate::sequencer::Sequencer,
     pub relay: crate::relay::Relay,
     pub load: Load,
@@ -92,6 +94,7 @@ impl Broker {
             cores: crate::cores::Cores::new(&settings),
             intake: Default::default(),
             rounds: Default::default(),
+            patient_clients: Default::default(),
             sequencer: Default::default(),
             relay: Default::default(),
             load: Load::default(),

@@ -8,7 +8,7 @@ use tokio::sync::Notify;
 use weir_catalog::settings::ReadSettings;
 use weir_runtime::Moment;
 
-use crate::{broker::Broker, budget::Budget};
+use crate::{broker::Broker, budget::Budget, staging::Haste};
 
 /// A broker is quiet up to 25 requests, or a megabyte, a second.
 const REQUEST_PRICE: Duration = Duration::from_millis(40);
@@ -37,11 +37,11 @@ impl Cadence {
         self.period.get()
     }
 
-    /// Notes a produce request, and says whether the broker is so quiet that it may have a flush to itself.
-    pub fn on_request(&self, now: Moment, bytes: usize) -> bool {
+    /// Notes a produce request, and gives it a flush to itself if the broker is quiet.
+    pub fn on_request(&self, now: Moment, bytes: usize) -> Haste {
         let is_quiet = !self.quiet.is_spent(now);
         self.quiet.spend(now, REQUEST_PRICE + BYTE_PRICE * bytes as u32);
-        is_quiet
+        if is_quiet { Haste::Quiet } else { Haste::OnBeat }
     }
 
     pub fn on_flush(&self) {

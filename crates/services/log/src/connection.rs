@@ -79,7 +79,7 @@ async fn read<'a>(
     let (mut turn, mut counted_in, mut in_a_row) = (None, None, 0);
     loop {
         if pace.borrow_mut().take_is_light()
-            && broker.rounds.count(broker.host.now(), &mut counted_in) >= broker.settings.crowd_connections
+            && broker.rounds.census.count(broker.host.now(), &mut counted_in) >= broker.settings.crowd_connections
         {
             if receiver.is_drained() {
                 turn.take();

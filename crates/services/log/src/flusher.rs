@@ -82,7 +82,7 @@ pub(crate) async fn run(broker: Rc<Broker>) {
             host.sleep(usual / GATHERING_DIVISOR).await;
         }
         // A flush costs about the same whatever its size, so gather for as long as nobody is held up.
-        let woken = host.timeout(next_flush - host.now(), staging.wait_for_haste()).await;
+        let woken = host.timeout(next_flush - host.now(), staging.wait_for_haste(host, began)).await;
         // The other leaders flush on this beat too, and one round of the voters can serve all.
         let leaders = broker.view.borrow().layout.homes() as u16;
         urgency = if woken.is_err() && !staging.is_empty() { Urgency::Among(leaders) } else { Urgency::AtOnce };

@@ -15,6 +15,7 @@ mod api;
 mod broker;
 mod budget;
 mod cadence;
+mod census;
 mod chunk;
 mod clock;
 mod connection;
@@ -78,7 +79,8 @@ pub struct Settings {
     pub flush_bytes: usize,
     /// A piece of a flush is coded if it has so many bytes of columns. Fewer would gain little more than its head takes.
     pub least_coded_bytes: usize,
-    /// From so many light producers on, their connections are read in rounds.
+    /// From so many light producers on, their connections are read in rounds. From so many small ones on, none has a
+    /// flush to itself.
     pub crowd_connections: usize,
     /// A produce request of this size is worth checking on another core.
     pub parallel_bytes: usize,

@@ -1,8 +1,8 @@
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use weir_runtime::{Moment, faults::planted};
 
-use crate::{budget::Budget, connection::MOST_UNANSWERED};
+use crate::{broker::Broker, budget::Budget, census, connection::MOST_UNANSWERED, staging::Haste};
 
 /// An idempotent producer sends no more than this many requests ahead of its answers.
 pub(crate) const WINDOW: usize = 5;
@@ -32,13 +32,24 @@ pub(crate) struct Pace {
     bytes: Budget,
     is_light: bool,
     has_run_far_ahead: bool,
+    /// The second in which it was last counted among the small clients that do not send ahead.
+    counted_in: Option<u64>,
 }
 
 impl Pace {
     pub fn new() -> Pace {
         let (unanswered, last_answer, prompt_requests, is_light, has_run_far_ahead) = Default::default();
         let (patient_requests, bytes) = (PATIENT_REQUESTS, Budget::with_credit(LIGHT_CREDIT));
-        Pace { unanswered, last_answer, prompt_requests, patient_requests, bytes, is_light, has_run_far_ahead }
+        Pace {
+            unanswered,
+            last_answer,
+            prompt_requests,
+            patient_requests,
+            bytes,
+            is_light,
+            has_run_far_ahead,
+            counted_in: None,
+        }
     }
 
     /// Whether a request since the last call has shown the client to be light.
@@ -46,18 +57,30 @@ impl Pace {
         std::mem::take(&mut self.is_light)
     }
 
-    /// Notes a produce request, and says whether the client is now held up.
-    pub fn on_request(&mut self, now: Moment, bytes: usize) -> bool {
+    /// Notes a produce request, and says how soon its client needs the answer.
+    ///
+    /// Among thousands of small clients one always seems held up, so the more there are, the longer each waits.
+    pub fn on_request(&mut self, broker: &Broker, now: Moment, bytes: usize) -> Haste {
         self.bytes.spend(now, LIGHT_BYTE_PRICE * bytes as u32);
         self.patient_requests = if self.unanswered > 0 { 0 } else { self.patient_requests.saturating_add(1) };
-        self.is_light =
-            self.patient_requests < PATIENT_REQUESTS && bytes < SMALL_REQUEST_BYTES && !self.bytes.is_spent(now);
+        let is_small = bytes < SMALL_REQUEST_BYTES && !self.bytes.is_spent(now);
+        self.is_light = is_small && self.patient_requests < PATIENT_REQUESTS;
+        // Light clients are read in rounds, and so need hold up no other kind.
+        let crowd = match (is_small, self.is_light) {
+            (false, _) => 0,
+            (true, false) => broker.patient_clients.count(now, &mut self.counted_in),
+            (true, true) => broker.patient_clients.connections(now).max(broker.rounds.census.connections(now)),
+        };
 
         let was_waiting = self.unanswered == 0 && now - self.last_answer <= PROMPT;
         self.prompt_requests = if was_waiting { self.prompt_requests.saturating_add(1) } else { 0 };
         self.unanswered += 1;
         self.has_run_far_ahead |= self.unanswered > MOST_UNANSWERED / 2;
-        self.unanswered >= WINDOW || self.prompt_requests >= LOCKSTEP
+        match self.unanswered >= WINDOW || self.prompt_requests >= LOCKSTEP {
+            false => Haste::OnBeat,
+            true if crowd < broker.settings.crowd_connections => Haste::Urgent,
+            true => Haste::Paced(Reverse(census::gap_for(crowd))),
+        }
     }
 
     /// Whether late answers slow the client. If not, its requests would pile up in the socket until it sent them again.

@@ -9,11 +9,8 @@ use std::{rc::Rc, time::Duration};
 use tokio::sync::{Notify, oneshot};
 use weir_runtime::{Moment, faults::reached};
 
-use crate::broker::Broker;
+use crate::{broker::Broker, census, census::Census};
 
-/// Rounds are this far apart for each light connection, up to a flush period. So however few they are, together they
-/// can send over 10,000 requests a second.
-const MICROS_A_CONNECTION: u128 = 200;
 /// About a millisecond's work.
 const CONNECTIONS_A_TURN: usize = 32;
 /// A connection that is throttled, or finds no room, holds the others up for no longer.
@@ -23,10 +20,8 @@ const SLACK: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
 pub(crate) struct Rounds {
-    /// The second since the broker started in which a light connection was last counted.
-    second: Cell<u64>,
-    /// How many there were in that second, and in the one before.
-    counts: Cell<[usize; 2]>,
+    /// Of the [light](crate::pace::Pace) connections.
+    pub census: Census,
     waiting: RefCell<Vec<oneshot::Sender<Turn>>>,
     has_waiting: Notify,
     /// When the next round begins, or when the one under way did.
@@ -38,18 +33,6 @@ pub(crate) struct Rounds {
 pub(crate) type Turn = Rc<oneshot::Sender<()>>;
 
 impl Rounds {
-    /// Counts a [light](crate::pace::Pace) connection, unless it was `counted_in` this second. Gives how many there are.
-    pub fn count(&self, now: Moment, counted_in: &mut Option<u64>) -> usize {
-        let (second, [present, former]) = (now.since_start().as_secs(), self.counts.get());
-        let [present, former] = match second - self.second.replace(second) {
-            0 => [present, former],
-            1 => [0, present],
-            _ => [0, 0],
-        };
-        self.counts.set([present + usize::from(counted_in.replace(second) != Some(second)), former]);
-        self.connections()
-    }
-
     /// Waits for the caller's turn in the next round.
     pub async fn wait_for_next(&self) -> Option<Turn> {
         let (sender, turn) = oneshot::channel();
@@ -65,13 +48,10 @@ impl Rounds {
         }
     }
 
-    fn connections(&self) -> usize {
-        self.counts.get().into_iter().fold(0, usize::max)
-    }
-
     /// It divides the flush period, so that each beat has a round.
-    fn period(&self, flush_period: Duration) -> Duration {
-        let (wanted_ms, flush_ms) = (self.connections() as u128 * MICROS_A_CONNECTION / 1000, flush_period.as_millis());
+    fn period(&self, now: Moment, flush_period: Duration) -> Duration {
+        let (wanted_ms, flush_ms) =
+            (census::gap_for(self.census.connections(now)).as_millis(), flush_period.as_millis());
         let divisor = (wanted_ms.max(2 * SLACK.as_millis())..flush_ms).find(|&ms| flush_ms.is_multiple_of(ms));
         divisor.map_or(flush_period, |ms| Duration::from_millis(ms as u64))
     }
@@ -81,9 +61,11 @@ pub(crate) async fn run(broker: Rc<Broker>) {
     let Broker { host, rounds, cadence, staging, .. } = &*broker;
     loop {
         rounds.has_waiting.notified().await;
-        let period = rounds.period(cadence.period());
+        let period = rounds.period(host.now(), cadence.period());
         // The last round's flush needs some time, and until it is answered most of these clients send nothing.
-        let due = host.tick_from(host.now() + period / 4, period);
+        // What is relayed must reach its leaders before their beat.
+        let lead = if broker.relay.is_in_use() { period / 4 } else { Duration::ZERO };
+        let due = host.now() + (host.tick_from(host.now() + period / 4 + lead, period) - host.now() - lead);
         rounds.due.set(Some(due));
         host.sleep_until(due).await;
         reached("log-reads-in-rounds");
@@ -96,7 +78,7 @@ pub(crate) async fn run(broker: Rc<Broker>) {
         }
         rounds.due.set(None);
         rounds.ended.notify_waiters();
-        if period == cadence.period() {
+        if period == cadence.period() && lead.is_zero() {
             staging.hasten();
         }
     }

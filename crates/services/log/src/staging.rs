@@ -5,12 +5,13 @@
 //! No user waits for room that another holds.
 
 use std::cell::{Cell, RefCell};
-use std::{collections::BTreeMap, rc::Rc};
+use std::{cmp::Reverse, collections::BTreeMap, rc::Rc, time::Duration};
 
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 use weir_catalog::log::{PartitionId, UserId};
 use weir_kafka::Storable;
-use weir_runtime::Moment;
+use weir_runtime::{Host, Moment};
 
 use crate::sequencer::{Claim, Fate, Offer, StreamEnd};
 use crate::{allowance::Allowance, memory::Pinned};
@@ -23,24 +24,16 @@ const BATCH_OVERHEAD_BYTES: usize = 256;
 pub(crate) struct Place(u64);
 
 /// When a flush should start.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Haste {
     #[default]
     OnBeat,
+    /// So long after the last one began, since one of many small clients is held up.
+    Paced(Reverse<Duration>),
     /// At once, since little would be saved by waiting.
     Quiet,
     /// At once, since a client is held up or enough has gathered.
     Urgent,
-}
-
-impl Haste {
-    pub fn of(is_held_up: bool, is_quiet: bool) -> Haste {
-        match (is_held_up, is_quiet) {
-            (true, _) => Haste::Urgent,
-            (false, true) => Haste::Quiet,
-            (false, false) => Haste::OnBeat,
-        }
-    }
 }
 
 pub(crate) struct Staging {
@@ -219,9 +212,16 @@ impl Staging {
         }
     }
 
-    pub async fn wait_for_haste(&self) {
-        while self.haste.get() == Haste::OnBeat {
-            self.changed.notified().await;
+    /// Waits until a flush is due before its beat. The last one `began` then.
+    pub async fn wait_for_haste(&self, host: &Host, began: Moment) {
+        loop {
+            match self.haste.get() {
+                Haste::OnBeat => self.changed.notified().await,
+                Haste::Paced(Reverse(gap)) if host.now() < began + gap => {
+                    _ = host.timeout(began + gap - host.now(), self.changed.notified()).await
+                }
+                _ => return,
+            }
         }
     }
 

@@ -71,9 +71,10 @@ pub(super) async fn begin<'a>(
     }
     rights::confirm(guest, rights)?;
     let checked_at = host.now();
-    let is_held_up = request.acks != 0 && pace.borrow_mut().on_request(checked_at, frame_bytes);
+    let wanted =
+        if request.acks == 0 { Haste::OnBeat } else { pace.borrow_mut().on_request(broker, checked_at, frame_bytes) };
     // A relayed batch has waited for a flush already.
-    let haste = Haste::of(is_held_up || is_relayed, broker.cadence.on_request(checked_at, frame_bytes));
+    let haste = broker.cadence.on_request(checked_at, frame_bytes).max(if is_relayed { Haste::Urgent } else { wanted });
     let (ValidBatches { batches, recoded, .. }, mut flushed) = (valid, None);
     if !batches.is_empty() {
         // Each has a slice of the request, which keeps all of that in memory.

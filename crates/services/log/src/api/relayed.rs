@@ -7,7 +7,7 @@ use kafka_protocol::messages::ProduceRequest;
 
 use super::{Answer, Call, produce};
 use crate::relay::parcel::{self, Receipt};
-use crate::{broker::Broker, door::Guest, sequencer::Fate, staging::Haste};
+use crate::{broker::Broker, door::Guest, sequencer::Fate};
 
 pub(super) async fn begin<'a>(
     broker: &'a Rc<Broker>,
@@ -27,11 +27,9 @@ pub(super) async fn begin<'a>(
 
     broker.patiently(broker.catch_up(manifest.layout_version)).await?;
     broker.clock.confirm_if_in_doubt().await;
-    let is_quiet = broker.cadence.on_request(broker.host.now(), bytes);
+    let haste = broker.cadence.on_request(broker.host.now(), bytes).max(manifest.haste);
     let flushed = match broker.clock.is_set() && !produce::is_stuck(broker) {
-        true => {
-            produce::stage(broker, guest, batches, bytes + own_bytes, Haste::of(manifest.is_urgent, is_quiet)).await
-        }
+        true => produce::stage(broker, guest, batches, bytes + own_bytes, haste).await,
         false => None,
     };
     Ok(Box::pin(async move {

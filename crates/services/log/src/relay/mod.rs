@@ -171,6 +171,10 @@ fn land(broker: &Broker, pending: Pending, fate: Fate) {
 }
 
 impl Relay {
+    pub fn is_in_use(&self) -> bool {
+        !self.links.borrow().is_empty()
+    }
+
     /// Waits until none of the user's links is full.
     pub async fn wait_for_room(&self, user: UserId) {
         let own = (user, log::BrokerId(i32::MIN))..=(user, log::BrokerId(i32::MAX));

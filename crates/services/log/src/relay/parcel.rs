@@ -27,7 +27,7 @@ const PREAMBLE: &[u8] = b"relay";
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
     user: UserId,
-    pub is_urgent: bool,
+    pub haste: Haste,
     /// The version of the sender's layout.
     pub layout_version: u64,
     labels: Vec<Label>,
@@ -80,7 +80,9 @@ pub(super) fn request(broker: &Broker, user: UserId, batches: &[Pending], haste:
         }
     };
     let (labels, layout_version) = (batches.iter().map(label).collect(), broker.view.borrow().layout.version);
-    let manifest = Manifest { user, is_urgent: haste == Haste::Urgent, layout_version, labels };
+    // Whether the leader is quiet is for it to say.
+    let haste = if haste == Haste::Quiet { Haste::OnBeat } else { haste };
+    let manifest = Manifest { user, haste, layout_version, labels };
     let mut parcel = postcard::to_extend(&manifest, PREAMBLE.to_vec()).expect("it has only plain fields");
     parcel.extend(contents);
     broker.meta.vitals().carry(parcel.len());
