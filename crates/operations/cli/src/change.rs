@@ -257,8 +257,17 @@ impl Add {
         let Add { machine: name, host, zone, roles, workers, watch } = self;
         let (host, ports) = (host.unwrap_or("127.0.0.1".into()), Ports::default());
         let (most_workers, has_spare_worker) = (None, false);
-        let mut machine =
-            Machine { name: name.clone(), zone, host, roles, workers, most_workers, has_spare_worker, ports };
+        let mut machine = Machine {
+            name: name.clone(),
+            zone,
+            host,
+            advertised: None,
+            roles,
+            workers,
+            most_workers,
+            has_spare_worker,
+            ports,
+        };
         let local = watch.target.dir().map(|dir| LocalCluster::open(own_command()?, dir)).transpose()?;
         let progress: Progress = watch.target.client()?.get(PLAN_PATH)?;
         if let Some(cluster) = &local {

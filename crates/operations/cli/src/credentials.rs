@@ -48,7 +48,7 @@ pub struct Issue {
     /// The machine's name, or `operator` for operators' computers
     #[arg(long)]
     name: String,
-    /// The name or IP address at which others reach it [default: as in cluster.toml]
+    /// The name or IP address at which others reach it, and after a comma its advertised one [default: as in cluster.toml]
     #[arg(long)]
     host: Option<String>,
 }
@@ -116,7 +116,7 @@ impl Issue {
             (name, Some(host)) => authority.issue_to_machine(name, host)?,
             (name, None) => {
                 let machine = config.machine(name).context("give --host for a machine that is new")?;
-                authority.issue_to_machine(name, &machine.host)?
+                authority.issue_to_machine(name, &machine.certified_hosts())?
             }
         };
         Ok(say!("Wrote {}. Copy it to its holder, into the same place beside cluster.toml.", folder.display())?)

@@ -129,9 +129,10 @@ async fn store(host: Host, meta: Meta, config: &Config) -> Result<()> {
     Err(weir_store::serve(host, meta, settings).await.into())
 }
 
-async fn log(host: Host, meta: Meta, _: &Config) -> Result<()> {
+async fn log(host: Host, meta: Meta, config: &Config) -> Result<()> {
     let address = own_address(&meta);
-    let settings = weir_log::Settings::new(address.clone());
+    let advertised = config.machine(&meta.identity().machine)?.advertised_address();
+    let settings = weir_log::Settings { advertised, ..weir_log::Settings::new(address.clone()) };
     let store = Store::new(host.clone(), meta.clone()).with_bucket(weir::S3Objects::of_cluster);
     let _witnessing = host.spawn(weir_cluster::database::keep_witnessing(host.clone(), meta.clone()));
     weir_cluster::first_word::wait(&host, &meta).await;

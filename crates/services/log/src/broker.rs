@@ -7,11 +7,11 @@ use std::{rc::Rc, time::Duration};
 use futures::future::OptionFuture;
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::Command;
-use weir_catalog::log::{Glance, LayoutVersion, Survey, UserId};
+use weir_catalog::log::{Advertise, Glance, LayoutVersion, Survey, UserId};
 use weir_kafka::{BatchReader, Restorer};
 use weir_meta::Meta;
 use weir_runtime::faults::{planted, reached};
-use weir_runtime::{Host, Moment, TimedOut};
+use weir_runtime::{Host, Moment, TimedOut, version::ClusterVersion};
 use weir_store::Store;
 
 use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
@@ -266,6 +266,21 @@ impl Broker {
         loop {
             let version = self.view.borrow().layout.version;
             self.catch_up(self.meta.watch(LayoutVersion, &version).await).await;
+        }
+    }
+
+    /// Has clients sent to its advertised address, as soon as the cluster's version allows.
+    pub async fn advertise(self: Rc<Self>) {
+        let is_due = || {
+            let layout = &self.view.borrow().layout;
+            layout.broker_of(self.meta.session()).map(|own| layout.advertised(own) != self.settings.advertised.as_ref())
+        };
+        // Raising the version changes the layout, whose brokers get their zones.
+        while is_due().is_none() || self.meta.version() < ClusterVersion::THIRD {
+            self.surveyed.notified().await;
+        }
+        if is_due() == Some(true) {
+            self.meta.execute(Advertise(self.settings.advertised.clone())).await;
         }
     }
 

@@ -71,6 +71,8 @@ pub use simulated::SimulatedBrokers;
 pub struct Settings {
     /// Where to listen. Clients are told the address of the broker's session.
     pub listen: Address,
+    /// What all but Weir's own are told in its place.
+    pub advertised: Option<Address>,
     /// The largest batch: as sent, once decompressed, and as stored.
     pub max_batch_bytes: usize,
     /// The longest time from one flush to the next. A short checkpoint interval makes it shorter.
@@ -123,6 +125,7 @@ impl Settings {
     pub fn new(listen: Address) -> Settings {
         Settings {
             listen,
+            advertised: None,
             max_batch_bytes: 32 << 20,
             flush_interval: Duration::from_millis(200),
             flush_bytes: 4 << 20,
@@ -161,6 +164,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     _ = broker.patiently(broker.survey()).await;
 
     let _following = host.spawn(broker.clone().follow_layout());
+    let _advertising = host.spawn(broker.clone().advertise());
     let _guarding = host.spawn(broker.clone().guard_against_isolation());
     let _flushing = host.spawn(flusher::run(broker.clone()));
     let _pacing = host.spawn(cadence::follow_checkpoint_interval(broker.clone()));

@@ -1,9 +1,13 @@
-//! The zone that a client is in. It is shown a broker of that zone as the leader of all partitions.
+//! Where a client is, which decides which brokers it is shown, and at which addresses.
+//!
+//! One that is in a zone is shown a broker of that zone as the leader of all partitions. Weir's own clients get the true
+//! leaders, and no proxy's address.
 
 use std::{cell::OnceCell, net::IpAddr};
 
 use weir_catalog::Tokenizer;
 use weir_catalog::log::{self, Layout};
+use weir_runtime::Address;
 
 /// What comes before the name of a zone in a client's id.
 const MARK: &str = "weir_zone=";
@@ -17,8 +21,9 @@ pub(crate) struct Whereabouts {
 struct Client {
     /// Its id, from after the [`MARK`].
     named: Option<String>,
-    /// Only if its zone is to be looked up by this. Weir's own clients need the true leaders.
+    /// Only if its zone is to be looked up by this.
     address: Option<IpAddr>,
+    is_weir: bool,
     /// Spreads a zone's clients over its brokers.
     hash: u64,
 }
@@ -31,16 +36,22 @@ impl Whereabouts {
     pub fn note_id(&self, id: &str) {
         self.client.get_or_init(|| {
             let named = id.split_once(MARK).map(|(_, rest)| rest.to_owned());
+            let is_weir = id == weir_kafka::CLIENT_ID;
             // Through proxies, each broker may see a client at another address.
-            let address = self.address.filter(|_| named.is_none() && id != weir_kafka::CLIENT_ID);
+            let address = self.address.filter(|_| named.is_none() && !is_weir);
             let hash = Tokenizer::new(0).bytes(format!("{id} {address:?}").as_bytes()).0;
-            Client { named, address, hash }
+            Client { named, address, is_weir, hash }
         });
     }
 
     /// The broker that it is shown as the leader of all. All brokers agree on that. Without one it gets the true leaders.
     pub fn broker<'a>(&self, layout: &'a Layout) -> Option<&'a log::Broker> {
         layout.broker_near(self.zone(layout)?, self.client.get()?.hash)
+    }
+
+    /// Where it is to reach `broker`.
+    pub fn address_of<'a>(&self, broker: &'a log::Broker, layout: &'a Layout) -> &'a Address {
+        layout.advertised(broker).filter(|_| self.client.get().is_none_or(|it| !it.is_weir)).unwrap_or(&broker.address)
     }
 
     pub fn zone<'a>(&self, layout: &'a Layout) -> Option<&'a str> {

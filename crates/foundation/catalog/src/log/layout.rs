@@ -45,6 +45,9 @@ pub struct Layout {
     /// Where the clients are that name no zone.
     #[serde(default)]
     pub subnets: Vec<super::Subnet>,
+    /// See [`Layout::advertised`].
+    #[serde(default)]
+    pub advertised: BTreeMap<BrokerId, super::Advertised>,
 }
 
 /// One run of a broker.
@@ -54,7 +57,7 @@ pub struct Broker {
     pub id: BrokerId,
     /// Names this run.
     pub session: SessionId,
-    /// Where Kafka clients reach it.
+    /// Where it listens.
     pub address: Address,
     /// Whether it has been heard from lately.
     pub is_up: bool,

@@ -4,6 +4,7 @@
 //! them with one [`Append`] for a whole flush. The catalog keeps where each partition ends, the edge of its index, and
 //! where its [`Sequences`] lie. None of that grows with the number of producers or batches.
 
+mod advertised;
 mod aging;
 mod append;
 mod clock_errors;
@@ -47,6 +48,7 @@ use weir_runtime::version::ClusterVersion;
 
 use crate::sessions::{NodeId, Role};
 use crate::{Catalog, Context, Event};
+pub use advertised::{Advertise, Advertised, IsServing};
 pub use append::{Append, Appended, Coding, StagedPage, StagedPiece, StagedRange};
 pub use clock_errors::{ClockErrors, ReadClockErrors, TakeLogTime};
 pub use config::{LEAST_COMPACTION_LAG_MS, TopicConfig};

@@ -35,7 +35,7 @@ impl Stake {
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) | ChangeTopic(_) => Stake::Promise,
             SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) | ReportSystem(_) => Stake::Housekeeping,
             ReportRoom(_) | KeepOrder(_) | VouchForTime(_) | CountDuplicates(_) => Stake::Housekeeping,
-            PauseRelaying(_) | PlaceReaders(_) => Stake::Housekeeping,
+            PauseRelaying(_) | PlaceReaders(_) | Advertise(_) => Stake::Housekeeping,
             TakeLogTime(_) => Stake::Step,
             CloseCluster(_) | ReopenCluster(_) => Stake::Promise,
             FenceOutput(_) | PrepareOutput(_) | AbortOutput(_) => Stake::Housekeeping,

@@ -30,8 +30,9 @@ pub(super) fn of_holder(
     lifetime: Duration,
 ) -> Result<String> {
     ensure!(lifetime <= AUTHORITY_LIFETIME, "a certificate can last for 30 years at most");
-    let is_loopback = host.is_some_and(|host| host.parse().is_ok_and(|address: IpAddr| address.is_loopback()));
-    let hosts: Vec<_> = host.into_iter().chain(is_loopback.then_some("localhost")).map(str::to_owned).collect();
+    let mut hosts = Vec::from_iter(host.iter().flat_map(|hosts| hosts.split(',')).map(str::to_owned));
+    let is_loopback = hosts.iter().any(|host| host.parse().is_ok_and(|address: IpAddr| address.is_loopback()));
+    hosts.extend(is_loopback.then(|| "localhost".to_owned()));
     let named = CertificateParams::new(hosts).context("the host must be a name or an IP address")?;
 
     let mut holder = described(&format!("Weir {name}"), lifetime);

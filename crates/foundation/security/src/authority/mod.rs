@@ -100,7 +100,7 @@ impl Authority {
         Authority { lifetime, ..self }
     }
 
-    /// Makes or replaces the folder of the machine `name`, which others reach at `host`.
+    /// Makes or replaces the folder of the machine `name`, which others reach at `host`. That may be several, separated by commas.
     pub fn issue_to_machine(&self, name: &str, host: &str) -> Result<PathBuf> {
         let is_word = !name.is_empty() && name.chars().all(|it| it.is_alphanumeric() || "-_".contains(it));
         ensure!(is_word, "a machine's name must be letters, digits, - and _");

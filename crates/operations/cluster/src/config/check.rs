@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use weir_catalog::log::{MOST_TOPIC_PARTITIONS, Subnet};
+use weir_runtime::Address;
 
 use super::{Config, Machine, Ports, Role, Settings};
 
@@ -25,11 +26,14 @@ impl Config {
     pub fn check(&self) -> Result<()> {
         ensure!(!self.machines.is_empty(), "there is no `machine`: add at least one");
         self.check_settings()?;
-        let mut names = BTreeSet::new();
+        let (mut names, mut advertised) = (BTreeSet::new(), BTreeSet::new());
         for machine in &self.machines {
             let name = &machine.name;
             ensure!(names.insert(name), "two machines have the `name` \"{name}\": rename one");
             machine.check().with_context(|| format!("in the machine \"{name}\""))?;
+            if let Some(address) = machine.advertised_address().filter(|it| !advertised.insert(it.clone())) {
+                bail!("two machines are `advertised` as {address}: give each broker an address of its own");
+            }
         }
         self.check_roles()?;
         self.check_ports()
@@ -141,12 +145,26 @@ impl Machine {
         let is_word = |text: &str| !text.is_empty() && text.chars().all(|c| c.is_alphanumeric() || "-_".contains(c));
         ensure!(is_word(&self.name), "`name` must be letters, digits, - and _");
         ensure!(is_word(self.zone()), "`zone` must be letters, digits, - and _");
-        let is_reachable = match self.host.parse::<std::net::IpAddr>() {
+        let is_reachable = |host: &str| match host.parse::<std::net::IpAddr>() {
             Ok(address) => !address.is_unspecified(),
             // No URL can hold a mistyped address, like 10.0.4.08.
-            Err(_) => self.host.split('.').all(is_word) && reqwest::Url::parse(&self.console_url(false)).is_ok(),
+            Err(_) => host.split('.').all(is_word) && reqwest::Url::parse(&format!("http://{host}")).is_ok(),
         };
-        ensure!(is_reachable, "`host` must be the name or IP address at which others reach it, without a port");
+        ensure!(
+            is_reachable(&self.host),
+            "`host` must be the name or IP address at which others reach it, without a port"
+        );
+        if self.advertised.is_some() {
+            let is_valid = |it: Address| it.port > 0 && it.host.len() <= LONGEST_NAME_BYTES && is_reachable(&it.host);
+            ensure!(
+                self.advertised_address().is_some_and(is_valid),
+                "`advertised` must be HOST:PORT, as clients reach it"
+            );
+            ensure!(
+                self.roles.contains(&Role::Log),
+                "only a machine with the role \"log\" is `advertised`: take that out"
+            );
+        }
 
         for (index, role) in self.roles.iter().enumerate() {
             ensure!(*role != Role::Machine, "`roles` has \"machine\", which always runs: take it out");

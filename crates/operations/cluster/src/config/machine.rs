@@ -15,6 +15,8 @@ pub struct Machine {
     pub zone: Option<String>,
     /// The name or IP address at which it listens, and at which all others reach it.
     pub host: String,
+    /// The `HOST:PORT` at which Kafka clients reach its broker, if that is through a proxy. Weir's processes never use it.
+    pub advertised: Option<String>,
     /// Which of `meta`, `store`, `log`, `ledger` and `coordinator` it runs.
     pub roles: Vec<Role>,
     /// How many workers it runs.
@@ -56,6 +58,17 @@ impl Machine {
             Role::Worker => self.ports.internal + Ports::FIXED_INTERNAL + index,
         };
         Address::new(&self.host, port)
+    }
+
+    /// Its [`Machine::advertised`] address, if that is a valid one.
+    pub fn advertised_address(&self) -> Option<Address> {
+        self.advertised.as_ref()?.parse().ok()
+    }
+
+    /// All that its certificate must name, separated by commas.
+    pub fn certified_hosts(&self) -> String {
+        let advertised = self.advertised_address().map(|it| it.host).filter(|host| *host != self.host);
+        advertised.map_or(self.host.clone(), |advertised| format!("{},{advertised}", self.host))
     }
 
     /// Where its prober listens.

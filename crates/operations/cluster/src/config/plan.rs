@@ -31,7 +31,8 @@ impl Config {
         let describe = |planned: &PlannedMachine| {
             let mut machine = Machine::described_in(planned);
             if let Ok(own) = self.machine(&machine.name) {
-                (machine.host, machine.ports) = (own.host.clone(), own.ports);
+                (machine.host, machine.ports, machine.advertised) =
+                    (own.host.clone(), own.ports, own.advertised.clone());
             }
             machine.workers = plan.workers_of(&machine.name).unwrap_or(machine.workers);
             machine.has_spare_worker = plan.has_spare_worker(&machine.name);
@@ -115,7 +116,8 @@ impl Config {
             most_workers: machine.most_workers.unwrap_or(u16::MAX).min(self.free_worker_ports(machine)),
             duty: Duty::Serving,
             is_added: false,
-            description: toml::to_string(machine)?,
+            // A restored cluster is made from this, and must not send its clients to the original.
+            description: toml::to_string(&Machine { advertised: None, ..machine.clone() })?,
         })
     }
 

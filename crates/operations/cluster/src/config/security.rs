@@ -37,6 +37,11 @@ impl Config {
             machine.host
         );
         let credentials = Credentials::load(&folder)?;
+        if let Some(advertised) = machine.advertised_address() {
+            let advice = || format!("`advertised` needs a new certificate: run `weir credentials issue --name {name}`");
+            credentials.check_host(&advertised.host).with_context(advice)?;
+        }
+        // This comes last, since later certificates are held to it too.
         credentials.check_host(&machine.host)?;
         Ok(Some(credentials))
     }
@@ -77,21 +82,23 @@ impl Config {
 
     pub(crate) fn issue_credentials(&self, authority: &Authority) -> Result<()> {
         for machine in &self.machines {
-            authority.issue_to_machine(&machine.name, &machine.host)?;
+            authority.issue_to_machine(&machine.name, &machine.certified_hosts())?;
         }
         authority.issue_to_operator().map(drop)
     }
 
     /// Refuses to let `machine` listen where other computers could reach it with no proof of who they are.
     pub fn check_exposure(&self, machine: &Machine) -> Result<()> {
-        ensure!(
-            self.security.is_some() || is_loopback(&machine.host),
-            "machine {} would listen beyond loopback, as {}, and the cluster has no credentials: whoever reaches it \
-             could read and change every bill. Nothing was started. Run `weir credentials create` (see \
-             docs/security.md), or accept that with --insecure",
-            machine.name,
-            machine.host
-        );
+        if let Some(host) =
+            machine.certified_hosts().split(',').find(|host| self.security.is_none() && !is_loopback(host))
+        {
+            bail!(
+                "machine {} would listen beyond loopback, as {host}, and the cluster has no credentials: whoever reaches \
+                 it could read and change every bill. Nothing was started. Run `weir credentials create` (see \
+                 docs/security.md), or accept that with --insecure",
+                machine.name
+            );
+        }
         Ok(())
     }
 

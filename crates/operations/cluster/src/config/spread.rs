@@ -99,6 +99,7 @@ impl Spread {
             name: format!("m{}", index + 1),
             zone: named.or(self.zones.map(|zones| format!("z{}", index % zones + 1))),
             host: host.to_owned(),
+            advertised: None,
             roles: Vec::new(),
             workers: 0,
             most_workers: None,

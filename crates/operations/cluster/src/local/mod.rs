@@ -203,7 +203,7 @@ impl LocalCluster {
         // The file still names the machines that were removed, and one that returns has its ports from there.
         ports::assign(&self.dir, machine, &[self.current_config().machines, self.file.machines.clone()].concat())?;
         if self.config.security.is_some() {
-            self.config.authority()?.issue_to_machine(&machine.name, &machine.host)?;
+            self.config.authority()?.issue_to_machine(&machine.name, &machine.certified_hosts())?;
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ mod programs;
 mod requests;
 mod restart;
 mod restore;
+mod serving;
 mod site;
 mod supervisor;
 

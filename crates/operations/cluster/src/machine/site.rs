@@ -69,6 +69,7 @@ pub struct Site {
     pub(super) redirections: Redirections,
     pub(super) restart_hindrance: RefCell<Option<String>>,
     pub(super) bucket_problem: RefCell<Option<String>>,
+    pub(super) serving: super::serving::Serving,
     /// The changes that it has yet to answer.
     pub requests: super::Requests,
     /// Bounds the processes that check a change.
@@ -79,7 +80,7 @@ pub struct Site {
     /// What that file held at the start, with the addresses that machines have moved to since.
     file: RefCell<Config>,
     /// The last that it has heard of.
-    plan: RefCell<Plan>,
+    pub(super) plan: RefCell<Plan>,
     config: RefCell<Rc<Config>>,
     pub(super) name: String,
     /// Those of its processes when they were last listed. While all still run, there is no need to search for more.
@@ -111,6 +112,7 @@ impl Site {
             redirections: Redirections::new()?,
             restart_hindrance: RefCell::default(),
             bucket_problem: RefCell::default(),
+            serving: Default::default(),
             requests: Default::default(),
             file: RefCell::new(launcher.file.clone()),
             checking: Semaphore::new(MOST_QUESTIONS),

@@ -126,7 +126,9 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
         ApiKey::CreateTopics => asked.serve(async |it| topics::create(broker, guest, line, it, version).await).await,
         ApiKey::CreatePartitions => asked.serve(async |it| topics::grow(broker, guest, line, it).await).await,
         ApiKey::InitProducerId => asked.serve(async |it| Ok(produce::new_producer(broker, guest, it).await)).await,
-        ApiKey::FindCoordinator => asked.serve(async |it| Ok(offsets::find_coordinator(broker, it, version))).await,
+        ApiKey::FindCoordinator => {
+            asked.serve(async |it| Ok(offsets::find_coordinator(broker, guest, it, version))).await
+        }
         ApiKey::OffsetCommit => asked.serve(async |it| offsets::commit(broker, guest, line, it).await).await,
         ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, guest, line, it).await).await,
         ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, guest, line, it).await).await,

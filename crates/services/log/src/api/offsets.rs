@@ -53,6 +53,7 @@ fn tell<T>(outcome: Result<T, GroupRefusal>, if_it_has_members: ErrorCode) -> Re
 
 pub(super) fn find_coordinator(
     broker: &Broker,
+    guest: &Guest,
     request: FindCoordinatorRequest,
     version: i16,
 ) -> FindCoordinatorResponse {
@@ -67,9 +68,10 @@ pub(super) fn find_coordinator(
         // The key is hashed once for each broker.
         return response.with_error_code(ErrorCode::InvalidGroupId.code());
     }
-    match broker.view.borrow().coordinator(&request.key) {
+    let view = broker.view.borrow();
+    match view.coordinator(&request.key) {
         Some(found) => {
-            let address = &found.address;
+            let address = guest.whereabouts.address_of(found, &view.layout);
             response.with_node_id(BrokerId(found.id.0)).with_host(text(&address.host)).with_port(address.port.into())
         }
         None => response.with_error_code(ErrorCode::CoordinatorNotAvailable.code()),

@@ -69,7 +69,8 @@ pub(super) async fn describe(
         let rack =
             (Some(id) == only_leader && guest.habits.has_mixed_up_ids.take()).then(|| text(broker.host.random()));
         let described = MetadataResponseBroker::default().with_node_id(id).with_rack(rack);
-        described.with_host(text(&up.address.host)).with_port(up.address.port.into())
+        let address = guest.whereabouts.address_of(up, &view.layout);
+        described.with_host(text(&address.host)).with_port(address.port.into())
     });
     Ok(response
         .with_cluster_id(Some(text(broker.meta.cluster().log_id())))

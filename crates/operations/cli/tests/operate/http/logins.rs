@@ -16,7 +16,7 @@ use crate::operate::password;
 fn a_secured_console_serves_only_those_with_the_right() {
     let cluster = LocalCluster::temporary(WEIR, &one_machine(true)).unwrap();
     let (public, guarded): (Vec<_>, _) = weir_console::routes().into_iter().partition(|it| it.access == Access::Public);
-    assert_eq!(public.iter().map(|route| route.path).collect::<Vec<_>>(), ["/health", "/ready"]);
+    assert_eq!(public.iter().map(|route| route.path).collect::<Vec<_>>(), ["/health", "/ready", "/serving"]);
     public.iter().for_each(|route| assert_eq!(send(request(&cluster, Method::GET, route.path)).status, 200));
 
     guarded.iter().for_each(|route| check_users(&cluster, route));
