@@ -18,7 +18,7 @@ use crate::staging::{Haste, Pending};
 /// The first version of the request that has tagged fields.
 const VERSION: i16 = 9;
 /// A request is full with so many batches or bytes. Making it then takes a few milliseconds.
-const MOST_BATCHES: usize = 2048;
+const MOST_BATCHES: usize = 8192;
 const MOST_BYTES: usize = 1 << 20;
 /// With so many bytes under way, the user's further requests wait.
 const FULL_BYTES: usize = 16 << 20;

@@ -138,3 +138,22 @@ fn batches_get_the_same_answers_when_another_core_checks_them() {
         assert_eq!(simulation.times_reached("log-uses-another-core"), u64::from(after.is_zero()));
     });
 }
+
+#[test]
+fn hundreds_of_clients_that_wait_for_each_answer_share_their_flushes() {
+    check_seeds(0..2, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (leader, end) = (world.leader().await, simulation.elapsed() + seconds(3));
+        let send = async |_| {
+            let (mut connection, mut answered_at) = (world.connect_to(&leader).await, Vec::new());
+            while simulation.elapsed() < end {
+                write(&mut connection, produce(batch("", 0, None))).await.unwrap();
+                answered_at.push(simulation.elapsed());
+            }
+            answered_at.iter().filter(|&&at| at > end - seconds(1)).count()
+        };
+        // They are served every 80 ms, and on each of the five beats.
+        let counts = join_all((0..400).map(send)).await;
+        assert!(counts.iter().all(|count| (8..=18).contains(count)), "{counts:?}");
+    });
+}

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kafka_protocol::messages::ProduceRequest;
+use kafka_protocol::messages::{FindCoordinatorRequest, MetadataRequest, ProduceRequest};
 use weir_catalog::log::SpreadLeaders;
 use weir_kafka::{BatchBuilder, Client, Compression, Connection, Consumer, ErrorCode, Producer, Sequence};
-use weir_log::{LogLimits, LogPolicy, SimulatedBrokers};
+use weir_log::{LogLimits, LogPolicy, Settings, SimulatedBrokers};
+use weir_runtime::Address;
 use weir_simulator::{Machine, PlantedBug, Simulation, check_seeds};
 
 use crate::moves::{MOVING, to_moving};
@@ -97,7 +98,7 @@ fn a_refusal_comes_from_the_clients_own_broker_with_its_reason() {
         let world = World::start_with(&simulation, 1, LogPolicy::default(), limits, |_| {}).await;
         let (mut near, producer) =
             (connect_in(&world, &other_than_leader(&world).await).await, world.new_producer().await);
-        let too_large = produce(batch(&"x".repeat(101), 0, Some(producer)));
+        let too_large = produce(batch(&"x".repeat(101), 0, None));
         assert_eq!(write(&mut near, too_large).await, Err(ErrorCode::MessageTooLarge));
         assert_eq!(simulation.times_reached("log-relays"), 0);
 
@@ -187,5 +188,24 @@ fn a_consumer_that_names_its_zone_reads_there() {
         simulation
             .within(seconds(2), "the record", async { while consumer.next().await.unwrap().next_offset < 1 {} })
             .await;
+    });
+}
+
+#[test]
+fn all_but_weirs_own_clients_get_the_advertised_addresses_also_while_a_broker_restarts() {
+    check_seeds(0..3, async |simulation| {
+        let advertise = |it: &mut Settings| it.advertised = Some(Address::new(format!("proxy-{}", it.listen.host), 1));
+        let world = World::start(&simulation, 1, advertise).await;
+        let asked = world.cluster.machines[0].address(SimulatedBrokers::PORT);
+        let mut stranger = world.client.clone().named("other".into(), |_, _| {}).connect(&asked).await.unwrap();
+        world.brokers.processes()[1].crash();
+        for _ in 0..500 {
+            let brokers = stranger.call(&MetadataRequest::default()).await.unwrap().brokers;
+            assert!(brokers.len() >= 4 && brokers.iter().all(|it| it.host.starts_with("proxy-") && it.port == 1));
+            simulation.sleep(Duration::from_millis(10)).await;
+        }
+        let coordinator = stranger.call(&FindCoordinatorRequest::default().with_key("group".into())).await.unwrap();
+        assert!(coordinator.host.starts_with("proxy-"));
+        assert!(world.client.metadata(&[]).await.unwrap().brokers.iter().all(|it| it.port == SimulatedBrokers::PORT));
     });
 }
