@@ -15,7 +15,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
@@ -121,6 +121,8 @@ fn client(defaults: AmazonS3Builder, settings: &S3) -> Result<Arc<dyn ObjectStor
     let mut builder = defaults
         .with_bucket_name(&settings.bucket)
         .with_http_connector(answers::Checking)
+        // A bucket with Object Lock takes no upload without one. The signature needs the same digest anyway.
+        .with_checksum_algorithm(Checksum::SHA256)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), format!("{}s", LONGEST_REQUEST.as_secs()));
     if !is_made_of(&settings.bucket, "-._") {

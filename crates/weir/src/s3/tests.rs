@@ -63,6 +63,14 @@ fn an_upload_or_a_deletion_that_fails_under_the_status_200_has_failed() {
 }
 
 #[test]
+fn an_upload_has_the_checksum_that_a_locked_bucket_demands() {
+    let (endpoint, request) = serve_once(200, "");
+    block_on(objects(keys(), endpoint, "").put("f/a", vec!["a".into(), "bc".into()])).unwrap();
+    let request = request.join().unwrap();
+    assert!(request.contains("x-amz-checksum-sha256: ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0="), "{request}");
+}
+
+#[test]
 fn a_prefix_is_used_as_it_is_given() {
     for (prefix, in_url) in [("z\u{e4}hler/~billing/", "z%C3%A4hler/~billing"), ("/a b/100%", "a%20b/100%25")] {
         let (endpoint, request) = serve_once(200, "");
