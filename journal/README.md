@@ -28,6 +28,7 @@ ones to quote.
 | [adding-columns](adding-columns.md) | files say how many columns they have |
 | [nightly-checks](nightly-checks.md) | how `weir verify` carries on, and how billing keeps its terms |
 | [backup](backup.md) | a backup is the catalog and its extents; closing a cluster for a move |
+| [mistakes](mistakes.md) | a backup keeps many moments; what needs `--delete`; deleted topics wait for a day |
 | **The log and the ledger** | |
 | [sequences](sequences.md) | sequence numbers leave Raft, and a partition's end is the only fence |
 | [topic-rules](topic-rules.md) | where a topic's rules live, and how upgraded clusters get them |

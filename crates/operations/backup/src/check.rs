@@ -1,8 +1,9 @@
 //! Reading all of a backup, to see that it could be restored.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use futures::{StreamExt, stream};
 use weir_catalog::extents::Span;
 
@@ -10,19 +11,52 @@ use crate::listing::Name;
 use crate::objects::is_lacking;
 use crate::place::{Flaw, PARALLEL_FILES};
 use crate::point::explain_flaw;
-use crate::{Backup, Place};
+use crate::{Backup, Moment, Place, show_time};
 
 /// A check gives up on keeping pace with the passes after this many points.
 const MOST_POINTS: usize = 6;
 
 impl Backup {
-    /// Like [`Backup::open`], and verifies every byte. If a pass replaces the point meanwhile, it goes on with the new one.
+    /// Like [`Backup::open`], and verifies every byte of every moment.
     pub async fn check(place: &Place) -> Result<Backup> {
-        let (mut backup, mut sound, mut points) = (Backup::open(place).await?, BTreeSet::new(), 0);
+        let mut sound = BTreeSet::new();
+        let newest = Rc::new(Backup::check_one(place, None, &mut sound).await?);
+        let mut flawed = Vec::new();
+        for moment in newest.moments().into_iter().filter(|moment| moment.index != newest.point.position.index) {
+            let first = match newest.older(&moment).await {
+                Ok(older) => older.find_flaws(&mut sound).await?.pop_first(),
+                Err(error) => Some(error.downcast()?),
+            };
+            flawed.extend(first.map(|flaw| (moment, flaw)));
+        }
+        if !flawed.is_empty() {
+            // A pass may have let go of them meanwhile.
+            let kept = Backup::open(place).await?.moments();
+            flawed.retain(|(moment, _)| kept.iter().any(|it| it.index == moment.index));
+        }
+        for (Moment { taken_at_ms, index, .. }, flaw) in &flawed {
+            let (time, file) = (show_time(*taken_at_ms), place.path(&Name::Point(*index)));
+            tracing::error!("{flaw}, which the moment of {time} needs. To give that up, delete {file}");
+        }
+        if !flawed.is_empty() {
+            let (count, location) = (flawed.len(), place.location());
+            bail!("{count} of the older moments in {location} cannot be restored. The others are sound");
+        }
+        Ok(Rc::into_inner(newest).expect("the older ones have been dropped"))
+    }
+
+    /// Like [`Backup::open_at`], and verifies every byte of that moment.
+    pub async fn check_at(place: &Place, time_ms: i64) -> Result<Backup> {
+        Backup::check_one(place, Some(time_ms), &mut BTreeSet::new()).await
+    }
+
+    /// If a pass replaces the point meanwhile, it goes on with the new one.
+    async fn check_one(place: &Place, time_ms: Option<i64>, sound: &mut BTreeSet<Name>) -> Result<Backup> {
+        let (mut backup, mut points) = (Backup::open_at(place, time_ms).await?, 0);
         loop {
-            let mut flaws = backup.find_flaws(&mut sound).await?;
+            let mut flaws = backup.find_flaws(sound).await?;
             let Some(first) = flaws.pop_first() else { return Ok(backup) };
-            let checked = std::mem::replace(&mut backup, Backup::open(place).await?);
+            let checked = std::mem::replace(&mut backup, Backup::open_at(place, time_ms).await?);
             points += 1;
             if backup.point.position == checked.point.position || points == MOST_POINTS {
                 flaws.iter().for_each(|flaw| tracing::error!("{flaw}"));

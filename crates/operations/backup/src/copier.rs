@@ -19,10 +19,10 @@ use weir_state::Objects;
 use crate::claims::REOPENED;
 use crate::listing::Claim;
 use crate::pass::Passes;
-use crate::{Circumstances, Pass, Place, Refused};
+use crate::{Circumstances, Keep, Pass, Place, Refused};
 
 /// How often a pass begins, when following.
-const PERIOD: Duration = Duration::from_secs(10);
+pub(crate) const PERIOD: Duration = Duration::from_secs(10);
 const JOINING_PATIENCE: Duration = Duration::from_secs(15);
 /// Long enough for the voters to notice that a backup was killed.
 const SHORT_WAIT: Duration = Duration::from_secs(3);
@@ -55,6 +55,8 @@ pub struct Copier {
     pub(crate) host: Host,
     pub(crate) origin: Box<dyn Origin>,
     pub(crate) place: Place,
+    /// Without it, the place keeps to the schedule that it has.
+    pub(crate) keep: Option<Keep>,
     /// With the voters that the last session knew.
     last_known: RefCell<Option<Identity>>,
 }
@@ -62,7 +64,12 @@ pub struct Copier {
 impl Copier {
     /// Does nothing yet.
     pub fn new(origin: impl Origin + 'static, place: Place) -> Copier {
-        Copier { host: place.host.clone(), origin: Box::new(origin), place, last_known: RefCell::default() }
+        Copier { host: place.host.clone(), origin: Box::new(origin), place, keep: None, last_known: RefCell::default() }
+    }
+
+    /// Has its passes change which older moments the place keeps.
+    pub fn keeping(self, keep: Option<Keep>) -> Copier {
+        Copier { keep, ..self }
     }
 
     /// Copies what the place lacks.

@@ -17,6 +17,7 @@ use weir_runtime::version::Versions;
 use weir_store::{Store, blocks};
 
 use crate::listing::{Label, Listing, Name, Piece};
+use crate::moments::{self, Moments};
 use crate::objects::{ObjectSource, is_lacking};
 use crate::place::{Flaw, MOST_BLOCKS, PAGE, PARALLEL_FILES};
 use crate::point::{Point, explain_flaw, programs_of, summarize};
@@ -44,6 +45,8 @@ pub struct Pass {
     pub copied_bytes: u64,
     /// From the copy of the catalog until the point was durable.
     pub took: Duration,
+    /// How many moments it keeps, with this one.
+    pub moments: usize,
 }
 
 /// The passes of one session.
@@ -55,6 +58,8 @@ pub(crate) struct Passes<'a> {
     list_again_at: Moment,
     /// That of the newest point.
     position: Option<Position>,
+    /// What that keeps.
+    moments: Moments,
     copied_bytes: u64,
     is_first: bool,
     /// The objects that it has reported as lost.
@@ -71,6 +76,7 @@ impl<'a> Passes<'a> {
             listing: Listing::default(),
             list_again_at,
             position: None,
+            moments: Moments::default(),
             copied_bytes: 0,
             is_first: true,
             reported: BTreeSet::new(),
@@ -85,16 +91,19 @@ impl<'a> Passes<'a> {
     }
 
     pub async fn next(&mut self) -> Result<Pass> {
-        let Copier { host, origin, place, .. } = self.copier;
+        let Copier { host, origin, place, keep, .. } = self.copier;
         // Before the catalog is copied. So a listed piece whose extent that lacks is not too new, but gone for ever.
-        if host.now() >= self.list_again_at {
+        // And another backup may have ended, with a schedule of its own, since this session first looked.
+        if self.is_first || host.now() >= self.list_again_at {
             self.survey().await?;
         }
         self.spare(SpareExtents::All).await?;
         let (began, taken_at_ms) = (host.now(), host.wall_clock_ms());
         let mut catalog = self.copy_catalog().await?;
+        let closed_at_ms = host.wall_clock_ms();
         self.spare(SpareExtents::From(ExtentId(0))).await?;
         self.make_own(&catalog).await?;
+        keep.iter().try_for_each(|keep| self.moments.follow(keep))?;
 
         let has_left = |extent| !catalog.extents.contains(extent) || catalog.extents.is_offloaded(extent);
         let is_dead = |name: &&Name| matches!(name, Name::Piece(piece) if has_left(piece.extent));
@@ -118,7 +127,12 @@ impl<'a> Passes<'a> {
 
         let (cluster, version, circumstances) = (self.meta.cluster().0, catalog.plan.version, origin.circumstances());
         let (position, encoded) = (catalog.history.timelines.latest(), catalog.pieces().collect());
-        let point = Point { cluster, version, position, taken_at_ms, circumstances, programs, catalog: encoded };
+        let moments = Moments::default();
+        let mut point =
+            Point { cluster, version, position, taken_at_ms, circumstances, programs, catalog: encoded, moments };
+        // If the point is not written after all, the session ends, and the next reads the place again.
+        self.moments.add(moments::Moment::of(&point, &catalog, closed_at_ms), &catalog);
+        point.moments = self.moments.to_store();
         self.ask(self.meta.execute(AnnouncePoint(position.index))).await??;
         crash_point("backup-before-point");
         self.add(Name::Point(position.index), point.encode()).await?;
@@ -139,13 +153,19 @@ impl<'a> Passes<'a> {
             catalog.extents.object_of(extent).is_some_and(|it| is_lacking(&catalog, &self.listing, object(it)))
         };
         let dead_pieces = dead_pieces.into_iter().filter(|name| !is_last(name));
-        let unneeded = Vec::from_iter(self.listing.names.iter().filter(is_replaced).cloned().chain(dead_pieces));
+        // Points come first in this order, so that none is left without its pieces.
+        let unneeded = self.listing.names.iter().filter(is_replaced).cloned().chain(dead_pieces);
+        let is_kept = |name: &Name| {
+            self.moments.need(name) && !(matches!(name, Name::Piece(_)) && planted("backup-keeps-only-older-points"))
+        };
+        let unneeded = Vec::from_iter(unneeded.filter(|name| !is_kept(name)));
         place.delete(&unneeded).await?;
         unneeded.iter().for_each(|name| _ = self.listing.names.remove(name));
         // The backup is whole even if the cluster has gone meanwhile.
         _ = host.timeout(RELEASE_PERIOD, self.meta.execute(NoteBackup(taken_at_ms))).await;
         let copied_bytes = std::mem::take(&mut self.copied_bytes);
-        Ok(Pass { summary: summarize(&catalog, place, &self.listing, taken_at_ms), copied_bytes, took })
+        let summary = summarize(&catalog, place, &self.listing, taken_at_ms);
+        Ok(Pass { summary, copied_bytes, took, moments: self.moments.list.len() })
     }
 
     /// Deletes the `dead` pieces that no point needs. Failed passes may have filled the place with them.
@@ -154,6 +174,7 @@ impl<'a> Passes<'a> {
         if self.listing.newest_point().is_some() {
             let Backup { point, catalog, listing, .. } = Backup::open(place).await?;
             newest = point.position.index;
+            unneeded.retain(|name| !point.moments.need(name));
             for (piece, _) in catalog.contents().flat_map(|span| listing.cover(span).0) {
                 unneeded.remove(&Name::Piece(piece));
             }
@@ -188,8 +209,13 @@ impl<'a> Passes<'a> {
                 Some(Flaw::Missing(_)) => error,
                 _ => explain_flaw(place, error),
             };
-            self.position = Some(Point::read(place, name).await.map_err(explain)?.position);
+            let point = Point::read(place, name).await.map_err(explain)?;
+            // A first schedule also keeps the point that it finds.
+            let catalog = self.copier.keep.as_ref().and_then(|_| Catalog::from_pieces(&point.catalog).ok());
+            self.moments = catalog.map_or_else(|| point.moments.clone(), |catalog| Moments::of(&point, &catalog));
+            self.position = Some(point.position);
         }
+        self.moments.keep_listed(&self.listing);
         Ok(())
     }
 

@@ -3,13 +3,15 @@
 //! It is a line with the SHA-256 of the rest, a line with its format, and then a [`Point`]. The two lines never change.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::backups::{Closing, Closure, ReadClosure};
 use weir_catalog::job::{JobRelease, ListSavepoints, Program};
-use weir_catalog::log::Survey;
+use weir_catalog::log::{Bounds, Survey};
 use weir_catalog::sessions::ClusterId;
 use weir_catalog::timelines::Position;
 use weir_catalog::{Catalog, Query};
@@ -17,24 +19,28 @@ use weir_runtime::version::{ClusterVersion, Versions};
 use weir_runtime::{Deployment, Format, Host, Sampler, tagged};
 
 use crate::listing::{Listing, Name};
+use crate::moments::{Moment, Moments};
 use crate::objects::is_lacking;
 use crate::place::Flaw;
-use crate::{Place, Refused, sha256};
+use crate::{Place, Refused, Schedule, sha256};
 
-/// It covers the names and the contents of all files.
-const FORMAT: Format = Format { name: "the backup", oldest: 1, version: 1 };
+/// It covers the names and the contents of all files. Only a backup that keeps older moments has format 2, since a release
+/// that knows nothing of those would delete them.
+const FORMAT: Format = Format { name: "the backup", oldest: 1, version: 2 };
 
 /// Names what a backup stores.
 pub fn show_formats(sampler: &mut impl Sampler) {
     sampler.tagged::<Point>("point of a backup");
 }
 
-/// The newest point of a place.
+/// A point of a place.
 pub struct Backup {
     pub(crate) place: Place,
-    pub(crate) listing: Listing,
+    pub(crate) listing: Rc<Listing>,
     pub(crate) point: Point,
     pub(crate) catalog: Catalog,
+    /// The place's newest, if this is an older one.
+    pub(crate) newest: Option<Rc<Backup>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +55,9 @@ pub(crate) struct Point {
     pub programs: BTreeSet<String>,
     /// With no sessions. It is encoded apart, so that the version can be checked first.
     pub catalog: Vec<Bytes>,
+    /// What the place keeps while this is its newest.
+    #[serde(default)]
+    pub moments: Moments,
 }
 
 /// What a restore must know of the cluster, and the catalog does not.
@@ -70,8 +79,13 @@ pub struct Summary {
     pub taken_at_ms: i64,
     /// The newest epoch.
     pub epoch: u64,
+    /// For each topic, the offset at which each partition begins.
+    pub start_offsets: BTreeMap<String, Vec<i64>>,
     /// For each topic, the offset after the last record of each partition.
     pub end_offsets: BTreeMap<String, Vec<i64>>,
+    /// If it is an older moment: where the partitions end in the newest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub newest_end_offsets: Option<BTreeMap<String, Vec<i64>>>,
     /// The size of its extents and objects, counted once.
     pub bytes: u64,
     /// Whether the cluster was closed for it, and nobody has gone on from it yet.
@@ -95,7 +109,8 @@ impl Summary {
 
 impl Point {
     pub fn encode(&self) -> Vec<Bytes> {
-        let body = [format!("{}\n", FORMAT.version).into_bytes(), tagged::encode(self)].concat();
+        let format = if self.moments.schedule.is_empty() { FORMAT.oldest } else { FORMAT.version };
+        let body = [format!("{format}\n").into_bytes(), tagged::encode(self)].concat();
         vec![format!("{}\n", sha256(&body)).into(), body.into()]
     }
 
@@ -141,9 +156,53 @@ impl Backup {
             owners.len() < 2,
             "{location} holds the backups of several clusters or incarnations. Each needs a place of its own"
         );
+        Backup::of(place, Rc::new(listing), point, None)
+    }
+
+    /// Reads the last moment of `place` at or before a time, in milliseconds since 1970. Without one, it is the newest.
+    pub async fn open_at(place: &Place, time_ms: Option<i64>) -> Result<Backup> {
+        let newest = Backup::open(place).await?;
+        let Some(time_ms) = time_ms else { return Ok(newest) };
+        let moments = newest.moments();
+        let Some(moment) = Moment::last_at(&moments, time_ms) else {
+            let (location, time) = (place.location(), show_time(time_ms));
+            let oldest = show_time(moments.first().map_or(newest.point.taken_at_ms, |it| it.taken_at_ms));
+            bail!("the backup in {location} has no moment at or before {time}. Its oldest is of {oldest}");
+        };
+        if moment.index == newest.point.position.index {
+            return Ok(newest);
+        }
+        Rc::new(newest).older(moment).await.map_err(|error| explain_flaw(place, error))
+    }
+
+    /// Reads one of the moments that this, the newest, keeps. The error may be a [`Flaw`].
+    pub(crate) async fn older(self: &Rc<Self>, moment: &Moment) -> Result<Backup> {
+        let point = Point::read(&self.place, &Name::Point(moment.index)).await?;
+        Backup::of(&self.place, self.listing.clone(), point, Some(self.clone()))
+    }
+
+    fn of(place: &Place, listing: Rc<Listing>, point: Point, newest: Option<Rc<Backup>>) -> Result<Backup> {
+        let location = place.location();
         Versions::own().check(point.version).with_context(|| format!("cannot use the backup in {location}"))?;
         let catalog = Catalog::from_pieces(&point.catalog).context("the backup's catalog cannot be read")?;
-        Ok(Backup { place: place.clone(), listing, point, catalog })
+        Ok(Backup { place: place.clone(), listing, point, catalog, newest })
+    }
+
+    /// All that its place keeps, oldest first.
+    pub fn moments(&self) -> Vec<Moment> {
+        let Backup { point, catalog, listing, .. } = self.newest();
+        let mut moments = Moments::of(point, catalog);
+        moments.keep_listed(listing);
+        moments.list
+    }
+
+    /// By which those are kept.
+    pub fn schedule(&self) -> &Schedule {
+        &self.newest().point.moments.schedule
+    }
+
+    fn newest(&self) -> &Backup {
+        self.newest.as_deref().unwrap_or(self)
     }
 
     /// What it is read with.
@@ -168,12 +227,14 @@ impl Backup {
 
     /// What it has.
     pub fn summary(&self) -> Summary {
-        summarize(&self.catalog, &self.place, &self.listing, self.point.taken_at_ms)
+        let own = summarize(&self.catalog, &self.place, &self.listing, self.point.taken_at_ms);
+        let Some(newest) = &self.newest else { return own };
+        Summary { is_final: false, newest_end_offsets: Some(offsets_of(&newest.catalog, |it| it.end)), ..own }
     }
 
     /// Whether it is a copy of a final backup, which is not final itself.
     pub fn is_copy_of_final(&self) -> bool {
-        self.closing().is_some_and(|closing| self.place.is_copy(&closing, &self.listing))
+        self.newest.is_none() && self.closing().is_some_and(|closing| self.place.is_copy(&closing, &self.listing))
     }
 
     /// Whether this [attempt](crate::Heir::attempt) at a restore may have marked it as used by now.
@@ -182,8 +243,9 @@ impl Backup {
         self.place.list().await.map_or(true, |listing| listing.claims(number).any(|claim| claim.is_of(attempt)))
     }
 
+    /// That for which its place's newest point is final.
     pub(crate) fn closing(&self) -> Option<Closing> {
-        final_closing(ReadClosure.answer(&self.catalog), &self.listing)
+        final_closing(ReadClosure.answer(&self.newest().catalog), &self.listing)
     }
 
     /// The programs that it has: the job's, and those that took its savepoints.
@@ -219,19 +281,28 @@ pub(crate) fn final_closing(closure: Option<Closure>, listing: &Listing) -> Opti
     }
 }
 
-pub(crate) fn summarize(catalog: &Catalog, place: &Place, listing: &Listing, taken_at_ms: i64) -> Summary {
+/// A time in milliseconds since 1970, as `weir restore --at` takes it.
+pub fn show_time(time_ms: i64) -> impl std::fmt::Display {
+    const LAST_OF_9999_MS: i64 = 253_402_300_799_999;
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms.clamp(0, LAST_OF_9999_MS) as u64))
+}
+
+fn offsets_of(catalog: &Catalog, offset: fn(Bounds) -> i64) -> BTreeMap<String, Vec<i64>> {
     let (layout, bounds) = Survey.answer(catalog);
-    let end_offsets = layout.topics.into_iter().map(|(name, topic)| {
-        let partitions = (0..).map_while(|number| topic.partition(number));
-        (name, partitions.map(|id| bounds[id.0 as usize].end).collect())
-    });
+    let topics = layout.topics.into_iter();
+    topics.map(|(name, topic)| (name, topic.ids().map(|id| offset(bounds[id.0 as usize])).collect())).collect()
+}
+
+pub(crate) fn summarize(catalog: &Catalog, place: &Place, listing: &Listing, taken_at_ms: i64) -> Summary {
     let blocks = catalog.contents().flat_map(|span| listing.cover(span).0).map(|(_, it)| it.end - it.start).sum();
     let closing = final_closing(ReadClosure.answer(catalog), listing).filter(|it| !place.is_copy(it, listing));
     let lost = catalog.contents().filter(|span| is_lacking(catalog, listing, *span));
     Summary {
         taken_at_ms,
         epoch: catalog.decided_epoch().0,
-        end_offsets: end_offsets.collect(),
+        start_offsets: offsets_of(catalog, Bounds::earliest),
+        end_offsets: offsets_of(catalog, |bounds| bounds.end),
+        newest_end_offsets: None,
         bytes: weir_store::blocks::stored_bytes(blocks),
         is_final: closing.is_some_and(|closing| listing.claims(closing.number).next().is_none()),
         lost_objects: lost.map(|span| format!("{:016x}", span.extent.0)).collect(),
@@ -255,14 +326,14 @@ mod tests {
 
     #[test]
     fn a_point_of_a_later_format_is_not_taken_for_damage_and_no_bytes_cause_a_panic() {
-        let (version, position, circumstances, programs) = Default::default();
-        let point =
-            Point { cluster: 1, version, position, taken_at_ms: 2, circumstances, programs, catalog: vec!["3".into()] };
+        let (version, position, circumstances, programs, moments) = Default::default();
+        let catalog = vec!["3".into()];
+        let point = Point { cluster: 1, version, position, taken_at_ms: 2, circumstances, programs, catalog, moments };
         let sound = point.encode().concat();
         assert_eq!(Point::decode(&sound).unwrap().catalog, point.catalog);
         for (place, byte) in (0..sound.len()).flat_map(|place| (0..=255).map(move |byte| (place, byte))) {
             let refusal = Point::decode(&[&sound[..place], &[byte], &sound[place + 1..]].concat()).err();
-            assert!((place, byte) != (65, b'2') || refusal.unwrap().to_string().starts_with("the backup has format 2"));
+            assert!((place, byte) != (65, b'3') || refusal.unwrap().to_string().starts_with("the backup has format 3"));
             assert!(Point::decode(&sound[..place]).is_err());
         }
     }

@@ -57,7 +57,7 @@ impl Heir {
 
     /// That for which the backup is the final one, unless the new cluster is to jump anyway.
     fn closing(&self, backup: &Backup) -> Option<u64> {
-        let counts = !self.jumps && (self.trusts_copy || !backup.is_copy_of_final());
+        let counts = !self.jumps && backup.newest.is_none() && (self.trusts_copy || !backup.is_copy_of_final());
         backup.closing().filter(|_| counts).map(|closing| closing.number)
     }
 

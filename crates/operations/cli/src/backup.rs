@@ -1,12 +1,15 @@
 //! `weir backup` and `weir restore`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use clap::Args;
 use serde_json::json;
-use weir_cluster::backups::{COPY_OF_FINAL, Location, Pass, RestoreOptions, Restored, Summary};
+use weir_cluster::backups::{
+    COPY_OF_FINAL, Keep, Location, Moment, Pass, RestoreOptions, Restored, Schedule, Summary, show_time,
+};
 use weir_cluster::machine::{self, Succession, own_command};
 use weir_cluster::{Config, LocalCluster, RestoredLayout};
 
@@ -33,6 +36,13 @@ pub struct Backup {
     /// Undo --final, unless that backup has been restored
     #[arg(long, group = "mode", conflicts_with = "json")]
     reopen: bool,
+    /// Also keep older moments: 10s:1h,1h:2days is one each 10 s for an hour, and one an hour for two days. The backup
+    /// remembers this, until another --keep or `--keep none`
+    #[arg(long, value_name = "SCHEDULE", conflicts_with = "reopen")]
+    keep: Option<Schedule>,
+    /// Let --keep be shorter than before, and so delete moments
+    #[arg(long, requires = "keep")]
+    delete: bool,
     /// Print a line of JSON each time that the backup is up to date
     #[arg(long)]
     json: bool,
@@ -50,6 +60,7 @@ impl Backup {
             None => Config::load(&path),
         });
         Location::parse(&self.to)?.back_up(&config, self.dir.as_deref(), reload, async |copier| {
+            let copier = copier.keeping(self.keep.clone().map(|schedule| Keep { schedule, deletes: self.delete }));
             if self.reopen {
                 return Ok(match copier.reopen().await? {
                     true => say!("The cluster takes writes again, and its backup is no longer final."),
@@ -74,31 +85,39 @@ impl Backup {
         })
     }
 
-    fn tell(&self, Pass { summary, copied_bytes, took }: &Pass) -> Result<()> {
+    fn tell(&self, Pass { summary, copied_bytes, took, moments }: &Pass) -> Result<()> {
         let seconds = took.as_secs_f64();
         if self.json {
             let mut line = json!(summary);
             (line["copied_bytes"], line["seconds"]) = (json!(copied_bytes), json!(seconds));
+            line["moments"] = json!(moments);
             return Ok(say!("{line}")?);
         }
         let (copied, time, epoch) = (*copied_bytes as f64 / 1e6, time_of(summary), summary.epoch);
-        Ok(say!("Copied {copied:.1} MB in {seconds:.1} s, up to {time} and epoch {epoch}.")?)
+        let kept = if *moments > 1 { format!(" It keeps {moments} moments.") } else { String::new() };
+        Ok(say!("Copied {copied:.1} MB in {seconds:.1} s, up to {time} and epoch {epoch}.{kept}")?)
     }
 }
 
 #[derive(Args)]
 pub struct Restore {
     /// An empty folder for the new cluster, or with --config for one real machine
-    #[arg(long, required_unless_present = "check")]
+    #[arg(long, required_unless_present = "look")]
     dir: Option<PathBuf>,
     /// The backup's folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     from: PathBuf,
     /// Only read every byte of the backup, and say what it has
-    #[arg(long)]
+    #[arg(long, group = "look")]
     check: bool,
+    /// Only list the moments that the backup keeps
+    #[arg(long, group = "look", conflicts_with = "at")]
+    list: bool,
+    /// Take its last moment at or before this time, such as 2027-01-10T08:30:00Z, and not its newest
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<i64>,
     /// Print what the backup has as JSON
-    #[arg(long, requires = "check")]
+    #[arg(long, requires = "look")]
     json: bool,
     /// How many machines to simulate [default: as many as the original had]
     #[arg(long, conflicts_with = "config", value_parser = clap::value_parser!(u16).range(1..))]
@@ -138,8 +157,11 @@ pub struct Restore {
 impl Restore {
     pub fn run(self) -> Result<()> {
         let from = Location::parse(&self.from)?;
+        if self.list {
+            return from.read(None, async |backup| list(backup.schedule(), &backup.moments(), self.json));
+        }
         let Some(dir) = self.dir.filter(|_| !self.check) else {
-            let summary = from.check()?;
+            let summary = from.check(self.at)?;
             if self.json {
                 say!("{}", json!(summary))?;
                 return summary.check_whole();
@@ -150,6 +172,7 @@ impl Restore {
         };
         let connections = self.connections.as_deref().map(Config::load_connections).transpose()?.unwrap_or_default();
         let options = RestoreOptions {
+            at_ms: self.at,
             connections,
             takes_over: self.take_over,
             jumps: self.jump,
@@ -170,6 +193,24 @@ impl Restore {
         tell_outcome(&restored)?;
         let status = cluster.up().with_context(|| format!("{} is restored, but does not serve", dir.display()))?;
         tell_addresses(&cluster, &dir, &status)
+    }
+}
+
+fn parse_time(text: &str) -> Result<i64> {
+    let time = chrono::DateTime::parse_from_rfc3339(text).ok();
+    Ok(time.context("write it like 2027-01-10T08:30:00Z or 2027-01-10T09:30:00+01:00")?.timestamp_millis())
+}
+
+fn list(schedule: &Schedule, moments: &[Moment], is_json: bool) -> Result<()> {
+    if is_json {
+        let row = |&Moment { taken_at_ms, epoch, .. }| json!({ "time": show_time(taken_at_ms).to_string(), "taken_at_ms": taken_at_ms, "epoch": epoch });
+        let rows = Vec::from_iter(moments.iter().map(row));
+        return Ok(say!("{}", json!({ "keep": schedule.to_string(), "moments": rows }))?);
+    }
+    moments.iter().try_for_each(|moment| say!("{}  epoch {}", show_time(moment.taken_at_ms), moment.epoch))?;
+    match schedule.is_empty() {
+        true => Ok(say!("The backup keeps only its newest moment. See `weir backup --keep`.")?),
+        false => Ok(say!("The backup keeps {schedule}. Give one of these times to `weir restore --at`.")?),
     }
 }
 
@@ -202,11 +243,21 @@ fn describe(summary: &Summary) -> Result<()> {
         "The backup is of {time}, and has {size:.1} MB, not counting programs. Its newest epoch is {}.",
         summary.epoch
     )?;
-    if !summary.end_offsets.is_empty() {
-        say!("Its partitions end before these offsets:")?;
+    let mut starts = summary.start_offsets.clone();
+    starts.retain(|_, starts| starts.iter().any(|start| *start > 0));
+    tell_offsets("It has no records before these offsets:", &starts)?;
+    tell_offsets("Its partitions end before these offsets:", &summary.end_offsets)?;
+    let mut later = summary.newest_end_offsets.clone().unwrap_or_default();
+    later.retain(|topic, ends| summary.end_offsets.get(topic) != Some(ends));
+    tell_offsets("It lacks the records from there up to these offsets, where the newest moment ends:", &later)
+}
+
+fn tell_offsets(heading: &str, by_topic: &BTreeMap<String, Vec<i64>>) -> Result<()> {
+    if !by_topic.is_empty() {
+        say!("{heading}")?;
     }
-    for (topic, ends) in &summary.end_offsets {
-        say!("  {topic}  {}", Vec::from_iter(ends.iter().map(i64::to_string)).join(" "))?;
+    for (topic, offsets) in by_topic {
+        say!("  {topic}  {}", Vec::from_iter(offsets.iter().map(i64::to_string)).join(" "))?;
     }
     Ok(())
 }

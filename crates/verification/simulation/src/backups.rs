@@ -1,6 +1,6 @@
 //! Backups that are taken all through a storm, and a cluster that is then founded anew from a final one.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
-use weir_backup::{Backup, Circumstances, Copier, Heir, Origin, Pass, Place, Restore, Summary};
+use weir_backup::{Backup, Circumstances, Copier, Heir, Keep, Origin, Pass, Place, Restore, Schedule, Summary};
 use weir_catalog::extents::{ExtentId, Locate};
 use weir_catalog::incarnations::Succession;
 use weir_catalog::job::Program;
@@ -96,18 +96,40 @@ pub struct Vault {
     process: Process,
     /// The newest that any pass has told of.
     told: RefCell<Option<Summary>>,
+    /// Which older moments it keeps.
+    schedule: Schedule,
+    /// The time of the moment that restores take, if that is not the newest.
+    chosen_ms: Cell<Option<i64>>,
 }
 
 impl Vault {
     fn new(simulation: &Simulation, cluster: &Rc<Cluster>) -> Vault {
-        Vault::in_bucket(simulation, cluster, simulation.chance(0.5).then(|| SimulatedBucket::new(simulation)))
+        let bucket = simulation.chance(0.5).then(|| SimulatedBucket::new(simulation));
+        Vault::in_bucket(simulation, cluster, bucket).keeping(simulation.pick(&["none", "5s:20s,30s:1m"]))
+    }
+
+    /// Has its backups keep older moments.
+    pub(crate) fn keeping(self, schedule: &str) -> Vault {
+        Vault { schedule: schedule.parse().expect("that is a schedule"), ..self }
+    }
+
+    /// Has restores take the moment at this time, or else the newest.
+    pub(crate) fn choose(&self, time_ms: Option<i64>) {
+        self.chosen_ms.set(time_ms);
+    }
+
+    /// The times of the moments that it keeps.
+    pub(crate) async fn moments(&self) -> Vec<i64> {
+        let backup = Backup::open(&self.place(&self.process.host())).await.expect("there is a backup");
+        backup.moments().iter().map(|moment| moment.taken_at_ms).collect()
     }
 
     /// One in `bucket`, or else in a folder.
     pub fn in_bucket(simulation: &Simulation, cluster: &Rc<Cluster>, bucket: Option<SimulatedBucket>) -> Vault {
         let process =
             simulation.machine("vault").client(&format!("operator{}", simulation.machine("vault").processes().len()));
-        Vault { simulation: simulation.clone(), cluster: cluster.clone(), bucket, process, told: RefCell::default() }
+        let (told, schedule, chosen_ms) = Default::default();
+        Vault { simulation: simulation.clone(), cluster: cluster.clone(), bucket, process, told, schedule, chosen_ms }
     }
 
     fn place(&self, host: &Host) -> Place {
@@ -118,7 +140,10 @@ impl Vault {
     }
 
     fn copier(&self, host: &Host) -> Copier {
-        copier_of(&self.cluster, self.place(host))
+        // Once the place has the schedule, no pass needs to be told.
+        let is_told = self.told.borrow().is_none() || self.simulation.chance(0.3);
+        let keep = is_told.then(|| Keep { schedule: self.schedule.clone(), deletes: false });
+        copier_of(&self.cluster, self.place(host)).keeping(keep)
     }
 
     fn note(&self, Pass { summary, .. }: Pass) {
@@ -179,12 +204,14 @@ impl Vault {
             copy.with_contents(|copy| *copy = bucket.with_contents(|contents| contents.clone()));
             place = Place::bucket(&host, Rc::new(copy));
         }
-        let found = Backup::check(&place).await.expect("the backup cannot be restored").summary();
+        let backup = Backup::check(&place).await.expect("the backup cannot be restored");
+        assert_eq!(backup.schedule(), &self.schedule, "the backup has forgotten what to keep");
+        let found = backup.summary();
         assert!(includes(&found, &told), "the backup has gone back from {told:?} to {found:?}");
         reached("backup-is-checked-in-a-storm");
     }
 
-    /// Besides what its point needs, a pass may leave only pieces of extents that were alive as it began. Their writers
+    /// Besides what its moments need, a pass may leave only pieces of extents that were alive as it began. Their writers
     /// hold those, and may name them again.
     async fn demand_tidy(&self) {
         let names = || match &self.bucket {
@@ -195,11 +222,17 @@ impl Vault {
         let extents = || Vec::from_iter(names().into_iter().filter_map(extent_of).map(ExtentId));
         let alive = self.cluster.query(Locate(extents())).await;
         let summary = self.insist(async |copier| copier.once().await).await.summary;
-        let backup = Backup::open(&self.place(&self.process.host())).await.expect("there is a backup");
-        for extent in extents().into_iter().filter(|extent| !backup.catalog().extents.contains(*extent)) {
+        let (mut unneeded, moments) = (extents(), self.moments().await);
+        for &time_ms in &moments {
+            let backup = Backup::open_at(&self.place(&self.process.host()), Some(time_ms)).await;
+            let backup = backup.expect("there is a backup");
+            unneeded.retain(|extent| !backup.catalog().extents.contains(*extent));
+        }
+        for extent in unneeded {
             assert!(alive.iter().flatten().any(|it| it.extent == extent), "the backup keeps {extent}, which is gone");
         }
-        assert!(summary.is_final && names().iter().filter(|name| name.contains("point-")).count() == 1);
+        assert!(summary.is_final && names().iter().filter(|name| name.contains("point-")).count() == moments.len());
+        assert!(moments.len() == 1 || !self.schedule.is_empty(), "the backup keeps moments that nobody asked for");
     }
 
     /// Makes one pass, and checks the backup.
@@ -259,7 +292,7 @@ impl Vault {
     /// Fills the folders of the cluster's machines, unless it `only_claims` the backup.
     pub async fn restore_for(&self, heir: Heir, only_claims: bool) -> Succession {
         let (cluster, host) = (&self.cluster, self.process.host());
-        let backup = Backup::open(&self.place(&host)).await.expect("there is a backup");
+        let backup = Backup::open_at(&self.place(&host), self.chosen_ms.get()).await.expect("there is a backup");
         let settings = backup.catalog().plan.settings.clone().expect("the cluster was founded");
         let stores =
             cluster.machines.iter().map(|it| (it.name().to_owned(), it.address(Cluster::STORE_PORT))).collect();

@@ -12,6 +12,7 @@ fn seeds_in_which_features_meet_pass() {
         "name-outlasts-changes",
         "savepoint-is-read",
         "older-backup-is-restored",
+        "older-moment-is-restored",
         "final-backup-is-restored",
         "copy-shares-the-bucket",
         "copy-is-restored-beside-its-original",
@@ -26,6 +27,7 @@ fn bugs_between_features_are_caught() {
         ("recreated-topic-begins-at-zero", "is given out again"),
         ("savepoint-ignores-backlog", "lacks acknowledged records"),
         ("final-backup-is-claimed-twice", "two clusters go on from one final backup"),
+        ("backup-keeps-only-older-points", "the backup cannot be restored"),
         ("log-leaves-added-partition-unheld", "held"),
     ] {
         PlantedBug::new(bug, symptom).assert_caught(0..100, story_where_features_meet);

@@ -45,7 +45,7 @@ impl Configure {
             Config::spread(&self.hosts, workers, self.options.spread(), self.options.settings(Settings::default())?)?;
         config.connections = self.options.connections()?.unwrap_or_default();
         if let Some(from) = &self.from {
-            Location::parse(from)?.read(async |backup| {
+            Location::parse(from)?.read(None, async |backup| {
                 config.deploy_anew(backup);
                 Ok(())
             })?;

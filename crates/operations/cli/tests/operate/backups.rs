@@ -47,7 +47,7 @@ impl Site {
         self.lengths(folder).into_keys().find(|path| path.to_str().unwrap().contains(&format!("/{kind}-"))).unwrap()
     }
 
-    fn count(&self, dir: &str, word: &str) -> usize {
+    pub fn count(&self, dir: &str, word: &str) -> usize {
         let all = self.kcat(dir, "-C -e -o beginning").output().unwrap().stdout;
         String::from_utf8_lossy(&all).lines().filter(|line| *line == word).count()
     }

@@ -12,6 +12,7 @@ mod incarnations;
 mod kafkajs;
 mod late;
 mod lost_programs;
+mod mistakes;
 mod moves;
 mod next_release;
 mod numbers;

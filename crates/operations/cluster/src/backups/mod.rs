@@ -13,7 +13,7 @@ use bytes::Bytes;
 use siphasher::sip::SipHasher13;
 use weir::S3Objects;
 use weir::connections::S3;
-pub use weir_backup::{Backup, Copier, Pass, Summary};
+pub use weir_backup::{Backup, Copier, Keep, Moment, Pass, Schedule, Summary, show_time};
 use weir_backup::{Circumstances, Origin, Place};
 use weir_catalog::backups::PlaceIdentity;
 use weir_catalog::job::Program;
@@ -101,14 +101,17 @@ impl Location {
         outcome
     }
 
-    /// Does `work` with the backup that lies here.
-    pub fn read<T>(&self, work: impl AsyncFnOnce(&Backup) -> Result<T>) -> Result<T> {
-        real::run(".".as_ref(), async |host| work(&Backup::open(&self.open(&host)).await?).await)
+    /// Does `work` with the backup that lies here, as of its last moment at or before `at_ms`, or else its newest.
+    pub fn read<T>(&self, at_ms: Option<i64>, work: impl AsyncFnOnce(&Backup) -> Result<T>) -> Result<T> {
+        real::run(".".as_ref(), async |host| work(&Backup::open_at(&self.open(&host), at_ms).await?).await)
     }
 
-    /// Verifies every byte of it, and changes nothing.
-    pub fn check(&self) -> Result<Summary> {
-        real::run(".".as_ref(), async |host| Ok(Backup::check(&self.open(&host)).await?.summary()))
+    /// Verifies every byte of that moment, or else of all, and changes nothing.
+    pub fn check(&self, at_ms: Option<i64>) -> Result<Summary> {
+        real::run(".".as_ref(), async |host| match at_ms {
+            Some(at_ms) => Ok(Backup::check_at(&self.open(&host), at_ms).await?.summary()),
+            None => Ok(Backup::check(&self.open(&host)).await?.summary()),
+        })
     }
 }
 

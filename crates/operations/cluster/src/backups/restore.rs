@@ -23,6 +23,8 @@ pub const COPY_OF_FINAL: &str = "This is a copy of a final backup, and cannot sh
 /// What the operator says of a restore.
 #[derive(Clone, Debug, Default)]
 pub struct RestoreOptions {
+    /// The time to go back to, in milliseconds since 1970. Without it, the newest moment is restored.
+    pub at_ms: Option<i64>,
     /// Where the outside systems are now. A section that is left out stays as in the backup.
     pub connections: Connections,
     /// The cluster that was backed up is gone for good, so the new one may have its bucket, its database and its groups.

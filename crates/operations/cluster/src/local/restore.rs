@@ -35,7 +35,7 @@ impl LocalCluster {
         options: &RestoreOptions,
     ) -> Result<(LocalCluster, Restored)> {
         let is_new = !dir.exists();
-        let restored = from.read(async |backup| {
+        let restored = from.read(options.at_ms, async |backup| {
             let (dir, _turn) = draft::take_folder(dir)?;
             let unfinished = dir.join(machine::UNFINISHED_FILE);
             let attempt = machine::begin_attempt(&dir)?;

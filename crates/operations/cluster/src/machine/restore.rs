@@ -28,7 +28,7 @@ pub fn restore(file: &Config, name: &str, dir: &Path, from: &Location, options: 
         Ok(())
     };
     check_unused()?;
-    from.read(async |backup| {
+    from.read(options.at_ms, async |backup| {
         let kept = as_the_backup_has_it(file, backup);
         if kept.is_none() {
             file.check_survival()?;

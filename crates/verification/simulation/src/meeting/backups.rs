@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use weir_backup::{Heir, Place, Register};
+use weir_backup::{Heir, Place, Register, Summary};
 use weir_catalog::incarnations::Succession;
 use weir_runtime::faults::reached;
 use weir_simulator::{Machine, MachineImage};
@@ -21,17 +21,20 @@ pub struct Backup {
     vault: Rc<Vault>,
     model: Model,
     epoch: u64,
+    /// Which of the place's moments it is.
+    taken_at_ms: i64,
     /// Whether it is final, and nobody has gone on from it.
     is_final: bool,
 }
 
 impl World {
-    /// The place of this incarnation's backup, which the next [`World::back_up`] must describe anew.
+    /// The place of this incarnation's backup. Its next pass may let go of the moments that are there.
     pub(super) fn vault(&self) -> Rc<Vault> {
-        let new = || Vault::in_bucket(&self.simulation, &self.cluster, Some(SimulatedBucket::new(&self.simulation)));
-        let vault = self.vault.borrow_mut().get_or_insert_with(|| Rc::new(new())).clone();
-        self.backups.borrow_mut().retain(|backup| !Rc::ptr_eq(&backup.vault, &vault));
-        vault
+        let new = || {
+            let vault = Vault::in_bucket(&self.simulation, &self.cluster, Some(SimulatedBucket::new(&self.simulation)));
+            Rc::new(vault.keeping(self.simulation.pick(&["none", "1s:1m", "1s:1day"])))
+        };
+        self.vault.borrow_mut().get_or_insert_with(new).clone()
     }
 
     /// No operation may be under way, so that the model knows what the backup has.
@@ -40,13 +43,14 @@ impl World {
         if is_final {
             vault.close_and_copy().await;
         }
-        let epoch = vault.copy().await.epoch;
-        let backup = Backup { vault, model: self.model.borrow().clone(), epoch, is_final };
+        let (Summary { epoch, taken_at_ms, .. }, kept) = (vault.copy().await, vault.moments().await);
+        self.backups.borrow_mut().retain(|it| !Rc::ptr_eq(&it.vault, &vault) || kept.contains(&it.taken_at_ms));
+        let backup = Backup { vault, model: self.model.borrow().clone(), epoch, taken_at_ms, is_final };
         self.backups.borrow_mut().push(Backup { is_final: false, ..backup.clone() });
         backup
     }
 
-    /// Any backup so far, of any incarnation.
+    /// Any moment that is still kept, of any incarnation.
     pub(super) fn any_backup(&self) -> Option<Backup> {
         let backups = self.backups.borrow();
         (!backups.is_empty()).then(|| self.simulation.pick(&backups))
@@ -55,6 +59,10 @@ impl World {
     /// Destroys the cluster, and founds another from `backup`. That has a new folder in the bucket, or takes the old one over.
     pub(super) async fn restore(&self, backup: Backup, takes_over: bool) {
         backup.vault.wipe_cluster().await;
+        backup.vault.choose(Some(backup.taken_at_ms));
+        if backup.vault.moments().await.last() != Some(&backup.taken_at_ms) {
+            reached("older-moment-is-restored");
+        }
         if !takes_over {
             self.cluster.bucket.with_contents(|contents| contents.clear());
         }

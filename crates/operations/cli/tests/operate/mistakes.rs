@@ -1,0 +1,68 @@
+//! Taking back a mistake, as docs/mistakes.md has it.
+
+use std::fs;
+use std::time::SystemTime;
+
+use super::backups::PILOT;
+use super::incarnations::{Site, until};
+use crate::command::fail;
+
+impl Site {
+    fn moments(&self) -> Vec<String> {
+        let listed = self.json("restore --from backup --list");
+        listed["moments"].as_array().unwrap().iter().map(|it| it["time"].as_str().unwrap().to_owned()).collect()
+    }
+
+    fn pieces(&self) -> Vec<String> {
+        let names = fs::read_dir(self.path("backup")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+        names.filter(|name| name.starts_with("piece-")).collect()
+    }
+}
+
+#[test]
+fn a_moment_from_before_a_mistake_has_all_that_the_mistake_deleted() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {PILOT}"));
+    site.send("live", "early", 7);
+    site.bill("live");
+    site.weir("backup --dir live --to backup");
+    let (first_pieces, before) = (site.pieces(), humantime::format_rfc3339_millis(SystemTime::now()));
+    // Writers hold their files until they stop, and a backup keeps those in any case.
+    site.weir("down --dir live");
+    site.weir("up --dir live");
+
+    site.send("live", "wrong", 3);
+    site.weir("set retention 1s --dir live");
+    until("the records to expire", || site.count("live", "early") + site.count("live", "wrong") == 0);
+    // A first schedule keeps what it finds, and later passes need not be told.
+    site.weir("backup --dir live --to backup --keep 1s:1h");
+    site.weir("backup --dir live --to backup --final");
+    let moments = site.moments();
+    assert!(moments.len() >= 2 && site.json("restore --from backup --list")["keep"] == "1s:1h", "{moments:?}");
+    assert_eq!(site.json(&format!("restore --from backup --check --at {}", moments[0]))["is_final"], false);
+
+    let told = site.weir(&format!("restore --dir before --from backup --at {before}"));
+    assert!(told.contains("offsets and epochs jump") && told.contains("where the newest moment ends"), "{told}");
+    assert_eq!((site.count("before", "early"), site.count("before", "wrong")), (7, 0));
+    site.bill("before");
+    assert_eq!(site.json("restore --from backup --check")["is_final"], true);
+
+    fail(&site.0, "restore --dir none --from backup --at 2001-01-01T01:00:00+01:00", "has no moment at or before");
+    fail(&site.0, "restore --dir none --from backup --at yesterday", "write it like");
+    fail(&site.0, "backup --dir live --to backup --keep 1h:10s", "how often comes first");
+    for shorter in ["1s:1m", "1m:1day", "none"] {
+        fail(&site.0, &format!("backup --dir live --to backup --keep {shorter}"), "add --delete");
+    }
+    assert!(site.moments() == moments && !site.path("none").exists());
+
+    let oldest = fs::read_dir(site.path("backup")).unwrap().map(|it| it.unwrap().path());
+    let oldest = oldest.filter(|path| path.to_str().unwrap().contains("/point-")).min().unwrap();
+    fs::write(oldest, "damaged").unwrap();
+    fail(&site.0, "restore --from backup --check", "1 of the older moments");
+
+    assert!(first_pieces.iter().all(|piece| site.pieces().contains(piece)));
+    site.weir("backup --dir live --to backup --keep none --delete");
+    assert_eq!(site.moments().len(), 1);
+    assert!(first_pieces.iter().any(|piece| !site.pieces().contains(piece)));
+    site.weir("restore --from backup --check");
+}
