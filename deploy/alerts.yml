@@ -86,6 +86,14 @@ groups:
           summary: "{{ $value }} stores are out of space."
           runbook: docs/runbook.md#a-full-disk
 
+      - alert: WeirBackupIsBehind
+        expr: max by (job) (weir_backup_age_seconds) > 300
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The newest backup is {{ $value | humanizeDuration }} old.
+          runbook: docs/backups.md#keeping-a-backup
+
       - alert: WeirCertificateExpires
         expr: weir_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
         labels: { severity: ticket }

@@ -151,7 +151,7 @@ impl Command for NoteBackup {
     type Reply = ();
 
     fn apply(self, catalog: &mut Catalog, _: &Context) {
-        catalog.backups.newest_ms = Some(self.0);
+        catalog.backups.note(self.0);
     }
 }
 
@@ -239,6 +239,16 @@ impl Backups {
         self.closing.as_ref()
     }
 
+    /// As [`NoteBackup`] does.
+    pub fn note(&mut self, taken_at_ms: i64) {
+        self.newest_ms = Some(taken_at_ms);
+    }
+
+    /// The session of the backup that is running, or following the cluster.
+    pub(crate) fn running(&self) -> Option<SessionId> {
+        self.running
+    }
+
     pub(crate) fn reopen(&mut self) {
         self.closing = None;
     }
@@ -322,7 +332,9 @@ impl Catalog {
     ) {
         let latest = self.history.timelines.latest();
         self.end_sessions();
-        (self.backups, self.health) = Default::default();
+        // Its backup goes on ageing, and so raises an alert if nobody starts another.
+        self.backups = Backups { newest_ms: self.backups.newest_ms, ..Backups::default() };
+        self.health = Default::default();
         self.incarnations.forget_folders();
         self.extents.forget_stores();
         self.extents.set_ownership(bucket);

@@ -27,6 +27,8 @@ pub enum Refusal {
     Behind { machine: String, wanted: ClusterVersion },
     #[error("the job's program was built with Weir 0.2.0: build it again, and run `weir upgrade --job PATH`")]
     OldProgram,
+    #[error("`weir backup` of an older release is running, and could not go on. Start it again with the new `weir`")]
+    OldBackup,
 }
 
 /// Whether a process in this role is `weir` itself, which must know all that any other may send or write.
@@ -62,6 +64,12 @@ impl Catalog {
                 Some(build) if build.newest < wanted => return Err(Refusal::Behind { machine, wanted }),
                 Some(_) => {}
             }
+        }
+        let backup = self.backups.running().filter(|&session| self.sessions.is_up(session));
+        // Voters of 0.3.0 have raised the version to 2 beside any backup.
+        let is_checked = wanted >= ClusterVersion::THIRD && wanted > self.plan.version;
+        if is_checked && backup.is_some_and(|session| self.history.build_of(session).newest < wanted) {
+            return Err(Refusal::OldBackup);
         }
         if program.is_some_and(|program| is_outdated(program, wanted)) { Err(Refusal::OldProgram) } else { Ok(wanted) }
     }
@@ -113,29 +121,53 @@ impl Command for Rehearse {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::backups::SpareExtents;
     use crate::changes::{Change, Outcome, Registration};
     use crate::fixture::Fixture;
     use crate::plan::PlannedMachine;
+    use crate::sessions::SessionId;
+
+    /// A cluster of one machine at the second version, which runs this build.
+    fn upgraded() -> Fixture {
+        let mut fixture = Fixture::new(0, 1);
+        let plan = &mut fixture.catalog.plan;
+        plan.wanted.machines.push(PlannedMachine { name: "m".into(), ..Default::default() });
+        (plan.version, plan.settings) = (ClusterVersion::SECOND, Some(Default::default()));
+        join(&mut fixture, Role::Store, Versions::SOURCE).unwrap();
+        fixture
+    }
+
+    fn join(fixture: &mut Fixture, role: Role, build: Versions) -> Option<SessionId> {
+        let (node, zone) = (NodeId { machine: "m".into(), role, index: 0 }, "m".into());
+        let registration = Registration { node, zone, address: None, nonce: 0, replaces: None, build };
+        if let Outcome::Registered(session) = fixture.change(Change::Register(registration)) {
+            Some(session)
+        } else {
+            None
+        }
+    }
+
+    #[test]
+    fn no_version_begins_that_the_running_backup_lacks() {
+        for (newest, refusal) in [(ClusterVersion::SECOND, Some(Refusal::OldBackup)), (ClusterVersion::THIRD, None)] {
+            let mut fixture = upgraded();
+            let session = join(&mut fixture, Role::Tool, Versions { newest, ..Versions::SOURCE }).unwrap();
+            let context = Context { session, index: 0, now_ms: 0, running_ms: 0 };
+            SpareExtents::Nothing.apply(&mut fixture.catalog, &context).unwrap();
+            assert_eq!(fixture.catalog.version_to_raise_to().err(), refusal);
+            fixture.change(Change::End(session));
+            assert_eq!(fixture.catalog.version_to_raise_to(), Ok(ClusterVersion::THIRD));
+        }
+    }
 
     #[test]
     fn a_program_of_the_first_version_neither_lets_the_third_begin_nor_joins_it() {
         for (newest, is_outdated) in [(ClusterVersion::FIRST, true), (ClusterVersion::SECOND, false)] {
-            let mut fixture = Fixture::new(0, 1);
-            let join = |fixture: &mut Fixture, role, build| {
-                let (node, zone) = (NodeId { machine: "m".into(), role, index: 0 }, "m".into());
-                let registration = Registration { node, zone, address: None, nonce: 0, replaces: None, build };
-                matches!(fixture.change(Change::Register(registration)), Outcome::Registered(_))
-            };
-            let plan = &mut fixture.catalog.plan;
-            plan.wanted.machines.push(PlannedMachine { name: "m".into(), ..Default::default() });
-            (plan.version, plan.settings) = (ClusterVersion::SECOND, Some(Default::default()));
-            let program = Versions { newest, ..Versions::SOURCE };
-            assert!(
-                join(&mut fixture, Role::Store, Versions::SOURCE) && join(&mut fixture, Role::Coordinator, program)
-            );
+            let (mut fixture, program) = (upgraded(), Versions { newest, ..Versions::SOURCE });
+            join(&mut fixture, Role::Coordinator, program).unwrap();
             assert_eq!(fixture.catalog.version_to_raise_to().err(), is_outdated.then_some(Refusal::OldProgram));
             fixture.catalog.plan.version = ClusterVersion::THIRD;
-            assert_eq!(join(&mut fixture, Role::Worker, program), !is_outdated);
+            assert_eq!(join(&mut fixture, Role::Worker, program).is_some(), !is_outdated);
         }
     }
 }

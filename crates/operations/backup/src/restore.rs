@@ -96,6 +96,7 @@ impl Restore<'_> {
         }
         let mut catalog = backup.catalog.clone();
         catalog.incarnations.left_systems = left_systems;
+        catalog.backups.note(backup.point.taken_at_ms);
         let ownership = if heir.takes_over { Ownership::TakenOver } else { Ownership::Restored };
         catalog.move_to(cluster, stores, ownership, heir.jumps && backup.closing().is_some());
         Ok(Restore { backup, catalog, heir, in_bucket: Cell::new(None) })

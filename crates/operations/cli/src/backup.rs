@@ -190,6 +190,9 @@ impl Restore {
         let Restore { machines, workers, secure: is_secure, credentials, .. } = self;
         let layout = RestoredLayout { machines, workers, is_secure, credentials };
         let (cluster, restored) = LocalCluster::restore_from(own_command()?, &dir, &from, &layout, &options)?;
+        if restored.is_repeat {
+            say!("An earlier run has restored {} already, so this one only starts it.", dir.display())?;
+        }
         tell_outcome(&restored)?;
         let status = cluster.up().with_context(|| format!("{} is restored, but does not serve", dir.display()))?;
         tell_addresses(&cluster, &dir, &status)

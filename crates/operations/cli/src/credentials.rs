@@ -15,7 +15,13 @@ use crate::output::say;
 #[derive(Subcommand)]
 pub enum Command {
     /// Secure a cluster: make its authority, a folder for each machine and for operators, and its first users.
-    Create(Place),
+    Create {
+        #[command(flatten)]
+        place: Place,
+        /// For a restore: keep the authority and the users of this folder `credentials`, so that clients need no change
+        #[arg(long, value_name = "FOLDER")]
+        from: Option<PathBuf>,
+    },
     /// Make the folder of a machine that is new, or has a new host.
     Issue(Issue),
     /// Give every machine and the operators a new key and certificate.
@@ -56,7 +62,7 @@ pub struct Issue {
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
-            Command::Create(place) => create(&place.config_file()),
+            Command::Create { place, from } => create(&place.config_file(), from.as_deref()),
             Command::Issue(issue) => issue.run(),
             Command::Renew(signing) => {
                 let folders = signing.open()?.1.renew()?;
@@ -67,13 +73,16 @@ impl Command {
     }
 }
 
-fn create(path: &Path) -> Result<()> {
+fn create(path: &Path, original: Option<&Path>) -> Result<()> {
     let config = Config::load(path)?;
     let root = match &config.security {
         Some(security) => security.credentials.clone(),
         None => path.with_file_name(Security::default().credentials),
     };
-    config.create_credentials(&root)?;
+    match original {
+        Some(original) => config.inherit_credentials(original, &root)?,
+        None => config.create_credentials(&root)?,
+    }
     if config.security.is_none() {
         add_section(path).with_context(|| format!("cannot add [security] to {}", path.display()))?;
     }
@@ -84,6 +93,9 @@ fn create(path: &Path) -> Result<()> {
     say!("  authority.pem   for every client to trust")?;
     say!("  passwords/      of the users admin, producer and reader")?;
     say!("  authority.key   signs certificates: keep it safe, and off the machines")?;
+    if original.is_some() {
+        say!("Clients keep their authority.pem and their passwords.")?;
+    }
     Ok(say!("Machines that are running without credentials must all be restarted. See docs/security.md.")?)
 }
 

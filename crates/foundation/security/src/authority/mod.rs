@@ -52,7 +52,11 @@ impl Authority {
 
     /// Makes a new authority and its first users in `root`, which must not exist.
     pub fn create(root: &Path) -> Result<Authority> {
-        ensure!(!root.exists(), "{} exists. Nothing was changed. Move it away to start over", root.display());
+        ensure!(
+            !root.exists(),
+            "{0} exists. Nothing was changed. Move it away to start over, or keep its users with --from {0}",
+            root.display()
+        );
         make_folder(&root.join(PASSWORDS_FOLDER))?;
         let key = certificates::new_key()?;
         write_secret(&root.join(KEY_FILE), key.serialize_pem())?;

@@ -44,10 +44,11 @@ impl Configure {
         let mut config =
             Config::spread(&self.hosts, workers, self.options.spread(), self.options.settings(Settings::default())?)?;
         config.connections = self.options.connections()?.unwrap_or_default();
+        let mut was_secured = false;
         if let Some(from) = &self.from {
-            Location::parse(from)?.read(None, async |backup| {
+            was_secured = Location::parse(from)?.read(None, async |backup| {
                 config.deploy_anew(backup);
-                Ok(())
+                Ok(backup.circumstances().is_secured)
             })?;
         }
         config.check_clear_text(&Default::default())?;
@@ -60,8 +61,13 @@ impl Configure {
              {ledgers} ledger nodes and {workers} workers."
         )?;
         say!("It survives {survival}. Its number of voters is fixed, so see docs/guarantees.md before you found it.")?;
-        say!("Make its certificates and first users:")?;
-        say!("  weir credentials create --config {path}")?;
+        if was_secured {
+            say!("Make its certificates from the original's folder `credentials`, so that clients keep their logins:")?;
+            say!("  weir credentials create --config {path} --from OLD_CREDENTIALS")?;
+        } else {
+            say!("Make its certificates and first users:")?;
+            say!("  weir credentials create --config {path}")?;
+        }
         say!("Then copy it to each machine, with that machine's credentials, and there:")?;
         match self.from {
             Some(_) => say!("  weir restore --config {path} --name mN --dir DATA --from PLACE    # once")?,

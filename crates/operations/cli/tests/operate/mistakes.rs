@@ -66,3 +66,50 @@ fn a_moment_from_before_a_mistake_has_all_that_the_mistake_deleted() {
     assert!(first_pieces.iter().any(|piece| !site.pieces().contains(piece)));
     site.weir("restore --from backup --check");
 }
+
+#[test]
+fn a_restore_that_is_killed_late_is_run_again_and_its_cluster_tells_what_it_has_lost() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live {PILOT}"));
+    let taken = site.json("backup --dir live --to backup");
+    let kept = taken["epoch"].as_u64().unwrap();
+    site.weir("down --dir live");
+
+    let killed = site.in_background("restore --dir new --from backup");
+    while !site.path("new/cluster.toml").exists() {
+        std::thread::yield_now();
+    }
+    drop(killed);
+    fail(&site.0, "restore --dir new --from backup --machines 3", "already holds a cluster");
+    let told = site.weir("restore --dir new --from backup");
+    assert!(told.contains("only starts it") && told.contains("offsets and epochs jump"), "{told}");
+    fail(&site.0, "restore --dir new --from backup", "already holds a cluster");
+
+    assert_eq!(site.status("new")["backup_ms"], taken["taken_at_ms"]);
+    let after = |table: &str, epoch: u64| site.ask("new", &format!("SELECT 1 FROM {table} WHERE epoch > {epoch}"));
+    assert!(after("rejects", kept + 5).unwrap_err().contains("72000"));
+    assert!(after("rejects", kept).is_ok() && after("log_gaps", kept + 5).is_ok() && after("epochs", kept + 5).is_ok());
+}
+
+#[test]
+fn a_restore_on_other_hosts_keeps_the_authority_and_the_users() {
+    let site = Site::new();
+    site.weir(&format!("up --dir live --secure {PILOT}"));
+    site.weir("user add vendor --rights produce --dir live");
+    site.weir("backup --dir live --to backup");
+    site.copy("live/credentials", "saved");
+    site.destroy("live");
+    assert!(site.weir("configure --from backup --hosts 127.0.0.2").contains("--from OLD_CREDENTIALS"));
+    fail(&site.0, "credentials create --from nowhere", "cannot read");
+    for original in ["saved", "credentials"] {
+        site.weir(&format!("credentials create --from {original}"));
+        for file in ["authority.pem", "users.toml"] {
+            let [old, new] =
+                ["saved", "credentials/m1"].map(|it| fs::read_to_string(site.path(it).join(file)).unwrap());
+            assert_eq!(old, new);
+        }
+    }
+    assert_eq!(fs::read_to_string(site.path("credentials/m1/host")).unwrap(), "127.0.0.2\n");
+    assert!(site.weir("user list").contains("vendor"));
+    site.weir("restore --config cluster.toml --name m1 --dir m1 --from backup");
+}

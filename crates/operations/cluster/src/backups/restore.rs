@@ -77,6 +77,8 @@ pub struct Restored {
     pub own_group: Option<String>,
     /// Whether [`COPY_OF_FINAL`] applies.
     pub is_doubted: bool,
+    /// Whether an earlier run of the command had done all of this.
+    pub is_repeat: bool,
 }
 
 /// A restore of some of a cluster's machines that nothing speaks against.
@@ -114,7 +116,8 @@ impl<'a> Filling<'a> {
         );
         ensure!(
             config.security.is_some() || !backup.circumstances().is_secured,
-            "the cluster was secured, and this cluster.toml is not. Nothing was changed. Run `weir credentials create`"
+            "the cluster was secured, and this cluster.toml is not. Nothing was changed. Run `weir credentials create \
+             --from OLD_CREDENTIALS`, which keeps the clients' logins"
         );
         ensure!(
             config.workers() > 0 || backup.catalog().plan.wanted.workers() == 0,
@@ -225,7 +228,14 @@ impl<'a> Filling<'a> {
         }
         let succession = (!self.voters.is_empty()).then_some(succession);
         let Filling { backup, restore, own_group, is_doubted, .. } = self;
-        Ok(Restored { summary: backup.summary(), succession, mark: restore.mark(), own_group, is_doubted })
+        Ok(Restored {
+            summary: backup.summary(),
+            succession,
+            mark: restore.mark(),
+            own_group,
+            is_doubted,
+            is_repeat: false,
+        })
     }
 
     async fn write_programs(&self, dir: &Path) -> Result<()> {

@@ -80,7 +80,18 @@ impl Config {
         self.issue_credentials(&Authority::create(root)?)
     }
 
-    pub(crate) fn issue_credentials(&self, authority: &Authority) -> Result<()> {
+    /// Does that with the authority and the users of the folder `original`, which may be `root` itself.
+    pub fn inherit_credentials(&self, original: &Path, root: &Path) -> Result<()> {
+        let authority = Authority::open(original)?;
+        if root.exists() {
+            let is_same = root.canonicalize()? == original.canonicalize()?;
+            ensure!(is_same, "{} exists. Nothing was changed. Move it away first", root.display());
+            return self.issue_credentials(&authority);
+        }
+        self.issue_credentials(&authority.copy_to(root)?)
+    }
+
+    fn issue_credentials(&self, authority: &Authority) -> Result<()> {
         for machine in &self.machines {
             authority.issue_to_machine(&machine.name, &machine.certified_hosts())?;
         }

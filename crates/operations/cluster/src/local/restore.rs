@@ -4,13 +4,57 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 use weir_backup::Backup;
 use weir_catalog::plan::Duty;
-use weir_security::Authority;
 
 use super::{HOST, Layout, LocalCluster, anchors, draft, ports};
 use crate::backups::{Filling, Location, RestoreOptions, Restored};
+use crate::machine::Succession;
 use crate::{Machine, Spread, machine};
+
+/// Is there from the end of a restore until a command has seen its cluster serve.
+pub(super) const RECEIPT_FILE: &str = "restore.unstarted";
+
+/// What a restore has done, for the next run of the same command if this one is killed before it has told.
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    /// Made of the backup's moment and the options.
+    request: u64,
+    succession: Option<Succession>,
+    mark: u64,
+    own_group: Option<String>,
+    is_doubted: bool,
+}
+
+impl Receipt {
+    fn request(backup: &Backup, layout: &RestoredLayout, options: &RestoreOptions) -> u64 {
+        let moment = (backup.cluster().fingerprint(), backup.catalog().history.timelines.latest());
+        SipHasher13::new().hash(format!("{moment:?} {layout:?} {options:?}").as_bytes())
+    }
+
+    fn write(dir: &Path, request: u64, restored: &Restored) -> Result<()> {
+        let Restored { succession, mark, own_group, is_doubted, .. } = restored.clone();
+        let receipt = serde_json::to_vec(&Receipt { request, succession, mark, own_group, is_doubted })?;
+        fs::write(dir.join(RECEIPT_FILE), receipt)?;
+        Ok(fs::File::open(dir.join(RECEIPT_FILE))?.sync_all()?)
+    }
+
+    fn find(dir: &Path, request: u64, backup: &Backup) -> Option<Restored> {
+        let receipt: Receipt = serde_json::from_slice(&fs::read(dir.join(RECEIPT_FILE)).ok()?).ok()?;
+        let is_answer = receipt.request == request && LocalCluster::exists(dir);
+        let Receipt { succession, mark, own_group, is_doubted, .. } = receipt;
+        is_answer.then(|| Restored {
+            summary: backup.summary(),
+            succession,
+            mark,
+            own_group,
+            is_doubted,
+            is_repeat: true,
+        })
+    }
+}
 
 /// The shape of a local cluster that is restored.
 #[derive(Clone, Debug, Default)]
@@ -36,6 +80,9 @@ impl LocalCluster {
     ) -> Result<(LocalCluster, Restored)> {
         let is_new = !dir.exists();
         let restored = from.read(options.at_ms, async |backup| {
+            if let Some(restored) = Receipt::find(dir, Receipt::request(backup, layout, options), backup) {
+                return Ok(restored);
+            }
             let (dir, _turn) = draft::take_folder(dir)?;
             let unfinished = dir.join(machine::UNFINISHED_FILE);
             let attempt = machine::begin_attempt(&dir)?;
@@ -86,8 +133,10 @@ async fn make(
     let filling = Filling::plan(backup, &config, machines, &options.connections, heir, false).await?;
     draft::begin(&config, dir)?;
     if let Some(root) = config.security.as_ref().map(|security| dir.join(&security.credentials)) {
-        let kept = wanted.credentials.as_ref().map(|original| Authority::open(original)?.copy_to(&root));
-        config.issue_credentials(&kept.unwrap_or_else(|| Authority::create(&root))?)?;
+        match &wanted.credentials {
+            Some(original) => config.inherit_credentials(original, &root)?,
+            None => config.create_credentials(&root)?,
+        }
     }
     for machine in &config.machines {
         machine::make_folder(&config, machine, &dir.join(&machine.name))?;
@@ -95,6 +144,7 @@ async fn make(
     let restored = filling.fill().await?;
     anchors::forget(config.id, &config.machines);
     anchors::cast(&config, dir);
+    Receipt::write(dir, Receipt::request(backup, wanted, options), &restored)?;
     draft::finish(dir)?;
     Ok(restored)
 }

@@ -48,6 +48,7 @@ impl LocalCluster {
             !status.is_copying && (self.config.workers() == 0 || status.awaits_import || status.epoch > Some(0))
         })?;
         status.excuse_silence_of(&started);
+        _ = std::fs::remove_file(self.dir.join(super::restore::RECEIPT_FILE));
         Ok(status)
     }
 

@@ -53,6 +53,7 @@ pub struct Scan {
 /// A range of epochs, ends included. In a `_changes`, one that starts at or before an expired epoch is an error.
 ///
 /// So is one with no start, once any epoch has expired, and one that names an epoch which was lost in a restore.
+/// The last is an error in an append-only table too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochFilter {
     /// The lowest epoch, if there is one.
@@ -297,6 +298,10 @@ impl Snapshot {
             epochs.first = epochs.first.max(self.oldest_kept());
             table.runs.changes(epochs).collect()
         } else if !table.schema.is_keyed() {
+            // Such a table is its own list of changes. But the ledger's own are where a reader learns what was lost.
+            if ![EPOCHS, EPOCH_OFFSETS, LOG_GAPS].contains(&relation.table.as_str()) {
+                self.check_not_lost(scan.epochs)?;
+            }
             table.current().iter().filter(|run| run.id.epochs.overlaps(epochs)).collect()
         } else {
             table.runs.cover(self.epoch).filter(|run| run.id.epochs.last >= epochs.first).collect()

@@ -11,7 +11,7 @@ use weir_cluster::{Config, Layout, LocalCluster, Role, Settings};
 use weir_servers::postgres::Server;
 
 use super::{PATIENCE, one_machine, request, send};
-use crate::command::WEIR;
+use crate::command::{WEIR, succeed};
 use crate::operate::password;
 use crate::operate::stale_files::postgres_section;
 
@@ -46,6 +46,8 @@ fn metrics_and_logs_tell_of_a_stuck_commit_and_of_a_lost_quorum() {
     until(&cluster, |now| now.contains_key("weir_checkpoint_seconds") && exceeds(now, "weir_epoch", 2.0));
     let well = until(&cluster, |now| now.get("weir_precommitted_age_seconds") == Some(&0.0) && status("/ready") == 200);
     assert!(well["weir_quorum"] == 1.0 && well["weir_lag_promise_seconds"] == 2.0, "{well:?}");
+    succeed(cluster.dir(), "backup --dir . --to backup");
+    until(&cluster, |now| now.contains_key("weir_backup_age_seconds"));
     check_page(&cluster, &scrape(&cluster));
 
     restart(&[JSON_LOGS, NO_COMMITS]);
