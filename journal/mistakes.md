@@ -38,3 +38,10 @@ It ages from the *next* moment, since it answers for all the time until then. Ot
 | a crash, and a command given twice | the story `backups` checks every moment, and the schedule, after each fault of two rival followers |
 
 The story `meeting` restores any kept moment, as the cluster or as a copy, and compares it with the model of that time. It catches the planted bug `backup-keeps-only-older-points`.
+
+## What needs `--delete`
+
+`weir set` counts what a shorter retention would delete, and refuses unless that is nothing. The machine that serves the command counts in a copy of the catalog, so it works at every cluster version, and only a change that shortens pays for the copy.
+
+Counting only the marks that are old under the new retention would give 0 for a busy cluster that is under 79 minutes old: it has no mark but its first and the spare ones, and yet loses all within three minutes.
+So the records after a mark count as old as that mark. The number is an upper bound, too high by one mark's records at most.

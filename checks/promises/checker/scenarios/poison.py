@@ -83,7 +83,7 @@ def lift_the_hold(world):
             return link.offsets({"readings": 1}, -2)["readings/0"] > covered["readings/0"]
 
     machines, covered = world.cluster.machines, dict(world.covered)
-    world.cluster.must("set", "retention", "5s")
+    world.cluster.must("set", "retention", "5s", "--delete")
     with f.paused(world, machines, "coordinator"), f.paused(world, machines, "worker"):
         time.sleep(10)  # The workers' last fetches are answered, with nothing.
         on_any_broker(world, world.random, "admin", lambda link: link.delete_group("hold:job") == 0 or None)

@@ -3,6 +3,7 @@
 //! This is the settings' only home. They are written by [`Found`], once, and then only by [`ChangeSettings`]. No process
 //! brings any of its own when it starts, so a machine that comes back with an old file changes nothing.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -163,7 +164,42 @@ impl Command for ChangeSettings {
     }
 }
 
+/// The most that new settings would delete at once, or within the time between two marks of the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletions {
+    /// How many records, of each topic that would lose any.
+    pub records: BTreeMap<String, u64>,
+    /// How many epochs would lose their changes.
+    pub epochs: u64,
+}
+
+impl Settings {
+    /// Whether the log keeps less under these than under `former`, and whether the ledger does.
+    pub fn keep_less_than(&self, former: &Settings) -> (bool, bool) {
+        let (log, former_log) = (self.log.retention, former.log.retention);
+        (log.age_ms < former_log.age_ms || log.bytes < former_log.bytes, self.ledger.duration < former.ledger.duration)
+    }
+}
+
 impl Catalog {
+    /// What would go if the `new` settings took the place of the present ones.
+    pub fn deletions_by(&self, new: &Settings) -> Deletions {
+        let (in_log, in_ledger) = self.plan.settings.as_ref().map(|it| new.keep_less_than(it)).unwrap_or_default();
+        let (mut deletions, gaps) = (Deletions::default(), self.gaps().offsets);
+        for (topic, partition, offsets) in self.log.beyond(new.log.retention).filter(|_| in_log) {
+            let within = |first: i64, next: i64| (next.min(offsets.end) - first.max(offsets.start)).max(0);
+            let own = gaps.iter().filter(|gap| gap.topic == topic && gap.partition == partition);
+            let count = within(0, i64::MAX) - own.map(|gap| within(gap.first_offset, gap.next_offset)).sum::<i64>();
+            if count > 0 {
+                *deletions.records.entry(topic.to_owned()).or_default() += count as u64;
+            }
+        }
+        for slot in self.jobs.slots().filter(|_| in_ledger) {
+            deletions.epochs += slot.ledger.kept_beyond(new.ledger.duration, self.history.running_ms()) as u64;
+        }
+        deletions
+    }
+
     fn follow_settings(&mut self) {
         if let Some(settings) = &mut self.plan.settings {
             settings.subnets.retain(|_| self.plan.version >= ClusterVersion::THIRD);

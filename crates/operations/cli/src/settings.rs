@@ -32,6 +32,9 @@ pub enum Command {
         /// If the job's program is lost or broken, check an outside system with this one. It is not deployed
         #[arg(long, value_name = "PATH")]
         job: Option<PathBuf>,
+        /// Let a shorter retention or kept_changes delete what is older. Without this, it only says how much that is
+        #[arg(long)]
+        delete: bool,
         #[command(flatten)]
         watch: Watch,
     },
@@ -57,8 +60,8 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Command::Settings { target, json } => show(&target, json),
-            Command::Set { name, value, job, watch } => set(&watch, &name, value, job),
-            Command::Interval { interval, watch } => set(&watch, "interval", interval, None),
+            Command::Set { name, value, job, delete, watch } => set(&watch, &name, value, job, delete),
+            Command::Interval { interval, watch } => set(&watch, "interval", interval, None, false),
         }
     }
 }
@@ -72,9 +75,9 @@ fn show(target: &Target, is_json: bool) -> Result<()> {
     Ok(settings.iter().try_for_each(|(name, value)| say!("{name:<width$}  {}", show_setting(value)))?)
 }
 
-fn set(Watch { target, timeout }: &Watch, name: &str, value: String, job: Option<PathBuf>) -> Result<()> {
+fn set(Watch { target, timeout }: &Watch, name: &str, value: String, job: Option<PathBuf>, delete: bool) -> Result<()> {
     let checker = job.map(std::path::absolute).transpose()?;
-    let request = Set { name: name.to_owned(), value, patience: Some(*timeout), checker };
+    let request = Set { name: name.to_owned(), value, patience: Some(*timeout), checker, delete };
     let Changed { settings, job } = target.client()?.post_idempotent("/api/settings/set", &request)?;
     if settings.is_empty() {
         say!("`{name}` has that value already.")?;

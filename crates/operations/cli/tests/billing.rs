@@ -172,7 +172,7 @@ fn verify_carries_on_once_records_have_expired_but_cannot_start_over() {
     let dir = cluster.dir();
     succeed(dir, "load --dir . --meters 100 --seconds 10 --speed 0");
     let first = succeed(dir, "verify --dir . --progress first");
-    succeed(dir, "set retention 1s --dir .");
+    succeed(dir, "set retention 1s --delete --dir .");
     let refusal = await_expiry(&cluster);
     assert!(refusal.contains("cannot check the ledger") && !refusal.contains("start over"), "{refusal}");
     assert!(refusal.contains("of readings"), "{refusal}");

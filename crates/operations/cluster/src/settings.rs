@@ -16,6 +16,7 @@ use weir_catalog::incarnations::{IsSystemAwaited, SYSTEM_TIMEOUT, System};
 use weir_catalog::intents::Intent;
 use weir_catalog::job::{Epoch, ImportProgress, ImportState};
 use weir_catalog::plan::ReadPlan;
+use weir_catalog::settings::Deletions;
 use weir_catalog::settings::LedgerFiles;
 use weir_catalog::{Catalog, Query, settings};
 use weir_engine::stored;
@@ -30,6 +31,7 @@ use crate::machine::Site;
 use crate::{Config, Settings};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(300);
+const MOST_NAMED_TOPICS: usize = 10;
 
 /// What `weir set` asks for. Asking twice is the same as asking once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +47,9 @@ pub struct Set {
     /// The absolute path of a program to check an outside system with, in place of the job's.
     #[serde(default)]
     pub checker: Option<PathBuf>,
+    /// Whether it may delete records or changes. Machines of 0.3.0 do not know this, and do not ask.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub delete: bool,
 }
 
 /// A change of settings that was not refused.
@@ -73,7 +78,8 @@ pub async fn list(site: &Site) -> Result<BTreeMap<String, Value>> {
 }
 
 /// Checks a change, makes it, and waits until the job has completed a checkpoint if it had to be restarted.
-pub async fn set(site: &Site, intent: Option<Intent>, Set { name, value, patience, checker }: Set) -> Result<Changed> {
+pub async fn set(site: &Site, intent: Option<Intent>, request: Set) -> Result<Changed> {
+    let Set { name, value, patience, checker, delete } = request;
     let config = current(site).await?;
     if config.with_setting(&name, &value).is_ok_and(|edited| edited.connections.s3 != config.connections.s3) {
         until_objects_can_be_named(site).await.context("nothing was changed")?;
@@ -97,6 +103,9 @@ pub async fn set(site: &Site, intent: Option<Intent>, Set { name, value, patienc
             check_log(site, meta, shared).await?;
             check_systems(site, checker.as_deref(), shared, systems, config.workers()).await
         };
+        if !delete {
+            check_keeps_all(meta, edit).await?;
+        }
         stored::change_settings(meta, edit, check).await
     };
     let (from, to) = site.for_operator(intent, change).await?;
@@ -114,6 +123,24 @@ pub async fn set(site: &Site, intent: Option<Intent>, Set { name, value, patienc
     let values = |name: &String| [&old, &new].map(|settings| settings.get(name).cloned().unwrap_or_default());
     let both = old.keys().chain(new.keys()).map(|name| (name.clone(), values(name).into()));
     Ok(Changed { settings: both.filter(|(_, (old, new))| old != new).collect(), job })
+}
+
+/// Fails if what `edit` makes of the settings would delete anything that the cluster has now.
+async fn check_keeps_all(meta: &Meta, edit: impl Fn(&settings::Settings) -> Result<settings::Settings>) -> Result<()> {
+    let old = stored::settings(meta).await;
+    let Some(new) = edit(&old).ok().filter(|new| new.keep_less_than(&old) != (false, false)) else { return Ok(()) };
+    let Deletions { records, epochs } = Catalog::from_pieces(&meta.copy_catalog().await)?.deletions_by(&new);
+    let mut losses = Vec::from_iter(records.iter().map(|(topic, count)| format!("up to {count} records of `{topic}`")));
+    if losses.len() > MOST_NAMED_TOPICS {
+        losses = vec![format!("up to {} records of {} topics", records.values().sum::<u64>(), records.len())];
+    }
+    losses.extend((epochs > 0).then(|| format!("the changes of {epochs} epochs")));
+    ensure!(
+        losses.is_empty(),
+        "that would delete {}, for good. Nothing was changed. If you mean it, add --delete",
+        losses.join(", ")
+    );
+    Ok(())
 }
 
 /// The check of a bucket writes an object. After a cold start none is named while an outside system is awaited, and that may

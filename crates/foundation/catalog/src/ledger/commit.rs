@@ -269,9 +269,18 @@ impl Ledger {
         self.unarchived.push_back(Arc::new(EpochRecord { epoch, committed_at_ms, offsets: description.offsets }));
     }
 
+    /// How many of the epochs whose changes are kept are older than `duration`.
+    pub(crate) fn kept_beyond(&self, duration: std::time::Duration, running_ms: u64) -> usize {
+        self.visible.range(..self.older_than(duration, running_ms)).filter(|it| it.epoch > self.expired).count()
+    }
+
+    fn older_than(&self, duration: std::time::Duration, running_ms: u64) -> usize {
+        let oldest_ms = running_ms.saturating_sub(duration.as_millis().try_into().unwrap_or(u64::MAX));
+        self.visible.partition_point(|visible| visible.shown_at_ms < oldest_ms)
+    }
+
     fn expire(&mut self, running_ms: u64, version: ClusterVersion) {
-        let oldest_ms = running_ms.saturating_sub(self.retention.duration.as_millis().try_into().unwrap_or(u64::MAX));
-        let too_old = self.visible.partition_point(|visible| visible.shown_at_ms < oldest_ms);
+        let too_old = self.older_than(self.retention.duration, running_ms);
         let too_many = self.retention.epochs.map_or(0, |kept| self.visible.len().saturating_sub(kept.max(1) as usize));
         let mut gone = too_old.max(too_many);
         if version >= ClusterVersion::THIRD {

@@ -13,6 +13,7 @@
 //! A mark also serves as the goal of [recoding](super::recoding).
 
 use std::collections::{VecDeque, vec_deque};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
@@ -311,8 +312,25 @@ impl Log {
         self.partitions_with_own_retention(false).any(|id| held.named(id).is_some_and(|held| held < mark.end_of(id)))
     }
 
+    /// By topic, the offsets of each partition that may be beyond `retention` now, whether or not they are held.
+    ///
+    /// The records between two marks may be as old as the earlier one, though they go only with the later.
+    pub(crate) fn beyond(&self, retention: Retention) -> impl Iterator<Item = (&str, i32, Range<i64>)> {
+        let (origin, marks) = (Mark::default(), &self.history.marks);
+        let passed = std::iter::once(&origin).chain(marks).take_while(|it| self.is_beyond(retention, it)).count();
+        let shares = self.partition_names().filter(|(_, name, _)| self.layout.topics[*name].config.age_ms().is_none());
+        shares.filter_map(move |(id, name, number)| {
+            let bounds = self.partitions[id.0 as usize].bounds;
+            let end = marks.get(passed.checked_sub(1)?).map_or(bounds.end, |mark| mark.end_of(id));
+            Some((name, number, bounds.earliest()..end))
+        })
+    }
+
     fn is_old(&self, mark: &Mark) -> bool {
-        let Retention { age_ms, bytes } = self.policy.retention;
+        self.is_beyond(self.policy.retention, mark)
+    }
+
+    fn is_beyond(&self, Retention { age_ms, bytes }: Retention, mark: &Mark) -> bool {
         self.clock_ms - mark.clock_ms >= age_ms || self.history.bytes_written - mark.bytes_written >= bytes
     }
 

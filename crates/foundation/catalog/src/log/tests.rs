@@ -289,3 +289,25 @@ fn a_shorter_retention_frees_what_a_stuck_job_has_committed() {
     log.pass(MINUTE_MS);
     assert_eq!(log.bounds(), Bounds { start: 200, origin: 0, end: 2200 });
 }
+
+#[test]
+fn a_shorter_retention_deletes_no_more_than_was_foreseen_and_little_less() {
+    for (minutes, jumps) in [(3, false), (300, false), (590, true), (700, false)] {
+        let mut log = Fixture::new(1);
+        let mut settings = crate::settings::Settings::default();
+        log.catalog.plan.settings = Some(settings.clone());
+        if jumps {
+            log.restore(crate::incarnations::Succession::AfterLoss, 1);
+        }
+        for _ in 0..600 {
+            log.append([0]);
+            log.pass(MINUTE_MS);
+        }
+        settings.log.retention.age_ms = (minutes * MINUTE_MS) as u64;
+        let foreseen = log.catalog.deletions_by(&settings).records.get("topic").copied().unwrap_or(0) as i64;
+        let (each, too_old) = (i64::from(PIECE.records), (600 - minutes).max(0));
+        // Marks are a 128th of a week apart.
+        let most = if too_old == 0 { 0 } else { too_old + 80 };
+        assert!((too_old * each..=most * each).contains(&foreseen), "{foreseen} records for {minutes} minutes");
+    }
+}

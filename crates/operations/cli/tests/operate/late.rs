@@ -19,9 +19,9 @@ fn a_command_that_was_given_up_does_not_undo_a_later_one() {
     let weir = |words: &str| succeed(cluster.dir(), &format!("{words} --dir ."));
     weir("savepoint take nightly");
     let cases: [(&str, &str, &[&str]); 5] = [
-        ("set retention 5s", "/api/settings/set", &["set retention 5s", "set retention 30days"]),
+        ("set retention 5s --delete", "/api/settings/set", &["set retention 5s --delete", "set retention 30days"]),
         // The later one finds nothing to change.
-        ("set retention 5s", "/api/settings/set", &["set retention 30days"]),
+        ("set retention 5s --delete", "/api/settings/set", &["set retention 30days"]),
         ("savepoint delete nightly", "/api/savepoints/delete", &["savepoint delete nightly", "savepoint take nightly"]),
         ("rescale --workers 2", "/api/changes", &["rescale --workers 1"]),
         (&format!("upgrade --job {WEIR}"), "/api/upgrade", &["set retention 30days"]),

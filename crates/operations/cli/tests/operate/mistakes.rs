@@ -32,7 +32,13 @@ fn a_moment_from_before_a_mistake_has_all_that_the_mistake_deleted() {
     site.weir("up --dir live");
 
     site.send("live", "wrong", 3);
-    site.weir("set retention 1s --dir live");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let all = site.kcat("live", "-C -e -o beginning -f x").output().unwrap().stdout.len();
+    fail(&site.0, "set retention 1s --dir live", &format!("would delete up to {all} records of `readings`, for good"));
+    fail(&site.0, "set kept_changes 1s --dir live", "would delete the changes of");
+    site.weir("set retention 1day --dir live");
+    assert_eq!(site.count("live", "early"), 7);
+    site.weir("set retention 1s --delete --dir live");
     until("the records to expire", || site.count("live", "early") + site.count("live", "wrong") == 0);
     // A first schedule keeps what it finds, and later passes need not be told.
     site.weir("backup --dir live --to backup --keep 1s:1h");

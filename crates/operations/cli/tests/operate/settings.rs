@@ -83,7 +83,7 @@ fn settings_change_under_load_and_outlast_an_old_disk_and_a_restart() {
     );
     assert!(succeed(dir, "verify --dir .").starts_with("Every bill is right"));
 
-    succeed(dir, "set retention 1s --dir .");
+    succeed(dir, "set retention 1s --delete --dir .");
     cluster.wait_until("trimmed", Duration::from_secs(60), |_| log_start(&cluster) > 0).unwrap();
 }
 
@@ -108,7 +108,7 @@ fn changes_in_postgresql_outlast_two_freezes_in_a_row_and_then_expire() {
     const KEPT: Duration = Duration::from_secs(12);
     let server = Server::start("max_prepared_transactions = 3");
     let cluster = three_machines(&postgres_section(&server));
-    succeed(cluster.dir(), "set kept_changes 12s --dir .");
+    succeed(cluster.dir(), "set kept_changes 12s --delete --dir .");
     await_commits(&cluster);
     let job = |column: &str| server.query(&format!("SELECT {column} FROM public_weir.job")).parse::<u64>().unwrap();
     let await_beyond = |column: &str, epoch: u64| {

@@ -105,7 +105,7 @@ fn a_closed_month_reads_unchanged_after_late_readings_merges_and_an_upgrade() {
         let explained = client.row(&format!("SELECT count(*), sum(charge) FROM ({}) it", explanation()));
         assert_eq!(explained, client.row("SELECT readings, charge FROM bills WHERE account = 5"));
     }
-    succeed(dir, "set retention 1s --dir .");
+    succeed(dir, "set retention 1s --delete --dir .");
     let left = "SET weir.epoch = '1970-01'; SET weir.expired_records = 'skip'; SELECT count(*) = 0 FROM log.readings";
     wait_for(&cluster, left);
     for epoch in ["1970-01", "newest"] {

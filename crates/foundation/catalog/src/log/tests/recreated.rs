@@ -40,7 +40,7 @@ impl Fixture {
         CanOutput([(name.into(), 1)].into()).answer(&self.catalog).is_ok()
     }
 
-    fn restore(&mut self, succession: Succession, run: u64) {
+    pub(super) fn restore(&mut self, succession: Succession, run: u64) {
         let (runs, folders) = (VoterRuns(vec![run]), Folders::default());
         self.change(Change::Reincarnate(Reincarnation { succession, runs, folders }));
         self.context.session = self.join("m1", Role::Log);
