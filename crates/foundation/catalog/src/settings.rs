@@ -185,13 +185,11 @@ impl Catalog {
     /// What would go if the `new` settings took the place of the present ones.
     pub fn deletions_by(&self, new: &Settings) -> Deletions {
         let (in_log, in_ledger) = self.plan.settings.as_ref().map(|it| new.keep_less_than(it)).unwrap_or_default();
-        let (mut deletions, gaps) = (Deletions::default(), self.gaps().offsets);
+        let mut deletions = Deletions::default();
         for (topic, partition, offsets) in self.log.beyond(new.log.retention).filter(|_| in_log) {
-            let within = |first: i64, next: i64| (next.min(offsets.end) - first.max(offsets.start)).max(0);
-            let own = gaps.iter().filter(|gap| gap.topic == topic && gap.partition == partition);
-            let count = within(0, i64::MAX) - own.map(|gap| within(gap.first_offset, gap.next_offset)).sum::<i64>();
+            let count = self.records_within(partition, offsets);
             if count > 0 {
-                *deletions.records.entry(topic.to_owned()).or_default() += count as u64;
+                *deletions.records.entry(topic.to_owned()).or_default() += count;
             }
         }
         for slot in self.jobs.slots().filter(|_| in_ledger) {

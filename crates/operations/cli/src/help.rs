@@ -8,7 +8,7 @@ const GROUPS: [(&str, &str); 7] = [
     ("The job", "upgrade import lookup savepoint epoch idle"),
     ("Changing a cluster", "settings set interval plan rescale add drain remove restart raise-version"),
     ("Real machines", "configure format machine credentials user"),
-    ("Backups", "backup restore reincarnate take-over"),
+    ("Backups", "backup restore topic reincarnate take-over"),
     ("Checking and measuring", "load verify meters bench measure chaos"),
     ("Other", ""),
 ];

@@ -17,6 +17,7 @@ mod output;
 mod program;
 mod roles;
 mod settings;
+mod topic;
 mod users;
 
 use std::env::current_exe;
@@ -67,6 +68,9 @@ enum Command {
     Backup(backup::Backup),
     /// Found a cluster from a backup, on any number of machines. On this computer, also start it.
     Restore(backup::Restore),
+    /// Bring back a topic that was deleted in the last day. See docs/mistakes.md.
+    #[command(subcommand)]
+    Topic(topic::Command),
     /// Stop a cluster on this computer, and keep its data.
     Down(cluster::Down),
     /// Send the readings of simulated meters, or a workload program's records, to the log.
@@ -153,6 +157,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Idle(idle) => idle.run(),
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
+        Command::Topic(topic) => topic.run(),
         Command::Down(down) => down.run(),
         Command::Load(load) => load.run(),
         Command::Verify(verify) => verify.run(),

@@ -1,13 +1,17 @@
-//! The log's topics, and how far behind each group of consumers is.
+//! The log's topics, those that were deleted, and how far behind each group of consumers is.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use serde::Serialize;
 use weir_catalog::incarnations::ListGaps;
-use weir_catalog::log::{CommittedOffsets, ListGroups, PartitionSizes, Survey};
+use weir_catalog::intents::Intent;
+use weir_catalog::log::{CommittedOffsets, ListGroups, ListTrash, PartitionSizes, PurgeTopic, Survey, UndeleteTopic};
+pub use weir_catalog::log::{DeletedTopic, PartitionId};
+use weir_catalog::plan::ReadPlan;
+use weir_runtime::version::ClusterVersion;
 
 use crate::job::query;
 use crate::machine::Site;
@@ -57,12 +61,12 @@ pub async fn list(site: &Site) -> Result<Listing> {
         let id = layout.topics.get(&gap.topic).and_then(|topic| topic.partition(gap.partition));
         gaps.entry(id).or_default().push(gap.first_offset..gap.next_offset);
     }
-    let records_from = |id: weir_catalog::log::PartitionId, offset: i64| {
+    let records_from = |id: PartitionId, offset: i64| {
         let held = bounds[id.0 as usize];
         let count = |it: &Range<i64>| (it.end.min(held.end) - it.start.max(held.earliest()).max(offset)).max(0);
         count(&(0..held.end)) - gaps.get(&Some(id)).into_iter().flatten().map(count).sum::<i64>()
     };
-    let record_end = |id: weir_catalog::log::PartitionId| {
+    let record_end = |id: PartitionId| {
         let before = |&end: &i64| Some(gaps.get(&Some(id))?.iter().find(|gap| gap.contains(&(end - 1)))?.start);
         std::iter::successors(Some(bounds[id.0 as usize].end), before).last().unwrap_or(0)
     };
@@ -88,4 +92,28 @@ pub async fn list(site: &Site) -> Result<Listing> {
         Group { id, lag: names.into_iter().map(lag_in).collect() }
     });
     Ok(Listing { topics: topics.collect(), groups: groups.collect(), has_more_groups })
+}
+
+/// The deleted topics that can be brought back, in the order of their deletion.
+pub async fn list_deleted(site: &Site) -> Result<Vec<DeletedTopic>> {
+    check_keeps_deleted(site).await?;
+    query(site, ListTrash).await
+}
+
+/// Brings back the one with this [number](DeletedTopic::number).
+pub async fn undelete(site: &Site, intent: Option<Intent>, number: PartitionId) -> Result<()> {
+    check_keeps_deleted(site).await?;
+    site.for_operator(intent, async |meta| Ok(meta.execute(UndeleteTopic(number)).await?)).await
+}
+
+/// Lets go of it for good.
+pub async fn purge(site: &Site, intent: Option<Intent>, number: PartitionId) -> Result<()> {
+    check_keeps_deleted(site).await?;
+    site.for_operator(intent, async |meta| Ok(meta.execute(PurgeTopic(number)).await?)).await
+}
+
+async fn check_keeps_deleted(site: &Site) -> Result<()> {
+    let version = query(site, ReadPlan).await?.version;
+    ensure!(version >= ClusterVersion::THIRD, "deleted topics are kept only after `weir raise-version`");
+    Ok(())
 }

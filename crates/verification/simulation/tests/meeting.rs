@@ -8,6 +8,8 @@ fn seeds_in_which_features_meet_pass() {
     let summary = check_seeds(0..40, story_where_features_meet);
     for case in [
         "topic-is-recreated",
+        "topic-is-undeleted",
+        "undeleted-topic-jumps",
         "records-expire",
         "name-outlasts-changes",
         "savepoint-is-read",
@@ -25,6 +27,8 @@ fn seeds_in_which_features_meet_pass() {
 fn bugs_between_features_are_caught() {
     for (bug, symptom) in [
         ("recreated-topic-begins-at-zero", "is given out again"),
+        ("undeleted-topic-reuses-offsets", "is given out again"),
+        ("deleted-topic-keeps-no-flushes", "in vain for the operations to end"),
         ("savepoint-ignores-backlog", "lacks acknowledged records"),
         ("final-backup-is-claimed-twice", "two clusters go on from one final backup"),
         ("backup-keeps-only-older-points", "the backup cannot be restored"),

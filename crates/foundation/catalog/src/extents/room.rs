@@ -102,6 +102,13 @@ impl Extents {
         self.room.input_bytes.unwrap_or(u64::MAX)
     }
 
+    /// Whether what is only kept in case of a mistake should go: a tenth more would not fit, or producers will soon be slowed.
+    pub(crate) fn is_short_of_room(&self) -> bool {
+        let room = self.room_for_input();
+        room <= self.bytes.wrapping_sub(self.offloads.bytes) / 10
+            || self.room.growth.time_to_add(room).is_some_and(|time| time.as_secs() < 10 * SLOWING_SECONDS)
+    }
+
     /// How much may be copied in order to free the shared extents of the log. The other half of the room is for producers.
     ///
     /// With no room left, retention must still be able to make some. It then borrows a quarter of the job's tenth at most.

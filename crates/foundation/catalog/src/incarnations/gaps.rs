@@ -1,13 +1,14 @@
 //! The numbers that losses have passed over, as readers are told of them.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
 use super::{Loss, first_offset};
 use crate::job::Epoch;
+use crate::log::PartitionId;
 use crate::{Catalog, Query};
 
 impl Catalog {
@@ -33,6 +34,18 @@ impl Catalog {
         let epochs = losses.iter().map(|loss| loss.epochs).collect();
         let (former, growths) = (self.incarnations.former_gaps.clone(), self.incarnations.growths.clone());
         Gaps { epochs, offsets, made_after, former, growths }
+    }
+
+    /// How many of these `offsets` of a partition no loss has passed over.
+    pub(crate) fn records_within(&self, partition: PartitionId, offsets: Range<i64>) -> u64 {
+        let within = |first: i64, next: i64| (next.min(offsets.end) - first.max(offsets.start)).max(0);
+        let (mut count, mut jumped_to) = (within(0, i64::MAX), 0);
+        for Loss { epochs, ends } in &self.incarnations.losses {
+            let first = ends.get(partition.0 as usize).copied().unwrap_or(jumped_to);
+            jumped_to = first_offset(epochs.next);
+            count -= within(first, jumped_to);
+        }
+        count.max(0) as u64
     }
 
     /// Notes that a topic has just got the partitions from `first` on. Before any loss, no epoch has rows to gain.

@@ -29,6 +29,20 @@ impl DeletedTopics {
         topics.push(topic.clone());
         if topics.len() > MOST_DELETED_TOPICS { topics.remove(0).ids().collect() } else { Vec::new() }
     }
+
+    /// Whether another topic has had `name` since `topic` did.
+    pub fn is_followed(&self, name: &str, topic: &Topic) -> bool {
+        self.0.get(name).and_then(|topics| topics.last()).is_some_and(|last| last.first() != topic.first())
+    }
+
+    /// Takes out one that is brought back.
+    pub fn remove(&mut self, name: &str, topic: &Topic) {
+        let topics = self.0.entry(name.to_owned()).or_default();
+        topics.retain(|other| other.first() != topic.first());
+        if topics.is_empty() {
+            self.0.remove(name);
+        }
+    }
 }
 
 /// Sums up all deleted topics of one name.

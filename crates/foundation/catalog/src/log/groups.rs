@@ -5,6 +5,7 @@
 //! While a group has members, only they may change it. The broker that coordinates the group knows who they are, and
 //! [stores](super::rosters) that if there is room. In any case the catalog notes that there are some: see [`Presence`].
 
+mod saved;
 mod subscriptions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use weir_runtime::version::ClusterVersion;
 
+pub(super) use self::saved::SavedOffsets;
 pub use self::subscriptions::{AskOfHold, SubscribeHold};
 use super::lateness::{LastWrites, Late, NO_CONNECTION, Subject, Write};
 use super::{JOB_HOLD, Log, PartitionId, Sharers, Topic, UserId, rosters::Rosters};
@@ -82,6 +84,20 @@ struct Group {
 }
 
 impl Group {
+    fn new(founder: Payer, last_commit_ms: u64) -> Group {
+        Group {
+            founder,
+            last_commit_ms,
+            offsets: BTreeMap::new(),
+            presence: None,
+            last_member_index: 0,
+            last_outsider: None,
+            subscribed: BTreeSet::new(),
+            asked: None,
+            is_certified: false,
+        }
+    }
+
     fn committed(&self) -> impl Iterator<Item = (&PartitionId, &Offset)> + Clone {
         self.offsets.iter().filter(|(_, offset)| offset.committed != RELEASED)
     }
@@ -359,17 +375,7 @@ impl Groups {
         let Groups { by_id, used_bytes, removals, .. } = self;
         let group = by_id.entry(group).or_insert_with(|| {
             *used_bytes.entry(payer).or_default() += GROUP_BYTES;
-            Group {
-                founder: payer,
-                last_commit_ms: clock_ms,
-                offsets: BTreeMap::new(),
-                presence: None,
-                last_member_index: 0,
-                last_outsider: None,
-                subscribed: BTreeSet::new(),
-                asked: None,
-                is_certified: false,
-            }
+            Group::new(payer, clock_ms)
         });
         group.last_commit_ms = clock_ms;
         let longest = group.presence.take().map_or(0, |presence| presence.timeout_ms);

@@ -37,6 +37,7 @@ mod spread;
 mod tests;
 mod topic_requests;
 mod topics;
+mod trash;
 mod user;
 mod vouched_time;
 mod zones;
@@ -89,6 +90,7 @@ pub use topics::{
     AddPartitions, ConfigureTopic, CreateTopic, DeleteRecords, DeleteTopic, MOST_TOPIC_PARTITIONS, NAME_WAS_USED,
     PartitionSizes, ReadLogPolicy, TopicRefusal, check_topic_name,
 };
+pub use trash::{DeletedTopic, ListTrash, PurgeTopic, TrashRefusal, UndeleteTopic};
 pub use user::{Sharers, UserId};
 pub use vouched_time::{ReadVouchedTime, VouchForTime, VouchedTime};
 pub use zones::{PauseRelaying, Subnet};
@@ -104,6 +106,9 @@ pub struct Log {
     producers: Producers,
     #[serde(default)]
     deleted_topics: deleted_topics::DeletedTopics,
+    /// It is new in cluster version 3.
+    #[serde(default)]
+    trash: trash::Trash,
     groups: groups::Groups,
     /// The topics that an upgrade adds to the job. They are kept whole until the new program has a checkpoint.
     promised_topics: BTreeSet<String>,
@@ -189,9 +194,10 @@ impl Log {
         self.layout.topics.keys()
     }
 
-    /// Grows whenever a topic is made or deleted.
+    /// Grows whenever a topic is made, deleted or brought back.
     pub(crate) fn topics_version(&self) -> usize {
-        self.layout.topics.len() + 2 * self.layout.deleted_partitions as usize
+        self.layout.topics.len()
+            + 2 * (self.layout.deleted_partitions as usize + self.trash.undeleted_partitions as usize)
     }
 
     pub(crate) fn follow_settings(&mut self, policy: LogPolicy, limits: LogLimits) {
@@ -214,6 +220,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
             log.gather_leaders_if_calm();
             log.review_relays(sessions, plan.version);
             let held = catalog.held_offsets();
+            catalog.log.empty_trash(&mut catalog.extents);
             catalog.log.age_topics(&mut catalog.extents, &held, catalog.plan.version);
             catalog.log.apply_retention(&mut catalog.extents, context.index, &held, catalog.plan.version);
         }

@@ -107,6 +107,22 @@ impl History {
         self.bytes_written += 1;
     }
 
+    /// The extents that have been written since the last goal was reached. Any record that is not recoded lies in one.
+    pub fn unrecoded(&self) -> impl Iterator<Item = ExtentId> {
+        let is_flush = |last: &LastWrite| !last.outlasts_recoding || last.command_index > self.reached.command_index;
+        self.last_writes.iter().filter(move |(_, last)| is_flush(last)).map(|(&extent, _)| extent)
+    }
+
+    /// Takes over a reference to each of these `flushes`, as if they had just been written. Some are dictionaries, which
+    /// no recoding may free.
+    pub fn take_back(&mut self, extents: &mut Extents, flushes: Vec<ExtentId>, command_index: u64) {
+        for extent in flushes {
+            self.keep(extents, extent, LastWrite { command_index, outlasts_recoding: true });
+            extents.release(extent);
+        }
+        self.demand_mark();
+    }
+
     /// The time of each mark, and where the partitions of `topic` ended then.
     pub fn marks_of(&self, topic: &Topic) -> impl Iterator<Item = (u64, Vec<i64>)> {
         self.marks.iter().map(|mark| (mark.clock_ms, topic.ids().map(|id| mark.end_of(id)).collect()))
@@ -195,6 +211,10 @@ impl History {
     }
 }
 
+fn with_own_retention<'a>(topics: impl Iterator<Item = &'a Topic>, has_own: bool) -> impl Iterator<Item = PartitionId> {
+    topics.filter(move |topic| topic.config.age_ms().is_some() == has_own).flat_map(Topic::ids)
+}
+
 impl Log {
     pub(crate) fn is_releasing(&self) -> bool {
         self.history.releasing.is_some()
@@ -215,7 +235,7 @@ impl Log {
 
     pub(super) fn record_references(&self) -> impl Iterator<Item = ExtentId> {
         let of_segments = self.partitions.iter().flat_map(|partition| partition.segments.references());
-        self.history.last_writes.keys().copied().chain(of_segments)
+        self.history.last_writes.keys().copied().chain(of_segments).chain(self.trash.references())
     }
 
     pub(super) fn apply_retention(
@@ -242,7 +262,9 @@ impl Log {
     }
 
     fn trim_to(&mut self, extents: &mut Extents, mark: &Mark) {
-        for id in Vec::from_iter(self.partitions_with_own_retention(false)) {
+        for id in
+            Vec::from_iter(self.partitions_with_own_retention(false).chain(self.trashed_with_own_retention(false)))
+        {
             self.partitions[id.0 as usize].trim(extents, mark.end_of(id));
         }
     }
@@ -297,14 +319,20 @@ impl Log {
     }
 
     fn partitions_with_own_retention(&self, has_own: bool) -> impl Iterator<Item = PartitionId> {
-        let topics = self.layout.topics.values().filter(move |topic| topic.config.age_ms().is_some() == has_own);
-        topics.flat_map(Topic::ids)
+        with_own_retention(self.layout.topics.values(), has_own)
+    }
+
+    fn trashed_with_own_retention(&self, has_own: bool) -> impl Iterator<Item = PartitionId> {
+        with_own_retention(self.trash.topics(), has_own)
     }
 
     /// Whether a hold is behind `mark`, or a topic that keeps its records for longer has yet to copy them.
     fn is_held(&self, mark: &Mark, held: &HeldOffsets) -> bool {
         let is_uncopied = |id: PartitionId| self.partitions[id.0 as usize].start_of_shared() < mark.end_of(id);
+        // One in the trash refers to its flushes, but not to what was recoded.
+        let needs_recoded = |&id: &PartitionId| self.partitions[id.0 as usize].has_recoded_records();
         self.is_unread(mark, held)
+            || self.trashed_with_own_retention(true).filter(needs_recoded).any(is_uncopied)
             || (self.partitions_with_own_retention(true).any(is_uncopied) && !planted("log-frees-before-copying"))
     }
 
@@ -315,14 +343,14 @@ impl Log {
     /// By topic, the offsets of each partition that may be beyond `retention` now, whether or not they are held.
     ///
     /// The records between two marks may be as old as the earlier one, though they go only with the later.
-    pub(crate) fn beyond(&self, retention: Retention) -> impl Iterator<Item = (&str, i32, Range<i64>)> {
+    pub(crate) fn beyond(&self, retention: Retention) -> impl Iterator<Item = (&str, PartitionId, Range<i64>)> {
         let (origin, marks) = (Mark::default(), &self.history.marks);
         let passed = std::iter::once(&origin).chain(marks).take_while(|it| self.is_beyond(retention, it)).count();
         let shares = self.partition_names().filter(|(_, name, _)| self.layout.topics[*name].config.age_ms().is_none());
-        shares.filter_map(move |(id, name, number)| {
+        shares.filter_map(move |(id, name, _)| {
             let bounds = self.partitions[id.0 as usize].bounds;
             let end = marks.get(passed.checked_sub(1)?).map_or(bounds.end, |mark| mark.end_of(id));
-            Some((name, number, bounds.earliest()..end))
+            Some((name, id, bounds.earliest()..end))
         })
     }
 
@@ -348,7 +376,8 @@ impl Log {
     /// Lets go of the flushes before the goal once all partitions have reached it, and takes the next when that is due.
     fn advance_goal(&mut self, command_index: u64, room: u64) {
         let is_reached = |goal: &mut Mark| {
-            self.partitions.iter().zip(&goal.ends).all(|(partition, &end)| partition.start_of_flushes() >= end)
+            let mut living = self.layout.topics.values().flat_map(Topic::ids);
+            living.all(|id| self.partitions[id.0 as usize].start_of_flushes() >= goal.end_of(id))
                 || planted("log-frees-before-recoding")
         };
         let history = &mut self.history;

@@ -1,5 +1,6 @@
 mod recreated;
 mod sequencer;
+mod trash;
 mod users;
 
 use weir_runtime::Address;

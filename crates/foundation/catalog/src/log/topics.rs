@@ -181,7 +181,8 @@ impl Command for ConfigureTopic {
     }
 }
 
-/// Deletes a topic, with its records and the offsets that groups have in it.
+/// Deletes a topic, with its records and the offsets that groups have in it. From cluster version 3 it can be
+/// [brought back](super::UndeleteTopic) for a while.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteTopic {
     /// Its first partition. Unlike a name, that cannot come to mean a later topic while the command is held up.
@@ -191,7 +192,7 @@ pub struct DeleteTopic {
 impl Command for DeleteTopic {
     type Reply = Result<(), TopicRefusal>;
 
-    fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let (name, topic) = catalog.log.topic_of(self.first)?;
         let (name, ids) = (name.to_owned(), Vec::from_iter(topic.ids()));
         if catalog.log.feeds_job(&name) {
@@ -204,12 +205,18 @@ impl Command for DeleteTopic {
 
         catalog.keep_gaps_of(&name);
         let Catalog { log, extents, plan, .. } = catalog;
-        ids.iter().for_each(|id| log.partitions[id.0 as usize].clear(extents));
+        if plan.version >= ClusterVersion::THIRD {
+            log.put_in_trash(extents, &name, context);
+        } else {
+            ids.iter().for_each(|id| log.partitions[id.0 as usize].clear(extents));
+        }
         let forgotten = match plan.version >= ClusterVersion::SECOND {
             true => log.deleted_topics.add(&name, &log.layout.topics[&name]),
             false => ids.clone(),
         };
         forgotten.iter().for_each(|id| log.partitions[id.0 as usize].sequences.clear(extents));
+        // Without its streams, it would take its producers' retries for new records.
+        forgotten.first().into_iter().for_each(|&first| _ = log.purge(extents, first));
         log.groups.forget(&name, |partition| ids.binary_search(&partition).is_ok(), plan.version);
         log.refusals.retain(|(topic, _), _| *topic != name);
         log.duplicates.remove(&name);

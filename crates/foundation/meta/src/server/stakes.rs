@@ -33,6 +33,7 @@ impl Stake {
             DeclareInputs(_) | CountRefusals(_) | MergeSequences(_) | Rewrite(_) | Recode(_) => Stake::Housekeeping,
             GrowDictionaries(_) => Stake::Housekeeping,
             MarkIdle(_) | ConfigureTopic(_) | DeleteTopic(_) | DeleteRecords(_) | ChangeTopic(_) => Stake::Promise,
+            UndeleteTopic(_) | PurgeTopic(_) => Stake::Promise,
             SpareExtents(_) | NoteBackup(_) | AnnouncePoint(_) | ReportSystem(_) => Stake::Housekeeping,
             ReportRoom(_) | KeepOrder(_) | VouchForTime(_) | CountDuplicates(_) => Stake::Housekeeping,
             PauseRelaying(_) | PlaceReaders(_) | Advertise(_) => Stake::Housekeeping,

@@ -3,9 +3,11 @@
 use std::fs;
 use std::time::SystemTime;
 
+use kafka_protocol::messages::{DeleteTopicsRequest, FindCoordinatorRequest, TopicName};
+
 use super::backups::PILOT;
 use super::incarnations::{Site, until};
-use crate::command::fail;
+use crate::command::{WEIR, fail};
 
 impl Site {
     fn moments(&self) -> Vec<String> {
@@ -118,4 +120,31 @@ fn a_restore_on_other_hosts_keeps_the_authority_and_the_users() {
     assert_eq!(fs::read_to_string(site.path("credentials/m1/host")).unwrap(), "127.0.0.2\n");
     assert!(site.weir("user list").contains("vendor"));
     site.weir("restore --config cluster.toml --name m1 --dir m1 --from backup");
+}
+
+#[test]
+fn a_deleted_topic_is_brought_back_or_purged() {
+    let site = Site::new();
+    site.weir("up --dir live --machines 1 --workers 0 --partitions 1");
+    let delete = || {
+        let broker = weir_cluster::LocalCluster::open(WEIR, &site.path("live")).unwrap().kafka().remove(0);
+        weir_runtime::real::run(site.0.path(), async |host| {
+            let mut connection = weir_kafka::Connection::open(&host, &broker).await.unwrap();
+            connection.call(&FindCoordinatorRequest::default()).await.unwrap();
+            let request = DeleteTopicsRequest::default().with_topic_names(vec![TopicName("readings".into())]);
+            assert_eq!(connection.call(&request).await.unwrap().responses[0].error_code, 0);
+        });
+    };
+    site.send("live", "early", 7);
+    delete();
+    assert!(site.weir("topic deleted --dir live").contains("up to 7 records"));
+    fail(&site.0, "topic undelete other --dir live", "no such topic");
+    site.weir("topic undelete readings --dir live");
+    site.send("live", "late", 2);
+    assert_eq!((site.count("live", "early"), site.count("live", "late")), (7, 2));
+
+    delete();
+    fail(&site.0, "topic purge readings --dir live", "would delete up to 9 records");
+    site.weir("topic purge readings --delete --dir live");
+    fail(&site.0, "topic undelete readings --dir live", "no such topic");
 }

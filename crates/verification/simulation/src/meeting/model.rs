@@ -1,6 +1,8 @@
 //! What a cluster must hold, in plain maps. A backup is a clone of it, and a restore puts that clone back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use weir_catalog::log::PartitionId;
 
 use super::job::Total;
 
@@ -11,6 +13,8 @@ pub struct Model {
     pub topics: BTreeMap<&'static str, Topic>,
     /// Those that were deleted while they were held. The hold covers the next topic of that name.
     pub held_names: BTreeSet<&'static str>,
+    /// The latest deleted ones, with their first partitions, oldest first. Those that were brought back or purged leave a hole.
+    pub trash: VecDeque<Option<(&'static str, PartitionId, Topic)>>,
     /// The job's input, in the order of sending.
     pub input: BTreeMap<Number, Input>,
     /// What each epoch that was read has covered.

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use weir_catalog::log::{AddPartitions, ConfigureTopic, CreateTopic, DeleteRecords, DeleteTopic, Survey, TopicRefusal};
+use weir_catalog::log::{
+    AddPartitions, ConfigureTopic, CreateTopic, DeleteRecords, DeleteTopic, PartitionId, PurgeTopic, Survey,
+    TopicRefusal, TrashRefusal, UndeleteTopic,
+};
 use weir_kafka::{BatchReader, Consumer, Error, Position, TopicPartition};
 use weir_runtime::faults::reached;
 
@@ -11,10 +14,14 @@ use super::model::{Number, Partition, Topic};
 
 pub const TOPICS: [&str; 2] = ["north", "south"];
 const MOST_PARTITIONS: usize = 4;
+/// The catalog keeps at least the topics of so many deletions.
+const KEPT_DELETIONS: usize = 16;
 
 impl World {
     pub(super) async fn change_topic(&self, name: &'static str) {
-        let Some(topic) = self.model.borrow().topics.get(name).cloned() else { return self.create(name).await };
+        let Some(topic) = self.model.borrow().topics.get(name).cloned() else {
+            return if self.simulation.chance(0.4) { self.undelete(name).await } else { self.create(name).await };
+        };
         let partition = self.simulation.number(0..=topic.partitions.len() as u64 - 1) as usize;
         match self.simulation.number(0..=13) {
             0..=4 => self.write(name, partition).await,
@@ -120,9 +127,46 @@ impl World {
         let first = self.cluster.query(Survey).await.0.topics[name].first();
         match self.execute(DeleteTopic { first }).await {
             Err(TopicRefusal::AwaitsJob) => {}
-            Ok(()) | Err(TopicRefusal::Unknown) => _ = self.model.borrow_mut().topics.remove(name),
+            Ok(()) | Err(TopicRefusal::Unknown) => {
+                let mut model = self.model.borrow_mut();
+                let deleted = model.topics.remove(name).map(|topic| (name, first, topic));
+                model.trash.push_back(deleted);
+                if model.trash.len() > KEPT_DELETIONS {
+                    model.trash.pop_front();
+                }
+            }
             Err(refusal) => panic!("cannot delete `{name}`: {refusal}"),
         }
+    }
+
+    /// Brings back any deleted topic of that name, or purges it. It must have all that it had.
+    async fn undelete(&self, name: &'static str) {
+        let Some((_, first, mut topic)) = self.take_from_trash(name) else { return };
+        if self.simulation.chance(0.2) {
+            _ = self.execute(PurgeTopic(first)).await;
+            return assert_eq!(self.execute(UndeleteTopic(first)).await, Err(TrashRefusal::Unknown));
+        }
+        let outcome = self.execute(UndeleteTopic(first)).await;
+        if self.cluster.query(Survey).await.0.topics.get(name).is_none_or(|it| it.first() != first) {
+            let was_short = self.simulation.times_reached("trash-makes-room") > 0;
+            return assert!(was_short && outcome == Err(TrashRefusal::Unknown), "`{name}` is not back: {outcome:?}");
+        }
+        topic.partitions.iter_mut().for_each(|partition| partition.has_gap = true);
+        let count = topic.partitions.len();
+        self.model.borrow_mut().topics.insert(name, topic);
+        for partition in 0..count {
+            self.read_whole(name, partition).await;
+        }
+        let is_held = self.model.borrow().held_names.contains(name);
+        self.topic(name, |topic| topic.is_held |= is_held);
+        reached("topic-is-undeleted");
+    }
+
+    fn take_from_trash(&self, name: &str) -> Option<(&'static str, PartitionId, Topic)> {
+        let trash = &mut self.model.borrow_mut().trash;
+        let places = Vec::from_iter((0..trash.len()).filter(|&it| trash[it].as_ref().is_some_and(|it| it.0 == name)));
+        let place = (!places.is_empty()).then(|| self.simulation.pick(&places))?;
+        trash[place].take()
     }
 
     /// The partition has just its records, from the first that may not have gone or an earlier one.

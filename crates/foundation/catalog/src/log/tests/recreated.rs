@@ -6,21 +6,21 @@ use crate::sessions::ClusterId;
 use crate::timelines::VoterRuns;
 
 impl Fixture {
-    fn at(version: ClusterVersion, partitions: u32) -> Fixture {
+    pub(super) fn at(version: ClusterVersion, partitions: u32) -> Fixture {
         let mut log = Fixture::new(partitions);
         log.catalog.plan.version = version;
         log
     }
 
-    fn topic(&self, name: &str) -> &Topic {
+    pub(super) fn topic(&self, name: &str) -> &Topic {
         &self.catalog.log.layout.topics[name]
     }
 
-    fn create(&mut self, name: &str, partitions: u32) {
+    pub(super) fn create(&mut self, name: &str, partitions: u32) {
         self.apply(CreateTopic { name: name.into(), partitions, ..Default::default() }).unwrap();
     }
 
-    fn delete(&mut self, name: &str) {
+    pub(super) fn delete(&mut self, name: &str) {
         self.apply(DeleteTopic { first: self.topic(name).first() }).unwrap();
     }
 
@@ -28,7 +28,7 @@ impl Fixture {
         self.apply(AddPartitions { name: "topic".into(), partitions, is_trial: false }).unwrap();
     }
 
-    fn bounds_of(&self, name: &str) -> Vec<Bounds> {
+    pub(super) fn bounds_of(&self, name: &str) -> Vec<Bounds> {
         self.topic(name).ids().map(|id| self.catalog.log.partitions[id.0 as usize].bounds).collect()
     }
 
