@@ -83,6 +83,7 @@ ones to quote.
 | [attack-on-a-readings-path](attack-on-a-readings-path.md) | three faults in the room for input, and what held |
 | [four-million-a-second](four-million-a-second.md) | the target on one computer, through faults, and 10,000 producers |
 | [many-machines](many-machines.md) | the target with its history, on separate machines |
+| [where-the-time-goes](where-the-time-goes.md) | each phase of a checkpoint and of a recovery on 50 machines, beside the limit |
 | [recovery-at-full-state](recovery-at-full-state.md) | what the seconds of a recovery consist of |
 | [pages](pages.md) | five ways to keep values beyond memory, and the aims that were missed |
 | [sorted-files](sorted-files.md) | packed blocks, tiered merges, ordered maps, and expiry |

@@ -1,0 +1,133 @@
+# Where the time goes at the target
+
+## The question
+
+At 4 million readings a second and 1 s checkpoints, lag was 2 to 3 s on [250 machines](many-machines.md) even without a fault, and a checkpoint took 0.65 s.
+Is that because machines are busy, because a few are slow, or because all wait for each other? One computer cannot say, since [its one disk](four-million-a-second.md) sets the lag there.
+The fewest machines that carry the rate are about 50, of three cores each.
+
+## The method
+
+Fifty virtual machines of three cores were called five zones, and six more sent 4 million readings a second from 30 tuned producers. There were 40 million meters, 40 workers, 40 partitions, no bucket and no TLS.
+The machines' network is tunnelled on their own cores, their processors differ by up to a factor of two, and their hosts withhold time from some. **Each table is one run.**
+
+    weir configure --hosts HOST@ZONE,... --workers 40 --partitions 40 --no-workers-on-voters --interval 1s --worker-memory-mib 2048
+    weir measure --jitter --meters 40000000 --seconds 240 --seed 8201 --producers 5 --part I/6 --start-at T
+    scripts/time-table show FOLDER T+30 T+240
+
+## The limit
+
+We measured the machines first. At the median a round trip took 1.7 ms, a small sync 0.5 ms, and a synced write of 2 MB 10 ms. A link carried 250 MB/s. In a second, a worker gets 100,000 readings and writes 2.5 MB.
+
+| step | counted as | ms |
+| --- | --- | --- |
+| the barrier | an order, and two stages of two hops: five times half a round trip | 4 |
+| encoding | 34 ns a reading, as in the prototype over columns | 3 |
+| upload | 2.5 MB to two other machines on one link, a synced write, and a round trip | 34 |
+| the decision | a notice, a manifest and a command: two syncs and 3.5 round trips | 7 |
+| the commit | a command and its witnesses: two syncs and three round trips | 6 |
+| **a checkpoint** | | **54** |
+
+Lag at p99 is then at least 1.12 s: the interval, this checkpoint, a linger of 50 ms, and about 15 ms to acknowledge and to query.
+
+## The first table
+
+This is `b1857853`, with one day of history (57 GB, where the target has 1.5 TB, which needs 250 of these machines). The bills of this run were not verified.
+**A checkpoint took 432 ms, or eight times the limit.** Lag was 0.95 s at the median, 1.56 s at p99 and 2.33 s at worst. It stayed that low only because the coordinator took 1.65 checkpoints a second.
+An acknowledgement took 0.17 s at the median, and 0.26 to 0.32 s at p99 on the three clients that we looked at.
+
+| ms, of 344 checkpoints: median; p99 | half of the workers | 90% | the last |
+| --- | --- | --- | --- |
+| alignment | 164; 369 | 185; 439 | 196; 451 |
+| upload | 77; 162 | 104; 241 | 138; 336 |
+| both | 247; 455 | 280; 538 | 324; 634 |
+| messages, and the checkpoint before |  |  | 12; 67 |
+| decision |  |  | 56; 205 |
+| commit |  |  | 25; 81 |
+| total |  |  | 432; 811 |
+
+| mean ms | all: first 90% | all: the last | slowest tenth: first 90% | slowest tenth: the last |
+| --- | --- | --- | --- | --- |
+| computing, before its barriers | 36 | 80 | 48 | 145 |
+| waiting for peers' barriers | 142 | 118 | 228 | 172 |
+| encoding state and rows | 22 | 49 | 27 | 84 |
+| waiting for storage | 58 | 97 | 78 | 166 |
+| state, kB | 761 | 779 | 1181 | 1156 |
+| its machine: % of a core withheld | 10 | 77 | 10 | 117 |
+| its machine: % of the time on disk | 5 | 14 | 5 | 20 |
+
+Three of the 40 workers were last in half of the checkpoints.
+
+| of 50 machines | median | 90% | most |
+| --- | --- | --- | --- |
+| cores in programs | 0.19 | 0.36 | 0.54 |
+| cores in the kernel | 0.27 | 0.46 | 0.97 |
+| cores withheld by the host | 0.09 | 0.29 | 0.60 |
+| cores idle | 2.46 | 2.63 | 2.66 |
+| MB/s sent | 10.98 | 25.56 | 41.38 |
+| MB/s written | 13.11 | 15.81 | 18.33 |
+| share of the time on disk | 0.05 | 0.08 | 0.12 |
+| ms for a write | 0.21 | 0.39 | 0.60 |
+
+| role | cores in all | busiest thread: share running | most: share waiting for a core |
+| --- | --- | --- | --- |
+| coordinator | 0.08 | 0.06 | 0.04 |
+| ledger | 1.65 | 0.08 | 0.11 |
+| log | 2.10 | 0.21 | 0.11 |
+| meta | 0.52 | 0.27 | 0.18 |
+| store | 3.32 | 0.08 | 0.08 |
+| worker | 6.05 | 0.29 | 0.07 |
+
+**The machines mostly waited.** Up to the 90%, a worker computed for 22% of its part, waited for its peers for 55%, and waited for storage for 22%. We cannot split that last wait into sending and disk,
+but its disk was busy for 5% of the time and its link for 4%, and the bytes alone need about 20 of its 58 ms.
+
+**The last ones were on slower machines.** They had as much state as the others, but took 2.2 times as long for the same work, while their hosts withheld 0.8 cores. The tail after the 90% looks short, at 44 ms.
+That misleads: each stage of the alignment waits for the slowest worker, so its slowness is in everybody's 142 ms of waiting.
+
+Nearly all of the operators' work was done inside the alignment. A parcel left only when it was large or at the barrier, and a worker's records for one of 39 peers never made a large one.
+
+In the warm-up of this run, some records took 13 s. They were due in its first seconds, after 147 s without load. Epochs went on meanwhile, and the coordinator saw a lag of 3.9 s at most. We have not found the cause.
+Two runs that had been idle for under a minute began with 3.2 and 3.5 s.
+
+## Through faults
+
+A second run had the workload `skew`, and no history. A worker's machine was cut off for 12 s, and later a zone for good. Lag reached **8.0 s and 13.4 s**, where the aims are 3 and 4.
+Timers were 1.6 s of that. **The rest came after the new generation had started:** even the planned return of the machine cost 5.0 s. After the zone's loss, the catching up and the repair brought two verdicts of slowness, and each cost another recovery.
+
+We then traced every worker's first seconds in a new generation. In the first 1.25 s, the median worker read 253 records, and computed for a third of the time.
+Pages came back only as records asked for them, so the three operators came back one after another. The last one got no record before the barrier, since its combiner held them all.
+Meanwhile the windows shut, as nothing was drained. So the first two epochs took 3.5 s and covered a quarter of a second. In them each worker also wrote 16 MB of state, where an epoch writes under 1. By our reading, all extents look sparse to their new owners, which copy them.
+
+## What each change gained
+
+One build had a switch for each idea. Under the full load, each setting saw a planned change from 40 workers to 39, and one back. That cluster was far noisier: hosts withheld over a core from a tenth of the machines,
+and verdicts added recoveries, which are marked with a star. **So the lags show only a direction.** The work inside the alignment repeats well.
+
+| switch | worst lag of the two changes, s | the median worker's work inside the alignment, ms | its alignment, ms |
+| --- | --- | --- | --- |
+| none, at the start; near the end | 10.9*, 5.0; 4.3, 3.7 | 53, 22; 28, 42 | 344, 304; 115, 178 |
+| no compaction in the first 16 epochs | 4.2, 4.9 | 35, 37 | 231, 264 |
+| all pages are read before the first record | 7.0, 6.3 | 56, 39 | 329, 249 |
+| first windows of 16 kB | 5.3, 7.0 | 40, 31 | 260, 183 |
+| the first barrier after 1.2 s | 5.0, 11.4* | 31, 41 | 162, 299 |
+| the first three together | 3.4, 7.5* | 30, 40 | 239, 308 |
+| and at least 0.5 s of reading in each epoch while catching up | 5.4, 6.6* | 40, 29 | 288, 166 |
+| and a flush every 50 ms | 4.9*, 16.7* | **9, 10** | 319, 116 |
+| the same, on direct routes | 10.1, 3.5 | 4, 4 | 61, 66 |
+| the same on the grid, with sources that never gather | 2.9, 3.3 | 4, 2 | 62, 68 |
+| the same with gathering, narrow first windows, and the first barrier after 0.3 s | 2.4, 9.3 | 3, 8 | 48, 210 |
+
+Reading ahead took 0.5 s for the median worker and up to 2.8 s for the slowest, which then set the lag. By itself it showed no gain. But in the traces, the median worker had read 90,000 records after 0.75 s with it, and 253 without.
+We meant to repeat five of the settings six times, but the load of that run never started. It showed only that an empty checkpoint takes about 180 ms on those machines, of which 70 are alignment.
+
+**We kept three.** A busy worker flushes in the last stretch before the barrier that it expects, and relays then pass parcels on at once. It does so only if that takes at least 3 ms of work out of the alignment for each flush,
+so that a job of many idle workers sends no more messages. A restore reads a large state ahead, if it fits. And that worker leaves sparse extents alone for 16 epochs.
+
+Reading ahead gives up the rule that a restore reads nothing that is idle. No checkpoint says which operators are busy, and a worker that has just joined cannot know. So it is bounded instead: it ends after 2 s.
+Wide first windows were not kept, since credit that a slow receiver has given cannot be taken back.
+
+| these changes meet | what happens |
+| --- | --- |
+| a slow or absent bucket or store | Reading ahead ends after 2 s, and the records ask for the rest as before |
+| state beyond memory | Nothing is read ahead |
+| a crash, a rescale, an upgrade or a restore | They store nothing, and change no message. Each generation begins without a forecast |
