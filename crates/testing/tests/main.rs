@@ -1,5 +1,6 @@
 //! The tests of this crate, as one program, because each program takes long to compile and link.
 
+mod ahead;
 mod alignment;
 mod backlog;
 mod busy;

@@ -9,7 +9,7 @@ use std::rc::{Rc, Weak};
 use std::task::Waker;
 
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, try_join_all};
 use futures::task::AtomicWaker;
 use smallvec::SmallVec;
 use tokio::sync::Notify;
@@ -35,6 +35,7 @@ const LEAST_VALUE_LIMIT: usize = 1 << 20;
 const SPARSEST_QUEUES: usize = 32;
 /// About what a record takes while it waits.
 const RECORD_BYTES: f32 = 24.0;
+const EPOCHS_TO_CATCH_UP: u64 = 16;
 
 /// What all tables of one worker, and the records that wait for them, share.
 pub struct Budget {
@@ -59,6 +60,7 @@ pub struct Budget {
     last_cost: Cell<PagingCost>,
     flushing: RefCell<Option<Task>>,
     compacting: RefCell<Option<Task>>,
+    compacts_from: Cell<u64>,
     failure: RefCell<Option<StateFailure>>,
     waker: AtomicWaker,
     pub(super) arrivals: Notify,
@@ -110,6 +112,7 @@ impl Budget {
             last_cost: Cell::default(),
             flushing: RefCell::new(None),
             compacting: RefCell::new(None),
+            compacts_from: Cell::new(0),
             failure: RefCell::new(None),
             waker: AtomicWaker::new(),
             arrivals: Notify::new(),
@@ -169,6 +172,11 @@ impl Budget {
             all.waiting_bytes += usage.waiting_bytes;
         }
         all
+    }
+
+    /// Brings every page into memory.
+    pub async fn load_all(&self) -> Result<(), StateFailure> {
+        try_join_all(self.operators().iter().map(Pages::load_all)).await.map(drop)
     }
 
     /// Work that begins now should pause for [`Budget::balance`] once more than this is [used](Budget::used).
@@ -234,9 +242,18 @@ impl Budget {
     /// The same, in another's write if that takes `rider` along.
     pub async fn flush_as(&self, rider: Option<Rider>) -> u64 {
         self.blobs.flush_at_once(rider).await;
-        let blobs = self.blobs.clone();
-        self.start_unless_running(&self.compacting, async move { blobs.compact().await });
+        if self.epochs() >= self.compacts_from.get() {
+            let blobs = self.blobs.clone();
+            self.start_unless_running(&self.compacting, async move { blobs.compact().await });
+        }
         self.blobs.written_bytes.take()
+    }
+
+    /// Leaves sparse extents alone for some epochs.
+    ///
+    /// After a change of owners all extents look sparse, and copying them would slow a job that has to catch up.
+    pub fn postpone_compaction(&self) {
+        self.compacts_from.set(self.epochs() + EPOCHS_TO_CATCH_UP);
     }
 
     /// Fails if a page could not be read, or a value has become too large.

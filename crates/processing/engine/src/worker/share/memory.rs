@@ -1,10 +1,17 @@
-//! Keeping a worker to its memory budget.
+//! Filling a worker's memory after a restore, and keeping it to its budget.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
+use weir_runtime::faults::reached;
 use weir_state::{StateError, StateFailure};
 
 use super::{Share, buffered_bytes};
 use crate::dataflow::Dataflow;
+use crate::pipeline::contain_panics;
 use crate::protocol::Failure;
 use crate::report::{ArchiveReport, abridged};
 
@@ -12,8 +19,35 @@ use crate::report::{ArchiveReport, abridged};
 const BUFFER_BYTES: u64 = 32 << 20;
 /// While state is beyond memory, output may take this part of the budget. Encoding it takes as much again, and more.
 const BUDGET_PER_OUTPUT: u64 = 8;
+/// Less than this comes back quickly enough as records ask for it.
+const LEAST_READ_AHEAD_BYTES: usize = 16 << 20;
+/// The pages may be idle, so this is the most that reading them ahead can add to a recovery.
+const LONGEST_READ_AHEAD: Duration = Duration::from_secs(2);
 
 impl Share {
+    /// Brings a large state back into memory before the first record, if all of it fits.
+    ///
+    /// Left to the records, operators would come back one after another, over two epochs that cover next to nothing.
+    /// See `journal/where-the-time-goes.md`.
+    pub(super) async fn read_ahead(&self) -> Result<(), Failure> {
+        let (context, budget) = (&self.context, &self.context.budget);
+        self.share_out_memory(&self.dataflow.borrow());
+        if budget.usage().absent_bytes < LEAST_READ_AHEAD_BYTES || !budget.has_room_for_all() {
+            return Ok(());
+        }
+        reached("restore-reads-ahead");
+        budget.postpone_compaction();
+        let mut loading = pin!(budget.load_all());
+        // The budget keeps a failure of its own, which the first round reports.
+        let loading = poll_fn(|task| {
+            match contain_panics(context, || context.call_as(&self.pager, || loading.as_mut().poll(task))) {
+                Ok(step) => step.map(|_| Ok(())),
+                Err(failure) => Poll::Ready(Err(failure)),
+            }
+        });
+        context.environment.host.timeout(LONGEST_READ_AHEAD, loading).await.unwrap_or(Ok(()))
+    }
+
     /// Pages get what archives and output leave.
     pub(super) fn share_out_memory(&self, dataflow: &Dataflow) {
         self.context.budget.limit_to(self.left_by_archives(dataflow).saturating_sub(buffered_bytes(dataflow)) as usize);

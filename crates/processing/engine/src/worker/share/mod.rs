@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::task::{self, Poll};
 use std::time::Duration;
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use tokio::sync::Notify;
 use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::{Moment, faults};
@@ -143,6 +143,7 @@ impl Share {
             &self.waits.dialling,
         );
         let restoring = self.waits.on_restore(&self.context.environment, restore(&self.context, &states, &deployment));
+        let restoring = restoring.and_then(|()| self.read_ahead());
         let (peers, ()) = futures::try_join!(connecting, self.waits.on_storage(restoring))?;
         let peers = self.peers.get_or_init(|| peers);
         let imported = Imported::of(&deployment);
@@ -161,6 +162,7 @@ impl Share {
             biased;
             never = peers.watch(&self.reporter, &self.stirred, || self.exchange.borrow().awaited_peers(self.aligning())) => Ok(never),
             never = self.keep_flushing() => Ok(never),
+            never = self.keep_ahead_of_barriers() => Ok(never),
             outcome = pump.select_next_some() => outcome,
         }
     }
@@ -172,12 +174,16 @@ impl Share {
             let dataflow = self.dataflow.borrow();
             for stage in (1..=dataflow.last_stage().0).map(Stage) {
                 if self.exchange.borrow().needs_flushing(stage) {
-                    self.pack_parcels(&dataflow, Some(stage));
-                    self.exchange.borrow_mut().flush(stage);
-                    self.context.waker.wake();
+                    self.flush(&dataflow, stage);
                 }
             }
         }
+    }
+
+    fn flush(&self, dataflow: &Dataflow, stage: Stage) {
+        self.pack_parcels(dataflow, Some(stage));
+        self.exchange.borrow_mut().flush(stage);
+        self.context.waker.wake();
     }
 
     async fn pump(&self, peers: &Peers) -> Result<Infallible, Failure> {
