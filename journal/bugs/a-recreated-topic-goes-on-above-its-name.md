@@ -53,4 +53,17 @@ Thirteen consumers at their defaults read 60 records. The topic was recreated wi
 | franz-go as a member | 200, 100 | 100, 100 |
 | kafkajs | 0, 100 | 0, 100 |
 
-kafkajs, by its behaviour, drops its position and joins again. Its group's offsets went with the topic, so it starts by its default, at the end. Only keeping a group's offsets through a deletion would change that, and the manual promises the opposite.
+kafkajs, by its behaviour, drops its position and joins again. Its group's offsets went with the topic, so it starts by its default, at the end. The next section closes that.
+
+## A member that joins again
+
+A deletion now notes the topic's name in each group that had an offset there (`Group::outlived`). While such a group has members, the catalog answers with the origin for each partition of that name in which it has no offset.
+
+| option | verdict |
+| --- | --- |
+| Commit the origin for those groups when the topic is created | A tool would then find offsets in a topic that the manual says has none, and each added partition would need the same |
+| Commit it when a member joins | The member may join before the topic exists, and its next round of joining reaches no command of the catalog |
+| Answer with the origin, and store only the name | Chosen. A group without members shows no offset, as before |
+
+The name goes with the group, or when a tool deletes the group's offsets in the new topic. It takes 64 bytes and its length of the founder's room, and keeps the group for as long as an offset would.
+A group that never committed anything in the topic has no place to keep: it starts by `auto.offset.reset` at every rebalance, as on Apache Kafka.

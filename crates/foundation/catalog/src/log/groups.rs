@@ -11,12 +11,13 @@ mod subscriptions;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::faults::planted;
 use weir_runtime::version::ClusterVersion;
 
 pub(super) use self::saved::SavedOffsets;
 pub use self::subscriptions::{AskOfHold, SubscribeHold};
 use super::lateness::{LastWrites, Late, NO_CONNECTION, Subject, Write};
-use super::{JOB_HOLD, Log, PartitionId, Sharers, Topic, UserId, rosters::Rosters};
+use super::{JOB_HOLD, Layout, Log, PartitionId, Sharers, Topic, UserId, rosters::Rosters};
 use crate::sessions::SessionId;
 use crate::{Catalog, Command, Context, Query};
 
@@ -81,6 +82,14 @@ struct Group {
     /// Whether the holder of a certificate has used it. As a founder, that has the same id as all clients of an open cluster.
     #[serde(default)]
     is_certified: bool,
+    /// The names of the deleted topics in which it had offsets. They take the founder's room.
+    #[serde(default)]
+    outlived: BTreeSet<String>,
+}
+
+/// About what a name in [`Group::outlived`] takes in memory.
+fn outlived_bytes(topic: &str) -> usize {
+    64 + topic.len()
 }
 
 impl Group {
@@ -95,7 +104,24 @@ impl Group {
             subscribed: BTreeSet::new(),
             asked: None,
             is_certified: false,
+            outlived: BTreeSet::new(),
         }
+    }
+
+    /// What its founder pays for.
+    fn own_bytes(&self) -> usize {
+        let outlived = self.outlived.iter().map(|topic| outlived_bytes(topic));
+        GROUP_BYTES + SUBSCRIPTION_BYTES * self.subscribed.len() + outlived.sum::<usize>()
+    }
+
+    /// Where its members begin in the successors of the topics that it has outlived. With no offset they would go by
+    /// `auto.offset.reset`, which by default skips all that has been written.
+    fn origins<'a>(&'a self, log: &'a Log) -> impl Iterator<Item = (PartitionId, Committed)> + 'a {
+        let names = self.outlived.iter().filter(|_| self.presence.is_some() && !planted("group-forgets-deleted-topic"));
+        let ids = names.filter_map(|name| log.layout.topics.get(name)).flat_map(Topic::ids);
+        let origin =
+            |id: PartitionId| Committed { offset: log.partitions[id.0 as usize].bounds.origin, note: String::new() };
+        ids.filter(|id| !self.offsets.contains_key(id)).map(move |id| (id, origin(id)))
     }
 
     fn committed(&self) -> impl Iterator<Item = (&PartitionId, &Offset)> + Clone {
@@ -277,19 +303,28 @@ impl Groups {
 
     /// Forgets the offsets that groups have in a deleted `topic`, whose partitions are gone.
     ///
-    /// From version 3 a hold goes on covering its name. Its consumers go on in the next such topic, and do not say so.
+    /// From version 3 a group notes that it had some, and a hold goes on covering the name. Their consumers go on in the
+    /// next such topic, and do not say so.
     pub fn forget(&mut self, topic: &str, is_gone: impl Fn(PartitionId) -> bool, version: ClusterVersion) {
         for (id, group) in &mut self.by_id {
-            let is_covered =
-                || group.founder.for_holds && id != super::JOB_HOLD && group.committed().any(|(&it, _)| is_gone(it));
             if version < ClusterVersion::THIRD {
                 group.unsubscribe(topic, &mut self.used_bytes);
-            } else if is_covered() && group.subscribed.insert(topic.to_owned()) {
-                *self.used_bytes.entry(group.founder).or_default() += SUBSCRIPTION_BYTES;
+            } else if id != JOB_HOLD && group.committed().any(|(&it, _)| is_gone(it)) {
+                let before = group.own_bytes();
+                group.outlived.insert(topic.to_owned());
+                group.subscribed.extend(group.founder.for_holds.then(|| topic.to_owned()));
+                *self.used_bytes.entry(group.founder).or_default() += group.own_bytes() - before;
             }
         }
         let gone = self.by_id.values_mut().flat_map(|group| group.offsets.extract_if(.., |&id, _| is_gone(id)));
         gone.for_each(|(_, offset)| refund(&mut self.used_bytes, offset.payer, offset.committed.bytes()));
+    }
+
+    /// Has the group `id` no longer follow the names of those topics in which somebody has `removed` its offsets.
+    fn start_afresh(&mut self, id: &str, removed: &BTreeSet<PartitionId>, layout: &Layout) {
+        let Some(group) = self.by_id.get_mut(id) else { return };
+        let names = group.outlived.extract_if(.., |name| layout.topics.get(name).is_some_and(|it| it.has_any(removed)));
+        names.for_each(|name| refund(&mut self.used_bytes, group.founder, outlived_bytes(&name)));
     }
 
     pub fn offsets_of(&self, group: &str) -> impl Iterator<Item = (PartitionId, i64)> {
@@ -310,7 +345,7 @@ impl Groups {
     }
 
     pub fn expire(&mut self, clock_ms: u64, idle_ms: u64) {
-        let is_idle = |group: &Group| match group.offsets.is_empty() && group.subscribed.is_empty() {
+        let is_idle = |group: &Group| match group.offsets.is_empty() && group.own_bytes() == GROUP_BYTES {
             true => clock_ms - group.last_commit_ms >= EMPTY_LIFETIME_MS,
             false => !group.founder.for_holds && clock_ms - group.last_commit_ms >= idle_ms,
         };
@@ -407,8 +442,8 @@ impl Groups {
     fn adopt(&mut self, id: &str, origin: &Origin, payer: Payer) {
         let uses_it = !origin.is_administrator || matches!(origin.sender, Sender::Member { .. });
         if let Some(group) = self.by_id.get_mut(id).filter(|group| uses_it && group.is_ownerless()) {
-            refund(&mut self.used_bytes, std::mem::replace(&mut group.founder, payer), GROUP_BYTES);
-            *self.used_bytes.entry(payer).or_default() += GROUP_BYTES;
+            refund(&mut self.used_bytes, std::mem::replace(&mut group.founder, payer), group.own_bytes());
+            *self.used_bytes.entry(payer).or_default() += group.own_bytes();
         }
     }
 
@@ -416,7 +451,7 @@ impl Groups {
     fn remove(&mut self, id: &str) -> bool {
         let Some(group) = self.by_id.remove(id) else { return false };
         self.rosters.remove(id);
-        refund(&mut self.used_bytes, group.founder, GROUP_BYTES + SUBSCRIPTION_BYTES * group.subscribed.len());
+        refund(&mut self.used_bytes, group.founder, group.own_bytes());
         group.offsets.values().for_each(|it| refund(&mut self.used_bytes, it.payer, it.committed.bytes()));
         true
     }
@@ -554,6 +589,9 @@ impl Command for CommitOffsets {
         if is_second {
             log.groups.adopt(&self.group, &origin, payer);
         }
+        if removes {
+            log.groups.start_afresh(&self.group, &removed, &log.layout);
+        }
         let is_new = !log.groups.by_id.contains_key(&self.group);
         let group = log.groups.commit(payer, write, self, context.session, log.clock_ms, releasing.is_some());
         group.is_certified |= is_second && origin.is_certified && (is_new || is_members);
@@ -624,12 +662,15 @@ impl Query for CommittedOffsets {
     type Reply = Result<BTreeMap<PartitionId, Committed>, GroupTooLarge>;
 
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
-        let offsets = catalog.log.groups.by_id.get(&self.group).into_iter().flat_map(Group::committed);
-        let bytes = offsets.clone().map(|(_, offset)| offset.committed.bytes()).sum();
+        let Some(group) = catalog.log.groups.by_id.get(&self.group) else { return Ok(BTreeMap::new()) };
+        let origins = Vec::from_iter(group.origins(&catalog.log));
+        let offsets = group.committed().map(|(partition, offset)| (partition, &offset.committed));
+        let offsets = offsets.chain(origins.iter().map(|(partition, origin)| (partition, origin)));
+        let bytes = offsets.clone().map(|(_, committed)| committed.bytes()).sum();
         if bytes > self.most_bytes {
             return Err(GroupTooLarge { bytes });
         }
-        Ok(offsets.map(|(&partition, offset)| (partition, offset.committed.clone())).collect())
+        Ok(offsets.map(|(&partition, committed)| (partition, committed.clone())).collect())
     }
 }
 

@@ -248,7 +248,7 @@ fn a_members_late_commit_does_not_reach_the_next_topic_of_the_name() {
         make_again(&mut tool(&world).await).await;
         simulation.sleep(seconds(1)).await;
         _ = given_up.call(&commit_as(&member, 60)).await;
-        assert_eq!(committed(&world).await, None);
+        assert_eq!(committed(&world).await, Some(0), "a member begins with the new topic's first record");
     });
 }
 

@@ -188,3 +188,41 @@ fn the_new_topic_has_none_of_the_former_ones_sequence_numbers() {
         assert_eq!(world.values_from(3).await, ["same", "other", "older"]);
     });
 }
+
+/// kafkajs drops its position when it notices the deletion, and by default starts at the end if its group has none.
+#[test]
+fn a_member_that_joins_again_is_sent_to_the_first_record() {
+    async fn story(simulation: Simulation) {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let join = async || join_alone(&mut world.connect_to_coordinator(GROUP).await, subscribing(&[])).await;
+        fill(&world, &["old"; 6]).await;
+        assert_eq!(answer(&mut world.connect_to_coordinator(GROUP).await, &commit(4)).await, None);
+        // The group commits nothing in the second topic of the name.
+        for records in [3, 10] {
+            make_again_with(&world, records).await;
+            assert_eq!(committed(&world).await, None);
+        }
+        // A group that had never had an offset would be forgotten by now.
+        simulation.set_time_limit(seconds(4 * 3600));
+        simulation.sleep(seconds(3 * 3600 + 600)).await;
+        let member = join().await;
+        assert_eq!(committed(&world).await, Some(9), "it skips records");
+        assert_eq!(answer(&mut world.connect_to_coordinator(GROUP).await, &commit_as(&member, 11)).await, None);
+        assert_eq!(committed(&world).await, Some(11));
+    }
+    simulate(0, story);
+    PlantedBug::new("group-forgets-deleted-topic", "it skips records").assert_caught(0..1, story);
+}
+
+#[test]
+fn a_group_whose_offsets_are_deleted_in_the_new_topic_starts_as_its_members_choose() {
+    simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        fill(&world, &["old"; 6]).await;
+        assert_eq!(answer(&mut world.connect_to_coordinator(GROUP).await, &commit(4)).await, None);
+        make_again_with(&world, 3).await;
+        assert_eq!(answer(&mut world.connect_to_coordinator(GROUP).await, &commit(-1)).await, None);
+        join_alone(&mut world.connect_to_coordinator(GROUP).await, subscribing(&[])).await;
+        assert_eq!(committed(&world).await, None);
+    });
+}
