@@ -14,3 +14,19 @@ and reaching them took a Kafka client and a program that repeats the job's rules
 Answers that read the log are not cached: records come and go without a new version of the ledger.
 
 Only a lower bound on `timestamp` limits a scan. Timestamps are the producers' own, so a record with an early one can lie anywhere after it.
+
+## Records that expired before cluster version 3
+
+A bound on `timestamp` rules expired records out only by the catalog's peaks, which version 3 notes at each append. For earlier records, the oldest record that was left used to vouch for those before it. That was a guess, since producers choose timestamps.
+The first peak of a partition also left out what had expired by then, so the guess outlived the upgrade, in `start_at` too.
+
+Now `weir raise-version` notes the peaks once, from the index. Before that, no bound on `timestamp` rules an expired record out. For records that were gone by then, nothing is left to read:
+
+| option | verdict |
+| --- | --- |
+| Take them to have had any time | Exact, but every query by time would fail for good on any cluster that had expired records at its upgrade. All would set `weir.expired_records = 'skip'`, and lose the check for later records too |
+| Bound them by the append time of the oldest record that is left, and the hour that the log allows | It would refuse least. But 0.1.0 stored no append times and allowed any timestamp, and a clock may have gone back |
+| Bound them by the time of the raise, and that hour | Chosen. Queries of earlier times are refused in such partitions |
+
+**What cannot be told.** Take two clusters of 0.3.0 that differ in one expired record, whose timestamp is either yesterday or next year. Its bytes and its entry of the index are gone in both, so their states are equal.
+Any rule that ever accepts a bound in the first accepts it in the second. The guarantees list that case.

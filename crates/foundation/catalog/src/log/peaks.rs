@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::PartitionId;
 use super::index::Partition;
+use super::{Hazard, Log, PartitionId, TIMESTAMP_AFTER_MAX_MS};
 use crate::{Catalog, Query};
 
 /// An answer is too high by at most about a fifteenth of the time that the partition's records span.
@@ -38,17 +38,33 @@ impl Peaks {
 
 impl Partition {
     /// Notes the highest `timestamp` of the records that were just added at `offset`. It needs cluster version 3.
-    pub(super) fn note_peak(&mut self, offset: i64, mut timestamp: i64) {
-        if self.peaks.0.is_empty() {
-            timestamp = self.entries_from(self.bounds.start).map(|entry| entry.max_timestamp).fold(timestamp, i64::max);
-        }
+    pub(super) fn note_peak(&mut self, offset: i64, timestamp: i64) {
         self.peaks.note(offset, timestamp, self.bounds.start);
     }
 }
 
-/// Asks, for each partition, for a timestamp that none of its expired records exceeds.
-///
-/// There is none until a record has expired that was appended at cluster version 3.
+impl Log {
+    /// Notes what is known of the records from before cluster version 3, which begins at `now_ms`.
+    ///
+    /// The index has the timestamps of those that are left. Any others may have had any that the log accepts by now.
+    pub(crate) fn note_earlier_peaks(&mut self, now_ms: i64) {
+        for (name, topic) in &self.layout.topics {
+            let is_unbounded = self.layout.rules.is_tolerated(name, Hazard::FutureTimestamps);
+            let latest = if is_unbounded { i64::MAX } else { now_ms.saturating_add(TIMESTAMP_AFTER_MAX_MS) };
+            for id in topic.ids() {
+                let partition = &mut self.partitions[id.0 as usize];
+                let (start, mut peaks) = (partition.bounds.start, Peaks::default());
+                if start > 0 {
+                    peaks.note(0, latest, start);
+                }
+                partition.entries_from(start).for_each(|it| peaks.note(it.base_offset, it.max_timestamp, start));
+                partition.peaks = peaks;
+            }
+        }
+    }
+}
+
+/// Asks, for each partition, for a timestamp that none of its expired records exceeds. There is none until one has expired.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExpiredPeaks(pub Vec<PartitionId>);
 

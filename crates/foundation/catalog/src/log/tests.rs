@@ -1,3 +1,4 @@
+mod raising;
 mod recreated;
 mod sequencer;
 mod trash;

@@ -113,7 +113,7 @@ fn safe_way(flaw: &Flaw) -> &'static str {
 impl Command for ChangePlan {
     type Reply = Result<Plan, Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let mut plan = catalog.plan.clone();
         plan.make(&self.0, catalog)?;
         let flaws = |shape: &Blueprint| {
@@ -129,6 +129,9 @@ impl Command for ChangePlan {
         }
         if plan != catalog.plan {
             plan.reason = self.0.to_string();
+            if catalog.plan.version < ClusterVersion::THIRD && plan.version >= ClusterVersion::THIRD {
+                catalog.log.note_earlier_peaks(context.now_ms);
+            }
             catalog.plan = plan;
             catalog.keep_order_for_sql();
             catalog.revise_plan();

@@ -93,8 +93,8 @@ impl Log {
             let first = if first < 0 { state.bounds.end } else { first.min(state.bounds.end) };
             let start = bounds[state.id.0 as usize].start;
             let kept = state.start_since(since_ms, first, start, peak);
-            // Before cluster version 3 nothing noted a peak, so an older record that is left has to vouch for the expired.
-            let are_older = start == 0 || peak.map_or(start < first, |peak| peak < since_ms);
+            // Producers choose timestamps, so the records that are left say nothing of the others.
+            let are_older = start == 0 || peak.is_some_and(|peak| peak < since_ms);
             stretch.offsets.start = if are_older { kept } else { self.with_expired(kept) };
         }
         Ok(stretches)
